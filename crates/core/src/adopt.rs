@@ -70,11 +70,11 @@ impl World {
         let (_, AgentAddress { agent, token, .. }) = agent_addresses.swap_remove(machine.into());
         drop((adoption, agent_addresses));
 
-        let mut world = Self::join_with(&Invitation { rank, agent, token }, fingerprint)?;
+        let world = Self::join_with(&Invitation { rank, agent, token }, fingerprint)?;
         // If the agent has gone by now, the world's next call says why.
         let _ = process.as_ref().map(|process| process.send(&()));
-        let agent = world.links.agent.as_mut().expect("an invitation leads to an agent");
-        (agent.process, agent.passing_on) = (process, Some(PassingOn::begin()));
+        let agent = world.agent.as_ref().expect("an invitation leads to an agent");
+        agent.hold_until_closed((process, PassingOn::begin()));
         Ok(world)
     }
 }

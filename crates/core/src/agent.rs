@@ -8,34 +8,49 @@ use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixStream};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
+use hashferry_control::trace::Exchange;
 use hashferry_control::{Failure, Order, PROTOCOL_VERSION, Post, ToAgent, ToRank, Wait, Welcome, wire};
 use hashferry_router::Port;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 
+pub(crate) use self::loaded::{FIND_MODULES, NewModules};
 use self::loaded::{LoadedCode, reports};
-use crate::adopt::AgentProcess;
 use crate::limits::HOLD_CHECK;
-use crate::serving::RequestFile;
+use crate::link::Supervisor;
 use crate::{Error, Result, signals};
 
+/// Where a commit keeps its journal.
+pub(crate) const JOURNAL_STREAM: &str = "journal";
+
+const NO_REQUEST: u64 = u64::MAX;
+
+/// The parts of a world share it. They take turns, since each is reached only through the world.
 pub(crate) struct Agent {
     pub post: Post,
     pub requests: RequestFile,
+    rank: u32,
     /// The request that is refused, in place of the job, if memory runs out.
-    pub refusable: Option<u64>,
+    refusable: AtomicU64,
     line: Arc<Line>,
     /// `None` unless the agent lists it.
-    code: Option<LoadedCode>,
+    code: Option<Mutex<LoadedCode>>,
     /// Why the attempt ended, once it has.
-    ended: Option<String>,
-    /// The agent's process, if this rank started it. It comes after the socket, which must close first.
-    pub process: Option<AgentProcess>,
-    /// For a rank that another launcher has started.
-    pub passing_on: Option<signals::PassingOn>,
+    ended: OnceLock<String>,
+    /// It comes after the socket, which must close first.
+    held: OnceLock<Box<dyn Send + Sync>>,
+}
+
+/// Has the latest requests, for all ranks of a machine.
+pub(crate) struct RequestFile {
+    pub file: Arc<File>,
+    /// On rank 0's machine the agent writes it.
+    pub is_own_to_write: bool,
 }
 
 /// Ends the job with an error while another thread has the world.
@@ -83,15 +98,11 @@ impl Agent {
             (ToRank::Welcome(welcome), Ok([board, payload, requests, rings, doorbell])) => {
                 let (post, port) =
                     (Post::open(&board, welcome.post)?, Port::open([rings, doorbell], welcome.post as usize)?);
-                let requests = RequestFile::new(requests, rank, welcome.post);
+                let requests = RequestFile { file: Arc::new(requests), is_own_to_write: welcome.post == 0 && rank > 0 };
                 let line = Arc::new(Line { socket, writing: Mutex::default() });
-                let code = welcome.lists_code.then(LoadedCode::default);
-                Ok((
-                    Self { post, requests, refusable: None, line, code, ended: None, process: None, passing_on: None },
-                    welcome,
-                    payload,
-                    port,
-                ))
+                let code = welcome.lists_code.then(Mutex::default);
+                let (refusable, ended, held) = (NO_REQUEST.into(), OnceLock::new(), OnceLock::new());
+                Ok((Self { post, requests, rank, refusable, line, code, ended, held }, welcome, payload, port))
             }
             (ToRank::Abort(reason), _) => Err(Error::Aborted(reason)),
             _ => Err(out_of_turn()),
@@ -99,7 +110,7 @@ impl Agent {
     }
 
     /// Sends a message, followed by raw bytes.
-    pub fn tell(&mut self, message: &ToAgent, raw: &[&[u8]]) -> Result<()> {
+    pub fn tell(&self, message: &ToAgent, raw: &[&[u8]]) -> Result<()> {
         if matches!(message, ToAgent::Ready | ToAgent::Cut(_) | ToAgent::Done(_)) {
             self.report_code()?;
         }
@@ -109,25 +120,26 @@ impl Agent {
     }
 
     /// The agent must know the code behind whatever it lets start, commit or finish.
-    fn report_code(&mut self) -> Result<()> {
-        let code = self.code.as_mut().map_or(Ok(Vec::new()), LoadedCode::news);
+    fn report_code(&self) -> Result<()> {
+        let news = |code: &Mutex<LoadedCode>| code.lock().unwrap_or_else(PoisonError::into_inner).news();
+        let code = self.code.as_ref().map_or(Ok(Vec::new()), news);
         reports(&code).try_for_each(|report| self.tell(&report, &[]))?;
         code.map(drop)
     }
 
     /// Waits for the answer to the last message. `pick` takes it apart, if it is of the right kind.
-    pub fn answer<T>(&mut self, pick: impl FnOnce(ToRank) -> Option<T>) -> Result<T> {
+    pub fn answer<T>(&self, pick: impl FnOnce(ToRank) -> Option<T>) -> Result<T> {
         let message = self.waiting(Self::receive)?;
         pick(message).ok_or_else(out_of_turn)
     }
 
     /// Waits for an answer that carries nothing.
-    pub fn expect(&mut self, wanted: &ToRank) -> Result<()> {
+    pub fn expect(&self, wanted: &ToRank) -> Result<()> {
         self.answer(|message| (message == *wanted).then_some(()))
     }
 
     /// Reads part of a committed stream.
-    pub fn read(&mut self, inherited_rank: Option<u32>, stream: &str, from: u64, into: &mut [u8]) -> Result<()> {
+    pub fn read(&self, inherited_rank: Option<u32>, stream: &str, from: u64, into: &mut [u8]) -> Result<()> {
         if into.is_empty() {
             return Ok(());
         }
@@ -140,7 +152,7 @@ impl Agent {
     /// Waits at a safe point until no hold is on and `must_wait` lets the rank go, given its post and the
     /// order in force. Returns that order.
     #[cold]
-    pub fn wait_at(&mut self, safe_point: u64, must_wait: &mut dyn FnMut(&Post, Order) -> bool) -> Result<Order> {
+    pub fn wait_at(&self, safe_point: u64, must_wait: &mut dyn FnMut(&Post, Order) -> bool) -> Result<Order> {
         self.waiting(|agent| {
             loop {
                 let (seen, committed) = (agent.post.changes(), agent.post.committed());
@@ -155,18 +167,75 @@ impl Agent {
         })
     }
 
-    /// Fails if the agent has ended the attempt, or has gone.
-    pub fn check(&mut self) -> Result<()> {
+    /// Sends a message for the whole job, if this is rank 0.
+    pub fn tell_if_first(&self, message: &ToAgent) -> Result<()> {
+        if self.rank == 0 { self.tell(message, &[]) } else { Ok(()) }
+    }
+
+    pub fn refusable(&self) -> Option<u64> {
+        Some(self.refusable.load(Relaxed)).filter(|&id| id != NO_REQUEST)
+    }
+
+    pub fn set_refusable(&self, id: Option<u64>) {
+        self.refusable.store(id.unwrap_or(NO_REQUEST), Relaxed);
+    }
+
+    /// Keeps one thing until the socket has closed, such as the agent's process if this rank started it.
+    pub fn hold_until_closed(&self, held: impl Send + Sync + 'static) {
+        self.held.get_or_init(|| Box::new(held));
+    }
+
+    pub fn alarm(&self) -> Alarm {
+        Alarm(Arc::downgrade(&self.line))
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ended.get().is_some()
+    }
+
+    fn receive(&self) -> Result<ToRank> {
+        let reason = match wire::receive(&self.line.socket) {
+            Ok(ToRank::Abort(reason)) => reason,
+            Ok(message) => return Ok(message),
+            Err(error) => gone(error).to_string(),
+        };
+        Err(Error::Aborted(self.ended.get_or_init(|| reason).clone()))
+    }
+
+    fn waiting<T>(&self, wait: impl FnOnce(&Self) -> Result<T>) -> Result<T> {
+        if let Some(reason) = self.ended.get() {
+            return Err(Error::Aborted(reason.clone()));
+        }
+        self.post.show_wait(Wait::Agent, 0);
+        let result = wait(self);
+        self.post.show_wait(Wait::Busy, 0);
+        result
+    }
+}
+
+impl Supervisor for Agent {
+    fn show_round(&self, round: u64) {
+        self.post.show_round(round);
+    }
+
+    fn show_wait(&self, wait: Wait, steps: u64) {
+        self.post.show_wait(wait, steps);
+    }
+
+    fn check(&self) -> Result<()> {
         match poll(&mut [PollFd::new(&self.line.socket, PollFlags::IN)], Some(&Timespec::default())) {
             Ok(1) => Err(self.verdict()),
             _ => Ok(()),
         }
     }
 
-    /// Reports an error, and waits to hear what the agents make of it. They may kill the process instead.
-    pub fn fail(&mut self, error: Error) -> Error {
-        if self.ended.is_none() {
-            let failure = match (Failure::from(&error), self.refusable) {
+    fn verdict(&self) -> Error {
+        self.waiting(Self::receive).err().unwrap_or_else(out_of_turn)
+    }
+
+    fn fail(&self, error: Error) -> Error {
+        if !self.has_ended() {
+            let failure = match (Failure::from(&error), self.refusable()) {
                 (Failure::Budget(message), Some(id)) => Failure::RequestTooLarge { id, message },
                 (failure, _) => failure,
             };
@@ -176,37 +245,12 @@ impl Agent {
         self.verdict()
     }
 
-    pub fn alarm(&self) -> Alarm {
-        Alarm(Arc::downgrade(&self.line))
+    fn read_journal(&self, from: u64, into: &mut [u8]) -> Result<()> {
+        self.read(None, JOURNAL_STREAM, from, into)
     }
 
-    pub fn has_ended(&self) -> bool {
-        self.ended.is_some()
-    }
-
-    /// The reason why the agent spoke unasked.
-    pub fn verdict(&mut self) -> Error {
-        self.waiting(Self::receive).err().unwrap_or_else(out_of_turn)
-    }
-
-    fn receive(&mut self) -> Result<ToRank> {
-        let reason = match wire::receive(&self.line.socket) {
-            Ok(ToRank::Abort(reason)) => reason,
-            Ok(message) => return Ok(message),
-            Err(error) => gone(error).to_string(),
-        };
-        self.ended = Some(reason.clone());
-        Err(Error::Aborted(reason))
-    }
-
-    fn waiting<T>(&mut self, wait: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        if let Some(reason) = &self.ended {
-            return Err(Error::Aborted(reason.clone()));
-        }
-        self.post.show_wait(Wait::Agent, 0);
-        let result = wait(self);
-        self.post.show_wait(Wait::Busy, 0);
-        result
+    fn take_exchanges(&self, exchanges: Vec<Exchange>) -> Result<()> {
+        self.tell(&ToAgent::Exchanges(exchanges), &[])
     }
 }
 

@@ -2,6 +2,18 @@
 //!
 //! An *engine* runs rounds, retains layers and saves state on a solver's behalf. The propagator and the tapes are engines,
 //! and use only what is public here and on [`World`], so your own can do all that they do.
+//!
+//! | to | use |
+//! | --- | --- |
+//! | refuse a call, or do work that must not be left half done | [`require!`], [`all_or_fail`], [`steps_after_check`] |
+//! | learn its room, and say how its size stands | [`admission`], [`admission_mut`], [`all_have_margin`], [`show_building`] |
+//! | send bytes in [posts](World::post), and have values follow them | [`PostedRoute`], [`put_number`], [`age_posts`], [`trim_posts`], [`hand`] |
+//! | keep lists of its own in a layer | [`retain_with_notes`], [`prepare_replay`], [`incomplete_layers`], [`drop_layers`] |
+//! | own the job's safe points | [`commits`], [`commits_mut`], [`ORIGIN_REGION`], [`save_work`], [`is_too_dear_to_save`], [`saved_for_first`] |
+//! | save less | [`Seal`] for arrays that no longer change, [`Spare`] for work that a restart can do without |
+//! | steer the journal of `--commit-every` | [`take_up_journal`], [`abandon_journal`], [`discard_journal`] |
+//! | go to another P | [`read_old_ranks`], [`cannot_move`], [`spares_old_commit`], [`report_old_commit_stays`] |
+//! | tell the user | [`notify`] |
 
 use std::ops::Range;
 
@@ -11,12 +23,15 @@ pub use crate::admission::Admission;
 pub use crate::commit::{Commits, ORIGIN_REGION, Spare};
 #[doc(inline)]
 pub use crate::error::require;
-pub use crate::limits::{BLOCK, GROUP_RANKS};
+pub use crate::layer::{
+    Blocks, Cursor, Incomplete, IncompleteLayers, NotedReplay, Notes, SharedIncomplete, consecutive,
+};
+pub use crate::limits::{BLOCK, GROUP_RANKS, HUGE_FROM_START_BYTES};
 pub use crate::memory::Seal;
 pub use crate::round::PostedRoute;
-pub use crate::state::{cannot_move, read_old_ranks};
+pub use crate::state::{cannot_move, read_old_ranks, steps_after_check};
 pub use crate::vector::bounds;
-use crate::{Plain, Result, Save, Saved, World};
+use crate::{Direction, Ends, Layer, Plain, Result, Route, Save, Saved, Value, World};
 
 /// The room that this rank has, and the verdict on the job's size.
 pub fn admission(world: &World) -> &Admission {
@@ -40,22 +55,23 @@ pub fn commits_mut(world: &mut World) -> &mut Commits {
 
 /// Makes the next cut an image, since the rounds since the last one could not be repeated from a journal.
 pub fn abandon_journal(world: &mut World) {
-    world.links.journal.abandon();
+    world.rounds.links.journal.abandon();
 }
 
 /// Frees the memory of posts that none has used since the last call.
 pub fn age_posts(world: &mut World) {
-    world.age_posts();
+    world.rounds.age_posts();
 }
 
 /// Frees all of it.
 pub fn trim_posts(world: &mut World) {
-    world.trim_posts();
+    world.rounds.trim_posts();
 }
 
 /// Whether every rank has room to go on beside what it holds now. All ranks must call it.
 pub fn all_have_margin(world: &mut World) -> Result<bool> {
-    world.all_have_margin()
+    let bytes = world.budget().used_bytes().max(world.budget().resident()?.now_bytes);
+    crate::commit::all_have_margin(&mut world.rounds, &world.admission, bytes)
 }
 
 /// Runs `work`, which must succeed for the world to go on. Check arguments before it.
@@ -65,63 +81,90 @@ pub fn all_or_fail<T>(world: &mut World, what: &'static str, work: impl FnOnce(&
 
 /// Goes on from the image in another way than the journal recorded. All ranks must call it.
 pub fn discard_journal(world: &mut World) {
-    world.discard_journal();
+    world.rounds.discard_journal();
 }
 
 /// Frees the layers in some ascending ranges of handles.
 pub fn drop_layers(world: &mut World, handles: impl IntoIterator<Item = Range<u64>>) {
-    world.drop_layers(handles);
+    // The commit holds the outcome of this drop, and the layers of later steps with it.
+    if !world.state.is_repeating_code_between_steps(&world.commits) {
+        world.layers.arena.drop_ranges(handles);
+    }
 }
 
 /// Copies what rank `from` has in `sent` to `into` on rank `to`. Other ranks may call it, and do nothing.
 pub fn hand<T: Plain>(world: &mut World, from: u32, sent: &[T], to: u32, into: &mut [T]) -> Result<()> {
-    world.hand(from, sent, to, into)
+    world.rounds.hand(from, sent, to, into)
 }
 
 /// Whether the state of a safe point has yet to be saved, and would cost over a tenth of the run. All ranks must
 /// call it.
 pub fn is_too_dear_to_save(world: &mut World, safe_point: u64) -> Result<bool> {
-    world.is_too_dear_to_save(safe_point)
+    world.commits.is_too_dear_to_save(&mut world.rounds, safe_point)
 }
 
 /// Puts rank 0's sentence into the job's log.
 pub fn notify(world: &mut World, notice: &str) -> Result<()> {
-    world.notify(notice)
+    world.commits.notify(notice)
 }
 
 /// Tells the user, once, that a resize has left the old commit in place.
 pub fn report_old_commit_stays(world: &mut World) -> Result<()> {
-    world.report_old_commit_stays()
+    world.commits.report_old_commit_stays()
 }
 
 /// Like [`commit`](World::commit), but provisional if the job was resized and may not fit.
 pub fn save_work<'a>(world: &mut World, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
-    world.save_work(save)
+    world.commits.is_saving_work = true;
+    let saved = world.commit(save);
+    world.commits.is_saving_work = false;
+    saved
 }
 
 /// For a part of the library that a solver may make many times. Only the first of its `kind`, made before the
 /// first safe point, carries on from the commit.
 pub fn saved_for_first<'a>(world: &'a mut World, kind: &'static str) -> Saved<'a> {
-    world.saved_for_first(kind)
+    world.commits.saved_for_first(kind)
 }
 
 /// While this is so, no cut is ordered that would take the room on the disk which later commits need.
 pub fn show_building(world: &World, is_building: bool) {
-    world.show_building(is_building);
+    world.agent.iter().for_each(|agent| agent.post.show_building(is_building));
 }
 
 /// Whether cuts are provisional, because the job was resized and may not fit at the new P. All ranks have the same
 /// answer.
 pub fn spares_old_commit(world: &World) -> bool {
-    world.spares_old_commit()
+    world.commits.has_old_commit && world.admission.may_not_fit()
 }
 
-/// Like [`steps_while`](World::steps_while). The first step gets what `check` returns, and if that is a refusal,
-/// nothing changes. A resumed run that skips the call gets the same refusal, and so goes the same way.
-pub fn steps_after_check<T>(
+/// Says that the engine is back at the work that the journal goes on from. See [`ORIGIN_REGION`].
+pub fn take_up_journal(world: &mut World) {
+    world.rounds.journal_awaits_engine = false;
+}
+
+/// Like [`World::retain`], with lists for whoever replays the layer. If any has an entry, only [`prepare_replay`] opens it.
+pub fn retain_with_notes(
     world: &mut World,
-    check: impl Fn() -> Result<T>,
-    step: impl FnMut(&mut World, Option<T>) -> Result<bool>,
-) -> Result<()> {
-    world.steps_after_check(check, step)
+    route: &Route,
+    sources: Ends<'_>,
+    targets: Ends<'_>,
+    notes: Notes<'_>,
+) -> Result<Layer> {
+    world.layers.retain(&mut world.rounds, route, sources, targets, notes)
+}
+
+/// Unpacks a layer and its notes, to replay it with `width` values for each entry. All ranks must call it.
+pub fn prepare_replay<V: Value>(
+    world: &mut World,
+    layer: Layer,
+    direction: Direction,
+    width: usize,
+) -> Result<NotedReplay<'_, V>> {
+    world.prepare_replay(layer, direction, width).map(NotedReplay::new)
+}
+
+/// The layers whose builders still hold sends. Commits keep the list.
+pub fn incomplete_layers(world: &mut World) -> &mut IncompleteLayers {
+    &mut world.layers.incomplete
 }

@@ -2,6 +2,7 @@
 
 use std::env;
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use hashferry_control::{ToAgent, ToRank, env as names};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -43,7 +44,7 @@ impl World {
             Some(invitation) => {
                 signals::outlive_warnings();
                 let mut world = Self::join_with(&invitation, fingerprint)?;
-                world.join_rehearsal().map(|()| world)
+                world.commits.join_rehearsal(world.rounds.round).map(|()| world)
             }
             None => Ok(local::worlds(1, local::Options::default())?.remove(0)),
         }
@@ -53,16 +54,16 @@ impl World {
     pub fn join_with(invitation: &Invitation, fingerprint: impl AsRef<[u8]>) -> Result<Self> {
         let Invitation { rank, agent, token } = invitation;
         let digest = [0, 1].map(|seed| xxh3_128_with_seed(fingerprint.as_ref(), seed).to_le_bytes());
-        let (mut agent, welcome, payload, port) = Agent::connect(agent, token, *rank, zerocopy::transmute!(digest))?;
+        let (agent, welcome, payload, port) = Agent::connect(agent, token, *rank, zerocopy::transmute!(digest))?;
         agent.tell(&ToAgent::Ready, &[])?;
         agent.expect(&ToRank::Start)?;
 
-        let budget = Budget::new(welcome.memory_bytes);
-        let mut links = Links::new((*rank, welcome.size), port, welcome.own_core, Some(agent), &budget);
+        let (agent, budget) = (Arc::new(agent), Budget::new(welcome.memory_bytes));
+        let mut links = Links::new((*rank, welcome.size), port, welcome.own_core, Some(agent.clone()), &budget);
         links.tracer = welcome.is_traced.then(Box::default);
         links.return_to_own_core();
-        let mut world = Self::new(links, budget, Some(&welcome), payload);
-        match world.admission.charge_floor().and_then(|()| world.resume()) {
+        let mut world = Self::new(links, &budget, Some((agent, &welcome)), payload);
+        match world.start() {
             Ok(()) => Ok(world),
             Err(error) => Err(world.fail(error)),
         }

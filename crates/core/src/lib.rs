@@ -7,9 +7,9 @@ mod admission;
 mod adopt;
 mod agent;
 mod commit;
+mod drafts;
 pub mod engine;
 mod error;
-mod failure;
 mod hops;
 mod join;
 mod layer;
@@ -24,14 +24,14 @@ mod serving;
 mod signals;
 mod state;
 mod table;
+mod timelines;
 mod vector;
-mod wave;
 mod world;
 
 #[doc(hidden)]
 pub use agent::Alarm;
-pub use commit::drafts::Drafts;
 pub use commit::{Save, Saved, Untyped};
+pub use drafts::Drafts;
 pub use error::{Error, Result};
 pub use hashferry_control::{Listing, Settings, Stats};
 pub use join::{Invitation, run};
@@ -48,6 +48,4 @@ pub use state::{
 };
 pub use table::Table;
 pub use vector::prefetch;
-#[doc(hidden)]
-pub use wave::{Carry, Deferral, WaveBuilder};
 pub use world::World;

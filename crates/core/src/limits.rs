@@ -176,21 +176,6 @@ pub const LATER_CODE_BYTES: u64 = 512 << 10;
 /// that a refusal recommends has this much to spare, so that every rank of the next launch accepts it.
 pub const PROCESS_SPREAD_BYTES: u64 = 384 << 10;
 
-/// A rank with fewer slots than this defers no contribution: they stay in the cache, and memory is scarce at large P.
-pub const DEFER_FROM_SLOTS: usize = 1 << 20;
-
-/// A rank's logs at most. The cache lines at their tops then fit the first-level cache, or nearly.
-pub const LOG_BUCKETS: usize = 1024;
-
-/// The logs hold one contribution for so many slots. The fullest then has several for each cache line of its slots.
-pub const LOGGED_ONE_IN: usize = 4;
-
-/// A wave defers its contributions only if it reads no more than one bucket in so many.
-pub const DEFER_READING_ONE_IN: usize = 3;
-
-/// The places in one chunk of a log, of which its link takes the first.
-pub const LOG_CHUNK: usize = 128;
-
 /// A list of this many entries stores its length in bits, so that a reader can skip it without walking it.
 pub const MEASURED_LIST_ENTRIES: usize = 4 * BLOCK;
 

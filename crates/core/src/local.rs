@@ -67,7 +67,7 @@ pub fn worlds(size: u32, options: Options<'_>) -> Result<Vec<World>> {
         let budget = Budget::new(options.memory_bytes.unwrap_or(u64::MAX));
         let mut links = Links::new((rank, size), port, may_poll, None, &budget);
         links.routers = Some(routers.clone());
-        Ok(World::new(links, budget, None, payload.try_clone()?))
+        Ok(World::new(links, &budget, None, payload.try_clone()?))
     };
     (0..size).map(join).collect()
 }

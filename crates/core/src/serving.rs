@@ -9,22 +9,10 @@ use std::sync::Arc;
 use hashferry_control::{ToAgent, ToRank};
 use serde::Serialize;
 
+use crate::agent::RequestFile;
 use crate::limits::{PART_BYTES, REQUEST_ROOM_PARTS};
+use crate::round::Rounds;
 use crate::{Error, Result, World};
-
-/// Has the latest requests, for all ranks of a machine.
-#[derive(Clone)]
-pub(crate) struct RequestFile {
-    file: Arc<File>,
-    /// On rank 0's machine the agent writes it.
-    is_own_to_write: bool,
-}
-
-impl RequestFile {
-    pub fn new(file: File, rank: u32, post: u32) -> Self {
-        Self { file: Arc::new(file), is_own_to_write: post == 0 && rank > 0 }
-    }
-}
 
 /// The oldest requests without an answer. See [`World::share_requests`].
 pub struct SharedRequests {
@@ -46,13 +34,13 @@ impl World {
     ///
     /// Call it on rank 0, and broadcast what the others need.
     pub fn next_request(&mut self) -> Result<Option<(u64, Vec<u8>)>> {
-        Ok(self.read_requests(0)?.map(|(id, mut requests)| (id, requests.swap_remove(0))))
+        Ok(read_requests(self, 0)?.map(|(id, mut requests)| (id, requests.swap_remove(0))))
     }
 
     /// Like [`next_request`](Self::next_request), with up to seven more if they are waiting and the job leaves room for
     /// them in the budget. Their ids count up from the first, and they must be answered in order.
     pub fn next_requests(&mut self) -> Result<Option<(u64, Vec<Vec<u8>>)>> {
-        self.read_requests(self.admission.spare_bytes() / REQUEST_ROOM_PARTS)
+        read_requests(self, self.admission.spare_bytes() / REQUEST_ROOM_PARTS)
     }
 
     /// Waits for requests, and lets every rank read up to `most` of them from a file, until the next call. That takes
@@ -61,37 +49,22 @@ impl World {
     /// If memory runs out before the next call, and not in a trial, the launcher refuses the first of them, and the job
     /// goes on from its last commit.
     pub fn share_requests(&mut self, most: usize) -> Result<Option<SharedRequests>> {
-        let Some(own) = self.links.agent.as_ref().map(|agent| agent.requests.clone()) else { return Ok(None) };
-        self.tell_budgets()?;
+        let Some(agent) = self.agent.clone() else { return Ok(None) };
+        let own = &agent.requests;
+        self.admission.tell_budgets(&mut self.rounds)?;
         // This also waits for a slow rank that is still reading the last ones.
         let mut has_other_files = [u8::from(own.is_own_to_write)];
         self.all_reduce(&mut has_other_files, u8::max)?;
-        let waiting = if self.rank() == 0 { self.await_requests()? } else { None };
+        let waiting = if self.rank() == 0 { await_requests(self)? } else { None };
         let waiting = self.broadcast_value(&waiting)?;
         let refusable = waiting.as_ref().filter(|_| !self.is_on_trial()).map(|(id, _)| *id);
-        self.links.agent.iter_mut().for_each(|agent| agent.refusable = refusable);
+        agent.set_refusable(refusable);
         let Some((first_id, lengths)) = waiting else { return Ok(None) };
         let places: Vec<_> = places(&lengths).take(most.max(1)).collect();
         if has_other_files == [1] {
-            self.copy_requests(&own, places.last().map_or(0, |place| place.end))?;
+            copy_requests(&mut self.rounds, own, places.last().map_or(0, |place| place.end))?;
         }
-        Ok(Some(SharedRequests { first_id, file: own.file, places }))
-    }
-
-    /// Copies the start of rank 0's file to those of the other machines.
-    fn copy_requests(&mut self, own: &RequestFile, bytes: u64) -> Result<()> {
-        let mut part = Vec::new();
-        for start in (0..bytes).step_by(PART_BYTES) {
-            part.resize(PART_BYTES.min((bytes - start) as usize), 0);
-            if self.rank() == 0 {
-                own.file.read_exact_at(&mut part, start)?;
-            }
-            self.broadcast(0, &mut part)?;
-            if own.is_own_to_write {
-                own.file.write_all_at(&part, start)?;
-            }
-        }
-        self.barrier()
+        Ok(Some(SharedRequests { first_id, file: own.file.clone(), places }))
     }
 
     /// Answers a request, on rank 0. Answering again after a restart does no harm.
@@ -100,27 +73,43 @@ impl World {
         letter.write(self, bytes)?;
         letter.answer(self, id)
     }
+}
 
-    /// The id of the oldest request, and the lengths of those that the agent has put in the file.
-    fn await_requests(&mut self) -> Result<Option<(u64, Vec<u64>)>> {
-        // Running the solver again would get a later request.
-        self.links.journal.abandon();
-        let Some(agent) = &mut self.links.agent else { return Ok(None) };
-        agent.tell(&ToAgent::NextRequest, &[])?;
-        agent.answer(|message| if let ToRank::Request(request) = message { Some(request) } else { None })
+/// Copies the start of rank 0's file to those of the other machines.
+fn copy_requests(rounds: &mut Rounds, own: &RequestFile, bytes: u64) -> Result<()> {
+    let mut part = Vec::new();
+    for start in (0..bytes).step_by(PART_BYTES) {
+        part.resize(PART_BYTES.min((bytes - start) as usize), 0);
+        if rounds.rank() == 0 {
+            own.file.read_exact_at(&mut part, start)?;
+        }
+        rounds.broadcast(0, &mut part)?;
+        if own.is_own_to_write {
+            own.file.write_all_at(&part, start)?;
+        }
     }
+    rounds.barrier()
+}
 
-    /// The oldest request, and those after it that fit in `further_bytes`.
-    fn read_requests(&mut self, further_bytes: u64) -> Result<Option<(u64, Vec<Vec<u8>>)>> {
-        let (Some((id, lengths)), Some(agent)) = (self.await_requests()?, &self.links.agent) else { return Ok(None) };
-        let read = |place: Range<u64>| {
-            let mut bytes = vec![0; (place.end - place.start) as usize];
-            agent.requests.file.read_exact_at(&mut bytes, place.start)?;
-            Ok(bytes)
-        };
-        let taken = places(&lengths).take_while(|place| place.end - lengths[0] <= further_bytes);
-        Ok(Some((id, taken.map(read).collect::<Result<_>>()?)))
-    }
+/// The id of the oldest request, and the lengths of those that the agent has put in the file.
+fn await_requests(world: &mut World) -> Result<Option<(u64, Vec<u64>)>> {
+    // Running the solver again would get a later request.
+    world.rounds.links.journal.abandon();
+    let Some(agent) = &world.agent else { return Ok(None) };
+    agent.tell(&ToAgent::NextRequest, &[])?;
+    agent.answer(|message| if let ToRank::Request(request) = message { Some(request) } else { None })
+}
+
+/// The oldest request, and those after it that fit in `further_bytes`.
+fn read_requests(world: &mut World, further_bytes: u64) -> Result<Option<(u64, Vec<Vec<u8>>)>> {
+    let (Some((id, lengths)), Some(agent)) = (await_requests(world)?, &world.agent) else { return Ok(None) };
+    let read = |place: Range<u64>| {
+        let mut bytes = vec![0; (place.end - place.start) as usize];
+        agent.requests.file.read_exact_at(&mut bytes, place.start)?;
+        Ok(bytes)
+    };
+    let taken = places(&lengths).take_while(|place| place.end - lengths[0] <= further_bytes);
+    Ok(Some((id, taken.map(read).collect::<Result<_>>()?)))
 }
 
 /// An answer or a result that rank 0 hands over while it writes it, and so never holds whole.
@@ -163,8 +152,7 @@ impl Letter {
     /// Like [`World::answer`].
     pub fn answer(self, world: &mut World, id: u64) -> Result<()> {
         let message = ToAgent::Answer { id, bytes: self.unsent };
-        let agent = world.links.agent.as_mut().filter(|_| world.links.rank == 0);
-        agent.map_or(Ok(()), |agent| agent.tell(&message, &[]))
+        world.agent.as_ref().map_or(Ok(()), |agent| agent.tell_if_first(&message))
     }
 
     /// Like [`World::publish`], but later commits do not hold it, so a solver that resumes must publish it again.
@@ -175,12 +163,12 @@ impl Letter {
             return Ok(None);
         }
         self.send_part(world)?;
-        world.hand_over(Vec::new())?;
-        Ok(world.links.agent.is_none().then_some(self.unsent))
+        world.commits.hand_over(Vec::new())?;
+        Ok(world.agent.is_none().then_some(self.unsent))
     }
 
     fn send_part(&mut self, world: &mut World) -> Result<()> {
-        let Some(agent) = &mut world.links.agent else { return Ok(()) };
+        let Some(agent) = &world.agent else { return Ok(()) };
         agent.tell(&ToAgent::Part(std::mem::take(&mut self.unsent)), &[])
     }
 }

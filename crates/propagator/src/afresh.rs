@@ -376,7 +376,7 @@ impl<A: Algebra> Propagator<A> {
             let stop = stops.get(position.values.len()).copied();
             let setting = Setting { fades_under, ..setting(circuit, point, threshold, stop.unwrap_or(gates)) };
             if build.gates_done() < setting.end {
-                engine::commits_mut(world).take_up_journal();
+                engine::take_up_journal(world);
                 build.step(world, setting, &mut self.algebra)?;
                 if build.stages().is_multiple_of(STAGES_PER_GAUGING) {
                     gauge.truncation(world, build)?;

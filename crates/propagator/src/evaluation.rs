@@ -157,7 +157,7 @@ impl<A: Algebra> Propagator<A> {
     fn replay(&mut self, world: &mut World, points: &[Point<'_>], wanted: usize) -> Result<()> {
         let kept = points.len().min(wanted);
         self.clock = Instant::now();
-        engine::commits_mut(world).take_up_journal();
+        engine::take_up_journal(world);
         loop {
             let (circuit, plan, replay) = self.ready_mut();
             if !replay.step(world, circuit, plan, points)? {

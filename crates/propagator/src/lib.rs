@@ -338,7 +338,7 @@ impl<A: Algebra> Propagator<A> {
 
     /// Takes the build or the pruning one stage further. Returns how far both have come, in passes over all gates.
     fn step(&mut self, world: &mut World) -> Result<f64> {
-        engine::commits_mut(world).take_up_journal();
+        engine::take_up_journal(world);
         let (circuit, algebra, progress) = (&self.circuit, &mut self.algebra, &mut self.state.progress);
         let earlier_summary = progress.summary;
         let gates = circuit.gate_count();

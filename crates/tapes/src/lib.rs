@@ -8,11 +8,14 @@
 mod add;
 mod pairs;
 mod reel;
+mod wave;
 
 use serde::de::DeserializeOwned;
 
 pub use self::add::{AddOptions, AddTape, Additions, Load, Sends, Targets, WaveSchedule};
 pub use self::pairs::{Asks, Idle, PairCounts, PairKernel, PairOptions, PairTape, Pairings, Pairs, Terms};
+#[doc(hidden)]
+pub use self::wave::{Carry, Deferral, WaveBuilder};
 use hashferry_core::engine::{bounds, cannot_move, read_old_ranks, require};
 use hashferry_core::{Buffer, Result, Table, World};
 

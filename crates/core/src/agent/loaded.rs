@@ -11,7 +11,7 @@ use std::sync::OnceLock;
 
 use hashferry_control::{Code, CodeKind, Stamp, ToAgent, path_from};
 
-use crate::{Result, World};
+use crate::Result;
 
 /// The agent may hold a message of each of its ranks at once. This keeps one to about 10 KB.
 const FILES_IN_A_REPORT: usize = 64;
@@ -34,18 +34,10 @@ const OWN_EXECUTABLE: &str = "/proc/self/exe";
 
 /// Gives the name and the file of each module that has been loaded since its last call. The first call begins with
 /// the folders of the search path, which have no name.
-type NewModules = Box<dyn FnMut() -> Result<Vec<(String, PathBuf)>> + Send + Sync>;
+pub(crate) type NewModules = Box<dyn FnMut() -> Result<Vec<(String, PathBuf)>> + Send + Sync>;
 
 /// Makes one for each job that this process joins.
-static FIND_MODULES: OnceLock<fn() -> NewModules> = OnceLock::new();
-
-impl World {
-    /// An interpreter's binding calls this before it joins. The module `__main__` is the program.
-    #[doc(hidden)]
-    pub fn find_modules_with(find: fn() -> NewModules) {
-        FIND_MODULES.get_or_init(|| find);
-    }
-}
+pub(crate) static FIND_MODULES: OnceLock<fn() -> NewModules> = OnceLock::new();
 
 /// What has been reported so far.
 #[derive(Default)]

@@ -8,16 +8,20 @@ use zerocopy::IntoBytes;
 use super::blocks::{self, Piece};
 use super::by_stream::ByStream;
 use super::image::{Counters, Stored, WorldImage};
+use super::rehearsal::DescribePlace;
 use super::save::Region;
 use super::{Commits, LAYERS_STREAM, PEAK_STREAM, RESULT_STREAM, Save, WORLD_STREAM, region_name};
-use crate::agent::Agent;
+use crate::admission::Admission;
+use crate::agent::{Agent, JOURNAL_STREAM};
 use crate::error::require;
 use crate::hops::Routing;
+use crate::layer::Layers;
 use crate::limits::{
     CHECKED_PER_WRITTEN, JOURNAL_CHUNK_BYTES, JOURNAL_PER_IMAGE, JOURNAL_TIME, RESIDENT_CHECK, UNSETTLING_IMAGE_BYTES,
 };
-use crate::link::{JOURNAL_STREAM, Label};
-use crate::{Error, Result, World};
+use crate::link::{Label, Supervisor};
+use crate::round::Rounds;
+use crate::{Error, Result};
 
 /// A stream, and the pieces that it now consists of.
 type Change<'a> = (&'a str, Vec<Piece<'a>>);
@@ -30,117 +34,103 @@ pub(crate) enum Occasion {
     Awaited,
 }
 
-impl World {
-    /// Marks a place from which the solver can resume, in a solver that keeps its place itself and has no
-    /// [`steps`](Self::steps). All ranks must pass the same safe points.
-    ///
-    /// `save` names all that the solver needs to go on. It runs if a commit cuts here, a few times a second to learn
-    /// what a cut would cost, and after a [`commit`](Self::commit) for as long as it [keeps](Save::keep) something.
-    /// Otherwise this costs a few nanoseconds. The rank waits for a commit only if it has run for 9.5 s past the last one.
-    pub fn safe_point<'a>(&mut self, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
-        self.pass_own(Occasion::Ordinary, save)
+/// What a rank does after a safe point.
+pub(crate) enum Onward {
+    GoOn,
+    /// A rehearsal stops here.
+    Exit,
+}
+
+/// One safe point as a rank passes it, with all that a cut there is made from.
+pub(crate) struct SafePoint<'w> {
+    pub commits: &'w mut Commits,
+    pub rounds: &'w mut Rounds,
+    pub layers: &'w mut Layers,
+    pub admission: &'w mut Admission,
+    pub occasion: Occasion,
+    /// When the rank came to it.
+    pub now: Instant,
+}
+
+impl SafePoint<'_> {
+    /// `save` names the solver's regions, and runs only if they are needed.
+    pub fn pass<'a>(&mut self, place: DescribePlace<'_>, save: impl FnOnce(&Layers, &mut Save<'a>)) -> Result<Onward> {
+        let Some(is_due) = self.need_for_regions()? else { return Ok(Onward::GoOn) };
+        let (began, save) = (Instant::now(), Save::of(|regions| save(self.layers, regions)));
+        self.pass_with(save, place, began, is_due)
     }
 
-    /// A [`safe_point`](Self::safe_point) at which the state is small, so that commits prefer it.
-    ///
-    /// Under `--commit-every` the next cut is an image, so a resize keeps all that came before this point.
-    pub fn cheap_safe_point<'a>(&mut self, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
-        self.pass_own(Occasion::Cheap, save)
-    }
-
-    /// Commits here, and returns once that is durable everywhere. All ranks must call it.
-    pub fn commit<'a>(&mut self, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
-        self.pass_own(Occasion::Awaited, save)
-    }
-
-    /// Whether commits are on. Without them, nothing is saved or restored.
-    pub fn commits(&self) -> bool {
-        self.commits.enabled
-    }
-
-    /// Whether the last commit outlives a successful run, so that what it holds may be used again.
-    pub fn folder_is_kept(&self) -> bool {
-        self.commits.folder_is_kept
-    }
-
-    fn pass_own<'a>(&mut self, occasion: Occasion, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
-        require!(!self.state.is_used, "a solver with steps or declared state cannot have safe points of its own");
-        self.pass(occasion, |_, regions| save(regions))
-    }
-
-    pub(crate) fn pass<'a>(&mut self, occasion: Occasion, save: impl FnOnce(&Self, &mut Save<'a>)) -> Result<()> {
-        if self.state.is_used && !self.commits.is_under_way && self.commits.enabled && self.rank() == 0 {
-            self.links.agent.iter_mut().try_for_each(|agent| agent.tell(&ToAgent::HasSteps, &[]))?;
-        }
-        let now = Instant::now();
-        let Some(is_due) = self.need_for_regions(occasion, now)? else { return Ok(()) };
-        let (began, save) = (Instant::now(), Save::of(|regions| save(self, regions)));
+    /// `began` is when the solver was asked for its regions.
+    fn pass_with(&mut self, save: Save<'_>, place: DescribePlace<'_>, began: Instant, is_due: bool) -> Result<Onward> {
         self.commits.note_kept(&save)?;
-        if self.is_on_trial() {
-            let image_bytes = (save.given_bytes() + self.arena.image_bytes()) as u64;
-            self.admission.note_image(image_bytes);
+        if self.admission.is_on_trial() {
+            self.admission.note_image((save.given_bytes() + self.layers.arena.image_bytes()) as u64);
         }
-        if self.wants_forecast(occasion, now) {
-            self.forecast(&save, occasion, began);
+        if self.wants_forecast() {
+            self.commits.forecast(&save, &self.layers.arena, self.occasion, began);
         }
-        let stops = self.rehearse(&save)?;
+        let stops = self.commits.rehearse(self.rounds, &save, place)?;
         if is_due || stops {
-            self.cut_image(save, occasion, stops || occasion == Occasion::Awaited)?;
+            self.cut_image(save, stops || self.occasion == Occasion::Awaited)?;
         }
-        if stops { self.stop_rehearsal() } else { Ok(()) }
+        if stops { self.commits.stop_rehearsal().map(|()| Onward::Exit) } else { Ok(Onward::GoOn) }
     }
 
     /// Passes a safe point. If its regions must be looked at, returns whether they must be stored too.
-    fn need_for_regions(&mut self, occasion: Occasion, now: Instant) -> Result<Option<bool>> {
-        if occasion == Occasion::Awaited {
+    fn need_for_regions(&mut self) -> Result<Option<bool>> {
+        if self.occasion == Occasion::Awaited {
             // A wait for a partner can be named if it never ends, and a wait for the agent cannot.
-            return self.reach_safe_point(occasion, now)?.map(|_| self.meet_for_commit().map(|()| true)).transpose();
+            return self.reach_safe_point()?.map(|_| self.meet_for_commit().map(|()| true)).transpose();
         }
-        let (is_due, commits) = (self.image_is_due(occasion, now)?, &self.commits);
+        let (is_due, commits) = (self.image_is_due()?, &self.commits);
         let is_watched = commits.rehearsal.is_some() || commits.regions.0.iter().any(|(_, stored)| stored.is_settled);
-        Ok((is_due || is_watched || self.is_on_trial() || self.wants_forecast(occasion, now)).then_some(is_due))
+        Ok((is_due || is_watched || self.admission.is_on_trial() || self.wants_forecast()).then_some(is_due))
     }
 
     /// A barrier that cannot pair with one of the solver's.
     fn meet_for_commit(&mut self) -> Result<()> {
-        self.all_reduce::<[u8; Label::COMMIT_WIDTH]>(&mut [], |mine, _| mine)
+        self.rounds.all_reduce::<[u8; Label::COMMIT_WIDTH]>(&mut [], |mine, _| mine)
     }
 
     /// Only the default pace goes by cost.
-    fn wants_forecast(&self, occasion: Occasion, now: Instant) -> bool {
-        self.commits.enabled && self.commits.every_rounds.is_none() && self.commits.forecasts.is_due(occasion, now)
+    fn wants_forecast(&self) -> bool {
+        self.commits.enabled
+            && self.commits.every_rounds.is_none()
+            && self.commits.forecasts.is_due(self.occasion, self.now)
     }
 
     /// Returns whether the agents order a cut here, or `None` if none can be made.
-    fn reach_safe_point(&mut self, occasion: Occasion, now: Instant) -> Result<Option<bool>> {
-        self.links.check_no_round_is_unfinished()?;
+    fn reach_safe_point(&mut self) -> Result<Option<bool>> {
+        self.rounds.links.check_no_round_is_unfinished()?;
         let is_first = !std::mem::replace(&mut self.commits.is_under_way, true);
         if is_first {
             self.commits.check_values_were_found()?;
-            self.report_what_was_read()?;
+            self.commits.report_what_was_read()?;
         }
-        let is_near_budget = self.is_near_budget();
-        let (Some(agent), commits) = (&mut self.links.agent, &mut self.commits) else { return Ok(None) };
+        let is_near_budget = self.admission.is_near_budget();
+        let commits = &mut *self.commits;
+        let Some(agent) = &commits.agent else { return Ok(None) };
         agent.post.show_near_budget(is_near_budget);
         // What a resumed rank does before its first safe point is mostly reading its state back.
         if is_first && commits.resumed_round.is_some() {
-            commits.rest(agent);
+            commits.rest();
         }
-        if commits.checked_time.is_none_or(|time| now - time > RESIDENT_CHECK) {
-            commits.checked_time = Some(now);
-            self.budget.shed_code();
-            agent.check()?;
-            let resident_bytes = self.budget.resident()?.now_bytes;
-            if resident_bytes > self.budget.limit_bytes() {
-                return Err(self.budget.refuse("memory that the solver did not reserve", resident_bytes));
+        if commits.checked_time.is_none_or(|time| self.now - time > RESIDENT_CHECK) {
+            commits.checked_time = Some(self.now);
+            commits.budget.shed_code();
+            commits.agent().check()?;
+            let resident_bytes = commits.budget.resident()?.now_bytes;
+            if resident_bytes > commits.budget.limit_bytes() {
+                return Err(commits.budget.refuse("memory that the solver did not reserve", resident_bytes));
             }
         }
         // Rounds that a journal repeats are committed already.
-        if !commits.enabled || self.round < commits.last_cut_round {
+        if !commits.enabled || self.rounds.round < commits.last_cut_round {
             return Ok(None);
         }
-        let order = commits.reach(agent, occasion, now)?;
-        let from = if occasion == Occasion::Ordinary { order.any_from } else { order.cheap_from.min(order.any_from) };
+        let order = commits.reach(self.occasion, self.now)?;
+        let from =
+            if self.occasion == Occasion::Ordinary { order.any_from } else { order.cheap_from.min(order.any_from) };
         let is_ordered = order.number > commits.obeyed_order && commits.safe_point >= from;
         if is_ordered {
             commits.obeyed_order = order.number;
@@ -149,42 +139,50 @@ impl World {
     }
 
     /// Passes a safe point. If a cut is due and the journal is the cheaper way, makes that cut.
-    fn image_is_due(&mut self, occasion: Occasion, now: Instant) -> Result<bool> {
-        let Some(is_ordered) = self.reach_safe_point(occasion, now)? else { return Ok(false) };
-        if occasion == Occasion::Cheap {
+    fn image_is_due(&mut self) -> Result<bool> {
+        let Some(is_ordered) = self.reach_safe_point()? else { return Ok(false) };
+        if self.occasion == Occasion::Cheap {
             // Results are finished at such points, and no other P could take them from a journal.
-            self.links.journal.abandon();
+            self.rounds.links.journal.abandon();
         }
         let commits = &self.commits;
-        if is_ordered || commits.every_rounds.is_none_or(|every| self.round - commits.last_cut_round < every) {
+        if is_ordered || commits.every_rounds.is_none_or(|every| self.rounds.round - commits.last_cut_round < every) {
             return Ok(is_ordered);
         }
         // Only the solver knows the size of an image, so the last one at such a safe point stands for it.
-        let recorded = self.links.journal.recorded().filter(|_| commits.image_time.elapsed() < JOURNAL_TIME);
+        let recorded = self.rounds.links.journal.recorded().filter(|_| commits.image_time.elapsed() < JOURNAL_TIME);
         let journal_bytes = commits.streams.length(JOURNAL_STREAM) + recorded.map_or(0, <[u8]>::len) as u64;
         let objects = recorded.is_none() || !self.admission.has_disk_for_journal(journal_bytes);
-        let mut sums = [objects.into(), journal_bytes, commits.image_bytes[occasion as usize]];
-        self.all_reduce(&mut sums, u64::saturating_add)?;
+        let mut sums = [objects.into(), journal_bytes, commits.image_bytes[self.occasion as usize]];
+        self.rounds.all_reduce(&mut sums, u64::saturating_add)?;
         let [objections, journal_bytes, image_bytes] = sums;
         if objections > 0 || journal_bytes > JOURNAL_PER_IMAGE * image_bytes {
             return Ok(true);
         }
-        let (agent, journal) = (self.links.agent.as_mut().expect("commits are on"), &self.links.journal);
+        let journal = &self.rounds.links.journal;
         let piece = (0..self.commits.streams.length(JOURNAL_STREAM), journal.recorded().unwrap_or_default());
-        self.commits.send(agent, self.round, &[(JOURNAL_STREAM, vec![piece])], false)?;
+        self.commits.send(self.rounds.round, &[(JOURNAL_STREAM, vec![piece])], false)?;
         self.restart_journal();
         Ok(false)
     }
 
-    fn cut_image(&mut self, save: Save<'_>, occasion: Occasion, is_awaited: bool) -> Result<()> {
-        let is_provisional = self.announce_image(occasion)?;
-        let (result, peak) = (self.commits.take_unsaved_result(), self.peak()?);
-        let (regions, mut changes) = self.commits.compare(&save, occasion);
-        let (handles, kept_layers, new_layers) = self.arena.image(save.omits_layers);
-        let counters =
-            Counters { round: self.round, radix: self.radix, direct_shifts: self.direct_shifts.clone(), handles };
-        let image =
-            WorldImage { counters, regions, unsent_waves: self.unsent_waves.to_save(), routing: Routing::Current };
+    fn cut_image(&mut self, save: Save<'_>, is_awaited: bool) -> Result<()> {
+        let is_provisional = self.commits.announce_image(self.admission, self.occasion)?;
+        let (result, peak) = (self.commits.take_unsaved_result(), self.commits.peak()?);
+        let (regions, mut changes) = self.commits.compare(&save, self.occasion);
+        let (handles, kept_layers, new_layers) = self.layers.arena.image(save.omits_layers);
+        let counters = Counters {
+            round: self.rounds.round,
+            radix: self.rounds.radix,
+            direct_shifts: self.rounds.direct_shifts.clone(),
+            handles,
+        };
+        let image = WorldImage {
+            counters,
+            regions,
+            incomplete_layers: self.layers.incomplete.to_save(),
+            routing: Routing::Current,
+        };
         let world = image.encode();
         self.commits.regions = image.regions;
         changes.extend([(WORLD_STREAM, vec![(0..0, &world[..])]), (LAYERS_STREAM, vec![(kept_layers, new_layers)])]);
@@ -196,19 +194,19 @@ impl World {
             self.commits.streams.0.iter().map(|(stream, _)| stream).filter(is_unnamed).cloned().collect();
         changes.extend(dropped.iter().map(|stream| (stream.as_str(), vec![(0..0, &[][..])])));
 
-        let agent = self.links.agent.as_mut().expect("commits are on");
-        self.commits.send(agent, self.round, &changes, is_awaited)?;
+        self.commits.send(self.rounds.round, &changes, is_awaited)?;
         self.commits.image_time = Instant::now();
         let written_bytes: usize = changes.iter().flat_map(|change| &change.1).map(|piece| piece.1.len()).sum();
-        self.commits.image_bytes[occasion as usize] = (written_bytes + save.given_bytes() / CHECKED_PER_WRITTEN) as u64;
+        self.commits.image_bytes[self.occasion as usize] =
+            (written_bytes + save.given_bytes() / CHECKED_PER_WRITTEN) as u64;
         if written_bytes as u64 >= UNSETTLING_IMAGE_BYTES {
-            self.links.return_to_own_core();
+            self.rounds.links.return_to_own_core();
         }
-        self.arena.mark_saved(save.omits_layers);
+        self.layers.arena.mark_saved(save.omits_layers);
         // A journal may replay layers, so it cannot follow an image that lacks them. In a trial it would be counted,
         // and only an image says whether it is provisional.
-        if save.omits_layers || self.is_on_trial() || is_provisional {
-            self.links.journal.abandon()
+        if save.omits_layers || self.admission.is_on_trial() || is_provisional {
+            self.rounds.links.journal.abandon()
         } else {
             self.restart_journal()
         }
@@ -220,34 +218,39 @@ impl World {
         if self.commits.every_rounds.is_some() {
             let image_bytes = self.commits.image_bytes[Occasion::Ordinary as usize] as usize;
             let most_bytes = self.admission.most_journal_bytes() as usize;
-            self.links.journal.record_up_to(JOURNAL_CHUNK_BYTES.max(most_bytes.min(image_bytes / 2)));
+            self.rounds.links.journal.record_up_to(JOURNAL_CHUNK_BYTES.max(most_bytes.min(image_bytes / 2)));
         }
     }
 }
 
 impl Commits {
+    fn agent(&self) -> &Agent {
+        self.agent.as_ref().expect("commits are on")
+    }
+
     /// Arrives at the next safe point, and returns the order in force once the rank may go on.
-    fn reach(&mut self, agent: &mut Agent, occasion: Occasion, now: Instant) -> Result<Order> {
+    fn reach(&mut self, occasion: Occasion, now: Instant) -> Result<Order> {
         self.safe_point += 1;
-        self.exposure.run_until(self.clock(agent, now));
+        self.exposure.run_until(self.clock(now));
+        let agent = self.agent.as_ref().expect("commits are on");
         let is_bounded = self.every_rounds.is_none() && occasion != Occasion::Awaited;
         let mut must_wait = |post: &Post, order| {
             is_bounded && self.exposure.must_wait(post.committed(), order, self.obeyed_order) && !post.has_waiver()
         };
         match agent.post.reach(self.safe_point) {
             Some(order) if !must_wait(&agent.post, order) => Ok(order),
-            _ => agent.wait_at(self.safe_point, &mut must_wait).inspect(|_| self.rest(agent)),
+            _ => agent.wait_at(self.safe_point, &mut must_wait).inspect(|_| self.rest()),
         }
     }
 
     /// It stands still while the job waits for a request.
-    fn clock(&self, agent: &Agent, now: Instant) -> Duration {
-        (now - self.join_time).saturating_sub(agent.post.idle_time())
+    fn clock(&self, now: Instant) -> Duration {
+        (now - self.join_time).saturating_sub(self.agent().post.idle_time())
     }
 
     /// The time since the last safe point was no work that a crash could lose.
-    fn rest(&mut self, agent: &Agent) {
-        self.exposure.rest_until(self.clock(agent, Instant::now()));
+    fn rest(&mut self) {
+        self.exposure.rest_until(self.clock(Instant::now()));
     }
 
     /// Checks what a safe point names. A region that it does not keep depends from now on on where cuts fall.
@@ -294,7 +297,7 @@ impl Commits {
         (regions, changes)
     }
 
-    fn send(&mut self, agent: &mut Agent, round: u64, changes: &[Change<'_>], awaited: bool) -> Result<()> {
+    fn send(&mut self, round: u64, changes: &[Change<'_>], awaited: bool) -> Result<()> {
         let (mut edits, mut raw) = (Vec::new(), Vec::new());
         for (stream, pieces) in changes {
             let (old_len, mut len) = (self.streams.length(stream), 0);
@@ -309,15 +312,15 @@ impl Commits {
             self.streams.set(stream, (len > 0).then_some(len));
         }
         (self.last_cut_round, self.last_cut_safe_point, self.inherited) = (round, self.safe_point, None);
-        agent.tell(
+        self.agent().tell(
             &ToAgent::Cut(Cut { safe_point: self.safe_point, round, edits, awaited, obeyed: self.obeyed_order }),
             &raw,
         )?;
         if awaited {
-            agent.expect(&ToRank::Committed)?;
+            self.agent().expect(&ToRank::Committed)?;
         }
         self.exposure.note_cut(self.safe_point);
-        self.rest(agent);
+        self.rest();
         Ok(())
     }
 }
@@ -325,7 +328,8 @@ impl Commits {
 #[test]
 fn a_sealed_array_is_not_read_again() {
     use crate::memory::Seal;
-    let (mut commits, first, second) = (Commits::new(None), Some(Seal::new()), Some(Seal::new()));
+    let (mut commits, first, second) =
+        (Commits::new((0, 1), &crate::memory::Budget::unlimited(), None, None), Some(Seal::new()), Some(Seal::new()));
     // Each cut has other bytes, so it writes them if it reads them.
     let mut cut = |value: u8, seal| {
         let bytes = [value; 100];

@@ -4,9 +4,11 @@ use std::time::Instant;
 
 use super::cut::Occasion;
 use super::save::Region;
-use super::{Save, blocks};
+use super::{Commits, Save, blocks};
+use crate::Result;
+use crate::layer::Arena;
 use crate::limits::{CHECKED_PER_WRITTEN, FORECAST_INTERVAL, RUN_PER_FORECAST};
-use crate::{Result, World};
+use crate::round::Rounds;
 
 /// When the next forecast is due, for ordinary safe points and for cheap ones.
 pub(super) struct Forecasts([Instant; 2]);
@@ -22,37 +24,32 @@ impl Forecasts {
     }
 }
 
-impl World {
-    /// While this is so, no cut is ordered that would take the room on the disk which later commits need.
-    pub(crate) fn show_building(&self, is_building: bool) {
-        self.links.agent.iter().for_each(|agent| agent.post.show_building(is_building));
-    }
-
+impl Commits {
     /// Whether the state of a safe point has yet to be saved, and would cost over a tenth of the run. All ranks must
     /// call it.
-    pub(crate) fn is_too_dear_to_save(&mut self, safe_point: u64) -> Result<bool> {
-        if self.commits.last_cut_safe_point >= safe_point || self.commits.every_rounds.is_some() {
+    pub(crate) fn is_too_dear_to_save(&self, rounds: &mut Rounds, safe_point: u64) -> Result<bool> {
+        if self.last_cut_safe_point >= safe_point || self.every_rounds.is_some() {
             return Ok(false);
         }
-        self.broadcast_value(&self.links.agent.as_ref().is_some_and(|agent| agent.post.is_commit_dear()))
+        rounds.broadcast_value(&self.agent.as_ref().is_some_and(|agent| agent.post.is_commit_dear()))
     }
 
     /// `began` is when the solver was asked for its regions, which may take it long.
-    pub(super) fn forecast(&mut self, save: &Save<'_>, occasion: Occasion, began: Instant) {
+    pub(super) fn forecast(&mut self, save: &Save<'_>, arena: &Arena, occasion: Occasion, began: Instant) {
         let cut_bytes = |(stream, region): &(String, Region<'_>)| {
-            let (Region::Given(_, bytes), stored) = (region, self.commits.regions.get(stream)) else { return 0 };
+            let (Region::Given(_, bytes), stored) = (region, self.regions.get(stream)) else { return 0 };
             let (seal, touched) = save.seal_of(stream);
             if touched.is_empty() && stored.is_some_and(|stored| stored.holds(seal)) {
                 return 0;
             }
             let old_checksums = stored.map_or(&[][..], |stored| &stored.checksums);
-            let old_len = self.commits.streams.length(stream) as usize;
+            let old_len = self.streams.length(stream) as usize;
             blocks::guess_changed_bytes(old_checksums, old_len, bytes) + bytes.len() / CHECKED_PER_WRITTEN
         };
-        let new_layer_bytes = if save.omits_layers { 0 } else { self.arena.unsaved_bytes() };
+        let new_layer_bytes = if save.omits_layers { 0 } else { arena.unsaved_bytes() };
         let bytes = new_layer_bytes + save.regions.iter().map(cut_bytes).sum::<usize>();
-        self.links.agent.iter().for_each(|agent| agent.post.show_cut_bytes(occasion == Occasion::Cheap, bytes as u64));
+        self.agent.iter().for_each(|agent| agent.post.show_cut_bytes(occasion == Occasion::Cheap, bytes as u64));
         let now = Instant::now();
-        self.commits.forecasts.0[occasion as usize] = now + FORECAST_INTERVAL.max(RUN_PER_FORECAST * (now - began));
+        self.forecasts.0[occasion as usize] = now + FORECAST_INTERVAL.max(RUN_PER_FORECAST * (now - began));
     }
 }

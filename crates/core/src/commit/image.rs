@@ -5,10 +5,9 @@ use serde::{Deserialize, Serialize};
 use super::by_stream::ByStream;
 use super::contents::Contents;
 use crate::hops::Routing;
-use crate::layer::Handles;
+use crate::layer::{Handles, Incomplete};
 use crate::memory::Seal;
 use crate::round::DirectShifts;
-use crate::wave::Unsent;
 use crate::{Error, Result};
 
 /// The version of an image, of layer records and of the journal.
@@ -51,20 +50,20 @@ impl Stored {
 pub(super) struct WorldImage {
     pub counters: Counters,
     pub regions: ByStream<Stored>,
-    pub unsent_waves: Vec<Unsent>,
+    pub incomplete_layers: Vec<Incomplete>,
     pub routing: Routing,
 }
 
 impl WorldImage {
     pub fn encode(&self) -> Vec<u8> {
-        let parts = (FORMAT_VERSION, &self.counters, &self.regions, &self.unsent_waves);
+        let parts = (FORMAT_VERSION, &self.counters, &self.regions, &self.incomplete_layers);
         postcard::to_stdvec(&parts).expect("plain numbers serialise")
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let malformed = |error: postcard::Error| Error::Malformed(format!("the commit does not decode: {error}"));
         let (version, rest) = postcard::take_from_bytes(bytes).map_err(malformed)?;
-        let (counters, regions, unsent_waves) = match version {
+        let (counters, regions, incomplete_layers) = match version {
             TYPED_VERSION..=FORMAT_VERSION => postcard::from_bytes(rest).map_err(malformed)?,
             UNTYPED_VERSION => {
                 let (counters, regions): (_, Vec<_>) = postcard::from_bytes(rest).map_err(malformed)?;
@@ -80,7 +79,7 @@ impl WorldImage {
             4 => Routing::Format4,
             _ => Routing::Current,
         };
-        Ok(Self { counters, regions, unsent_waves, routing })
+        Ok(Self { counters, regions, incomplete_layers, routing })
     }
 }
 

@@ -8,7 +8,6 @@ mod blocks;
 mod by_stream;
 mod contents;
 mod cut;
-pub(crate) mod drafts;
 mod forecast;
 mod image;
 mod inherit;
@@ -21,13 +20,14 @@ mod save;
 mod saved;
 mod spare;
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use hashferry_control::{Exposure, Resume, Welcome};
 
 use self::by_stream::ByStream;
 pub use self::contents::Untyped;
-pub(crate) use self::cut::Occasion;
+pub(crate) use self::cut::{Occasion, Onward, SafePoint};
 use self::forecast::Forecasts;
 use self::image::Stored;
 use self::peak::Peak;
@@ -36,6 +36,9 @@ use self::result::Publication;
 pub use self::save::Save;
 pub use self::saved::Saved;
 pub use self::spare::Spare;
+pub(crate) use self::spare::all_have_margin;
+use crate::agent::Agent;
+use crate::memory::Budget;
 
 const WORLD_STREAM: &str = "world";
 const LAYERS_STREAM: &str = "layers";
@@ -46,22 +49,24 @@ const REGION_PREFIX: &str = "region ";
 /// The region in which an engine that owns the job's safe points says what its work started from.
 ///
 /// A program with such an engine resumes from its top. So if a commit has this region, its journal waits until the engine
-/// [takes it up](Commits::take_up_journal), and a round before that discards it. The name is part of the commit format.
+/// [takes it up](crate::engine::take_up_journal), and a round before that discards it. The name is part of the commit format.
 pub const ORIGIN_REGION: &str = "propagator's circuit";
 
 /// Where this rank stands with its commits.
 pub struct Commits {
-    enabled: bool,
-    folder_is_kept: bool,
+    rank: u32,
+    size: u32,
+    budget: Budget,
+    agent: Option<Arc<Agent>>,
+    pub(crate) enabled: bool,
+    pub(crate) folder_is_kept: bool,
     pub(crate) every_rounds: Option<u64>,
     /// The round of the commit that this attempt started from.
     resumed_round: Option<u64>,
     is_resume_of_this_launch: bool,
     may_drop_journal: bool,
     /// The handle after those of that commit's layers.
-    end_of_restored_layers: u64,
-    /// The journal goes on from within an engine's work, which the program has yet to take up.
-    pub(crate) journal_awaits_engine: bool,
+    pub(crate) end_of_restored_layers: u64,
     /// That commit's spare work, and whether there is room to read it back.
     pub(crate) spare: Option<(Spare, bool)>,
     earlier_peak: Peak,
@@ -71,12 +76,12 @@ pub struct Commits {
     pub(crate) has_old_commit: bool,
     has_said_old_commit_stays: bool,
     /// The commit under way was not asked for by the solver.
-    is_saving_work: bool,
+    pub(crate) is_saving_work: bool,
     /// The regions of old ranks that the solver has read.
     inherited_names: Vec<String>,
     pub(crate) has_moved_layers: bool,
     has_reported_kept: bool,
-    rehearsal: Option<Rehearsal>,
+    pub(crate) rehearsal: Option<Rehearsal>,
     pub(crate) safe_point: u64,
     last_cut_round: u64,
     /// In this attempt, or 0.
@@ -104,9 +109,18 @@ pub struct Commits {
 
 impl Commits {
     /// Without a welcome there is no agent, and nothing is stored.
-    pub(crate) fn new(welcome: Option<&Welcome>) -> Self {
+    pub(crate) fn new(
+        (rank, size): (u32, u32),
+        budget: &Budget,
+        agent: Option<Arc<Agent>>,
+        welcome: Option<&Welcome>,
+    ) -> Self {
         let resume = welcome.and_then(|welcome| welcome.resume.as_ref());
         Self {
+            rank,
+            size,
+            budget: budget.clone(),
+            agent,
             enabled: welcome.is_some_and(|welcome| welcome.commits),
             folder_is_kept: welcome.is_some_and(|welcome| welcome.commits && welcome.folder_is_kept),
             every_rounds: welcome.and_then(|welcome| welcome.commit_every),
@@ -114,7 +128,6 @@ impl Commits {
             may_drop_journal: welcome.is_some_and(|welcome| welcome.may_drop_journal),
             is_resume_of_this_launch: welcome.is_some_and(|welcome| welcome.is_resume_of_this_launch),
             end_of_restored_layers: u64::MAX,
-            journal_awaits_engine: false,
             spare: None,
             earlier_peak: Peak::default(),
             safe_point: resume.map_or(0, |resume| resume.safe_point),
@@ -168,11 +181,6 @@ impl Commits {
     /// The spare work of the commit that this attempt started from, and whether there is room to read it back.
     pub fn spare_work(&self) -> Option<(Spare, bool)> {
         self.spare
-    }
-
-    /// Says that the engine is back at the work that the journal goes on from. See [`ORIGIN_REGION`].
-    pub fn take_up_journal(&mut self) {
-        self.journal_awaits_engine = false;
     }
 }
 

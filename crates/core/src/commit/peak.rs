@@ -2,8 +2,8 @@
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::PEAK_STREAM;
-use crate::{Result, World};
+use super::{Commits, PEAK_STREAM};
+use crate::Result;
 
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -13,10 +13,10 @@ pub(crate) struct Peak {
     pub private_bytes: u64,
 }
 
-impl World {
+impl Commits {
     /// Over this attempt, and over earlier ones of this launch up to their last commit.
     pub(crate) fn peak(&self) -> Result<Peak> {
-        let (earlier, now) = (self.commits.earlier_peak, self.budget.resident()?);
+        let (earlier, now) = (self.earlier_peak, self.budget.resident()?);
         Ok(Peak {
             resident_bytes: earlier.resident_bytes.max(now.peak_bytes).max(now.high_water_bytes),
             exact_bytes: earlier.exact_bytes.max(now.peak_bytes),
@@ -26,10 +26,10 @@ impl World {
 
     pub(super) fn restore_peak(&mut self) -> Result<()> {
         let mut peak = Peak::default();
-        if self.commits.is_resume_of_this_launch && self.commits.streams.length(PEAK_STREAM) > 0 {
+        if self.is_resume_of_this_launch && self.streams.length(PEAK_STREAM) > 0 {
             self.saved().read_stream(PEAK_STREAM, 0, peak.as_mut_bytes())?;
         }
-        self.commits.earlier_peak = peak;
+        self.earlier_peak = peak;
         Ok(())
     }
 }

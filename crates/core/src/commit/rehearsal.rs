@@ -6,8 +6,12 @@ use std::path::PathBuf;
 
 use hashferry_control::{REHEARSAL_STOP, env as names};
 
-use super::{Save, region_name};
-use crate::{Error, Result, World};
+use super::{Commits, Save, region_name};
+use crate::round::Rounds;
+use crate::{Error, Result};
+
+/// Gives the solver's place in words, if it has steps.
+pub(crate) type DescribePlace<'a> = &'a dyn Fn() -> Option<String>;
 
 pub(crate) struct Rehearsal {
     /// The safe points after which an attempt stops, or 0 to run straight through.
@@ -20,25 +24,23 @@ pub(crate) struct Rehearsal {
     folder: PathBuf,
 }
 
-impl World {
+impl Commits {
     /// Takes part in a rehearsal, if the environment says that this is one.
-    pub(crate) fn join_rehearsal(&mut self) -> Result<()> {
+    pub(crate) fn join_rehearsal(&mut self, first_round: u64) -> Result<()> {
         let Ok(setting) = std::env::var(names::REHEARSAL) else { return Ok(()) };
         let parsed = setting.split_once(' ').and_then(|(every, folder)| Some((every.parse().ok()?, folder)));
         let (every, folder) = parsed.ok_or_else(|| Error::Usage(format!("{} is malformed", names::REHEARSAL)))?;
         let folder = PathBuf::from(folder);
-        let trace =
-            OpenOptions::new().create(true).read(true).append(true).open(folder.join(self.rank().to_string()))?;
+        let trace = OpenOptions::new().create(true).read(true).append(true).open(folder.join(self.rank.to_string()))?;
         let resumed_line = BufReader::new(&trace).lines().last().transpose()?.unwrap_or_default();
-        self.commits.rehearsal =
-            Some(Rehearsal { every, passed: 0, first_round: self.round, resumed_line, trace, folder });
+        self.rehearsal = Some(Rehearsal { every, passed: 0, first_round, resumed_line, trace, folder });
         Ok(())
     }
 
     /// Writes a line for this safe point, with its place and the digest of each region. Returns whether to stop here.
-    pub(super) fn rehearse(&mut self, save: &Save<'_>) -> Result<bool> {
-        let Some(rehearsal) = self.commits.rehearsal.as_mut() else { return Ok(false) };
-        let (round, place) = (self.round, self.state.describe_place());
+    pub(super) fn rehearse(&mut self, rounds: &mut Rounds, save: &Save<'_>, place: DescribePlace<'_>) -> Result<bool> {
+        let Some(rehearsal) = self.rehearsal.as_mut() else { return Ok(false) };
+        let (round, place) = (rounds.round, place());
         let mut line = place.clone().unwrap_or_else(|| format!("after round {round}"));
         line.extend(save.digests().map(|(stream, digest)| format!("\t{:?} {digest:x}", region_name(stream))));
         let mut has_changed = [u8::from(line != rehearsal.resumed_line)];
@@ -46,30 +48,21 @@ impl World {
         rehearsal.passed += 1;
         let (passed, is_due) = (rehearsal.passed, (1..=rehearsal.passed).contains(&rehearsal.every));
         // Rounds that a journal repeats are committed already, so no cut can fall among them.
-        let is_due = is_due && round >= self.commits.last_cut_round;
+        let is_due = is_due && round >= self.last_cut_round;
         if !is_due || place.is_some() || round > rehearsal.first_round || !self.is_resumed() {
             return Ok(is_due);
         }
         // A resumed solver with its own safe points may pass some again before it does any work, and a clock that it
         // saves has changed by the first of them.
-        self.all_reduce(&mut has_changed, u8::max)?;
+        rounds.all_reduce(&mut has_changed, u8::max)?;
         Ok(has_changed != [0] && passed > 1)
     }
 
-    /// For a safe point that a resumed solver passes again. A rehearsal that stopped there would never get past it.
-    pub(crate) fn unrehearsed(&mut self, pass: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
-        let rehearsal = self.commits.rehearsal.take();
-        let outcome = pass(self);
-        self.commits.rehearsal = rehearsal;
-        outcome
-    }
-
-    /// Ends the process after a commit, so that all is forgotten that the commit lacks.
+    /// Tells `test-resume` that the job has only stopped.
     pub(super) fn stop_rehearsal(&mut self) -> Result<()> {
-        if let (0, Some(rehearsal)) = (self.rank(), &self.commits.rehearsal) {
+        if let (0, Some(rehearsal)) = (self.rank, &self.rehearsal) {
             File::create(rehearsal.folder.join(REHEARSAL_STOP))?;
         }
-        self.leave()?;
-        std::process::exit(0)
+        Ok(())
     }
 }

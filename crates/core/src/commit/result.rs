@@ -4,7 +4,7 @@ use hashferry_control::ToAgent;
 
 use super::blocks::Piece;
 use super::{Commits, RESULT_STREAM};
-use crate::{Result, World};
+use crate::Result;
 
 /// Where the newest result is.
 pub(super) enum Publication {
@@ -15,51 +15,39 @@ pub(super) enum Publication {
     Saved,
 }
 
-impl World {
-    /// Hands the job's result to the launcher. Call it on rank 0, after a [`commit`](Self::commit) that covers it.
-    ///
-    /// Later commits hold it, so a solver that resumes from one need not publish it again.
-    pub fn publish(&mut self, result: &[u8]) -> Result<()> {
-        // The commit that the solver is catching up with holds what it published here the first time.
-        let is_repeat =
-            self.state.is_rebuilding() || self.is_repeating_code_between_steps() || self.awaits_inherited_steps()?;
-        if is_repeat { Ok(()) } else { self.hand_over(result.to_vec()) }
-    }
-
+impl Commits {
     pub(crate) fn hand_over(&mut self, result: Vec<u8>) -> Result<()> {
-        let Some(agent) = &mut self.links.agent else { return Ok(()) };
+        let Some(agent) = &self.agent else { return Ok(()) };
         let message = ToAgent::Publish(result);
         agent.tell(&message, &[])?;
-        if let (ToAgent::Publish(result), true) = (message, self.commits.enabled) {
-            self.commits.publication = Publication::Unsaved(result);
+        if let (ToAgent::Publish(result), true) = (message, self.enabled) {
+            self.publication = Publication::Unsaved(result);
         }
         Ok(())
     }
 
     /// Call at the end. The agent may be another than the one that was given the result.
     pub(crate) fn publish_earlier_result(&mut self) -> Result<()> {
-        match self.commits.publication {
-            Publication::Earlier => self.publish_stored(None, self.commits.streams.length(RESULT_STREAM)),
+        match self.publication {
+            Publication::Earlier => self.publish_stored(None, self.streams.length(RESULT_STREAM)),
             Publication::Unsaved(_) | Publication::Saved => Ok(()),
         }
     }
 
     /// Call at the start, since the old ranks' state goes with the first cut.
     pub(super) fn publish_inherited_result(&mut self) -> Result<()> {
-        let first = self.commits.inherited.iter().flat_map(|(_, shares)| shares).find(|(rank, _)| *rank == 0);
+        let first = self.inherited.iter().flat_map(|(_, shares)| shares).find(|(rank, _)| *rank == 0);
         let stream = first.and_then(|(_, share)| share.streams.iter().find(|(name, _)| name == RESULT_STREAM));
         self.publish_stored(Some(0), stream.map_or(0, |(_, bytes)| *bytes))
     }
 
     fn publish_stored(&mut self, old_rank: Option<u32>, bytes: u64) -> Result<()> {
-        let Some(agent) = self.links.agent.as_mut().filter(|_| bytes > 0) else { return Ok(()) };
+        let Some(agent) = self.agent.as_ref().filter(|_| bytes > 0) else { return Ok(()) };
         let mut result = vec![0; bytes as usize];
         agent.read(old_rank, RESULT_STREAM, 0, &mut result)?;
         self.hand_over(result)
     }
-}
 
-impl Commits {
     /// The result that the image under way must write.
     pub(super) fn take_unsaved_result(&mut self) -> Option<Vec<u8>> {
         let Publication::Unsaved(result) = &mut self.publication else { return None };

@@ -6,17 +6,17 @@ use zerocopy::IntoBytes;
 use super::by_stream::ByStream;
 use super::contents::Contents;
 use super::image::Stored;
-use super::{region_name, region_stream};
+use super::{Commits, region_name, region_stream};
 use crate::error::require;
 use crate::memory::{Buffer, Plain};
-use crate::{Error, Result, World};
+use crate::{Error, Result};
 
-/// The regions of a commit: [this rank's](World::saved), or [an old rank's](World::inherited) after a resize.
+/// The regions of a commit: [this rank's](crate::World::saved), or [an old rank's](crate::World::inherited) after a resize.
 ///
 /// Read them before the first safe point. Later, only a region that [`Save::keep`](crate::Save::keep) would accept can
 /// be read. Reading a region as another type than it was saved with is an error.
 pub struct Saved<'w> {
-    pub(super) world: &'w mut World,
+    pub(super) commits: &'w mut Commits,
     pub(super) source: Source,
 }
 
@@ -46,7 +46,7 @@ impl Saved<'_> {
     /// An array that the commit may lack.
     pub fn array_or_empty<T: Plain>(&mut self, name: &str) -> Result<Buffer<T>> {
         let bytes = self.find(name, &Contents::array_of::<T>())?.unwrap_or(0);
-        let mut values = Buffer::zeroed(&self.world.budget, elements::<T>(name, bytes)? as usize)?;
+        let mut values = Buffer::zeroed(&self.commits.budget, elements::<T>(name, bytes)? as usize)?;
         self.read_stream(&region_stream(name), 0, values.as_mut_bytes())?;
         Ok(values)
     }
@@ -55,7 +55,7 @@ impl Saved<'_> {
     pub fn len<T: Plain>(&mut self, name: &str) -> Result<u64> {
         match self.find(name, &Contents::array_of::<T>())? {
             Some(bytes) => elements::<T>(name, bytes),
-            None if matches!(self.source, Source::Own) && !self.world.is_resumed() => Ok(0),
+            None if matches!(self.source, Source::Own) && !self.commits.is_resumed() => Ok(0),
             None => {
                 let names: Vec<_> = self.regions().iter().map(|(stream, _)| region_name(stream)).collect();
                 Err(Error::Usage(format!("the region {name:?} was never saved: the commit has {names:?}")))
@@ -90,18 +90,18 @@ impl Saved<'_> {
     fn value_bytes(&mut self, name: &str, wanted: &Contents) -> Result<Option<Buffer<u8>>> {
         let Some(len) = self.find(name, wanted)? else {
             if matches!(self.source, Source::Own) {
-                self.world.commits.missing_value = Some(name.to_owned());
+                self.commits.missing_value = Some(name.to_owned());
             }
             return Ok(None);
         };
-        let mut bytes = Buffer::zeroed(&self.world.budget, len as usize)?;
+        let mut bytes = Buffer::zeroed(&self.commits.budget, len as usize)?;
         self.read_stream(&region_stream(name), 0, &mut bytes)?;
         Ok(Some(bytes))
     }
 
     fn regions(&self) -> &[(String, Stored)] {
         match &self.source {
-            Source::Own => &self.world.commits.regions.0,
+            Source::Own => &self.commits.regions.0,
             Source::OldRank { regions, .. } => &regions.0,
             Source::Nothing => &[],
         }
@@ -109,7 +109,7 @@ impl Saved<'_> {
 
     /// The length in bytes of a region, once it is known that it may be read.
     fn find(&mut self, name: &str, wanted: &Contents) -> Result<Option<u64>> {
-        let (stream, commits) = (region_stream(name), &mut self.world.commits);
+        let (stream, commits) = (region_stream(name), &mut *self.commits);
         let (stored, streams) = match &mut self.source {
             Source::Own => (commits.regions.get_mut(&stream), &commits.streams),
             Source::OldRank { streams, regions, .. } => (regions.get_mut(&stream), &*streams),
@@ -127,7 +127,7 @@ impl Saved<'_> {
 
     /// All of one of the library's own streams.
     pub(super) fn whole_stream(&mut self, stream: &str, purpose: &'static str) -> Result<Buffer<u8>> {
-        let mut bytes = Buffer::named(&self.world.budget, purpose);
+        let mut bytes = Buffer::named(&self.commits.budget, purpose);
         bytes.set_len(self.stream_len(stream) as usize)?;
         self.read_stream(stream, 0, &mut bytes)?;
         Ok(bytes)
@@ -135,7 +135,7 @@ impl Saved<'_> {
 
     pub(super) fn stream_len(&self, stream: &str) -> u64 {
         match &self.source {
-            Source::Own => self.world.commits.streams.length(stream),
+            Source::Own => self.commits.streams.length(stream),
             Source::OldRank { streams, .. } => streams.length(stream),
             Source::Nothing => 0,
         }
@@ -143,11 +143,11 @@ impl Saved<'_> {
 
     pub(super) fn read_stream(&mut self, stream: &str, from: u64, into: &mut [u8]) -> Result<()> {
         let old_rank = if let Source::OldRank { rank, .. } = self.source { Some(rank) } else { None };
-        let (names, name) = (&mut self.world.commits.inherited_names, region_name(stream));
+        let (names, name) = (&mut self.commits.inherited_names, region_name(stream));
         if old_rank.is_some() && name != stream && !into.is_empty() && names.iter().all(|read| read != name) {
             names.push(name.to_owned());
         }
-        self.world.links.agent.as_mut().map_or(Ok(()), |agent| agent.read(old_rank, stream, from, into))
+        self.commits.agent.as_ref().map_or(Ok(()), |agent| agent.read(old_rank, stream, from, into))
     }
 }
 

@@ -5,7 +5,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Budget, Result, Save, World};
+use super::Commits;
+use crate::admission::Admission;
+use crate::round::Rounds;
+use crate::{Budget, Result, Save};
 
 const REGION: &str = "spare work";
 
@@ -20,7 +23,7 @@ const MARGIN_BYTES: u64 = 256 << 10;
 pub struct Spare {
     /// All that the rank had charged.
     used_bytes: u64,
-    /// The propagator's build is part of it too, and so are the layers.
+    /// The engine's build is part of it too, and so are the layers.
     pub has_build: bool,
 }
 
@@ -31,21 +34,21 @@ impl Spare {
     }
 }
 
-impl World {
+impl Commits {
     /// The commit's spare work, and whether every rank has room to read it back. All ranks must call it.
-    pub(super) fn weigh_spare_work(&mut self) -> Result<Option<(Spare, bool)>> {
+    pub(super) fn weigh_spare_work(
+        &mut self,
+        rounds: &mut Rounds,
+        admission: &Admission,
+    ) -> Result<Option<(Spare, bool)>> {
         let Some(spare) = self.saved().optional_value::<Spare>(REGION)? else { return Ok(None) };
-        Ok(Some((spare, self.all_have_margin_beside(spare.used_bytes)?)))
+        Ok(Some((spare, all_have_margin(rounds, admission, spare.used_bytes)?)))
     }
+}
 
-    /// Whether every rank has room to go on beside what it holds now. All ranks must call it.
-    pub(crate) fn all_have_margin(&mut self) -> Result<bool> {
-        self.all_have_margin_beside(self.budget.used_bytes().max(self.budget.resident()?.now_bytes))
-    }
-
-    fn all_have_margin_beside(&mut self, bytes: u64) -> Result<bool> {
-        let mut fits = [u8::from(bytes + bytes / MARGIN_PARTS + MARGIN_BYTES <= self.admission.room_bytes())];
-        self.all_reduce(&mut fits, u8::min)?;
-        Ok(fits == [1])
-    }
+/// Whether every rank has room to go on beside so many bytes. All ranks must call it.
+pub(crate) fn all_have_margin(rounds: &mut Rounds, admission: &Admission, bytes: u64) -> Result<bool> {
+    let mut fits = [u8::from(bytes + bytes / MARGIN_PARTS + MARGIN_BYTES <= admission.room_bytes())];
+    rounds.all_reduce(&mut fits, u8::min)?;
+    Ok(fits == [1])
 }

@@ -8,19 +8,22 @@ use super::list::EndList;
 use crate::limits::BLOCK;
 
 /// Room for two unpacked blocks. Clearing a new one would cost more than a small layer's whole replay.
-pub(crate) struct Blocks {
+pub struct Blocks {
     slots: [Block; 2],
     tags: [Block; 2],
 }
 
-impl Blocks {
-    pub fn new() -> Self {
+impl Default for Blocks {
+    #[inline]
+    fn default() -> Self {
         Self { slots: [[0; BLOCK]; 2], tags: [[0; BLOCK]; 2] }
     }
 }
 
+/// A place in a packed list of slots.
+///
 /// It unpacks one block ahead, so that the next block's values can be fetched while this one's are used.
-pub(crate) struct Cursor<'a> {
+pub struct Cursor<'a> {
     record: &'a [u8],
     pub(super) list: EndList,
     blocks: &'a mut Blocks,
@@ -77,4 +80,4 @@ impl<'a> Cursor<'a> {
     }
 }
 
-pub(crate) static NO_TAGS: Block = [0; BLOCK];
+pub(super) static NO_TAGS: Block = [0; BLOCK];

@@ -2,6 +2,7 @@
 
 use std::ops::{Deref, Range};
 
+use super::cursor::NO_TAGS;
 use crate::limits::{BLOCK, CACHED_BYTES};
 use crate::round::Value;
 use crate::vector::prefetch;
@@ -25,6 +26,12 @@ impl<'a> Entries<'a> {
     #[inline]
     pub(crate) fn new(slots: &'a [u32], tags: &'a [u32], first: usize) -> Self {
         Self { slots, tags, first, next: &[], was_announced: false }
+    }
+
+    /// A run of at most [`MAX_LEN`](Self::MAX_LEN) slots, without tags.
+    #[inline]
+    pub fn untagged(slots: &'a [u32]) -> Self {
+        Self::new(slots, &NO_TAGS[..slots.len()], 0)
     }
 
     /// The same entries with other tags, one for each.
@@ -152,7 +159,7 @@ fn prefetch_slots<T>(slots: &[u32], width: usize, values: &[T]) {
 
 /// See [`Entries::consecutive`].
 #[inline]
-pub(crate) fn consecutive(slots: &[u32]) -> Option<Range<usize>> {
+pub fn consecutive(slots: &[u32]) -> Option<Range<usize>> {
     let first = *slots.first()?;
     let end = first as usize + slots.len();
     let offset = |(slot, position): (&u32, u32)| slot.wrapping_sub(position) ^ first;

@@ -7,28 +7,32 @@ mod bits;
 mod block;
 mod cursor;
 mod entries;
+mod incomplete;
 mod list;
+mod noted;
 mod old_layers;
 mod record;
 mod replay;
 mod split;
 
-use std::ops::Range;
-
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use crate::round::{Rounds, Route};
+
 pub(crate) use self::arena::{Arena, Handles};
-pub(crate) use self::cursor::{Blocks, NO_TAGS};
+pub use self::cursor::{Blocks, Cursor};
 pub use self::entries::Entries;
-pub(crate) use self::entries::consecutive;
-pub(crate) use self::replay::ReplayScratch;
+pub use self::entries::consecutive;
+pub use self::incomplete::{Incomplete, IncompleteLayers, SharedIncomplete};
+pub use self::noted::{NotedReplay, Notes};
+pub(crate) use self::old_layers::OldLayers;
+use self::replay::ReplayScratch;
 pub use self::replay::{Replay, Suspended};
 pub use self::split::Home;
+use crate::Result;
 use crate::error::require;
 use crate::memory::Buffer;
-use crate::round::Route;
-use crate::{Result, World};
 
 /// A retained round's handle, which is the same on all ranks, after a restart too.
 ///
@@ -74,15 +78,6 @@ impl<'a> Ends<'a> {
     }
 }
 
-/// What a layer keeps for whoever replays it, beside its entries.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Notes<'a> {
-    /// Short lists, which are unpacked before each replay.
-    pub lists: &'a [&'a [u32]],
-    /// A long one, which is unpacked as it is used. It is kept only if one of the short ones has an entry.
-    pub extra_slots: &'a [u32],
-}
-
 /// A layer unpacked, to be narrowed, renumbered or joined with another, and retained again.
 #[derive(Debug)]
 pub struct OpenLayer {
@@ -99,9 +94,9 @@ pub struct OpenLayer {
 }
 
 impl OpenLayer {
-    fn new(world: &World) -> Self {
-        let list = || Buffer::named(&world.budget, "an opened layer");
-        let route = Route::new(world.rank(), &world.budget);
+    pub(crate) fn new(rounds: &Rounds) -> Self {
+        let list = || Buffer::named(&rounds.budget, "an opened layer");
+        let route = Route::new(rounds.rank(), &rounds.budget);
         Self { route, source_slots: list(), source_tags: list(), target_slots: list(), target_tags: list() }
     }
 
@@ -118,85 +113,74 @@ fn check_is_no_wave(layer: Layer, notes: &[Vec<u32>]) -> Result<()> {
     Ok(())
 }
 
-impl World {
-    /// Keeps a route, with the slots at its two ends. All ranks must call it, but it sends nothing.
-    ///
-    /// A rank with no part in the route stores nothing.
-    pub fn retain(&mut self, route: &Route, sources: Ends<'_>, targets: Ends<'_>) -> Result<Layer> {
-        self.retain_with_notes(route, sources, targets, Notes::default())
+/// A rank's retained layers, and the one that is being replayed.
+pub(crate) struct Layers {
+    size: u32,
+    pub arena: Arena,
+    pub incomplete: IncompleteLayers,
+    replay: ReplayScratch,
+}
+
+impl Layers {
+    pub(crate) fn new(rounds: &Rounds) -> Self {
+        let (arena, replay) = (Arena::new(&rounds.budget), ReplayScratch::new(rounds.rank(), &rounds.budget));
+        Self { size: rounds.size(), arena, incomplete: IncompleteLayers::default(), replay }
     }
 
-    /// Keeps a layer without entries, for a step that is known to send nothing. All ranks must call it.
-    pub fn retain_nothing(&mut self) -> Result<Layer> {
-        self.all_or_fail("a `retain`", |world| world.arena.append(|_| Ok(())))
+    /// The handle that the next one will get.
+    pub(crate) fn next(&self) -> Layer {
+        self.arena.handles().next()
     }
 
-    /// Like `retain`, with lists for whoever replays the layer.
-    pub(crate) fn retain_with_notes(
+    /// Those that are retained, oldest first.
+    pub(crate) fn live(&self) -> impl DoubleEndedIterator<Item = Layer> + use<> {
+        self.arena.handles().clone().into_live()
+    }
+
+    /// The entries that all ranks send in the layers from `first` on, which is the same at any P.
+    pub(crate) fn count_sources(&self, rounds: &mut Rounds, first: Layer) -> Result<u64> {
+        let (mut route, mut sources) = (Route::new(rounds.rank(), &rounds.budget), [0]);
+        for (_, bytes) in self.arena.records().filter(|(layer, _)| *layer >= first) {
+            record::read(bytes, rounds.size(), &mut route, &mut Vec::new())?;
+            sources[0] += route.sent() as u64;
+        }
+        rounds.all_reduce(&mut sources, u64::wrapping_add).map(|()| sources[0])
+    }
+
+    /// Keeps a route with the slots at its two ends, and with lists for whoever replays it.
+    pub(crate) fn retain(
         &mut self,
+        rounds: &mut Rounds,
         route: &Route,
         sources: Ends<'_>,
         targets: Ends<'_>,
         notes: Notes<'_>,
     ) -> Result<Layer> {
-        route.check_is_whole(self)?;
+        route.check_is_whole(rounds)?;
         sources.check(route.sent(), "sources")?;
         targets.check(route.arrived(), "targets")?;
         let is_empty = route.passes.is_empty() && notes.lists.iter().all(|note| note.is_empty());
-        let size = self.size();
-        self.links.note_choice(route.origin);
+        let size = self.size;
+        rounds.links.note_choice(route.origin);
         let write =
             |bytes: &mut _| if is_empty { Ok(()) } else { record::write(bytes, size, route, notes, sources, targets) };
-        self.all_or_fail("a `retain`", |world| world.arena.append(write))
+        rounds.all_or_fail("a `retain`", |_| self.arena.append(write))
     }
 
-    /// The layers that are retained, oldest first. A solver with steps may ask only where it may run a round.
-    pub fn layers(&self) -> impl DoubleEndedIterator<Item = Layer> + use<> {
-        self.state.note_listing(self.arena.handles().next());
-        self.arena.handles().clone().into_live()
-    }
-
-    /// Frees the layers before `layer`, in memory now and on disk at the next commit. All ranks must call it.
-    pub fn drop_layers_before(&mut self, layer: Layer) {
-        self.drop_layers(std::iter::once(0..layer.0));
-    }
-
-    /// Frees `layer` and all after it. All ranks must call it.
-    pub fn drop_layers_from(&mut self, layer: Layer) {
-        self.drop_layers(std::iter::once(layer.0..u64::MAX));
-    }
-
-    /// Frees the layers in some ascending ranges of handles.
-    pub(crate) fn drop_layers(&mut self, handles: impl IntoIterator<Item = Range<u64>>) {
-        // The commit holds the outcome of this drop, and the layers of later steps with it.
-        if !self.is_repeating_code_between_steps() {
-            self.arena.drop_ranges(handles);
-        }
-    }
-
-    /// Unpacks this rank's part of a layer.
-    pub fn open_layer(&self, layer: Layer) -> Result<OpenLayer> {
-        let mut open = OpenLayer::new(self);
-        self.open_layer_into(layer, &mut open)?;
-        Ok(open)
-    }
-
-    /// Like [`open_layer`](Self::open_layer), reusing the memory of one that was opened before.
-    pub fn open_layer_into(&self, layer: Layer, open: &mut OpenLayer) -> Result<()> {
-        self.state.note_look();
+    pub(crate) fn open(&self, layer: Layer, open: &mut OpenLayer) -> Result<()> {
         // Rounds count up from 0, so layers count down.
         open.route.origin = !layer.0;
         let mut notes = Vec::new();
-        open.unpack(self.arena.record(layer)?, self.size(), &mut notes)?;
+        open.unpack(self.arena.record(layer)?, self.size, &mut notes)?;
         check_is_no_wave(layer, &notes)
     }
 
-    /// Adds up what the retained layers hold: entries that cross, and the bytes for routing and for local lists.
-    pub(crate) fn measure_layers(&self) -> Result<(u64, u64, u64)> {
-        let mut route = Route::new(self.rank(), &self.budget);
+    /// Adds up what the retained layers hold: the bytes that cross in a replay, those for routing, and those of local lists.
+    pub(crate) fn measure(&self, rounds: &Rounds) -> Result<(u64, u64, u64)> {
+        let mut route = Route::new(rounds.rank(), &rounds.budget);
         let (mut crossing, mut record_bytes, mut local_bytes) = (0, 0, 0.0);
         for (_, bytes) in self.arena.records() {
-            let lists = record::read(bytes, self.size(), &mut route, &mut Vec::new())?;
+            let lists = record::read(bytes, self.size, &mut route, &mut Vec::new())?;
             let (crossing_here, local) = route.crossing_and_local();
             crossing += crossing_here as u64;
             record_bytes += bytes.len();
@@ -209,6 +193,7 @@ impl World {
         // The index, the framing and the unused end of the allocation are shared out in proportion.
         let local_share = (local_bytes / record_bytes.max(1) as f64).min(1.0);
         let local_bytes = (self.arena.allocated_bytes() as f64 * local_share) as u64;
-        Ok((crossing, self.arena.allocated_bytes() - local_bytes, local_bytes))
+        let traffic_bytes = crossing * self.replay.least_value_bytes.unwrap_or(0).max(8) as u64;
+        Ok((traffic_bytes, self.arena.allocated_bytes() - local_bytes, local_bytes))
     }
 }

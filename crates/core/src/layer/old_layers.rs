@@ -3,32 +3,37 @@
 use super::arena::FRAMING_BYTES;
 use super::record::malformed;
 use super::{Handles, Layer};
-use crate::memory::Buffer;
-use crate::{Result, World};
+use crate::Result;
+use crate::memory::{Budget, Buffer};
 
 /// The agent reads and checks a whole block of its store for any part of one.
 const READ_AHEAD_BYTES: usize = 128 << 10;
 
+/// Fills a slice from the old arena, given where to start.
+type ReadArena<'a> = &'a mut dyn FnMut(u64, &mut [u8]) -> Result<()>;
+
 /// The layers of the old rank with this rank's number. They are none if there was no such rank.
-pub(super) struct OldLayers {
+pub(crate) struct OldLayers<'a> {
+    /// The old P.
+    pub size: u32,
     pub handles: Handles,
     /// Bytes of the old arena, of which those from `used` on have yet to be handed out.
     window: Buffer<u8>,
     used: usize,
     unread: std::ops::Range<u64>,
     last_handle: u64,
+    read: ReadArena<'a>,
 }
 
-impl OldLayers {
-    pub fn open(world: &mut World) -> Result<Self> {
-        let (handles, bytes) = world.inherited_layers()?;
-        let window = Buffer::named(world.budget(), "an old layer");
-        Ok(Self { last_handle: handles.before_first(), handles, window, used: 0, unread: 0..bytes })
+impl<'a> OldLayers<'a> {
+    pub fn new(budget: &Budget, size: u32, handles: Handles, bytes: u64, read: ReadArena<'a>) -> Self {
+        let window = Buffer::named(budget, "an old layer");
+        Self { size, last_handle: handles.before_first(), handles, window, used: 0, unread: 0..bytes, read }
     }
 
     /// The record of a layer, which may be empty. Ask for every layer, in order.
-    pub fn record(&mut self, world: &mut World, layer: Layer) -> Result<&[u8]> {
-        let ahead = self.look_ahead(world, FRAMING_BYTES)?;
+    pub fn record(&mut self, layer: Layer) -> Result<&[u8]> {
+        let ahead = self.look_ahead(FRAMING_BYTES)?;
         if ahead.is_empty() {
             return Ok(&[]);
         }
@@ -38,7 +43,7 @@ impl OldLayers {
         if handle > layer.0 {
             return Ok(&[]);
         }
-        if handle < layer.0 || self.look_ahead(world, end)?.len() < end {
+        if handle < layer.0 || self.look_ahead(end)?.len() < end {
             return Err(malformed());
         }
         (self.last_handle, self.used) = (handle, self.used + end);
@@ -46,13 +51,13 @@ impl OldLayers {
     }
 
     /// The next bytes: at least so many, unless the arena ends first.
-    fn look_ahead(&mut self, world: &mut World, bytes: usize) -> Result<&[u8]> {
+    fn look_ahead(&mut self, bytes: usize) -> Result<&[u8]> {
         let held = self.window.len() - self.used;
         if held < bytes && !self.unread.is_empty() {
             let more = (self.unread.end - self.unread.start).min((bytes - held).max(READ_AHEAD_BYTES) as u64);
             self.window.copy_within(std::mem::take(&mut self.used).., 0);
             self.window.truncate(held);
-            world.read_inherited_layers(self.unread.start, self.window.extend_by(more as usize)?)?;
+            (self.read)(self.unread.start, self.window.extend_by(more as usize)?)?;
             self.unread.start += more;
         }
         Ok(&self.window[self.used..])

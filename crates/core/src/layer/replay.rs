@@ -7,12 +7,13 @@ use zerocopy::IntoBytes;
 
 use super::cursor::{Blocks, Cursor};
 use super::list::EndList;
-use super::{Entries, Layer, record};
+use super::noted::Visitor;
+use super::{Entries, Layer, Layers, record};
+use crate::Result;
 use crate::error::require;
 use crate::limits::BLOCK;
 use crate::memory::{Budget, Reservation};
-use crate::round::{Direction, Route, Value, ValueKind};
-use crate::{Result, World};
+use crate::round::{Direction, Rounds, Route, Value, ValueKind};
 
 /// The layer that is being replayed, unpacked as far as it needs to be.
 pub(crate) struct ReplayScratch {
@@ -31,7 +32,7 @@ impl ReplayScratch {
             route: Route::new(rank, budget),
             notes: Vec::new(),
             notes_charge: budget.empty("a wave's held writes"),
-            blocks: [Blocks::new(), Blocks::new()],
+            blocks: [Blocks::default(), Blocks::default()],
             least_value_bytes: None,
         }
     }
@@ -40,7 +41,8 @@ impl ReplayScratch {
 /// A replay whose values have been gathered and are on their way. Do local work, then call [`finish`](Self::finish).
 #[must_use = "partners wait until the replay is finished"]
 pub struct Replay<'w, V> {
-    world: &'w mut World,
+    layers: &'w mut Layers,
+    rounds: &'w mut Rounds,
     unfinished: Unfinished,
     value: PhantomData<V>,
 }
@@ -55,13 +57,12 @@ pub struct Suspended<V> {
 }
 
 impl<V> Suspended<V> {
-    /// Takes the replay up again, on the world that began it and has done nothing since.
-    pub fn resume(self, world: &mut World) -> Result<Replay<'_, V>> {
+    pub(crate) fn take_up<'w>(self, layers: &'w mut Layers, rounds: &'w mut Rounds) -> Result<Replay<'w, V>> {
         require!(
-            self.position == (world.round, world.links.exchanges),
+            self.position == (rounds.round, rounds.links.exchanges),
             "the world was used before its replay was finished"
         );
-        Ok(Replay { world, unfinished: self.unfinished, value: PhantomData })
+        Ok(Replay { layers, rounds, unfinished: self.unfinished, value: PhantomData })
     }
 }
 
@@ -74,49 +75,29 @@ struct Unfinished {
     targets_from: usize,
 }
 
-impl World {
-    /// Starts to replay a layer with one value for each entry. All ranks must call it.
-    ///
-    /// `gather` fills in the values at the sending end, a run at a time, and has seen all of them when this returns.
-    /// Only ranks that share entries exchange anything.
-    pub fn begin<V: Value>(
-        &mut self,
-        layer: Layer,
-        direction: Direction,
-        gather: impl FnMut(Entries<'_>, &mut [V]),
-    ) -> Result<Replay<'_, V>> {
-        self.begin_wide(layer, direction, 1, gather)
-    }
-
-    /// Like [`begin`](Self::begin), with `width` values for each entry.
-    pub fn begin_wide<V: Value>(
-        &mut self,
-        layer: Layer,
-        direction: Direction,
-        width: usize,
-        mut gather: impl FnMut(Entries<'_>, &mut [V]),
-    ) -> Result<Replay<'_, V>> {
-        let replay = self.prepare_replay::<V>(layer, direction, width)?;
-        super::check_is_no_wave(layer, replay.notes())?;
-        replay.gather(&mut |entries, values, _| gather(entries, values))
-    }
-
+impl Layers {
     /// Unpacks a layer's route and notes.
-    pub(crate) fn prepare_replay<V: Value>(
-        &mut self,
+    pub(crate) fn prepare_replay<'w, V: Value>(
+        &'w mut self,
+        rounds: &'w mut Rounds,
         layer: Layer,
         direction: Direction,
         width: usize,
-    ) -> Result<Replay<'_, V>> {
-        let unfinished = self.unpack(layer, direction, ValueKind::of::<V>(width), width)?;
-        self.expect_same_type::<V>();
-        Ok(Replay { world: self, unfinished, value: PhantomData })
+    ) -> Result<Replay<'w, V>> {
+        let unfinished = self.unpack(rounds, layer, direction, ValueKind::of::<V>(width), width)?;
+        rounds.expect_same_type::<V>();
+        Ok(Replay { layers: self, rounds, unfinished, value: PhantomData })
     }
 
-    fn unpack(&mut self, layer: Layer, direction: Direction, kind: ValueKind, width: usize) -> Result<Unfinished> {
-        require!(width > 0, "a value needs a width of at least 1");
-        self.arena.check_has(layer).inspect_err(|_| self.state.note_look())?;
-        let (round, size) = (self.next_round()?, self.size());
+    fn unpack(
+        &mut self,
+        rounds: &mut Rounds,
+        layer: Layer,
+        direction: Direction,
+        kind: ValueKind,
+        width: usize,
+    ) -> Result<Unfinished> {
+        let (round, size) = (rounds.next_round()?, rounds.size());
         let ReplayScratch { route, notes, notes_charge, least_value_bytes, .. } = &mut self.replay;
         self.arena.go_to(layer);
         let lists = record::read(self.arena.record(layer)?, size, route, notes)?;
@@ -125,7 +106,7 @@ impl World {
             notes_charge.resize(notes_bytes)?;
         }
         *least_value_bytes = Some(kind.bytes.min(least_value_bytes.unwrap_or(usize::MAX)));
-        self.mover.prepare(route, direction, kind, round, layer.0)?;
+        rounds.mover.prepare(route, direction, kind, round, layer.0)?;
         Ok(Unfinished {
             layer,
             lists,
@@ -135,8 +116,6 @@ impl World {
     }
 }
 
-type Visitor<'a, V> = &'a mut dyn FnMut(Entries<'_>, &mut [V], &[Vec<u32>]);
-
 impl<V: Value> Replay<'_, V> {
     /// Waits for the values, and hands them to `scatter` with the entries at the receiving end, in a fixed order.
     pub fn finish(mut self, mut scatter: impl FnMut(Entries<'_>, &[V])) -> Result<()> {
@@ -145,12 +124,18 @@ impl<V: Value> Replay<'_, V> {
 
     /// Ends the borrow of the world.
     pub fn suspend(self) -> Suspended<V> {
-        let position = (self.world.round, self.world.links.exchanges);
+        let position = (self.rounds.round, self.rounds.links.exchanges);
         Suspended { unfinished: self.unfinished, position, value: PhantomData }
     }
 
+    /// Starts the replay of a layer without notes.
+    pub(crate) fn begin(self, mut gather: impl FnMut(Entries<'_>, &mut [V])) -> Result<Self> {
+        super::check_is_no_wave(self.unfinished.layer, self.notes())?;
+        self.gather_in_order(false, &mut |entries, values, _| gather(entries, values))
+    }
+
     pub(crate) fn notes(&self) -> &[Vec<u32>] {
-        &self.world.replay.notes
+        &self.layers.replay.notes
     }
 
     pub(crate) fn targets(&self) -> usize {
@@ -159,21 +144,17 @@ impl<V: Value> Replay<'_, V> {
 
     /// The extra list, from its entry `first` on.
     pub(crate) fn extra_slots<'a>(&'a self, first: usize, blocks: &'a mut Blocks) -> Result<Cursor<'a>> {
-        let (record, list) = (self.world.arena.record(self.unfinished.layer)?, self.unfinished.lists[2]);
+        let (record, list) = (self.layers.arena.record(self.unfinished.layer)?, self.unfinished.lists[2]);
         let rest = list.blocks(record).nth(first / BLOCK).unwrap_or_default();
         let mut cursor = Cursor::new(record, rest, 0, blocks);
         cursor.take(first % BLOCK, |_, _| {});
         Ok(cursor)
     }
 
-    pub(crate) fn gather(self, gather: Visitor<'_, V>) -> Result<Self> {
-        self.gather_in_order(false, gather)
-    }
-
-    /// Like `gather`, with the targets from the last run to the first if `is_reversed`.
+    /// Sets the values on their way. It takes the targets from the last run to the first if `is_reversed`.
     pub(crate) fn gather_in_order(self, is_reversed: bool, gather: Visitor<'_, V>) -> Result<Self> {
         let Unfinished { layer, lists: [sources, targets, _], width, targets_from } = self.unfinished;
-        let World { arena, mover, links, replay, .. } = &mut *self.world;
+        let (Layers { arena, replay, .. }, Rounds { mover, links, .. }) = (&mut *self.layers, &mut *self.rounds);
         let ReplayScratch { route, notes, blocks: [blocks, _], .. } = replay;
         if route.passes.is_empty() {
             links.leave_round();
@@ -220,7 +201,7 @@ impl<V: Value> Replay<'_, V> {
 
     pub(crate) fn scatter(&mut self, scatter: Visitor<'_, V>) -> Result<()> {
         let Unfinished { layer, lists: [sources, targets, _], width, targets_from } = self.unfinished;
-        let World { arena, mover, links, replay, .. } = &mut *self.world;
+        let (Layers { arena, replay, .. }, Rounds { mover, links, .. }) = (&mut *self.layers, &mut *self.rounds);
         let ReplayScratch { route, notes, blocks: [source_blocks, target_blocks], .. } = replay;
         if route.passes.is_empty() {
             return Ok(());

@@ -200,10 +200,10 @@ impl Links {
         }))
     }
 
-    /// Tells the agent, if there is one, and returns its verdict in place of the error.
+    /// Tells the supervisor, if there is one, and returns its verdict in place of the error.
     pub fn fail(&mut self, error: Error) -> Error {
-        match &mut self.agent {
-            Some(agent) => agent.fail(error),
+        match &self.supervisor {
+            Some(supervisor) => supervisor.fail(error),
             None => error,
         }
     }

@@ -1,13 +1,10 @@
 //! The frames that arrived since the last cut, and those that a recovery has yet to feed to the solver.
 
-use crate::agent::Agent;
+use super::Supervisor;
 use crate::hops::Routing;
 use crate::limits::JOURNAL_CHUNK_BYTES;
 use crate::memory::{Budget, Buffer};
 use crate::{Error, Result};
-
-/// Where a commit keeps it.
-pub(crate) const JOURNAL_STREAM: &str = "journal";
 
 pub(crate) struct Journal {
     /// Frames that wait for the next cut. While replaying, the chunk that is being read.
@@ -85,7 +82,7 @@ impl Journal {
         if self.is_replaying { self.routing } else { Routing::Current }
     }
 
-    pub fn read(&mut self, agent: &mut Agent, mut into: &mut [u8]) -> Result<()> {
+    pub fn read(&mut self, supervisor: &dyn Supervisor, mut into: &mut [u8]) -> Result<()> {
         while !into.is_empty() {
             if self.position == self.bytes.len() {
                 let chunk = (self.unfetched.end - self.unfetched.start).min(JOURNAL_CHUNK_BYTES as u64);
@@ -93,7 +90,7 @@ impl Journal {
                     return Err(Error::Malformed("the journal ends in the middle of a round".to_owned()));
                 }
                 self.bytes.set_len(chunk as usize)?;
-                agent.read(None, JOURNAL_STREAM, self.unfetched.start, &mut self.bytes)?;
+                supervisor.read_journal(self.unfetched.start, &mut self.bytes)?;
                 (self.unfetched.start, self.position) = (self.unfetched.start + chunk, 0);
             }
             let count = into.len().min(self.bytes.len() - self.position);

@@ -36,9 +36,9 @@ impl Links {
     /// Takes the incoming frames from the journal. The partners have theirs, so nothing is sent.
     pub(super) fn replay(&mut self, outgoing: &[u8], incoming: &mut Buffer<u8>) -> Result<()> {
         let signature = self.signature(outgoing);
-        let agent = self.agent.as_mut().expect("only an agent hands out a journal");
+        let supervisor = self.supervisor.as_deref().expect("only a supervisor hands out a journal");
         let mut word = 0u64;
-        self.journal.read(agent, word.as_mut_bytes())?;
+        self.journal.read(supervisor, word.as_mut_bytes())?;
         if word != signature {
             return Err(Error::Usage(format!(
                 "rank {} is {}, and sends something else than before it was resumed; \
@@ -49,12 +49,12 @@ impl Links {
             )));
         }
         for transfer in &mut self.receives {
-            self.journal.read(agent, word.as_mut_bytes())?;
+            self.journal.read(supervisor, word.as_mut_bytes())?;
             if !transfer.sized {
                 transfer.place(word, incoming)?;
             }
             for piece in transfer.pieces.clone() {
-                self.journal.read(agent, &mut incoming[piece])?;
+                self.journal.read(supervisor, &mut incoming[piece])?;
             }
         }
         Ok(())

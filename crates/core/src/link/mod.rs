@@ -2,11 +2,13 @@
 
 mod core;
 mod exchange;
+mod failure;
 mod frame;
 mod journal;
 mod journaled;
 mod routed;
 mod shared;
+mod supervisor;
 mod trace;
 mod wait;
 
@@ -15,13 +17,14 @@ use std::sync::Arc;
 use hashferry_router::{Polling, Port, Routers};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::failure::Failure;
+pub(crate) use self::failure::all_or_fail;
 pub(crate) use self::frame::{Label, Purpose};
-pub(crate) use self::journal::{JOURNAL_STREAM, Journal};
+use self::journal::Journal;
 use self::routed::Routed;
 use self::shared::SharedMarks;
+pub(crate) use self::supervisor::Supervisor;
 use self::trace::Tracer;
-use crate::agent::Agent;
-use crate::failure::Failure;
 use crate::limits::{FRAME_STATE_BYTES, MAX_LANES, ROUTER_COPIES};
 use crate::memory::{Budget, Reservation};
 use crate::{Error, Result};
@@ -30,7 +33,7 @@ use crate::{Error, Result};
 pub(crate) struct Links {
     pub rank: u32,
     pub size: u32,
-    pub agent: Option<Agent>,
+    supervisor: Option<Arc<dyn Supervisor>>,
     pub journal: Journal,
     /// Only if the job is traced.
     pub tracer: Option<Box<Tracer>>,
@@ -39,9 +42,9 @@ pub(crate) struct Links {
     pub exchanges: u64,
     /// The round that has been counted, until it has moved all its data.
     unfinished_round: Option<u64>,
-    pub failure: Option<Failure>,
+    failure: Option<Failure>,
     port: Port,
-    /// In a job without an agent, the routers last as long as any rank.
+    /// In a job without a supervisor, the routers last as long as any rank.
     pub routers: Option<Arc<Routers>>,
     own_core: bool,
     polling: Polling,
@@ -58,18 +61,24 @@ pub(crate) struct Links {
     frame_state: Reservation,
     /// The frames have been set on their way.
     is_started: bool,
-    /// Counts progress, so that the agent can tell a slow wait from a stuck one.
+    /// Counts progress, so that the supervisor can tell a slow wait from a stuck one.
     steps: u64,
 }
 
 impl Links {
-    pub fn new((rank, size): (u32, u32), port: Port, own_core: bool, agent: Option<Agent>, budget: &Budget) -> Self {
+    pub fn new(
+        (rank, size): (u32, u32),
+        port: Port,
+        own_core: bool,
+        supervisor: Option<Arc<dyn Supervisor>>,
+        budget: &Budget,
+    ) -> Self {
         Self {
             rank,
             size,
             own_core,
             polling: Polling::default(),
-            agent,
+            supervisor,
             journal: Journal::new(budget),
             router_share: budget.empty("this rank's share of its router"),
             frame_state: budget.empty("a round's frames"),
@@ -108,6 +117,12 @@ impl Links {
         Ok(())
     }
 
+    pub fn show_round(&self, round: u64) {
+        if let Some(supervisor) = &self.supervisor {
+            supervisor.show_round(round);
+        }
+    }
+
     pub fn leave_round(&mut self) {
         self.unfinished_round = None;
     }
@@ -140,7 +155,7 @@ impl Links {
         self.router_share.lower_to(0);
     }
 
-    /// For when the agent has woken all ranks.
+    /// For when the supervisor has woken all ranks.
     pub fn return_to_own_core(&self) {
         if self.own_core {
             core::move_to(self.rank as usize);
@@ -154,9 +169,9 @@ impl Links {
 }
 
 impl Drop for Links {
-    /// An agent sees a rank go by itself, and knows better why.
+    /// A supervisor sees a rank go by itself, and knows better why.
     fn drop(&mut self) {
-        if self.agent.is_none() {
+        if self.supervisor.is_none() {
             self.port.leave();
         }
     }

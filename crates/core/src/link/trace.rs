@@ -1,6 +1,5 @@
 //! Noting when each exchange began and ended, under `--trace`.
 
-use hashferry_control::ToAgent;
 use hashferry_control::trace::{Exchange, ExchangeId, now_micros};
 
 use super::Links;
@@ -14,7 +13,7 @@ pub(crate) struct Tracer {
     next: ExchangeId,
     begin_micros: u64,
     posted_micros: Option<u64>,
-    /// Those that the agent has not been told of.
+    /// Those that the supervisor has not been told of.
     pub batch: Vec<Exchange>,
 }
 
@@ -53,7 +52,7 @@ impl Links {
 
     #[cold]
     pub(super) fn trace_end(&mut self) -> Result<()> {
-        let (Some(tracer), Some(agent)) = (&mut self.tracer, &mut self.agent) else { return Ok(()) };
+        let (Some(tracer), Some(supervisor)) = (&mut self.tracer, &self.supervisor) else { return Ok(()) };
         tracer.enter(self.label.round);
         let (id, end_micros) = (tracer.next, now_micros());
         let sent_bytes = self.sends.iter().map(|send| send.payload_bytes() as u64).sum();
@@ -63,7 +62,7 @@ impl Links {
             return Ok(());
         }
         if tracer.batch.len() >= TRACE_BATCH {
-            agent.tell(&ToAgent::Exchanges(std::mem::take(&mut tracer.batch)), &[])?;
+            supervisor.take_exchanges(std::mem::take(&mut tracer.batch))?;
         }
         let (begin_micros, posted_micros) = (tracer.begin_micros, tracer.posted_micros.unwrap_or(end_micros));
         let name = self.label.name().to_owned();

@@ -62,7 +62,7 @@ impl Links {
         let router = self.port.router_ring();
         if self.port.has_left(router) {
             let stopped = || Error::Aborted(format!("rank {}'s router has stopped", self.rank));
-            return Err(self.agent.as_mut().map_or_else(stopped, |agent| agent.verdict()));
+            return Err(self.supervisor.as_ref().map_or_else(stopped, |supervisor| supervisor.verdict()));
         }
         if let Some(partner) = patience.departed {
             return Err(self.lost(partner));
@@ -72,8 +72,8 @@ impl Links {
         drop(all_pending);
         if patience.departed.is_none() {
             self.show_wait(patience);
-            if let (false, Some(agent)) = (self.port.sleep(patience.armed, HOLD_CHECK), &mut self.agent) {
-                agent.check()?;
+            if let (false, Some(supervisor)) = (self.port.sleep(patience.armed, HOLD_CHECK), &self.supervisor) {
+                supervisor.check()?;
             }
             self.disarm(patience);
         }
@@ -84,8 +84,8 @@ impl Links {
         self.steps += 1;
         self.disarm(patience);
         self.polling.restart();
-        if let (true, Some(agent)) = (patience.shown, &self.agent) {
-            agent.post.show_wait(Wait::Busy, self.steps);
+        if let (true, Some(supervisor)) = (patience.shown, &self.supervisor) {
+            supervisor.show_wait(Wait::Busy, self.steps);
         }
     }
 
@@ -96,7 +96,7 @@ impl Links {
     }
 
     fn show_wait(&self, patience: &mut Patience) {
-        let Some(agent) = &self.agent else { return };
+        let Some(supervisor) = &self.supervisor else { return };
         let first = |transfers| pending(transfers).next().map(|one| one.partner);
         let wait = match (first(&self.receives), first(&self.sends)) {
             (Some(EVERYONE), _) => Wait::Everyone,
@@ -104,7 +104,7 @@ impl Links {
             (None, Some(partner)) => Wait::Send(partner),
             (None, None) => Wait::Busy,
         };
-        agent.post.show_wait(wait, self.steps);
+        supervisor.show_wait(wait, self.steps);
         patience.shown = true;
     }
 }

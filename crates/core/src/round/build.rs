@@ -8,13 +8,13 @@ use hashferry_router::{Grid, GridStage};
 use super::combine::Combiner;
 use super::frames::{Columns, Sequel, write_frames};
 use super::route::Lane;
-use super::{Arrivals, Combine, Records, RoundKind, Route, shift, sort};
+use super::{Arrivals, Combine, Records, RoundKind, Rounds, Route, shift, sort};
 use crate::error::require;
 use crate::hops::{Hops, Routing};
 use crate::limits::{AUTOMATIC_RADIX, GROUP_RANKS, MAX_RADIX, PASS_UNITS, quota_units, shift_radix, units};
 use crate::link::{Label, Purpose};
 use crate::memory::{Budget, Buffer};
-use crate::{Error, Result, World, owner};
+use crate::{Error, Result, owner};
 
 /// Buffers that rounds reuse.
 pub(crate) struct BuildScratch {
@@ -80,11 +80,8 @@ impl Plan {
 
 pub(super) type Receiver<'a> = &'a mut dyn FnMut(Arrivals<'_>) -> Result<()>;
 
-impl World {
-    /// Sends records to their owners, whoever those are. All ranks must call it.
-    ///
-    /// `receive` is called with the records that arrive here, a bounded share at a time.
-    pub fn open_round(
+impl Rounds {
+    pub(crate) fn open_round(
         &mut self,
         records: Records<'_>,
         combine: Combine,
@@ -110,10 +107,7 @@ impl World {
         }
     }
 
-    /// Sends records whose hashes are hashes of this rank XOR `shift`. All ranks must call it, with the same shift.
-    ///
-    /// Each rank exchanges one frame with each of its few possible partners, and waits for nobody else.
-    pub fn shift_round(
+    pub(crate) fn shift_round(
         &mut self,
         shift: u32,
         records: Records<'_>,
@@ -123,8 +117,7 @@ impl World {
         self.run_round(&plan, records, &mut receive)
     }
 
-    /// Runs a round of either kind.
-    pub fn round(
+    pub(crate) fn round(
         &mut self,
         kind: RoundKind,
         records: Records<'_>,

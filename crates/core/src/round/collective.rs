@@ -10,36 +10,32 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zerocopy::IntoBytes;
 
+use super::Rounds;
 use crate::error::require;
 use crate::limits::{GROUP_RANKS, REDUCING_RADIX, SMALL_COLLECTIVE_BYTES};
 use crate::link::{Label, Purpose};
 use crate::memory::Plain;
-use crate::{Error, Result, World};
+use crate::{Error, Result};
 
 pub(super) type Combiner<'a, T> = &'a dyn Fn(&mut [T], &[T]);
 
-impl World {
-    /// Combines all ranks' values, element by element, into rank 0's. All ranks must call it.
-    ///
-    /// The other ranks' values are left as partial results.
+impl Rounds {
     #[track_caller]
-    pub fn reduce<T: Plain>(&mut self, values: &mut [T], combine: impl Fn(T, T) -> T) -> Result<()> {
+    pub(crate) fn reduce<T: Plain>(&mut self, values: &mut [T], combine: impl Fn(T, T) -> T) -> Result<()> {
         self.links.trace_collective(self.round);
         self.expect_same_reduction(&combine);
-        self.all_or_fail("a reduction", |world| world.reduce_within(world.size(), values, &each_element(combine)))
+        self.all_or_fail("a reduction", |rounds| rounds.reduce_within(rounds.size(), values, &each_element(combine)))
     }
 
-    /// Gives every rank the values of rank `root`. All ranks must call it, with as many values.
-    pub fn broadcast<T: Plain>(&mut self, root: u32, values: &mut [T]) -> Result<()> {
+    pub(crate) fn broadcast<T: Plain>(&mut self, root: u32, values: &mut [T]) -> Result<()> {
         require!(root < self.size(), "there is no rank {root} among {}", self.size());
         self.links.trace_collective(self.round);
         self.expect_same_type::<T>();
         let bytes = values.as_mut_bytes();
-        self.all_or_fail("a broadcast", |world| world.broadcast_within(world.size(), root, size_of::<T>(), bytes))
+        self.all_or_fail("a broadcast", |rounds| rounds.broadcast_within(rounds.size(), root, size_of::<T>(), bytes))
     }
 
-    /// Gives every rank rank 0's value, whatever its size. All ranks must call it.
-    pub fn broadcast_value<T: Serialize + DeserializeOwned>(&mut self, value: &T) -> Result<T> {
+    pub(crate) fn broadcast_value<T: Serialize + DeserializeOwned>(&mut self, value: &T) -> Result<T> {
         let unfit = |error: postcard::Error| Error::Usage(format!("a value cannot be broadcast: {error}"));
         let mut bytes = postcard::to_stdvec(value).map_err(unfit)?;
         let mut length = [bytes.len()];
@@ -49,12 +45,10 @@ impl World {
         postcard::from_bytes(&bytes).map_err(unfit)
     }
 
-    /// Like [`reduce`](Self::reduce), and every rank gets the same bits. `combine` must be the same on all, so a
-    /// closure must be given at one place in the program. What it captures is not compared.
     #[track_caller]
-    pub fn all_reduce<T: Plain>(&mut self, values: &mut [T], combine: impl Fn(T, T) -> T) -> Result<()> {
+    pub(crate) fn all_reduce<T: Plain>(&mut self, values: &mut [T], combine: impl Fn(T, T) -> T) -> Result<()> {
         self.expect_same_reduction(&combine);
-        self.all_or_fail("a reduction", |world| world.reduce_for_all(values, &each_element(combine)))
+        self.all_or_fail("a reduction", |rounds| rounds.reduce_for_all(values, &each_element(combine)))
     }
 
     /// A function such as `f64::max` is known by its name. Closures and pointers share theirs, so the call's place counts.
@@ -88,9 +82,13 @@ impl World {
         self.broadcast_within(GROUP_RANKS, 0, size_of::<T>(), values.as_mut_bytes())
     }
 
-    /// Returns once every rank has called it.
-    pub fn barrier(&mut self) -> Result<()> {
+    pub(crate) fn barrier(&mut self) -> Result<()> {
         self.all_reduce::<u8>(&mut [], |mine, _| mine)
+    }
+
+    pub(crate) fn is_so_on_any_rank(&mut self, is_so: bool) -> Result<bool> {
+        let mut is_so = [u8::from(is_so)];
+        self.all_reduce(&mut is_so, u8::max).map(|()| is_so != [0])
     }
 
     /// Copies what rank `from` has in `sent` to `into` on rank `to`. Other ranks may call it, and do nothing.

@@ -9,11 +9,11 @@ use hashferry_router::GridStage;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::combine::Combiner;
-use super::{Combine, Records};
+use super::{Combine, Records, Rounds};
 use crate::hops::Routing;
 use crate::limits::{UNIT_BYTES, quota_units, units};
 use crate::memory::Buffer;
-use crate::{Result, World, owner};
+use crate::{Result, owner};
 
 /// Shares are counted in fractions of a unit, with this many bits.
 const SHARE_BITS: u32 = 16;
@@ -21,7 +21,7 @@ const SHARE_BITS: u32 = 16;
 /// However the turns fall, a relay or an owner gets no more than so many times its room, and one sender's records.
 const MOST_ROOMS: usize = 2;
 
-impl World {
+impl Rounds {
     /// Whether a pass of these records keeps to the quota. If they combine, the combiner must have found their twins.
     pub(super) fn is_within_quota(&mut self, records: &Records<'_>, combine: Combine) -> Result<bool> {
         let (quota, routing) = (quota_units(self.size()), self.links.journal.routing());

@@ -2,17 +2,13 @@
 
 use super::ballot::Ballot;
 use super::route::{Hop, Lane, Way};
-use super::{Direction, Route, ValueKind};
+use super::{Direction, Rounds, Route, ValueKind};
+use crate::Result;
 use crate::error::require;
 use crate::limits::MAX_LANES;
-use crate::{Result, World};
 
-impl World {
-    /// The route of the entries whose flags are not zero. All ranks must call it.
-    ///
-    /// Both ends of an entry must give it the same flag; [`backward`](Self::backward) or [`forward`](Self::forward)
-    /// carries flags from one end to the other. The owners' flags travel back, and any difference is an error.
-    pub fn keep(&mut self, route: &Route, sent_flags: &[u8], arrived_flags: &[u8]) -> Result<Route> {
+impl Rounds {
+    pub(crate) fn keep(&mut self, route: &Route, sent_flags: &[u8], arrived_flags: &[u8]) -> Result<Route> {
         route.check_is_whole(self)?;
         let (sent, arrived) = (route.sent(), route.arrived());
         require!(

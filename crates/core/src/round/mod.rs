@@ -19,16 +19,125 @@ mod shift;
 mod slices;
 mod sort;
 mod spread;
-mod timelines;
 mod value;
 
-pub(crate) use build::BuildScratch;
-pub use mover::Direction;
-pub(crate) use mover::Mover;
-pub use post::Post;
-pub use posted::PostedRoute;
-pub use records::{Arrivals, Combine, Records, RoundKind};
-pub use route::Route;
-pub(crate) use shift::DirectShifts;
-pub use value::Value;
-pub(crate) use value::ValueKind;
+use std::any::type_name;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use self::build::BuildScratch;
+pub use self::mover::Direction;
+pub(crate) use self::mover::Mover;
+pub use self::post::Post;
+pub use self::posted::PostedRoute;
+pub use self::records::{Arrivals, Combine, Records, RoundKind};
+pub use self::route::Route;
+pub(crate) use self::shift::DirectShifts;
+pub use self::value::Value;
+pub(crate) use self::value::ValueKind;
+use crate::Result;
+use crate::hops::Routing;
+use crate::limits::AUTOMATIC_RADIX;
+use crate::link::{self, Links};
+use crate::memory::Budget;
+
+/// A rank's rounds and collectives: their count, the choices that shape their routes, and the buffers that they reuse.
+///
+/// `World` documents the calls that it hands on to this.
+pub(crate) struct Rounds {
+    pub links: Links,
+    pub budget: Budget,
+    /// The number of the last one.
+    pub round: u64,
+    pub radix: u32,
+    pub direct_shifts: DirectShifts,
+    pub mover: Mover,
+    build: BuildScratch,
+    /// The last round of the journal that this attempt resumed from.
+    journal_end: u64,
+    /// That journal goes on from within an engine's work, which the program has yet to take up.
+    pub journal_awaits_engine: bool,
+    /// It runs as this attempt's first round begins.
+    at_first: Option<Box<dyn FnOnce() + Send + Sync>>,
+}
+
+impl Rounds {
+    pub fn new(links: Links, budget: &Budget, at_first: impl FnOnce() + Send + Sync + 'static) -> Self {
+        Self {
+            links,
+            budget: budget.clone(),
+            round: 0,
+            radix: AUTOMATIC_RADIX,
+            direct_shifts: DirectShifts::default(),
+            mover: Mover::new(budget),
+            build: BuildScratch::new(budget),
+            journal_end: 0,
+            journal_awaits_engine: false,
+            at_first: Some(Box::new(at_first)),
+        }
+    }
+
+    #[inline]
+    pub fn rank(&self) -> u32 {
+        self.links.rank
+    }
+
+    #[inline]
+    pub fn size(&self) -> u32 {
+        self.links.size
+    }
+
+    /// Counts a round, which is unfinished until the links [leave](Links::leave_round) it.
+    pub fn next_round(&mut self) -> Result<u64> {
+        // A program whose engine owns the safe points runs from its top, so a round of its own need not be the journal's next.
+        if std::mem::take(&mut self.journal_awaits_engine) {
+            self.discard_journal();
+        }
+        self.links.enter_round(self.round + 1)?;
+        if let Some(at_first) = self.at_first.take() {
+            at_first();
+        }
+        self.round += 1;
+        self.links.show_round(self.round);
+        Ok(self.round)
+    }
+
+    /// The rounds up to `last` will take their frames from the stored journal.
+    pub fn replay_journal(&mut self, stored_bytes: u64, routing: Routing, last: u64) {
+        self.links.journal.replay(stored_bytes, routing);
+        self.journal_end = last;
+    }
+
+    /// Goes on from the image in another way than the journal recorded. All ranks must call it.
+    pub fn discard_journal(&mut self) {
+        self.links.journal.discard();
+        // No cut is made before the last one's round.
+        self.round = self.round.max(self.journal_end);
+    }
+
+    pub fn use_radix(&mut self, radix: u32) {
+        self.links.note_choice(radix.into());
+        self.radix = radix;
+    }
+
+    pub fn expect_alike(&mut self, description: &[u8]) {
+        self.links.note_choice(xxh3_64(description));
+    }
+
+    /// Sizes alone cannot tell an integer from a float.
+    pub fn expect_same_type<T>(&mut self) {
+        self.expect_alike(type_name::<T>().as_bytes());
+    }
+
+    pub fn release_scratch(&mut self) {
+        // This makes a suspended replay fail, in place of finding its values gone.
+        self.links.exchanges += 1;
+        self.links.release_router_share();
+        self.build = BuildScratch::new(&self.budget);
+        self.mover = Mover::new(&self.budget);
+    }
+
+    pub fn all_or_fail<T>(&mut self, what: &'static str, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        link::all_or_fail(self, |rounds| &mut rounds.links, what, work)
+    }
+}

@@ -10,11 +10,11 @@ use zerocopy::IntoBytes;
 use super::route::{Hop, Lane, Pass};
 use super::segments::{self, FrameWriter, News};
 use super::sort::Lanes;
-use super::{Route, Value, ValueKind, early};
+use super::{Rounds, Route, Value, ValueKind, early};
+use crate::Result;
 use crate::error::require;
 use crate::link::{Label, Links, Purpose};
 use crate::memory::{Budget, Buffer};
-use crate::{Result, World};
 
 /// Which way values travel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -374,10 +374,8 @@ pub(super) fn each_remote(
     }
 }
 
-impl World {
-    /// Sends `width` values for each record that this rank sent, and sets `arrived` to those of the records that
-    /// arrived here. All ranks must call it.
-    pub fn forward<V: Value>(
+impl Rounds {
+    pub(crate) fn forward<V: Value>(
         &mut self,
         route: &Route,
         width: usize,
@@ -391,9 +389,7 @@ impl World {
         self.move_along(route, (Direction::Forward, kind, round), sent.as_bytes(), arrived.as_mut_bytes())
     }
 
-    /// Replies with `width` values for each record that arrived here, and sets `answers` to the replies to the
-    /// records that this rank sent. All ranks must call it.
-    pub fn backward<V: Value>(
+    pub(crate) fn backward<V: Value>(
         &mut self,
         route: &Route,
         width: usize,

@@ -6,40 +6,26 @@
 
 use hashferry_router::wire::{MAX_NUMBER_BYTES, take_number};
 
-use super::Mover;
 use super::late::{self, Windows};
 use super::route::Lane;
 use super::segments::{Arrived, Carrier, FrameWriter, News, malformed};
+use super::{Mover, Rounds};
 use crate::error::require;
 use crate::limits::{MAX_POST_BYTES, post_quota_bytes, post_window_bytes};
 use crate::link::{Label, Purpose};
-use crate::{Buffer, Plain, Result, World};
+use crate::{Buffer, Plain, Result};
 
-/// A [post](World::post) whose lanes are being written. Nothing is sent if it is dropped.
+/// A [post](crate::World::post) whose lanes are being written. Nothing is sent if it is dropped.
 #[must_use = "the other ranks wait until it is sent"]
 pub struct Post<'a> {
-    world: &'a mut World,
+    rounds: &'a mut Rounds,
     frame_bytes: usize,
     /// The late lanes, with their sizes as counts. They follow the frame in this order, and then the lane that stays.
     late: Vec<Lane>,
 }
 
-impl World {
-    /// Starts a round in which this rank has `sizes[r]` bytes for each rank `r`, itself included. All ranks must call it.
-    ///
-    /// Each size is replaced by the offset of its lane in [`Post::frame`]. Send much data in several posts of up to a
-    /// few MB, and say with `has_more` that another follows. However skewed the lanes, a rank then holds no more than a
-    /// few times the largest post, and 512 bytes for each rank.
-    ///
-    /// ```
-    /// # hashferry::local::run(3, |world| {
-    /// let (rank, mut lanes) = (world.rank(), vec![1; world.size() as usize]);
-    /// let mut post = world.post(&mut lanes, false)?;
-    /// lanes.iter().for_each(|&offset| post.frame()[offset as usize] = rank as u8);
-    /// post.send(|source, bytes| Ok(assert_eq!(bytes, [source as u8])))
-    /// # }).unwrap();
-    /// ```
-    pub fn post(&mut self, sizes: &mut [u32], has_more: bool) -> Result<Post<'_>> {
+impl Rounds {
+    pub(crate) fn post(&mut self, sizes: &mut [u32], has_more: bool) -> Result<Post<'_>> {
         let (rank, size) = (self.rank(), self.size());
         require!(
             sizes.len() == size as usize,
@@ -76,7 +62,7 @@ impl World {
             sizes[lane.rank as usize] = outgoing.len() as u32;
             outgoing.extend_by(lane.count)?;
         }
-        Ok(Post { world: self, frame_bytes, late })
+        Ok(Post { rounds: self, frame_bytes, late })
     }
 
     /// Frees the memory of posts that none has used since the last call.
@@ -102,7 +88,7 @@ impl World {
 impl Post<'_> {
     /// The buffer that holds the lanes, at any alignment. Write every byte of each lane, and none between them.
     pub fn frame(&mut self) -> &mut [u8] {
-        &mut self.world.mover.outgoing
+        &mut self.rounds.mover.outgoing
     }
 
     /// Like [`send`](Self::send), but the lanes land in memory that the caller has to spare, which is left empty.
@@ -111,9 +97,9 @@ impl Post<'_> {
         room: &mut Buffer<T>,
         receive: impl FnMut(u32, &[u8]) -> Result<()>,
     ) -> Result<bool> {
-        self.world.mover.incoming.trade(room);
+        self.rounds.mover.incoming.trade(room);
         let has_more = self.deliver(receive).map(|news| news.has_more_passes != 0);
-        self.world.mover.incoming.trade(room);
+        self.rounds.mover.incoming.trade(room);
         has_more
     }
 
@@ -131,9 +117,9 @@ impl Post<'_> {
     }
 
     fn deliver(&mut self, mut receive: impl FnMut(u32, &[u8]) -> Result<()>) -> Result<News> {
-        let (world, frame_bytes, mut late) = (&mut *self.world, self.frame_bytes, std::mem::take(&mut self.late));
-        let label = Label::new(world.next_round()?, Purpose::Post, 0, 0);
-        let World { links, mover: Mover { outgoing, incoming, ahead, behind, .. }, .. } = world;
+        let (rounds, frame_bytes, mut late) = (&mut *self.rounds, self.frame_bytes, std::mem::take(&mut self.late));
+        let label = Label::new(rounds.next_round()?, Purpose::Post, 0, 0);
+        let Rounds { links, mover: Mover { outgoing, incoming, ahead, behind, .. }, .. } = rounds;
         let (rank, carrier) = (links.rank, Carrier::of_posts(links.size));
         let (frame, rest) = outgoing.split_at(frame_bytes);
         let (late_bytes, mut staying) = rest.split_at(late.iter().map(|lane| lane.count).sum());

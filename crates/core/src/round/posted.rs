@@ -1,10 +1,10 @@
 //! A route for entries that travel in posts, beside other bytes. Values then follow it in one hop.
 
-use super::Route;
 use super::ballot::Ballot;
 use super::route::Lane;
+use super::{Rounds, Route};
+use crate::Result;
 use crate::limits::{MAX_RADIX, PASS_UNITS};
-use crate::{Result, World};
 
 /// A route that gains a pass with each post.
 pub struct PostedRoute {
@@ -20,12 +20,11 @@ impl PostedRoute {
     /// The most entries that a rank sends in a pass.
     pub const PASS_ENTRIES: usize = PASS_UNITS;
 
-    /// An empty route, whose first pass is the next post.
-    pub fn new(world: &World) -> Self {
-        let mut route = Route::new(world.rank(), &world.budget);
-        route.origin = world.round + 1;
-        let ballot = Ballot::new(&world.links);
-        Self { route, size: world.size(), ballot, outbound: Vec::new(), inbound: Vec::new() }
+    pub(crate) fn after(rounds: &Rounds) -> Self {
+        let mut route = Route::new(rounds.rank(), &rounds.budget);
+        route.origin = rounds.round + 1;
+        let ballot = Ballot::new(&rounds.links);
+        Self { route, size: rounds.size(), ballot, outbound: Vec::new(), inbound: Vec::new() }
     }
 
     /// Starts a pass, given the rank that each entry goes to.
@@ -67,8 +66,7 @@ impl PostedRoute {
         self.inbound.extend((count > 0).then_some(Lane::new(source, count)));
     }
 
-    /// `most` is the largest [`vote`](Self::vote) of any rank.
-    pub fn end_pass(&mut self, world: &mut World, most: u32) -> Result<()> {
+    pub(crate) fn close_pass(&mut self, rounds: &mut Rounds, most: u32) -> Result<()> {
         let (outbound, inbound) = (std::mem::take(&mut self.outbound), std::mem::take(&mut self.inbound));
         if self.size <= MAX_RADIX {
             self.route.push_hop(&outbound, &inbound);
@@ -79,7 +77,7 @@ impl PostedRoute {
             let way = self.ballot.outcome(most, 1);
             self.route.claim_wide_hop(outbound.len(), way);
             // A job is counted before its first replay.
-            world.links.charge_for_frames(if way.spreads() == 0 { outbound.len() + inbound.len() } else { 0 })?;
+            rounds.links.charge_for_frames(if way.spreads() == 0 { outbound.len() + inbound.len() } else { 0 })?;
         }
         self.route.end_pass(outbound.iter().map(|lane| lane.count).sum(), self.size <= MAX_RADIX)
     }

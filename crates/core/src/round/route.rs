@@ -11,9 +11,9 @@ use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::sort;
+use super::{Rounds, sort};
 use crate::memory::{Budget, Reservation};
-use crate::{Error, Result, World};
+use crate::{Error, Result};
 
 /// The entries that go to one rank in a hop, or come from one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -172,9 +172,9 @@ impl Route {
     }
 
     /// A route that differs from those of the other ranks ends the job, as the failure that tore it would have.
-    pub(crate) fn check_is_whole(&self, world: &mut World) -> Result<()> {
+    pub(crate) fn check_is_whole(&self, rounds: &mut Rounds) -> Result<()> {
         let torn = || Error::Budget("the memory budget did not allow a route to be appended".to_owned());
-        if self.is_torn { world.all_or_fail("an `append`", |_| Err(torn())) } else { Ok(()) }
+        if self.is_torn { rounds.all_or_fail("an `append`", |_| Err(torn())) } else { Ok(()) }
     }
 
     /// The spreads of each pass that takes any. They are the same on all ranks.

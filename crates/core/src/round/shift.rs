@@ -69,7 +69,7 @@ mod tests {
             let arrived = local::run(size, |world| {
                 world.set_radix(radix)?;
                 // No shift of so small a job has these leading bits, so none gets a direct link.
-                world.direct_shifts.leading_bits = (1 << 20..).take(DIRECT_SHIFTS).collect();
+                world.rounds.direct_shifts.leading_bits = (1 << 20..).take(DIRECT_SHIFTS).collect();
                 let (rank, mut total) = (world.rank(), 0);
                 for shift in (0..12u32).map(|round| round.wrapping_mul(0x9E37_79B9)) {
                     let own = first_hash(rank, size)..first_hash(rank + 1, size);

@@ -7,11 +7,12 @@ use std::ops::Range;
 
 use zerocopy::IntoBytes;
 
+use super::Rounds;
 use super::collective::{Combiner, combine_parts};
+use crate::Result;
 use crate::limits::{GROUP_RANKS, MAX_SLICES, SMALL_COLLECTIVE_BYTES};
 use crate::link::{Label, Purpose};
 use crate::memory::Plain;
-use crate::{Result, World};
 
 /// A rank, and the bytes of the values that it holds.
 type Slice = (u32, Range<usize>);
@@ -51,7 +52,7 @@ fn overlaps(holders: impl Iterator<Item = Slice>, bytes: Range<usize>) -> impl I
     holders.map(overlap).filter(|(_, shared)| !shared.is_empty())
 }
 
-impl World {
+impl Rounds {
     pub(super) fn all_reduce_in_slices<T: Plain>(&mut self, values: &mut [T], combine: Combiner<'_, T>) -> Result<()> {
         let (rank, size, width) = (self.rank(), self.size(), size_of::<T>());
         let slices = size_of_val(values).div_ceil(SMALL_COLLECTIVE_BYTES).min(MAX_SLICES).min(values.len());

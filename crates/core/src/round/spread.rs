@@ -10,11 +10,11 @@ use super::build::{BuildScratch, Receiver};
 use super::late::{self, Windows};
 use super::route::Lane;
 use super::segments::{Arrived, Carrier, FrameWriter, News, malformed};
-use super::{Records, Route};
+use super::{Records, Rounds, Route};
 use crate::limits::{PASS_UNITS, UNIT_BYTES, WINDOW_UNITS, quota_units, units};
 use crate::link::Label;
 use crate::memory::Buffer;
-use crate::{Result, World, owner};
+use crate::{Result, owner};
 
 /// A pass's records, and where each owner's lie in the frame that is being written.
 struct Dealer<'a> {
@@ -170,7 +170,7 @@ fn admit(mut offers: Arrived<'_>, lanes: &mut Vec<Lane>) -> Result<(Vec<Lane>, u
     offers.expect_end().map(|()| (late, windows.count))
 }
 
-impl World {
+impl Rounds {
     pub(super) fn spread_round(&mut self, label: Label, mut rest: Records<'_>, receive: Receiver<'_>) -> Result<Route> {
         let (mut route, mut ballot) = (self.open_route(label), Ballot::new(&self.links));
         loop {

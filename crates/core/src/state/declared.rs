@@ -5,6 +5,7 @@ use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard, TryLockError, Tr
 
 use super::Part;
 use super::gate::{Access, Role};
+use super::part::add_part;
 use crate::error::require;
 use crate::memory::{Buffer, Plain};
 use crate::{Error, Result, World};
@@ -29,7 +30,7 @@ impl<P: Part> Declared<P> {
 
     pub(super) fn with_role(world: &mut World, name: &str, part: P, role: Role) -> Result<Self> {
         let held = Held::new(Access::new(name, world.state.gate.clone(), role, world.state.place.depth()), part);
-        world.add_part(held.clone()).map(|()| Self(held))
+        add_part(world, held.clone()).map(|()| Self(held))
     }
 }
 

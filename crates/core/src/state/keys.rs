@@ -10,6 +10,7 @@ use super::column::{Rows, retain_rows};
 use super::declared::{Held, Lent};
 use super::gate::{Access, Role};
 use super::moving::{Shape, cannot_move};
+use super::section::apart_from_steps;
 use super::{Cells, Column, Declared, Part, Source};
 use crate::error::require;
 use crate::limits::BLOCK;
@@ -232,7 +233,7 @@ impl Keys {
             })?;
             world.split_inherited_layers(&homes, kind_of)
         };
-        world.all_or_fail("the splitting of layers", |world| world.apart_from_steps(carry))
+        world.all_or_fail("the splitting of layers", |world| apart_from_steps(world, carry))
     }
 
     fn cells<T: Plain + Send + Sync>(&self, name: &str, fill: &[T]) -> Result<Cells<T>> {

@@ -30,7 +30,8 @@ pub use self::part::Part;
 use self::part::Parts;
 use self::place::Place;
 use self::rebuild::Rebuilds;
-pub use self::steps::{Digest, LoopEnd, Outcome, Single, digest_of_bytes};
+pub(crate) use self::section::finish_steps;
+pub use self::steps::{Digest, LoopEnd, Outcome, Single, digest_of_bytes, steps_after_check};
 pub use self::variable::{Kind, Replicated, Summand, Variable};
 use crate::Layer;
 

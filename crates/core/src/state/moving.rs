@@ -144,12 +144,3 @@ impl Shape {
         Ok(())
     }
 }
-
-impl World {
-    /// Whether the old ranks had steps, and the solver has yet to come to its first. It involves no other rank.
-    pub(crate) fn awaits_inherited_steps(&mut self) -> Result<bool> {
-        let old_rank =
-            self.inherited_ranks().first().copied().filter(|_| !self.state.is_used && !self.commits.is_under_way);
-        old_rank.map_or(Ok(false), |rank| self.inherited(rank)?.has(super::PLACE_REGION))
-    }
-}

@@ -4,9 +4,12 @@ use std::sync::{Arc, Weak};
 
 use super::declared::Held;
 use super::moving::{cannot_move, read_old_ranks};
+use super::resume::use_state;
+use super::section::apart_from_steps;
 use super::{PLACE_REGION, SEE_PORTING, State};
 use crate::error::require;
 use crate::memory::{Buffer, Plain};
+use crate::round::Rounds;
 use crate::{Error, Result, Save, Saved, World};
 
 /// Something that can be [declared](crate::Declared::new) as state.
@@ -122,48 +125,12 @@ impl Parts {
     }
 }
 
-impl World {
-    pub(super) fn add_part(&mut self, part: AnyPart) -> Result<()> {
-        self.use_state()?;
-        let (State { parts, place, expected_parts, .. }, name) = (&mut self.state, &part.access.name);
-        parts.forget_freed(place.depth())?;
-        require!(
-            name != PLACE_REGION && parts.live().all(|other| other.access.name != *name),
-            "{name:?} is declared twice"
-        );
-        let reading = match place.is_skipping() && expected_parts.contains(name) {
-            true => self.all_or_fail("reading the commit", |world| world.read_back(&part))?,
-            false => Reading::None,
-        };
-        let shared_digest = part.read()?.shared_digest();
-        shared_digest.into_iter().for_each(|digest| self.expect_shared(name, digest));
-        let origin = (name.clone(), part.access.depth);
-        self.state.parts.0.push(Entry {
-            part: Arc::downgrade(&part),
-            origin,
-            reading,
-            shared_digest,
-            sections_ended: 0,
-        });
-        Ok(())
-    }
-
-    fn read_back(&mut self, part: &AnyPart) -> Result<Reading> {
-        self.check_is_between_steps()?;
-        let (name, mut part) = (&part.access.name, part.write()?);
-        let outcome = self.set_refusal_apart(|world| match world.inherited_size() {
-            Some(_) => world.apart_from_steps(|world| part.inherit(name, world)),
-            None => part.restore(name, &mut world.saved()),
-        })?;
-        self.state.unread_parts.retain(|unread| outcome.is_err() || unread != name);
-        Ok(outcome.map_or_else(Reading::Misfit, |()| Reading::Done))
-    }
-
+impl State {
     /// Ends what a step has opened: no borrow is left, shared parts are compared, and scratch columns are as a resumed run
     /// would find them.
-    pub(super) fn close_parts(&mut self) -> Result<()> {
-        self.compare_shared_parts(Compared::AfterStep)?;
-        for held in self.state.gate.scratch().iter().filter_map(Weak::upgrade) {
+    pub(super) fn close_parts(&mut self, rounds: &mut Rounds) -> Result<()> {
+        self.compare_shared_parts(rounds, Compared::AfterStep)?;
+        for held in self.gate.scratch().iter().filter_map(Weak::upgrade) {
             let mut rows = held.write()?;
             if held.access.was_written.take() {
                 rows.fill_from(0);
@@ -173,9 +140,9 @@ impl World {
     }
 
     /// Compares those of the chosen parts that have changed. It fails if any part is borrowed.
-    pub(super) fn compare_shared_parts(&mut self, compared: Compared) -> Result<()> {
-        for index in 0..self.state.parts.0.len() {
-            let entry = &mut self.state.parts.0[index];
+    pub(super) fn compare_shared_parts(&mut self, rounds: &mut Rounds, compared: Compared) -> Result<()> {
+        for index in 0..self.parts.0.len() {
+            let entry = &mut self.parts.0[index];
             let Some(held) = entry.part.upgrade() else { continue };
             let part = held.write()?;
             let is_chosen = match compared {
@@ -192,7 +159,7 @@ impl World {
                 && let Some(digest) = part.shared_digest()
                 && entry.shared_digest.replace(digest) != Some(digest)
             {
-                self.expect_shared(&held.access.name, digest);
+                self.expect_shared(rounds, &held.access.name, digest);
             }
         }
         Ok(())
@@ -200,7 +167,7 @@ impl World {
 
     /// Checks that the solver has the parts of the commit. A build that starts again has yet to declare its own.
     pub(super) fn check_has_parts_of_commit(&mut self, restarts_build: bool) -> Result<()> {
-        let (parts, expected) = (&self.state.parts, std::mem::take(&mut self.state.expected_parts));
+        let (parts, expected) = (&self.parts, std::mem::take(&mut self.expected_parts));
         for (part, reading) in parts.0.iter().filter_map(|entry| Some((entry.part.upgrade()?, &entry.reading))) {
             match reading {
                 Reading::None => {
@@ -212,14 +179,39 @@ impl World {
             }
         }
         // One that has been freed since it was read is out of reach, as when a garbage collector comes sooner.
-        let Some(name) = self.state.unread_parts.first().filter(|_| !restarts_build) else { return Ok(()) };
+        let Some(name) = self.unread_parts.first().filter(|_| !restarts_build) else { return Ok(()) };
         Err(Error::Usage(format!(
             "the commit has {name:?}, which was not declared again; declare it outside the steps that are skipped"
         )))
     }
+}
 
-    pub(crate) fn is_so_on_any_rank(&mut self, is_so: bool) -> Result<bool> {
-        let mut is_so = [u8::from(is_so)];
-        self.all_reduce(&mut is_so, u8::max).map(|()| is_so != [0])
-    }
+pub(super) fn add_part(world: &mut World, part: AnyPart) -> Result<()> {
+    use_state(world)?;
+    let (State { parts, place, expected_parts, .. }, name) = (&mut world.state, &part.access.name);
+    parts.forget_freed(place.depth())?;
+    require!(
+        name != PLACE_REGION && parts.live().all(|other| other.access.name != *name),
+        "{name:?} is declared twice"
+    );
+    let reading = match place.is_skipping() && expected_parts.contains(name) {
+        true => world.all_or_fail("reading the commit", |world| read_back(world, &part))?,
+        false => Reading::None,
+    };
+    let shared_digest = part.read()?.shared_digest();
+    shared_digest.into_iter().for_each(|digest| world.state.expect_shared(&mut world.rounds, name, digest));
+    let origin = (name.clone(), part.access.depth);
+    world.state.parts.0.push(Entry { part: Arc::downgrade(&part), origin, reading, shared_digest, sections_ended: 0 });
+    Ok(())
+}
+
+fn read_back(world: &mut World, part: &AnyPart) -> Result<Reading> {
+    world.state.check_is_between_steps(&world.rounds, &world.layers)?;
+    let (name, mut part) = (&part.access.name, part.write()?);
+    let outcome = world.set_refusal_apart(|world| match world.inherited_size() {
+        Some(_) => apart_from_steps(world, |world| part.inherit(name, world)),
+        None => part.restore(name, &mut world.saved()),
+    })?;
+    world.state.unread_parts.retain(|unread| outcome.is_err() || unread != name);
+    Ok(outcome.map_or_else(Reading::Misfit, |()| Reading::Done))
 }

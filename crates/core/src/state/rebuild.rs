@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 use zerocopy::IntoBytes;
 
-use super::part::AnyPart;
-use super::{cannot_move, read_old_ranks};
-use crate::layer::Handles;
+use super::part::{AnyPart, Parts};
+use super::{State, cannot_move, read_old_ranks};
+use crate::layer::{Arena, Handles};
 use crate::limits::MOVED_BYTES;
+use crate::round::Rounds;
 use crate::{Layer, Result, Save, Saved, Untyped, World};
 
 /// The region that holds the [`Inputs`] of each finished build. Only earlier releases' commits lack it.
@@ -70,21 +71,21 @@ pub(super) struct Rebuilds {
 impl Rebuilds {
     /// All ranks must call it.
     pub fn new(world: &mut World) -> Result<Self> {
-        world.inherited_handles_and_radix().map(|(handles, radix)| Self { handles, radix })
+        world.commits.inherited_handles_and_radix(&mut world.rounds).map(|(handles, radix)| Self { handles, radix })
     }
 }
 
-impl World {
+impl Parts {
     /// A build that runs again records no part that has changed since its first run, so that stays closed to it.
-    pub(super) fn digest_parts(&self) -> Result<Vec<(String, u64)>> {
-        let parts = self.state.parts.live().filter(|part| !part.access.is_stale.get());
+    pub(super) fn digests(&self) -> Result<Vec<(String, u64)>> {
+        let parts = self.live().filter(|part| !part.access.is_stale.get());
         parts.map(|part| Ok((part.access.name.clone(), digest(&part)?))).collect()
     }
 
     /// For a section that may only read. Another language can write through what it was lent for reading.
-    pub(super) fn check_is_unchanged(&self, digests: &[(String, u64)]) -> Result<()> {
+    pub(super) fn check_are_unchanged(&self, digests: &[(String, u64)]) -> Result<()> {
         for (name, before) in digests {
-            if let Some(part) = self.state.parts.live().find(|part| part.access.name == *name)
+            if let Some(part) = self.live().find(|part| part.access.name == *name)
                 && digest(&part)? != *before
             {
                 return Err(part.access.refuse_change());
@@ -92,64 +93,70 @@ impl World {
         }
         Ok(())
     }
+}
 
-    /// Readies a finished build to run again, whose first layer was `first`. It can open only the parts that are as it
-    /// found them.
-    pub(super) fn prepare_rebuild(&mut self, first: Layer) -> Result<()> {
-        self.check_no_built_layer_was_dropped()?;
-        self.state.parts.live().for_each(|part| part.access.is_stale.raise());
-        for part in self.state.parts.read_back().collect::<Vec<_>>() {
-            part.access.is_stale.set(self.has_changed_since_build(&part)?);
+/// Readies a finished build to run again, whose first layer was `first`. It can open only the parts that are as it
+/// found them.
+pub(super) fn prepare_rebuild(world: &mut World, first: Layer) -> Result<()> {
+    world.state.check_no_built_layer_was_dropped(&world.layers.arena)?;
+    world.state.parts.live().for_each(|part| part.access.is_stale.raise());
+    for part in world.state.parts.read_back().collect::<Vec<_>>() {
+        part.access.is_stale.set(has_changed_since_build(world, &part)?);
+    }
+    world.layers.arena.skip_to(first);
+    Ok(())
+}
+
+/// Whether any old rank's commit has something else than the next build found.
+fn has_changed_since_build(world: &mut World, held: &AnyPart) -> Result<bool> {
+    let (build, name, part) = (world.state.place.build_inputs().count(), &held.access.name, held.read()?);
+    let regions = Save::of(|save| part.save(name, save)).names();
+    let are_same = read_old_ranks(world, |old| match saved_inputs(old)?.into_iter().nth(build).unwrap_or_default() {
+        Inputs::Unrecorded => Ok(std::env::var_os(TRUST_BUILDS).is_some_and(|value| value == "1")),
+        Inputs::Digests(found) => {
+            let digests = regions.iter().map(|region| saved_digest(old, region)).collect::<Result<Vec<_>>>()?;
+            Ok(found.contains(&(name.clone(), join_digests(digests))))
         }
-        self.arena.skip_to(first);
-        Ok(())
-    }
+    })?;
+    world.rounds.is_so_on_any_rank(are_same.iter().any(|&(_, is_same)| !is_same))
+}
 
-    /// Whether any old rank's commit has something else than the next build found.
-    fn has_changed_since_build(&mut self, held: &AnyPart) -> Result<bool> {
-        let (build, name, part) = (self.state.place.build_inputs().count(), &held.access.name, held.read()?);
-        let regions = Save::of(|save| part.save(name, save)).names();
-        let are_same =
-            read_old_ranks(self, |old| match saved_inputs(old)?.into_iter().nth(build).unwrap_or_default() {
-                Inputs::Unrecorded => Ok(std::env::var_os(TRUST_BUILDS).is_some_and(|value| value == "1")),
-                Inputs::Digests(found) => {
-                    let digests = regions.iter().map(|region| saved_digest(old, region)).collect::<Result<Vec<_>>>()?;
-                    Ok(found.contains(&(name.clone(), join_digests(digests))))
-                }
-            })?;
-        self.is_so_on_any_rank(are_same.iter().any(|&(_, is_same)| !is_same))
-    }
-
+impl State {
     /// Leaves the layers, the next handle and the radix of the commit. A build that was cut short starts again at
     /// `restarted_build`.
-    pub(super) fn finish_rebuilds(&mut self, restarted_build: Option<Layer>) -> Result<()> {
-        if self.state.lacks_layers || self.state.gate.has_shown_too_few_layers.get() {
+    pub(super) fn finish_rebuilds(
+        &mut self,
+        rounds: &mut Rounds,
+        arena: &mut Arena,
+        restarted_build: Option<Layer>,
+    ) -> Result<()> {
+        if self.lacks_layers || self.gate.has_shown_too_few_layers.get() {
             return Err(cannot_move("the layers", "some were retained outside a `build`"));
         }
         if restarted_build.is_some() {
-            self.check_no_built_layer_was_dropped()?;
+            self.check_no_built_layer_was_dropped(arena)?;
         }
-        let dropped = self.dropped_layers();
-        let Some(Rebuilds { handles, radix }) = self.state.rebuilds.take() else { return Ok(()) };
-        self.state.parts.live().for_each(|part| part.access.is_stale.set(false));
-        self.arena.drop_ranges(dropped);
+        let dropped = self.dropped_layers(arena);
+        let Some(Rebuilds { handles, radix }) = self.rebuilds.take() else { return Ok(()) };
+        self.parts.live().for_each(|part| part.access.is_stale.set(false));
+        arena.drop_ranges(dropped);
         let next = restarted_build.unwrap_or(handles.next());
-        if handles.without(self.arena.handles()).first().is_some_and(|missing| missing.start < next.0) {
+        if handles.without(arena.handles()).first().is_some_and(|missing| missing.start < next.0) {
             return Err(cannot_move("the layers", "a `build` that was run again has not left the same ones"));
         }
-        self.arena.skip_to(next);
-        self.use_radix(radix);
+        arena.skip_to(next);
+        rounds.use_radix(radix);
         Ok(())
     }
 
     /// Those that were built again, and that the commit no longer has.
-    fn dropped_layers(&self) -> Vec<Range<u64>> {
-        self.state.rebuilds.as_ref().map_or_else(Vec::new, |old| self.arena.handles().without(&old.handles))
+    fn dropped_layers(&self, arena: &Arena) -> Vec<Range<u64>> {
+        self.rebuilds.as_ref().map_or_else(Vec::new, |old| arena.handles().without(&old.handles))
     }
 
     /// The commit does not say when a layer was dropped, so nothing tells whether the next build saw it.
-    fn check_no_built_layer_was_dropped(&self) -> Result<()> {
-        let Some(Range { start, .. }) = self.dropped_layers().into_iter().next() else { return Ok(()) };
+    fn check_no_built_layer_was_dropped(&self, arena: &Arena) -> Result<()> {
+        let Some(Range { start, .. }) = self.dropped_layers(arena).into_iter().next() else { return Ok(()) };
         Err(cannot_move("the layers", &format!("layer {start} of a `build` was dropped, and another `build` follows")))
     }
 }

@@ -1,14 +1,18 @@
 //! Running one section: the rules at the edges of its steps, and the safe points after them.
 
+use hashferry_control::ToAgent;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::part::Compared;
 use super::place::Section;
-use super::rebuild::{INPUTS_REGION, Inputs};
+use super::rebuild::{INPUTS_REGION, Inputs, prepare_rebuild};
+use super::resume::{arrive, arrive_before_checkpoints, use_state};
 use super::{LoopEnd, PLACE_REGION, SEE_PORTING, State, cannot_move};
 use crate::commit::Occasion;
 use crate::error::require;
+use crate::layer::Layers;
 use crate::limits::AUTOMATIC_RADIX;
+use crate::round::Rounds;
 use crate::{Layer, Result, World};
 
 /// It returns the section's result, if it is the last.
@@ -17,192 +21,210 @@ type Step<'a> = &'a mut dyn FnMut(&mut World, u64) -> Result<Option<Vec<u8>>>;
 /// What a section's results are compared by.
 type Digest<'a> = &'a dyn Fn(&[u8]) -> u64;
 
-impl World {
+/// One section, as the solver runs or skips it.
+pub(super) struct SectionRun<'a> {
+    pub world: &'a mut World,
+    pub section: Section,
+    pub digest: Digest<'a>,
+}
+
+impl SectionRun<'_> {
     /// Returns the section's result, which is the saved one if it is skipped.
-    pub(super) fn run_section(
-        &mut self,
-        section: Section,
-        digest: Digest<'_>,
-        step: impl FnMut(&mut Self, u64) -> Result<Option<Vec<u8>>>,
-    ) -> Result<Vec<u8>> {
-        self.run_prepared_section(section, digest, |_| Ok(()), step)
+    pub fn run(self, step: impl FnMut(&mut World, u64) -> Result<Option<Vec<u8>>>) -> Result<Vec<u8>> {
+        self.run_prepared(|_| Ok(()), step)
     }
 
     /// Calls `prepare` once the section has begun, and before its first step.
-    pub(super) fn run_prepared_section(
-        &mut self,
-        section: Section,
-        digest: Digest<'_>,
-        prepare: impl FnOnce(&mut Self) -> Result<()>,
-        mut step: impl FnMut(&mut Self, u64) -> Result<Option<Vec<u8>>>,
+    pub fn run_prepared(
+        self,
+        prepare: impl FnOnce(&mut World) -> Result<()>,
+        mut step: impl FnMut(&mut World, u64) -> Result<Option<Vec<u8>>>,
     ) -> Result<Vec<u8>> {
-        self.use_state()?;
-        self.all_or_fail("a step", |world| {
-            world.begin_section(section)?;
-            prepare(world)?;
-            let place = &world.state.place;
+        let Self { world, section, digest } = self;
+        use_state(world)?;
+        world.all_or_fail("a step", |world| {
+            let mut run = SectionRun { world, section, digest };
+            run.begin()?;
+            prepare(run.world)?;
+            let State { place, parts, .. } = &run.world.state;
             let only_reads = place.running_build().is_some() || place.is_before_checkpoint();
-            let inputs = if only_reads { world.digest_parts()? } else { Vec::new() };
-            let result = world.run_steps(digest, &mut step)?;
+            let inputs = if only_reads { parts.digests()? } else { Vec::new() };
+            let result = run.run_steps(&mut step)?;
             // Under earlier releases, a closure could take a part with it, so their commits lack that.
             drop(step);
-            world.check_is_unchanged(&inputs)?;
-            world.end_section(result, digest, Inputs::Digests(inputs))
+            run.world.state.parts.check_are_unchanged(&inputs)?;
+            run.end(result, Inputs::Digests(inputs))
         })
     }
 
-    fn begin_section(&mut self, section: Section) -> Result<()> {
-        self.state.gate.is_open.set(false);
-        self.check_is_between_steps()?;
-        self.state.parts.forget_freed(self.state.place.depth())?;
+    fn begin(&mut self) -> Result<()> {
+        let World { state, rounds, layers, .. } = self.world;
+        state.gate.is_open.set(false);
+        state.check_is_between_steps(rounds, layers)?;
+        state.parts.forget_freed(state.place.depth())?;
         require!(
-            !self.state.gate.is_new_step.get(),
+            !state.gate.is_new_step.get(),
             "a step that writes a file or is marked as new cannot start a section; {SEE_PORTING}"
         );
-        if section == Section::Once {
-            self.arrive_before_checkpoints()?;
+        if self.section == Section::Once {
+            arrive_before_checkpoints(self.world)?;
         }
-        let was_catching_up = self.state.place.is_catching_up();
-        let old_first_layer = self.state.place.begin(section, self.arena.handles().next().0)?.map(Layer);
-        match (self.state.place.is_catching_up(), old_first_layer) {
-            (true, Some(first)) => self.prepare_rebuild(first),
-            (false, restarted_build) if was_catching_up => self.arrive(restarted_build),
+        let World { state: State { place, .. }, layers, .. } = self.world;
+        let was_catching_up = place.is_catching_up();
+        let old_first_layer = place.begin(self.section, layers.next().0)?.map(Layer);
+        match (place.is_catching_up(), old_first_layer) {
+            (true, Some(first)) => prepare_rebuild(self.world, first),
+            (false, restarted_build) if was_catching_up => arrive(self.world, restarted_build),
             _ => Ok(()),
         }
     }
 
-    fn run_steps(&mut self, digest: Digest<'_>, step: Step<'_>) -> Result<Vec<u8>> {
-        while let Some(number) = self.state.place.begin_step() {
-            let result = self.run_step(number, step)?;
-            let has_safe_point = self.state.place.end_step()?;
+    fn run_steps(&mut self, step: Step<'_>) -> Result<Vec<u8>> {
+        let world = &mut *self.world;
+        while let Some(number) = world.state.place.begin_step() {
+            world.state.open_step(&world.rounds, &world.layers);
+            let outcome = step(world, number);
+            let World { state, rounds, .. } = world;
+            let result = state.close_step(rounds, outcome)?;
+            let has_safe_point = state.place.end_step()?;
             if let Some(result) = result {
-                if self.state.place.running_build().is_none() {
-                    self.expect_shared("", digest(&result));
+                if state.place.running_build().is_none() {
+                    state.expect_shared(rounds, "", (self.digest)(&result));
                 }
                 return Ok(result);
             }
             if has_safe_point {
-                self.pass_with_state(Occasion::Ordinary)?;
+                pass_with_state(world, Occasion::Ordinary)?;
             }
         }
         Ok(LoopEnd::RanOut.encode())
     }
 
-    fn run_step(&mut self, number: u64, step: Step<'_>) -> Result<Option<Vec<u8>>> {
-        self.mark_between_steps();
-        let State { gate, place, .. } = &self.state;
-        // A step that is entered on the way to the commit is known to start a section.
-        if !place.is_skipping() {
-            gate.is_before_checkpoint.set(place.is_before_checkpoint());
-            gate.open(place.build_depth());
+    fn end(self, result: Vec<u8>, inputs: Inputs) -> Result<Vec<u8>> {
+        let Self { world, digest, .. } = self;
+        let World { state, rounds, layers, .. } = world;
+        let (was_catching_up, mut built) = (state.place.is_catching_up(), Default::default());
+        if let Some(first_layer) = state.place.running_build() {
+            built = (layers.count_sources(rounds, Layer(first_layer))?, inputs);
         }
-        let result = step(self, number);
-        self.state.gate.is_open.set(false);
-        self.state.gate.is_new_step.set(false);
-        let result = result?;
-        self.links.check_no_round_is_unfinished()?;
-        self.state.parts.forget_freed(self.state.place.depth())?;
-        self.state.steps_ended += 1;
-        if self.state.gate.was_passed.take() {
-            self.close_parts()?;
-        }
-        if self.state.steps_ended.is_power_of_two() {
-            self.compare_shared_parts(Compared::All)?;
-        }
-        self.state.parts.check_none_outlives_its_step(self.state.place.depth()).map(|()| result)
-    }
-
-    fn end_section(&mut self, result: Vec<u8>, digest: Digest<'_>, inputs: Inputs) -> Result<Vec<u8>> {
-        let (was_catching_up, mut built) = (self.state.place.is_catching_up(), Default::default());
-        if let Some(first_layer) = self.state.place.running_build() {
-            built = (self.count_sources(Layer(first_layer))?, inputs);
-        }
-        self.compare_shared_parts(Compared::AfterSection { depth: self.state.place.depth() })?;
-        if !self.state.place.have_old_ranks_agreed(digest) {
+        state.compare_shared_parts(rounds, Compared::AfterSection { depth: state.place.depth() })?;
+        if !state.place.have_old_ranks_agreed(digest) {
             return Err(cannot_move("the result of a step", "it differs between the ranks"));
         }
-        let (result, safe_point) = self.state.place.end(result, self.arena.handles().next().0, built)?;
-        if was_catching_up && !self.state.place.is_catching_up() {
-            self.arrive(None)?;
+        let (result, safe_point) = state.place.end(result, layers.next().0, built)?;
+        if was_catching_up && !state.place.is_catching_up() {
+            arrive(world, None)?;
         }
-        self.mark_between_steps();
+        world.state.mark_between_steps(&world.rounds, &world.layers);
         match safe_point {
-            Some(Section::Commit) => self.pass_with_state(Occasion::Awaited)?,
-            Some(_) => self.pass_with_state(Occasion::Ordinary)?,
+            Some(Section::Commit) => pass_with_state(world, Occasion::Awaited)?,
+            Some(_) => pass_with_state(world, Occasion::Ordinary)?,
             None => {}
         }
         Ok(result)
     }
+}
 
-    pub(super) fn pass_with_state(&mut self, occasion: Occasion) -> Result<()> {
-        let parts: Vec<_> = self.state.parts.live().collect();
-        let guards = parts.iter().map(|part| part.read()).collect::<Result<Vec<_>>>()?;
-        self.pass(occasion, |world, save| {
-            let (place, names) = (&world.state.place, parts.iter().map(|part| &part.access.name));
-            let layers = world.arena.handles().clone().into_live().map(|layer| layer.0);
-            let bookmark = place.bookmark(names.clone().cloned().collect(), layers);
-            save.value(PLACE_REGION, &bookmark);
-            save.value(INPUTS_REGION, &place.build_inputs().cloned().collect::<Vec<_>>());
-            names.zip(&guards).for_each(|(name, part)| part.save(name, save));
-        })
+impl State {
+    fn open_step(&mut self, rounds: &Rounds, layers: &Layers) {
+        self.mark_between_steps(rounds, layers);
+        // A step that is entered on the way to the commit is known to start a section.
+        if !self.place.is_skipping() {
+            self.gate.is_before_checkpoint.set(self.place.is_before_checkpoint());
+            self.gate.open(self.place.build_depth());
+        }
+    }
+
+    /// Checks what a step has left, and hands its outcome on.
+    fn close_step<T>(&mut self, rounds: &mut Rounds, outcome: Result<T>) -> Result<T> {
+        self.gate.is_open.set(false);
+        self.gate.is_new_step.set(false);
+        let result = outcome?;
+        rounds.links.check_no_round_is_unfinished()?;
+        self.parts.forget_freed(self.place.depth())?;
+        self.steps_ended += 1;
+        if self.gate.was_passed.take() {
+            self.close_parts(rounds)?;
+        }
+        if self.steps_ended.is_power_of_two() {
+            self.compare_shared_parts(rounds, Compared::All)?;
+        }
+        self.parts.check_none_outlives_its_step(self.place.depth()).map(|()| result)
     }
 
     /// Puts a value that all ranks must have after this step into the digest that every frame carries. So no rank waits
     /// for another here, and none takes a frame from one that differs.
-    pub(super) fn expect_shared(&mut self, name: &str, digest: u64) {
-        let seed = xxh3_64_with_seed(&digest.to_le_bytes(), self.state.steps_ended);
-        self.links.note_shared(name, xxh3_64_with_seed(name.as_bytes(), seed));
-    }
-
-    /// Checks that the program has come to its commit, and compares what no frame has followed.
-    pub(crate) fn finish_steps(&mut self) -> Result<()> {
-        if !self.state.is_used {
-            return Ok(());
-        }
-        self.links.check_nothing_has_failed()?;
-        self.arrive_before_checkpoints()?;
-        self.state.place.check_has_arrived()?;
-        self.compare_shared_parts(Compared::All)?;
-        self.reduce::<u8>(&mut [], u8::max)
+    pub(super) fn expect_shared(&self, rounds: &mut Rounds, name: &str, digest: u64) {
+        let seed = xxh3_64_with_seed(&digest.to_le_bytes(), self.steps_ended);
+        rounds.links.note_shared(name, xxh3_64_with_seed(name.as_bytes(), seed));
     }
 
     /// The stretch between steps begins here.
-    pub(crate) fn mark_between_steps(&mut self) {
-        self.state.between_since = self.counters();
-        self.state.gate.has_shown_layers.set(false);
+    pub(crate) fn mark_between_steps(&mut self, rounds: &Rounds, layers: &Layers) {
+        self.between_since = counters(rounds, layers);
+        self.gate.has_shown_layers.set(false);
     }
 
     /// Refuses whatever has happened in that stretch that a resumed run would not repeat alike.
-    pub(super) fn check_is_between_steps(&self) -> Result<()> {
+    pub(super) fn check_is_between_steps(&self, rounds: &Rounds, layers: &Layers) -> Result<()> {
         require!(
-            self.state.between_since == self.counters(),
+            self.between_since == counters(rounds, layers),
             "a round was run or retained between steps, where a resumed job would repeat it; make that a step, with `once`"
         );
         require!(
-            !self.state.gate.was_passed.get(),
+            !self.gate.was_passed.get(),
             "a step that has opened declared state cannot start a section, since a resumed job would run its start again \
              on later state; put that start in a `once`, and {SEE_PORTING}"
         );
         require!(
-            !self.state.gate.has_shown_layers.get(),
+            !self.gate.has_shown_layers.get(),
             "the layers or the count of rounds were looked at between steps, where a resumed job would see later ones; \
              put that in a `once`, and {SEE_PORTING}"
         );
         Ok(())
     }
+}
 
-    /// Runs rounds that move state, which do not count as the solver's. A table and each of its columns move in rounds
-    /// of their own and must arrive in one order, so the solver's radix does not apply.
-    pub(super) fn apart_from_steps(&mut self, work: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
-        self.check_is_between_steps()?;
-        let radix = std::mem::replace(&mut self.radix, AUTOMATIC_RADIX);
-        let outcome = work(self);
-        self.radix = radix;
-        self.mark_between_steps();
-        outcome
+/// Passes a safe point that names the place and every part.
+pub(super) fn pass_with_state(world: &mut World, occasion: Occasion) -> Result<()> {
+    if !world.commits.is_under_way && world.commits.enabled {
+        world.agent.iter().try_for_each(|agent| agent.tell_if_first(&ToAgent::HasSteps))?;
     }
+    let parts: Vec<_> = world.state.parts.live().collect();
+    let guards = parts.iter().map(|part| part.read()).collect::<Result<Vec<_>>>()?;
+    world.pass(occasion, |state, layers, save| {
+        let (place, names) = (&state.place, parts.iter().map(|part| &part.access.name));
+        let layers = layers.live().map(|layer| layer.0);
+        let bookmark = place.bookmark(names.clone().cloned().collect(), layers);
+        save.value(PLACE_REGION, &bookmark);
+        save.value(INPUTS_REGION, &place.build_inputs().cloned().collect::<Vec<_>>());
+        names.zip(&guards).for_each(|(name, part)| part.save(name, save));
+    })
+}
 
-    fn counters(&self) -> (u64, u64) {
-        (self.round, self.arena.handles().next().0 - 1)
+/// Checks that the program has come to its commit, and compares what no frame has followed.
+pub(crate) fn finish_steps(world: &mut World) -> Result<()> {
+    if !world.state.is_used {
+        return Ok(());
     }
+    world.rounds.links.check_nothing_has_failed()?;
+    arrive_before_checkpoints(world)?;
+    world.state.place.check_has_arrived()?;
+    world.state.compare_shared_parts(&mut world.rounds, Compared::All)?;
+    world.reduce::<u8>(&mut [], u8::max)
+}
+
+/// Runs rounds that move state, which do not count as the solver's. A table and each of its columns move in rounds
+/// of their own and must arrive in one order, so the solver's radix does not apply.
+pub(super) fn apart_from_steps(world: &mut World, work: impl FnOnce(&mut World) -> Result<()>) -> Result<()> {
+    world.state.check_is_between_steps(&world.rounds, &world.layers)?;
+    let radix = std::mem::replace(&mut world.rounds.radix, AUTOMATIC_RADIX);
+    let outcome = work(world);
+    world.rounds.radix = radix;
+    world.state.mark_between_steps(&world.rounds, &world.layers);
+    outcome
+}
+
+fn counters(rounds: &Rounds, layers: &Layers) -> (u64, u64) {
+    (rounds.round, layers.next().0 - 1)
 }

@@ -8,6 +8,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::SEE_PORTING;
 use super::place::Section;
+use super::resume::allow_for_new_step;
+use super::section::SectionRun;
 use crate::{Error, Result, World};
 
 /// What a step of a loop returns: `()`, or a [`ControlFlow`] that may stop the loop with a value.
@@ -129,30 +131,10 @@ impl World {
         self.encoded_steps(u64::MAX, digest_of_bytes, step).map(drop)
     }
 
-    /// Like [`steps_while`](Self::steps_while). The first step gets what `check` returns, and if that is a refusal,
-    /// nothing changes. A resumed run that skips the call gets the same refusal, and so goes the same way.
-    pub(crate) fn steps_after_check<T>(
-        &mut self,
-        check: impl Fn() -> Result<T>,
-        mut step: impl FnMut(&mut Self, Option<T>) -> Result<bool>,
-    ) -> Result<()> {
-        let step = |world: &mut Self, number| match (number == 0).then(&check).transpose() {
-            Err(Error::Usage(refusal)) => Ok(Some(refusal.into_bytes())),
-            checked => Ok((!step(world, checked?)?).then(Vec::new)),
-        };
-        // Each rank's refusal has its own numbers.
-        match self.encoded_steps(u64::MAX, |_| 1, step)? {
-            LoopEnd::Stopped(text) if !text.is_empty() => {
-                Err(Error::Usage(String::from_utf8_lossy(&text).into_owned()))
-            }
-            _ => Ok(()),
-        }
-    }
-
     /// A single [step](Self::steps). A resumed run that skips it gets its saved result, which must be the same on all
     /// ranks. All ranks must call it.
     pub fn once<T: Serialize + DeserializeOwned>(&mut self, step: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        self.single(Single::Once, step)
+        single(self, Single::Once, step)
     }
 
     /// A [`once`](Self::once) around code that stood between steps while an earlier release ran the job.
@@ -163,7 +145,7 @@ impl World {
         &mut self,
         step: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
-        self.single(Single::New { has_result: size_of::<T>() > 0 }, step)
+        single(self, Single::New { has_result: size_of::<T>() > 0 }, step)
     }
 
     /// A [`once`](Self::once) that retains layers. Those belong to one P, so after a resize it runs again, and its result
@@ -171,12 +153,12 @@ impl World {
     ///
     /// It may only read the state that was declared before it. If any that it reads changes later, a resize is refused.
     pub fn build<T: Serialize + DeserializeOwned>(&mut self, step: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        self.single(Single::Build, step)
+        single(self, Single::Build, step)
     }
 
     /// Commits the declared state, and returns once that is durable everywhere. All ranks must call it, between steps.
     pub fn checkpoint(&mut self) -> Result<()> {
-        self.run_section(Section::Commit, &|_| 0, |_, _| Ok(Some(Vec::new()))).map(drop)
+        SectionRun { world: self, section: Section::Commit, digest: &|_| 0 }.run(|_, _| Ok(Some(Vec::new()))).map(drop)
     }
 
     /// [`steps`](Self::steps) for a binding, which encodes values in its own way. A step that returns one stops the loop.
@@ -192,7 +174,9 @@ impl World {
         };
         let step =
             move |world: &mut Self, number| Ok(step(world, number)?.map(|value| LoopEnd::Stopped(value).encode()));
-        self.run_section(Section::Steps(count), &digest, step).map(|bytes| LoopEnd::decode(&bytes))
+        SectionRun { world: self, section: Section::Steps(count), digest: &digest }
+            .run(step)
+            .map(|bytes| LoopEnd::decode(&bytes))
     }
 
     /// [`once`](Self::once) and its kin for a binding, which encodes results in its own way.
@@ -203,26 +187,44 @@ impl World {
         step: impl FnOnce(&mut Self) -> Result<Vec<u8>>,
     ) -> Result<Vec<u8>> {
         match single {
-            Single::New { has_result } => self.allow_for_new_step(has_result)?,
+            Single::New { has_result } => allow_for_new_step(self, has_result)?,
             Single::Once => self.all_or_fail("a step", |world| world.state.place.check_needs_no_mark())?,
             Single::Build => {}
         }
         let (section, mut step) = (if single == Single::Build { Section::Build } else { Section::Once }, Some(step));
         let digest = |bytes: &[u8]| if bytes.is_empty() { 0 } else { digest(bytes) };
-        self.run_section(section, &digest, move |world, _| {
+        SectionRun { world: self, section, digest: &digest }.run(move |world, _| {
             world.state.gate.is_new_step.set(matches!(single, Single::New { .. }));
             step.take().expect("it has one step")(world).map(Some)
         })
     }
+}
 
-    fn single<T: Serialize + DeserializeOwned>(
-        &mut self,
-        single: Single,
-        step: impl FnOnce(&mut Self) -> Result<T>,
-    ) -> Result<T> {
-        // A result takes the same way in every run, so a type that cannot be read back fails in the first.
-        decode(&self.encoded_once(single, digest_of_bytes, |world| encode(step(world)?))?)
+/// Like [`steps_while`](World::steps_while). The first step gets what `check` returns, and if that is a refusal,
+/// nothing changes. A resumed run that skips the call gets the same refusal, and so goes the same way.
+pub fn steps_after_check<T>(
+    world: &mut World,
+    check: impl Fn() -> Result<T>,
+    mut step: impl FnMut(&mut World, Option<T>) -> Result<bool>,
+) -> Result<()> {
+    let step = |world: &mut World, number| match (number == 0).then(&check).transpose() {
+        Err(Error::Usage(refusal)) => Ok(Some(refusal.into_bytes())),
+        checked => Ok((!step(world, checked?)?).then(Vec::new)),
+    };
+    // Each rank's refusal has its own numbers.
+    match world.encoded_steps(u64::MAX, |_| 1, step)? {
+        LoopEnd::Stopped(text) if !text.is_empty() => Err(Error::Usage(String::from_utf8_lossy(&text).into_owned())),
+        _ => Ok(()),
     }
+}
+
+fn single<T: Serialize + DeserializeOwned>(
+    world: &mut World,
+    single: Single,
+    step: impl FnOnce(&mut World) -> Result<T>,
+) -> Result<T> {
+    // A result takes the same way in every run, so a type that cannot be read back fails in the first.
+    decode(&world.encoded_once(single, digest_of_bytes, |world| encode(step(world)?))?)
 }
 
 fn encode(value: impl Serialize) -> Result<Vec<u8>> {

@@ -10,8 +10,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::SEE_PORTING;
 use super::place::Section;
+use super::resume::allow_for_new_write;
+use super::section::{SectionRun, pass_with_state};
 use crate::commit::Occasion;
-use crate::commit::drafts::{TAKEN_START, list};
+use crate::drafts::{TAKEN_START, list};
 use crate::error::require;
 use crate::{Drafts, Result, World};
 
@@ -26,7 +28,7 @@ impl World {
     /// always whole, shows only committed state, and cannot be set back by a machine that wakes after it was taken over.
     /// The step may start no section.
     pub fn write(&mut self, path: impl AsRef<Path>, step: impl FnOnce(&mut Self, &Path) -> Result<()>) -> Result<()> {
-        self.allow_for_new_write()?;
+        allow_for_new_write(self)?;
         let (writing, mut step) = (&OnceCell::new(), Some(step));
         let open = |world: &mut Self| {
             require!(
@@ -48,10 +50,10 @@ impl World {
             world.state.gate.is_new_step.raise();
             step.take().expect("it has one step")(world, &writing.draft())?;
             // A journal would repeat this step without its commit.
-            world.links.journal.abandon();
+            world.rounds.links.journal.abandon();
             writing.install(world).map(|()| Some(Vec::new()))
         };
-        self.run_prepared_section(Section::Once, &|_| 0, open, fill).map(drop)
+        SectionRun { world: self, section: Section::Once, digest: &|_| 0 }.run_prepared(open, fill).map(drop)
     }
 }
 
@@ -67,7 +69,13 @@ impl Writing {
         // Jobs that write other files into one folder must leave each other's drafts alone.
         let prefix = format!("{MARK}-{:016x}-", world.broadcast_value(&xxh3_64(name.as_encoded_bytes()))?);
         // Each attempt makes this commit anew, since it shows that no later attempt began before the drafts were made.
-        let commit = |world: &mut World| world.unrehearsed(|world| world.pass_with_state(Occasion::Awaited));
+        let commit = |world: &mut World| {
+            // A rehearsal that stopped here would never get past it.
+            let rehearsal = world.commits.rehearsal.take();
+            let outcome = pass_with_state(world, Occasion::Awaited);
+            world.commits.rehearsal = rehearsal;
+            outcome
+        };
         let drafts = Drafts::open_around(world, &folder, &prefix, commit)?;
         drafts.keep(|| File::create(drafts.path().join(MARK)).map(drop))?;
         world.barrier()?;

@@ -34,10 +34,10 @@ fn all_waves(world: &mut World) -> Result<()> {
 fn replay(world: &mut World, layers: impl IntoIterator<Item = Layer>) -> Result<Vec<u64>> {
     let (mut values, mut carry) = (vec![1u64; KEYS as usize], Carry::restore(world)?);
     for layer in layers {
-        world.replay_wave(
+        carry.replay(
+            world,
             layer,
             Direction::Forward,
-            &mut carry,
             &mut values[..],
             |values, from, sent| from.read(1, values, sent),
             |values, to, arrived| to.add(1, arrived, values),

@@ -81,7 +81,7 @@ proptest! {
                         weigh(entries, &mut arrived, !is_forward);
                         entries.add(1, &arrived, values);
                     };
-                    world.replay_wave(layer, direction, &mut carry, &mut values[..], gather, scatter)?;
+                    carry.replay(world, layer, direction, &mut values[..], gather, scatter)?;
                 }
                 assert!(carry.is_empty());
                 assert_eq!(values, own.iter().map(|&key| expected[key as usize]).collect::<Vec<_>>());

@@ -109,7 +109,7 @@ impl<A: Algebra> Propagator<A> {
             return Ok(None);
         }
         self.find_directions(world)?;
-        engine::commits_mut(world).take_up_journal();
+        engine::take_up_journal(world);
         self.finish_errors(world, points).map(|()| Some(position.points))
     }
 

@@ -6,19 +6,18 @@ mod schedule;
 
 use std::ops::{Deref, DerefMut};
 
-use hashferry_core::engine;
+use hashferry_core::{
+    Budget, Buffer, Declared, Direction, Entries, Error, Part, Plain, Result, Save, Saved, Value, World, engine,
+};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, IntoBytes};
 
 pub use self::schedule::{Load, Targets, WaveSchedule};
 use hashferry_core::engine::require;
-use hashferry_core::{
-    Budget, Buffer, Carry, Declared, Direction, Entries, Error, Part, Plain, Result, Save, Saved, Value, WaveBuilder,
-    World,
-};
 
 use super::check_was_empty;
 use super::reel::Reel;
+use crate::wave::{Carry, WaveBuilder};
 
 /// What all layers of an [`AddTape`] have in common. It must be the same on all ranks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

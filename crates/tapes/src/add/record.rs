@@ -1,11 +1,10 @@
 //! Recording layers, alone or into waves.
 
 use hashferry_core::engine::require;
-use hashferry_core::{
-    Buffer, Combine, Ends, Layer, Records, Result, RoundKind, Route, Value, WaveBuilder, World, engine,
-};
+use hashferry_core::{Buffer, Combine, Ends, Layer, Records, Result, RoundKind, Route, Value, World, engine};
 
 use super::{AddOptions, Additions, Load, Sends, Targets, WaveSchedule};
+use crate::wave::WaveBuilder;
 use crate::{Resolve, resolve_checked, slots_needed};
 
 /// Measuring the load takes a reduction, so after its first layers a tape lets this many pass between two.

@@ -49,8 +49,7 @@ impl<V: Value> Additions<V> {
                     weigh(senders, &room[..sent.len()], sent);
                 }
             };
-            world
-                .replay_wave(layer, direction, carry, values, send, |values, to, arrived| to.add(1, arrived, values))?;
+            carry.replay(world, layer, direction, values, send, |values, to, arrived| to.add(1, arrived, values))?;
         } else {
             let take_back = |values: &mut [V], senders: Entries<'_>, arrived: &[V]| {
                 let weighed = &mut room[..arrived.len()];
@@ -58,14 +57,7 @@ impl<V: Value> Additions<V> {
                 weigh(senders, arrived, weighed);
                 add_back(senders, weighed, values);
             };
-            world.replay_wave(
-                layer,
-                direction,
-                carry,
-                values,
-                |values, to, sent| to.read(1, values, sent),
-                take_back,
-            )?;
+            carry.replay(world, layer, direction, values, |values, to, sent| to.read(1, values, sent), take_back)?;
         }
         head.pass = (done + 1 < count).then_some((is_forward, done + 1));
         Ok(head.pass.is_some())

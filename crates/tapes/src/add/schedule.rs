@@ -2,9 +2,10 @@
 //!
 //! These bounds shape the order of additions, so nothing here depends on the budget or the machines.
 
-use hashferry_core::Deferral;
 use hashferry_core::engine::GROUP_RANKS;
 use serde::{Deserialize, Serialize};
+
+use crate::wave::Deferral;
 
 /// About half of this share of a wave's sends are blocked, and travel twice.
 const MOST_SENDING_ONE_IN: u64 = 8;

@@ -23,13 +23,14 @@ mod replay;
 
 use std::ops::Deref;
 
-use hashferry_core::engine;
+use hashferry_core::{
+    Budget, Buffer, Declared, Layer, LinearHash, Part, Result, Save, Saved, Source, Value, World, engine,
+};
 use serde::{Deserialize, Serialize};
 
 use self::draft::Draft;
 pub use self::kernel::{Idle, PairKernel, Pairs};
 use hashferry_core::engine::require;
-use hashferry_core::{Budget, Buffer, Declared, Layer, LinearHash, Part, Result, Save, Saved, Source, Value, World};
 
 use self::limits::BLOCK_TERMS;
 use self::plan::Plan;
@@ -173,16 +174,6 @@ impl<V: Value> Pairings<V> {
     /// The sizes, which are all 0 until the tape is compiled.
     pub fn counts(&self) -> PairCounts {
         if self.head.phase == Phase::Compiled { self.head.counts } else { PairCounts::default() }
-    }
-
-    /// The number of this rank's [inputs](Terms::inputs), once the tape is compiled.
-    pub fn input_count(&self) -> usize {
-        self.head.ends[0]
-    }
-
-    /// The number of this rank's [outputs](Terms::outputs), once the tape is compiled.
-    pub fn output_count(&self) -> usize {
-        self.head.ends[1]
     }
 
     /// The value of each [output](Terms::outputs) after the last forward pass.

@@ -1,13 +1,11 @@
 //! Replaying a wave. Backward is the exact transpose of forward, exceptions included.
 
+use hashferry_core::engine::{BLOCK, require};
+use hashferry_core::{Budget, Buffer, Direction, Entries, Layer, Result, Save, Saved, Value, World, engine};
+
 use super::Exceptions;
 use super::apply::{Applied, apply, unapply};
 use super::logs::Logs;
-use crate::error::require;
-use crate::layer::NO_TAGS;
-use crate::limits::BLOCK;
-use crate::memory::Buffer;
-use crate::{Budget, Direction, Entries, Layer, Result, Save, Saved, Value, World};
 
 /// The values that one wave leaves for a later one. It is empty before a pass over all waves, and after.
 pub struct Carry<V> {
@@ -21,7 +19,7 @@ impl<V: Value> Carry<V> {
     /// The carry as [`save`](Self::save) left it. It is empty in a new job, after the first safe point, and if it is
     /// not the first.
     pub fn restore(world: &mut World) -> Result<Self> {
-        Self::restore_from("wave", &mut world.saved_for_first("wave carry"))
+        Self::restore_from("wave", &mut engine::saved_for_first(world, "wave carry"))
     }
 
     /// Adds it to a cut, as regions whose names start with `wave`.
@@ -30,18 +28,18 @@ impl<V: Value> Carry<V> {
     }
 
     /// An empty one.
-    pub fn new(budget: &Budget) -> Self {
+    pub(crate) fn new(budget: &Budget) -> Self {
         Self { held: Buffer::new(budget), logs: Logs::new(budget), last: None }
     }
 
     /// Reads back what [`save_as`](Self::save_as) stored.
-    pub fn restore_from(name: &str, saved: &mut Saved<'_>) -> Result<Self> {
+    pub(crate) fn restore_from(name: &str, saved: &mut Saved<'_>) -> Result<Self> {
         let held = saved.array_or_empty(&format!("{name} carry"))?;
         Ok(Self { held, logs: Logs::restore(saved, &format!("{name} carry logs"))?, last: None })
     }
 
     /// Adds it to a cut, as regions whose names start with `name`.
-    pub fn save_as<'a>(&'a self, name: &str, save: &mut Save<'a>) {
+    pub(crate) fn save_as<'a>(&'a self, name: &str, save: &mut Save<'a>) {
         self.logs.save(&format!("{name} carry logs"), save.rewrite(&format!("{name} carry"), &self.held));
     }
 
@@ -60,42 +58,44 @@ impl<V: Value> Carry<V> {
         );
         Ok(())
     }
-}
 
-impl World {
     /// Replays a layer that a [`WaveBuilder`](crate::WaveBuilder) made, or any other. All ranks must call it.
     ///
-    /// Replay a builder's waves in order going forward, and in reverse going backward. `carry` must be saved at
+    /// Replay a builder's waves in order going forward, and in reverse going backward. The carry must be saved at
     /// safe points between them, and `state` is complete only after the last.
     /// `gather` reads `state` and `scatter` adds to it. A target's position means nothing here.
-    #[doc(hidden)]
-    pub fn replay_wave<S: ?Sized, V: Value>(
+    pub fn replay<S: ?Sized>(
         &mut self,
+        world: &mut World,
         layer: Layer,
         direction: Direction,
-        carry: &mut Carry<V>,
         state: &mut S,
         gather: impl FnMut(&S, Entries<'_>, &mut [V]),
         scatter: impl FnMut(&mut S, Entries<'_>, &[V]),
     ) -> Result<()> {
         require!(direction != Direction::Both, "a wave replays in one direction at a time");
-        self.unsent_waves.check_is_whole(layer)?;
-        carry.go_to(layer, direction)?;
-        self.all_or_fail("a replay", |world| match direction {
-            Direction::Forward => world.wave_forward(layer, carry, state, gather, scatter),
-            _ => world.wave_backward(layer, carry, state, gather, scatter),
+        require!(
+            !engine::incomplete_layers(world).contains(layer),
+            "layer {} is a wave whose builder still holds sends; retain further waves until it is drained",
+            layer.0
+        );
+        self.go_to(layer, direction)?;
+        engine::all_or_fail(world, "a replay", |world| match direction {
+            Direction::Forward => self.forward(world, layer, state, gather, scatter),
+            _ => self.backward(world, layer, state, gather, scatter),
         })
     }
 
-    fn wave_forward<S: ?Sized, V: Value>(
+    fn forward<S: ?Sized>(
         &mut self,
+        world: &mut World,
         layer: Layer,
-        Carry { held: carry, logs, .. }: &mut Carry<V>,
         state: &mut S,
         mut gather: impl FnMut(&S, Entries<'_>, &mut [V]),
         mut scatter: impl FnMut(&mut S, Entries<'_>, &[V]),
     ) -> Result<()> {
-        let replay = self.prepare_replay(layer, Direction::Forward, 1)?;
+        let Self { held: carry, logs, .. } = self;
+        let replay = engine::prepare_replay(world, layer, Direction::Forward, 1)?;
         apply(&replay, Applied::Needed, logs, |targets, values| scatter(state, targets, values))?;
         let mut replay = replay.gather(&mut |sources, values, notes| {
             gather(state, sources, values);
@@ -113,7 +113,7 @@ impl World {
         for (positions, slots) in released.chunks(BLOCK).zip(released_slots.chunks(BLOCK)) {
             let values = &mut [V::new_zeroed(); BLOCK][..slots.len()];
             values.iter_mut().zip(positions).for_each(|(value, &position)| *value = carry[position as usize]);
-            scatter(state, untagged(slots), values);
+            scatter(state, Entries::untagged(slots), values);
         }
         let (mut leaving, mut staying) = (released.iter().peekable(), 0);
         for position in (0..carry.len()).filter(|&position| leaving.next_if_eq(&&(position as u32)).is_none()) {
@@ -131,15 +131,16 @@ impl World {
         })
     }
 
-    fn wave_backward<S: ?Sized, V: Value>(
+    fn backward<S: ?Sized>(
         &mut self,
+        world: &mut World,
         layer: Layer,
-        Carry { held: carry, logs, .. }: &mut Carry<V>,
         state: &mut S,
         mut gather: impl FnMut(&S, Entries<'_>, &mut [V]),
         mut scatter: impl FnMut(&mut S, Entries<'_>, &[V]),
     ) -> Result<()> {
-        let replay = self.prepare_replay(layer, Direction::Backward, 1)?;
+        let Self { held: carry, logs, .. } = self;
+        let replay = engine::prepare_replay(world, layer, Direction::Backward, 1)?;
         let newly_held = Exceptions::from_notes(replay.notes()).held.len();
         require!(newly_held <= carry.len(), "waves were replayed out of order");
         let mut staying = carry.len() - newly_held;
@@ -168,7 +169,7 @@ impl World {
         }
         for (positions, slots) in released.chunks(BLOCK).zip(released_slots.chunks(BLOCK)) {
             let values = &mut [V::new_zeroed(); BLOCK][..slots.len()];
-            gather(state, untagged(slots), values);
+            gather(state, Entries::untagged(slots), values);
             values.iter().zip(positions).for_each(|(value, &position)| carry[position as usize] = *value);
         }
 
@@ -179,10 +180,6 @@ impl World {
         unapply(&replay, Applied::Needed, logs, |targets, values| gather(state, targets, values))?;
         Ok(())
     }
-}
-
-fn untagged(slots: &[u32]) -> Entries<'_> {
-    Entries::new(slots, &NO_TAGS[..slots.len()], 0)
 }
 
 /// Visits the exceptions within a run: each one's place in the run, and its number.

@@ -1,18 +1,16 @@
 //! Turning a solver's steps into waves.
 
+use hashferry_core::engine::{Notes, SharedIncomplete, require};
+use hashferry_core::{Budget, Buffer, Ends, Layer, Plain, Records, Result, RoundKind, Save, Saved, World, engine};
+
 use super::Exceptions;
 use super::conflicts::{Accesses, Conflicts};
 use super::defer::{Deferral, Deferrer};
-use super::unsent::Shared;
-use crate::error::require;
-use crate::layer::Notes;
-use crate::memory::{Buffer, Plain};
-use crate::{Budget, Ends, Layer, Records, Result, RoundKind, Save, Saved, World};
 
 /// The names of a builder's lists in a cut.
 const LISTS: [&str; 6] = ["slots", "steps", "tags", "hashes", "held slots", "held steps"];
 
-/// Builds layers that each replay many of the solver's steps in one exchange, with [`World::replay_wave`].
+/// Builds layers that each replay many of the solver's steps in one exchange, with [`Carry::replay`](crate::Carry::replay).
 ///
 /// Use it when, in every step, each send adds a linear function of its source slot, as it was before the step, to
 /// its target slot, and nothing else touches the values between steps. Results then differ from replaying step by
@@ -31,7 +29,7 @@ pub struct WaveBuilder {
     written_steps: Buffer<u32>,
     conflicts: Conflicts,
     deferrer: Deferrer,
-    unsent: Shared,
+    unsent: SharedIncomplete,
 }
 
 impl WaveBuilder {
@@ -41,8 +39,8 @@ impl WaveBuilder {
         require!(deferral.bucket_bits < u32::BITS, "a bucket has fewer than {} bits", u32::BITS);
         let mut builder = Self::new(world.budget(), words);
         builder.defer(deferral);
-        builder.restore_from("wave", &mut world.saved_for_first("wave builder"))?;
-        builder.unsent = world.unsent_waves.add_builder(builder.has_sends());
+        builder.restore_from("wave", &mut engine::saved_for_first(world, "wave builder"))?;
+        builder.unsent = engine::incomplete_layers(world).add_builder(builder.has_sends());
         Ok(builder)
     }
 
@@ -52,7 +50,7 @@ impl WaveBuilder {
     }
 
     /// The world does not know of it, so its maker must drain it before any replay.
-    pub fn new(budget: &Budget, words: usize) -> Self {
+    pub(crate) fn new(budget: &Budget, words: usize) -> Self {
         let list = || Buffer::new(budget);
         Self {
             words,
@@ -65,17 +63,17 @@ impl WaveBuilder {
             written_steps: list(),
             conflicts: Conflicts::new(budget),
             deferrer: Deferrer::new(budget),
-            unsent: Shared::default(),
+            unsent: SharedIncomplete::default(),
         }
     }
 
     /// Starts to put off contributions, as `deferral` allows.
-    pub fn defer(&mut self, deferral: Deferral) {
+    pub(crate) fn defer(&mut self, deferral: Deferral) {
         self.deferrer.start(deferral);
     }
 
     /// Reads back what [`save_as`](Self::save_as) stored.
-    pub fn restore_from(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()> {
+    pub(crate) fn restore_from(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()> {
         let Self { slots, steps, tags, hashes, written_slots, written_steps, .. } = self;
         for (list, part) in [slots, steps, tags, hashes, written_slots, written_steps].into_iter().zip(LISTS) {
             *list = saved.array_or_empty(&format!("{name} {part}"))?;
@@ -85,7 +83,7 @@ impl WaveBuilder {
     }
 
     /// Adds it to a cut, as regions whose names start with `name`.
-    pub fn save_as<'a>(&'a self, name: &str, save: &mut Save<'a>) {
+    pub(crate) fn save_as<'a>(&'a self, name: &str, save: &mut Save<'a>) {
         let Self { slots, steps, tags, hashes, written_slots, written_steps, .. } = self;
         for (list, part) in [slots, steps, tags, hashes, written_slots, written_steps].into_iter().zip(LISTS) {
             save.rewrite(&format!("{name} {part}"), list);
@@ -94,7 +92,7 @@ impl WaveBuilder {
     }
 
     /// Gives the sends that were last added tags in place of their step. Either all sends get them, or none.
-    pub fn tag(&mut self, tags: &[u32]) -> Result<()> {
+    pub(crate) fn tag(&mut self, tags: &[u32]) -> Result<()> {
         self.tags.extend_from_slice(tags)
     }
 
@@ -118,7 +116,7 @@ impl WaveBuilder {
     /// Runs the wave as a round, and retains it. All ranks must call it. A shift round suits waves of one step,
     /// which block nothing and are built for their [`Deferral`] alone.
     ///
-    /// `find_slots` appends the slot of each key that arrives, as [`Table::insert`](crate::Table::insert) does.
+    /// `find_slots` appends the slot of each key that arrives, as [`Table::insert`](hashferry_core::Table::insert) does.
     pub fn retain(
         &mut self,
         world: &mut World,
@@ -157,7 +155,8 @@ impl WaveBuilder {
         };
         let sources = Ends { slots: &self.slots, tags: if self.tags.is_empty() { &self.steps } else { &self.tags } };
         let targets = Ends::new(if logs.is_some() { buckets } else { &self.written_slots[were_held..] });
-        let layer = world.retain_with_notes(
+        let layer = engine::retain_with_notes(
+            world,
             &route,
             sources,
             targets,
@@ -171,7 +170,7 @@ impl WaveBuilder {
         }
         [&mut self.written_slots, &mut self.written_steps].into_iter().for_each(|column| keep(column, 1, held));
         let mut unsent = self.unsent.get();
-        unsent.waves = Some((unsent.waves.map_or(layer, |(first, _)| first), layer));
+        unsent.layers = Some((unsent.layers.map_or(layer, |(first, _)| first), layer));
         unsent.has_sends = self.has_sends();
         Ok(layer)
     }
@@ -182,7 +181,7 @@ impl WaveBuilder {
         let mut pending = [u8::from(self.has_sends())];
         world.all_reduce(&mut pending, u8::max)?;
         self.deferrer.is_draining = pending != [0];
-        self.unsent.get().waves.take_if(|_| pending == [0]);
+        self.unsent.get().layers.take_if(|_| pending == [0]);
         Ok(pending == [0])
     }
 

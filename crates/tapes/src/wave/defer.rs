@@ -2,15 +2,12 @@
 
 use std::collections::BinaryHeap;
 
+use hashferry_core::engine::{BLOCK, HUGE_FROM_START_BYTES, bounds};
+use hashferry_core::{Budget, Buffer, Result, Save, Saved};
 use serde::{Deserialize, Serialize};
 
+use super::limits::{DEFER_FROM_SLOTS, DEFER_READING_ONE_IN, LOG_BUCKETS, LOG_CHUNK, LOGGED_ONE_IN};
 use super::logs::Logs;
-use crate::limits::{
-    BLOCK, DEFER_FROM_SLOTS, DEFER_READING_ONE_IN, HUGE_FROM_START_BYTES, LOG_BUCKETS, LOG_CHUNK, LOGGED_ONE_IN,
-};
-use crate::memory::Buffer;
-use crate::vector::bounds;
-use crate::{Budget, Result, Save, Saved};
 
 /// How a rank's contributions wait until their slots are needed. Like the waves, it shapes the order of additions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

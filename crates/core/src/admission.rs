@@ -1,14 +1,17 @@
 //! What a world charges for itself, and its verdict on a solver's need.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytesize::ByteSize;
 use hashferry_control::{Budgets, MAX_PROCESSES, Sizing, ToAgent, Welcome};
 use hashferry_router::shared_bytes;
 
+use crate::agent::Agent;
 use crate::limits::{BUDGET_PER_NEAR_PEAK, PROCESS_SPREAD_BYTES};
 use crate::memory::{Budget, Prediction, Reservation, Sizes, address_bytes, library_bytes, process_bytes};
-use crate::{Error, Result, World};
+use crate::round::Rounds;
+use crate::{Error, Result};
 
 /// One that is being deleted, the last commit, one that is being synced and one that is being written.
 const CUTS_ON_DISK: u64 = 4;
@@ -20,9 +23,11 @@ const ROUGH_SHARE_PARTS: u64 = 32;
 pub struct Admission {
     size: u32,
     budget: Budget,
+    agent: Option<Arc<Agent>>,
+    has_journal: bool,
     floor: Reservation,
     /// The solver has spoken of its size, or the user has been told that it has not.
-    is_addressed: AtomicBool,
+    is_addressed: Arc<AtomicBool>,
     /// It has been accepted on a need that covers the whole job.
     is_known_to_fit: AtomicBool,
     /// The solver is finding out.
@@ -49,12 +54,14 @@ pub struct Admission {
 }
 
 impl Admission {
-    pub(crate) fn new(size: u32, budget: &Budget, welcome: Option<&Welcome>) -> Self {
+    pub(crate) fn new(size: u32, budget: &Budget, agent: Option<Arc<Agent>>, welcome: Option<&Welcome>) -> Self {
         Self {
             size,
             budget: budget.clone(),
             floor: budget.empty("the process itself"),
-            is_addressed: false.into(),
+            agent,
+            has_journal: welcome.is_some_and(|welcome| welcome.commit_every.is_some()),
+            is_addressed: Arc::default(),
             is_known_to_fit: false.into(),
             is_on_trial: false,
             has_fitted: None,
@@ -98,7 +105,7 @@ impl Admission {
         }
     }
 
-    /// The part of this process's measured size that [`admit`](World::admit) takes to be in a need already.
+    /// The part of this process's measured size that [`admit`](crate::World::admit) takes to be in a need already.
     pub fn loaded_library_bytes(&self) -> u64 {
         self.extra_floor_bytes() - self.with_measured_floor(0)
     }
@@ -108,7 +115,7 @@ impl Admission {
         self.budget.limit_bytes().min(self.share_bytes.unwrap_or(u64::MAX))
     }
 
-    /// Whether [`World::admit`] would accept this need on this rank.
+    /// Whether [`admit`](crate::World::admit) would accept this need on this rank.
     pub fn has_room_for(&self, need_bytes: u64) -> bool {
         self.with_measured_floor(need_bytes) <= self.room_bytes()
     }
@@ -184,29 +191,19 @@ impl Admission {
     pub fn take_largest_image_bytes(&mut self) -> u64 {
         std::mem::take(&mut self.largest_image_bytes)
     }
-}
 
-impl World {
-    /// A need with a journal, if this launch keeps one.
-    pub fn as_launched(&self, need: Prediction) -> Prediction {
-        if self.commits.every_rounds.is_some() { need.with_journal() } else { need }
+    pub(crate) fn as_launched(&self, need: Prediction) -> Prediction {
+        if self.has_journal { need.with_journal() } else { need }
     }
 
-    /// Predicts the worst process's peak, and fails with [`Error::Budget`] if that does not fit the budget, or if the
-    /// machine cannot hold all of its ranks.
-    ///
-    /// Call it before the first round. It sends nothing. The user is warned of a solver that does not.
-    pub fn declare(&self, sizes: &Sizes) -> Result<Prediction> {
-        self.admission.is_addressed.store(true, Relaxed);
-        let sizes = Sizes {
-            fixed_bytes: sizes.fixed_bytes.saturating_add(self.admission.extra_floor_bytes()),
-            ..sizes.clone()
-        };
+    pub(crate) fn declare(&self, sizes: &Sizes) -> Result<Prediction> {
+        self.is_addressed.store(true, Relaxed);
+        let sizes = Sizes { fixed_bytes: sizes.fixed_bytes.saturating_add(self.extra_floor_bytes()), ..sizes.clone() };
         let predict = |processes| self.as_launched(sizes.predict(processes));
-        let (prediction, limit_bytes) = (predict(self.size()), self.budget.limit_bytes());
+        let (prediction, limit_bytes) = (predict(self.size), self.budget.limit_bytes());
         if prediction.peak_bytes() > limit_bytes {
             let enough_bytes = |processes| predict(processes).peak_bytes().saturating_add(PROCESS_SPREAD_BYTES);
-            let enough = (self.size()..=MAX_PROCESSES).find(|&processes| enough_bytes(processes) <= limit_bytes);
+            let enough = (self.size..=MAX_PROCESSES).find(|&processes| enough_bytes(processes) <= limit_bytes);
             let remedy = match enough {
                 Some(processes) => format!("or {processes} processes"),
                 None => "since no number of processes would do".to_owned(),
@@ -214,128 +211,106 @@ impl World {
             return Err(Error::Budget(format!(
                 "each process needs {prediction}, and the budget is {}; use --memory {}, {remedy}",
                 ByteSize(limit_bytes),
-                enough_bytes(self.size())
+                enough_bytes(self.size)
             )));
         }
-        let typical = self.as_launched(sizes.without_skew().predict(self.size()));
-        if let Some(share_bytes) = self.admission.share_bytes.filter(|&bytes| typical.peak_bytes() > bytes) {
+        let typical = self.as_launched(sizes.without_skew().predict(self.size));
+        if let Some(share_bytes) = self.share_bytes.filter(|&bytes| typical.peak_bytes() > bytes) {
             return Err(Error::Budget(format!(
                 "each process needs {typical}, and its machine has free memory for {} each, whatever --memory says; \
                  use more machines, or larger ones",
                 ByteSize(share_bytes)
             )));
         }
-        self.admission.is_known_to_fit.store(true, Relaxed);
-        self.admission.need_bytes.store(prediction.peak_bytes(), Relaxed);
-        self.admission.declared_journal_bytes.store(sizes.predict(self.size()).journal_bytes, Relaxed);
+        self.is_known_to_fit.store(true, Relaxed);
+        self.need_bytes.store(prediction.peak_bytes(), Relaxed);
+        self.declared_journal_bytes.store(sizes.predict(self.size).journal_bytes, Relaxed);
         Ok(prediction)
     }
 
-    /// Like [`declare`](Self::declare), for a solver that predicts its own peak, [as launched](Self::as_launched) and
-    /// [with its libraries](Prediction::with_libraries). It also ends a [trial](Self::begin_trial).
-    pub fn admit(&mut self, need_bytes: u64) -> Result<()> {
-        if self.admission.has_room_for(need_bytes) {
-            (self.admission.is_addressed, self.admission.is_known_to_fit) = (true.into(), true.into());
-            self.admission.need_bytes = self.admission.with_measured_floor(need_bytes).into();
-            let admitted = Sizing::Admitted { need_bytes, safe_point: self.commits.safe_point };
-            return if std::mem::take(&mut self.admission.is_on_trial) { self.tell_sizing(admitted) } else { Ok(()) };
+    pub(crate) fn admit(&mut self, need_bytes: u64, safe_point: u64) -> Result<()> {
+        if self.has_room_for(need_bytes) {
+            self.is_addressed.store(true, Relaxed);
+            self.is_known_to_fit = true.into();
+            self.need_bytes = self.with_measured_floor(need_bytes).into();
+            let admitted = Sizing::Admitted { need_bytes, safe_point };
+            return if std::mem::take(&mut self.is_on_trial) { self.tell_sizing(admitted) } else { Ok(()) };
         }
-        let (need, room) =
-            (ByteSize(self.admission.with_measured_floor(need_bytes)), ByteSize(self.admission.room_bytes()));
+        let (need, room) = (ByteSize(self.with_measured_floor(need_bytes)), ByteSize(self.room_bytes()));
         Err(Error::Budget(format!("the job does not fit in memory: a process needs {need}, and may have {room}")))
     }
 
-    /// Like [`admit`](Self::admit), for a solver that learns its size as it goes, and may need more later.
-    ///
-    /// Commits come more often as it nears its budget. If it runs out, the job stops with status 3 and can be resumed.
-    pub fn admit_for_now(&mut self, need_bytes: u64) -> Result<()> {
+    pub(crate) fn admit_for_now(&mut self, need_bytes: u64, safe_point: u64) -> Result<()> {
         // Work that was admitted earlier may have to be done again, so a journal must still leave room for it.
-        let earlier_bytes = *self.admission.need_bytes.get_mut();
-        self.admit(need_bytes)?;
-        self.admission.need_bytes.fetch_max(earlier_bytes, Relaxed);
-        self.admission.is_known_to_fit = false.into();
+        let earlier_bytes = *self.need_bytes.get_mut();
+        self.admit(need_bytes, safe_point)?;
+        self.need_bytes.fetch_max(earlier_bytes, Relaxed);
+        self.is_known_to_fit = false.into();
         Ok(())
     }
 
-    /// Whether cuts are provisional, because the job was resized and may not fit at the new P. All ranks have the same
-    /// answer.
-    pub(crate) fn spares_old_commit(&self) -> bool {
-        let may_not_fit = match self.admission.has_fitted {
+    /// Whether the job may yet turn out too large for this P. All ranks have the same answer.
+    pub(crate) fn may_not_fit(&self) -> bool {
+        match self.has_fitted {
             None => self.is_on_trial(),
-            Some(false) => !self.admission.is_known_to_fit(),
+            Some(false) => !self.is_known_to_fit(),
             // Without a build, the old commit has nothing that the new one lacks.
-            Some(true) => self.is_on_trial() && self.admission.has_built,
-        };
-        self.commits.has_old_commit && may_not_fit
+            Some(true) => self.is_on_trial() && self.has_built,
+        }
     }
 
     /// Whether one of the next steps may well stop the job for memory. A request that is refused only goes back to the
     /// last commit, and the older that is the better.
     pub(crate) fn is_near_budget(&self) -> bool {
-        let is_refusable = self.links.agent.as_ref().is_some_and(|agent| agent.refusable.is_some());
-        !self.admission.is_known_to_fit()
-            && !is_refusable
-            && self.budget.peak_bytes() > self.admission.room_bytes() / BUDGET_PER_NEAR_PEAK
+        let is_refusable = self.agent.as_ref().is_some_and(|agent| agent.refusable().is_some());
+        !self.is_known_to_fit() && !is_refusable && self.budget.peak_bytes() > self.room_bytes() / BUDGET_PER_NEAR_PEAK
     }
 
-    /// Lets a solver build in order to learn its size. All ranks must call it, before their first safe point.
-    ///
-    /// Its work is saved like any other. But until it calls [`admit`](Self::admit), the log says that the count was saved,
-    /// and not that a round was committed. A job that outgrows its budget goes on from there when it is given more.
-    /// After a resize, the old commit stays whole until then, so the resize can still be given up.
-    pub fn begin_trial(&mut self) -> Result<()> {
-        (self.admission.is_addressed, self.admission.is_on_trial) = (true.into(), true);
-        self.tell_sizing(Sizing::OnTrial)?;
-        if self.commits.has_old_commit { self.report_old_commit_stays() } else { Ok(()) }
+    pub(crate) fn is_on_trial(&self) -> bool {
+        self.is_on_trial
     }
 
-    /// Admits the job if its need is known and every rank has room for it, and otherwise begins a trial. Returns whether
-    /// it was admitted. All ranks must call it.
-    ///
-    /// One rank's figure serves all, and so does the need at which an earlier attempt of this launch ended its trial.
-    pub fn admit_or_begin_trial(&mut self, need_bytes: Option<u64>) -> Result<bool> {
-        let mut need_bytes = [need_bytes.max(self.admission.earlier_need_bytes).unwrap_or(0)];
-        self.all_reduce(&mut need_bytes, u64::max)?;
-        let mut is_known = [u8::from(need_bytes[0] > 0 && self.admission.has_room_for(need_bytes[0]))];
-        self.all_reduce(&mut is_known, u8::min)?;
-        if is_known == [1] { self.admit(need_bytes[0]).map(|()| true) } else { self.begin_trial().map(|()| false) }
+    pub(crate) fn begin_trial(&mut self) -> Result<()> {
+        self.is_addressed.store(true, Relaxed);
+        self.is_on_trial = true;
+        self.tell_sizing(Sizing::OnTrial)
     }
 
-    /// Whether the job is between [`begin_trial`](Self::begin_trial) and its verdict.
-    pub fn is_on_trial(&self) -> bool {
-        self.admission.is_on_trial
+    /// The job's need, if any rank knows it and every rank has room for it. All ranks must call it.
+    pub(crate) fn agreed_need(&self, rounds: &mut Rounds, need_bytes: Option<u64>) -> Result<Option<u64>> {
+        let mut need_bytes = [need_bytes.max(self.earlier_need_bytes).unwrap_or(0)];
+        rounds.all_reduce(&mut need_bytes, u64::max)?;
+        let mut is_known = [u8::from(need_bytes[0] > 0 && self.has_room_for(need_bytes[0]))];
+        rounds.all_reduce(&mut is_known, u8::min)?;
+        Ok((is_known == [1]).then_some(need_bytes[0]))
     }
 
-    /// Hands the launcher what a trial has counted, so that it can spare later launches theirs. Call it on rank 0.
-    pub fn report_count(&mut self, count: Vec<u8>) -> Result<()> {
-        self.tell_sizing(Sizing::Counted(count))
-    }
-
-    /// Tells the launcher, once in an attempt, what memory its requests have. All ranks must call it.
-    pub(crate) fn tell_budgets(&mut self) -> Result<()> {
-        if std::mem::replace(&mut self.admission.has_told_budgets, true) {
-            return Ok(());
-        }
-        let (own_bytes, share_bytes) = (self.budget.limit_bytes(), self.admission.share_bytes.unwrap_or(u64::MAX));
-        let own_sure_bytes = own_bytes.min(share_bytes - share_bytes / ROUGH_SHARE_PARTS);
-        let mut all = [[own_bytes; 2], [own_sure_bytes; 2]];
-        self.all_reduce(&mut all, |a, b| [a[0].min(b[0]), a[1].saturating_add(b[1])])?;
-        let ([bytes, sure_bytes], has_journal) = (all, self.commits.every_rounds.is_some());
-        self.tell_sizing(Sizing::Serving(Budgets { bytes, sure_bytes, has_journal }))
-    }
-
-    /// Warns the user if the solver begins its first round without a word about its size.
-    #[inline]
-    pub(crate) fn warn_if_undeclared(&mut self) {
-        if !std::mem::replace(self.admission.is_addressed.get_mut(), true) {
-            // If the agent has gone, the round finds that out.
-            let _ = self.tell_sizing(Sizing::Undeclared);
+    /// For the first round: warns the user if the solver has not said a word about its size by then.
+    pub(crate) fn reminder(&self) -> impl FnOnce() + Send + Sync + use<> {
+        let (is_addressed, agent) = (self.is_addressed.clone(), self.agent.clone());
+        move || {
+            if let (false, Some(agent)) = (is_addressed.swap(true, Relaxed), agent) {
+                // If the agent has gone, the round finds that out.
+                let _ = agent.tell_if_first(&ToAgent::Sizing(Sizing::Undeclared));
+            }
         }
     }
 
     #[cold]
-    pub(crate) fn tell_sizing(&mut self, news: Sizing) -> Result<()> {
-        let agent = self.links.agent.as_mut().filter(|_| self.links.rank == 0);
-        agent.map_or(Ok(()), |agent| agent.tell(&ToAgent::Sizing(news), &[]))
+    pub(crate) fn tell_sizing(&self, news: Sizing) -> Result<()> {
+        self.agent.as_ref().map_or(Ok(()), |agent| agent.tell_if_first(&ToAgent::Sizing(news)))
+    }
+
+    /// Tells the launcher, once in an attempt, what memory its requests have. All ranks must call it.
+    pub(crate) fn tell_budgets(&mut self, rounds: &mut Rounds) -> Result<()> {
+        if std::mem::replace(&mut self.has_told_budgets, true) {
+            return Ok(());
+        }
+        let (own_bytes, share_bytes) = (self.budget.limit_bytes(), self.share_bytes.unwrap_or(u64::MAX));
+        let own_sure_bytes = own_bytes.min(share_bytes - share_bytes / ROUGH_SHARE_PARTS);
+        let mut all = [[own_bytes; 2], [own_sure_bytes; 2]];
+        rounds.all_reduce(&mut all, |a, b| [a[0].min(b[0]), a[1].saturating_add(b[1])])?;
+        let ([bytes, sure_bytes], has_journal) = (all, self.has_journal);
+        self.tell_sizing(Sizing::Serving(Budgets { bytes, sure_bytes, has_journal }))
     }
 }

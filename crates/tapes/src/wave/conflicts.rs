@@ -1,11 +1,8 @@
 //! Finding the sends of a wave that must wait, and the contributions that must wait for those.
 
+use hashferry_core::engine::{bounds, consecutive};
+use hashferry_core::{Budget, Buffer, Result};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
-
-use crate::Result;
-use crate::layer::consecutive;
-use crate::memory::{Budget, Buffer};
-use crate::vector::bounds;
 
 const NEVER: u32 = u32::MAX;
 

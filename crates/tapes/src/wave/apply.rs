@@ -1,10 +1,10 @@
 //! Moving the values of logs into their slots, and back.
 
+use hashferry_core::engine::{Blocks, NotedReplay, require};
+use hashferry_core::{Entries, Result, Value};
+
 use super::Exceptions;
 use super::logs::Logs;
-use crate::error::require;
-use crate::layer::Blocks;
-use crate::{Entries, Replay, Result, Value};
 
 /// Which of a wave's logs to apply. See [`Exceptions`].
 #[derive(Clone, Copy)]
@@ -27,13 +27,13 @@ fn batch(applied: Applied, notes: &[Vec<u32>]) -> Option<(impl Iterator<Item = [
 /// Empties logs into their slots.
 #[inline(never)]
 pub(super) fn apply<V: Value>(
-    replay: &Replay<'_, V>,
+    replay: &NotedReplay<'_, V>,
     applied: Applied,
     logs: &mut Logs<V>,
     mut scatter: impl FnMut(Entries<'_>, &[V]),
 ) -> Result<()> {
     let Some((batch, first)) = batch(applied, replay.notes()) else { return Ok(()) };
-    let mut blocks = Blocks::new();
+    let mut blocks = Blocks::default();
     let mut slots = replay.extra_slots(first, &mut blocks)?;
     for [bucket, len] in batch {
         require!(logs.len(bucket) == len, "waves were replayed out of order");
@@ -47,13 +47,13 @@ pub(super) fn apply<V: Value>(
 /// Fills logs from their slots, with the replies that earlier waves will send.
 #[inline(never)]
 pub(super) fn unapply<V: Value>(
-    replay: &Replay<'_, V>,
+    replay: &NotedReplay<'_, V>,
     applied: Applied,
     logs: &mut Logs<V>,
     mut gather: impl FnMut(Entries<'_>, &mut [V]),
 ) -> Result<()> {
     let Some((batch, first)) = batch(applied, replay.notes()) else { return Ok(()) };
-    let mut blocks = Blocks::new();
+    let mut blocks = Blocks::default();
     let mut slots = replay.extra_slots(first, &mut blocks)?;
     for [bucket, len] in batch {
         require!(logs.len(bucket) == 0, "waves were replayed out of order");

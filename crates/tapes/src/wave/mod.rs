@@ -20,14 +20,13 @@ mod apply;
 mod builder;
 mod conflicts;
 mod defer;
+mod limits;
 mod logs;
 mod replay;
-mod unsent;
 
 pub use builder::WaveBuilder;
 pub use defer::Deferral;
 pub use replay::Carry;
-pub(crate) use unsent::{Unsent, UnsentWaves};
 
 /// A wave's exceptions, which its layer keeps as notes. Positions ascend.
 #[derive(Clone, Copy)]

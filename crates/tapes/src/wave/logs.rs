@@ -2,11 +2,11 @@
 //!
 //! The chunk that was freed last is used first, since it is still in the cache.
 
+use hashferry_core::engine::HUGE_FROM_START_BYTES;
+use hashferry_core::{Budget, Buffer, Plain, Result, Save, Saved, prefetch};
 use zerocopy::IntoBytes;
 
-use crate::limits::{HUGE_FROM_START_BYTES, LOG_CHUNK};
-use crate::memory::{Buffer, Plain};
-use crate::{Budget, Result, Save, Saved, prefetch};
+use super::limits::LOG_CHUNK;
 
 pub(super) struct Logs<T> {
     /// Each chunk starts with the top of the one under it in its log, which so costs no cache miss of its own.
