@@ -1,11 +1,14 @@
 //! The few things that the store asks of a file system, so that the simulation can supply a treacherous one.
 
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
+
+use rustix::fs::Advice;
 
 use super::error::{at, damaged, is_limit, proves_damage};
 use super::real_disk::NoDisk;
@@ -58,6 +61,8 @@ pub trait DiskFile: Send + Sync {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn shorten(&self, bytes: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// A hint for the page cache.
+    fn advise(&self, _range: Range<u64>, _advice: Advice) {}
 }
 
 /// A file's `mtime` and `ctime`.
@@ -298,6 +303,10 @@ impl NamedFile {
 
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.calls.others.call(&self.path, || self.file.write_at(bytes, offset))
+    }
+
+    pub fn advise(&self, range: Range<u64>, advice: Advice) {
+        self.calls.others.count(|| self.file.advise(range, advice));
     }
 
     pub fn shorten(&self, bytes: u64) -> io::Result<()> {

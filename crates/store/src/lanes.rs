@@ -7,11 +7,15 @@ use hashferry_control::{Cut, Edit};
 
 use super::live::{State, Store};
 use crate::bounds::{MAX_IO_THREADS, STRIPE_BYTES, TIDY_SLACK_BYTES};
+use crate::segment::Caching;
 
 /// A new stream has files of its own if it is at least one part in so many of its cut.
 const MOST_NEW_STREAMS: u64 = 8;
 /// They share so many stripes. With more, their files would be small enough to be merged.
 const NEW_STREAMS_STRIPES: u64 = 16;
+/// With these, 10 GB of deposits to one stream of each rank take 38 files.
+const FIRST_DEPOSIT_FILE_BYTES: u64 = 8 << 20;
+const DEPOSIT_STRIPES: u32 = 4;
 
 /// Each but the last has a stripe. A file takes one writer at a time, so large edits are spread over several.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,10 +24,30 @@ pub(super) enum Lane {
     New(u64, u64),
     Rewritten(u64),
     Appended(u64),
+    /// Such a stream is freed from its end, so each doubling of its length has files of its own.
+    Deposited {
+        name_hash: u32,
+        doublings: u32,
+        stripe: u32,
+    },
     Moved,
 }
 
+impl Lane {
+    /// A rank deposits bytes in order to free memory.
+    pub fn caching(self) -> Caching {
+        if matches!(self, Self::Deposited { .. }) { Caching::UntilSynced } else { Caching::LeftToKernel }
+    }
+}
+
 impl Store {
+    pub(crate) fn lane_of_deposit(&self, rank: u32, Edit { stream, keep, .. }: &Edit) -> Lane {
+        let all_bytes = keep.end.saturating_mul(self.state().parts.len() as u64);
+        let doublings = (all_bytes / FIRST_DEPOSIT_FILE_BYTES + 1).ilog2();
+        let stripe = rank % (doublings + 1).min(DEPOSIT_STRIPES);
+        Lane::Deposited { name_hash: crc32fast::hash(stream.as_bytes()), doublings, stripe }
+    }
+
     /// The lane of each edit of a cut that begins to arrive.
     pub(super) fn lanes_of(&self, rank: u32, cut: &Cut, cut_bytes: u64) -> Vec<Lane> {
         let state = &mut *self.state();

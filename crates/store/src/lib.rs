@@ -5,7 +5,8 @@
 //! | exports | what they are |
 //! | --- | --- |
 //! | [`JobRunner`], [`Job`], [`Done`] | the work that the protocol asks of a disk, in order |
-//! | [`Store`], [`CutWriter`], [`Parcel`], [`Extent`] | one attempt's streams: cuts go in, and copies and reads come out |
+//! | [`Store`], [`CutWriter`], [`Parcel`], [`Extent`] | one attempt's streams: cuts and deposits go in, and copies and reads come out |
+//! | [`Backlog`] | the parcels that have yet to go to their second copies |
 //! | [`Inventory`], [`Findings`] | what a machine has of a commit, and whether it is whole |
 //! | [`Ledger`], [`Record`], [`Commit`], [`Epoch`] | a machine's promises, and the last commit that it knows |
 //! | [`Folder`], [`Disk`], [`RealDisk`] | the files, behind a trait so that a simulation can lose writes |
@@ -15,7 +16,10 @@
 #![allow(missing_docs, reason = "only the agent uses this crate, so a member whose name says all has no comment")]
 
 mod annex;
+mod backlog;
 mod bounds;
+mod cut_writer;
+mod deposits;
 mod disk;
 mod error;
 mod file_handle;
@@ -48,7 +52,9 @@ mod transfer;
 mod write_count;
 
 pub use annex::{Annex, extend_annex};
+pub use backlog::Backlog;
 pub use bounds::{BLOCK_BYTES, MAX_IO_THREADS, SIBLINGS_READ};
+pub use cut_writer::CutWriter;
 pub use disk::{Disk, DiskFile, FileTimes, Folder, LEDGER, retry_unless};
 pub use error::{at, is_disk_error, is_full, is_limit};
 pub use format::Chain;
@@ -57,8 +63,8 @@ pub use inventory::{Findings, Inventory, Unread};
 pub use job_runner::{Done, Job, JobRunner, Standing};
 pub use ledger::Ledger;
 pub use lineage::Lineage;
-pub use live::{CutWriter, Point, Store, misuse, uneven_safe_points};
-pub use parcel::Parcel;
+pub use live::{Point, Store, misuse, uneven_safe_points};
+pub use parcel::{Kind, Parcel};
 pub use provisional::{Provisional, number_beside};
 pub use real_disk::{NoDisk, RealDisk};
 pub use record::{Commit, Epoch, Record};
@@ -70,5 +76,5 @@ pub use tenure::{Adoption, Seat};
 #[cfg(any(test, feature = "simulation"))]
 pub mod simulation {
     pub use crate::mutation::{ACTIVE, Mutation};
-    pub use crate::random_streams::{Content, edit, restore};
+    pub use crate::random_streams::{Content, Shelves, edit, restore};
 }

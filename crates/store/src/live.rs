@@ -14,11 +14,11 @@ use super::annex::ANNEX;
 use super::disk::Folder;
 use super::index::{Entry, IndexWriter, places};
 use super::lanes::Lane;
-use super::parcel::Parcel;
+use super::parcel::{Kind, Parcel};
 use super::provisional::number_beside;
 use super::record::{Commit, Epoch};
 use super::segment::{self, Block, Extent, Segment, SegmentId, Streams};
-use crate::bounds::{ALIGNED_EDIT_BYTES, BLOCK_BYTES};
+use crate::deposits::Deposited;
 use crate::mutation::Mutation;
 
 /// Where the ranks cut.
@@ -38,6 +38,8 @@ pub(super) struct Part {
     pub pending: VecDeque<Parcel>,
     /// Each stream's length after the last of them.
     pub lengths: BTreeMap<String, u64>,
+    /// The streams that have had deposits since the last cut that edited them.
+    pub deposited: BTreeMap<String, Deposited>,
 }
 
 #[derive(Default)]
@@ -66,6 +68,16 @@ pub(super) struct State {
     pub tidy_segments: usize,
     pub is_compacted: bool,
     is_closed: bool,
+}
+
+impl State {
+    pub fn part(&mut self, rank: u32) -> io::Result<&mut Part> {
+        self.parts.get_mut(&rank).ok_or_else(|| not_kept(rank))
+    }
+}
+
+fn not_kept(rank: u32) -> io::Error {
+    misuse(format!("rank {rank} is not kept here"))
 }
 
 pub struct Store {
@@ -149,7 +161,7 @@ impl Store {
             let lengths: BTreeMap<_, _> =
                 base.iter().map(|(name, extents)| (name.clone(), segment::length(extents))).collect();
             state.live_bytes += lengths.values().sum::<u64>();
-            state.parts.insert(rank, Part { base, pending: VecDeque::new(), lengths });
+            state.parts.insert(rank, Part { base, lengths, ..Part::default() });
         }
         if self.provisional.is_some() {
             state.leaving = beside.into_iter().map(|(number, streams)| (number - first_beside, streams)).collect();
@@ -161,18 +173,23 @@ impl Store {
         self.state().is_closed = true;
     }
 
-    /// Adds a cut that was made in `epoch`. Returns whether there is now more to vote for.
+    /// Adds a cut or a deposit that was made in `epoch`. Returns whether there is now more to vote for.
     ///
     /// # Errors
     /// `InvalidInput` if the solver has broken the rules of cutting.
-    pub fn add_cut(&self, epoch: Epoch, parcel: Parcel) -> io::Result<bool> {
+    pub fn add_cut(&self, epoch: Epoch, mut parcel: Parcel) -> io::Result<bool> {
         let state = &mut *self.state();
         if epoch != self.epoch && !Mutation::SkipEpochCheck.is_active() {
             return Err(io::Error::new(io::ErrorKind::ConnectionAborted, "a cut of an older attempt"));
         }
+        match parcel.kind {
+            Kind::Deposit => return state.add_deposit(parcel).map(|()| false),
+            Kind::Whole => return Err(misuse(format!("rank {} is here already", parcel.rank))),
+            Kind::Cut => state.fold_deposits(&mut parcel)?,
+        }
         let (rank, Cut { safe_point, round, obeyed, .. }) = (parcel.rank, parcel.cut.clone());
         let parts = state.parts.len();
-        let part = state.parts.get_mut(&rank).ok_or_else(|| misuse(format!("rank {rank} is not kept here")))?;
+        let part = state.parts.get_mut(&rank).ok_or_else(|| not_kept(rank))?;
         let place = part.pending.len();
         if place == state.schedule.len() {
             let last = state.schedule.back().map(|(point, _)| point.safe_point);
@@ -273,7 +290,7 @@ impl Store {
         }
     }
 
-    /// What the streams of the newest commit take.
+    /// What the streams take, with their deposits.
     pub fn live_bytes(&self) -> u64 {
         self.state().live_bytes
     }
@@ -342,7 +359,7 @@ impl Store {
             if self.state().segments.contains_key(&SegmentId { epoch: self.epoch.counter, number: *number }) {
                 continue;
             }
-            match Segment::create(&self.folder, self.epoch, *number) {
+            match Segment::create(&self.folder, self.epoch, *number, lane.caching()) {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
                 made => break Arc::new(made?),
             }
@@ -366,85 +383,5 @@ impl Store {
             }
         }
         verdict
-    }
-}
-
-impl Extent {
-    /// Writes as much of `bytes` as the reserved block has room for, and returns the rest.
-    pub(super) fn fill<'a>(&mut self, bytes: &'a [u8]) -> io::Result<&'a [u8]> {
-        let block = &mut self.block;
-        let (piece, rest) = bytes.split_at(bytes.len().min((block.bytes - block.used.end) as usize));
-        self.segment.write_at(piece, block.offset + u64::from(block.used.end))?;
-        let mut checksum = crc32fast::Hasher::new_with_initial(block.checksum);
-        checksum.update(piece);
-        block.checksum = checksum.finalize();
-        block.used.end += piece.len() as u32;
-        Ok(rest)
-    }
-}
-
-/// Puts a cut's bytes on the disk as they come, in pieces of any size, with no buffer of its own.
-pub struct CutWriter {
-    store: Arc<Store>,
-    parcel: Parcel,
-    /// By edit.
-    lanes: Vec<Lane>,
-    /// The edit under way, and how many of its bytes have room.
-    edit: usize,
-    reserved_bytes: u64,
-    missing_bytes: u64,
-}
-
-impl CutWriter {
-    pub fn new(store: Arc<Store>, rank: u32, cut: Cut) -> Self {
-        let missing_bytes = cut.edits.iter().fold(0, |sum: u64, edit| sum.saturating_add(edit.append_bytes));
-        let lanes = store.lanes_of(rank, &cut, missing_bytes);
-        Self {
-            store,
-            parcel: Parcel { rank, cut, appended: Vec::new() },
-            lanes,
-            edit: 0,
-            reserved_bytes: 0,
-            missing_bytes,
-        }
-    }
-
-    pub fn missing_bytes(&self) -> u64 {
-        self.missing_bytes
-    }
-
-    /// The bytes up to the end of the block under way, if one is. Pieces that end there keep the writes aligned.
-    pub fn open_block_bytes(&self) -> Option<usize> {
-        let block = &self.parcel.appended.last()?.block;
-        Some((block.bytes - block.used.end) as usize).filter(|bytes| *bytes > 0)
-    }
-
-    /// Takes up to `missing_bytes`.
-    pub fn write(&mut self, mut bytes: &[u8]) -> io::Result<()> {
-        self.missing_bytes -= bytes.len() as u64;
-        while !bytes.is_empty() {
-            match self.parcel.appended.last_mut() {
-                Some(extent) if extent.block.used.end < extent.block.bytes => bytes = extent.fill(bytes)?,
-                _ => self.reserve_block()?,
-            }
-        }
-        Ok(())
-    }
-
-    fn reserve_block(&mut self) -> io::Result<()> {
-        while self.reserved_bytes == self.parcel.cut.edits[self.edit].append_bytes {
-            (self.edit, self.reserved_bytes) = (self.edit + 1, 0);
-        }
-        let edit = &self.parcel.cut.edits[self.edit];
-        let bytes = (edit.append_bytes - self.reserved_bytes).min(BLOCK_BYTES as u64);
-        let alignment = if edit.append_bytes >= ALIGNED_EDIT_BYTES { BLOCK_BYTES as u64 } else { 1 };
-        self.parcel.appended.push(self.store.reserve(self.lanes[self.edit], bytes as u32, alignment)?);
-        self.reserved_bytes += bytes;
-        Ok(())
-    }
-
-    /// The cut, once no bytes are missing.
-    pub fn finish(self) -> Parcel {
-        self.parcel
     }
 }

@@ -1,12 +1,24 @@
 //! A cut on its way to another machine. A second copy and a catch-up travel alike: the latter is a cut from nothing.
 
 use hashferry_control::{Cut, Edit};
+use serde::{Deserialize, Serialize};
 
 use super::segment::{self, Extent, Streams};
+
+/// What a parcel's edits are to the store that takes them.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Kind {
+    Cut,
+    /// One edit, made ahead of the cut that will hold it.
+    Deposit,
+    /// All of a rank's state at the commit that the attempt started from.
+    Whole,
+}
 
 /// One rank's cut, with its appended bytes on this machine's disk.
 #[derive(Clone)]
 pub struct Parcel {
+    pub kind: Kind,
     pub rank: u32,
     pub cut: Cut,
     pub appended: Vec<Extent>,
@@ -19,7 +31,16 @@ impl Parcel {
             keep: 0..0,
             append_bytes: segment::length(extents),
         };
-        let cut = Cut { safe_point: 0, round: 0, edits: streams.iter().map(edit).collect(), awaited: false, obeyed: 0 };
-        Self { rank, cut, appended: streams.values().flatten().cloned().collect() }
+        let cut = without_point(streams.iter().map(edit).collect());
+        Self { kind: Kind::Whole, rank, cut, appended: streams.values().flatten().cloned().collect() }
     }
+
+    pub fn bytes(&self) -> u64 {
+        segment::length(&self.appended)
+    }
+}
+
+/// For a parcel that was made at no safe point.
+pub fn without_point(edits: Vec<Edit>) -> Cut {
+    Cut { safe_point: 0, round: 0, edits, awaited: false, obeyed: 0 }
 }

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
 use fastrand::Rng;
 use hashferry_control::Edit;
 
-use crate::Store;
+use crate::{CutWriter, Extent, Parcel, Store};
 
 /// A rank's streams.
 pub type Content = BTreeMap<String, Vec<u8>>;
@@ -41,8 +42,74 @@ pub fn restore(store: &Store, rank: u32) -> io::Result<Content> {
     let streams = store.resume(rank, is_inherited).map_or_else(Vec::new, |resume| resume.streams);
     let read = |(name, length): (String, u64)| {
         let extents = store.locate(rank, is_inherited, &name, 0..length).expect("the stream is as long as was said");
-        let pieces = extents.iter().map(|extent| Ok(extent.read(&mut Vec::new())?.to_vec()));
-        Ok((name, pieces.collect::<io::Result<Vec<_>>>()?.concat()))
+        Ok((name, read_all(&extents)?))
     };
     streams.into_iter().map(read).collect()
+}
+
+fn read_all(extents: &[Extent]) -> io::Result<Vec<u8>> {
+    let pieces = extents.iter().map(|extent| Ok(extent.read(&mut Vec::new())?.to_vec()));
+    Ok(pieces.collect::<io::Result<Vec<_>>>()?.concat())
+}
+
+/// The streams that a rank deposits to, as it sees them between its cuts.
+#[derive(Clone, Default)]
+pub struct Shelves(Content);
+
+impl Shelves {
+    /// Extends or shortens one. `content` is that of the rank's last cut.
+    pub fn deposit(
+        &mut self,
+        (store, rank): (&Arc<Store>, u32),
+        content: &Content,
+        rng: &mut Rng,
+        most_bytes: usize,
+    ) -> io::Result<Parcel> {
+        let stream = format!("shelf {}", rng.u8(..2));
+        let bytes = self.0.entry(stream.clone()).or_insert_with(|| content.get(&stream).cloned().unwrap_or_default());
+        let (edit, new) = shorten_and_extend(stream, bytes, rng, most_bytes);
+        let mut writer = CutWriter::of_deposit(store.clone(), rank, edit);
+        writer.write(&new).map(|()| writer.finish())
+    }
+
+    /// Reads a part of each back.
+    ///
+    /// # Panics
+    /// If the store gives other bytes.
+    pub fn check(&self, store: &Store, rank: u32, rng: &mut Rng) -> io::Result<()> {
+        for (stream, bytes) in &self.0 {
+            let start = rng.usize(..=bytes.len());
+            let end = rng.usize(start..=bytes.len());
+            let extents = store.locate_deposited(rank, stream, start as u64..end as u64).expect("it was deposited");
+            assert!(read_all(&extents)? == bytes[start..end], "rank {rank} reads bytes that it did not deposit");
+        }
+        Ok(())
+    }
+
+    /// Like [`edit`], for a cut that also takes in most of these streams. It leaves the others out, as a journal does.
+    pub fn cut(&mut self, content: &mut Content, rng: &mut Rng, most_bytes: usize) -> (Vec<Edit>, Vec<u8>) {
+        let (mut edits, mut all) = edit(content, rng, most_bytes);
+        for (stream, bytes) in &mut self.0 {
+            if rng.u8(..4) > 0 {
+                let (edit, new) = shorten_and_extend(stream.clone(), bytes, rng, most_bytes);
+                edits.push(edit);
+                all.extend(new);
+                content.insert(stream.clone(), bytes.clone());
+            }
+        }
+        content.retain(|_, bytes| !bytes.is_empty());
+        (edits, all)
+    }
+}
+
+/// Does either, both or neither. Returns the edit and its bytes.
+fn shorten_and_extend(stream: String, bytes: &mut Vec<u8>, rng: &mut Rng, most_bytes: usize) -> (Edit, Vec<u8>) {
+    if rng.u8(..4) == 0 {
+        bytes.truncate(rng.usize(..=bytes.len()).saturating_sub(most_bytes / 8));
+    }
+    let mut new = vec![0; rng.usize(..most_bytes).saturating_sub(most_bytes / 3)];
+    rng.fill(&mut new);
+    let edit = Edit { stream, keep: 0..bytes.len() as u64, append_bytes: new.len() as u64 };
+    bytes.extend(&new);
+    (edit, new)
 }

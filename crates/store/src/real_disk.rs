@@ -2,9 +2,13 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io;
+use std::num::NonZero;
+use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
+
+use rustix::fs::{Advice, fadvise};
 
 use super::disk::{Disk, DiskFile, FileTimes};
 use crate::file_handle::file_handle;
@@ -145,6 +149,10 @@ impl DiskFile for File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    fn advise(&self, range: Range<u64>, advice: Advice) {
+        let _ = fadvise(self, range.start, NonZero::new(range.end - range.start), advice);
     }
 }
 

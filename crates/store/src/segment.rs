@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use hashferry_control::{Cut, Edit};
+use rustix::fs::Advice;
 use serde::{Deserialize, Serialize};
 
 use super::disk::{Folder, NamedFile};
@@ -33,22 +34,30 @@ impl SegmentId {
     }
 }
 
+/// How long a segment's bytes stay in the page cache.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Caching {
+    LeftToKernel,
+    UntilSynced,
+}
+
 /// A file of blocks from many ranks. Bytes once written never change. It is deleted when no extent refers to it.
 pub struct Segment {
     pub id: SegmentId,
     pub(super) file: NamedFile,
     end: AtomicU64,
     unsynced: AtomicBool,
+    caching: Caching,
 }
 
 impl Segment {
     /// # Errors
     /// `AlreadyExists` if the number is taken.
-    pub fn create(folder: &Folder, epoch: Epoch, number: u64) -> io::Result<Self> {
+    pub fn create(folder: &Folder, epoch: Epoch, number: u64, caching: Caching) -> io::Result<Self> {
         let id = SegmentId { epoch: epoch.counter, number };
         let mut label = Vec::new();
         Chain::default().push(&mut label, &Label::new(folder.identity, epoch));
-        let segment = Self { id, file: folder.create_new(&id.name())?, end: 0.into(), unsynced: false.into() };
+        let segment = Self { id, file: folder.create_new(&id.name())?, end: 0.into(), unsynced: false.into(), caching };
         segment.write_at(&label, segment.reserve(label.len() as u32, 1))?;
         Ok(segment)
     }
@@ -56,7 +65,7 @@ impl Segment {
     /// Whoever wrote the file, such as `cp`, may never have synced it.
     pub fn open(folder: &Folder, id: SegmentId) -> io::Result<Self> {
         let file = folder.open(&id.name(), false)?;
-        Ok(Self { id, end: file.bytes()?.into(), file, unsynced: true.into() })
+        Ok(Self { id, end: file.bytes()?.into(), file, unsynced: true.into(), caching: Caching::LeftToKernel })
     }
 
     pub fn bytes(&self) -> u64 {
@@ -78,7 +87,13 @@ impl Segment {
 
     /// Makes durable every write that has returned.
     pub fn sync(&self) -> io::Result<()> {
-        if self.unsynced.swap(false, SeqCst) { self.file.sync() } else { Ok(()) }
+        if self.unsynced.swap(false, SeqCst) {
+            self.file.sync()?;
+            if self.caching == Caching::UntilSynced {
+                self.file.advise(0..self.bytes(), Advice::DontNeed);
+            }
+        }
+        Ok(())
     }
 }
 
@@ -101,6 +116,18 @@ pub struct Extent {
 impl Extent {
     pub fn bytes(&self) -> u64 {
         self.block.used.len() as u64
+    }
+
+    /// Has the disk begin to read it.
+    pub fn read_ahead(&self) {
+        let Block { offset, bytes, .. } = self.block;
+        self.segment.file.advise(offset..offset + u64::from(bytes), Advice::WillNeed);
+    }
+
+    /// Takes it out of the page cache.
+    pub fn uncache(&self) {
+        let Block { offset, bytes, .. } = self.block;
+        self.segment.file.advise(offset..offset + u64::from(bytes), Advice::DontNeed);
     }
 
     /// The extent's bytes, once the checksum of its whole block is verified.
@@ -128,6 +155,9 @@ pub fn slice(extents: &[Extent], range: Range<u64>) -> Vec<Extent> {
     let mut pieces = Vec::new();
     for extent in extents {
         let start = end;
+        if start >= range.end {
+            break;
+        }
         end += extent.bytes();
         let (from, to) = (range.start.max(start), range.end.min(end));
         if from < to {

@@ -9,7 +9,7 @@ use hashferry_control::{Cut, Edit};
 use super::format::{Chain, Label};
 use super::*;
 use crate::bounds::{BLOCK_BYTES, TIDY_SLACK_BYTES};
-use crate::simulation::{Content, edit, restore};
+use crate::simulation::{Content, Shelves, edit, restore};
 
 const RANKS: u32 = 3;
 
@@ -205,6 +205,116 @@ fn a_file_that_the_old_commit_shares_with_a_provisional_one_outlives_that() {
         attempt.runner.tidy().unwrap();
         provisional = Some(new);
     }
+}
+
+fn data_bytes(folder: &Folder) -> u64 {
+    let names = folder.list().unwrap().into_iter().filter(|name| name.starts_with("data-"));
+    names.map(|name| folder.open(&name, false).unwrap().bytes().unwrap()).sum()
+}
+
+fn ship(parcel: Parcel, to: &Arc<Store>) {
+    let mut bytes = Vec::new();
+    parcel.send(&mut bytes, &mut Vec::new()).unwrap();
+    to.add_cut(to.epoch, Parcel::receive(&mut &bytes[..], to, &mut Vec::new()).unwrap()).unwrap();
+}
+
+#[test]
+fn deposits_read_back_at_any_time_and_reach_both_copies_of_a_commit() {
+    for (seed, most_bytes) in [(1, 2 * BLOCK_BYTES), (2, 5000), (3, 50)] {
+        let (dirs, mut rng) = ([(); 2].map(|()| tempfile::tempdir().unwrap()), Rng::with_seed(seed));
+        let mut contents = vec![Content::new(); RANKS as usize];
+        for _ in 0..4 {
+            let mut attempts = dirs.each_ref().map(|dir| Attempt::begin(&folder_in(dir.path())));
+            let stores = attempts.each_ref().map(|attempt| attempt.store.clone());
+            for store in &stores {
+                assert!((0..RANKS).all(|rank| restore(store, rank).unwrap() == contents[rank as usize]));
+            }
+            let ([store, buddy], mut backlog) = (&stores, Backlog::default());
+            let mut shelves = vec![Shelves::default(); RANKS as usize];
+            // The last deposits are never cut.
+            for step in 1..=39 {
+                let safe_point = attempts[0].safe_point + 1;
+                for ((rank, content), shelves) in (0..).zip(&mut contents).zip(&mut shelves) {
+                    let parcel = if step % 4 > 0 {
+                        shelves.deposit((store, rank), content, &mut rng, most_bytes).unwrap()
+                    } else {
+                        let (edits, bytes) = shelves.cut(content, &mut rng, most_bytes);
+                        let cut = Cut { safe_point, round: 0, edits, awaited: false, obeyed: 0 };
+                        let mut writer = CutWriter::new(store.clone(), rank, cut);
+                        writer.write(&bytes).map(|()| writer.finish()).unwrap()
+                    };
+                    backlog.push(parcel.clone());
+                    store.add_cut(store.epoch, parcel).unwrap();
+                    shelves.check(store, rank, &mut rng).unwrap();
+                    (rng.u8(..3) == 0).then(|| ship(backlog.pop().unwrap(), buddy));
+                }
+                attempts.iter_mut().for_each(|attempt| attempt.safe_point = safe_point);
+                if step % 12 == 0 {
+                    std::iter::from_fn(|| backlog.pop()).for_each(|parcel| ship(parcel, buddy));
+                    attempts.iter_mut().for_each(|attempt| _ = attempt.commit_cuts());
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn deposits_are_written_once_and_give_their_disk_back_when_no_commit_needs_them() {
+    const BYTES: u64 = 1 << 20;
+    let dir = tempfile::tempdir().unwrap();
+    let folder = folder_in(dir.path());
+    let (mut attempt, mut backlog) = (Attempt::begin(&folder), Backlog::default());
+    let store = attempt.store.clone();
+    let mut edit = |safe_point, kept_bytes, append_bytes| {
+        for rank in 0..RANKS {
+            let edits = vec![Edit { stream: "shelf".into(), keep: 0..kept_bytes, append_bytes }];
+            let kind = if safe_point == 0 { Kind::Deposit } else { Kind::Cut };
+            let cut = Cut { safe_point, round: 0, edits, awaited: false, obeyed: 0 };
+            let mut writer = CutWriter::of_kind(kind, store.clone(), rank, cut);
+            let parcel = writer.write(&vec![1; append_bytes as usize]).map(|()| writer.finish()).unwrap();
+            backlog.push(parcel.clone());
+            store.add_cut(store.epoch, parcel).unwrap();
+        }
+        if safe_point > 0 {
+            while backlog.pop().is_some() {}
+            attempt.safe_point = safe_point;
+            attempt.commit_cuts();
+        }
+        attempt.runner.look_after().unwrap();
+        [data_bytes(&folder), backlog.early_bytes()].map(|bytes| bytes / BYTES / u64::from(RANKS))
+    };
+    assert_eq!([edit(0, 0, BYTES), edit(0, 0, 0)], [[1, 1], [0, 0]]);
+    assert_eq!([edit(0, 0, BYTES), edit(1, BYTES, 0), edit(0, 0, 0), edit(2, 0, 0)], [[1, 1], [1, 0], [1, 0], [0, 0]]);
+}
+
+#[test]
+fn deposits_and_cuts_of_any_shape_are_refused_or_leave_streams_of_their_length() {
+    let (dir, mut rng) = (tempfile::tempdir().unwrap(), Rng::with_seed(6));
+    let (folder, mut taken) = (Folder::new(Arc::new(NoDisk), dir.path(), 0, [7; 32]), 0);
+    for _ in 0..3000 {
+        let store = Attempt::begin(&folder).store;
+        for safe_point in 1..20 {
+            let edit = |_| Edit {
+                stream: rng.u8(..2).to_string(),
+                keep: rng.u64(..9) / 8..rng.u64(..9).saturating_sub(4),
+                append_bytes: rng.u64(..9),
+            };
+            let edits: Vec<_> = (0..1 + safe_point % 3 / 2).map(edit).collect();
+            let cut = Cut { safe_point, round: 0, edits: edits.clone(), awaited: false, obeyed: 0 };
+            let bytes = [hashferry_control::wire::encode(&(0u32, cut, rng.u8(..9) % 4)), vec![1; 16]].concat();
+            let parcel = Parcel::receive(&mut &bytes[..], &store, &mut Vec::new());
+            if parcel.and_then(|parcel| store.add_cut(store.epoch, parcel)).is_err() {
+                break;
+            }
+            for edits in edits.chunk_by(|a, b| a.stream == b.stream) {
+                let bytes = edits.iter().map(|edit| edit.keep.end - edit.keep.start + edit.append_bytes).sum();
+                let has = |bytes| store.locate_deposited(0, &edits[0].stream, 0..bytes).is_some();
+                assert!(has(bytes) && !has(bytes + 1), "{edits:?}");
+            }
+            taken += 1;
+        }
+    }
+    assert!(taken > 1000, "{taken}");
 }
 
 #[test]

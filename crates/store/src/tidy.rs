@@ -36,7 +36,11 @@ impl Store {
         (state.dead_bytes, state.is_compacted) = (0, true);
         // A segment can die only once its lane has left it. Small ones stay, or their number would have no bound.
         let least_bytes = TIDY_SLACK_BYTES.max(state.live_bytes / 32);
-        state.lanes.retain(|_, segment| segment.bytes() < least_bytes);
+        state.lanes.retain(|lane, segment| match lane {
+            // What is left of it will soon go too, and is not worth a copy. The lane and the list of segments refer to it.
+            Lane::Deposited { .. } => Arc::strong_count(segment) > 2,
+            _ => segment.bytes() < least_bytes,
+        });
         Ok(())
     }
 

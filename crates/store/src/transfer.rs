@@ -3,23 +3,24 @@
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 
-use hashferry_control::{Cut, wire};
+use hashferry_control::wire;
 
-use super::live::{CutWriter, Store};
+use super::cut_writer::CutWriter;
+use super::live::Store;
 use super::parcel::Parcel;
 use crate::bounds::BLOCK_BYTES;
 
 impl Parcel {
     /// Writes the cut, and its bytes as their checksums on the disk confirm them. The connection checks them from there.
     pub fn send(&self, to: &mut impl Write, buffer: &mut Vec<u8>) -> io::Result<()> {
-        to.write_all(&wire::encode(&(self.rank, &self.cut)))?;
+        to.write_all(&wire::encode(&(self.rank, &self.cut, self.kind)))?;
         self.appended.iter().try_for_each(|extent| to.write_all(extent.read(buffer)?))
     }
 
     /// Reads what `send` wrote, and puts its bytes on the disk.
     pub fn receive(from: &mut impl Read, store: &Arc<Store>, buffer: &mut Vec<u8>) -> io::Result<Self> {
-        let (rank, cut): (u32, Cut) = wire::receive(&mut *from)?;
-        let mut writer = CutWriter::new(store.clone(), rank, cut);
+        let (rank, cut, kind) = wire::receive(&mut *from)?;
+        let mut writer = CutWriter::of_kind(kind, store.clone(), rank, cut);
         while writer.missing_bytes() > 0 {
             buffer.resize(writer.missing_bytes().min(BLOCK_BYTES as u64) as usize, 0);
             from.read_exact(buffer)?;

@@ -1,0 +1,107 @@
+//! Puts the bytes of a cut or a deposit on the disk.
+
+use std::io;
+use std::sync::Arc;
+
+use hashferry_control::{Cut, Edit};
+
+use crate::bounds::{ALIGNED_EDIT_BYTES, BLOCK_BYTES};
+use crate::lanes::Lane;
+use crate::live::Store;
+use crate::parcel::{Kind, Parcel, without_point};
+use crate::segment::Extent;
+
+impl Extent {
+    /// Writes as much of `bytes` as the reserved block has room for, and returns the rest.
+    pub(super) fn fill<'a>(&mut self, bytes: &'a [u8]) -> io::Result<&'a [u8]> {
+        let block = &mut self.block;
+        let (piece, rest) = bytes.split_at(bytes.len().min((block.bytes - block.used.end) as usize));
+        self.segment.write_at(piece, block.offset + u64::from(block.used.end))?;
+        let mut checksum = crc32fast::Hasher::new_with_initial(block.checksum);
+        checksum.update(piece);
+        block.checksum = checksum.finalize();
+        block.used.end += piece.len() as u32;
+        Ok(rest)
+    }
+}
+
+/// Puts a cut's bytes on the disk as they come, in pieces of any size, with no buffer of its own.
+pub struct CutWriter {
+    store: Arc<Store>,
+    parcel: Parcel,
+    /// By edit.
+    lanes: Vec<Lane>,
+    /// The edit under way, and how many of its bytes have room.
+    edit: usize,
+    reserved_bytes: u64,
+    missing_bytes: u64,
+}
+
+impl CutWriter {
+    pub fn new(store: Arc<Store>, rank: u32, cut: Cut) -> Self {
+        Self::of_kind(Kind::Cut, store, rank, cut)
+    }
+
+    pub fn of_deposit(store: Arc<Store>, rank: u32, edit: Edit) -> Self {
+        Self::of_kind(Kind::Deposit, store, rank, without_point(vec![edit]))
+    }
+
+    pub(crate) fn of_kind(kind: Kind, store: Arc<Store>, rank: u32, cut: Cut) -> Self {
+        let missing_bytes = cut.edits.iter().fold(0, |sum: u64, edit| sum.saturating_add(edit.append_bytes));
+        let lanes = match kind {
+            Kind::Deposit => cut.edits.iter().map(|edit| store.lane_of_deposit(rank, edit)).collect(),
+            Kind::Cut | Kind::Whole => store.lanes_of(rank, &cut, missing_bytes),
+        };
+        Self {
+            store,
+            parcel: Parcel { kind, rank, cut, appended: Vec::new() },
+            lanes,
+            edit: 0,
+            reserved_bytes: 0,
+            missing_bytes,
+        }
+    }
+
+    pub fn kind(&self) -> Kind {
+        self.parcel.kind
+    }
+
+    pub fn missing_bytes(&self) -> u64 {
+        self.missing_bytes
+    }
+
+    /// The bytes up to the end of the block under way, if one is. Pieces that end there keep the writes aligned.
+    pub fn open_block_bytes(&self) -> Option<usize> {
+        let block = &self.parcel.appended.last()?.block;
+        Some((block.bytes - block.used.end) as usize).filter(|bytes| *bytes > 0)
+    }
+
+    /// Takes up to `missing_bytes`.
+    pub fn write(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        self.missing_bytes -= bytes.len() as u64;
+        while !bytes.is_empty() {
+            match self.parcel.appended.last_mut() {
+                Some(extent) if extent.block.used.end < extent.block.bytes => bytes = extent.fill(bytes)?,
+                _ => self.reserve_block()?,
+            }
+        }
+        Ok(())
+    }
+
+    fn reserve_block(&mut self) -> io::Result<()> {
+        while self.reserved_bytes == self.parcel.cut.edits[self.edit].append_bytes {
+            (self.edit, self.reserved_bytes) = (self.edit + 1, 0);
+        }
+        let edit = &self.parcel.cut.edits[self.edit];
+        let bytes = (edit.append_bytes - self.reserved_bytes).min(BLOCK_BYTES as u64);
+        let alignment = if edit.append_bytes >= ALIGNED_EDIT_BYTES { BLOCK_BYTES as u64 } else { 1 };
+        self.parcel.appended.push(self.store.reserve(self.lanes[self.edit], bytes as u32, alignment)?);
+        self.reserved_bytes += bytes;
+        Ok(())
+    }
+
+    /// The cut, once no bytes are missing.
+    pub fn finish(self) -> Parcel {
+        self.parcel
+    }
+}
