@@ -340,6 +340,9 @@ pub struct CrewView {
     /// What those cuts came to. Here and in the forecast, bytes are for each thread that drains the ranks.
     pub cut_bytes: u64,
     pub forecast: Forecast,
+    /// The bytes a second that its disk takes from one thread. It is measured once [`Self::needs_write_speed`].
+    pub write_speed: Option<u64>,
+    pub is_measuring_write_speed: bool,
     /// A cut of the build would take the room on the disk that later commits need.
     pub lacks_disk: bool,
     /// The memory of all its ranks, going by the last sample.

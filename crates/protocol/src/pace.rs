@@ -260,7 +260,8 @@ impl Pacer {
     fn due_cuts(&self, commits: &Commits, crews: &[&CrewView], now: Duration) -> (bool, bool) {
         let (forecast, age, interval) = (forecast(crews), now - self.safe_since, self.interval(self.lead(), crews));
         let is_short_job = self.is_short_job(now) && !forecast.is_near_budget;
-        if self.pace != Pace::Timed || self.is_cutting() || is_short_job {
+        let awaits_price = crews.iter().any(|crew| crew.is_measuring_write_speed);
+        if self.pace != Pace::Timed || self.is_cutting() || is_short_job || awaits_price {
             return (false, false);
         }
         let saved_time = self.restored.map_or(Duration::ZERO, |restored| self.safe_since.saturating_sub(restored));
@@ -410,6 +411,7 @@ impl Pacer {
         if committed > std::mem::replace(&mut self.committed, committed) {
             self.note_commit(commits, crews, now);
         }
+        self.prices.write_speed = crews.iter().filter_map(|crew| crew.write_speed).min();
         // A cut that has been ordered is paid for, however the state grows meanwhile.
         let is_ordered = commits.order.any_from != u64::MAX && commits.order.any_from > committed;
         if !is_ordered && !self.is_cutting() {

@@ -90,6 +90,9 @@ fn run(mut pacer: Pacer, steps: &[Step], is_near_budget: bool) -> Run {
             }
             (passed, step_tenths, crew.rearmost) = (passed + 1, 0, Some((safe_point, 0)));
         }
+        if crew.needs_write_speed() {
+            crew.write_speed = Some(10 * BYTES_PER_TENTH);
+        }
         // An order takes next to no time.
         for _ in 0..2 {
             crew.held = (commits.turn, passed as u64);
@@ -149,6 +152,24 @@ fn a_state_that_grows_fast_is_priced_before_it_is_dear() {
     let steps: Vec<_> = (1..=100).map(|number| step(2, 20 * MB * number)).collect();
     let run = undisturbed(&steps);
     assert!(10 * run.lost_tenths <= work_tenths(&steps) && run.most_at_risk <= 100, "{run:?}");
+}
+
+#[test]
+fn a_state_that_is_dear_when_it_is_first_seen_is_not_cut_to_learn_its_price() {
+    for megabytes in [1000, 2000, 3000] {
+        let steps = [step(2, megabytes * MB); 100];
+        let run = undisturbed(&steps);
+        assert!(run.lost_tenths <= work_tenths(&steps) / 10 + 30 && run.most_at_risk <= 100, "{megabytes}: {run:?}");
+    }
+}
+
+#[test]
+fn no_cut_is_ordered_while_a_disk_is_being_timed() {
+    let (mut pacer, mut commits) = (Pacer::new(Pace::Timed, Duration::ZERO), Commits::default());
+    for (is_measuring_write_speed, turn) in [(true, 0), (false, 1)] {
+        pacer.step(&mut commits, &[&CrewView { is_measuring_write_speed, ..CrewView::default() }], false, time(85));
+        assert_eq!(commits.turn, turn);
+    }
 }
 
 #[test]

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::bounds::{ASSUMED_BYTES_PER_SECOND, LARGE_CUT_BYTES, LEAST_SHARE_PARTS, MOST_EXTRAPOLATION};
+use crate::bounds::{
+    ASSUMED_BYTES_PER_SECOND, DOUBTFUL_COST, LARGE_CUT_BYTES, LEAST_SHARE_PARTS, MOST_EXTRAPOLATION, SAMPLE_CUT_BYTES,
+};
+use crate::message::CrewView;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Price {
@@ -22,6 +25,16 @@ pub struct Prices {
     large: Option<(u64, Price)>,
     /// The same before the last cut that changed it.
     earlier_large: Option<(u64, Price)>,
+    /// That of the slowest disk which has been measured.
+    pub write_speed: Option<u64>,
+}
+
+impl CrewView {
+    /// Whether its next cut is so large that its price depends on a speed which nobody has measured.
+    pub fn needs_write_speed(&self) -> bool {
+        let bytes = self.forecast.any_cut_bytes.max(self.forecast.cheap_cut_bytes);
+        self.write_speed.is_none() && !self.is_measuring_write_speed && bytes >= Some(SAMPLE_CUT_BYTES)
+    }
 }
 
 impl Prices {
@@ -51,13 +64,16 @@ impl Prices {
         self.of(bytes).cost.min(Self { large: self.earlier_large.or(self.large), ..*self }.of(bytes).cost)
     }
 
-    /// Bytes that no measurement speaks for are taken to be stored at the best speed. A price that is too low is
+    /// Bytes that no cut speaks for are taken to be stored at the best speed. A price that is too low is
     /// corrected by the cut itself, and one that is too high would put off the cut that could correct it.
+    /// That way to learn is too dear if the disk is known to need seconds for them.
     pub fn of(&self, bytes: u64) -> Price {
         let (known_bytes, known) = self.large.unwrap_or_default();
         let scaled_bytes = bytes.min(known_bytes.saturating_mul(MOST_EXTRAPOLATION));
         let scale = scaled_bytes as f64 / known_bytes.max(1) as f64;
-        let rest = Duration::from_secs_f64((bytes - scaled_bytes) as f64 / ASSUMED_BYTES_PER_SECOND);
+        let rest_at = |speed: f64| Duration::from_secs_f64((bytes - scaled_bytes) as f64 / speed);
+        let writing = self.write_speed.map(|speed| rest_at(speed.max(1) as f64)).filter(|time| *time > DOUBTFUL_COST);
+        let rest = rest_at(ASSUMED_BYTES_PER_SECOND).max(writing.unwrap_or_default());
         Price {
             cost: self.small_cost + known.cost.saturating_sub(self.small_cost).mul_f64(scale) + rest,
             latency: known.latency.mul_f64(scale) + rest,

@@ -50,6 +50,7 @@ mod tests;
 mod tidy;
 mod transfer;
 mod write_count;
+mod write_speed;
 
 pub use annex::{Annex, extend_annex};
 pub use backlog::Backlog;
@@ -71,6 +72,7 @@ pub use record::{Commit, Epoch, Record};
 pub use segment::Extent;
 pub use stall_detector::StallDetector;
 pub use tenure::{Adoption, Seat};
+pub use write_speed::measure_write_speed;
 
 /// What the protocol's simulation needs besides: bugs to plant, and streams to store.
 #[cfg(any(test, feature = "simulation"))]

@@ -9,8 +9,11 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::thread::Builder;
 use std::time::{Duration, Instant};
 
+use hashferry_protocol::CrewView;
 use hashferry_protocol::stop_patience;
-use hashferry_store::{Disk, Done, Epoch, Folder, Job, JobRunner, NoDisk, StallDetector, Standing, sweep};
+use hashferry_store::{
+    Disk, Done, Epoch, Folder, Job, JobRunner, NoDisk, StallDetector, Standing, measure_write_speed, sweep,
+};
 
 use super::fixtures::Fixtures;
 use super::input::Input;
@@ -23,8 +26,11 @@ use crate::renumber::NewerFolders;
 use crate::site::Site;
 use crate::{DiskWatch, Error, Event, renumber};
 
-/// A job, with its attempt and that attempt's check of the solver's files.
-type Task = (Epoch, Job, Option<Arc<Check>>);
+enum Task {
+    /// With its attempt and that attempt's check of the solver's files.
+    Job(Epoch, Job, Option<Arc<Check>>),
+    MeasureWriteSpeed,
+}
 
 pub struct DiskThread {
     jobs: Sender<Task>,
@@ -34,6 +40,7 @@ pub struct DiskThread {
     pub folder: Folder,
     /// What the folder's files took at the last survey.
     pub folder_bytes: Arc<AtomicU64>,
+    pub write_speed: Option<u64>,
 }
 
 /// What to say if no other machine's folder shows. It is no error, since a network file system may be slow to show one.
@@ -103,12 +110,21 @@ impl DiskThread {
             worker.folder.calls.close_files();
             drop(worker);
         })?;
-        Ok((Self { jobs, presence, stall_detector, folder, folder_bytes }, standing))
+        Ok((Self { jobs, presence, stall_detector, folder, folder_bytes, write_speed: None }, standing))
     }
 
     /// After a failure, which has been reported, jobs are dropped.
     pub fn send(&self, epoch: Epoch, job: Job, check: Option<Arc<Check>>) {
-        let _ = self.jobs.send((epoch, job, check));
+        let _ = self.jobs.send(Task::Job(epoch, job, check));
+    }
+
+    /// Shows the disk's speed in the view, and has it measured when that is first needed.
+    pub fn show_write_speed(&self, view: &mut CrewView) {
+        view.write_speed = self.write_speed;
+        view.is_measuring_write_speed &= self.write_speed.is_none();
+        if view.needs_write_speed() {
+            view.is_measuring_write_speed = self.jobs.send(Task::MeasureWriteSpeed).is_ok();
+        }
     }
 
     /// Waits for the jobs in hand, which unlocks the folder, unless the disk hangs. The stall detector counts from `born`.
@@ -142,7 +158,11 @@ impl Worker {
         self.folder.sync_name()?;
         loop {
             match queue.recv_timeout(FLUSH_INTERVAL) {
-                Ok((epoch, job, check)) => self.execute(epoch, job, check.as_deref())?,
+                Ok(Task::Job(epoch, job, check)) => self.execute(epoch, job, check.as_deref())?,
+                // If the disk is full or has failed, the next cut will say so.
+                Ok(Task::MeasureWriteSpeed) => {
+                    self.inbox.send(Input::WriteSpeed(measure_write_speed(&self.folder).unwrap_or(u64::MAX)));
+                }
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }

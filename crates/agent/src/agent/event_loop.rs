@@ -147,6 +147,9 @@ impl<'a> Agent<'a> {
             self.current()
                 .into_iter()
                 .for_each(|(attempt, view, own)| attempt.refresh(own, view, std::mem::take(&mut is_beat), now));
+            if let Some(view) = self.attempt.as_ref().and_then(|attempt| self.node.crew(attempt.epoch)) {
+                self.disk_thread.show_write_speed(view);
+            }
             let actions = self.node.step(now);
             has_more = actions.iter().any(|action| matches!(action, Action::Crew(_)));
             actions.into_iter().for_each(|action| self.act(action));
@@ -450,6 +453,7 @@ impl<'a> Agent<'a> {
                     _ => {}
                 }
             }
+            Input::WriteSpeed(speed) => self.disk_thread.write_speed = Some(speed),
             Input::CutsAreReady(epoch) => self.node.cuts_are_ready(epoch),
             Input::Fetched(epoch, from) => self.node.fetched(epoch, from),
             Input::CopyFailed(epoch, machine, error) if self.attempt_of(epoch).is_some() => {

@@ -33,6 +33,8 @@ pub enum Input {
     Preview(Epoch, Job, Arc<Check>),
     /// It has read this machine's part of the commit's list of files.
     Listed(Epoch, Vec<Entry>),
+    /// It has found that the disk takes so many bytes a second.
+    WriteSpeed(u64),
     CutsAreReady(Epoch),
     Fetched(Epoch, u16),
     CopyFailed(Epoch, u16, io::Error),
