@@ -25,7 +25,7 @@ Those are debug builds on 4 cores, at a load average near 45. With no cost for r
 **What it costs.** After repeated failures, ranks wait for their commits in the first 3 s of an attempt, and for two commits at least. Cuts within evaluations got cheaper.
 
 **Tests.** `crates/cli/tests/end_to_end/faults/short_lives.rs`, `a_job_that_is_hit_often_cuts_where_the_last_attempt_got_and_then_doubles_that` in
-`crates/agent/src/protocol/pace_tests.rs`, and `a_sealed_array_is_not_read_again` in `crates/hashferry/src/commit/cut.rs`.
+`crates/protocol/src/pace_tests.rs`, and `a_sealed_array_is_not_read_again` in `crates/core/src/commit/cut.rs`.
 
 **Wrong guesses.** At first the waits counted toward the waiver, so two commits of 3.5 s brought one that the bound did not need.
 The pace was taken for the whole cause. A profile then showed the checksums at more than twice the cost of the restore's new pages.
@@ -49,7 +49,7 @@ no slots past its end. It costs a binary search for each stage.
 | before | 19, 22, 33, 19, 23, 15, 16, and 70 before it gave up | 20.5 |
 | after | 11, 17, 23, 11, 20, 22, 14, 37 | 18.5 |
 
-**Tests.** `only_the_touched_blocks_are_read`, in `crates/hashferry/src/commit/blocks.rs`. `a_pass_that_is_cut_every_few_stages_keeps_its_bits`, in `short_lives.rs`, gets a wrong gradient if the way back notes no range.
+**Tests.** `only_the_touched_blocks_are_read`, in `crates/core/src/commit/blocks.rs`. `a_pass_that_is_cut_every_few_stages_keeps_its_bits`, in `short_lives.rs`, gets a wrong gradient if the way back notes no range.
 
 **Weighed and dropped.** A third of the attempts gain nothing, mostly where new pages were slow to get. A model of the attempts, with a restore whose time varies so, gave the measured 23 and 18 kills for the two builds. In it, six other rules for the
 strides saved a tenth at best, and some lost where cuts are dear. With no failed attempt at all it would still take about 11.

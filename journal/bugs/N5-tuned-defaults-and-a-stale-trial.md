@@ -32,7 +32,7 @@ The mend was taken out, so that a tag's flag picks its rank again.
 | `a_class_stays_whole_where_its_lowest_bit_parts_two_owners` | fails, but it tries only the function |
 | `a_build_pairs_the_terms_of_a_class_at_the_edge_of_a_rank`, which is new | fails, with a wrong value |
 
-The new one is in `crates/hashferry/src/propagator/build/lens.rs`. It asks the build's own hash for a key whose class is a rank's last, at some P up to 33, and builds a job of two terms there. So another hash cannot make it stale.
+The new one is in `crates/propagator/src/build/lens.rs`. It asks the build's own hash for a key whose class is a rank's last, at some P up to 33, and builds a job of two terms there. So another hash cannot make it stale.
 It takes a second.
 
 **What failed.** 1,400 renumberings of an Ising job's qubits gave three classes at such an edge, and none had both a term that asks and one that does not.
