@@ -27,6 +27,7 @@ const WAIVED: usize = 48;
 const DEAR: usize = 56;
 const AWAITED: usize = 64;
 const FAR_OFF: usize = 72;
+const MOST_BYTES: usize = 80;
 
 // A post has two cache lines to itself, since processors fetch them in pairs.
 const POST_BYTES: usize = 128;
@@ -42,6 +43,7 @@ const ANY_CUT_BYTES: usize = 64;
 const CHEAP_CUT_BYTES: usize = 72;
 const NEAR_BUDGET: usize = 80;
 const BUILDING: usize = 88;
+const DECLINED_ORDER: usize = 96;
 
 /// Where to cut: once, at the first safe point that meets either bound.
 ///
@@ -59,6 +61,9 @@ pub struct Order {
     pub is_awaited: bool,
     /// The cut lies further ahead than it must, so no rank passes its limit to reach it. A later release may bring it forward.
     pub is_far_off: bool,
+    /// With this, the ranks meet at the safe point, and all decline the order if the mean rank would write more. A later
+    /// release may change the figure, which is never 0, but not whether there is one.
+    pub most_bytes: Option<u64>,
 }
 
 /// What a rank is blocked on.
@@ -112,6 +117,8 @@ pub struct Forecast {
     pub cheap_cut_bytes: Option<u64>,
     /// The job is not known to fit, and may soon run out of memory.
     pub is_near_budget: bool,
+    /// The newest order that all of the ranks have declined, or 0. It is `None` if there are no ranks.
+    pub declined_order: Option<u64>,
 }
 
 impl Forecast {
@@ -122,6 +129,7 @@ impl Forecast {
             any_cut_bytes: both(self.any_cut_bytes, other.any_cut_bytes),
             cheap_cut_bytes: both(self.cheap_cut_bytes, other.cheap_cut_bytes),
             is_near_budget: self.is_near_budget || other.is_near_budget,
+            declined_order: self.declined_order.into_iter().chain(other.declined_order).min(),
         }
     }
 }
@@ -183,6 +191,7 @@ impl Board {
         self.memory.word(ANY_FROM).store(order.any_from, SeqCst);
         self.memory.word(AWAITED).store(order.is_awaited.into(), SeqCst);
         self.memory.word(FAR_OFF).store(order.is_far_off.into(), SeqCst);
+        self.memory.word(MOST_BYTES).store(order.most_bytes.unwrap_or(0), SeqCst);
         self.memory.word(ORDER_NUMBER).store(order.number, SeqCst);
         self.memory.half_word(HELD).store(0, SeqCst);
         self.wake_ranks();
@@ -242,6 +251,7 @@ impl Board {
                 any_cut_bytes: field(ANY_CUT_BYTES).checked_sub(1),
                 cheap_cut_bytes: field(CHEAP_CUT_BYTES).checked_sub(1),
                 is_near_budget: field(NEAR_BUDGET) != 0,
+                declined_order: Some(field(DECLINED_ORDER)),
             },
         }
     }
@@ -279,6 +289,7 @@ impl Post {
             any_from: self.orders.word(ANY_FROM).load(SeqCst),
             is_awaited: self.orders.word(AWAITED).load(SeqCst) != 0,
             is_far_off: self.orders.word(FAR_OFF).load(SeqCst) != 0,
+            most_bytes: Some(self.orders.word(MOST_BYTES).load(SeqCst)).filter(|bytes| *bytes > 0),
         })
     }
 
@@ -354,6 +365,11 @@ impl Post {
         self.show(BUILDING, is_building.into());
     }
 
+    /// Shows that the ranks have found the cut of this order larger than [it allows](Order::most_bytes).
+    pub fn show_declined(&self, order: u64) {
+        self.show(DECLINED_ORDER, order);
+    }
+
     fn show(&self, field: usize, value: u64) {
         self.page.word(self.offset + field).store(value, Relaxed);
     }
@@ -371,7 +387,8 @@ mod tests {
         assert_eq!(far.reach(7), Some(Order::default()));
         assert_eq!(board.hold(), 7);
         assert_eq!(near.reach(4), None);
-        let order = Order { number: 1, cheap_from: 8, any_from: 9, is_awaited: true, is_far_off: true };
+        let order =
+            Order { number: 1, cheap_from: 8, any_from: 9, is_awaited: true, is_far_off: true, most_bytes: Some(5) };
         board.release(order);
         assert_eq!(near.reach(4), Some(order));
         far.show_wait(Wait::Receive(17), 5);

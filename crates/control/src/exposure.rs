@@ -60,7 +60,8 @@ impl Exposure {
 mod tests {
     use super::*;
 
-    const FIRST: Order = Order { number: 1, cheap_from: 5, any_from: 7, is_awaited: false, is_far_off: false };
+    const FIRST: Order =
+        Order { number: 1, cheap_from: 5, any_from: 7, is_awaited: false, is_far_off: false, most_bytes: None };
 
     fn seconds(count: f64) -> Duration {
         Duration::from_secs_f64(count)

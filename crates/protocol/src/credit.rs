@@ -55,6 +55,10 @@ impl Credit {
         self.margin.balance = self.margin.balance.saturating_sub(time);
     }
 
+    pub fn balance(&self) -> Duration {
+        self.earned.balance
+    }
+
     pub fn covers(&self, cost: Duration) -> bool {
         self.earned.balance >= cost
     }

@@ -18,6 +18,13 @@ use crate::bounds::{
 use crate::mutation::Mutation;
 use crate::{Pace, Progress};
 
+/// What a cut may cost beyond its price and the credit, before the ranks decline it. With the dearest cut that the margin
+/// pays for, that makes up the 3 s which an attempt is allowed beyond its tenth.
+const UNFORESEEN_COST: Duration = Duration::from_millis(1200);
+
+/// No step is expected to make a state larger than so many times the memory that the ranks had before it.
+const STATE_GROWTH: u64 = 8;
+
 pub struct Pacer {
     pace: Pace,
     /// When the state was that a crash would go back to.
@@ -253,6 +260,22 @@ impl Pacer {
         self.prices.of(cheap_cut_bytes.map_or(any_bytes / 2, |bytes| bytes.min(any_bytes)))
     }
 
+    fn is_hurried(&self, now: Duration) -> bool {
+        let saved_time = self.restored.map_or(Duration::ZERO, |restored| self.safe_since.saturating_sub(restored));
+        self.first_interval.is_some_and(|first| now - self.safe_since >= first.max(saved_time))
+    }
+
+    fn is_worth_any_cost(&self, now: Duration) -> bool {
+        self.is_hurried(now) && (self.has_failed || self.committed == 0)
+    }
+
+    /// The size past which the ranks are to decline a cut that is ordered now.
+    fn most_bytes(&self, is_any_due: bool, crews: &[&CrewView], now: Duration) -> u64 {
+        let slight_cost = self.cheap_price(forecast(crews)).cost.min((now - self.safe_since) / RUN_PER_EARLY_STALL);
+        let accepted_cost = if is_any_due { self.price.cost } else { slight_cost };
+        self.prices.most_bytes(accepted_cost.max(self.credit.balance()) + UNFORESEEN_COST)
+    }
+
     /// Whether it is time for a cut at any safe point, and whether for one at a cheap safe point.
     ///
     /// The first cheap one gets the second half of the interval to come along, or three quarters if none came in the
@@ -264,10 +287,7 @@ impl Pacer {
         if self.pace != Pace::Timed || self.is_cutting() || is_short_job || awaits_price {
             return (false, false);
         }
-        let saved_time = self.restored.map_or(Duration::ZERO, |restored| self.safe_since.saturating_sub(restored));
-        let hurried = self.first_interval.map(|first| first.max(saved_time));
-        let is_hurried = hurried.is_some_and(|hurried| age >= hurried);
-        let is_worth_any_cost = is_hurried && (self.has_failed || self.committed == 0);
+        let (is_hurried, is_worth_any_cost) = (self.is_hurried(now), self.is_worth_any_cost(now));
         // If the ranks will wait anyway, they first run all that they may.
         let has_run = commits.is_waived || self.latency < LOSS_TARGET || now - self.running_since >= LOSS_TARGET;
         let is_affordable = |price: Price| has_run && self.credit.covers(price.cost);
@@ -321,23 +341,36 @@ impl Pacer {
         let strides = self.strides.as_ref().filter(|_| is_young && !self.is_cutting() && !lacks_disk(crews));
         let goal = strides.map(|strides| self.resumed_from + strides.goal(self.gain));
 
-        let order = &mut commits.order;
-        let is_obeyed = commits.committed.map_or(0, |point| point.obeyed) == order.number;
+        let is_forced = is_urgent || is_awaited || goal.is_some() || self.is_worth_any_cost(now);
+        let most_bytes = if is_forced { u64::MAX } else { self.most_bytes(is_any_due, crews, now) };
+
+        let (is_obeyed, order) = (is_order_done(commits, crews), &mut commits.order);
         let can_order = (wants_cheap || goal.is_some()) && is_obeyed;
         let can_escalate = wants_any && (order.any_from == u64::MAX || (order.is_far_off && !is_obeyed));
+        let can_allow_more = !is_obeyed && order.most_bytes.is_some_and(|bytes| bytes < most_bytes / 3 * 2);
         if commits.turn.is_multiple_of(2) {
-            commits.turn += u64::from(can_order || can_escalate);
+            commits.turn += u64::from(can_order || can_escalate || (can_allow_more && !self.is_cutting()));
         } else if crews.iter().all(|crew| crew.held.0 == commits.turn) {
             let next = crews.iter().map(|crew| crew.held.1).max().unwrap_or(0) + 1;
             if can_order {
                 let number = order.number + 1;
                 *order = match goal.map(|goal| goal.max(next)) {
-                    Some(from) => {
-                        Order { number, cheap_from: from, any_from: from, is_awaited: true, is_far_off: from > next }
+                    Some(from) => Order {
+                        number,
+                        cheap_from: from,
+                        any_from: from,
+                        is_awaited: true,
+                        is_far_off: from > next,
+                        most_bytes: None,
+                    },
+                    None => {
+                        // Where no cut could be too dear, the ranks are spared their meeting.
+                        let most_bytes = Some(most_bytes).filter(|bytes| bytes / STATE_GROWTH < fullest_bytes(crews));
+                        Order { number, cheap_from: next, any_from: u64::MAX, most_bytes, ..Order::default() }
                     }
-                    None => Order { number, cheap_from: next, any_from: u64::MAX, ..Order::default() },
                 };
             }
+            order.most_bytes = order.most_bytes.map(|bytes| bytes.max(most_bytes));
             if wants_any {
                 (order.cheap_from, order.any_from) = (order.cheap_from.min(next), order.any_from.min(next));
                 order.is_far_off = false;
@@ -414,6 +447,7 @@ impl Pacer {
         self.prices.write_speed = crews.iter().filter_map(|crew| crew.write_speed).min();
         // A cut that has been ordered is paid for, however the state grows meanwhile.
         let is_ordered = commits.order.any_from != u64::MAX && commits.order.any_from > committed;
+        let is_ordered = is_ordered && !is_declined(commits.order, crews);
         if !is_ordered && !self.is_cutting() {
             let bytes = forecast(crews).any_cut_bytes.unwrap_or(0);
             (self.price, self.hoped_cost) = (self.prices.of(bytes), self.prices.hoped_cost(bytes));
@@ -439,6 +473,15 @@ impl Pacer {
 
 fn forecast(crews: &[&CrewView]) -> Forecast {
     crews.iter().fold(Forecast::default(), |all, crew| all.merge(crew.forecast, u64::max))
+}
+
+fn is_declined(order: Order, crews: &[&CrewView]) -> bool {
+    forecast(crews).declined_order == Some(order.number)
+}
+
+/// Whether the last order has led to a commit, or never will.
+fn is_order_done(commits: &Commits, crews: &[&CrewView]) -> bool {
+    commits.committed.map_or(0, |point| point.obeyed) == commits.order.number || is_declined(commits.order, crews)
 }
 
 fn would_sample(forecast: Forecast) -> bool {

@@ -26,11 +26,22 @@ struct Step {
     late_tenths: u64,
     /// What a busy machine adds to its handing over.
     slow_tenths: u64,
+    /// What the rank is seen to hold.
+    memory_bytes: u64,
     is_cheap: bool,
 }
 
 fn step(tenths: u64, bytes: u64) -> Step {
-    Step { tenths, bytes, checked_bytes: 0, suspended_tenths: 0, late_tenths: 0, slow_tenths: 0, is_cheap: false }
+    Step {
+        tenths,
+        bytes,
+        checked_bytes: 0,
+        suspended_tenths: 0,
+        late_tenths: 0,
+        slow_tenths: 0,
+        memory_bytes: 0,
+        is_cheap: false,
+    }
 }
 
 /// A tenth of a second hands over so many bytes, and commits half as many.
@@ -78,7 +89,11 @@ fn run(mut pacer: Pacer, steps: &[Step], is_near_budget: bool) -> Run {
         if has_arrived && !waits {
             let Forecast { any_cut_bytes, cheap_cut_bytes, .. } = &mut crew.forecast;
             *(if step.is_cheap { cheap_cut_bytes } else { any_cut_bytes }) = Some(step.bytes + step.checked_bytes);
-            if order.number > obeyed && safe_point >= if step.is_cheap { order.cheap_from } else { order.any_from } {
+            let is_ordered =
+                order.number > obeyed && safe_point >= if step.is_cheap { order.cheap_from } else { order.any_from };
+            if is_ordered && order.most_bytes.is_some_and(|bytes| step.bytes + step.checked_bytes > bytes) {
+                (obeyed, crew.forecast.declined_order) = (order.number, Some(order.number));
+            } else if is_ordered {
                 let tenths = step.bytes / BYTES_PER_TENTH + step.slow_tenths;
                 (obeyed, crew.last_cut, busy_until) = (order.number, safe_point, now + 1 + tenths);
                 suspended_tenths = step.suspended_tenths;
@@ -93,6 +108,7 @@ fn run(mut pacer: Pacer, steps: &[Step], is_near_budget: bool) -> Run {
         if crew.needs_write_speed() {
             crew.write_speed = Some(10 * BYTES_PER_TENTH);
         }
+        crew.private_bytes = step.memory_bytes;
         // An order takes next to no time.
         for _ in 0..2 {
             crew.held = (commits.turn, passed as u64);
@@ -160,6 +176,19 @@ fn a_state_that_is_dear_when_it_is_first_seen_is_not_cut_to_learn_its_price() {
         let steps = [step(2, megabytes * MB); 100];
         let run = undisturbed(&steps);
         assert!(run.lost_tenths <= work_tenths(&steps) / 10 + 30 && run.most_at_risk <= 100, "{megabytes}: {run:?}");
+    }
+}
+
+/// The last step of a pruning can do that, and it ends at a cheap safe point.
+#[test]
+fn a_cut_that_one_step_has_made_dear_is_declined_and_made_once_it_is_paid_for() {
+    for (short_steps, is_cheap) in (10..120).flat_map(|steps| [(steps, false), (steps, true)]) {
+        let small = Step { memory_bytes: 500 * MB, ..step(2, 20 * MB) };
+        let large = Step { bytes: 2000 * MB, ..small };
+        let steps = [vec![small; short_steps], vec![Step { is_cheap, ..large }], vec![large; 700]].concat();
+        let (soon, run) = (undisturbed(&steps[..short_steps + 50]), undisturbed(&steps));
+        assert!(soon.lost_tenths <= 30 && run.most_at_risk <= 100, "{short_steps}: {soon:?}, {run:?}");
+        assert!(run.cuts.last() > Some(&short_steps), "{short_steps}: {run:?}");
     }
 }
 

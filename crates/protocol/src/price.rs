@@ -64,6 +64,13 @@ impl Prices {
         self.of(bytes).cost.min(Self { large: self.earlier_large.or(self.large), ..*self }.of(bytes).cost)
     }
 
+    /// The largest cut that costs no more than this.
+    pub fn most_bytes(&self, cost: Duration) -> u64 {
+        let with_bit =
+            |bytes: u64, bit: u32| if self.of(bytes | 1 << bit).cost <= cost { bytes | 1 << bit } else { bytes };
+        (0..48).rev().fold(0, with_bit).max(1)
+    }
+
     /// Bytes that no cut speaks for are taken to be stored at the best speed. A price that is too low is
     /// corrected by the cut itself, and one that is too high would put off the cut that could correct it.
     /// That way to learn is too dear if the disk is known to need seconds for them.

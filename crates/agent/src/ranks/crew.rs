@@ -202,8 +202,11 @@ impl Crew {
         self.shared.board.hold()
     }
 
+    /// The leader counts bytes for each thread that drains the ranks.
     pub fn release(&self, order: Order) {
-        self.shared.board.release(order);
+        let for_a_rank =
+            |bytes: u64| bytes.saturating_mul(self.io_threads()).div_ceil(self.ranks().len().max(1) as u64);
+        self.shared.board.release(Order { most_bytes: order.most_bytes.map(for_a_rank), ..order });
     }
 
     /// The furthest safe point at which a rank has begun to cut.

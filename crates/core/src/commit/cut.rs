@@ -69,11 +69,25 @@ impl SafePoint<'_> {
         if self.wants_forecast() {
             self.commits.forecast(&save, &self.layers.arena, self.occasion, began);
         }
+        let is_due = is_due && !self.declines_order(&save)?;
         let stops = self.commits.rehearse(self.rounds, &save, place)?;
         if is_due || stops {
             self.cut_image(save, stops || self.occasion == Occasion::Awaited)?;
         }
         if stops { self.commits.stop_rehearsal().map(|()| Onward::Exit) } else { Ok(Onward::GoOn) }
+    }
+
+    /// One step can make the state many times as large as the forecast by which its cut was ordered.
+    fn declines_order(&mut self, save: &Save<'_>) -> Result<bool> {
+        let most_bytes = self.commits.most_cut_bytes.take().filter(|_| self.occasion != Occasion::Awaited);
+        let Some(most_bytes) = most_bytes else { return Ok(false) };
+        let mut sums = [self.commits.forecast(save, &self.layers.arena, self.occasion, Instant::now()), most_bytes];
+        self.rounds.all_reduce(&mut sums, u64::saturating_add)?;
+        let is_too_large = sums[0] > sums[1];
+        if is_too_large {
+            self.commits.agent().post.show_declined(self.commits.obeyed_order);
+        }
+        Ok(is_too_large)
     }
 
     /// Passes a safe point. If its regions must be looked at, returns whether they must be stored too.
@@ -133,7 +147,7 @@ impl SafePoint<'_> {
             if self.occasion == Occasion::Ordinary { order.any_from } else { order.cheap_from.min(order.any_from) };
         let is_ordered = order.number > commits.obeyed_order && commits.safe_point >= from;
         if is_ordered {
-            commits.obeyed_order = order.number;
+            (commits.obeyed_order, commits.most_cut_bytes) = (order.number, order.most_bytes);
         }
         Ok(Some(is_ordered))
     }

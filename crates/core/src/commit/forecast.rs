@@ -34,8 +34,8 @@ impl Commits {
         rounds.broadcast_value(&self.agent.as_ref().is_some_and(|agent| agent.post.is_commit_dear()))
     }
 
-    /// `began` is when the solver was asked for its regions, which may take it long.
-    pub(super) fn forecast(&mut self, save: &Save<'_>, arena: &Arena, occasion: Occasion, began: Instant) {
+    /// `began` is when the solver was asked for its regions, which may take it long. Returns the bytes.
+    pub(super) fn forecast(&mut self, save: &Save<'_>, arena: &Arena, occasion: Occasion, began: Instant) -> u64 {
         let cut_bytes = |(stream, region): &(String, Region<'_>)| {
             let (Region::Given(_, bytes), stored) = (region, self.regions.get(stream)) else { return 0 };
             let (seal, touched) = save.seal_of(stream);
@@ -51,5 +51,6 @@ impl Commits {
         self.agent.iter().for_each(|agent| agent.post.show_cut_bytes(occasion == Occasion::Cheap, bytes as u64));
         let now = Instant::now();
         self.forecasts.0[occasion as usize] = now + FORECAST_INTERVAL.max(RUN_PER_FORECAST * (now - began));
+        bytes as u64
     }
 }

@@ -87,6 +87,8 @@ pub struct Commits {
     /// In this attempt, or 0.
     last_cut_safe_point: u64,
     obeyed_order: u64,
+    /// What that order allows its cut, until the ranks have weighed it.
+    most_cut_bytes: Option<u64>,
     exposure: Exposure,
     forecasts: Forecasts,
     join_time: Instant,
@@ -143,6 +145,7 @@ impl Commits {
             has_reported_kept: false,
             rehearsal: None,
             obeyed_order: 0,
+            most_cut_bytes: None,
             exposure: Exposure::default(),
             forecasts: Forecasts::new(),
             join_time: Instant::now(),
