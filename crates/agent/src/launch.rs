@@ -9,7 +9,7 @@ use std::time::Duration;
 use hashferry_control::Secret;
 use serde::{Deserialize, Serialize};
 
-use crate::{Arrangement, Inputs, Pace};
+use crate::{Arrangement, Inputs, Pace, Rebuild, RecapSource};
 
 /// One launch of a job. With [`Placement::Hosts`], every host must give the same, but for `machine` and paths.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +60,11 @@ pub struct Launch {
     pub take_over: bool,
     /// Carry on from a folder that was committed at another P, or on fewer machines.
     pub resize: bool,
+    /// Whether the job makes its state again if both copies of a rank are lost.
+    pub rebuild: Rebuild,
+    /// Kept up to date by whoever makes the requests.
+    #[serde(skip)]
+    pub recap: RecapSource,
     /// Where the machine of rank 0 writes a timeline of the exchanges, once the job has finished.
     #[serde(with = "crate::any_path")]
     pub trace: Option<PathBuf>,
@@ -94,6 +99,8 @@ impl Launch {
             accept_loss: false,
             take_over: false,
             resize: false,
+            rebuild: Rebuild::Never,
+            recap: RecapSource::default(),
             trace: None,
         }
     }
@@ -141,4 +148,6 @@ pub struct Hosts {
     pub secret: Secret,
     /// If one command has started all hosts: what tells this launch from others, as far as its starter says.
     pub launch_name: Option<String>,
+    /// A number for this host's rack, if the hosts each know only their own.
+    pub rack: Option<u16>,
 }

@@ -14,6 +14,8 @@ pub enum ToLauncher {
     /// Rank 0 is here, and waits for a request.
     WantsRequest,
     Answer(u64, Vec<u8>),
+    /// The job may build again. It says so at each beat, until it has the recap.
+    WantsRecap,
     /// It has been asked to stop, and takes part in the last commit. It says so at each beat.
     Stopping,
     /// The last that it says.
@@ -24,6 +26,7 @@ pub enum ToLauncher {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum FromLauncher {
     Request(Option<hashferry_control::Requests>),
+    Recap(hashferry_store::Recap),
     /// Commit, then stop, on every machine.
     Stop,
     /// Stop now, on this machine.

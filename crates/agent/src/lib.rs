@@ -26,6 +26,7 @@ mod mailbox;
 mod net;
 mod outbox;
 mod ranks;
+mod recap;
 mod renumber;
 mod room;
 mod site;
@@ -39,12 +40,13 @@ pub use drain::drain;
 pub use folder::{glance, status};
 pub use hashferry_control::{Blocking, make_durable, write_whole};
 pub use hashferry_protocol::{
-    Arrangement, Culprit, Error, ErrorKind, Event, Fault, Outcome, Pace, Progress, State, Status,
+    Arrangement, Culprit, Error, ErrorKind, Event, Fault, Outcome, Pace, Progress, Rebuild, State, Status,
 };
 pub use identity::Inputs;
 pub use launch::{Hosts, Launch, Placement, Reckoning};
 pub use launcher::{DefaultFolder, exit_on_early_signals, make_room_for_files, run, serve_child, tell_refusal};
 pub use net::{is_own, resolve_all};
+pub use recap::RecapSource;
 pub use room::Room;
 pub use system::{
     OWN_PROGRAM, blame, default_parent_dir, free_memory_bytes, mappable_bytes, prepare_for_limits, stop_signals,

@@ -97,6 +97,7 @@ impl Site {
             accept_loss,
             take_over,
             resize,
+            rebuild: self.launch.rebuild,
             arrangement: self.launch.arrangement.clone(),
             means: Means {
                 cores: self.own_cores() as u64,
@@ -105,6 +106,7 @@ impl Site {
                 need_bytes: self.launch.reckoning.map_or(0, |reckoning| reckoning.need_bytes),
                 holds_folder: self.holds_folder,
                 most_ranks_kept: self.launch.reckoning.and_then(|reckoning| reckoning.most_ranks_kept),
+                rack: if let Placement::Hosts(hosts) = &self.launch.placement { hosts.rack } else { None },
                 is_slow: false,
             },
             anchored_ranks: self.anchored_ranks(),
@@ -249,13 +251,17 @@ impl Site {
         self.addresses[usize::from(machine)].map_or(Ipv4Addr::UNSPECIFIED.into(), |address| address.ip())
     }
 
+    /// Whether some machine may have more ranks or copies than its launcher has allowed for.
+    pub fn is_rearranged(&self, layout: &Layout) -> bool {
+        layout.members.len() < self.hosts.len() || layout.machine_of != homes(&self.config())
+    }
+
     /// The welcome of an attempt, but for what differs between ranks.
     pub fn welcome(&self, layout: &Layout, local_ranks: usize, is_resume_of_this_launch: bool) -> Welcome {
         let launch = &self.launch;
         let share_bytes = self.memory_bytes / local_ranks.max(1) as u64;
         // A budget that the user chose was meant for the machine's own ranks, not for those that it takes over.
-        let is_rearranged = layout.members.len() < self.hosts.len() || layout.machine_of != homes(&self.config());
-        let most_bytes = if is_rearranged || launch.reckoning.is_some() { share_bytes } else { u64::MAX };
+        let most_bytes = if self.is_rearranged(layout) || launch.reckoning.is_some() { share_bytes } else { u64::MAX };
         let most_bytes = most_bytes.min(crate::mappable_bytes().unwrap_or(u64::MAX));
         Welcome {
             size: launch.processes,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_control::Order;
-use hashferry_store::{Epoch, Job};
+use hashferry_store::{Epoch, Job, Recap};
 
 use crate::{Ending, Event, Farewell, Gossip, Layout};
 
@@ -31,6 +31,8 @@ pub enum CrewOrder {
     Spawn(Epoch, Arc<Layout>),
     /// No member will fetch any more, so the files that were surveyed need not stay open.
     EndFetches,
+    /// Rank 0 is to get these requests before any other.
+    Recap(Recap),
     /// The store is ready.
     Welcome {
         has_committed: bool,

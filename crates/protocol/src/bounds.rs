@@ -14,6 +14,13 @@ pub const FAILURES_OF_A_SICK_MACHINE: usize = 3;
 /// It stays out for so many timeouts at first. To try it again may cost three more restarts, so the wait doubles each time.
 pub const PROBATION_TIMEOUTS: u32 = 10;
 
+/// The least time from the start of one attempt to that of the next, after so many failures with no progress. So a
+/// passing fault does not use up all restarts in a second. The first few are free, since they find a sick machine.
+pub fn back_off(failures: u32, timeout: Duration) -> Duration {
+    let doublings = failures.checked_sub(FAILURES_OF_A_SICK_MACHINE as u32 + 1);
+    doublings.map_or(Duration::ZERO, |doublings| timeout.min(Duration::from_secs(30)) / (64 >> doublings.min(3)))
+}
+
 /// A machine's speed is measured over so long. That takes in some forty samples, and many periods of a CPU quota.
 pub const STRAIN_SPAN: Duration = Duration::from_secs(4);
 

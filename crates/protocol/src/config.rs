@@ -25,6 +25,7 @@ pub struct Config {
     /// The user vouches that no folder has gone back.
     pub take_over: bool,
     pub resize: bool,
+    pub rebuild: Rebuild,
     pub arrangement: Arrangement,
     /// This machine's.
     pub means: Means,
@@ -111,6 +112,19 @@ pub enum Pace {
     EveryRounds(u64),
     /// Store nothing.
     Never,
+}
+
+/// Whether a job makes its state again when both copies of a rank are lost, or stay away for the timeout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rebuild {
+    /// Its state may not follow from its input.
+    Never,
+    /// It would have to do all of its work again. So it first waits as long as that took, which this launch must have seen.
+    IfQuick,
+    /// Its answers have been given, so it only has to build.
+    Always,
+    /// The same, but the ranks also need a recap of earlier requests from machine 0's launcher.
+    WithRecap,
 }
 
 /// What the user has said of the machines, besides their names.

@@ -17,6 +17,8 @@ pub struct Layout {
     pub members: Vec<u16>,
     /// Empty if no copies are made.
     pub(super) buddies: BTreeMap<u16, u16>,
+    /// Those by which the buddies were chosen.
+    pub(super) racks: Vec<u16>,
 }
 
 impl Layout {

@@ -112,6 +112,7 @@ impl Member {
                 return self.end(Ending { verdict: Err(error), has_quorum: false }, actions);
             }
         }
+        self.report.recap.take_if(|_| !directive.lacks_ranks);
         let count = |setback: &Option<Setback>| setback.as_ref().map(|setback| setback.count);
         let goes_on_without_us = directive.epoch.is_some() && directive.epoch != self.entered;
         if count(&directive.setback) >= count(&self.report.setback) || goes_on_without_us {
@@ -205,7 +206,10 @@ impl Member {
         let mut reach = |stage| (work.stage, attempt.is_busy) = (stage, false);
         match done {
             Done::Refused => self.leave("a newer attempt has begun".into(), actions),
-            Done::Promised => reach(Stage::Promised),
+            Done::Promised(recap) => {
+                reach(Stage::Promised);
+                work.recap.clone_from(recap);
+            }
             Done::Adopted => reach(Stage::Adopted),
             Done::Sealed => reach(Stage::Prepared),
             Done::Enrolled => reach(Stage::Enrolled),
@@ -310,7 +314,8 @@ impl Attempt {
                 Job::Survey { commit: *commit, provisional: *provisional, absent, looks_back: config.accept_loss }
             }
             (Phase::Adopt(adoption), Stage::Promised) => {
-                self.adopted = Some(adoption.record);
+                (self.adopted, work.recap) = (Some(adoption.record), None);
+                actions.extend(adoption.recap.clone().map(|recap| Action::Crew(CrewOrder::Recap(recap))));
                 Job::Adopt(adoption.clone())
             }
             (Phase::Enrol, Stage::Prepared) => Job::Enrol { machines: config.machines() },

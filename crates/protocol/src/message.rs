@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_control::{Forecast, Order, Stats};
-use hashferry_store::{Adoption, Commit, Epoch, Findings, Point, Standing};
+use hashferry_store::{Adoption, Commit, Epoch, Findings, Point, Recap, Standing};
 use serde::{Deserialize, Serialize};
 
 use super::health::{Sentence, Sickness};
@@ -79,6 +79,8 @@ pub struct Experience {
     /// The job has run with this much memory for each rank. If it fails with less, it waits for better machines.
     pub proven_budget_bytes: u64,
     pub has_committed: bool,
+    /// For how long the ranks have run since the job's start, if this launch has seen that.
+    pub age: Option<Duration>,
 }
 
 /// The agents that a directive speaks to, besides those that have been in an attempt with its leader. A machine that
@@ -121,6 +123,8 @@ pub struct Directive {
     pub refused_request: Option<(u64, String)>,
     pub experience: Experience,
     pub waiting: Option<Culprit>,
+    /// Some ranks of the last commit are on no machine that is here, and the job may build again.
+    pub lacks_ranks: bool,
     /// The machines that slow the job down, or are on probation for that.
     pub slow: Vec<Culprit>,
     /// The leader is one of those, and another is to take its place.
@@ -247,6 +251,8 @@ pub struct Report {
     pub refusals: BTreeMap<u16, Error>,
     /// Its disk has left a call unanswered for a timeout.
     pub is_disk_hung: bool,
+    /// Its launcher's, while the job lacks ranks.
+    pub recap: Option<Recap>,
     pub work: Option<Work>,
 }
 
@@ -268,6 +274,8 @@ pub struct Work {
     /// What it last surveyed, and the ranks that it found whole.
     pub found: Option<(Surveyed, Arc<Vec<u32>>)>,
     pub findings: Findings,
+    /// Its folder's, from the promise until the adoption.
+    pub recap: Option<Recap>,
     /// The uncommitted cuts that are durable for every rank that it runs or copies. `None` if it has no such ranks.
     pub vote: Option<Vec<Point>>,
     /// The safe point of the last record that it wrote in this attempt.

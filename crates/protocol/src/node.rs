@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashferry_store::{Done, Epoch, Standing};
+use hashferry_store::{Done, Epoch, Recap, Standing};
 
 use super::health::Sickness;
 use super::layout::{Layout, neighbours};
@@ -152,6 +152,15 @@ impl Node {
     /// So many of the launch's failures came before its last progress, as whoever started this agent knows.
     pub fn forgive(&mut self, failures: u32) {
         self.member.report.experience.forgiven = failures;
+    }
+
+    /// Whether the job waits for [`Node::give_recap`].
+    pub fn wants_recap(&self) -> bool {
+        self.directive.lacks_ranks && self.me.machine == 0 && self.member.report.recap.is_none()
+    }
+
+    pub fn give_recap(&mut self, recap: Recap) {
+        self.member.report.recap = Some(recap);
     }
 
     /// Asks the whole job to commit and stop.
@@ -426,6 +435,10 @@ impl Node {
 
     fn lose_leader(&mut self, fault: Fault, now: Duration) {
         let away = self.member.layout().map_or_else(Vec::new, |layout| layout.away(self.config.machines()));
+        let mut config = self.config.clone();
+        if let Some(layout) = self.member.layout() {
+            Arc::make_mut(&mut config).arrangement.racks.clone_from(&layout.racks);
+        }
         self.member.blame_leader(&self.directive, fault, &mut self.actions);
         // If all claimed the lead at once, each claim would flood until it met a better one.
         let is_better = |machine: u16| {
@@ -435,7 +448,7 @@ impl Node {
         if self.directive.is_slow(self.me.machine) {
             self.defers_until = now + 2 * self.config.lull();
         }
-        let leader = self.leader.insert(Leader::new(self.config.clone(), self.me, now));
+        let leader = self.leader.insert(Leader::new(config, self.me, now));
         leader.succeed(&self.directive, self.parent.1, away);
         self.directive = Arc::default();
     }

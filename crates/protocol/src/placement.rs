@@ -25,6 +25,8 @@ pub struct Means {
     pub holds_folder: bool,
     /// How many ranks its disk can hold, with second copies, if its launcher knows.
     pub most_ranks_kept: Option<u64>,
+    /// A number for its rack, if each host knows only its own.
+    pub rack: Option<u16>,
     /// The leader has found it slow, so it runs only the ranks that cannot leave it, unless memory is short.
     pub is_slow: bool,
 }
@@ -96,7 +98,12 @@ pub fn place(config: &Config, members: &BTreeMap<u16, Means>, sharing: Sharing) 
     }
     let has_copies = config.pace != Pace::Never && !config.shared_storage;
     let buddies = has_copies.then(|| copies::buddies(&config.arrangement, config.machines(), &loads));
-    Layout { machine_of, members: loads.into_keys().collect(), buddies: buddies.unwrap_or_default() }
+    Layout {
+        machine_of,
+        members: loads.into_keys().collect(),
+        buddies: buddies.unwrap_or_default(),
+        racks: config.arrangement.racks.clone(),
+    }
 }
 
 /// A rank with this share of its own machine gains nothing by leaving it.

@@ -1,11 +1,11 @@
 //! The rules that decide whether some machines may carry on a job, and from which record.
 
-use hashferry_store::{Adoption, Commit, Epoch, Lineage, Record};
+use hashferry_store::{Adoption, Commit, Epoch, Lineage, Recap, Record};
 
 use super::census::{self, Census, Folder, Worth};
 use super::message::{Report, Work};
 use super::{Config, name_a_few, placement};
-use crate::{Error, ErrorKind, Pace};
+use crate::{Error, ErrorKind, Pace, Rebuild};
 
 /// What the disks of some machines allow.
 pub enum Ruling {
@@ -167,6 +167,8 @@ pub fn adoption(
             run: epoch,
             branch: None,
             parent_branch: None,
+            rebuilt: 0,
+            recap: None,
             fence: 0,
             moves_fence: false,
             newcomers: Vec::new(),
@@ -184,9 +186,28 @@ pub fn adoption(
         run: newest.tenure.run.unwrap_or(epoch),
         branch: if leaves_originals { Some(epoch) } else { newest.tenure.branch },
         parent_branch: if leaves_originals { newest.settled_branch() } else { newest.tenure.parent_branch },
+        rebuilt: newest.tenure.rebuilt,
+        recap: None,
         fence: census.fence,
         moves_fence: !newcomers.is_empty() || record.machines != census.record.machines || commit != newest.commit(),
         newcomers,
+    }
+}
+
+/// The recap for an attempt that goes on with the build which attempt `rebuilt` began again.
+pub fn recap(config: &Config, rebuilt: u64, works: &[(&Report, &Work)]) -> Result<Recap, Error> {
+    let is_of_that = |report: &Report| report.standing.seats.first().is_some_and(|seat| seat.tenure.rebuilt == rebuilt);
+    let recap = works.iter().filter(|(report, _)| is_of_that(report)).find_map(|(_, work)| work.recap.clone());
+    match (recap, config.rebuild == Rebuild::WithRecap) {
+        (None, true) if !config.accept_loss => {
+            Err(loss("the job's steps were in the file `recap`, and no machine's folder has that whole"))
+        }
+        (Some(recap), false) if !recap.is_empty() => {
+            let message =
+                format!("{} holds steps that no commit has yet; launch it with --points first", config.folder);
+            Err(Error::new(ErrorKind::Usage, message))
+        }
+        (recap, _) => Ok(recap.unwrap_or_default()),
     }
 }
 

@@ -82,7 +82,9 @@ impl<'a> Yardstick<'a> {
             true => (other, &line_of(other), own),
             false => (own, &self.line, other),
         };
-        let Some(left_out) = maybe_reported(older).filter(|reported| line.bypasses(*reported)) else {
+        let is_left_out =
+            |reported: &Commit| line.bypasses(*reported) && reported.epoch.counter >= newer.tenure.rebuilt;
+        let Some(left_out) = maybe_reported(older).filter(is_left_out) else {
             return unproven_descent(newer, line, older);
         };
         // An attempt that went back may have been cut short before every machine had followed it. All had promised it.

@@ -7,14 +7,15 @@ use super::disk::{Folder, INDEX, LEDGER};
 use super::format::{Chain, Label};
 use super::index::{Entry, IndexReader};
 use super::provisional::PROVISIONAL;
+use super::recap::RECAP;
 use super::segment::SegmentId;
 use super::write_count;
 use crate::bounds::TIDY_SLACK_BYTES;
 use crate::write_speed::SCRATCH;
 
 /// The files with fixed names, besides the ledger. Only earlier releases write `sources` and `shards`.
-const OTHER_FILES: [&str; 10] =
-    [INDEX, PROVISIONAL, SCRATCH, "origin", "host", "accepted", "sources", "shards", "status.json", "lock"];
+const OTHER_FILES: [&str; 11] =
+    [INDEX, PROVISIONAL, RECAP, SCRATCH, "origin", "host", "accepted", "sources", "shards", "status.json", "lock"];
 
 /// More than any label takes.
 const LABEL_BYTES: u64 = 128;

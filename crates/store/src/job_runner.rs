@@ -17,6 +17,7 @@ use super::ledger::Ledger;
 use super::live::{Point, Store};
 use super::origin::Origin;
 use super::provisional::{PROVISIONAL, Provisional};
+use super::recap::{self, RECAP, Recap};
 use super::record::{Commit, Epoch, Record};
 use super::tenure::{Adoption, Seat, Tenure};
 use crate::bounds::{EARLY_FLUSH_BYTES, SIBLINGS_READ};
@@ -58,7 +59,8 @@ pub enum Job {
 pub enum Done {
     /// The ledger has promised a newer epoch.
     Refused,
-    Promised,
+    /// With the recap, if the record calls for one and it can be read.
+    Promised(Option<Recap>),
     Surveyed(Arc<Inventory>),
     Adopted,
     Opened(Arc<Store>),
@@ -214,7 +216,9 @@ impl JobRunner {
                 }
                 self.ledger.write(&self.folder)?;
                 self.change_orphans(|orphan| orphan.promise(epoch))?;
-                Done::Promised
+                let is_rebuilding =
+                    self.ledger.tenure.rebuilt > 0 && self.ledger.record.is_some_and(|record| record.commit.is_none());
+                Done::Promised(is_rebuilding.then(|| recap::read(&self.folder)).flatten())
             }
             Job::Survey { commit, provisional, absent, looks_back } => {
                 Done::Surveyed(Arc::new(self.survey(commit, provisional, &absent, looks_back)))
@@ -222,6 +226,7 @@ impl JobRunner {
             Job::Adopt(adoption) if !self.ledger.accept(adoption.record) => Done::Refused,
             Job::Record(record) if !self.ledger.accept(record) => Done::Refused,
             Job::Adopt(adoption) => {
+                adoption.recap.iter().try_for_each(|recap| recap::write(&self.folder, recap))?;
                 self.adopt(adoption);
                 self.ledger.write(&self.folder)?;
                 // The commit has proved whole without whatever the index does not name.
@@ -253,6 +258,10 @@ impl JobRunner {
             Job::Settle(commit) => {
                 self.store.as_ref().inspect(|(store, _)| store.settle(commit));
                 self.ledger.tenure.added_to = 0;
+                if self.ledger.reported.is_none() && self.ledger.tenure.rebuilt > 0 {
+                    // One that stays is never read.
+                    let _ = self.folder.remove(RECAP);
+                }
                 self.ledger.note_reported(commit, &self.folder)?;
                 self.remove_orphans()?;
                 // After a failed listing, the file may never have been there.
@@ -364,8 +373,8 @@ impl JobRunner {
         let is_newcomer = adoption.newcomers.binary_search(&self.machine).is_ok();
         let is_unlisted = ledger.tenure.added_to > adoption.record.machines;
         ledger.caught_up &= !is_newcomer || (ledger.origin == Origin::Copied && !is_unlisted);
-        let Adoption { run, fence, branch, parent_branch, .. } = *adoption;
-        ledger.tenure = Tenure { run: Some(run), fence, added_to: 0, branch, parent_branch };
+        let Adoption { run, fence, branch, parent_branch, rebuilt, .. } = *adoption;
+        ledger.tenure = Tenure { run: Some(run), fence, added_to: 0, branch, parent_branch, rebuilt };
         self.adoption = Some(adoption);
     }
 

@@ -15,7 +15,7 @@ use super::write_count::WriteCount;
 use crate::mutation::Mutation;
 
 /// How many a copy has. It ends the second, where earlier releases overlook it.
-const FRAMES: u8 = 6;
+const FRAMES: u8 = 7;
 const COPY_BYTES: usize = 2048;
 const SLOT_BYTES: usize = 2 * COPY_BYTES;
 
@@ -100,7 +100,8 @@ impl Ledger {
         let (run, fence, added_to) = if is_left_out(copy) { Default::default() } else { chain.pop(&mut copy)? };
         let branch = if frames < Some(5) { None } else { chain.pop(&mut copy)? };
         let parent_branch = if frames < Some(6) { None } else { chain.pop(&mut copy)? };
-        let tenure = Tenure { run, fence, added_to, branch, parent_branch };
+        let rebuilt = if frames < Some(7) { 0 } else { chain.pop(&mut copy)? };
+        let tenure = Tenure { run, fence, added_to, branch, parent_branch, rebuilt };
         Some(Self {
             writes,
             write_count: WriteCount::default(),
@@ -178,10 +179,11 @@ impl Ledger {
         chain.push(&mut copy, &Label::new(folder.identity, self.promised));
         chain.push(&mut copy, &(self.writes, self.record, self.caught_up, FRAMES));
         chain.push(&mut copy, &(self.origin, &self.lineage, self.reported));
-        let Tenure { run, fence, added_to, branch, parent_branch } = self.tenure;
+        let Tenure { run, fence, added_to, branch, parent_branch, rebuilt } = self.tenure;
         chain.push(&mut copy, &(run, fence, added_to));
         chain.push(&mut copy, &branch);
         chain.push(&mut copy, &parent_branch);
+        chain.push(&mut copy, &rebuilt);
         assert!(copy.len() <= COPY_BYTES, "the longest lineage fits");
         copy.resize(COPY_BYTES, 0);
         copy.repeat(2)
@@ -239,6 +241,7 @@ mod tests {
                 added_to: 1000,
                 branch: Some(epoch(2)),
                 parent_branch: Some(epoch(3)),
+                rebuilt: u64::MAX,
             },
         };
         let whole = &ledger.slot(&Folder::new(Arc::new(NoDisk), Path::new(""), 0, [2; 32]))[..COPY_BYTES];

@@ -40,6 +40,7 @@ mod provisional;
 #[cfg(any(test, feature = "simulation"))]
 mod random_streams;
 mod real_disk;
+mod recap;
 mod record;
 mod segment;
 mod shares;
@@ -68,6 +69,7 @@ pub use live::{Point, Store, misuse, uneven_safe_points};
 pub use parcel::{Kind, Parcel};
 pub use provisional::{Provisional, number_beside};
 pub use real_disk::{NoDisk, RealDisk};
+pub use recap::Recap;
 pub use record::{Commit, Epoch, Record};
 pub use segment::Extent;
 pub use stall_detector::StallDetector;

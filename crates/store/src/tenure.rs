@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::lineage::Lineage;
+use super::recap::Recap;
 use super::record::{Commit, Epoch, Record};
 
-/// The ledger's last three frames. Earlier releases wrote none, which reads as the default.
+/// The ledger's last four frames. Earlier releases wrote none, which reads as the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tenure {
     /// The attempt that founded the run, or first gave it a name. Its random id tells runs of one job apart.
@@ -18,6 +19,8 @@ pub struct Tenure {
     pub branch: Option<Epoch>,
     /// The last branch before that one which had a commit.
     pub parent_branch: Option<Epoch>,
+    /// The counter of the last attempt that gave up all earlier commits to build again, or 0.
+    pub rebuilt: u64,
 }
 
 /// What an attempt starts from.
@@ -28,6 +31,9 @@ pub struct Adoption {
     pub run: Epoch,
     pub branch: Option<Epoch>,
     pub parent_branch: Option<Epoch>,
+    pub rebuilt: u64,
+    /// Present if the job has built again, and has no commit since.
+    pub recap: Option<Recap>,
     /// The highest fence that its members knew.
     pub fence: u64,
     /// It changes which folders vote, so its own counter becomes the fence, once every member has adopted it.

@@ -41,6 +41,8 @@ impl Attempt {
             branch: None,
             parent_branch: None,
             fence: 0,
+            rebuilt: 0,
+            recap: None,
             moves_fence: false,
             newcomers,
         };
@@ -178,6 +180,8 @@ fn a_file_that_the_old_commit_shares_with_a_provisional_one_outlives_that() {
             branch: None,
             parent_branch: None,
             fence: 0,
+            rebuilt: 0,
+            recap: None,
             moves_fence: false,
             newcomers,
         };

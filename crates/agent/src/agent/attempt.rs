@@ -21,6 +21,7 @@ use crate::identity::Check;
 use crate::launcher_messages::ToLauncher;
 use crate::net::{Copier, Endpoint, Routes};
 use crate::ranks::{Crew, DiskWaits, News, RankListener, Tally, Teardown, Terms};
+use crate::recap::Recapping;
 use crate::site::Site;
 use crate::trace::Trace;
 use crate::{Culprit, Error, ErrorKind, Event, Fault, system};
@@ -42,6 +43,7 @@ pub struct Attempt {
     /// Of a user's solver, whose files are listed.
     pub check: Option<Arc<Check>>,
     pub list: ListCopy,
+    recapping: Recapping,
     /// The first write to the folder, while it waits for the preview of so many ranks.
     held_job: Option<(Job, usize)>,
 }
@@ -128,6 +130,7 @@ impl Attempt {
             routes,
             check,
             list,
+            recapping: Recapping::default(),
             held_job,
         })
     }
@@ -136,6 +139,7 @@ impl Attempt {
         let (site, crew) = (&fixtures.site, &self.crew);
         match order {
             CrewOrder::EndFetches => self.inventory = Arc::default(),
+            CrewOrder::Recap(requests) => self.recapping.requests = requests,
             CrewOrder::Welcome { has_committed } => {
                 let has_committed = has_committed || site.follows_own_commit;
                 let disk_bytes = share_of_disk(fixtures) / self.layout.kept_by(site.machine).len().max(1) as u64;
@@ -191,7 +195,18 @@ impl Attempt {
         view: &mut CrewView,
         now: Duration,
     ) -> Option<News> {
-        let up = match self.tally.note(&self.crew, post, news, view, now)? {
+        let news = self.tally.note(&self.crew, post, news, view, now);
+        // The job cannot go on without any part of a recap.
+        view.refused_request.take_if(|_| self.recapping.due().is_some());
+        let up = match news? {
+            News::WantsRequest if self.recapping.due().is_some() => {
+                self.crew.request(self.recapping.due());
+                return None;
+            }
+            News::Answered(..) if self.recapping.due().is_some() => {
+                self.recapping.answered += 1;
+                return None;
+            }
             News::Published(result) => {
                 ToLauncher::Event(Event::Published(fixtures.result.insert(Arc::new(result)).to_vec()))
             }
@@ -288,7 +303,7 @@ impl Attempt {
         stored_bytes + 2 * cut_bytes <= share_of_disk(fixtures)
     }
 
-    /// Refuses a take-over, before anything is fetched, if this machine's own disk cannot hold two commits of what it
+    /// Refuses unequal shares, before anything is fetched, if this machine's own disk cannot hold two commits of what it
     /// would keep. The others then wait, as they do for memory. Ranks are taken to be like those that it has surveyed.
     pub fn check_disk(&self, Fixtures { site, free_bytes, .. }: &Fixtures, folder_bytes: u64, view: &mut CrewView) {
         let has_own_disk = !site.launch.shared_storage && !site.shares_launcher();
@@ -296,7 +311,7 @@ impl Attempt {
         let kept = self.layout.kept_by(site.machine).len() as u64 * u64::from(self.inventory.processes);
         let (kept, (surveyed, mean_bytes)) =
             (kept / u64::from(site.launch.processes), self.inventory.ranks_and_mean_bytes());
-        if has_own_disk && self.layout.members.len() < site.hosts.len() && kept > surveyed {
+        if has_own_disk && site.is_rearranged(&self.layout) && kept > surveyed {
             let need_bytes = 2 * kept * mean_bytes;
             let room_bytes = free_bytes.load(Relaxed).saturating_add(folder_bytes);
             if need_bytes > room_bytes {

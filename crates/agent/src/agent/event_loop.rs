@@ -130,6 +130,9 @@ impl<'a> Agent<'a> {
             self.watch_waits(now);
             self.watch_joining(now);
             self.watch_own_address();
+            if self.node.wants_recap() {
+                let _ = self.fixtures.outbox.send(ToLauncher::WantsRecap);
+            }
             if self.drain_listener.as_mut().is_some_and(DrainListener::has_news) {
                 self.node.ask_to_leave();
             }
@@ -391,6 +394,7 @@ impl<'a> Agent<'a> {
                 self.status_writer.fall_silent();
                 self.take(Input::Launcher(FromLauncher::Interrupt), now);
             }
+            Input::Launcher(FromLauncher::Recap(recap)) => self.node.give_recap(recap),
             Input::Launcher(FromLauncher::Request(request)) => {
                 // An answer to a question of an earlier attempt can bring a request twice.
                 if let Some((attempt, view, fixtures)) = self.current()

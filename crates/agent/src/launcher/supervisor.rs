@@ -174,8 +174,14 @@ impl<'a> Supervisor<'a> {
             Message::Agent(place, ToLauncher::WantsRequest) => self.requests.note_asker(place),
             Message::Agent(_, ToLauncher::Answer(id, answer)) => {
                 if self.requests.settle(id) {
+                    self.site.launch.recap.note_answer();
                     (self.events)(Event::Answer(answer));
                     last_resort::note_life();
+                }
+            }
+            Message::Agent(place, ToLauncher::WantsRecap) => {
+                if let Some((orders, recap)) = self.agents[place].orders.as_ref().zip(self.site.launch.recap.get()) {
+                    let _ = orders.send(FromLauncher::Recap(recap));
                 }
             }
             Message::Agent(_, ToLauncher::Stopping) => last_resort::note_life(),

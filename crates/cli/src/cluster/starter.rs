@@ -80,6 +80,16 @@ impl Task {
         variables.iter().filter_map(|variable| read::<String>(variable)).collect::<Vec<_>>().join(".")
     }
 
+    /// A number for the switch or block in which Slurm's topology has this host.
+    pub fn rack(&self) -> Option<u16> {
+        let address = read::<String>("SLURM_TOPOLOGY_ADDR").filter(|_| self.starter == Starter::Slurm)?;
+        // The pattern is as in `switch.switch.node`, and the node's own name may have dots.
+        let levels = read::<String>("SLURM_TOPOLOGY_ADDR_PATTERN")?.matches('.').count();
+        let nearest = address.split('.').take(levels).last()?;
+        // Two racks that get one number count as one, which only keeps copies further apart.
+        blake3::hash(nearest.as_bytes()).as_bytes().first_chunk().copied().map(u16::from_le_bytes)
+    }
+
     /// The hosts of all the tasks, compressed, and this one's place among them.
     pub fn nodes(&self) -> Option<(String, usize)> {
         if !matches!(self.starter, Starter::Slurm | Starter::Hydra) {

@@ -14,7 +14,7 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread;
 
-use hashferry_agent::{Blocking, Event, Launch, Pace};
+use hashferry_agent::{Blocking, Event, Launch, Pace, RecapSource};
 use hashferry_workloads::answer::{self, Outcome};
 use hashferry_workloads::job::{Method, PauliJob};
 use hashferry_workloads::pauli::{Asker, Dialogue};
@@ -79,10 +79,10 @@ impl Server {
         if path == Path::new("-") {
             spawn("driver", stop_when_driver_dies).map_err(cannot_start)?;
         }
-        let (reader, job) = (server.clone(), job.clone());
+        let (reader, job, recap) = (server.clone(), job.clone(), launch.recap.clone());
         let source = Source { file, path: path.clone(), timeout: launch.timeout };
         let read = move || {
-            if let Err(error) = reader.serve(source, job, &sender, &answers) {
+            if let Err(error) = reader.serve(source, job, &sender, &answers, &recap) {
                 let what = format!("cannot read {}", path.display());
                 reader.replies().broken.get_or_insert(hashferry_agent::blame(&what, &error, ErrorKind::Usage));
             }
@@ -110,6 +110,7 @@ impl Server {
         job: PauliJob,
         ranks: &SyncSender<Vec<u8>>,
         answers: &Receiver<Vec<u8>>,
+        recap: &RecapSource,
     ) -> io::Result<()> {
         self.replies().is_file = source.file.metadata()?.is_file();
         if job.additions.method != Method::Afresh {
@@ -117,7 +118,7 @@ impl Server {
         }
         let input = Lines::survey(&source)?;
         let mut ask = |request| ranks.send(request).ok().and_then(|()| answers.recv().ok());
-        self.converse(Lines::new(source)?.read_ahead()?, (job, input), &mut ask)
+        self.converse(Lines::new(source)?.read_ahead()?, (job, input), &mut ask, recap)
     }
 
     fn read_points(&self, lines: Lines, job: &PauliJob, ranks: &SyncSender<Vec<u8>>) -> io::Result<()> {

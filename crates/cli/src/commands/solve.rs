@@ -3,8 +3,9 @@
 use std::path::Path;
 use std::time::Instant;
 
-use hashferry_agent::{DiskWatch, Event};
-use hashferry_workloads::{Answer, Mode};
+use hashferry_agent::{DiskWatch, Event, Rebuild};
+use hashferry_workloads::job::Method;
+use hashferry_workloads::{Answer, Job, Mode};
 use serde::Serialize;
 
 use super::points::Server;
@@ -39,6 +40,11 @@ pub fn solve(arguments: &Solve) -> Result<()> {
     let cluster = Cluster::new(options)?;
     let mut launcher = Launcher::new(options, &cluster, launch::own_command(RANK_ROLE), job.fingerprint())?;
     let mode = Mode { serve: arguments.points.is_some(), ..Mode::default() };
+    launcher.launch.rebuild = match &job {
+        Job::Pauli(job) if mode.serve && job.additions.method == Method::Afresh => Rebuild::WithRecap,
+        _ if mode.serve => Rebuild::Always,
+        _ => Rebuild::IfQuick,
+    };
     let watch = DiskWatch::over_folder(&launcher.launch);
     let saved = SavedCount::new(&job, arguments.count.as_deref(), options);
     let setting = Setting::new(&job, options, &cluster);

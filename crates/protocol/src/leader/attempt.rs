@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashferry_store::{Commit, Epoch, Point, Record, uneven_safe_points};
+use hashferry_store::{Adoption, Commit, Epoch, Point, Recap, Record, uneven_safe_points};
 
 use super::slow::Relief;
 use super::stop::Stop;
@@ -15,7 +15,7 @@ use crate::blame::{self, Diagnosis, Finding, Scene};
 use crate::bounds::{ASSUMED_BYTES_PER_SECOND, REPEATED_SAFE_POINTS, RESTART_PASSES, beat, stop_patience};
 use crate::layout::Layout;
 use crate::membership::Membership;
-use crate::message::{CrewStage, CrewView, Directive, Ident, Phase, Report, Setback, Stage, Verdict, Work};
+use crate::message::{CrewStage, CrewView, Directive, Experience, Ident, Phase, Report, Setback, Stage, Verdict, Work};
 use crate::pace::{Pacer, fullest_bytes};
 use crate::recovery::{self, Ruling};
 use crate::{Config, Error, ErrorKind, Fault, Pace, strangers};
@@ -29,6 +29,8 @@ pub enum Turn {
     TooFew(String),
     /// The same, unless it helps to share out the ranks by room.
     Crowded(String),
+    /// The same, for lack of some ranks, unless the job builds again.
+    LacksRanks(String),
     /// Start another attempt, through nobody's fault.
     Regroup,
     /// As a signal has asked.
@@ -60,6 +62,8 @@ pub struct Attempt {
     provisional: Option<Commit>,
     /// Why the newest commit is given up, if it is.
     loss: Option<String>,
+    /// What to build again from, if the commit proves to lack ranks.
+    recap: Option<Recap>,
     resumed_from_round: u64,
     resumed_from_safe_point: u64,
     /// An earlier attempt or launch has been cut short, or at least has run.
@@ -85,7 +89,14 @@ pub struct Attempt {
 }
 
 impl Attempt {
-    pub fn new(config: Arc<Config>, epoch: Epoch, members: Vec<Ident>, layout: Layout, now: Duration) -> Self {
+    pub fn new(
+        config: Arc<Config>,
+        epoch: Epoch,
+        members: Vec<Ident>,
+        layout: Layout,
+        recap: Option<Recap>,
+        now: Duration,
+    ) -> Self {
         Self {
             layout: Arc::new(layout),
             pacer: Pacer::new(config.pace, now),
@@ -97,6 +108,7 @@ impl Attempt {
             sources: Arc::default(),
             provisional: None,
             loss: None,
+            recap,
             resumed_from_round: 0,
             resumed_from_safe_point: 0,
             is_restart: false,
@@ -223,7 +235,7 @@ impl Attempt {
                 {
                     Turn::Crowded("the others have too little memory to take over".into())
                 }
-                ErrorKind::Limit if self.is_takeover() => {
+                ErrorKind::Limit if self.is_takeover() || !self.relief.lightened.is_empty() => {
                     Turn::Crowded(format!("the others cannot take over: {error}"))
                 }
                 ErrorKind::Budget if refused_request.is_some() => {
@@ -302,7 +314,7 @@ impl Attempt {
                     let away = self.config.name_hosts(&self.away());
                     directive.notices.push(format!("the other machines take over the ranks of {away}"));
                 }
-                self.resume_from(commit, works)
+                self.resume_from(commit, works)?
             }
             Phase::Survey { commit, provisional, .. }
                 if works
@@ -350,6 +362,9 @@ impl Attempt {
         let continued = commit.filter(|commit| commit.processes == self.config.processes);
         self.resumed_from_safe_point = continued.map_or(0, |commit| commit.safe_point);
         self.resumed_from_round = commit.map_or(0, |commit| commit.round);
+        if commit.is_none() {
+            directive.experience.age = Some(Duration::ZERO);
+        }
         let fruitful = commit.map_or(0, |commit| commit.epoch.counter);
         self.fruitless = self.epoch.counter.saturating_sub(fruitful + 1).try_into().unwrap_or(u32::MAX);
         let mut round = self.resumed_from_round;
@@ -375,19 +390,34 @@ impl Attempt {
         }
     }
 
-    fn resume_from(&self, commit: Option<Commit>, works: &Works<'_>) -> Phase {
-        match commit {
-            Some(commit) => self.survey(commit, survey::named_beside(&self.config, commit, works).max()),
-            None => self.adopt(None, works),
+    fn resume_from(&self, commit: Option<Commit>, works: &Works<'_>) -> Result<Phase, Turn> {
+        if let Some(commit) = commit {
+            return Ok(self.survey(commit, survey::named_beside(&self.config, commit, works).max()));
         }
+        let mut adoption = self.adoption(None, works);
+        if adoption.rebuilt > 0 {
+            adoption.recap =
+                Some(recovery::recap(&self.config, adoption.rebuilt, works).map_err(|error| Turn::End(Err(error)))?);
+        }
+        Ok(Phase::Adopt(Arc::new(adoption)))
+    }
+
+    /// Gives up a commit that lacks ranks, if the leader has allowed that.
+    fn rebuild(&mut self, why: String, works: &Works<'_>, directive: &mut Directive) -> Result<Phase, Turn> {
+        let Some(recap) = self.recap.take() else { return Err(Turn::LacksRanks(why)) };
+        directive
+            .notices
+            .push(format!("warning: {why}; the job builds again from round 0, and its answers stay the same"));
+        let (rebuilt, recap) = (self.epoch.counter, Some(recap));
+        Ok(Phase::Adopt(Arc::new(Adoption { rebuilt, recap, ..self.adoption(None, works) })))
     }
 
     fn survey(&self, commit: Commit, provisional: Option<Commit>) -> Phase {
         Phase::Survey { commit, provisional, absent: if self.config.shared_storage { self.away() } else { Vec::new() } }
     }
 
-    fn adopt(&self, commit: Option<Commit>, works: &Works<'_>) -> Phase {
-        Phase::Adopt(Arc::new(recovery::adoption(&self.config, &reports(works), self.epoch, commit, self.fingerprint)))
+    fn adoption(&self, commit: Option<Commit>, works: &Works<'_>) -> Adoption {
+        recovery::adoption(&self.config, &reports(works), self.epoch, commit, self.fingerprint)
     }
 
     fn judge_survey(
@@ -397,6 +427,10 @@ impl Attempt {
         works: &Works<'_>,
         directive: &mut Directive,
     ) -> Result<Phase, Turn> {
+        let Experience { age, proven_budget_bytes, .. } = directive.experience;
+        // The user may still go back to the P of the commit.
+        let can_rebuild =
+            commit.processes == self.config.processes && self.config.can_rebuild(age, proven_budget_bytes > 0);
         match survey::judge(&self.config, &self.layout, commit, works) {
             Judgement::Whole { mut sources, notices } => {
                 let beside =
@@ -414,8 +448,10 @@ impl Attempt {
                 directive.notices.extend(notices);
                 self.sources = Arc::new(sources);
                 self.tell_loss(Some(commit), directive);
-                Ok(self.adopt(Some(commit), works))
+                Ok(Phase::Adopt(Arc::new(self.adoption(Some(commit), works))))
             }
+            Judgement::Wait(why) | Judgement::Lost(why) if can_rebuild => self.rebuild(why, works, directive),
+            Judgement::Lost(what) => Err(Turn::End(Err(recovery::loss(&what)))),
             Judgement::Wait(why) => Err(Turn::TooFew(why)),
             Judgement::End(error) => Err(Turn::End(Err(error))),
             Judgement::GoBack { what, older } => {
@@ -423,7 +459,7 @@ impl Attempt {
                 if older.is_none() {
                     self.tell_loss(None, directive);
                 }
-                Ok(self.resume_from(older, works))
+                self.resume_from(older, works)
             }
         }
     }

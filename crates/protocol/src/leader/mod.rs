@@ -2,6 +2,8 @@
 
 mod attempt;
 mod leaving;
+mod racks;
+mod rebuild;
 mod room;
 mod slow;
 mod stop;
@@ -13,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use attempt::{Attempt, Turn};
-use hashferry_store::Epoch;
+use hashferry_store::{Epoch, Recap};
 
 use super::layout::Layout;
 use super::membership::{Entry, Membership};
@@ -23,6 +25,7 @@ use super::placement::{Sharing, homes};
 use super::recovery::{self, Ruling};
 use super::slowness::Slowness;
 use super::{Config, blame, strangers};
+use crate::bounds::back_off;
 use crate::{Culprit, Error, ErrorKind, Fault};
 
 pub struct Leader {
@@ -41,6 +44,10 @@ pub struct Leader {
     sharing: Sharing,
     patience: Patience,
     slowness: Slowness,
+    /// The running time that is not yet in the job's age.
+    uncounted_age: Duration,
+    /// No attempt begins before then.
+    backs_off_until: Duration,
     /// The failures that had been forgiven when this attempt began.
     forgiven_before: u32,
     /// Since when it has lacked only machines that have refused the job.
@@ -64,6 +71,8 @@ impl Leader {
             sharing: Sharing::ByCores,
             patience: Patience::default(),
             slowness: Slowness::default(),
+            uncounted_age: Duration::ZERO,
+            backs_off_until: now,
             forgiven_before: 0,
             refused_since: None,
             waking: None,
@@ -99,6 +108,7 @@ impl Leader {
             2 * self.membership.fresh(now, self.config.lull()).count() >= self.config.hosts.len();
         if is_beat {
             self.look_for_slowness(now);
+            self.note_age();
         }
         self.learn(now, is_beat);
         self.answer_leavers();
@@ -113,11 +123,13 @@ impl Leader {
             Some(_) if has_unfit_member => Turn::Regroup,
             Some(attempt) => attempt.step(&self.membership, &mut self.directive, wants_stop, now, is_beat),
             None if wants_stop => Turn::End(Err(self.disk_failure(now).unwrap_or_else(|| self.stopped()))),
+            None if now < self.backs_off_until => Turn::Stay,
             None => self.gather(now, is_beat),
         };
         if self.carries_the_job() && !carried_the_job {
             self.note_proven_budget();
         }
+        self.directive.lacks_ranks |= matches!(turn, Turn::LacksRanks(_));
         match self.look_for_room(turn) {
             Some(Turn::Stay) => return self.membership.is_quiet = is_beat && self.is_idle_and_well(now),
             Some(Turn::End(verdict)) => return self.end(verdict),
@@ -129,7 +141,7 @@ impl Leader {
                     return;
                 }
             }
-            Some(Turn::TooFew(why) | Turn::Crowded(why)) => {
+            Some(Turn::TooFew(why) | Turn::Crowded(why) | Turn::LacksRanks(why)) => {
                 self.too_few.extend(self.attempt.as_ref().map(|attempt| (attempt.members.clone(), why)));
             }
             Some(Turn::Regroup) => self.too_few.clear(),
@@ -231,6 +243,7 @@ impl Leader {
                 experience.forgiven = experience.forgiven.max(earlier.forgiven);
                 experience.respite = experience.respite.max(earlier.respite);
                 experience.proven_budget_bytes = experience.proven_budget_bytes.max(earlier.proven_budget_bytes);
+                experience.age = experience.age.max(earlier.age);
                 if earlier.has_committed {
                     (experience.has_committed, experience.prices) = (true, earlier.prices);
                 }
@@ -269,6 +282,10 @@ impl Leader {
             self.end(Err(Error::new(kind, message)));
         }
         self.directive.setback = Some(setback);
+        // On one machine the cause is most often the solver's own, and its author is waiting.
+        if self.config.machines() > 1 {
+            self.backs_off_until = self.since + back_off(self.directive.failures_in_a_row(), self.config.timeout);
+        }
         is_last
     }
 
@@ -303,13 +320,14 @@ impl Leader {
         {
             directive.notices.push("a host is too small for an equal share, so the ranks go by free memory".into());
         }
-        (directive.epoch, directive.waiting) = (Some(attempt.epoch), None);
+        (directive.epoch, directive.waiting, directive.lacks_ranks) = (Some(attempt.epoch), None, false);
         directive.phase = Phase::Muster(attempt.members.clone(), attempt.layout.clone());
         (self.last_counter, self.forgiven_before) = (attempt.epoch.counter, directive.experience.forgiven);
         (self.attempt, self.directive.first_serial, self.since) = (Some(attempt), serial, now);
     }
 
     fn gather(&mut self, now: Duration, is_beat: bool) -> Turn {
+        self.learn_racks();
         let config = &*self.config;
         let mut here: Vec<_> = self
             .membership
@@ -342,8 +360,12 @@ impl Leader {
                 (has_settled || was_missed) && self.membership.silence(*machine, now) >= limit
             }
         };
-        let too_few = self.why_too_few(&here);
         let has_waited = away.iter().all(is_given_up);
+        let recap = self.recap_to_rebuild(&here, now);
+        if recap.is_some() {
+            self.too_few.clear();
+        }
+        let too_few = self.why_too_few(&here);
         if has_waited && let Err(error) = strangers::check(config, &here) {
             return Turn::End(Err(error));
         }
@@ -363,7 +385,7 @@ impl Leader {
                 }
                 let notice = |(machine, why)| format!("warning: {} is left out: {why}", config.host(machine));
                 self.directive.notices.extend(excused.into_iter().map(notice));
-                return self.plan(&here, now);
+                return self.plan(&here, recap, now);
             }
             _ => {}
         }
@@ -492,14 +514,14 @@ impl Leader {
         culprit
     }
 
-    fn plan(&self, here: &[&Report], now: Duration) -> Turn {
+    fn plan(&self, here: &[&Report], recap: Option<Recap>, now: Duration) -> Turn {
         let counters = here.iter().map(|report| report.standing.promised.max(report.last_epoch));
         let counter = counters.fold(self.last_counter, u64::max) + 1;
         // This agent's life is random, and it never uses a counter twice.
         let epoch = Epoch { counter, id: self.directive.leader.life.wrapping_add(self.directive.serial) };
         let members: Vec<_> = here.iter().map(|report| report.from).collect();
         match self.lay_out(&members, now) {
-            Ok(layout) => Turn::Begin(Box::new(Attempt::new(self.config.clone(), epoch, members, layout, now))),
+            Ok(layout) => Turn::Begin(Box::new(Attempt::new(self.config.clone(), epoch, members, layout, recap, now))),
             Err(refusal) => Turn::End(Err(refusal)),
         }
     }

@@ -25,6 +25,8 @@ pub enum Judgement {
         what: String,
         older: Option<Commit>,
     },
+    /// The same without that leave.
+    Lost(String),
     End(Error),
 }
 
@@ -87,20 +89,26 @@ pub fn judge(config: &Config, layout: &Layout, commit: Commit, works: &[(&Report
     if let Some(unread) = unread {
         return Judgement::End(unreadable(&ranks, unread, "remove it if it is beyond repair"));
     }
-    let home = layout.machine_of[(missing[0] % config.processes) as usize];
-    let usual: Vec<_> = [home].into_iter().chain(layout.buddy(home)).collect();
-    // A commit of a take-over lay elsewhere, and no record says where.
-    let blank =
-        works.iter().filter(|(report, _)| report.standing.record.is_none()).map(|(report, _)| report.from.machine);
-    let places = usual.iter().copied().chain(blank.filter(|machine| !usual.contains(machine))).take(MOST_NAMED);
-    let report_of = |place| works.iter().map(|(report, _)| *report).find(|report| report.from.machine == place);
-    let places: Vec<_> = places.filter_map(report_of).map(|report| config.name_folder(report)).collect();
+    let places = places_to_look(config, commit, works);
     let what = [format!("no machine has a whole copy of {ranks} (look in {})", places.join(" and "))];
     let what = what.into_iter().chain(damage).collect::<Vec<_>>().join("; ");
     if !config.accept_loss {
-        return Judgement::End(recovery::loss(&what));
+        return Judgement::Lost(what);
     }
     Judgement::GoBack { what, older: next_to_try(commit, &missing, works) }
+}
+
+/// No record says where a commit's ranks lay. But a folder that has the commit and is undamaged has lost none of them,
+/// and one that is merely older is likely to have been away.
+fn places_to_look(config: &Config, commit: Commit, works: &[(&Report, &Work)]) -> Vec<String> {
+    let doubt = |(report, work): &(&Report, &Work)| match report.standing.record {
+        None => 2,
+        Some(record) if record.commit >= Some(commit) => 2 * u8::from(!work.findings.damage.is_empty()),
+        Some(_) => 1 + u8::from(report.standing.seats.iter().any(|seat| seat.is_copy)),
+    };
+    let most = works.iter().map(doubt).max();
+    let doubtful = works.iter().filter(|work| Some(doubt(work)) == most);
+    doubtful.take(MOST_NAMED).map(|(report, _)| config.name_folder(report)).collect()
 }
 
 /// The provisional commits at this launch's P that members know to stand beside `old`.

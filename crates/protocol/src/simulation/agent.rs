@@ -22,12 +22,15 @@ impl World {
     }
 
     pub fn handle(&mut self, machine: u16, due: Due) -> io::Result<()> {
-        let now = self.now;
+        let (now, recap) = (self.now, self.recap.clone().filter(|_| self.launcher_has_recap));
         let agent = self.agent(machine).expect("it was looked up just now");
         match due {
             Due::Beat => {
                 let is_silent = agent.disk_hang.contains(&now) && !agent.jobs.is_empty();
                 agent.node.note_disk_silence(if is_silent { now - agent.disk_hang.start } else { Duration::ZERO });
+                if let Some(recap) = recap.filter(|_| agent.node.wants_recap()) {
+                    agent.node.give_recap(recap);
+                }
                 self.link_to_the_needed(machine);
                 self.after(self.config.beat(), machine, Due::Beat);
             }
@@ -173,6 +176,9 @@ impl World {
                     (Event::Committed { round: ..=LAST_OF_A_TRIAL, is_count: true }, _) if is_resizing => {}
                     (Event::Committed { round, .. }, Some(epoch)) => self.oracle.report(Some((epoch, *round)))?,
                     (Event::Notice(notice), _) if notice.contains("is undone") => self.oracle.warn(notice, epoch)?,
+                    (Event::Notice(notice), Some(epoch)) if notice.contains("builds again") => {
+                        self.oracle.hear_of_rebuild(epoch)
+                    }
                     _ => {}
                 }
                 self.events.push((self.now, machine, event));
@@ -209,6 +215,7 @@ impl World {
                     is_held: false,
                     committed: 0,
                     is_waived: false,
+                    recap: None,
                 });
                 self.oracle.attempt_begins(epoch, self.config.processes);
                 self.began.entry(epoch).or_insert(self.now);
@@ -225,6 +232,7 @@ impl World {
         let Some((crew, view)) = epoch.and_then(|epoch| self.crew(machine, epoch)) else { return Ok(()) };
         let (epoch, posts) = (crew.epoch, crew.ranks.len());
         match order {
+            CrewOrder::Recap(recap) => crew.recap = Some(recap),
             CrewOrder::EndFetches => crew.inventory = Arc::default(),
             CrewOrder::Welcome { .. } => self.welcome(machine, epoch)?,
             // A rank needs one byte.
@@ -257,6 +265,10 @@ impl World {
         let (store, is_whole) = (crew.store.clone().expect("it is open"), crew.layout.members.len() == machines);
         let (from, own) = (store.started_from, crew.ranks.iter().map(|rank| rank.rank).collect::<Vec<_>>());
         let place = from.map(|commit| (commit.epoch, commit.safe_point));
+        let recap = crew.recap.clone();
+        if place.is_none() && self.oracle.has_reported && self.recap.is_some() && recap != self.recap {
+            return Err(format!("{epoch:?} starts anew without the steps"));
+        }
         self.oracle.machine_resumes(epoch, place)?;
         let from = store.provisional.or(from);
         let place = from.map(|commit| (commit.epoch, commit.safe_point));

@@ -214,7 +214,7 @@ fn a_loss_after_a_take_over_names_the_folders_that_are_gone() {
     world.black_out();
     [2, 4].into_iter().for_each(|machine| world.destroy(machine));
     world.boot_all();
-    world.fail(ErrorKind::Failed, &["job/machine-2 on host2", "job/machine-4 on host4"]);
+    world.fail(ErrorKind::Failed, &["(look in job/machine-2 on host2 and job/machine-4 on host4)"]);
 }
 
 #[test]

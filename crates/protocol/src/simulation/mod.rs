@@ -15,6 +15,7 @@ mod neighbours;
 mod oracle;
 mod outages;
 mod ranks;
+mod rebuilds;
 mod refusals;
 mod resizes;
 mod rules;

@@ -99,3 +99,21 @@ fn any_machine_may_be_lost_at_any_moment_of_that_move() {
         assert!(world.succeed(Some(lost)).resumed_from_round >= 8, "at {moment} ms");
     }
 }
+
+#[test]
+fn hosts_that_know_only_their_own_racks_survive_the_loss_of_one_and_keep_their_pairs() {
+    for lost in 0..3 {
+        let mut world = running(12, |world| world.own_racks = (0..12).map(|machine| 7 + machine % 3).collect());
+        let is_left = |machine: &u16| machine % 3 != lost;
+        let buddies =
+            |world: &World| Vec::from_iter(world.all().map(|machine| world.layout(lost + 1).unwrap().buddy(machine)));
+        let before = buddies(&world);
+        world.all().filter(|machine| !is_left(machine)).for_each(|machine| world.destroy(machine));
+        world.commit_more(4);
+        for machine in
+            world.all().filter(is_left).map(usize::from).filter(|machine| before[*machine].iter().all(is_left))
+        {
+            assert_eq!(buddies(&world)[machine], before[machine]);
+        }
+    }
+}

@@ -21,6 +21,9 @@ pub struct Oracle {
     warned: BTreeSet<Epoch>,
     /// The furthest commit that has been reported, or resumed from.
     pub reported: Place,
+    pub has_reported: bool,
+    /// The last attempt that has said that it builds again.
+    rebuilder: Option<Epoch>,
     has_put_back: bool,
     /// A disk has gone back without a trace, so the machines may learn of a loss only after it.
     has_snapshot: bool,
@@ -62,6 +65,14 @@ impl Oracle {
         self.reported = None;
     }
 
+    pub fn hear_of_rebuild(&mut self, epoch: Epoch) {
+        self.rebuilder = self.rebuilder.max(Some(epoch));
+    }
+
+    pub fn is_about_to_rebuild(&self) -> bool {
+        self.rebuilder.is_some_and(|epoch| self.started_from.range(epoch..).next().is_none())
+    }
+
     pub fn folder_is_put_back(&mut self, is_snapshot: bool) {
         (self.has_put_back, self.has_snapshot) = (true, self.has_snapshot || is_snapshot);
     }
@@ -90,7 +101,8 @@ impl Oracle {
         if !self.descends(from, owed) {
             let loss = format!("{epoch:?} resumes from {from:?}, though {owed:?} was reported");
             let round = |place: Place| place.map_or(0, |(_, safe_point)| safe_point);
-            match (self.warned.contains(&epoch), self.has_snapshot) {
+            let is_given_up = from.is_none() && owed.map(|(maker, _)| maker) < self.rebuilder;
+            match (is_given_up || self.warned.contains(&epoch), self.has_snapshot) {
                 (true, _) => {}
                 (false, true) => self.untold_loss = Some(round(from) + 1..=round(owed)),
                 (false, false) => return Err(loss),
@@ -110,6 +122,7 @@ impl Oracle {
 
     /// All reported commits lie on one line of history.
     pub fn report(&mut self, commit: Place) -> Result<(), String> {
+        self.has_reported |= commit.is_some();
         if self.descends(commit, self.reported) {
             self.reported = commit;
         } else if !self.descends(self.reported, commit) {

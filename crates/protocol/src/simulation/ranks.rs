@@ -7,7 +7,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use hashferry_control::{Cut, Exposure, Order};
 use hashferry_store::simulation::{Content, edit};
-use hashferry_store::{CutWriter, Epoch, Inventory, Parcel, Store};
+use hashferry_store::{CutWriter, Epoch, Inventory, Parcel, Recap, Store};
 
 use crate::Layout;
 
@@ -40,6 +40,7 @@ pub struct Crew {
     pub is_held: bool,
     pub committed: u64,
     pub is_waived: bool,
+    pub recap: Option<Recap>,
 }
 
 impl Rank {

@@ -188,3 +188,10 @@ fn damage_on_every_link_still_ends_the_job() {
         assert!(world.succeed(None).resumed_from_round >= 8);
     }
 }
+
+#[test]
+fn a_fault_that_passes_in_ten_seconds_does_not_use_up_the_restarts() {
+    let mut world = running(2, |world| (world.config.max_restarts, world.config.timeout) = (10, 30 * TIMEOUT));
+    world.crash_ranks(10 * TIMEOUT, |_, _| true);
+    assert!(world.verdict().unwrap().unwrap().restarts > 4);
+}

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use fastrand::Rng;
-use hashferry_store::{Epoch, Folder, Job, JobRunner, is_disk_error};
+use hashferry_store::{Epoch, Folder, Job, JobRunner, Recap, is_disk_error};
 
 use super::disk::{Files, MemoryDisk};
 use super::oracle::Oracle;
@@ -16,7 +16,8 @@ use super::ranks::Crew;
 use crate::message::Directive;
 use crate::mutation::planted;
 use crate::{
-    Action, Arrangement, Config, CrewStage, Ending, Error, ErrorKind, Event, Farewell, Gossip, Ident, Means, Node, Pace,
+    Action, Arrangement, Config, CrewStage, Ending, Error, ErrorKind, Event, Farewell, Gossip, Ident, Means, Node,
+    Pace, Rebuild,
 };
 
 pub const TIMEOUT: Duration = Duration::from_secs(1);
@@ -42,6 +43,7 @@ pub fn config(machines: u16, processes: u32, pace: Pace) -> Config {
         accept_loss: false,
         take_over: false,
         resize: false,
+        rebuild: Rebuild::Never,
         arrangement: Arrangement::default(),
         means: Means { cores: 1, room_bytes: 1000, ..Means::default() },
         anchored_ranks: 0,
@@ -103,6 +105,11 @@ pub struct World {
     pub joining_time: Duration,
     /// The same before each safe point.
     pub work_time: Duration,
+    /// What a job that builds again must give its ranks.
+    pub recap: Option<Recap>,
+    pub launcher_has_recap: bool,
+    /// The rack that each machine knows itself to be in.
+    pub own_racks: Vec<u16>,
     pub oracle: Oracle,
     pub events: Vec<(Duration, u16, Event)>,
     pub endings: Vec<(u16, Ending)>,
@@ -135,6 +142,9 @@ impl World {
             messages: 0,
             joining_time: Duration::ZERO,
             work_time: Duration::ZERO,
+            recap: None,
+            launcher_has_recap: false,
+            own_racks: Vec::new(),
             oracle: Oracle::default(),
             events: Vec::new(),
             endings: Vec::new(),
@@ -182,7 +192,8 @@ impl World {
 
     pub fn config_of(&self, machine: u16) -> Config {
         let room_bytes = self.rooms.get(&machine).copied().unwrap_or(self.config.means.room_bytes);
-        Config { machine, means: Means { room_bytes, ..self.config.means }, ..self.config.clone() }
+        let rack = self.own_racks.get(usize::from(machine)).copied();
+        Config { machine, means: Means { room_bytes, rack, ..self.config.means }, ..self.config.clone() }
     }
 
     pub fn boot(&mut self, machine: u16) {

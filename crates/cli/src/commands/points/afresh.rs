@@ -2,6 +2,7 @@
 
 use std::io;
 
+use hashferry_agent::RecapSource;
 use hashferry_workloads::answer::{Fresh, Outcome};
 use hashferry_workloads::job::PauliJob;
 use hashferry_workloads::pauli::{self, Broken, Dialogue, Found, Input, Standing};
@@ -72,9 +73,11 @@ impl Server {
         mut lines: Ahead,
         (job, input): (PauliJob, Input),
         ask: &mut dyn FnMut(Vec<u8>) -> Option<Vec<u8>>,
+        recap: &RecapSource,
     ) -> io::Result<()> {
         let parameters = job.parameters.clone();
-        let mut dialogue = match Dialogue::begin(job, input, ask) {
+        let recap = |more| recap.complete(more);
+        let mut dialogue = match Dialogue::begin(job, input, ask, &recap) {
             Ok((dialogue, standing)) => {
                 self.announce(standing, parameters);
                 dialogue

@@ -152,6 +152,9 @@ fn the_others_take_over_and_then_survive_the_loss_of_the_second_copy() {
 #[test]
 fn a_machine_that_is_away_is_not_taken_for_lost() {
     let mut cluster = Cluster::start(5, &format!("{TIMEOUT} --max-restarts 2"));
+    // A job whose launch has seen all of its work would build again.
+    (0..5).for_each(|machine| cluster.kill(machine));
+    cluster.launch();
     // The rest are a majority, but have no copy of these two's ranks.
     cluster.witness().launcher().signal(Signal::STOP);
     cluster.kill(1);

@@ -16,6 +16,7 @@ mod networks;
 mod pauses;
 mod placement;
 mod proxy;
+mod rebuilds;
 mod resumed_builds;
 mod schedules;
 mod short_lives;

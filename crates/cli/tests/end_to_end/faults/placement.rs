@@ -18,7 +18,7 @@ impl Cluster {
         ranks
     }
 
-    fn destroy_at_once(&mut self, machines: [usize; 2]) {
+    pub fn destroy_at_once(&mut self, machines: [usize; 2]) {
         let runs = machines.iter().flat_map(|machine| &self.runs[*machine]);
         signal_all(&runs.flat_map(Running::processes).collect::<Vec<_>>(), Signal::STOP);
         machines.into_iter().for_each(|machine| self.destroy(machine));
@@ -44,6 +44,23 @@ fn so_is_a_rack_whose_hosts_are_half_the_list_apart() {
     cluster.destroy_at_once([0, 3]);
     let log = cluster.assert_unharmed();
     assert!(log.contains("take over the ranks of 127.0.1.1, 127.0.1.4"), "{log}");
+}
+
+#[test]
+fn and_so_is_a_switch_of_slurms_topology() {
+    let mut cluster = Cluster::new(None, 6, &format!("{TIMEOUT} --max-restarts 2"));
+    for machine in 0..6 {
+        let switch = machine % 3;
+        let task = format!(
+            "export SLURM_STEP_NUM_TASKS=6 SLURM_PROCID={machine} SLURM_TOPOLOGY_ADDR=top.s{switch}.n{machine}.site \
+             SLURM_TOPOLOGY_ADDR_PATTERN=switch.switch.node"
+        );
+        let solve = format!("{} --machine {machine} --dir disk-{machine}", cluster.command);
+        cluster.runs[machine] = Some(Running::start(&mut cluster.scratch.command_after(&task, &solve)));
+    }
+    wait_for_commit(cluster.runs[0].as_mut().unwrap());
+    cluster.destroy_at_once([1, 4]);
+    assert_resumed(cluster.finish().swap_remove(0), 1);
 }
 
 #[test]

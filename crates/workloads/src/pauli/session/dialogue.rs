@@ -92,9 +92,15 @@ impl From<String> for Stop {
 /// Sends rank 0 a request, and waits for its answer. `None` if the job has ended.
 type Ask<'a> = &'a mut dyn FnMut(Vec<u8>) -> Option<Vec<u8>>;
 
+/// Takes more of the requests that would give new ranks the notes, each time that all answers have been taken in.
+type Recap<'a> = &'a dyn Fn(Vec<Vec<u8>>);
+
 /// Answers lines one at a time. Every answer is committed before it is given.
 pub struct Dialogue<'a> {
     ask: Ask<'a>,
+    recap: Recap<'a>,
+    /// How much of the notes that has had.
+    recapped_bytes: usize,
     grown: Grown,
     notes: Notes,
     place: Place,
@@ -124,10 +130,12 @@ impl<'a> Dialogue<'a> {
     }
 
     /// Takes up the steps that the job's commit holds. Its operator is then that of their circuit, at `parameters`.
-    pub fn begin(job: PauliJob, input: Input, ask: Ask<'a>) -> Result<(Self, Standing), Broken> {
+    pub fn begin(job: PauliJob, input: Input, ask: Ask<'a>, recap: Recap<'a>) -> Result<(Self, Standing), Broken> {
         let (point, notes) = (job.parameters.clone(), Notes::default());
         let mut dialogue = Self {
             ask,
+            recap,
+            recapped_bytes: 0,
             grown: Grown::new(job),
             notes,
             place: Place::After(0),
@@ -142,6 +150,7 @@ impl<'a> Dialogue<'a> {
             dialogue.place = Place::Unknown(LOST_STEPS.into());
             return Ok((dialogue, Standing { warning: Some(LOST_STEPS), ..Standing::default() }));
         }
+        dialogue.update_recap();
         let steps = dialogue.grown.count();
         let known = dialogue.recorded(dialogue.question(steps, &point));
         match dialogue.answer(steps, &point, false) {
@@ -465,6 +474,7 @@ impl<'a> Dialogue<'a> {
             let bytes = self.notes.encode(&record);
             if self.keep(notes_bytes as usize, &bytes).map_err(|broken| self.take_back(broken))? {
                 self.notes.extend(&bytes).expect("a record decodes");
+                self.update_recap();
                 self.operator = Operator::InPlace;
                 return Ok(record.found);
             }
@@ -526,11 +536,27 @@ impl<'a> Dialogue<'a> {
     }
 
     fn order(&mut self, point: &[f64], order: &Order) -> Result<Report, Broken> {
-        let growth = postcard::to_stdvec(order).expect("plain data serialises");
-        let report = (self.ask)(Request::encode(point, &growth)).ok_or(Broken::Ended)?;
-        match postcard::from_bytes(&report).map_err(|_| Broken::Unreadable)? {
+        let report = (self.ask)(request(point, order)).ok_or(Broken::Ended)?;
+        let report = postcard::from_bytes(&report).map_err(|_| Broken::Unreadable)?;
+        // Only these two add to the notes.
+        if !matches!((order, &report), (Order::Recall { .. }, _) | (Order::Keep { is_last: true, .. }, Report::Done)) {
+            self.update_recap();
+        }
+        match report {
             Report::TooLarge(cause) => Err(Broken::TooLarge(cause)),
             report => Ok(report),
         }
     }
+
+    fn update_recap(&mut self) {
+        let start = std::mem::replace(&mut self.recapped_bytes, self.notes.bytes.len());
+        let parts = (start as u64..).step_by(NOTES_AT_ONCE).zip(self.notes.bytes[start..].chunks(NOTES_AT_ONCE));
+        (self.recap)(
+            parts.map(|(start, bytes)| request(&[], &Order::Restore { start, bytes: bytes.to_vec() })).collect(),
+        );
+    }
+}
+
+fn request(point: &[f64], order: &Order) -> Vec<u8> {
+    Request::encode(point, &postcard::to_stdvec(order).expect("plain data serialises"))
 }

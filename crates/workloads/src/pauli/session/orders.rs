@@ -71,6 +71,8 @@ pub enum Order {
     FindOperator(OperatorName),
     /// Commit without the end of the notes, if they reach so far.
     Forget { start: u64 },
+    /// Replace the end of the notes, in ranks that start anew. Their first commit then holds them.
+    Restore { start: u64, bytes: Vec<u8> },
 }
 
 #[derive(Serialize, Deserialize)]

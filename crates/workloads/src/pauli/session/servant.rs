@@ -81,6 +81,7 @@ impl<'a> Servant<'a> {
                 }
                 Ok(Report::Done)
             }
+            Order::Restore { start, bytes } => self.propagator.write_notes(world, start, &bytes).map(|()| Report::Done),
             Order::FindOperator(name) => {
                 let is_there = self.reader.operator().map_or(Ok(false), |files| files.are_of(world, name))?;
                 Ok(if is_there { Report::Done } else { Report::Missing })

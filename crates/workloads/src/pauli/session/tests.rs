@@ -36,7 +36,7 @@ pub fn converse(job: &PauliJob, lines: &[Value], processes: u32, losses: &[usize
             sizes.push(request.len());
             ranks(request, is_lost)
         };
-        let (mut dialogue, _) = Dialogue::begin(job.clone(), Input::default(), &mut ask).unwrap();
+        let (mut dialogue, _) = Dialogue::begin(job.clone(), Input::default(), &mut ask, &drop).unwrap();
         lines.iter().map(|line| dialogue.reply(line.to_string().as_bytes(), None).unwrap()).collect()
     });
     (replies, sizes)
@@ -188,9 +188,9 @@ fn the_ranks_hold_no_step_that_was_refused() {
                 let report = ranks(request, false);
                 if numbers.next() == Some(refused) { Some(Dialogue::too_large("a buffer".into())) } else { report }
             };
-            let (mut dialogue, _) = Dialogue::begin(grown.clone(), Input::default(), &mut ask).unwrap();
+            let (mut dialogue, _) = Dialogue::begin(grown.clone(), Input::default(), &mut ask, &drop).unwrap();
             assert_eq!(dialogue.reply(line.to_string().as_bytes(), None).unwrap(), Reply::TooLarge("a buffer".into()));
-            let (_, standing) = Dialogue::begin(grown.clone(), Input::default(), &mut ask).unwrap();
+            let (_, standing) = Dialogue::begin(grown.clone(), Input::default(), &mut ask, &drop).unwrap();
             assert_eq!(standing.steps, 0, "order {refused}");
         });
     }

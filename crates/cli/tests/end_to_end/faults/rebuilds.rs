@@ -1,0 +1,86 @@
+//! A bundled job builds again when both copies of some ranks are lost.
+
+use serde_json::{Value, json};
+
+use super::TIMEOUT;
+use super::machines::Cluster;
+use crate::support::{Running, result_bits};
+
+const BUILDS_AGAIN: &str = "the job builds again";
+const POINT: &str = "[0.1, 0.2]";
+const STEP: &str = r#"{"grow": [{"pauli": "X0 Y1", "angle": 0.3}], "at": "start"}"#;
+
+/// Five hosts, of which 1 and 3 keep each other's copies.
+fn serving(changes: Value) -> Cluster {
+    let mut cluster = Cluster::new(None, 5, TIMEOUT);
+    cluster.scratch.vary("ising-ring.json", "job.json", changes);
+    cluster.command = cluster.command.replace(super::LOAD, "solve job.json -n 7 --points -");
+    (0..5).for_each(|machine| cluster.boot(machine, ""));
+    cluster
+}
+
+fn ask(run: &mut Running, line: &str) -> Value {
+    run.send_line(line);
+    let reply = run.next_json();
+    assert!(reply.get("error").is_none(), "{reply}");
+    reply
+}
+
+impl Cluster {
+    fn reader(&mut self) -> &mut Running {
+        self.runs[0].as_mut().unwrap()
+    }
+
+    /// The same job on one host, once both are ready.
+    fn undisturbed(&mut self) -> Running {
+        let mut run = self.scratch.start("solve job.json -n 7 --points - --no-commit");
+        assert_eq!(self.reader().next_json(), run.next_json());
+        run
+    }
+
+    fn assert_answers_like(&mut self, undisturbed: &mut Running, lines: &[&str]) {
+        lines.iter().for_each(|line| assert_eq!(ask(self.reader(), line), ask(undisturbed, line)));
+    }
+}
+
+#[test]
+fn a_job_serves_on_from_its_latest_build_and_takes_the_pair_back() {
+    let mut cluster = serving(json!({}));
+    let mut undisturbed = cluster.undisturbed();
+    cluster.assert_answers_like(&mut undisturbed, &[POINT, r#"{"build": [0.3, 0.4]}"#, POINT]);
+    [1, 3].into_iter().for_each(|machine| cluster.kill(machine));
+    cluster.assert_answers_like(&mut undisturbed, &[POINT]);
+    cluster.reader().wait_for_log(BUILDS_AGAIN);
+    [1, 3].into_iter().for_each(|machine| cluster.boot(machine, ""));
+    cluster.runs[1].as_mut().unwrap().rank(2);
+    cluster.runs[3].as_mut().unwrap().rank(5);
+    cluster.assert_answers_like(&mut undisturbed, &[POINT]);
+    cluster.finish().into_iter().for_each(|finished| drop(finished.expect(0, &[])));
+}
+
+#[test]
+fn a_grown_job_keeps_its_steps_though_the_first_host_is_lost_before_the_next_commit() {
+    let mut cluster = serving(json!({"gradient": false}));
+    let mut undisturbed = cluster.undisturbed();
+    cluster.assert_answers_like(&mut undisturbed, &[STEP, POINT, STEP]);
+    [1, 3].into_iter().for_each(|machine| cluster.kill(machine));
+    cluster
+        .reader()
+        .wait_for("the new start", |run| run.stderr().split_once(BUILDS_AGAIN)?.1.contains("started").then_some(()));
+    cluster.destroy(0);
+    [2, 4].into_iter().for_each(|machine| cluster.kill(machine));
+    (0..5).for_each(|machine| cluster.boot(machine, ""));
+    assert_eq!(cluster.reader().next_json()["grown_steps"], 2);
+    cluster.assert_answers_like(&mut undisturbed, &[r#"{"steps": 2}"#, STEP, POINT]);
+    cluster.finish().into_iter().for_each(|finished| drop(finished.expect(0, &[])));
+}
+
+#[test]
+fn a_short_job_with_no_points_does_all_of_its_work_again() {
+    let mut cluster = Cluster::start(5, &format!("{TIMEOUT} --max-restarts 100"));
+    cluster.destroy_at_once([1, 3]);
+    let right = result_bits(&cluster.scratch.run(super::LOAD).json());
+    for finished in cluster.finish() {
+        assert_eq!(result_bits(&finished.expect(0, &[BUILDS_AGAIN]).json()), right);
+    }
+}

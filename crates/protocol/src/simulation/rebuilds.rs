@@ -1,0 +1,165 @@
+//! A job that builds again, since both copies of some ranks are away or gone.
+
+use std::sync::Arc;
+
+use fastrand::Rng;
+
+use super::rules::{running, stopped};
+use super::schedules::assert_all_pass;
+use super::world::{Checked, TIMEOUT, World, folder_of, millis};
+use crate::{ErrorKind, Pace, Rebuild};
+
+const BUILDS_AGAIN: &str = "builds again";
+
+fn of_kind(rebuild: Rebuild) -> impl Fn(&mut World) {
+    move |world| {
+        (world.config.rebuild, world.config.max_restarts) = (rebuild, 10);
+        world.recap = (rebuild == Rebuild::WithRecap).then(|| Arc::new(vec![b"a step".to_vec()]));
+        world.launcher_has_recap = true;
+    }
+}
+
+impl World {
+    fn wait_for_rebuild(&mut self) {
+        assert!(self.run_until(4 * TIMEOUT, |world| world.was_told(BUILDS_AGAIN)).unwrap());
+    }
+}
+
+#[test]
+fn a_job_builds_again_once_a_pair_has_been_away_for_a_timeout() {
+    for rebuild in [Rebuild::IfQuick, Rebuild::Always, Rebuild::WithRecap] {
+        let mut world = running(6, of_kind(rebuild));
+        [1, 4].into_iter().for_each(|machine| world.kill(machine));
+        world.wait(TIMEOUT * 3 / 4).unwrap();
+        assert!(!world.was_told(BUILDS_AGAIN));
+        world.wait_for_rebuild();
+        assert_eq!(world.verdict().unwrap().unwrap().resumed_from_round, 0);
+    }
+}
+
+#[test]
+fn so_it_does_if_the_leader_is_one_of_them_or_spares_have_taken_their_place() {
+    for (rebuild, pair, are_replaced) in [(Rebuild::IfQuick, [0, 3], false), (Rebuild::WithRecap, [1, 4], true)] {
+        let mut world = running(6, of_kind(rebuild));
+        pair.into_iter().for_each(|machine| world.destroy(machine));
+        if are_replaced {
+            world.boot_all();
+        }
+        world.wait_for_rebuild();
+        assert!(world.verdict().unwrap().is_ok());
+    }
+}
+
+#[test]
+fn the_pair_catches_up_when_it_returns_to_that_launch_or_to_the_next() {
+    for (commits, is_next_launch) in [(0, false), (0, true), (2, false), (12, true)] {
+        let mut world = running(6, of_kind(Rebuild::WithRecap));
+        [1, 4].into_iter().for_each(|machine| world.kill(machine));
+        world.wait_for_rebuild();
+        world.work_time = millis(200);
+        world.commit_more(commits);
+        if is_next_launch {
+            world.black_out();
+        }
+        let since = Some(world.now);
+        world.boot_all();
+        world.verdict().unwrap().unwrap();
+        assert!(!world.was_told("two histories"));
+        assert!(world.whole_since >= since, "{commits} {is_next_launch}");
+    }
+}
+
+#[test]
+fn it_keeps_its_commit_if_building_again_would_lose_something_or_fail() {
+    type Adjust = fn(&mut World);
+    let cases: [(Rebuild, Adjust); 4] = [
+        (Rebuild::Never, |_| {}),
+        (Rebuild::WithRecap, |world| world.launcher_has_recap = false),
+        (Rebuild::Always, |world| (world.config.means.room_bytes, world.config.means.need_bytes) = (2, 1)),
+        // It has run for longer than it may wait.
+        (Rebuild::IfQuick, |world| world.work_time = 2 * TIMEOUT),
+    ];
+    for (rebuild, adjust) in cases {
+        let mut world =
+            running(6, |world| [&of_kind(rebuild) as &dyn Fn(&mut World), &adjust].iter().for_each(|it| it(world)));
+        [1, 4].into_iter().for_each(|machine| world.kill(machine));
+        world.fail(ErrorKind::Resumable, &["no other machine holds rank 2"]);
+        assert!(world.succeed(None).resumed_from_round >= 8);
+    }
+}
+
+#[test]
+fn at_a_launch_only_a_job_with_nothing_to_lose_builds_again() {
+    for rebuild in [Rebuild::IfQuick, Rebuild::Always, Rebuild::WithRecap] {
+        let mut world = stopped(6, of_kind(rebuild));
+        [1, 4].into_iter().for_each(|machine| world.destroy(machine));
+        world.boot_all();
+        match rebuild {
+            Rebuild::Always => assert!(world.verdict().unwrap().is_ok()),
+            _ => drop(world.fail(ErrorKind::Failed, &["cannot be recovered"])),
+        }
+    }
+}
+
+/// A job that has begun to build again, and has stopped before any commit.
+fn stopped_in_a_rebuild() -> World {
+    let mut world = running(6, of_kind(Rebuild::WithRecap));
+    [1, 4].into_iter().for_each(|machine| world.destroy(machine));
+    assert!(world.run_until(5 * TIMEOUT, |world| world.reported_safe_point() == 0).unwrap());
+    world.black_out();
+    world.launcher_has_recap = false;
+    world
+}
+
+#[test]
+fn the_steps_outlive_their_launcher_and_its_disk_and_are_never_lost_unseen() {
+    let mut world = stopped_in_a_rebuild();
+    world.destroy(0);
+    world.succeed(None);
+
+    let mut world = stopped_in_a_rebuild();
+    world.config.rebuild = Rebuild::IfQuick;
+    world.boot_all();
+    world.fail(ErrorKind::Usage, &["--points"]);
+
+    let mut world = stopped_in_a_rebuild();
+    for machine in [0, 2, 3, 5] {
+        world.files.lock().unwrap().ruin(&folder_of(machine).join("recap").to_string_lossy());
+    }
+    world.boot_all();
+    world.fail(ErrorKind::Failed, &["cannot be recovered", "recap"]);
+}
+
+/// Pairs go away and come back, amid other faults.
+fn run_rebuilds(seed: u64) -> Checked {
+    let mut rng = Rng::with_seed(seed);
+    let machines = rng.u16(5..9);
+    let mut world = World::new(rng.u64(..), machines, rng.u32(5..14), Pace::EveryRounds(rng.u64(1..6)));
+    of_kind([Rebuild::IfQuick, Rebuild::Always, Rebuild::WithRecap][rng.usize(..3)])(&mut world);
+    (world.config.max_restarts, world.loss_percent) = (1000, [0, 0, 5][rng.usize(..3)]);
+    world.boot_all();
+    for _ in 0..rng.u32(3..14) {
+        let (machine, told) = (rng.u16(..machines), world.events.len());
+        let is_rebuilding = |world: &World| world.events.len() > told && world.oracle.is_about_to_rebuild();
+        world.run_until(millis(rng.u64(..2500)), is_rebuilding)?;
+        world.wait(millis(rng.u64(..20)))?;
+        match rng.u8(..10) {
+            0 => world.black_out(),
+            1 => world.light_fuse(machine, rng.u64(..20), true),
+            2 => world.kill_rank(machine),
+            3 => world.partition(&[machine, (machine + machines / 2) % machines]),
+            4..=6 => [machine, (machine + machines / 2) % machines].into_iter().for_each(|one| world.lose_power(one)),
+            _ => {
+                world.cuts.clear();
+                world.boot_all();
+            }
+        }
+    }
+    world.cuts.clear();
+    world.finish(None)?.map(drop).map_err(|error| error.message)
+}
+
+#[test]
+fn random_rebuilds_go_back_only_when_they_say_so_and_keep_the_steps() {
+    assert_all_pass(run_rebuilds);
+}
