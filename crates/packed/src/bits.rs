@@ -116,10 +116,15 @@ impl<'a> Reader<'a> {
         (word & 1 != 0, word >> 1 & low_bits(width))
     }
 
+    /// The bytes that were read from. Those past the end count too.
+    pub fn bytes_read(&self) -> usize {
+        self.at_bit.div_ceil(8)
+    }
+
     /// The bytes after the one that was last read from.
     #[inline]
     pub fn rest(&self) -> &'a [u8] {
-        &self.bytes[self.at_bit.div_ceil(8)..]
+        &self.bytes[self.bytes_read()..]
     }
 }
 

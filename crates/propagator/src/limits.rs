@@ -21,7 +21,7 @@ pub const BLOCK_TERMS: usize = 512;
 /// An algebra that asks for more gets so many. Longer calls of its rules would gain nothing.
 const MOST_BLOCK_TERMS: usize = 1 << 20;
 
-/// The visits that a replay takes through a stage together, unless one piece has more. They take 100 to 250 KiB.
+/// The visits that a replay takes through a stage together, unless one group has more. They take 100 to 250 KiB.
 pub const BLOCK_VISITS: usize = 2048;
 
 /// On many ranks, flows of more bytes a point are much of a rank's peak. They are given up between evaluations, when errors
@@ -127,6 +127,26 @@ pub const LEAST_TURN_BYTES: u64 = 256 << 10;
 /// them is less than its share of those terms took, which it has just freed.
 pub fn turn_bytes(terms: u64, processes: u32) -> u64 {
     (64 * terms / u64::from(processes)).max(LEAST_TURN_BYTES)
+}
+
+/// So many ranks in a row are a *zone*, whatever the machines are. Of a lattice's values, 49% then leave a machine of 16
+/// ranks, and 55% if outputs are counted by ranks alone.
+pub const ZONE_RANKS: u32 = 16;
+
+/// What a rank takes of a pass's groups, in units of the mean. With 1.1, 4% fewer values leave their machine.
+pub const RANK_CAPACITY: f32 = 1.03;
+
+/// What a rank packs for one pass of a stage's groups, after a build of so many terms. It holds that three times over.
+pub fn move_bytes(terms: u64, processes: u32) -> usize {
+    (2 * terms / u64::from(processes)).clamp(128 << 10, 1 << 20) as usize
+}
+
+/// A pass is not worth a post if a rank has fewer visits and pairs than this in the mean. Its groups stay where they are.
+pub const LEAST_MOVED_WEIGHT: f32 = 16.0;
+
+/// The grades in which wishes for a rank are added up. Every rank holds those of all, so many ranks get fewer.
+pub fn strengths(processes: u32) -> usize {
+    (4096 / processes as usize).clamp(1, 8)
 }
 
 /// A rank whose record has fewer visits left than this frees its blocks' scratch after a stage whose plan has more bytes than

@@ -90,7 +90,7 @@ impl Ids {
         Self::new(world.rank(), world.size())
     }
 
-    fn new(rank: u32, size: u32) -> Self {
+    pub fn new(rank: u32, size: u32) -> Self {
         Self { rank, size, reciprocal: (1u64 << 63).div_ceil(size.into()) }
     }
 

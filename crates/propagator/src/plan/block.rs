@@ -1,22 +1,68 @@
 //! A block of the plan: whole groups, few enough to stay in the cache.
 //!
-//! Its visits are sorted into *parts* by their segments, and those with inputs come first in each. So values come and
-//! go in long runs, and the outputs that wait through any one stage are the first.
+//! Its visits are sorted into *parts* by the stage that uses their outputs, the last first. So the outputs that wait through
+//! any one stage are the first. A part has four kinds of visits, in this order, so that values come and go in long runs:
+//!
+//! | has an input | its output stays in the rank |
+//! | --- | --- |
+//! | no | no |
+//! | yes | no |
+//! | yes | yes |
+//! | no | yes |
 
 use std::ops::Range;
 
 use hashferry_core::{Budget, Buffer, Result};
 use hashferry_packed::columns::{self, Column};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, transmute, transmute_mut, transmute_ref};
 
-use super::Segment;
+const COLUMNS: usize = 6;
 
-const COLUMNS: usize = 5;
+/// A part counts its slots from a multiple of this, which takes about as many bits as its other numbers.
+const PAGE_SLOTS: u32 = 2048;
 
+type PartNumbers = [u32; size_of::<Part>() / size_of::<u32>()];
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
 pub struct Part {
-    pub segment: usize,
-    pub visits: Range<usize>,
-    /// How many have inputs.
-    pub fed: usize,
+    /// That uses its outputs. The value counts as a stage after the last, and no output as stage 0.
+    pub stage: u32,
+    /// The visits and the roots of the front that it ends.
+    pub end: u32,
+    pub roots: u32,
+    /// The visits before those that have inputs, and those.
+    pub made_first: u32,
+    pub fed: u32,
+    /// The visits whose outputs stay, and the page that their slots count from.
+    pub staying: u32,
+    pub page: u32,
+}
+
+impl Part {
+    #[inline(always)]
+    fn all(numbers: &[u32]) -> &[Self] {
+        let parts: &[PartNumbers] = numbers.as_chunks().0;
+        transmute_ref!(parts)
+    }
+
+    #[inline(always)]
+    pub fn all_mut(numbers: &mut [u32]) -> &mut [Self] {
+        let parts: &mut [PartNumbers] = numbers.as_chunks_mut().0;
+        transmute_mut!(parts)
+    }
+}
+
+/// A part's places among the block's visits.
+pub struct Span {
+    pub stage: usize,
+    pub fed: Range<usize>,
+    /// Those whose outputs go to other ranks, to the value or nowhere.
+    pub leaving: Range<usize>,
+    pub staying: Range<usize>,
+    /// Where the slots of those lie among the block's, and what they count from.
+    pub slots: Range<usize>,
+    pub first_slot: usize,
 }
 
 /// The first visits of a block, and the first roots, which are enough for those.
@@ -28,7 +74,7 @@ pub struct Front {
 
 /// A block, unpacked.
 pub struct Block {
-    /// For each part: its segment, its visits with inputs, and the visits and the roots of the front that it ends.
+    /// The numbers of each [`Part`].
     pub parts: Buffer<u32>,
     /// For each run of pairs that turn by one angle: its gate or its distinct angle, and where it ends.
     pub runs: Buffer<u32>,
@@ -37,18 +83,20 @@ pub struct Block {
     /// With keys: each root's visit, and an end of every other visit, whose partner's has come before.
     /// With counts: the entry of each end, and of each output.
     pub scaling: [Buffer<u32>; 2],
+    /// Those of the outputs that stay.
+    pub slots: Buffer<u32>,
 }
 
 impl Block {
     pub fn new(budget: &Budget) -> Self {
-        let [parts, runs, ends, first, second] = [(); COLUMNS].map(|()| Buffer::new(budget));
-        Self { parts, runs, ends, scaling: [first, second] }
+        let [parts, runs, ends, first, second, slots] = [(); COLUMNS].map(|()| Buffer::new(budget));
+        Self { parts, runs, ends, scaling: [first, second], slots }
     }
 
     #[inline(always)]
     fn columns(&mut self) -> [&mut Buffer<u32>; COLUMNS] {
         let [first, second] = &mut self.scaling;
-        [&mut self.parts, &mut self.runs, &mut self.ends, first, second]
+        [&mut self.parts, &mut self.runs, &mut self.ends, first, second, &mut self.slots]
     }
 
     pub fn release(&mut self) {
@@ -80,16 +128,44 @@ impl Block {
     }
 
     #[inline(always)]
-    pub fn parts(&self) -> impl Iterator<Item = Part> {
-        self.parts.as_chunks().0.iter().scan(0, |start, &[segment, fed, end, _]| {
-            let visits = std::mem::replace(start, end as usize)..end as usize;
-            Some(Part { segment: segment as usize, visits, fed: fed as usize })
+    pub fn push_part(&mut self, part: Part) -> Result<()> {
+        let numbers: PartNumbers = transmute!(part);
+        self.parts.extend_from_slice(&numbers)
+    }
+
+    /// Takes the slots of the outputs that stay, given that of each visit's.
+    #[inline(always)]
+    pub fn set_slots(&mut self, slot_of: impl Fn(usize) -> u32) -> Result<()> {
+        self.slots.clear();
+        for part in Part::all_mut(&mut self.parts) {
+            let slots = self.slots.extend_by(part.staying as usize)?;
+            slots.iter_mut().zip((part.end - part.staying) as usize..).for_each(|(slot, visit)| *slot = slot_of(visit));
+            part.page = slots.iter().copied().min().unwrap_or(0) / PAGE_SLOTS;
+            slots.iter_mut().for_each(|slot| *slot -= part.page * PAGE_SLOTS);
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    pub fn spans(&self) -> impl Iterator<Item = Span> {
+        Part::all(&self.parts).iter().scan([0; 2], |starts, part| {
+            let (end, staying) = (part.end as usize, part.staying as usize);
+            let [start, slot] = std::mem::replace(starts, [end, starts[1] + staying]);
+            let first_fed = start + part.made_first as usize;
+            Some(Span {
+                stage: part.stage as usize,
+                fed: first_fed..first_fed + part.fed as usize,
+                leaving: start..end - staying,
+                staying: end - staying..end,
+                slots: slot..slot + staying,
+                first_slot: (part.page * PAGE_SLOTS) as usize,
+            })
         })
     }
 
     #[inline(always)]
     pub fn visits(&self) -> usize {
-        self.parts.last_chunk().map_or(0, |&[_, _, visits, _]| visits as usize)
+        Part::all(&self.parts).last().map_or(0, |part| part.end as usize)
     }
 
     /// Each run's gate or distinct angle, and its pairs.
@@ -109,17 +185,16 @@ impl Block {
 
     /// The visits with outputs for stages after this one.
     #[inline(always)]
-    pub fn waiting_past(&self, segments: &[Segment], stage: usize) -> Front {
-        let parts = self.parts.as_chunks().0;
-        let count = parts.partition_point(|&[segment, _, _, _]| segments[segment as usize].stage as usize > stage);
-        let front = |&[_, _, visits, roots]: &[u32; 4]| Front { visits: visits as usize, roots: roots as usize };
-        parts[..count].last().map(front).unwrap_or_default()
+    pub fn waiting_past(&self, stage: usize) -> Front {
+        let parts = Part::all(&self.parts);
+        let front = |part: &Part| Front { visits: part.end as usize, roots: part.roots as usize };
+        parts[..parts.partition_point(|part| part.stage as usize > stage)].last().map(front).unwrap_or_default()
     }
 
     /// The stages after this one that some output waits through, each with the visits that do.
     #[inline(always)]
-    pub fn waits(&self, segments: &[Segment], stage: usize) -> impl Iterator<Item = (usize, Front)> {
-        (stage + 1..).map(|later| (later, self.waiting_past(segments, later))).take_while(|(_, front)| front.visits > 0)
+    pub fn waits(&self, stage: usize) -> impl Iterator<Item = (usize, Front)> {
+        (stage + 1..).map(|later| (later, self.waiting_past(later))).take_while(|(_, front)| front.visits > 0)
     }
 }
 

@@ -1,8 +1,8 @@
 //! What replays follow: each stage's kept visits and pairs, in blocks of whole groups. It never changes once it is made.
 //!
 //! A visit has an *input* unless its stage makes the term, and an *output* if a later stage or the value needs it.
-//! Inputs have slots in one array, in the order of their visits. A stage's outputs are sorted into *segments* by the
-//! stage that they are for, the last first, and a retained round takes them to their slots.
+//! Inputs have slots in one array, in the order of their visits. A block puts the outputs that stay in the rank straight
+//! into their slots, and a retained round takes the others to theirs.
 //!
 //! Between its pairs a term is only scaled, by cosines, and the sender applies those of the stages that an output waits
 //! through. A plan says which they are in one of two ways:
@@ -12,7 +12,7 @@
 //! | with [`counts`] | of few distinct angles | an entry for each end and output | each entry's cosines of each angle |
 //! | with keys | any | one key for each group, which gives its [`masks`] | the shifts of its pairs |
 //!
-//! A stage's bytes are the number of its segments, those, its blocks, its table, and the length of that.
+//! A stage's bytes are its blocks, its table, the length of that, and its [`Outputs`].
 
 pub mod block;
 pub mod counts;
@@ -22,37 +22,30 @@ mod stages;
 pub mod turns;
 
 use hashferry_core::engine;
-use zerocopy::{FromBytes, Immutable, IntoBytes};
-
-use self::block::Blocks;
-pub use self::stages::{LOCAL_EXIT, NO_EXIT, PlannedStage, Stages};
 use hashferry_core::engine::Seal;
 use hashferry_core::{Buffer, Result, Save, World};
 use hashferry_packed::rounding::unit_of;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use self::block::Blocks;
+pub use self::stages::{NO_EXIT, PlannedStage, Stages};
 
 const BLOCKS: &str = "planned blocks";
 
-/// The visits whose outputs are for one stage. The value counts as a stage after the last, and no output as stage 0.
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+/// What a stage hands on from one rank, beside the outputs that stay there.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
-pub struct Segment {
-    pub stage: u32,
-    pub visits: u32,
-}
-
-/// The outputs for stages after this one, which are the first.
-pub fn outputs_past(segments: &[Segment], stage: usize) -> usize {
-    segments.iter().take_while(|one| one.stage as usize > stage).map(|one| one.visits as usize).sum()
-}
-
-/// Where each segment starts among its stage's outputs.
-pub fn starts(segments: &[Segment]) -> Vec<usize> {
-    segments.iter().scan(0, |start, one| Some(std::mem::replace(start, *start + one.visits as usize))).collect()
+pub struct Outputs {
+    /// Those that are for the value, and those that go to other ranks.
+    pub valued: u32,
+    pub leaving: u32,
+    /// The last stage that uses any output, also one that stays.
+    pub furthest: u32,
 }
 
 /// What a stage has on this rank.
 pub struct Contents<'a> {
-    pub segments: Vec<Segment>,
+    pub outputs: Outputs,
     pub blocks: Blocks<'a>,
     pub table: &'a [u8],
 }
@@ -132,27 +125,20 @@ impl Plan {
         self.stages.row_before(stage).map_or_else(|| self.inputs(), |earlier| earlier.first_input as usize)
     }
 
-    /// Starts a stage's bytes.
-    pub fn push_segments(&mut self, segments: &[Segment]) -> Result<()> {
-        self.bytes.extend_from_slice((segments.len() as u32).as_bytes())?;
-        self.bytes.extend_from_slice(segments.as_bytes())
-    }
-
     /// Ends a stage's bytes with the table that `write` appends.
-    pub fn push_table(&mut self, write: impl FnOnce(&mut Buffer<u8>) -> Result<()>) -> Result<()> {
+    pub fn push_table(&mut self, outputs: Outputs, write: impl FnOnce(&mut Buffer<u8>) -> Result<()>) -> Result<()> {
         let start = self.bytes.len();
         write(&mut self.bytes)?;
         let length = (self.bytes.len() - start) as u64;
-        self.bytes.extend_from_slice(length.as_bytes())
+        self.bytes.extend_from_slice(length.as_bytes())?;
+        self.bytes.extend_from_slice(outputs.as_bytes())
     }
 
     /// There is nothing if this rank has no part in the stage.
     pub fn open(&self, stage: PlannedStage) -> Option<Contents<'_>> {
-        let (count, rest) = u32::read_from_prefix(&self.bytes[stage.start as usize..stage.end as usize]).ok()?;
-        let (segments, rest) = rest.split_at(count as usize * size_of::<Segment>());
-        let segments = segments.chunks(size_of::<Segment>()).flat_map(Segment::read_from_bytes).collect();
+        let (rest, outputs) = Outputs::read_from_suffix(&self.bytes[stage.start as usize..stage.end as usize]).ok()?;
         let (rest, table_bytes) = u64::read_from_suffix(rest).ok()?;
         let (blocks, table) = rest.split_at(rest.len() - table_bytes as usize);
-        Some(Contents { segments, blocks: Blocks(blocks), table })
+        Some(Contents { outputs, blocks: Blocks(blocks), table })
     }
 }

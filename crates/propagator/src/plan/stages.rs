@@ -18,14 +18,12 @@ pub struct PlannedStage {
     pub end: u64,
     pub first_input: u64,
     pub first_worth: u64,
-    /// A layer's handle, or one of the two below.
+    /// A layer's handle, or [`NO_EXIT`].
     pub exit: u64,
 }
 
 /// This rank has nothing to send, to receive or to relay.
 pub const NO_EXIT: u64 = 0;
-/// One rank has the stage, and all inputs that its outputs become. Their slots follow its bytes, in 4 bytes each.
-pub const LOCAL_EXIT: u64 = u64::MAX;
 
 impl PlannedStage {
     pub fn gates(&self) -> Range<usize> {
@@ -33,7 +31,7 @@ impl PlannedStage {
     }
 
     pub fn layer(&self) -> Option<Layer> {
-        (![NO_EXIT, LOCAL_EXIT].contains(&self.exit)).then_some(Layer(self.exit))
+        (self.exit != NO_EXIT).then_some(Layer(self.exit))
     }
 }
 
@@ -128,7 +126,7 @@ mod tests {
             |first_gate, end_gate, end, exit| PlannedStage { first_gate, end_gate, end, exit, ..Default::default() };
         let pushed = [
             stage(70, 75, 0, NO_EXIT),
-            stage(69, 70, 9, LOCAL_EXIT),
+            stage(69, 70, 9, NO_EXIT),
             stage(5, 69, 0, 7),
             stage(4, 5, 9, 8),
             stage(2, 4, 0, 9),

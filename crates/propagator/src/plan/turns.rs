@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hashferry_core::{Budget, Reservation, Result};
 use hashferry_packed::tables::{Lanes, Tables, Xor};
 
-use super::{Segment, Stages};
+use super::{Outputs, Stages};
 use crate::limits::{STAGE_GATES, WINDOW_BYTES_PER_WAIT, WINDOW_CACHE_BYTES};
 use crate::window::{Tests, Window};
 use crate::{Angle, Circuit, Point};
@@ -103,8 +103,8 @@ impl TurnCache {
     }
 
     /// Counts the later stages that the outputs of one wait through.
-    pub fn expect_waits(&mut self, stage: usize, segments: &[Segment]) {
-        self.waits += segments.first().map_or(0, |last| u64::from(last.stage).saturating_sub(stage as u64 + 1));
+    pub fn expect_waits(&mut self, stage: usize, outputs: Outputs) {
+        self.waits += u64::from(outputs.furthest).saturating_sub(stage as u64 + 1);
     }
 
     /// Reserves room for the last so many stages at one point, in proportion to the bytes that the cache serves.

@@ -4,11 +4,12 @@ use hashferry_core::{Budget, Buffer, Result};
 use hashferry_packed::bits::{SLACK, copy_at_least};
 use hashferry_packed::key;
 
-use super::piece::{Draft, KeptVisit};
+use super::draft::{Draft, KeptVisit};
+use super::parcel::Context;
 use super::segments::SegmentMap;
 use super::tree::Trees;
 use crate::limits::STAGE_GATES;
-use crate::plan::block::Block;
+use crate::plan::block::{Block, Part};
 use crate::plan::masks::Groups;
 use crate::window::Window;
 
@@ -20,7 +21,8 @@ pub struct Arranger {
     pub keys: Buffer<u8>,
     /// For each visit of the draft, its place in the block.
     places: Buffer<u32>,
-    /// For each segment, the visits with inputs and those without, and then where the next of each go.
+    segment_of: SegmentMap,
+    /// For each segment, the visits of each of a part's four kinds, and then where the next of each go.
     next_places: Buffer<u32>,
     /// For each group, its number among the roots.
     numbers: Buffer<u32>,
@@ -32,33 +34,38 @@ impl Arranger {
     pub fn new(budget: &Budget, words: usize) -> Self {
         let [order, places, next_places, numbers] = [(); 4].map(|()| Buffer::new(budget));
         let (block, keys, trees) = (Block::new(budget), Buffer::new(budget), Trees::new(budget));
-        Self { block, order, keys, places, next_places, numbers, trees, key: vec![0; words] }
+        let segment_of = SegmentMap::new(budget);
+        Self { block, order, keys, places, segment_of, next_places, numbers, trees, key: vec![0; words] }
     }
 
-    /// Sets the parts and the pairs. The stage has so many `segments`, and all visits of stage 0 have inputs.
+    /// Sets the parts and the pairs. All visits of stage 0 have inputs.
     #[inline(always)]
-    pub fn sort(&mut self, draft: &Draft, map: &SegmentMap, segments: usize, stage: usize) -> Result<()> {
-        self.sort_visits(draft, map, segments, stage)?;
+    pub fn sort(&mut self, draft: &Draft, context: Context) -> Result<()> {
+        self.sort_visits(draft, context)?;
         self.sort_pairs(draft)
     }
 
     #[inline(always)]
-    fn sort_visits(&mut self, draft: &Draft, map: &SegmentMap, segments: usize, stage: usize) -> Result<()> {
+    fn sort_visits(&mut self, draft: &Draft, Context { stage, last, ids }: Context) -> Result<()> {
+        let segments = self.segment_of.find(|| draft.visits.iter().map(|visit| visit.user.stage()))?;
         self.next_places.clear();
-        self.next_places.resize(2 * segments, 0)?;
+        self.next_places.resize(4 * segments.len(), 0)?;
         self.places.set_len(draft.visits.len())?;
         self.order.set_len(draft.visits.len())?;
-        let (counts, segment_of, order) = (&mut self.next_places[..], map.numbers(), &mut self.order[..]);
-        for (kind, visit) in self.places.iter_mut().zip(draft.visits.iter()) {
-            *kind = 2 * segment_of(visit.user.stage()) + u32::from((stage != 0) & (visit.earlier == 0));
+        let (counts, segment_of, order) = (&mut self.next_places[..], self.segment_of.numbers(), &mut self.order[..]);
+        for (kind, &KeptVisit { earlier, user, .. }) in self.places.iter_mut().zip(draft.visits.iter()) {
+            let stays = (1..last).contains(&user.stage()) & (user.input(ids).0 == ids.rank);
+            let is_fed = (stage == 0) | (earlier != 0);
+            *kind = 4 * segment_of(user.stage()) + 2 * u32::from(stays) + u32::from(is_fed != stays);
             counts[*kind as usize] += 1;
         }
         self.block.parts.clear();
         let mut end = 0;
-        for (counts, segment) in counts.as_chunks_mut().0.iter_mut().zip(0..).filter(|(counts, _)| **counts != [0; 2]) {
-            let [fed, made] = std::mem::replace(counts, [end, end + counts[0]]);
-            end += fed + made;
-            self.block.parts.extend_from_slice(&[segment, fed, end, 0])?;
+        for (counts, segment) in counts.as_chunks_mut::<4>().0.iter_mut().zip(segments) {
+            let (start, fed, staying) = (end, counts[1] + counts[2], counts[2] + counts[3]);
+            counts.iter_mut().for_each(|count| end += std::mem::replace(count, end));
+            let made_first = counts[1] - start;
+            self.block.push_part(Part { stage: segment.stage, end, made_first, fed, staying, roots: 0, page: 0 })?;
         }
         for (place, visit) in self.places.iter_mut().zip(0..) {
             let next = &mut counts[*place as usize];
@@ -136,12 +143,12 @@ fn order_roots(
     groups: usize,
     are_new: &mut Buffer<u32>,
 ) -> Result<()> {
-    let (roots, mut count, mut start) = (&mut block.scaling[0], 0, 0);
+    let (Block { parts, scaling: [roots, _], .. }, mut count, mut start) = (block, 0, 0);
     roots.set_len(groups + 1)?;
     are_new.clear();
     are_new.resize(groups, 1)?;
     let (listed, are_new) = (&mut roots[..], &mut are_new[..]);
-    for [_, _, end, roots] in block.parts.as_chunks_mut().0 {
+    for Part { end, roots, .. } in Part::all_mut(parts) {
         for group in of_visits.by_ref().take(*end as usize - start) {
             listed[count] = group;
             count += std::mem::take(&mut are_new[group as usize]) as usize;

@@ -4,7 +4,6 @@ use hashferry_core::{Budget, Buffer, Result};
 use hashferry_packed::tables::{Sum, Tables};
 
 use crate::limits::BATCH;
-use crate::plan::Segment;
 use crate::plan::block::Block;
 use crate::plan::counts::{Dictionary, DistinctAngles};
 use crate::plan::masks::{Groups, Lookups, take_due};
@@ -33,18 +32,18 @@ impl Counter {
         &mut self,
         (block, groups): (&mut Block, &mut Groups),
         lookups: &mut Lookups<'_, Sum, F>,
-        (segments, stage): (&[Segment], usize),
+        stage: usize,
         turns: &[(usize, bool)],
     ) -> Result<()> {
         let own = lookups.get(stage)?;
         self.counts.set_len(block.visits())?;
         groups.find_all_masks(own, &mut self.counts);
         self.count_ends(block, &own.entries, turns)?;
-        self.masks.set_len(block.waiting_past(segments, 0).visits)?;
+        self.masks.set_len(block.waiting_past(0).visits)?;
         self.counts.truncate(self.masks.len());
         self.masks.copy_from_slice(&self.counts);
         own.entries.look_up(&self.masks, &mut self.counts);
-        for (later, front) in block.waits(segments, stage) {
+        for (later, front) in block.waits(stage) {
             let (lookup, masks) = (lookups.get(later)?, &mut self.masks[..front.visits]);
             groups.find_masks(lookup, front, masks);
             lookup.entries.join(masks, &mut self.counts[..front.visits]);

@@ -9,7 +9,7 @@ use zerocopy::{FromBytes, IntoBytes};
 use super::requests::{Request, Requests};
 use super::waiting::Waiting;
 
-/// The outputs of a stage that later stages need.
+/// The outputs of a stage that other ranks need.
 pub struct Exits {
     /// For each, the rank and the slot of the input that it becomes.
     pub ranks: Buffer<u32>,

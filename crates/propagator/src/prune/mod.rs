@@ -1,40 +1,48 @@
 //! Turns the build's record into the plan, from the last stage to the first, and drops what cannot reach the value.
 //!
-//! A stage learns from later ones who needs each of its outputs, and then asks earlier ones for its inputs.
+//! A stage learns from later ones who needs each of its outputs. Its groups then move to the ranks that need most of
+//! theirs, and ask earlier stages for their inputs from there.
 
 mod arrange;
 mod compile;
 mod count;
+mod draft;
+mod ends;
 mod exchange;
 mod gather;
-mod piece;
+mod moving;
+mod parcel;
+mod placement;
 mod requests;
 mod segments;
 mod select;
 mod source;
 mod tree;
 mod waiting;
+mod wish;
 
-use hashferry_core::{Buffer, Ends, Layer, Result, Route, Save, World};
+use hashferry_core::{Buffer, Ends, Layer, Result, Route, Save, World, engine};
 use serde::{Deserialize, Serialize};
-use zerocopy::IntoBytes;
 
 use self::compile::{Compiler, Target};
 use self::exchange::Exits;
 use self::gather::Dealer;
-use self::piece::{Draft, Pieces};
+use self::moving::Parcels;
+use self::parcel::Context;
 use self::requests::{Requests, User};
 use self::select::Selector;
 use self::waiting::Waiting;
 use super::build::Build;
-use super::limits::{FEW_VISITS, LARGE_STAGE_BYTES, LEAST_TURN_BYTES, large_block_visits, turn_bytes};
-use super::plan::{LOCAL_EXIT, NO_EXIT, Plan, PlannedStage};
+use super::limits::{FEW_VISITS, LARGE_STAGE_BYTES, LARGEST_LOT_BYTES, large_block_visits, move_bytes, turn_bytes};
+use super::plan::{NO_EXIT, Plan, PlannedStage};
 use super::record::{Ids, Record};
 use super::window::Window;
 use super::{Algebra, Circuit};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Position {
+    /// Of the build, over all ranks.
+    terms: u64,
     /// The slots that this rank has given out.
     inputs: u64,
     /// The bytes of the small stages that were dealt out, and whether all were small so far.
@@ -46,15 +54,13 @@ struct Position {
 
 /// What is left of a stage, on any rank.
 struct Kept {
-    has_pieces: bool,
     has_requests: bool,
-    /// One rank has it, and all inputs that its outputs become.
-    is_local: bool,
+    /// Some outputs may leave their ranks.
+    has_round: bool,
 }
 
 pub struct Prune {
     position: Position,
-    turn_bytes: u64,
     record: Record,
     plan: Plan,
     waiting: Waiting,
@@ -62,6 +68,7 @@ pub struct Prune {
     users: Buffer<User>,
     requests: Requests,
     selector: Selector,
+    parcels: Parcels,
     compiler: Compiler,
     /// The slots that a stage's outputs have here.
     targets: Buffer<u32>,
@@ -75,22 +82,22 @@ impl Prune {
         let mut waiting = Waiting::new(world.budget(), record.visits())?;
         let (exits, mut targets) = (Exits::new(world.budget()), Buffer::new(world.budget()));
         exchange::run(world, (&exits, &mut targets), (&mut requests, &mut waiting))?;
-        let position = Position { inputs: 0, dealt_bytes: 0, is_all_gathered: true, largest_round: 0 };
-        let prune = Self::new(world, words, position, record, Plan::new(world), waiting);
-        Ok((Self { turn_bytes: turn_bytes(counts[0], world.size()), ..prune }, counts))
+        let position =
+            Position { terms: counts[0], inputs: 0, dealt_bytes: 0, is_all_gathered: true, largest_round: 0 };
+        Ok((Self::new(world, words, position, record, Plan::new(world), waiting), counts))
     }
 
     fn new(world: &World, words: usize, position: Position, record: Record, plan: Plan, waiting: Waiting) -> Self {
         let budget = world.budget();
         Self {
             position,
-            turn_bytes: LEAST_TURN_BYTES,
             record,
             plan,
             waiting,
             users: Buffer::new(budget),
             requests: Requests::new(world),
             selector: Selector::new(budget),
+            parcels: Parcels::new(budget, words),
             compiler: Compiler::new(budget, words),
             targets: Buffer::new(budget),
         }
@@ -100,13 +107,12 @@ impl Prune {
     pub fn restore(world: &mut World, words: usize) -> Result<Option<Self>> {
         let Some(position) = world.saved().optional_value("stage pruning")? else { return Ok(None) };
         let Some(waiting) = Waiting::restore(world)? else { return Ok(None) };
-        let turn_bytes = world.saved().optional_value("bytes of a turn")?.unwrap_or(LEAST_TURN_BYTES);
         let (record, plan) = (Record::restore(world)?, Plan::restore(world)?);
-        Ok(Some(Self { turn_bytes, ..Self::new(world, words, position, record, plan, waiting) }))
+        Ok(Some(Self::new(world, words, position, record, plan, waiting)))
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        save.value("stage pruning", &self.position).value("bytes of a turn", &self.turn_bytes);
+        save.value("stage pruning", &self.position);
         self.waiting.save(save);
         self.record.save(save);
         self.plan.save(save);
@@ -154,18 +160,14 @@ impl Prune {
         let is_freed = stage.end - start > LARGE_STAGE_BYTES && self.record.visits() < FEW_VISITS;
         if is_freed {
             self.selector = Selector::new(world.budget());
+            self.parcels = Parcels::new(world.budget(), circuit.words());
             self.users.release();
             self.compiler.release_scratch(world.budget());
-        }
-        if kept.is_local {
-            stage.exit = LOCAL_EXIT;
-            self.plan.bytes.extend_from_slice(self.compiler.exits.slots.as_bytes())?;
-            self.compiler.exits.set_len(0)?;
         }
         if kept.has_requests {
             let exits = (&self.compiler.exits, &mut self.targets);
             let route = exchange::run(world, exits, (&mut self.requests, &mut self.waiting))?;
-            if kept.has_pieces && !kept.is_local {
+            if kept.has_round {
                 stage.exit = self.retain(world, &route, first_sent)?.0;
             }
         }
@@ -177,43 +179,52 @@ impl Prune {
         self.plan.stages.push(stage)
     }
 
-    /// Compiles the last stage where it is or, while all have been small, on the ranks whose turn it is. Returns the place
-    /// among its outputs here of the first that a stage needs.
+    /// Compiles the last stage's groups where their outputs go or, while all stages have been small, on the ranks whose turn
+    /// it is. Returns the place among its outputs here of the first that leaves.
     fn compile(&mut self, world: &mut World, circuit: &Circuit, algebra: &mut dyn Algebra) -> Result<(Kept, usize)> {
-        let Self { position, turn_bytes, record, plan, waiting, users, requests, selector, compiler, .. } = self;
+        let Self { position, record, plan, waiting, users, requests, selector, parcels, compiler, .. } = self;
         let (recorded, stage) = (record.last(), record.stages.len() - 1);
-        let (last, window) = (stage + 1 + plan.stages.len(), &Window::load(circuit, recorded.gates())?);
+        let context = Context { stage, last: stage + 1 + plan.stages.len(), ids: Ids::of(world) };
+        let (window, large_visits) =
+            (&Window::load(circuit, recorded.gates())?, large_block_visits(recorded.first_visit));
         waiting.take(recorded.first_visit as usize..(recorded.first_visit + recorded.visits) as usize, users)?;
-        let mut segments = compiler.segment_of.find(|| users.iter().map(|user| user.stage()))?;
-        let large_visits = large_block_visits(recorded.first_visit);
         selector.large_visits = large_visits;
-        let (mut selection, mut pieces) = (source::of_last_stage(record, users, selector), Pieces::new(world.budget()));
-        let mut kept = Kept { has_pieces: true, has_requests: true, is_local: false };
-        // Once a stage has been too large to gather, the earlier ones are seldom empty, and asking costs a round.
-        if position.is_all_gathered {
-            selection.make_pieces(&mut pieces, &mut compiler.draft, requests)?;
-            let mut dealer = Dealer { dealt_bytes: position.dealt_bytes, turn_bytes: *turn_bytes };
-            let tally = dealer.tally(world, &pieces, requests.len(), last)?;
-            (kept.has_pieces, kept.has_requests) = (tally.size > 0, tally.size + tally.requests > 0);
-            position.is_all_gathered = tally.is_small();
-            if kept.has_pieces && tally.is_small() {
-                kept.is_local = dealer.gather(world, &mut pieces, &tally)?;
-                position.dealt_bytes = dealer.dealt_bytes;
-                let visits = || pieces.iter().flat_map(|piece| piece.visits);
-                segments = compiler.segment_of.find(|| visits().map(|visit| visit.user.stage()))?;
+        let (mut selection, inputs) = (source::of_last_stage(record, users, selector), &mut position.inputs);
+        let mut target = Target { context, circuit, window, large_visits, plan, inputs, requests, algebra };
+        let mut kept = Kept { has_requests: true, has_round: true };
+        compiler.start_stage()?;
+        for pass in 0.. {
+            let least_bytes = if position.is_all_gathered { LARGEST_LOT_BYTES as usize } else { 0 };
+            parcels.start_pass(context, pass);
+            selection.fill(
+                parcels,
+                move_bytes(position.terms, world.size()).max(least_bytes),
+                context,
+                target.requests,
+            )?;
+            // Once a stage has been too large to gather, the earlier ones are seldom empty, and asking costs a round.
+            if position.is_all_gathered {
+                let turn_bytes = turn_bytes(position.terms, world.size());
+                let mut dealer = Dealer { dealt_bytes: position.dealt_bytes, turn_bytes };
+                let tally = dealer.tally(world, parcels, target.requests.len())?;
+                kept = Kept { has_requests: tally.size + tally.requests > 0, has_round: tally.size > 0 };
+                if tally.size > 0 && tally.is_small() {
+                    kept.has_round = !dealer.gather(world, parcels, &tally)?;
+                }
+                (position.is_all_gathered, position.dealt_bytes) = (tally.is_small(), dealer.dealt_bytes);
+            }
+            if !position.is_all_gathered {
+                parcels.place(world)?;
+            }
+            if recorded.first_visit < FEW_VISITS && !parcels.has_more {
+                engine::trim_posts(world);
+            }
+            compiler.add(&mut parcels.bytes, &mut target)?;
+            if !parcels.has_more {
+                break;
             }
         }
-        let mut pieces = pieces.iter().peekable();
-        let mut source = |draft: &mut Draft, requests: &mut Requests| {
-            while let Some(piece) = pieces.next_if(|piece| draft.has_room(piece.visits.len())) {
-                draft.append(piece)?;
-            }
-            while pieces.peek().is_none() && selection.add_to(draft, requests)? {}
-            Ok(())
-        };
-        let (ids, inputs) = (Ids::of(world), &mut position.inputs);
-        let mut target = Target { stage, last, circuit, window, ids, large_visits, plan, inputs, requests, algebra };
-        Ok((kept, compiler.compile(segments, &mut source, &mut target)?))
+        Ok((kept, compiler.end_stage(&mut target)?))
     }
 
     /// Keeps the way from the outputs of the stage that was just compiled to their slots.

@@ -14,7 +14,7 @@ const INPUT_BITS: u32 = 40;
 pub struct User(u64);
 
 #[inline(always)]
-fn rank_bits(ids: Ids) -> u32 {
+pub fn rank_bits(ids: Ids) -> u32 {
     width_of(u64::from(ids.size) - 1)
 }
 
@@ -24,7 +24,13 @@ impl User {
     /// The input with this slot on this rank.
     #[inline(always)]
     pub fn new(stage: usize, slot: u64, ids: Ids) -> Self {
-        Self((stage as u64) << INPUT_BITS | slot << rank_bits(ids) | u64::from(ids.rank))
+        Self::on(ids.rank, stage, slot, ids)
+    }
+
+    /// The same on any rank.
+    #[inline(always)]
+    pub fn on(rank: u32, stage: usize, slot: u64, ids: Ids) -> Self {
+        Self((stage as u64) << INPUT_BITS | slot << rank_bits(ids) | u64::from(rank))
     }
 
     #[inline(always)]

@@ -1,8 +1,15 @@
-//! Sorts a stage's visits into segments, by the stages that use them.
+//! Sorts a block's visits into segments, by the stages that use them.
 
 use hashferry_core::{Budget, Buffer, Result};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::plan::Segment;
+/// The visits whose outputs are for one stage.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Segment {
+    pub stage: u32,
+    visits: u32,
+}
 
 const VACANT: Segment = Segment { stage: u32::MAX, visits: 0 };
 
@@ -20,7 +27,7 @@ impl SegmentMap {
         Self { places: Buffer::new(budget) }
     }
 
-    /// Moves on to a stage, given the stage that uses each visit. Returns its segments, the last first.
+    /// Moves on to a block, given the stage that uses each visit. Returns its segments, the last first.
     pub fn find<I: Iterator<Item = usize>>(&mut self, stages: impl Fn() -> I) -> Result<Vec<Segment>> {
         let mut places = LEAST_PLACES;
         while !self.count(stages(), places)? {

@@ -4,12 +4,12 @@
 //! nothing from a partner that the pair creates, since that is 0 at every point.
 
 use hashferry_core::{Budget, Buffer, Result};
-use hashferry_packed::bits::{SLACK, copy_at_least};
 use hashferry_packed::forest::{Forest, Pair};
 use hashferry_packed::key;
 use multiversion::multiversion;
 
-use super::piece::{Draft, KeptVisit};
+use super::moving::Parcels;
+use super::parcel::{Context, Group, Members};
 use super::requests::{Requests, User};
 use crate::record::RecordedBlock;
 
@@ -29,7 +29,10 @@ pub struct Selector {
     forest: Forest,
     /// The kept visits, and then the roots.
     listed: Buffer<u32>,
-    /// For each root its key's number in the draft, and then for each kept visit its place there.
+    /// The kept visits and the kept pairs, sorted by their roots.
+    sorted: [Buffer<u32>; 2],
+    /// For each root, where its own end among those.
+    ends: Buffer<[u32; 2]>,
     places: Buffer<u32>,
     /// A block with more visits frees each array as soon as it is used up.
     pub large_visits: usize,
@@ -45,6 +48,8 @@ impl Selector {
             are_new: Buffer::new(budget),
             forest: Forest::new(budget),
             listed: Buffer::new(budget),
+            sorted: [(); 2].map(|()| Buffer::new(budget)),
+            ends: Buffer::new(budget),
             places: Buffer::new(budget),
             large_visits: usize::MAX,
         }
@@ -62,14 +67,19 @@ impl Selector {
         select(self, block, users, is_first, requests)
     }
 
-    /// How many visits that keeps.
-    pub fn kept_visits(&self) -> usize {
-        self.listed.len()
-    }
-
-    /// Adds what is kept to a draft.
-    pub fn append(&mut self, keys: &[u8], users: &[User], draft: &mut Draft) -> Result<()> {
-        append(self, keys, users, draft)
+    /// Makes a parcel of each group that keeps anything.
+    pub fn pack(&mut self, keys: &[u8], users: &[User], context: Context, parcels: &mut Parcels) -> Result<()> {
+        if !self.listed.is_empty() {
+            pack(self, keys, users, context, parcels)?;
+        }
+        if users.len() > self.large_visits {
+            [&mut self.listed, &mut self.places].into_iter().chain(&mut self.sorted).for_each(Buffer::release);
+            self.earlier.release();
+            self.pairs.release();
+            self.forest.release();
+            self.ends.release();
+        }
+        Ok(())
     }
 
     #[inline(always)]
@@ -88,39 +98,27 @@ impl Selector {
         }
         self.first_kept = first;
     }
+}
 
-    /// Copies the keys of the roots that kept visits have, and numbers them.
-    #[inline(always)]
-    fn append_keys(&mut self, mut keys: &[u8], draft: &mut Draft) -> Result<()> {
-        let (kept, visits, roots) = (self.listed.len(), self.states.len(), &self.forest.roots[..]);
-        self.listed.extend_by(visits + 1)?;
-        let ((kept, listed), places) = (self.listed.split_at_mut(kept), &mut self.places[..]);
-        let count = list(listed, roots.iter().zip(0..).map(|(&root, visit)| root == visit));
-        places.fill(0);
-        kept.iter().for_each(|&visit| places[roots[visit as usize] as usize] = 1);
-
-        let (mut end, mut number) = (draft.keys.len(), draft.key_starts.len());
-        draft.keys.extend_by(keys.len().min(count * key::most_bytes(draft.words)) + SLACK)?;
-        draft.key_starts.extend_by(count)?;
-        let (bytes, starts) = (&mut draft.keys[..], &mut draft.key_starts[..]);
-        for &root in &listed[..count] {
-            let length = key::length(keys, draft.words);
-            let is_used = std::mem::replace(&mut places[root as usize], number as u32) as usize;
-            copy_at_least(keys, &mut bytes[end..], length);
-            starts[number] = end as u32;
-            (keys, end, number) = (&keys[length..], end + is_used * length, number + is_used);
-        }
-        draft.keys.truncate(end);
-        draft.key_starts.truncate(number);
-        let kept = kept.len();
-        self.listed.truncate(kept);
-        Ok(())
+/// Sorts numbers that come with their roots, and keeps the order of each root's. Sets one `side` of the roots' `ends`.
+#[inline(always)]
+fn sort_by_root(
+    items: impl Iterator<Item = (u32, u32)> + Clone,
+    roots: &[u32],
+    (ends, side): (&mut [[u32; 2]], usize),
+    sorted: &mut [u32],
+) {
+    items.clone().for_each(|(_, root)| ends[root as usize][side] += 1);
+    roots.iter().fold(0, |start, &root| start + std::mem::replace(&mut ends[root as usize][side], start));
+    for (number, root) in items {
+        let next = &mut ends[root as usize][side];
+        (sorted[*next as usize], *next) = (number, *next + 1);
     }
 }
 
 /// Lists the places of the flags that are set, and returns how many there are. It needs room for one more.
 #[inline(always)]
-pub fn list(listed: &mut [u32], flags: impl Iterator<Item = bool>) -> usize {
+fn list(listed: &mut [u32], flags: impl Iterator<Item = bool>) -> usize {
     flags.zip(0..).fold(0, |count, (is_set, place)| {
         listed[count] = place;
         count + usize::from(is_set)
@@ -151,6 +149,10 @@ fn select<'a>(
     selector.forest.grow_with_paths(users.len(), &selector.pairs)?;
     selector.first_kept = selector.pairs.len();
     selector.keep_pairs();
+    if users.len() > selector.large_visits {
+        selector.are_new.release();
+        selector.forest.scratch().release();
+    }
 
     let is_handed_on = |state: u8| state & (MATTERS | IS_KEPT) == MATTERS;
     for (states, first) in selector.states.chunks(32).zip((0..).step_by(32)) {
@@ -166,32 +168,36 @@ fn select<'a>(
     Ok(keys)
 }
 
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn append(selector: &mut Selector, keys: &[u8], users: &[User], draft: &mut Draft) -> Result<()> {
-    let (first, count) = (draft.visits.len() as u32, users.len());
-    selector.places.set_len(count)?;
-    selector.append_keys(keys, draft)?;
-    let (kept, places, earlier) = (&selector.listed[..], &mut selector.places[..count], &selector.earlier[..count]);
-    let (roots, paths) = (&selector.forest.roots[..count], &selector.forest.paths[..count]);
-    for (to, &visit) in draft.visits.extend_by(kept.len())?.iter_mut().zip(kept) {
-        let visit = visit as usize;
-        let key = places[roots[visit] as usize];
-        *to = KeptVisit { earlier: earlier[visit], user: users[visit], path: paths[visit], key };
-    }
-    kept.iter().zip(first..).for_each(|(&visit, place)| places[visit as usize] = place);
-    if count > selector.large_visits {
-        selector.earlier.release();
-        selector.listed.release();
-        selector.are_new.release();
-        selector.forest.release();
-    }
-    let pairs = &selector.pairs[selector.first_kept..];
-    for (to, pair) in draft.pairs.extend_by(pairs.len())?.iter_mut().zip(pairs) {
-        *to = Pair { from: places[pair.from as usize], to: places[pair.to as usize], gate: pair.gate };
-    }
-    if count > selector.large_visits {
-        selector.pairs.release();
-        selector.places.release();
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
+fn pack(
+    selector: &mut Selector,
+    mut keys: &[u8],
+    users: &[User],
+    context: Context,
+    parcels: &mut Parcels,
+) -> Result<()> {
+    let Selector { earlier, pairs, first_kept, forest, listed, sorted: [visits, numbers], ends, places, .. } = selector;
+    let (pairs, root_of, kept) = (&pairs[*first_kept..], &forest.roots[..], listed.len());
+    listed.extend_by(users.len() + 1)?;
+    let (kept, roots) = listed.split_at_mut(kept);
+    let count = list(roots, root_of.iter().zip(0..).map(|(&root, visit)| root == visit));
+    ends.clear();
+    ends.resize(users.len(), [0; 2])?;
+    places.set_len(users.len())?;
+    visits.set_len(kept.len())?;
+    numbers.set_len(pairs.len())?;
+    let (roots, visits, numbers, ends) = (&roots[..count], &mut visits[..], &mut numbers[..], &mut ends[..]);
+    sort_by_root(kept.iter().map(|&visit| (visit, root_of[visit as usize])), roots, (ends, 0), visits);
+    sort_by_root((0..).zip(pairs.iter().map(|pair| root_of[pair.from as usize])), roots, (ends, 1), numbers);
+
+    let (mut members, mut start) = (Members { earlier, users, paths: &forest.paths, pairs, places }, [0; 2]);
+    for &root in roots {
+        let (end, length) = (ends[root as usize].map(|end| end as usize), key::length(keys, parcels.words));
+        if start[0] < end[0] {
+            let (visits, pairs) = (&visits[start[0]..end[0]], &numbers[start[1]..end[1]]);
+            parcels.push(&Group { visits, pairs, key: (keys, length) }, &mut members, context)?;
+        }
+        (keys, start) = (&keys[length..], end);
     }
     Ok(())
 }

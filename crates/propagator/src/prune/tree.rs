@@ -5,7 +5,7 @@
 use hashferry_core::{Budget, Buffer, Result};
 use hashferry_packed::forest::{Forest, Pair};
 
-use super::piece::Draft;
+use super::draft::Draft;
 
 pub struct Trees {
     /// For each visit of the block, its tree, counted from 1.
@@ -109,7 +109,7 @@ proptest::proptest! {
     fn each_group_gets_one_root_and_parents_come_first(
         joins in proptest::collection::vec((0..20u32, 1..20u32, 0..3u32), 0..90),
     ) {
-        use super::piece::KeptVisit;
+        use super::draft::KeptVisit;
         let (budget, places) = (Budget::unlimited(), Vec::from_iter(0..60));
         let mut draft = Draft::new(&budget, 1);
         draft.key_starts.set_len(3).unwrap();

@@ -11,10 +11,11 @@ use hashferry_packed::tables::{Lanes, zip};
 use multiversion::multiversion;
 
 use super::slopes::Slopes;
-use crate::limits::{NEGLIGIBLE_IN_REPLAY, SWOLLEN_FLOW_BYTES};
+use crate::limits::NEGLIGIBLE_IN_REPLAY;
+use crate::limits::SWOLLEN_FLOW_BYTES;
+use crate::plan::Contents;
 use crate::plan::block::Block;
 use crate::plan::turns::Turns;
-use crate::plan::{Contents, starts};
 
 #[inline(always)]
 pub fn times<const L: usize>(a: Lanes<L>, b: Lanes<L>) -> Lanes<L> {
@@ -98,11 +99,10 @@ impl Scratch {
         keeps: bool,
     ) -> usize {
         let (block, values, mut taken) = (&self.block, self.numbers.as_chunks_mut::<L>().0, 0);
-        for part in block.parts() {
-            let (fed, made) = values[part.visits].split_at_mut(part.fed);
-            fed.copy_from_slice(&inputs[taken..][..part.fed]);
-            made.fill([0.0; L]);
-            taken += part.fed;
+        values.fill([0.0; L]);
+        for span in block.spans() {
+            values[span.fed.clone()].copy_from_slice(&inputs[taken..][..span.fed.len()]);
+            taken += span.fed.len();
         }
         let kept = self.flows.as_chunks_mut::<L>().0.as_chunks_mut::<2>().0;
         for (gate, run) in block.runs() {
@@ -148,7 +148,12 @@ pub struct Stage<'a, const L: usize> {
     pub contents: &'a Contents<'a>,
     /// The slots from the stage's first on.
     pub inputs: &'a mut [Lanes<L>],
-    pub outputs: &'a mut [Lanes<L>],
+    /// Those of the later stages.
+    pub later: &'a mut [Lanes<L>],
+    /// Those for the value, and those that leave the rank.
+    pub outputs: [&'a mut [Lanes<L>]; 2],
+    /// The stage that stands for the value.
+    pub last: usize,
     /// There is one on the way back.
     pub gradient: Option<Slopes<'a, L>>,
 }
@@ -161,27 +166,24 @@ pub fn run<'a, const L: usize, F: Factors<L>>(
     turns: &Turns,
     factors: &mut F,
 ) -> Result<()> {
-    let Stage { contents: Contents { segments, blocks, .. }, mut inputs, outputs, mut gradient } = stage;
-    let mut next_places = starts(segments);
-    for packed in blocks.clone() {
+    let Stage { contents, mut inputs, later, mut outputs, last, mut gradient } = stage;
+    for packed in contents.blocks.clone() {
         scratch.block.unpack(&packed)?;
         scratch.make_room(L)?;
         factors.find(&scratch.block, packed.keys)?;
-        let sent = scratch.block.waiting_past(segments, 0).visits;
-        let mut places = |segment: usize, count: usize| {
-            next_places[segment] += count;
-            next_places[segment] - count..next_places[segment]
-        };
+        let sent = scratch.block.waiting_past(0).visits;
         let Some(gradient) = &mut gradient else {
             let taken = scratch.rotate(turns, factors, inputs, false);
             inputs = &mut inputs[taken..];
-            let (block, values) = (&scratch.block, scratch.numbers.as_chunks::<L>().0);
-            for part in block.parts().take_while(|part| part.visits.start < sent) {
-                let pairs =
-                    outputs[places(part.segment, part.visits.len())].iter_mut().zip(&values[part.visits.clone()]);
-                for ((output, &value), factor) in pairs.zip(factors.of_outputs(block, part.visits)) {
-                    *output = rounded(times(value, factor));
-                }
+            let (block, values) = (&scratch.block, scratch.numbers.as_chunks_mut::<L>().0);
+            for (value, factor) in values.iter_mut().zip(factors.of_outputs(block, 0..sent)) {
+                *value = rounded(times(*value, factor));
+            }
+            for span in block.spans().take_while(|span| span.stage > 0) {
+                let outputs = outputs[usize::from(span.stage < last)].split_off_mut(..span.leaving.len());
+                outputs.expect("the outputs were counted").copy_from_slice(&values[span.leaving]);
+                let (slots, later) = (&block.slots[span.slots], &mut later[span.first_slot..]);
+                slots.iter().zip(&values[span.staying]).for_each(|(&slot, &value)| later[slot as usize] = value);
             }
             continue;
         };
@@ -189,22 +191,23 @@ pub fn run<'a, const L: usize, F: Factors<L>>(
         scratch.rotate(turns, factors, inputs, true);
         let (block, numbers) = (&scratch.block, scratch.numbers.as_chunks_mut::<L>().0);
         let flows = &mut scratch.flows.as_chunks_mut::<L>().0[block.ends.len()..];
-        for part in block.parts().take_while(|part| part.visits.start < sent) {
-            let adjoints = outputs[places(part.segment, part.visits.len())].iter();
-            let visits = numbers[part.visits.clone()].iter_mut().zip(&mut flows[part.visits.clone()]).zip(adjoints);
-            for (((number, flow), &adjoint), factor) in visits.zip(factors.of_outputs(block, part.visits)) {
-                *flow = times(rounded(times(*number, factor)), adjoint);
-                *number = rounded(times(adjoint, factor));
-            }
+        for span in block.spans().take_while(|span| span.stage > 0) {
+            let outputs = outputs[usize::from(span.stage < last)].split_off_mut(..span.leaving.len());
+            flows[span.leaving].copy_from_slice(outputs.expect("the outputs were counted"));
+            let (slots, later) = (&block.slots[span.slots], &later[span.first_slot..]);
+            slots.iter().zip(&mut flows[span.staying]).for_each(|(&slot, adjoint)| *adjoint = later[slot as usize]);
+        }
+        for ((number, flow), factor) in numbers.iter_mut().zip(flows).zip(factors.of_outputs(block, 0..sent)) {
+            (*flow, *number) = (times(rounded(times(*number, factor)), *flow), rounded(times(*flow, factor)));
         }
         numbers[sent..].fill([0.0; L]);
         scratch.rotate_back(turns, factors, gradient);
         let (block, adjoints) = (&scratch.block, scratch.numbers.as_chunks::<L>().0);
         factors.add_slopes(block, &scratch.flows.as_chunks().0[..block.ends.len() + sent], gradient)?;
-        for part in block.parts() {
+        for span in block.spans() {
             let own;
-            (own, inputs) = inputs.split_at_mut(part.fed);
-            own.copy_from_slice(&adjoints[part.visits][..part.fed]);
+            (own, inputs) = inputs.split_at_mut(span.fed.len());
+            own.copy_from_slice(&adjoints[span.fed]);
         }
     }
     Ok(())

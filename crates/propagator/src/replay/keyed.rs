@@ -9,10 +9,10 @@ use multiversion::multiversion;
 use super::block::{self, Factors, Scratch, Stage, rounded};
 use super::slopes::Slopes;
 use crate::limits::{BLOCK_VISITS, STAGE_GATES};
+use crate::plan::Contents;
 use crate::plan::block::Block;
 use crate::plan::masks::{Groups, Lookups, Planes};
 use crate::plan::turns::{ByGate, Course, TurnCache, Turns};
-use crate::plan::{Contents, Segment};
 
 /// The masks of waiting that a block keeps from finding its factors until it sums its flows.
 #[inline(always)]
@@ -82,12 +82,12 @@ impl Keyed {
         course: Course<'_>,
         (number, band_end): (usize, usize),
     ) -> Result<()> {
-        let (turns, segments) = (self.cache.get(course, number)?, &stage.contents.segments[..]);
+        let turns = self.cache.get(course, number)?;
         self.shifts.resize(turns.window.len())?;
         self.shifts.unpack(stage.contents.table);
         let cosines = |turns: &Turns, entries: &mut [Lanes<L>]| entries.copy_from_slice(turns.cosines());
         let lookups = Lookups::new(course, &mut self.cache, &self.shifts, (number, turns.clone()), cosines);
-        let mut loaded = Loaded { arrays: &mut self.arrays, lookups, segments, stage: number, band_end };
+        let mut loaded = Loaded { arrays: &mut self.arrays, lookups, stage: number, band_end };
         block::run(scratch, stage, &turns, &mut loaded)
     }
 }
@@ -111,7 +111,7 @@ pub fn sweep<'a, 'b, const L: usize>(
     mut first_flow: usize,
     gradient: &mut Slopes<'b, L>,
 ) -> Result<usize> {
-    let Sweep { course, contents: Contents { segments, blocks, table }, stage, band_end, later_band } = sweep;
+    let Sweep { course, contents: Contents { blocks, table, .. }, stage, band_end, later_band } = sweep;
     let (Keyed { cache, shifts, arrays }, first) = (keyed, later_band.start);
     shifts.resize(course.stages.get(course.last - 1 - stage).gates().len())?;
     shifts.unpack(table);
@@ -121,8 +121,8 @@ pub fn sweep<'a, 'b, const L: usize>(
         block.unpack(&packed)?;
         arrays.groups.load(block, packed.keys)?;
         let flows = &arrays.far_flows.as_chunks::<L>().0[first_flow..];
-        first_flow += block.waiting_past(segments, band_end).visits;
-        for (later, front) in block.waits(segments, first - 1).take(later_band.len()) {
+        first_flow += block.waiting_past(band_end).visits;
+        for (later, front) in block.waits(first - 1).take(later_band.len()) {
             arrays.waits.set_len(front.visits)?;
             let lookup = lookups.get(later)?;
             arrays.groups.find_masks(lookup, front, &mut arrays.waits);
@@ -135,7 +135,6 @@ pub fn sweep<'a, 'b, const L: usize>(
 struct Loaded<'a, const L: usize, F> {
     arrays: &'a mut Arrays,
     lookups: Lookups<'a, Product<L>, F>,
-    segments: &'a [Segment],
     stage: usize,
     band_end: usize,
 }
@@ -147,11 +146,11 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
         let (Arrays { groups, masks, factors, waits, .. }, own) = (&mut *self.arrays, self.lookups.get(self.stage)?);
         groups.load(block, keys)?;
         groups.find_due(own, block, masks);
-        let used = block.ends.len() + block.waiting_past(self.segments, 0).visits;
+        let used = block.ends.len() + block.waiting_past(0).visits;
         let factors = &mut factors.as_chunks_mut::<L>().0[..used];
         own.entries.look_up(&masks[..used], factors);
         let mut kept = 0;
-        for (later, front) in block.waits(self.segments, self.stage) {
+        for (later, front) in block.waits(self.stage) {
             let (lookup, masks) = (self.lookups.get(later)?, &mut waits[kept..][..front.visits]);
             let factors = &mut factors[block.ends.len()..][..front.visits];
             groups.find_masks(lookup, front, masks);
@@ -182,8 +181,8 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
             (&mut *self.arrays, self.lookups.turns(self.stage)?);
         add_flows(&own, masks, flows, gradient);
         let (flows, mut end, room) = (&flows[block.ends.len()..], 0, kept_waits(block));
-        far_flows.extend_from_slice(flows[..block.waiting_past(self.segments, self.band_end).visits].as_flattened())?;
-        for (later, front) in block.waits(self.segments, self.stage).take(self.band_end - self.stage - 1) {
+        far_flows.extend_from_slice(flows[..block.waiting_past(self.band_end).visits].as_flattened())?;
+        for (later, front) in block.waits(self.stage).take(self.band_end - self.stage - 1) {
             let masks = &mut waits[room.min(end)..][..front.visits];
             end += front.visits;
             let turns = if end <= room {

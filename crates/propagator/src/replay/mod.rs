@@ -12,24 +12,23 @@ mod summing;
 
 use std::ops::Range;
 
+use hashferry_core::engine::Seal;
+use hashferry_core::{Buffer, Direction, Result, World};
+use hashferry_packed::rounding::add_compensated;
+use hashferry_packed::tables::Lanes;
 use serde::{Deserialize, Serialize};
 
 use self::block::{Scratch, Stage};
 use self::counted::Counted;
 use self::keyed::Keyed;
 pub use self::saving::saved_lanes;
-use hashferry_core::engine::Seal;
-use hashferry_core::{Buffer, Direction, Result, World};
-use hashferry_packed::rounding::add_compensated;
-use hashferry_packed::tables::Lanes;
-
 use self::slopes::Slopes;
 use super::dealt;
 use super::errors::per_parameter;
 use super::limits::{BAND_GATES, MOST_DISTINCT_ANGLES, STAGE_GATES, WHOLE_PARAMETERS};
 use super::plan::counts::DistinctAngles;
 use super::plan::turns::Course;
-use super::plan::{LOCAL_EXIT, Plan, PlannedStage, outputs_past};
+use super::plan::{Outputs, Plan, PlannedStage};
 use super::results::SECONDS;
 use super::{Circuit, Evaluations, Point};
 
@@ -92,13 +91,18 @@ impl Replay {
             Some(distinct) => Scaling::Counted(Box::new(Counted::new(budget, distinct.angles))),
             None => Scaling::Keyed(Box::new(Keyed::new(budget, circuit.words())?)),
         };
+        // The outputs of a band that wait through a later one.
+        let (mut band_end, mut band_flows, mut most_far_flows) = (0, 0, 0);
         for number in 0..plan.stages.len() {
+            if number == band_end {
+                (band_end, band_flows) = (slopes::band(plan, number).end, 0);
+            }
             let Some(contents) = plan.open(plan.stage(number)) else { continue };
-            most_outputs = most_outputs.max(outputs_past(&contents.segments, 0));
+            most_outputs = most_outputs.max((contents.outputs.valued + contents.outputs.leaving) as usize);
             match &mut scaling {
                 Scaling::Counted(counted) => counted.make_room(contents.table)?,
                 Scaling::Keyed(keyed) => {
-                    keyed.cache.expect_waits(number, &contents.segments);
+                    keyed.cache.expect_waits(number, contents.outputs);
                     keyed.cache.make_room(circuit, plan.stages.len(), plan.bytes.len() as u64)?;
                 }
             }
@@ -107,6 +111,8 @@ impl Replay {
                 scratch.make_room(1)?;
                 if let Scaling::Keyed(keyed) = &mut scaling {
                     keyed.make_room(&scratch.block)?;
+                    band_flows += scratch.block.waiting_past(band_end).visits;
+                    most_far_flows = most_far_flows.max(band_flows);
                 }
             }
         }
@@ -117,7 +123,7 @@ impl Replay {
             Scaling::Counted(_) => slopes = MOST_DISTINCT_ANGLES,
             Scaling::Keyed(keyed) => {
                 slopes = circuit.gate_count().min(BAND_GATES + STAGE_GATES);
-                far_flows = summing::most_far_flows(plan);
+                far_flows = most_far_flows;
                 keyed.far_flows_mut().set_len(far_flows)?;
             }
         }
@@ -278,9 +284,8 @@ impl Replay {
         let Self { inputs, touched, sums, lost, outputs, scratch, scaling, is_long, .. } = self;
         let planned = plan.stage(number);
         let contents = plan.open(planned);
-        let segments = contents.as_ref().map_or(&[][..], |contents| &contents.segments);
-        let valued = outputs_past(segments, course.last - 1);
-        outputs.set_len(outputs_past(segments, 0) * L)?;
+        let Outputs { valued, leaving, .. } = contents.as_ref().map(|contents| contents.outputs).unwrap_or_default();
+        outputs.set_len((valued + leaving) as usize * L)?;
         // On the way back, a stage writes only its own slots.
         let (first, end) =
             (if is_forward { 0 } else { planned.first_input as usize * L }, plan.inputs_through(planned) * L);
@@ -290,13 +295,14 @@ impl Replay {
         }
         let (inputs, outputs) = (inputs[..end].as_chunks_mut::<L>().0, outputs.as_chunks_mut::<L>().0);
         let per_unit = plan.worth_unit.recip();
-        let worths = plan.worths[planned.first_worth as usize..][..valued].iter().map(|worth| worth * per_unit);
+        let worths =
+            plan.worths[planned.first_worth as usize..][..valued as usize].iter().map(|worth| worth * per_unit);
         let [(value, sums), (value_lost, lost)] =
             [sums, lost].map(|numbers| numbers.as_chunks_mut::<L>().0.split_first_mut().expect("there is a value"));
 
         if !is_forward {
             outputs.iter_mut().zip(worths.clone()).for_each(|(adjoint, worth)| *adjoint = [worth; L]);
-            cross(world, plan, planned, Direction::Backward, outputs, valued, inputs)?;
+            cross(world, planned, Direction::Backward, outputs, inputs)?;
         }
         if let Some(contents) = &contents {
             let first = match scaling {
@@ -304,7 +310,9 @@ impl Replay {
                 Scaling::Keyed(_) => plan.stage(band.start).gates().start,
             };
             let gradient = (!is_forward).then_some(Slopes { sums, lost, first_gate: is_long.then_some(first) });
-            let stage = Stage { contents, inputs: &mut inputs[planned.first_input as usize..], outputs, gradient };
+            let (later, inputs) = inputs.split_at_mut(planned.first_input as usize);
+            let outputs = outputs.split_at_mut(valued as usize).into();
+            let stage = Stage { contents, last: course.last, inputs, later, outputs, gradient };
             match scaling {
                 Scaling::Counted(counted) => counted.run(scratch, stage, course.points)?,
                 Scaling::Keyed(keyed) => keyed.run(scratch, stage, course, (number, band.end))?,
@@ -314,20 +322,18 @@ impl Replay {
             for (&output, worth) in outputs.iter().zip(worths) {
                 add_compensated(value, value_lost, output.map(|output| worth * output));
             }
-            cross(world, plan, planned, Direction::Forward, outputs, valued, inputs)?;
+            cross(world, planned, Direction::Forward, outputs, inputs)?;
         }
         Ok(())
     }
 }
 
-/// Copies a stage's outputs from `first_sent` on to their inputs, on whichever ranks, or the other way.
+/// Copies the outputs that leave a rank to their inputs, or the other way.
 fn cross<const L: usize>(
     world: &mut World,
-    plan: &Plan,
     stage: PlannedStage,
     direction: Direction,
     outputs: &mut [Lanes<L>],
-    first_sent: usize,
     inputs: &mut [Lanes<L>],
 ) -> Result<()> {
     if let Some(layer) = stage.layer() {
@@ -341,13 +347,6 @@ fn cross<const L: usize>(
             Some(slots) => to[slots].copy_from_slice(values),
             None => entries.write(values, to),
         });
-    }
-    if stage.exit == LOCAL_EXIT {
-        let slots = plan.bytes[stage.end as usize..].as_chunks().0.iter().map(|&slot| u32::from_ne_bytes(slot));
-        for (output, slot) in outputs[first_sent..].iter_mut().zip(slots) {
-            let input = &mut inputs[slot as usize];
-            if direction == Direction::Forward { *input = *output } else { *output = *input }
-        }
     }
     Ok(())
 }

@@ -12,22 +12,10 @@ use super::keyed::{self, Sweep};
 use super::slopes::{Slopes, band};
 use super::{Replay, Scaling};
 use crate::limits::STAGE_GATES;
+use crate::plan::Plan;
 use crate::plan::turns::Course;
-use crate::plan::{Plan, outputs_past};
 use crate::results::{GRADIENT, VALUE};
 use crate::{Angle, Circuit};
-
-/// The most outputs of one band that wait through a later one.
-pub fn most_far_flows(plan: &Plan) -> usize {
-    let (mut most, mut first) = (0, 0);
-    while first < plan.stages.len() {
-        let band = band(plan, first);
-        let stages = band.clone().filter_map(|stage| plan.open(plan.stage(stage)));
-        most = most.max(stages.map(|contents| outputs_past(&contents.segments, band.end)).sum());
-        first = band.end;
-    }
-    most
-}
 
 impl Replay {
     /// All stages are one band, unless the sums are by gate.
@@ -46,8 +34,7 @@ impl Replay {
         self.add_up::<L>(world, plan, circuit, &band)?;
         if band.end < plan.stages.len() {
             let stages = band.clone().filter_map(|stage| plan.open(plan.stage(stage)));
-            let mut furthest =
-                [stages.filter_map(|contents| Some(contents.segments.first()?.stage)).max().unwrap_or(0)];
+            let mut furthest = [stages.map(|contents| contents.outputs.furthest).max().unwrap_or(0)];
             world.all_reduce(&mut furthest, u32::max)?;
             self.unswept = band.end..furthest[0] as usize;
         }

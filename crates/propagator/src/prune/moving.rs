@@ -1,0 +1,119 @@
+//! One pass of a stage's kept groups, from the ranks that recorded them to those that will replay them.
+
+use hashferry_core::{Budget, Buffer, Result, World};
+use hashferry_packed::bits::mix;
+use hashferry_packed::forest::Pair;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use super::draft::KeptVisit;
+use super::parcel::{self, Context, Group, Members};
+use super::placement::Placement;
+use super::wish::{Wish, Wisher};
+use crate::limits::LEAST_MOVED_WEIGHT;
+
+/// What is known of a parcel without opening it.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Label {
+    bytes: u32,
+    /// Its visits and pairs.
+    weight: u32,
+    wish: Wish,
+}
+
+pub struct Parcels {
+    pub words: usize,
+    /// Those that are to go, and after the move those that have come, in order of source.
+    pub bytes: Buffer<u8>,
+    labels: Buffer<Label>,
+    wisher: Wisher,
+    /// The first one's number among the groups of all ranks and stages.
+    first: u64,
+    /// What they would take in a draft.
+    pub draft_bytes: u64,
+    /// Whether this rank has groups left for another pass, and after the move whether any has.
+    pub has_more: bool,
+}
+
+impl Parcels {
+    pub fn new(budget: &Budget, words: usize) -> Self {
+        let (bytes, labels) = (Buffer::new(budget), Buffer::new(budget));
+        Self { words, bytes, labels, wisher: Wisher::new(), first: 0, draft_bytes: 0, has_more: false }
+    }
+
+    pub fn start_pass(&mut self, context: Context, pass: u64) {
+        self.bytes.clear();
+        self.labels.clear();
+        self.first = mix(mix((context.stage as u64) << 32 | u64::from(context.ids.rank)) ^ pass);
+        (self.draft_bytes, self.has_more) = (0, false);
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.bytes.len() + size_of_val(&*self.labels)
+    }
+
+    /// Their visits and pairs.
+    pub fn weight(&self) -> u64 {
+        self.labels.iter().map(|label| u64::from(label.weight)).sum()
+    }
+
+    /// Whether one rank has all of the inputs that their outputs become.
+    pub fn feed_only(&self, rank: u32) -> bool {
+        self.labels.iter().all(|Label { wish, .. }| wish.strength == 0 || (wish.rank, wish.is_split) == (rank, 0))
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, group: &Group<'_>, members: &mut Members<'_>, context: Context) -> Result<()> {
+        let users = group.visits.iter().map(|&visit| members.users[visit as usize]);
+        let wish = self.wisher.wish(users, context, mix(!self.first ^ self.labels.len() as u64));
+        let (start, visits, pairs) = (self.bytes.len(), group.visits.len(), group.pairs.len());
+        parcel::pack(group, members, (context, wish.rank), &mut self.bytes)?;
+        self.draft_bytes += (visits * size_of::<KeptVisit>() + pairs * size_of::<Pair>() + group.key.1) as u64;
+        self.labels.push(Label { bytes: (self.bytes.len() - start) as u32, weight: (visits + pairs) as u32, wish })
+    }
+
+    /// Moves each to where its outputs go, as far as the ranks stay even. All ranks must call it.
+    pub fn place(&mut self, world: &mut World) -> Result<()> {
+        if world.size() == 1 {
+            return Ok(());
+        }
+        let mut placement = Placement::new(world.budget(), world.size())?;
+        self.labels.iter().for_each(|label| placement.add(label.wish, label.weight));
+        let (entries, demand) = (placement.demand.len(), &mut placement.demand);
+        demand.push(self.has_more.into())?;
+        world.all_reduce(demand, |a, b| a + b)?;
+        self.has_more = demand[entries] > 0.0;
+        demand.truncate(entries);
+        if placement.settle()? < LEAST_MOVED_WEIGHT {
+            return Ok(());
+        }
+        for (label, number) in self.labels.iter_mut().zip(0..) {
+            label.wish.rank = placement.place(label.wish, self.first ^ number);
+        }
+        drop(placement);
+        self.send(world)
+    }
+
+    /// Moves all to one rank, which may differ from rank to rank. All ranks must call it.
+    pub fn send_to(&mut self, world: &mut World, rank: u32) -> Result<()> {
+        self.labels.iter_mut().for_each(|label| label.wish.rank = rank);
+        self.send(world)
+    }
+
+    fn send(&mut self, world: &mut World) -> Result<()> {
+        let mut cursors = vec![0; world.size() as usize];
+        self.labels.iter().for_each(|label| cursors[label.wish.rank as usize] += label.bytes);
+        let mut post = world.post(&mut cursors, self.has_more)?;
+        let (frame, mut rest) = (post.frame(), &self.bytes[..]);
+        for label in self.labels.iter() {
+            let (cursor, parcel);
+            (cursor, (parcel, rest)) = (&mut cursors[label.wish.rank as usize], rest.split_at(label.bytes as usize));
+            frame[*cursor as usize..][..parcel.len()].copy_from_slice(parcel);
+            *cursor += label.bytes;
+        }
+        drop(cursors);
+        self.bytes.clear();
+        self.has_more = post.send(|_, lane| self.bytes.extend_from_slice(lane))?;
+        Ok(())
+    }
+}
