@@ -16,14 +16,14 @@ pub const fn most_bytes(words: usize) -> usize {
 
 /// Which of the 64 bytes from word `first` on are not 0.
 #[inline(always)]
-fn present(packed: &[u8], first: usize, words: usize) -> u64 {
+pub fn present(packed: &[u8], first: usize, words: usize) -> u64 {
     load(packed, first) & u64::MAX >> (64 - 8 * (words - first).min(8))
 }
 
 /// The bytes that a packed key takes.
 #[inline(always)]
 pub fn length(packed: &[u8], words: usize) -> usize {
-    let (mut length, mut first) = (words, 0);
+    let (mut length, mut first) = (words + present(packed, 0, words).count_ones() as usize, 8);
     while first < words {
         length += present(packed, first, words).count_ones() as usize;
         first += 8;

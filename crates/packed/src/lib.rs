@@ -11,4 +11,5 @@ pub mod span;
 #[cfg(target_arch = "x86_64")]
 pub mod ssse3;
 pub mod tables;
+pub mod unaligned;
 pub mod wide;

@@ -120,6 +120,11 @@ impl<J: Join> Tables<J> {
         }
     }
 
+    /// The tables of a byte's low nibble and of its high one.
+    pub fn of_byte(&self, byte: usize) -> &[[J::Entry; 16]; 2] {
+        &self.nibbles[byte]
+    }
+
     /// Joins to each of `into` the entries of the gates in its mask.
     #[inline(always)]
     pub fn join(&self, masks: &[u64], into: &mut [J::Entry]) {
@@ -139,9 +144,11 @@ impl<J: Join> Tables<J> {
         }
     }
 
+    /// Like [`join`](Self::join) or, given the neutral entry, like [`look_up`](Self::look_up). Returns false, with nothing
+    /// done, if the processor cannot.
     #[inline(always)]
     #[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
-    fn join_by_vectors(&self, masks: &[u64], into: &mut [J::Entry], neutral: Option<&[u8]>) -> bool {
+    pub fn join_by_vectors(&self, masks: &[u64], into: &mut [J::Entry], neutral: Option<&[u8]>) -> bool {
         assert_eq!(masks.len(), into.len());
         #[cfg(target_arch = "x86_64")]
         if size_of::<J::Entry>() == 8 {

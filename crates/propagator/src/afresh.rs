@@ -218,7 +218,7 @@ impl<A: Algebra> Propagator<A> {
         let (pairs, largest_block) = (build.pairs(), build.largest_block() as u64);
         let mut sums = engine::all_or_fail(world, "a propagation", |world| {
             let terms = build.settle(setting, &mut self.algebra)?;
-            let count = terms.coefficients().filter(|coefficient| coefficient.abs() > least).count();
+            let count = terms.count_over(least)?;
             let mut sums = read(&mut self.algebra, terms)?;
             let value = value(&mut self.algebra, terms)?;
             let squares = if earlier_rules { squares(&self.circuit, terms)? } else { build.losses() };

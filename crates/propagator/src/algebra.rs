@@ -20,7 +20,12 @@ pub trait Algebra {
         Ok(())
     }
 
-    /// The same for the probe that estimates [errors](super::Errors). If [`keep`](Self::keep) only truncates, and the
+    /// Whether [`keep`](Self::keep) is sure to keep every key, so that a build need not ask it.
+    fn keeps_all(&self) -> bool {
+        false
+    }
+
+    /// Like [`keep`](Self::keep), for the probe that estimates [errors](super::Errors). If that only truncates, and the
     /// other rules hold for any key, keeping all here gives smaller errors.
     fn keep_in_probe(&mut self, keys: &[u64], is_kept: &mut [bool]) -> Result<()> {
         self.keep(keys, is_kept)

@@ -48,6 +48,10 @@ pub const FILED_ONE_IN: u64 = 8;
 pub const MOST_PLANED_WORDS: usize = 8;
 pub const LEAST_PLANED_ROWS: usize = 8192;
 
+/// The same for matrices, which a processor with Galois-field instructions uses in their place.
+pub const MOST_MATRIX_WORDS: usize = 32;
+pub const LEAST_MATRIX_ROWS: usize = 512;
+
 /// Every so many stages, a rank frees the scratch that they have not used. Freeing it after each would cost a fifth of a
 /// build's time in page faults.
 pub const AGING_STAGES: usize = 4;

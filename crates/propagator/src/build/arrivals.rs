@@ -1,82 +1,59 @@
-//! The terms whose classes are this rank's in a stage, as they were before it. They are kept until its verdict.
+//! The terms whose classes are this rank's in a stage.
 //!
-//! They are dealt into *piles* by class as they come. A pile is in the cache while its blocks run, so no row is ever
-//! fetched from far memory by itself.
+//! They are dealt into *piles* by class as they come, and lie there until the next sweep. A pile is in the cache while its
+//! blocks run, so no row is ever fetched from far memory by itself.
 
 use std::ops::Range;
 
 use hashferry_core::{Budget, Buffer, Result, prefetch};
-use hashferry_packed::bits::{load, width_of};
+use hashferry_packed::bits::{copy_at_least, low_bits, width_of};
 use hashferry_packed::key;
-use multiversion::multiversion;
+use hashferry_packed::unaligned::read;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::asking::Asking;
 use super::classes::bucket;
 use super::exchange::malformed;
-use super::row;
-use super::sweep::ASKS;
-use super::terms::{Place, Terms};
+use super::gates::Gates;
+use super::listed::Listed;
+use super::row::Form;
+use super::sheets::{PLACE_BITS, Pile};
+use super::terms::Terms;
 use crate::limits::BATCH;
-
-/// What comes before a row on its way: the low bits of its tag. The few classes that share those are taken for one.
-pub const TAG_BYTES: usize = 3;
 
 /// A pile is for so many of the terms that are acted on, unless there would be more piles than the cache has room for
 /// the ends of.
 const PILE_TERMS: u64 = 2048;
 const MOST_PILES: usize = 1024;
 
-/// A pile grows by sheets of this size, or of eight of the longest rows.
-const SHEET_BYTES: usize = 2048;
-
-const NONE: u32 = u32::MAX;
-
-/// A term's tag and its place.
+/// From the top bit down: a term's class, whether it may be large enough to ask, and its place. The few classes that share a
+/// tag are taken for one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct Arrival(u64);
 
 impl Arrival {
     #[inline(always)]
-    pub fn place(self) -> Place {
-        Place { bin: (self.0 >> 32) as u8, row: self.0 as u32 }
+    pub fn place(self) -> usize {
+        (self.0 & low_bits(PLACE_BITS)) as usize
     }
 
     #[inline(always)]
     pub fn class(self) -> u32 {
-        (self.0 >> 41) as u32
+        (self.0 >> (PLACE_BITS + 1)) as u32
     }
 
     #[inline(always)]
-    fn asks(self) -> bool {
-        (self.0 >> 40) as u32 & ASKS != 0
+    pub fn asks(self) -> bool {
+        self.0 >> PLACE_BITS & 1 != 0
     }
-}
-
-/// Where the next row goes, and where its sheet ends.
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
-struct Pile {
-    next: usize,
-    end: usize,
-}
-
-/// What a sheet says of the one before it in its pile.
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
-struct Below {
-    sheet: u32,
-    used_bytes: u32,
 }
 
 pub struct Arrivals {
     /// The classes of a pile that ask.
     asking: Asking,
     piles: Buffer<Pile>,
-    sheet_bytes: usize,
-    sheets: Buffer<u8>,
-    belows: Buffer<Below>,
+    is_empty: bool,
     /// Whether only the terms of classes that ask were sent.
     are_called: bool,
     piles_taken: usize,
@@ -87,81 +64,71 @@ pub struct Arrivals {
 
 impl Arrivals {
     pub fn new(budget: &Budget) -> Self {
-        let (piles, sheets, belows) = (Buffer::new(budget), Buffer::new(budget), Buffer::new(budget));
+        let piles = Buffer::new(budget);
         let (taken, spare, asking) = (Buffer::new(budget), Buffer::new(budget), Asking::new(budget));
-        Self { asking, piles, sheet_bytes: 0, sheets, belows, are_called: false, piles_taken: 0, taken, spare }
+        Self { asking, piles, is_empty: true, are_called: false, piles_taken: 0, taken, spare }
     }
 
     /// Drops the last stage's, and makes piles for a rank's share of the terms that are acted on.
-    pub fn start(&mut self, terms: &Terms, own_share: u64, are_called: bool) -> Result<()> {
-        self.sheet_bytes = SHEET_BYTES.max(8 * (TAG_BYTES + terms.key_at + key::most_bytes(terms.words)));
-        (self.are_called, self.piles_taken) = (are_called, 0);
-        self.sheets.clear();
-        self.belows.clear();
+    pub fn start(&mut self, own_share: u64, are_called: bool) -> Result<()> {
+        (self.are_called, self.piles_taken, self.is_empty) = (are_called, 0, true);
         self.piles.clear();
-        self.piles.resize(MOST_PILES.min(1 << width_of(own_share / PILE_TERMS)), Pile { next: 0, end: 0 })
+        self.piles.resize(MOST_PILES.min(1 << width_of(own_share / PILE_TERMS)), Pile::EMPTY)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.belows.is_empty()
+        self.is_empty
     }
 
     /// After the stage's verdict.
     pub fn discard(&mut self) {
-        self.sheets.discard();
         [&mut self.taken, &mut self.spare].into_iter().for_each(Buffer::discard);
     }
 
     pub fn age(&mut self) {
-        self.sheets.age();
         [&mut self.taken, &mut self.spare].into_iter().for_each(Buffer::age);
     }
 
     /// Deals out the rest of a lane.
     #[inline(always)]
-    pub fn receive(&mut self, terms: &Terms, mut lane: &[u8]) -> Result<()> {
+    pub fn receive(&mut self, terms: &mut Terms, mut lane: &[u8]) -> Result<()> {
+        self.is_empty &= lane.is_empty();
+        let (form, words, piles) = (terms.form().with(Form::TAG), terms.words, &mut self.piles[..]);
+        let (head_bytes, mut bytes) = (form.head_bytes(), &mut terms.sheets.bytes[..]);
         while !lane.is_empty() {
-            let (piles, sheets) = (&mut self.piles[..], &mut self.sheets[..]);
-            while !lane.is_empty() {
-                let length = lane.get(TAG_BYTES..).and_then(|row| terms.row_bytes(row)).ok_or_else(malformed)?;
-                let (record, rest) = lane.split_at_checked(TAG_BYTES + length).ok_or_else(malformed)?;
-                let number = (load(record, 0) >> 1) as usize & piles.len().wrapping_sub(1);
-                let pile = piles.get_mut(number).ok_or_else(malformed)?;
-                if pile.next + record.len() > pile.end {
-                    self.add_sheet(number)?;
-                    break;
-                }
-                prefetch(sheets, pile.next + 128);
-                row::copy(record, &mut sheets[pile.next..][..record.len()]);
-                (pile.next, lane) = (pile.next + record.len(), rest);
+            let length = head_bytes + key::length(lane.get(head_bytes..).ok_or_else(malformed)?, words);
+            let number = usize::from(u16::from_le_bytes(read(lane, 0)) >> 1) & piles.len().wrapping_sub(1);
+            let (pile, rest) = piles.get_mut(number).zip(lane.get(length..)).ok_or_else(malformed)?;
+            if !pile.has_room(length) {
+                *pile = terms.sheets.add_sheet(*pile, form)?;
+                bytes = &mut terms.sheets.bytes[..];
             }
+            let start = pile.add(length);
+            prefetch(bytes, start + 128);
+            copy_at_least(lane, &mut bytes[start..], length);
+            lane = rest;
         }
         Ok(())
     }
 
-    /// A pile's last sheet, and the bytes that it has there.
-    fn top(&self, pile: usize) -> Below {
-        let Pile { next, end } = self.piles[pile];
-        let sheet = ((end / self.sheet_bytes) as u32).wrapping_sub(1);
-        Below { sheet, used_bytes: (next + self.sheet_bytes - end) as u32 }
+    /// Once all have come, makes them count among the terms.
+    pub fn finish(&self, terms: &mut Terms) {
+        self.piles.iter().for_each(|&pile| terms.sheets.label_top(pile));
     }
 
-    #[cold]
-    fn add_sheet(&mut self, pile: usize) -> Result<()> {
-        self.belows.push(self.top(pile))?;
-        let next = self.sheets.len();
-        self.sheets.extend_by(self.sheet_bytes)?;
-        self.piles[pile] = Pile { next, end: self.sheets.len() };
-        Ok(())
-    }
-
-    /// Adds some more piles to the rows, and lists parts of `taken` with about so many terms each, of whole classes.
+    /// Takes some more piles, and lists parts of `taken` with about so many terms each, of whole classes.
     /// Returns false if there are no more.
-    pub fn take_some(&mut self, terms: &mut Terms, wanted: usize, parts: &mut Vec<Range<usize>>) -> Result<bool> {
+    pub fn take_some(
+        &mut self,
+        (terms, listed): (&Terms, &mut Listed),
+        gates: &Gates<'_>,
+        wanted: usize,
+        parts: &mut Vec<Range<usize>>,
+    ) -> Result<bool> {
         self.taken.clear();
         while 4 * self.taken.len() < 3 * wanted && self.piles_taken < self.piles.len() {
             let start = self.taken.len();
-            take_pile(self, terms, self.piles_taken)?;
+            take_pile(self.piles[self.piles_taken], terms, listed, gates, &mut self.taken)?;
             if !self.are_called {
                 keep_asking_classes(&mut self.taken, start, &mut self.asking)?;
             }
@@ -173,14 +140,6 @@ impl Arrivals {
             self.split(self.taken.len().div_ceil(wanted), parts)?;
         }
         Ok(!parts.is_empty())
-    }
-
-    /// Adds all piles to the rows.
-    pub fn take_all(&mut self, terms: &mut Terms) -> Result<()> {
-        (0..self.piles.len()).try_for_each(|pile| {
-            self.taken.clear();
-            take_pile(self, terms, pile)
-        })
     }
 
     /// Sorts the terms that were taken into so many parts by their classes, and keeps their order within each.
@@ -201,28 +160,35 @@ impl Arrivals {
     }
 }
 
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn take_pile(arrivals: &mut Arrivals, terms: &mut Terms, pile: usize) -> Result<()> {
-    let (mut next, sheet_bytes, sheets) = (arrivals.top(pile), arrivals.sheet_bytes, &arrivals.sheets[..]);
-    while next.sheet != NONE {
-        let mut rest = &sheets[next.sheet as usize * sheet_bytes..][..next.used_bytes as usize];
-        next = arrivals.belows[next.sheet as usize];
-        let (start, mut count, mut ahead) = (arrivals.taken.len(), 0, next.sheet as usize * sheet_bytes);
-        let listed = arrivals.taken.extend_by(rest.len() / (TAG_BYTES + row::HEAD_BYTES))?;
-        while let Some((&[a, b, c], row)) = rest.split_first_chunk::<TAG_BYTES>() {
-            prefetch(sheets, ahead);
-            rest = row;
-            let place = terms.take_in(&mut rest)?;
-            listed[count] = Arrival(u64::from_le_bytes([0, 0, 0, 0, place.bin, a, b, c]) | u64::from(place.row));
-            (count, ahead) = (count + 1, ahead + TAG_BYTES + row.len() - rest.len());
+vectorized! {
+    fn take_pile<'a>(
+        pile: Pile,
+        terms: &Terms,
+        listed: &mut Listed,
+        gates: &Gates<'a>,
+        taken: &mut Buffer<Arrival>,
+    ) -> Result<()> {
+        let (bytes, head_bytes) = (&terms.sheets.bytes[..], terms.form().with(Form::TAG).head_bytes());
+        let (sines, least) = (gates.sines_from[0], gates.threshold.bar());
+        let mut fronts = terms.sheets.of_pile(pile).map(|sheet| terms.whole(sheet));
+        listed.truncate(0);
+        while listed.add_group(terms, &mut fronts)? {
+            let added = taken.extend_by(listed.len())?;
+            for ((arrival, &place), &value) in added.iter_mut().zip(listed.places.iter()).zip(listed.values.iter()) {
+                let tag = u32::from_le_bytes(read(bytes, place - head_bytes));
+                *arrival = Arrival(u64::from(tag | u32::from(sines.let_value_ask(value, least))) << PLACE_BITS | place as u64);
+            }
+            for (arrival, &first_order) in added.iter_mut().zip(listed.first_orders.iter()) {
+                arrival.0 |= u64::from(sines.let_first_order_ask(first_order, least)) << PLACE_BITS;
+            }
+            listed.truncate(0);
         }
-        arrivals.taken.truncate(start + count);
+        Ok(())
     }
-    Ok(())
 }
 
 /// Of those from `start` on, drops the terms whose classes have none that asks.
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+#[multiversion::multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn keep_asking_classes(arrivals: &mut Buffer<Arrival>, start: usize, asking: &mut Asking) -> Result<()> {
     let (all, mut count) = (&mut arrivals[start..], 0);
     let askers = all.iter().filter(|arrival| arrival.asks()).count();

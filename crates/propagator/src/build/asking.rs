@@ -1,11 +1,11 @@
 //! The classes that have a term which can ask. The others make no pair, so their terms need not move.
 
-use hashferry_core::{Budget, Buffer, Result, World, prefetch};
-use multiversion::multiversion;
+use hashferry_core::{Budget, Buffer, Result, World};
 
 use super::classes::bucket;
-use super::lens::{Lens, Numbers};
-use super::seen::Seen;
+use super::lens::{Lens, Numbers, Seen};
+use super::listed::{Listed, Picked};
+use super::row::Form;
 use super::survey::Survey;
 use super::terms::Terms;
 use crate::limits::BATCH;
@@ -34,7 +34,14 @@ impl Asking {
     }
 
     /// Sets it to those of all ranks. If that is not worth a reduction, it is left with no words. All ranks must call it.
-    pub fn gather(&mut self, world: &mut World, survey: &Survey, terms: &Terms, lens: &Lens) -> Result<()> {
+    pub fn gather(
+        &mut self,
+        world: &mut World,
+        survey: &Survey,
+        terms: &Terms,
+        lens: &mut Lens,
+        listed: &mut Listed,
+    ) -> Result<()> {
         let own_share = survey.acted.max(survey.rows / 16) / u64::from(world.size());
         let is_small = survey.askers <= FREE_BYTES.max(BYTES_PER_TERM * own_share);
         if survey.may_pair && (2 * survey.askers > survey.acted || own_share < LEAST_TERMS || !is_small) {
@@ -43,7 +50,8 @@ impl Asking {
         }
         self.start(survey.askers)?;
         if survey.may_pair {
-            add_own(self, terms, lens);
+            lens.prepare(terms)?;
+            add_own(self, terms, lens, listed)?;
             world.all_reduce(&mut self.0, |a, b| a | b)?;
         }
         Ok(())
@@ -72,12 +80,6 @@ impl Asking {
         1 << (hash >> 27) | 1 << (hash >> 22 & 31) | 1 << (hash >> 17 & 31)
     }
 
-    #[inline(always)]
-    pub fn fetch(&self, classes: &[u32]) {
-        let words = &self.0[..];
-        classes.iter().for_each(|&class| prefetch(words, bucket(class, words.len())));
-    }
-
     /// Adds those of some classes that ask.
     #[inline(always)]
     pub fn add(&mut self, classes: &[u32], asks: &[bool]) {
@@ -99,20 +101,40 @@ impl Asking {
     }
 }
 
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn add_own(asking: &mut Asking, terms: &Terms, lens: &Lens) {
-    let (mut seen, has_first_orders) = (Seen::EMPTY, terms.has_first_orders());
-    let (sines, least) = (lens.sines, lens.threshold.bar());
-    for bin in &terms.bins {
-        for first in (0..bin.rows).step_by(BATCH) {
+vectorized! {
+    fn add_own(asking: &mut Asking, terms: &Terms, lens: &mut Lens, listed: &mut Listed) -> Result<()> {
+        let (mut seen, has_first_orders) = (Seen::EMPTY, terms.has_first_orders());
+        let (sines, least) = (lens.sines, lens.threshold.bar());
+        let (sine, bar) = sines.for_values(least);
+        let is_heard = |form: Form| !form.has(Form::QUIET) || sine > terms.largest_sine || bar < least;
+        let mut fronts = terms.fronts().filter(|front| is_heard(terms.sheets.labels[front.sheet].form));
+        let (mut kept, mut has_more) = (0, true);
+        while has_more {
+            listed.truncate(kept);
+            has_more = listed.add_group(terms, &mut fronts)?;
             // Cosines only make a term smaller.
-            let may_ask = |row: &[u8]| Numbers::of(row, has_first_orders).ask(sines, least, has_first_orders);
-            seen.list(bin, first..bin.rows.min(first + BATCH), BATCH as isize, may_ask);
-            lens.look(terms, bin, &mut seen);
-            let mut asks = [false; BATCH];
-            asking.fetch(&seen.classes[..seen.len]);
-            (0..seen.len).for_each(|entry| asks[entry] = lens.weigh(terms, bin, &seen, entry).1);
-            asking.add(&seen.classes[..seen.len], &asks);
+            for rows in listed.batches(kept) {
+                let batch = listed.batch(rows.clone());
+                let large = match has_first_orders {
+                    true => Picked::new((0..rows.len()).map(|entry| Numbers::of(&batch, entry).ask(sines, least, true))),
+                    false => Picked::new(batch.values.iter().map(|value| value.abs() * sine > bar)),
+                };
+                kept = listed.move_down(rows.start, &large, kept);
+            }
+            if has_more && 4 * kept < 3 * BATCH {
+                continue;
+            }
+            listed.truncate(std::mem::take(&mut kept));
+            for rows in listed.batches(0) {
+                let (len, mut batch, mut asks) = (rows.len(), listed.batch(rows), [false; BATCH]);
+                lens.look(terms, &batch, &mut seen);
+                lens.scale(&mut batch, &seen);
+                for (entry, asks) in asks[..len].iter_mut().enumerate() {
+                    *asks = lens.asks(Numbers::of(&batch, entry), seen.masks()[entry], has_first_orders);
+                }
+                asking.add(&seen.classes[..len], &asks);
+            }
         }
+        Ok(())
     }
 }

@@ -1,29 +1,54 @@
 //! From a mask to the joined entries of its gates, with one lookup for each byte and no branch that depends on it.
 
 use hashferry_core::{Budget, Buffer, Plain, Result};
-use hashferry_packed::tables::{Join, Or, Product};
+use hashferry_packed::tables::{Join, Or, Product, Tables};
 
 pub type Cosines = ByByte<Product<1>>;
 pub type Unions = ByByte<Or>;
 
 pub struct ByByte<J: Join> {
+    nibbles: Box<Tables<J>>,
     tables: Buffer<[J::Entry; 256]>,
     gates: usize,
 }
 
 impl<J: Join<Entry: Plain>> ByByte<J> {
     pub fn new(budget: &Budget) -> Result<Self> {
-        Ok(Self { tables: Buffer::zeroed(budget, 8)?, gates: 0 })
+        Ok(Self { nibbles: Box::new(Tables::empty()), tables: Buffer::zeroed(budget, 8)?, gates: 0 })
     }
 
     /// From the entries of up to 64 gates. A mask must have no others.
     pub fn set(&mut self, entries: impl ExactSizeIterator<Item = J::Entry>) {
         self.gates = entries.len();
-        let tables = &mut self.tables[..];
-        tables.iter_mut().for_each(|table| table[0] = J::NEUTRAL);
-        for (gate, entry) in entries.enumerate() {
-            let (without, with) = tables[gate / 8].split_at_mut(1 << (gate % 8));
-            with.iter_mut().zip(without).for_each(|(with, without)| *with = J::join(*without, entry));
+        let mut all = [J::NEUTRAL; 64];
+        all.iter_mut().zip(entries).for_each(|(own, entry)| *own = entry);
+        self.nibbles.set(&all);
+        for (byte, table) in self.tables.iter_mut().enumerate() {
+            let ([lows, highs], is_used) = (self.nibbles.of_byte(byte), 8 * byte < self.gates);
+            for (entries, &high) in table.as_chunks_mut().0.iter_mut().zip(if is_used { highs } else { &highs[..1] }) {
+                *entries = lows.map(|low| J::join(low, high));
+            }
+        }
+    }
+
+    /// Sets the joined entries of many masks. A product's last bit may differ from that of [`lookup`](Self::lookup), but
+    /// not between processors.
+    #[inline(always)]
+    pub fn of_all(&self, masks: &[u64], joined: &mut [J::Entry]) {
+        joined.fill(J::NEUTRAL);
+        if self.gates > 0 && !self.nibbles.join_by_vectors(masks, joined, None) {
+            self.join_by_bytes(masks, joined);
+        }
+    }
+
+    #[inline(always)]
+    fn join_by_bytes(&self, masks: &[u64], joined: &mut [J::Entry]) {
+        for (tables, first) in self.tables().as_chunks::<4>().0.iter().zip((0..self.gates).step_by(32)) {
+            for (joined, &mask) in joined.iter_mut().zip(masks) {
+                let entries =
+                    tables.iter().zip((mask >> first).to_le_bytes()).map(|(table, byte)| table[usize::from(byte)]);
+                *joined = entries.fold(*joined, J::join);
+            }
         }
     }
 
@@ -51,13 +76,25 @@ impl<J: Join<Entry: Plain>> ByByte<J> {
     }
 }
 
-impl Cosines {
-    /// For masks whose bytes lie in planes.
-    #[inline(always)]
-    pub fn of_planes<const N: usize>(&self, planes: &[[u8; N]; 8], products: &mut [f64; N]) {
-        let tables = self.tables();
-        for (row, product) in products.iter_mut().enumerate() {
-            [*product] = Self::join(tables, self.gates, |byte| planes[byte][row]);
+#[cfg(test)]
+mod tests {
+    use hashferry_packed::bits::mix;
+
+    use super::*;
+
+    #[test]
+    fn lookups_by_byte_give_the_bits_that_vectors_do() {
+        let mut cosines = Cosines::new(&Budget::unlimited()).unwrap();
+        for gates in (1..=64).rev() {
+            cosines.set((0..gates).map(|gate| [f64::from(gate + gates).cos()]));
+            let masks = Vec::from_iter((0..150).map(|row| mix(row) >> (64 - gates)));
+            let [mut together, mut by_bytes] = [[[1.0]; 150]; 2];
+            cosines.of_all(&masks, &mut together);
+            cosines.join_by_bytes(&masks, &mut by_bytes);
+            assert_eq!(together, by_bytes);
+            assert!(
+                masks.iter().zip(together).all(|(&mask, [own])| (own / cosines.lookup()(mask)[0] - 1.0).abs() < 1e-14)
+            );
         }
     }
 }

@@ -13,8 +13,8 @@ use hashferry_packed::span::reduced_basis;
 use hashferry_packed::wide::Draw;
 
 use super::by_byte::Unions;
+use super::mapper::Columns;
 use super::rotations::Rotations;
-use super::seen::Seen;
 use crate::limits::{BATCH, STAGE_GATES};
 
 /// The maps of a key in a sweep: the gates that acted on it in the last stage, and those that act in this one; a hash
@@ -94,23 +94,26 @@ impl Classes {
         Ok(())
     }
 
-    /// From a mask to the coordinates that may change, unless all may.
+    /// Sets the hash of each row's class, whose lowest bit is 0.
     #[inline(always)]
-    pub fn free(&self) -> Option<&Unions> {
-        self.has_sets.then_some(&self.free)
-    }
-
-    /// Sets the hash of each row's class.
-    #[inline(always)]
-    pub fn hash(&self, seen: &mut Seen) {
+    pub fn hash(&self, images: &Columns, classes: &mut [u32]) {
         let spread = |word: u32| {
             let word = (word ^ word >> 16).wrapping_mul(0x21F0_AAAD);
             (word ^ word >> 15).wrapping_mul(0x735A_2D97)
         };
-        let [cosets, lows, highs] = &seen.hashed;
-        for entry in 0..seen.len.min(BATCH) {
-            let hash = spread(spread(spread(lows[entry]) ^ highs[entry]) ^ cosets[entry]);
-            seen.classes[entry] = (hash ^ hash >> 15).wrapping_add(self.turn) & !1;
+        if self.has_sets {
+            let free = &mut [0; BATCH][..classes.len()];
+            self.free.of_all(&images.0[MASK][..classes.len()], free);
+            for ((class, coordinates), free) in classes.iter_mut().zip(&images.0[COORDINATES]).zip(free) {
+                let fixed = coordinates & !*free;
+                *class = spread(spread(fixed as u32) ^ (fixed >> 32) as u32);
+            }
+        } else {
+            classes.fill(0);
+        }
+        for (class, &coset) in classes.iter_mut().zip(&images.0[COSET]) {
+            let hash = spread(*class ^ coset as u32);
+            *class = (hash ^ hash >> 15).wrapping_add(self.turn) & !1;
         }
     }
 }

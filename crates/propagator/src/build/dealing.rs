@@ -3,8 +3,6 @@
 use hashferry_core::owner;
 use serde::{Deserialize, Serialize};
 
-use super::sweep::ASKS;
-
 /// The parts of all classes in which a survey counts rows. With them, a tally is still a small reduction.
 pub const PARTS: usize = 256;
 
@@ -47,33 +45,23 @@ impl Dealing {
     }
 }
 
-/// The rank of a tag's class.
 #[inline(always)]
-pub fn rank_of(tag: u32, dealing: Option<&Dealing>, processes: usize) -> usize {
+pub fn rank_of(class: u32, dealing: Option<&Dealing>, processes: usize) -> usize {
     match dealing {
-        Some(dealing) => dealing.0.as_flattened()[part(tag)].into(),
-        None => owner(tag & !ASKS, processes as u32) as usize,
+        Some(dealing) => dealing.0.as_flattened()[part(class)].into(),
+        None => owner(class, processes as u32) as usize,
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use hashferry_core::first_hash;
-
     use super::*;
-
-    #[test]
-    fn a_class_stays_whole_where_its_lowest_bit_parts_two_owners() {
-        let asker = first_hash(2, 3) as u32;
-        assert_eq!(asker & ASKS, ASKS);
-        assert_eq!(rank_of(asker, None, 3), rank_of(asker & !ASKS, None, 3));
-    }
 
     #[test]
     fn few_large_classes_are_dealt_evenly_and_many_small_ones_are_hashed() {
         let terms = std::array::from_fn(|part| if part % 11 == 0 { 3000 } else { 0 });
         let (dealing, mut loads) = (Dealing::of(&terms, 12, 5), [0; 12]);
-        (0..PARTS).for_each(|part| loads[rank_of(2 * part as u32 + ASKS, dealing.as_ref(), 12)] += terms[part]);
+        (0..PARTS).for_each(|part| loads[rank_of(2 * part as u32, dealing.as_ref(), 12)] += terms[part]);
         assert_eq!(loads, [6000; 12]);
         assert!(Dealing::of(&[3000; PARTS], 12, 5).is_none());
     }

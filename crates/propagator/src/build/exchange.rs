@@ -8,15 +8,14 @@ use hashferry_core::{Budget, Buffer, Error, Result, World, engine, prefetch};
 use hashferry_packed::bits::{load, low_bits};
 use multiversion::multiversion;
 
-use super::arrivals::{Arrivals, TAG_BYTES};
+use super::arrivals::Arrivals;
 use super::dealing::{Dealing, rank_of};
+use super::lens::Seen;
 use super::mail::Mail;
 use super::notice::{Notice, Packing};
 use super::row;
-use super::seen::Seen;
-use super::sweep::{Departure, Rules, Sweep};
+use super::sweep::{Rules, Sweep};
 use super::terms::Terms;
-use crate::Algebra;
 use crate::limits::{BATCH, is_lean};
 use crate::links::Links;
 
@@ -60,16 +59,10 @@ impl<'a> Awaited<'a> {
 }
 
 impl Exchange {
-    pub fn new(world: &World, words: usize) -> Result<Self> {
+    pub fn new(world: &World) -> Result<Self> {
         let (budget, size): (&Budget, _) = (world.budget(), world.size() as usize);
         let (cursors, counts) = (Buffer::zeroed(budget, size)?, Buffer::zeroed(budget, size)?);
-        Ok(Self {
-            sweep: Sweep::new(budget, words),
-            cursors,
-            counts,
-            answers: Buffer::new(budget),
-            room: Buffer::new(budget),
-        })
+        Ok(Self { sweep: Sweep::new(budget), cursors, counts, answers: Buffer::new(budget), room: Buffer::new(budget) })
     }
 
     /// Sweeps, if there are rules for that, and sends all notices. A pass takes about so many bytes from each rank.
@@ -77,7 +70,7 @@ impl Exchange {
         &mut self,
         world: &mut World,
         cargo: &mut Cargo<'_>,
-        mut sweeping: Option<(&Rules<'_>, &mut dyn Algebra)>,
+        mut sweeping: Option<&mut Rules<'_>>,
         pass_bytes: usize,
     ) -> Result<()> {
         // The passes fix the order of the terms, and so the last bits of a result. Tails must not move them.
@@ -85,12 +78,12 @@ impl Exchange {
         let (mut seen, mut sent) = (Seen::EMPTY, 0);
         loop {
             let mut is_swept = true;
-            if let Some((rules, algebra)) = &mut sweeping {
+            if let Some(rules) = &mut sweeping {
                 let unsent = &mut cargo.mail.unsent;
                 while !self.sweep.is_done()
                     && self.sweep.leaving_bytes + (unsent.len() - sent) * notice_bytes < pass_bytes
                 {
-                    self.sweep.advance(cargo.terms, rules, *algebra, (&mut seen, unsent))?;
+                    self.sweep.advance(cargo.terms, rules, &mut seen, unsent)?;
                 }
                 is_swept = self.sweep.is_done();
             }
@@ -99,6 +92,7 @@ impl Exchange {
             let goes_on = self.pass(world, cargo, sent..end, has_more)?;
             sent = if cargo.mail.unsent.is_empty() { 0 } else { end };
             if !goes_on {
+                cargo.arrivals.finish(cargo.terms);
                 if is_lean(world.size()) {
                     engine::trim_posts(world);
                     self.answers.discard();
@@ -124,10 +118,8 @@ impl Exchange {
         let awaited = cargo.mail.asked.len();
         write_mail(self, cargo.mail, cargo.packing, notices.clone(), post.frame())?;
         write_rows(self, cargo.terms, cargo.dealing, post.frame());
-        self.sweep.clear_departures(cargo.terms);
         if is_lean {
             self.sweep.departures.discard();
-            cargo.terms.free_spare();
         }
         if notices.end == cargo.mail.unsent.len() {
             cargo.mail.unsent.clear();
@@ -155,13 +147,6 @@ impl Exchange {
         self.sweep.departures.age();
         self.answers.age();
     }
-
-    /// Each bin's departures, with the bin's number.
-    #[inline(always)]
-    fn runs(sweep: &Sweep) -> impl Iterator<Item = (u8, &[Departure])> {
-        let mut rest = &sweep.departures[..];
-        sweep.runs.iter().map(move |&(bin, count)| (bin, rest.split_off(..count).expect("the runs add up")))
-    }
 }
 
 #[cold]
@@ -175,9 +160,8 @@ fn measure<'a>(exchange: &mut Exchange, cargo: &Cargo<'a>, notices: &[Notice]) {
     let (sizes, counts, packing) = (&mut exchange.cursors[..], &mut exchange.counts[..], cargo.packing);
     sizes.fill(0);
     counts.fill(0);
-    for (bin, departures) in Exchange::runs(&exchange.sweep) {
-        let bytes = (TAG_BYTES + cargo.terms.bins[usize::from(bin)].row_bytes) as u32;
-        departures.iter().for_each(|departure| sizes[rank_of(departure.tag, cargo.dealing, counts.len())] += bytes);
+    for departure in exchange.sweep.departures.iter() {
+        sizes[rank_of(departure.class, cargo.dealing, counts.len())] += departure.bytes;
     }
     notices.iter().for_each(|&notice| counts[packing.owner(notice)] += 1);
     cargo.mail.askers.iter().for_each(|&[rank, count]| sizes[rank as usize] += count * packing.visit_bytes as u32);
@@ -229,19 +213,16 @@ fn write_mail(
     Ok(())
 }
 
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn write_rows(exchange: &mut Exchange, terms: &Terms, dealing: Option<&Dealing>, frame: &mut [u8]) {
-    let cursors = &mut exchange.cursors[..];
-    for (bin, departures) in Exchange::runs(&exchange.sweep) {
-        let (bytes, row_bytes) = (&terms.bins[usize::from(bin)].bytes[..], terms.bins[usize::from(bin)].row_bytes);
-        for &Departure { tag, row } in departures {
-            let cursor = &mut cursors[rank_of(tag, dealing, cursors.len())];
-            prefetch(frame, *cursor as usize + 128);
-            let record = &mut frame[*cursor as usize..][..TAG_BYTES + row_bytes];
-            *cursor += record.len() as u32;
-            record[..4].copy_from_slice(&tag.to_le_bytes());
-            row::copy(&bytes[row as usize * row_bytes..][..row_bytes], &mut record[TAG_BYTES..]);
-        }
+vectorized! {
+    fn write_rows(exchange: &mut Exchange, terms: &mut Terms, dealing: Option<&Dealing>, frame: &mut [u8]) {
+        let (cursors, gfni) = (&mut exchange.cursors[..], terms.gfni);
+        exchange.sweep.see_off(terms, #[inline(always)] |class, row| {
+            let cursor = &mut cursors[rank_of(class, dealing, cursors.len())];
+            let start = std::mem::replace(cursor, *cursor + row.len() as u32) as usize;
+            prefetch(frame, start + 128);
+            let to = &mut frame[start..start + row.len()];
+            if let Some(gfni) = gfni { gfni.copy(row, to) } else { row::copy(row, to) }
+        });
     }
 }
 
@@ -287,32 +268,32 @@ mod tests {
     use proptest::test_runner::RngSeed;
 
     use super::super::fingerprint::Width;
-    use super::super::first_order::FirstOrder;
+    use super::super::row::{Form, TAG_BYTES};
     use super::*;
 
     /// The rows that a lane brings, if it is accepted.
     fn read(lane: &[u8], words: usize, answer_bytes: usize) -> Result<usize> {
         let budget = Budget::unlimited();
-        let (terms, arrivals) = (&mut Terms::new(&budget, words, false), &mut Arrivals::new(&budget));
+        let (terms, arrivals) = (&mut Terms::new(&budget, words, Form::VISIT), &mut Arrivals::new(&budget));
         let (mail, links, packing) =
             (&mut Mail::new(&budget, Width::Wide), &mut Links::new(&budget), Packing::new(3, 1 << 20, Width::Wide));
-        arrivals.start(terms, 10_000, true)?;
+        arrivals.start(10_000, true)?;
         let mut answers = Awaited { ends: &[answer_bytes as u32], bytes: &mut vec![0; answer_bytes], arrived_bytes: 0 };
         read_lane(&mut Cargo { terms, mail, links, arrivals, packing, dealing: None }, &mut answers, 0, lane)?;
         mail.flush(packing)?;
-        arrivals.take_all(terms)?;
-        terms.each_batch(terms.iter(), 5, |_, _| Ok(())).map(|()| terms.len())
+        arrivals.finish(terms);
+        terms.each_batch(5, |_| true, |_, _| Ok(())).map(|()| terms.len())
     }
 
     #[test]
     fn wide_notices_take_as_many_passes_as_narrow_ones() {
         let passes = |world: &mut World, width| {
             let (budget, before) = (world.budget().clone(), world.rounds());
-            let (terms, arrivals) = (&mut Terms::new(&budget, 2, false), &mut Arrivals::new(&budget));
+            let (terms, arrivals) = (&mut Terms::new(&budget, 2, Form::VISIT), &mut Arrivals::new(&budget));
             let (mail, links) = (&mut Mail::new(&budget, width), &mut Links::new(&budget));
             mail.unsent.extend_by(100_000)?.0.fill(Notice::default());
             let mut cargo = Cargo { terms, mail, links, arrivals, packing: Packing::new(1, 9, width), dealing: None };
-            Exchange::new(world, 2)?.run(world, &mut cargo, None, 100_000).map(|()| world.rounds() - before)
+            Exchange::new(world)?.run(world, &mut cargo, None, 100_000).map(|()| world.rounds() - before)
         };
         let both =
             hashferry_core::local::run(1, |world| Ok([passes(world, Width::Narrow)?, passes(world, Width::Wide)?]));
@@ -330,12 +311,14 @@ mod tests {
             keys in vec((any::<u64>(), 0..64u32), 0..6),
             damage in vec(any::<(usize, u8)>(), 1..4),
         ) {
-            let (mut terms, packing) = (Terms::new(&Budget::unlimited(), words, false), Packing::new(3, 1 << 20, Width::Wide));
+            let packing = Packing::new(3, 1 << 20, Width::Wide);
             let (answer_bytes, mut lane) = (answers * packing.visit_bytes, vec![notices]);
             lane.extend((0..answer_bytes + usize::from(notices) * packing.notice_bytes()).map(|byte| (37 * byte) as u8));
             for &(bits, shift) in &keys {
-                let place = terms.push(&vec![bits >> shift; words], 1.0, FirstOrder::default(), 1).unwrap();
-                lane.extend(bits.to_le_bytes()[..TAG_BYTES].iter().chain(&*terms.row_mut(place)));
+                let mut packed = vec![0; hashferry_packed::key::most_bytes(words)];
+                let length = hashferry_packed::key::pack(&vec![bits >> shift; words], &mut packed);
+                lane.extend(&bits.to_le_bytes()[..TAG_BYTES]);
+                lane.extend(std::iter::repeat_n(&1, Form::VISIT.head_bytes()).chain(&packed[..length]));
             }
             prop_assert_eq!(read(&lane, words, answer_bytes).unwrap(), keys.len());
             prop_assert!(matches!(read(&lane[..lane.len() - 1], words, answer_bytes), Err(Error::Malformed(_))));

@@ -91,19 +91,6 @@ impl Fingerprint {
         Self { low: images[LOW], high: images[HIGH] as u32 }
     }
 
-    /// That of the sum of both keys.
-    #[inline(always)]
-    pub fn plus(self, other: Self) -> Self {
-        Self { low: self.low ^ other.low, high: self.high ^ other.high }
-    }
-
-    /// A word whose high bits depend on all of it.
-    #[inline(always)]
-    pub fn quick_hash(self) -> u64 {
-        let product = u128::from(self.low ^ 0x2545_F491_4F6C_DD1D) * u128::from(0x9E37_79B9_7F4A_7C15u64);
-        ((product >> 64) as u64 ^ product as u64 ^ u64::from(self.high)).wrapping_mul(0xD6E8_FEB8_6659_FD93)
-    }
-
     /// Spreads the narrow fingerprint's bits, one to one, so that any of them will do as a hash.
     #[inline(always)]
     pub fn scrambled(self) -> Self {

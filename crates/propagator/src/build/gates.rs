@@ -21,11 +21,12 @@ pub struct Gates<'a> {
     pub has_first_orders: bool,
     /// From a key to its mask and its fingerprint.
     pub maps: &'a KeyMaps,
+    words: usize,
     /// Each gate's shift, and its images.
-    pub shifts: Vec<u64>,
+    shifts: Vec<u64>,
     pub images: Vec<Images>,
     /// Each gate's own, and the largest from each gate on and from the end.
-    pub sines: Vec<Sines>,
+    pub sines: &'a [Sines],
     pub sines_from: Vec<Sines>,
     /// The most keys that the algebra is shown at once.
     pub shown_terms: usize,
@@ -48,12 +49,18 @@ impl<'a> Gates<'a> {
             leak_shares: &lens.leak_shares,
             threshold: lens.threshold,
             has_first_orders: terms.has_first_orders(),
+            words,
             shifts,
             images: rotations.window.shifts().map(|shift| maps.of_words(shift.0)).collect(),
             maps,
-            sines: (0..count).map(|gate| rotations.largest_sines(gate..gate + 1)).collect(),
+            sines: &lens.own_sines,
             sines_from: (0..=count).map(|gate| rotations.largest_sines(gate..count)).collect(),
             shown_terms: fewer_if_wide(algebra.block_terms().div_ceil(2), words),
         })
+    }
+
+    #[inline(always)]
+    pub fn shift(&self, gate: usize) -> &[u64] {
+        &self.shifts[gate * self.words..][..self.words]
     }
 }

@@ -40,13 +40,14 @@ impl LeakShares {
         tables.fold(0.0, |later, (table, byte)| in_turn(table[usize::from(byte)], [0.0, later])[1])
     }
 
-    /// For masks whose bytes lie in planes.
+    /// The same for many masks.
     #[inline(always)]
-    pub fn of_planes<const N: usize>(&self, planes: &[[u8; N]; 8], shares: &mut [f64; N]) {
+    pub fn of_all(&self, masks: &[u64], shares: &mut [f64]) {
         shares.fill(0.0);
-        for (table, plane) in self.0.iter().zip(planes).rev().filter(|(_, plane)| **plane != [0; N]) {
-            for (share, &byte) in shares.iter_mut().zip(plane) {
-                *share = in_turn(table[usize::from(byte)], [0.0, *share])[1];
+        let used = masks.iter().fold(0, |used, mask| used | mask).to_le_bytes();
+        for (byte, table) in self.0.iter().enumerate().rev().filter(|&(byte, _)| used[byte] != 0) {
+            for (share, &mask) in shares.iter_mut().zip(masks) {
+                *share = in_turn(table[usize::from((mask >> (8 * byte)) as u8)], [0.0, *share])[1];
             }
         }
     }

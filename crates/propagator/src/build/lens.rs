@@ -3,24 +3,25 @@
 use hashferry_core::{Budget, Result};
 use hashferry_packed::bits::set_bits;
 use hashferry_packed::key::KeyMaps;
-use multiversion::multiversion;
 
-use super::by_byte::{Cosines, Unions};
-use super::classes::{COORDINATES, COSET, Classes, LAST_MASK, MASK};
+use super::by_byte::Cosines;
+use super::classes::{Classes, LAST_MASK, MASK};
 use super::first_order::FirstOrder;
 use super::leaks::LeakShares;
-use super::planes::Planes;
+use super::listed::Batch;
+use super::losses::{Losses, loss, sum_by_lanes};
+use super::mapper::{Columns, Mapper};
 use super::reach::{Extent, Reach};
 use super::rotations::{Rotations, Sines};
-use super::row::{self, SETTLED};
-use super::seen::Seen;
-use super::terms::{Bin, Terms};
+use super::row::{self, Form};
+use super::terms::Terms;
 use super::threshold::Threshold;
 use crate::limits::BATCH;
 
 pub struct Lens {
     words: usize,
     maps: KeyMaps,
+    mapper: Mapper,
     pub classes: Classes,
     /// Those of the last stage, which the blocks of the next one replace with their own.
     pub cosines: Cosines,
@@ -31,8 +32,31 @@ pub struct Lens {
     /// The next stage's gates that can make a pair, and the largest of their sines.
     pairing: u64,
     pub sines: Sines,
+    /// Each gate's own.
+    pub own_sines: Vec<Sines>,
     /// A bit for each byte of a key that either stage tests.
     pub tested_bytes: Vec<u64>,
+}
+
+/// What the lens shows of a batch of rows.
+pub struct Seen {
+    images: Columns,
+    /// The hash of each row's class, whose lowest bit is 0.
+    pub classes: [u32; BATCH],
+    /// The product of the cosines that it was due, and room for what it has lost by them.
+    factors: [[f64; 1]; BATCH],
+    lost: [f64; BATCH],
+}
+
+impl Seen {
+    pub const EMPTY: Self =
+        Self { images: Columns::EMPTY, classes: [0; BATCH], factors: [[0.0]; BATCH], lost: [0.0; BATCH] };
+
+    /// For each row, the next stage's gates that act on it and can pair it.
+    #[inline(always)]
+    pub fn masks(&self) -> &[u64; BATCH] {
+        &self.images.0[MASK]
+    }
 }
 
 /// A term just before the next stage.
@@ -44,18 +68,20 @@ pub struct Numbers {
 
 impl Numbers {
     #[inline(always)]
-    pub fn of(row: &[u8], has_first_orders: bool) -> Self {
-        let first_order = if has_first_orders { row::first_order(row) } else { FirstOrder::default() };
-        Self { value: row::value(row), first_order }
+    pub fn of(batch: &Batch<'_>, entry: usize) -> Self {
+        Self { value: batch.values[entry], first_order: batch.first_orders.get(entry).copied().unwrap_or_default() }
     }
 
+    /// Sets those parts of a row's head that its form has, but for the tag.
     #[inline(always)]
-    pub fn scaled(mut self, factor: f64, threshold: Threshold, has_first_orders: bool) -> Self {
-        self.value = threshold.rounded(self.value * factor);
-        if has_first_orders {
-            self.first_order = threshold.rounded_first_order(self.first_order.times(factor));
+    pub fn write(self, bytes: &mut [u8], place: usize, form: Form, visit: u64) {
+        row::set_value(bytes, place, self.value);
+        if form.has(Form::VISIT) {
+            row::set_visit(bytes, place, visit);
         }
-        self
+        if form.has(Form::FIRST_ORDER) {
+            row::set_first_order(bytes, place, form, self.first_order);
+        }
     }
 
     #[inline(always)]
@@ -75,6 +101,7 @@ impl Lens {
         Ok(Self {
             words,
             maps: KeyMaps::new(budget, words)?,
+            mapper: Mapper::new(budget, words),
             classes: Classes::new(budget)?,
             cosines: Cosines::new(budget)?,
             leak_shares: LeakShares::new(budget),
@@ -82,6 +109,7 @@ impl Lens {
             threshold: Threshold::new(None),
             pairing: 0,
             sines: Sines::default(),
+            own_sines: Vec::new(),
             tested_bytes: vec![0; words.div_ceil(8)],
         })
     }
@@ -95,6 +123,7 @@ impl Lens {
         stage: usize,
         threshold: Threshold,
     ) -> Result<()> {
+        self.mapper.forget();
         next.window.tests.set_in(&mut self.maps, MASK)?;
         let gates = reach.length(&next, &self.maps);
         if gates < next.window.len() {
@@ -110,6 +139,7 @@ impl Lens {
         self.tested_bytes.fill(0);
         [last, &next].iter().for_each(|stage| stage.window.tests.mark_bytes(&mut self.tested_bytes));
         self.pairing = (0..gates).fold(0, |pairing, gate| pairing | u64::from(next.can_pair(gate)) << gate);
+        self.own_sines = (0..gates).map(|gate| next.largest_sines(gate..gate + 1)).collect();
         (self.sines, self.threshold, self.next) = (next.largest_sines(0..gates), threshold, next);
         Ok(())
     }
@@ -124,64 +154,66 @@ impl Lens {
         Extent { gates: self.next.window.len(), linked: self.classes.largest_set }
     }
 
-    /// Looks at the rows that are listed.
-    pub fn look(&self, terms: &Terms, bin: &Bin, seen: &mut Seen) {
-        look(self, terms.key_at, bin, seen);
+    /// Before it looks at most of the rows.
+    pub fn prepare(&mut self, terms: &Terms) -> Result<()> {
+        self.mapper.prepare(&self.maps, terms)
     }
 
-    /// Sets planes to the same maps.
-    pub fn show(&self, planes: &mut Planes) -> Result<()> {
-        planes.move_to(&self.maps, self.classes.free(), self.pairing)
-    }
-
-    /// Like [`look`](Self::look), but by planes that were [shown](Self::show) the maps if that is quicker.
-    pub fn glance(&self, planes: Option<&mut Planes>, terms: &Terms, bin: &Bin, seen: &mut Seen) {
-        // About the instructions that one key's lookups take, by its bytes that are not 0.
-        let cost = 40 + 14 * (bin.row_bytes - terms.key_at - self.words);
-        match planes.filter(|planes| planes.cost() * seen.len.next_multiple_of(super::planes::ROWS) < cost * seen.len) {
-            Some(planes) => look_at_planes(self, planes, terms.key_at, bin, seen),
-            None => self.look(terms, bin, seen),
-        }
-    }
-
-    /// A term that was seen, and whether it is large enough to ask at one of the gates that act on it.
+    /// Finds the masks and classes of some rows, and the cosines that they are due.
     #[inline(always)]
-    pub fn weigh(&self, terms: &Terms, bin: &Bin, seen: &Seen, entry: usize) -> (Numbers, bool) {
-        let has_first_orders = terms.has_first_orders();
-        let row = bin.from(seen.rows[entry]);
-        let factor = if row::has(row, SETTLED) { 1.0 } else { seen.factors[entry] };
-        let numbers = Numbers::of(row, has_first_orders).scaled(factor, self.threshold, has_first_orders);
-        let asks = |sines| numbers.ask(sines, self.threshold.bar(), has_first_orders);
-        (
-            numbers,
-            asks(self.sines) && set_bits(seen.masks[entry]).any(|gate| asks(self.next.largest_sines(gate..gate + 1))),
-        )
+    pub fn look(&mut self, terms: &Terms, batch: &Batch<'_>, seen: &mut Seen) {
+        look(self, terms, batch, seen);
     }
-}
 
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn look(lens: &Lens, key_at: usize, bin: &Bin, seen: &mut Seen) {
-    let (images_of, cosines, free) =
-        (lens.maps.of_packed(), lens.cosines.lookup(), lens.classes.free().map(Unions::lookup));
-    let (bytes, row_bytes) = (&bin.bytes[..], bin.row_bytes);
-    for entry in 0..seen.len.min(BATCH) {
-        let images = images_of(&bytes[seen.rows[entry] as usize * row_bytes + key_at..]);
-        let mask = images[MASK] & lens.pairing;
-        let fixed = free.map_or(0, |free| images[COORDINATES] & !free(mask));
-        ([seen.factors[entry]], seen.masks[entry]) = (cosines(images[LAST_MASK]), mask);
-        if lens.threshold.counts_leaks {
-            seen.leak_shares[entry] = lens.leak_shares.of(images[LAST_MASK]);
+    /// What the rows that were seen lose by those cosines.
+    #[inline(always)]
+    pub fn losses(&self, batch: &Batch<'_>, seen: &mut Seen) -> Losses {
+        let (len, per_unit, mut losses) = (batch.values.len(), self.threshold.per_unit, Losses::default());
+        let lost = &mut seen.lost[..len];
+        if self.threshold.is_afresh {
+            for ((lost, &value), [factor]) in lost.iter_mut().zip(&*batch.values).zip(&seen.factors) {
+                *lost = loss(value, value * factor, per_unit);
+            }
+            losses.squares = sum_by_lanes(lost);
         }
-        let [cosets, lows, highs] = &mut seen.hashed;
-        (cosets[entry], lows[entry], highs[entry]) = (images[COSET] as u32, fixed as u32, (fixed >> 32) as u32);
+        if self.threshold.counts_leaks {
+            self.leak_shares.of_all(&seen.images.0[LAST_MASK][..len], lost);
+            lost.iter_mut().zip(&*batch.values).for_each(|(lost, value)| *lost *= value.abs() * per_unit);
+            losses.leaks = sum_by_lanes(lost);
+        }
+        losses
     }
-    lens.classes.hash(seen);
+
+    /// Applies them to the batch's numbers. The rows stay as they are.
+    #[inline(always)]
+    pub fn scale(&self, batch: &mut Batch<'_>, seen: &Seen) {
+        let threshold = self.threshold;
+        for (value, [factor]) in batch.values.iter_mut().zip(&seen.factors) {
+            *value = threshold.rounded(*value * factor);
+        }
+        for (first_order, &[factor]) in batch.first_orders.iter_mut().zip(&seen.factors) {
+            *first_order = threshold.rounded_first_order(first_order.times(factor));
+        }
+    }
+
+    /// Whether a term is large enough to ask at one of some gates.
+    #[inline(always)]
+    pub fn asks(&self, numbers: Numbers, mask: u64, has_first_orders: bool) -> bool {
+        let asks = |sines| numbers.ask(sines, self.threshold.bar(), has_first_orders);
+        asks(self.sines) && set_bits(mask).any(|gate| asks(self.own_sines[gate]))
+    }
 }
 
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn look_at_planes(lens: &Lens, planes: &mut Planes, key_at: usize, bin: &Bin, seen: &mut Seen) {
-    planes.look(bin, key_at, lens, seen);
-    lens.classes.hash(seen);
+vectorized! {
+    fn look<'a>(lens: &mut Lens, terms: &Terms, batch: &Batch<'a>, seen: &mut Seen) {
+        let len = batch.places.len();
+        lens.mapper.map(&lens.maps, terms, batch.places, &mut seen.images);
+        seen.images.0[MASK][..len].iter_mut().for_each(|mask| *mask &= lens.pairing);
+        let due = &mut seen.images.0[LAST_MASK][..len];
+        due.iter_mut().zip(batch.are_settled).for_each(|(due, &is_settled)| *due &= u64::from(is_settled).wrapping_sub(1));
+        lens.cosines.of_all(due, &mut seen.factors[..len]);
+        lens.classes.hash(&seen.images, &mut seen.classes[..len]);
+    }
 }
 
 #[cfg(test)]
@@ -190,8 +222,8 @@ mod tests {
 
     use hashferry_core::{first_hash, local};
 
+    use super::super::classes::COSET;
     use super::*;
-    use crate::limits::BATCH;
     use crate::window::Window;
     use crate::{Algebra, Angle, Circuit, CircuitWriter, Propagator};
 
@@ -221,13 +253,13 @@ mod tests {
     fn key_at_an_edge() -> Result<(u64, u32)> {
         let edges = (3..34).flat_map(|ranks| (1..ranks).map(move |rank| (first_hash(rank, ranks) as u32 - 1, ranks)));
         let (edges, mut lens) = (BTreeMap::from_iter(edges), Lens::new(&Budget::unlimited(), 1)?);
-        let (threshold, mut seen) = (Threshold::new(Some(0.01)), Seen { len: BATCH, ..Seen::EMPTY });
+        let (threshold, mut seen) = (Threshold::new(Some(0.01)), Seen::EMPTY);
         let next = Rotations::new(Window::load(&circuit(&[(2, 1.0)])?, 0..1)?, &Vec::new().into(), threshold);
         lens.move_to(&Rotations::default(), next, Reach::FULL, 1, threshold)?;
         let find = |first: u64| {
             let key = |entry: usize| (first + entry as u64) << 2 | 2;
-            (0..BATCH).for_each(|entry| seen.hashed[0][entry] = lens.maps.of_words(&[(0, key(entry))])[COSET] as u32);
-            lens.classes.hash(&mut seen);
+            (0..BATCH).for_each(|entry| seen.images.0[COSET][entry] = lens.maps.of_words(&[(0, key(entry))])[COSET]);
+            lens.classes.hash(&seen.images, &mut seen.classes);
             (0..BATCH).find_map(|entry| Some((key(entry), *edges.get(&seen.classes[entry])?)))
         };
         Ok((0..).step_by(BATCH).find_map(find).expect("keys have no end"))

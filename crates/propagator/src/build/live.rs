@@ -4,7 +4,6 @@ use hashferry_core::{Result, World};
 use zerocopy::FromZeros;
 
 use super::fingerprint::Width;
-use super::first_order::FirstOrder;
 use super::mail::Mail;
 use super::reach::Reach;
 use super::rotations::Rotations;
@@ -23,16 +22,26 @@ impl OwnTerms<'_> {
     /// Visits all of them, a batch at a time: the keys back to back, and their coefficients.
     pub fn each_batch(self, mut visit: impl FnMut(&[u64], &[f64]) -> Result<()>) -> Result<()> {
         let mut values = Vec::new();
-        let rows = self.0.iter().filter(|row| row::value(row) != 0.0);
-        self.0.each_batch(rows, (BATCH / self.0.words).max(1), |keys, rows| {
-            values.clear();
-            values.extend(rows.iter().map(|row| row::value(row)));
-            visit(keys, &values)
-        })
+        self.0.each_batch(
+            (BATCH / self.0.words).max(1),
+            |value| value != 0.0,
+            |keys, places| {
+                let bytes = &self.0.sheets.bytes[..];
+                values.clear();
+                values.extend(places.iter().map(|&place| row::value(bytes, place)));
+                visit(keys, &values)
+            },
+        )
     }
 
-    pub(crate) fn coefficients(&self) -> impl Iterator<Item = f64> {
-        self.0.iter().map(row::value)
+    /// Those whose coefficients are larger in size.
+    pub(crate) fn count_over(self, least: f64) -> Result<usize> {
+        let mut count = 0;
+        self.0.each_group(|listed| {
+            count += listed.values.iter().filter(|value| value.abs() > least).count();
+            Ok(())
+        })?;
+        Ok(count)
     }
 }
 
@@ -65,18 +74,19 @@ impl Build {
         }
         let position =
             Position { owes_cosines: standing.cosines == Cosines::Due, pairs: standing.pairs, ..Position::START };
-        let mut build =
-            Self::new(world, position, Terms::new(budget, words, false), Mail::new(budget, Width::Narrow), record)?;
+        let mut build = Self::new(
+            world,
+            position,
+            Terms::new(budget, words, row::Form::BARE),
+            Mail::new(budget, Width::Narrow),
+            record,
+        )?;
         (build.has_heavy_term, build.losses.squares) = (standing.has_heavy_term, standing.lost_squares);
         Ok(build)
     }
 
     pub fn push_stored(&mut self, key: &[u64], value: f64, cosines: Cosines) -> Result<()> {
-        let place = self.terms.push(key, value, FirstOrder::default(), 0)?;
-        if cosines == Cosines::Due {
-            row::unsettle(self.terms.row_mut(place), value);
-        }
-        Ok(())
+        if cosines == Cosines::Due { self.terms.push_due(key, value) } else { self.terms.push(key, value, 0) }
     }
 
     /// Applies the last stage's cosines, which the next stage would have done.
@@ -86,9 +96,11 @@ impl Build {
         self.scratch.has_looked_ahead = false;
         let (lens, sweep) = (&mut self.scratch.lens, &mut self.scratch.exchange.sweep);
         lens.move_to(&last, Rotations::default(), Reach::FULL, 0, setting.threshold)?;
-        let rules = Rules { lens, fate: Fate::afresh(setting.threshold, 0.0), asking: None, are_most_acted: false };
-        sweep.start(&self.terms, lens)?;
-        sweep.finish_alone(&mut self.terms, &rules, algebra, &mut self.mail.unsent)?;
+        sweep.start(&mut self.terms, lens)?;
+        let mut rules =
+            Rules { lens, algebra, fate: Fate::afresh(setting.threshold, 0.0), asking: None, are_most_acted: false };
+        sweep.finish_alone(&mut self.terms, &mut rules, &mut self.mail.unsent)?;
+        self.terms.close_gaps();
         self.losses += std::mem::take(&mut sweep.losses);
         self.position.owes_cosines = false;
         Ok(OwnTerms(&self.terms))

@@ -9,6 +9,17 @@
 //!
 //! A stage that proves too long is undone, and tried again with fewer gates. Its terms stay where they have gone.
 
+/// Compiles a function for AVX-512, for AVX2 and for any processor, and chooses at run time.
+macro_rules! vectorized {
+    ($function:item) => {
+        #[multiversion::multiversion(targets(
+            "x86_64+avx512f+avx512bw+avx512dq+avx512vl+avx512vbmi+avx512vbmi2+gfni+bmi1+bmi2+popcnt",
+            "x86_64+avx2+bmi1+bmi2+popcnt",
+        ))]
+        $function
+    };
+}
+
 mod arrivals;
 mod asking;
 #[cfg_attr(not(target_arch = "x86_64"), path = "no_shuffles.rs")]
@@ -22,29 +33,39 @@ mod exchange;
 mod fingerprint;
 mod first_order;
 mod gates;
+#[cfg_attr(not(target_arch = "x86_64"), path = "no_gfni.rs")]
+mod gfni;
+mod index;
 mod leaks;
 mod lens;
+mod listed;
 mod live;
 mod losses;
 mod mail;
+mod mapper;
 mod notice;
 mod planes;
 mod reach;
 mod report;
 mod rotations;
 mod row;
+mod scan;
 mod seeds;
-mod seen;
+mod sheets;
 mod slopes;
 mod squares;
 mod survey;
 mod sweep;
 mod terms;
 mod threshold;
+mod undo;
 mod work;
 mod zeros;
 
 use hashferry_core::engine;
+use hashferry_core::engine::require;
+use hashferry_core::{Result, Save, World};
+use hashferry_packed::key::KeyMaps;
 use serde::{Deserialize, Serialize};
 
 use self::arrivals::Arrivals;
@@ -56,20 +77,18 @@ use self::lens::Lens;
 pub use self::live::{Cosines, OwnTerms, Standing};
 use self::losses::Losses;
 use self::mail::Mail;
+use self::mapper::Mapper;
 use self::notice::Packing;
 use self::reach::{Extent, Reach};
 use self::report::{Keeping, Sink};
 use self::rotations::Rotations;
-use self::row::VISIT_BITS;
+use self::row::{Form, VISIT_BITS};
 pub use self::slopes::{is_constant, largest_written};
 use self::survey::{Survey, Tally};
 use self::sweep::Fate;
 use self::terms::Terms;
 pub use self::threshold::Threshold;
-use hashferry_core::engine::require;
-use hashferry_core::{Result, Save, World};
-use hashferry_packed::key::KeyMaps;
-
+use self::undo::UndoLog;
 use self::work::{Bounds, Work};
 use super::Point;
 use super::limits::{self, AGING_STAGES, FILED_ONE_IN, STAGE_GATES, class_limit, fewer_if_wide};
@@ -144,6 +163,8 @@ struct Scratch {
     block_maps: KeyMaps,
     /// That of the fingerprints which those give.
     seed: Option<u64>,
+    block_mapper: Mapper,
+    undo_log: UndoLog,
     filter: Asking,
     exchange: Exchange,
     arrivals: Arrivals,
@@ -154,8 +175,7 @@ impl Build {
     fn new(world: &World, position: Position, terms: Terms, mail: Mail, record: Record) -> Result<Self> {
         let (budget, words) = (world.budget(), terms.words);
         let (lens, block_maps) = (Lens::new(budget, words)?, KeyMaps::new(budget, words)?);
-        let (exchange, arrivals, work) =
-            (Exchange::new(world, words)?, Arrivals::new(budget), Work::new(budget, words));
+        let (exchange, arrivals, work) = (Exchange::new(world)?, Arrivals::new(budget), Work::new(budget, words));
         Ok(Self {
             position,
             terms,
@@ -169,6 +189,8 @@ impl Build {
                 has_looked_ahead: false,
                 block_maps,
                 seed: None,
+                block_mapper: Mapper::new(budget, words),
+                undo_log: UndoLog::new(budget),
                 filter: Asking::new(budget),
                 exchange,
                 arrivals,
@@ -181,7 +203,8 @@ impl Build {
     pub fn start(world: &World, mut setting: Setting<'_>, algebra: &mut dyn Algebra) -> Result<Self> {
         let has_heavy_term = seeds::has_heavy_term(setting, algebra)?;
         setting.threshold.has_heavy_term = has_heavy_term;
-        let (mut terms, mut record) = (Terms::new(world.budget(), setting.circuit.words(), false), Record::new(world));
+        let form = if setting.is_recorded { Form::VISIT } else { Form::BARE };
+        let (mut terms, mut record) = (Terms::new(world.budget(), setting.circuit.words(), form), Record::new(world));
         seeds::sow(world, setting, &mut terms, &mut record)?;
         let (visits, links_start) = (record.seeds.len() as u64, record.bytes.len() as u64);
         let all_visits = setting.circuit.term_count() as u64;
@@ -271,6 +294,7 @@ impl Build {
         let seed = setting.circuit.digest();
         if self.scratch.seed.replace(seed) != Some(seed) {
             Fingerprint::set_maps(&mut self.scratch.block_maps, words, seed)?;
+            self.scratch.block_mapper.forget();
         }
         if !(std::mem::take(&mut self.scratch.has_looked_ahead) && self.scratch.lens.is_within(self.position.reach)) {
             let (last, next) = (self.owed(setting)?, setting.rotations_from(first)?);
@@ -278,13 +302,14 @@ impl Build {
         }
         let extent = self.scratch.lens.extent();
         if self.scratch.lens.next.has_small_gate() && !self.terms.has_first_orders() {
-            self.terms.add_first_orders()?;
+            self.terms.add_first_orders();
         }
         let survey = match self.position.survey.take().filter(|survey| survey.serves(extent.gates)) {
             Some(survey) => survey,
             None => self.tally(world, setting, Tally::new())?.survey(words, &self.scratch.lens, world.size(), stages),
         };
-        self.scratch.filter.gather(world, &survey, &self.terms, &self.scratch.lens)?;
+        let Scratch { filter, lens, exchange, .. } = &mut self.scratch;
+        filter.gather(world, &survey, &self.terms, lens, &mut exchange.sweep.listed)?;
         // The classes of one gate are its pairs, so that always goes through.
         if survey.has_flood && extent.gates > 1 && !self.scratch.filter.calls_none() {
             self.position.reach.shorten(extent);
@@ -296,7 +321,7 @@ impl Build {
             pairs_per_term: limits::pairs_per_term(world.size()),
         };
         self.move_terms(world, setting, &survey, algebra)?;
-        let (start, ends) = (self.record.bytes.len() as u64, self.terms.ends());
+        let start = self.record.bytes.len() as u64;
         let (own, losses) = self.run_blocks(world, setting, bounds, algebra)?;
 
         // One reduction brings the verdict and surveys the next stage, so that is taken to be as long as it could be.
@@ -306,7 +331,7 @@ impl Build {
         let all = self.tally(world, setting, own)?;
         if all.largest_class > bounds.class_terms {
             self.position.reach.shorten(extent);
-            self.undo(start, &ends)?;
+            self.undo(start);
         } else {
             self.losses += losses;
             self.confirm(world, setting, extent, start, [&own, &all], bounds)?;
@@ -334,7 +359,11 @@ impl Build {
 
     /// Frees the memory that the last few stages have not used, and on many ranks that of this stage too.
     fn free_scratch(&mut self, world: &mut World, bounds: Bounds) {
+        self.terms.close_gaps();
+        self.scratch.undo_log.clear();
         if limits::is_lean(world.size()) {
+            self.terms.sheets.bytes.trim();
+            self.scratch.undo_log.discard();
             self.scratch.filter.discard();
             self.scratch.arrivals.discard();
             if self.scratch.work.is_swollen(bounds) {
@@ -345,7 +374,8 @@ impl Build {
             return;
         }
         engine::age_posts(world);
-        self.terms.age();
+        self.terms.sheets.bytes.age();
+        self.scratch.undo_log.age();
         self.mail.age();
         self.scratch.filter.age();
         self.scratch.exchange.age();
@@ -358,7 +388,8 @@ impl Build {
         (own.notices, own.answers) = (self.mail.unsent.len() as u64, self.mail.owed.len() as u64);
         let visits = self.record.visits() + own.visits * u64::from(setting.is_recorded);
         (own.filed, own.largest_visit) = (self.mail.zeros.len() as u64, Ids::of(world).own(visits));
-        own.sample(&self.terms, &self.scratch.lens, self.keeping(setting) == Keeping::Rows);
+        let (keeping, Scratch { lens, exchange, .. }) = (self.keeping(setting), &mut self.scratch);
+        own.sample(&self.terms, lens, &mut exchange.sweep.listed, keeping == Keeping::Rows)?;
         let all = own.add_up(world)?;
         let is_numbered = all.largest_visit >> VISIT_BITS == 0 && all.largest_visit / u64::from(world.size()) < 1 << 32;
         require!(is_numbered, "a build has at most 2^{VISIT_BITS} visits, and 2^32 on one process");
@@ -383,19 +414,19 @@ impl Build {
         algebra: &mut dyn Algebra,
     ) -> Result<()> {
         self.position.files_zeros |= setting.is_recorded && FILED_ONE_IN * survey.zeros > survey.rows;
-        let (keeping, Scratch { lens, block_maps, filter, exchange, arrivals, .. }) =
+        let (keeping, Scratch { lens, block_maps, block_mapper, filter, exchange, arrivals, .. }) =
             (self.keeping(setting), &mut self.scratch);
         let (asking, is_alone) = (filter.if_gathered(), !survey.has_mail && filter.calls_none());
         let fate = match keeping {
             Keeping::Values => Fate::afresh(setting.threshold, setting.fades_under),
-            Keeping::Files if !is_alone => Fate::Filed(block_maps),
+            Keeping::Files if !is_alone => Fate::Filed(block_maps, block_mapper),
             _ => Fate::Stays,
         };
-        let rules = sweep::Rules { lens, fate, asking, are_most_acted: 2 * survey.acted > survey.rows };
-        exchange.sweep.start(&self.terms, lens)?;
-        arrivals.start(&self.terms, survey.acted / u64::from(world.size()), asking.is_some())?;
+        exchange.sweep.start(&mut self.terms, lens)?;
+        let mut rules = sweep::Rules { lens, algebra, fate, asking, are_most_acted: 2 * survey.acted > survey.rows };
+        arrivals.start(survey.acted / u64::from(world.size()), asking.is_some())?;
         if is_alone {
-            exchange.sweep.finish_alone(&mut self.terms, &rules, algebra, &mut self.mail.unsent)?;
+            exchange.sweep.finish_alone(&mut self.terms, &mut rules, &mut self.mail.unsent)?;
         } else {
             let packing = Packing::new(world.size(), self.position.largest_visit, self.mail.unsent.width);
             let mut cargo = Cargo {
@@ -407,7 +438,7 @@ impl Build {
                 dealing: survey.dealing.as_ref(),
             };
             let pass_bytes = limits::pass_bytes(survey.terms / u64::from(world.size()));
-            exchange.run(world, &mut cargo, Some((&rules, algebra)), pass_bytes)?;
+            exchange.run(world, &mut cargo, Some(&mut rules), pass_bytes)?;
         }
         self.losses += std::mem::take(&mut exchange.sweep.losses);
         self.position.owes_cosines = false;
@@ -422,27 +453,32 @@ impl Build {
         bounds: Bounds,
         algebra: &mut dyn Algebra,
     ) -> Result<(Tally, Losses)> {
-        let (keeping, Scratch { lens, block_maps, arrivals, work, .. }) = (self.keeping(setting), &mut self.scratch);
+        let (keeping, Scratch { lens, block_maps, block_mapper, undo_log, exchange, arrivals, work, .. }) =
+            (self.keeping(setting), &mut self.scratch);
         let (mut own, mut losses) = (Tally::new(), Losses::default());
         if !arrivals.is_empty() {
             let gates = Gates::new(lens, block_maps, &self.terms, algebra)?;
+            block_mapper.forget();
+            block_mapper.prepare(gates.maps, &self.terms)?;
             let (terms, record, notices) = (&mut self.terms, &mut self.record, &mut self.mail.unsent);
-            let mut sink = Sink { terms, record, notices, ids: Ids::of(world), keeping, visits: 0, pairs: 0, losses };
+            let mut sink =
+                Sink { terms, undo_log, record, notices, ids: Ids::of(world), keeping, visits: 0, pairs: 0, losses };
             // A stage of one gate cannot be shortened, so it has no limit.
             let bounds = if gates.sines.len() == 1 { Bounds { class_terms: u64::MAX / 2, ..bounds } } else { bounds };
-            own.largest_class = work.run(arrivals, &gates, algebra, bounds, &mut sink)?;
+            own.largest_class =
+                work.run((arrivals, &mut exchange.sweep.listed, block_mapper), &gates, algebra, bounds, &mut sink)?;
             (own.visits, own.pairs, losses) = (sink.visits, sink.pairs, sink.losses);
         }
         Ok((own, losses))
     }
 
-    /// Takes back all that a stage's blocks have done, given where the record and the bins ended before them.
-    fn undo(&mut self, start: u64, ends: &[usize]) -> Result<()> {
-        self.terms.truncate(ends);
+    /// Takes back all that a stage's blocks have done, given where the record ended before them.
+    fn undo(&mut self, start: u64) {
+        self.terms.drop_made();
         self.mail.unsent.clear();
         self.record.bytes.truncate(start as usize);
         self.record.links.give_up_stage();
-        self.scratch.arrivals.take_all(&mut self.terms)
+        self.scratch.undo_log.undo(&mut self.terms);
     }
 
     fn confirm(
@@ -486,6 +522,7 @@ impl Build {
     ) -> Result<(Record, [u64; 2])> {
         let Self { position, mut terms, mut mail, mut record, scratch, .. } = self;
         let Scratch { mut exchange, mut arrivals, .. } = { scratch };
+        arrivals.start(0, false)?;
         if let Some(survey) = position.survey.filter(|survey| survey.has_mail) {
             let packing = Packing::new(world.size(), position.largest_visit, mail.unsent.width);
             let mut cargo = Cargo {
@@ -507,13 +544,15 @@ impl Build {
         mail.zeros.filings().filter(|filing| filing.has_worth()).try_for_each(|filing| matters(filing.visit()))?;
         drop(mail);
         let mut worths = vec![0.0; fewer_if_wide(algebra.block_terms().min(terms.len()), words)];
-        terms.each_batch(terms.iter(), worths.len(), |keys, rows| {
-            algebra.worth(keys, &mut worths[..rows.len()])?;
-            rows.iter()
-                .zip(&worths)
-                .filter(|(_, worth)| **worth != 0.0)
-                .try_for_each(|(row, _)| matters(row::visit(row)))
-        })?;
+        terms.each_batch(
+            worths.len(),
+            |_| true,
+            |keys, places| {
+                algebra.worth(keys, &mut worths[..places.len()])?;
+                let mut of_worth = places.iter().zip(&worths).filter(|(_, worth)| **worth != 0.0);
+                of_worth.try_for_each(|(&place, _)| matters(row::visit(&terms.sheets.bytes, place)))
+            },
+        )?;
         world.all_reduce(&mut count, |a, b| a + b)?;
         Ok((record, [count[0], position.pairs]))
     }

@@ -10,7 +10,7 @@ impl Shuffles {
         None
     }
 
-    pub fn unpack(self, _: &[u8], _: usize, _: &[u32], _: &mut [[u64; ROWS]]) {
+    pub fn unpack(self, _: &[u8], _: &[usize], _: &mut [[u64; ROWS]]) {
         match self {}
     }
 
@@ -18,7 +18,11 @@ impl Shuffles {
         match self {}
     }
 
-    pub fn join<const IS_UNION: bool>(self, _: &[Step], _: &[Nibbles]) -> Plane {
+    pub fn join(self, _: &[Plane; 8], _: &mut [u64; ROWS]) {
+        match self {}
+    }
+
+    pub fn sum(self, _: &[Step], _: &[Nibbles]) -> Plane {
         match self {}
     }
 }

@@ -4,9 +4,7 @@ use std::hint::select_unpredictable;
 
 use hashferry_core::{Budget, Buffer, Result};
 use hashferry_packed::forest::Forest;
-use multiversion::multiversion;
 
-use super::arrivals::Arrival;
 use super::block::{Block, NONE};
 use super::fingerprint::tail_of_key;
 use super::gates::Gates;
@@ -14,8 +12,9 @@ use super::lens::Numbers;
 use super::losses::Losses;
 use super::mail::Unsent;
 use super::notice::{Filing, Notice};
-use super::row::{self, SETTLED};
-use super::terms::Terms;
+use super::row::{self, Form};
+use super::terms::{NewTerm, Terms};
+use super::undo::UndoLog;
 use crate::Algebra;
 use crate::record::{Ids, Record};
 
@@ -33,6 +32,7 @@ pub enum Keeping {
 /// Where a stage's blocks go.
 pub struct Sink<'a> {
     pub terms: &'a mut Terms,
+    pub undo_log: &'a mut UndoLog,
     pub record: &'a mut Record,
     pub notices: &'a mut Unsent,
     pub ids: Ids,
@@ -46,8 +46,8 @@ pub struct Sink<'a> {
 pub struct Reporter {
     /// For each of a block's visits.
     earlier: Buffer<u64>,
-    /// Some of a block's terms.
-    listed: Buffer<u32>,
+    /// Some of a block's active terms, each with its number among the arrivals if it has one.
+    listed: Buffer<[u32; 2]>,
     worths: Buffer<f64>,
     forest: Forest,
 }
@@ -60,12 +60,12 @@ impl Reporter {
 
     pub fn report(
         &mut self,
-        (block, arrivals): (&mut Block, &[Arrival]),
+        block: &mut Block,
         gates: &Gates<'_>,
         algebra: &mut dyn Algebra,
         sink: &mut Sink<'_>,
     ) -> Result<()> {
-        if block.pairs.is_empty() { Ok(()) } else { report(self, block, arrivals, gates, algebra, sink) }
+        if block.pair_count == 0 { Ok(()) } else { report(self, block, gates, algebra, sink) }
     }
 
     pub fn age(&mut self) {
@@ -74,98 +74,136 @@ impl Reporter {
         self.worths.age();
     }
 
-    /// Lists some of a block's terms.
     #[inline(always)]
-    fn list(&mut self, terms: std::ops::Range<usize>, is_wanted: impl Fn(usize) -> bool) -> Result<()> {
-        self.listed.set_len(terms.len())?;
-        let (listed, mut count) = (&mut self.listed[..], 0);
-        for term in terms {
-            listed[count] = term as u32;
-            count += usize::from(is_wanted(term));
+    fn list(&mut self, all: impl ExactSizeIterator<Item = [u32; 2]>, is_wanted: impl Fn(u32) -> bool) -> Result<()> {
+        let (start, mut count) = (self.listed.len(), 0);
+        let listed = self.listed.extend_by(all.len())?;
+        for one in all {
+            listed[count] = one;
+            count += usize::from(is_wanted(one[0]));
         }
-        self.listed.truncate(count);
+        self.listed.truncate(start + count);
         Ok(())
     }
 }
 
-/// Gives each term that was paired the cosines that it is still due.
+/// Gives a block's active terms their numbers, and the ids of their visits.
 #[inline(always)]
-fn settle(block: &mut Block, gates: &Gates<'_>) {
-    let (cells, cosines) = (&mut block.cells[..], gates.cosines.lookup());
-    for term in block.visits.iter().map(|&term| term as usize) {
-        let [factor] = cosines(cells[term].mask);
-        cells[term].value = gates.threshold.rounded(cells[term].value * factor);
-        if gates.has_first_orders {
-            block.first_orders[term] = gates.threshold.rounded_first_order(block.first_orders[term].times(factor));
+fn results<'a>(
+    block: &'a Block,
+    sink: &Sink<'_>,
+) -> (impl Fn(u32) -> Numbers + use<'a>, impl Fn(u32) -> u64 + use<'a>) {
+    let (values, first_orders) = (&block.values[..], &block.first_orders[..]);
+    let (visits, first, ids) = (&block.visits[..values.len()], sink.record.visits() + sink.visits, sink.ids);
+    (
+        #[inline(always)]
+        |term| Numbers {
+            value: values[term as usize],
+            first_order: first_orders.get(term as usize).copied().unwrap_or_default(),
+        },
+        #[inline(always)]
+        move |term| ids.own(first + u64::from(visits[term as usize])),
+    )
+}
+
+vectorized! {
+    /// Writes the active terms that arrived back to their rows, and notes the visits that those had.
+    fn settle<'a>(reporter: &mut Reporter, block: &Block, sink: &mut Sink<'a>) -> Result<()> {
+        let ((numbers, id), arrivals, sleepers) = (results(block, sink), &block.arrivals[..], block.woken.len() as u32);
+        reporter.listed.clear();
+        reporter.list(block.woken.iter().zip(0..sleepers).map(|(&term, sleeper)| [term, sleeper]), |term| term != NONE)?;
+        reporter.list((sleepers..arrivals.len() as u32).map(|arrival| [arrival - sleepers, arrival]), |_| true)?;
+        let rows = || reporter.listed.iter().map(|&[term, arrival]| (term, arrivals[arrival as usize].place()));
+        sink.undo_log.note(sink.terms, rows().map(|(_, place)| place))?;
+        let (form, bytes) = (sink.terms.form(), &mut sink.terms.sheets.bytes[..]);
+        if form == Form::BARE {
+            rows().for_each(|(term, place)| row::set_value(bytes, place, numbers(term).value));
+            return Ok(());
         }
+        // The last one takes the writes for the terms that no pair has named.
+        reporter.earlier.clear();
+        reporter.earlier.resize(block.visited.len() + 1, 0)?;
+        let (earlier, visits) = (&mut reporter.earlier[..], &block.visits[..block.values.len()]);
+        for (term, place) in rows() {
+            let (visit, latest) = (visits[term as usize], row::visit(bytes, place));
+            earlier[(visit as usize).min(earlier.len() - 1)] = latest;
+            numbers(term).write(bytes, place, form, select_unpredictable(visit == NONE, latest, id(term)));
+        }
+        reporter.earlier.truncate(block.visited.len());
+        Ok(())
     }
 }
 
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn report<'a, 'b>(
-    reporter: &mut Reporter,
-    block: &mut Block,
-    arrivals: &[Arrival],
-    gates: &Gates<'a>,
-    algebra: &mut dyn Algebra,
-    sink: &mut Sink<'b>,
-) -> Result<()> {
-    settle(block, gates);
-    let (cells, keys, first_orders, words) = (&block.cells[..], &block.keys[..], &block.first_orders[..], block.words);
-    let (first, has_first_orders) = (sink.record.visits() + sink.visits, gates.has_first_orders);
-    let ids = sink.ids;
-    let id = |term: usize| u64::from(sink.keeping != Keeping::Values) * ids.own(first + u64::from(cells[term].visit));
-    let numbers = |term: usize| Numbers {
-        value: cells[term].value,
-        first_order: first_orders.get(term).copied().unwrap_or_default(),
-    };
+vectorized! {
+    /// Gives rows to the terms that were made.
+    fn add_made<'a>(reporter: &mut Reporter, block: &Block, sink: &mut Sink<'a>) -> Result<()> {
+        let ((numbers, id), keys, words) = (results(block, sink), &block.keys[..], block.words);
+        let (keeps_zeros, has_first_orders) = (sink.keeping == Keeping::Rows, sink.terms.has_first_orders());
+        reporter.listed.clear();
+        reporter.list(block.made.iter().map(|&term| [term, NONE]), |term| keeps_zeros | !numbers(term).is_zero(has_first_orders))?;
+        sink.terms.extend(reporter.listed.iter().map(#[inline(always)] |&[term, _]| {
+            NewTerm { key: &keys[term as usize * words..][..words], numbers: numbers(term), visit: id(term) }
+        }))
+    }
+}
 
-    reporter.earlier.clear();
-    reporter.earlier.resize(block.visits.len(), 0)?;
-    reporter.list(0..arrivals.len(), |term| cells[term].visit != NONE)?;
-    let earlier = &mut reporter.earlier[..];
-    for term in reporter.listed.iter().map(|&term| term as usize) {
-        let row = sink.terms.row_mut(arrivals[term].place());
-        earlier[cells[term].visit as usize] = row::visit(row);
-        row::set(row, cells[term].value, id(term) | SETTLED);
-        if has_first_orders {
-            row::set_first_order(row, first_orders[term]);
+vectorized! {
+    /// Asks about each of them, and files those that are 0.
+    fn give_notice<'a, 'b>(
+        worths: &mut Buffer<f64>,
+        block: &Block,
+        gates: &Gates<'a>,
+        algebra: &mut dyn Algebra,
+        sink: &mut Sink<'b>,
+    ) -> Result<()> {
+        let ((numbers, id), keys, words) = (results(block, sink), &block.keys[..], block.words);
+        let (made, print) = (&block.made[..], block.index.prints(block.woken.len()));
+        let (first, is_zero) = (block.arrivals.len() - block.woken.len(), |term| numbers(term).is_zero(gates.has_first_orders));
+        worths.set_len(block.values.len() - first)?;
+        if made.iter().any(|&term| is_zero(term)) {
+            algebra.worth(&keys[first * words..], worths)?;
         }
+        let ((notices, tails), worths) = (sink.notices.extend_by(made.len())?, &worths[..]);
+        // The index has no room for a tail.
+        for (tail, &term) in tails.iter_mut().zip(made) {
+            *tail = tail_of_key(gates.maps, &keys[term as usize * words..][..words]);
+        }
+        for (notice, &term) in notices.iter_mut().zip(made) {
+            let filing = Filing::new(id(term), worths[term as usize - first] != 0.0);
+            *notice = Notice::new(print(term as usize), true, Filing(select_unpredictable(is_zero(term), filing.0, 0)));
+        }
+        Ok(())
     }
+}
 
-    let made = arrivals.len()..cells.len();
-    reporter.list(made.clone(), |term| (sink.keeping == Keeping::Rows) | !numbers(term).is_zero(has_first_orders))?;
-    for term in reporter.listed.iter().map(|&term| term as usize) {
-        sink.terms.push(&keys[term * words..][..words], cells[term].value, numbers(term).first_order, id(term))?;
-    }
-    if sink.keeping == Keeping::Files {
-        reporter.worths.set_len(made.len())?;
-        if reporter.listed.len() < made.len() {
-            algebra.worth(&keys[made.start * words..], &mut reporter.worths)?;
+vectorized! {
+    fn report<'a, 'b>(
+        reporter: &mut Reporter,
+        block: &mut Block,
+        gates: &Gates<'a>,
+        algebra: &mut dyn Algebra,
+        sink: &mut Sink<'b>,
+    ) -> Result<()> {
+        let threshold = gates.threshold;
+        block.values.iter_mut().for_each(|value| *value = threshold.rounded(*value));
+        block.first_orders.iter_mut().for_each(|first_order| *first_order = threshold.rounded_first_order(*first_order));
+        settle(reporter, block, sink)?;
+        add_made(reporter, block, sink)?;
+        sink.losses += block.losses;
+        sink.pairs += block.pair_count as u64;
+        if sink.keeping == Keeping::Values {
+            sink.record.largest_block = sink.record.largest_block.max(block.terms());
+            sink.visits += block.values.len() as u64;
+            return Ok(());
         }
-        let (notices, tails) = sink.notices.extend_by(made.len())?;
-        // A cell has no room for its tail.
-        for (tail, key) in tails.iter_mut().zip(keys[made.start * words..].chunks_exact(words)) {
-            *tail = tail_of_key(gates.maps, key);
+        if sink.keeping == Keeping::Files {
+            give_notice(&mut reporter.worths, block, gates, algebra, sink)?;
         }
-        for ((notice, term), &worth) in notices.iter_mut().zip(made.clone()).zip(reporter.worths.iter()) {
-            let filing =
-                select_unpredictable(numbers(term).is_zero(has_first_orders), Filing::new(id(term), worth != 0.0).0, 0);
-            *notice = Notice::new(cells[term].print(), true, Filing(filing));
-        }
-    }
-
-    let visits = &block.visits[..];
-    if sink.keeping == Keeping::Values || gates.threshold.counts_leaks {
-        sink.losses += block.losses.total(cells, visits, gates);
-    }
-    if sink.keeping == Keeping::Values {
-        sink.record.largest_block = sink.record.largest_block.max(visits.len() + block.pairs.len());
-    } else {
+        let (visits, keys, words) = (&block.visited[..], &block.keys[..], block.words);
         let key_of = |visit: usize| &keys[visits[visit] as usize * words..][..words];
         sink.record.push_block(visits.len(), &block.pairs, &mut reporter.forest, key_of)?;
-        sink.record.links.push_block(&reporter.earlier, if sink.keeping == Keeping::Files { made.len() } else { 0 })?;
+        sink.record.links.push_block(&reporter.earlier, if sink.keeping == Keeping::Files { block.made.len() } else { 0 })?;
+        sink.visits += visits.len() as u64;
+        Ok(())
     }
-    (sink.visits, sink.pairs) = (sink.visits + visits.len() as u64, sink.pairs + block.pairs.len() as u64);
-    Ok(())
 }

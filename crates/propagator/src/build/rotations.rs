@@ -20,6 +20,18 @@ impl Sines {
         (self.raised * value.abs() > least) | self.all_ask
     }
 
+    /// The same rule as a sine and a bar: a value asks if its size times the first exceeds the second.
+    #[inline(always)]
+    pub fn for_values(self, least: f64) -> (f64, f64) {
+        (self.raised, if self.all_ask { -1.0 } else { least })
+    }
+
+    /// A term asks if this exceeds that bar.
+    #[inline(always)]
+    pub fn most_handed(self, value: f64, first_order: FirstOrder) -> f64 {
+        (self.raised * value.abs()).max(self.plain * first_order.size())
+    }
+
     #[inline(always)]
     pub fn let_first_order_ask(self, first_order: FirstOrder, least: f64) -> bool {
         self.plain * first_order.size() > least

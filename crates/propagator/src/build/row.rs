@@ -1,105 +1,121 @@
-//! A term as it is kept and sent: its value, its latest visit, its first order if the build has any, and its packed key.
+//! A term as it is kept and sent. Its *place* is where its key starts.
+//!
+//! | bytes | part | which rows have it |
+//! | --: | --- | --- |
+//! | 3 | a tag: the low bits of its class's hash, and a flag | those that are on their way, or have just arrived |
+//! | 16 | its first order | in a build that has any: all but those that have stayed, with one of 0 |
+//! | 5 | its latest visit | those of a recorded build |
+//! | 8 | its value | all |
+//! | | its packed key | all |
 
-use hashferry_packed::bits::low_bits;
-use wide::u8x16;
-use zerocopy::IntoBytes;
+use hashferry_packed::bits::SLACK;
+use hashferry_packed::unaligned::{read, write};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::first_order::FirstOrder;
 
-/// The value, and five bytes of the visit and the flag below.
-pub const HEAD_BYTES: usize = 13;
+pub const TAG_BYTES: usize = 3;
+pub const VISIT_BYTES: usize = 5;
+pub const VALUE_BYTES: usize = 8;
 pub const VISIT_BITS: u32 = 38;
 
-/// The value is that after the last stage. Any other row is still due that stage's cosines.
-pub const SETTLED: u64 = 1 << 39;
+/// The flag of a tag: a block has given the row its value after the stage.
+pub const SETTLED_TAG: u8 = 1;
 
-#[inline(always)]
-fn head(row: &[u8]) -> &[u8; HEAD_BYTES] {
-    row.first_chunk().expect("a row has a head")
-}
+/// The parts that all rows of a sheet have.
+#[derive(Clone, Copy, PartialEq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Form(u16);
 
-#[inline(always)]
-fn head_mut(row: &mut [u8]) -> &mut [u8; HEAD_BYTES] {
-    row.first_chunk_mut().expect("a row has a head")
-}
+impl Form {
+    pub const BARE: Self = Self(0);
+    pub const TAG: Self = Self(1);
+    pub const FIRST_ORDER: Self = Self(2);
+    pub const VISIT: Self = Self(4);
+    /// It takes no bytes. The values are those after the last stage, where others are still due that stage's cosines.
+    pub const SETTLED: Self = Self(8);
+    /// Nor does this. No value is large enough to ask, at any sine that a sweep has met.
+    pub const QUIET: Self = Self(16);
+    pub const ALL: Self = Self(31);
 
-#[inline(always)]
-pub fn value(row: &[u8]) -> f64 {
-    f64::from_le_bytes(*head(row).first_chunk().expect("eight of thirteen"))
-}
-
-#[inline(always)]
-pub fn visit(row: &[u8]) -> u64 {
-    u64::from_le_bytes(*head(row).last_chunk().expect("eight of thirteen")) >> 24 & low_bits(VISIT_BITS)
-}
-
-#[inline(always)]
-pub fn has(row: &[u8], flags: u64) -> bool {
-    head(row)[HEAD_BYTES - 1] & (flags >> 32) as u8 != 0
-}
-
-#[inline(always)]
-pub fn set(row: &mut [u8], value: f64, visit_and_flags: u64) {
-    let head = head_mut(row);
-    head[5..].copy_from_slice(&(visit_and_flags << 24).to_le_bytes());
-    head[..8].copy_from_slice(&value.to_le_bytes());
-}
-
-/// Gives a row its value before the next stage, whose cosines it is then due.
-#[inline(always)]
-pub fn unsettle(row: &mut [u8], value: f64) {
-    let head = head_mut(row);
-    head[..8].copy_from_slice(&value.to_le_bytes());
-    head[HEAD_BYTES - 1] &= !(SETTLED >> 32) as u8;
-}
-
-#[inline(always)]
-pub fn first_order(row: &[u8]) -> FirstOrder {
-    FirstOrder::read(&row[HEAD_BYTES..])
-}
-
-#[inline(always)]
-pub fn set_first_order(row: &mut [u8], first_order: FirstOrder) {
-    row[HEAD_BYTES..][..FirstOrder::BYTES].copy_from_slice(first_order.as_bytes());
-}
-
-/// Swaps two rows, which may be the same.
-#[inline(always)]
-pub fn swap(bytes: &mut [u8], starts: [usize; 2], length: usize) {
     #[inline(always)]
-    fn by_ends(bytes: &mut [u8], [a, b]: [usize; 2], length: usize) {
-        let get = |at: usize| u8x16::from(*bytes[at..].first_chunk::<16>().expect("it is as long"));
-        let (a_first, a_last, b_first, b_last) = (get(a), get(a + length - 16), get(b), get(b + length - 16));
-        let mut set = |at: usize, end: u8x16| *bytes[at..].first_chunk_mut().expect("it is as long") = end.to_array();
-        set(a, b_first);
-        set(a + length - 16, b_last);
-        set(b, a_first);
-        set(b + length - 16, a_last);
+    pub fn with(self, part: Self) -> Self {
+        Self(self.0 | part.0)
     }
-    match length {
-        _ if starts[0] == starts[1] => {}
-        16..=32 => by_ends(bytes, starts, length),
-        _ => {
-            let [a, b] = bytes.get_disjoint_mut(starts.map(|start| start..start + length)).expect("they are rows");
-            a.swap_with_slice(b);
-        }
+
+    #[inline(always)]
+    pub fn without(self, part: Self) -> Self {
+        Self(self.0 & !part.0)
+    }
+
+    #[inline(always)]
+    pub fn has(self, part: Self) -> bool {
+        self.0 & part.0 != 0
+    }
+
+    /// What comes before the key.
+    #[inline(always)]
+    pub fn head_bytes(self) -> usize {
+        let of = |part, bytes| usize::from(self.has(part)) * bytes;
+        of(Self::TAG, TAG_BYTES) + of(Self::FIRST_ORDER, FirstOrder::BYTES) + of(Self::VISIT, VISIT_BYTES) + VALUE_BYTES
     }
 }
 
-/// Copies a row, or a part of one. Most are so short that two moves which overlap are quicker than a call.
+#[inline(always)]
+pub fn value(bytes: &[u8], place: usize) -> f64 {
+    f64::from_le_bytes(read(bytes, place.wrapping_sub(VALUE_BYTES)))
+}
+
+#[inline(always)]
+pub fn set_value(bytes: &mut [u8], place: usize, value: f64) {
+    write(bytes, place.wrapping_sub(VALUE_BYTES), value.to_le_bytes());
+}
+
+#[inline(always)]
+pub fn visit(bytes: &[u8], place: usize) -> u64 {
+    u64::from_le_bytes(read(bytes, place.wrapping_sub(VALUE_BYTES + VISIT_BYTES))) << 24 >> 24
+}
+
+#[inline(always)]
+pub fn set_visit(bytes: &mut [u8], place: usize, visit: u64) {
+    write::<VISIT_BYTES>(bytes, place.wrapping_sub(VALUE_BYTES + VISIT_BYTES), read(&visit.to_le_bytes(), 0));
+}
+
+#[inline(always)]
+pub fn first_order(bytes: &[u8], place: usize, form: Form) -> FirstOrder {
+    FirstOrder::read(&bytes[place - form.without(Form::TAG).head_bytes()..])
+}
+
+#[inline(always)]
+pub fn set_first_order(bytes: &mut [u8], place: usize, form: Form, first_order: FirstOrder) {
+    bytes[place - form.without(Form::TAG).head_bytes()..][..FirstOrder::BYTES].copy_from_slice(first_order.as_bytes());
+}
+
+/// Copies so many bytes and up to [`SLACK`] more. Most rows then take one move.
+#[inline(always)]
+pub fn copy_within(bytes: &mut [u8], from: usize, to: usize, length: usize) {
+    write::<SLACK>(bytes, to, read(bytes, from));
+    let mut done = SLACK;
+    while done < length {
+        write::<SLACK>(bytes, to + done, read(bytes, from + done));
+        done += SLACK;
+    }
+}
+
+/// Copies a row and no more. Moves that overlap are quicker than a call, and spare a branch on its exact length.
 #[inline(always)]
 pub fn copy(from: &[u8], to: &mut [u8]) {
     #[inline(always)]
-    fn by_ends<const N: usize>(from: &[u8], to: &mut [u8]) {
+    fn by_fours<const N: usize>(from: &[u8], to: &mut [u8]) {
         let last = from.len() - N;
-        to[..N].copy_from_slice(&from[..N]);
-        to[last..].copy_from_slice(&from[last..]);
+        for start in [0, N.min(last), (2 * N).min(last), last] {
+            write::<N>(to, start, read(from, start));
+        }
     }
     assert_eq!(from.len(), to.len());
     match from.len() {
-        16..=32 => by_ends::<16>(from, to),
-        8..16 => by_ends::<8>(from, to),
-        33..=64 => by_ends::<32>(from, to),
+        8..=32 => by_fours::<8>(from, to),
+        33..=128 => by_fours::<32>(from, to),
         _ => to.copy_from_slice(from),
     }
 }

@@ -5,7 +5,6 @@ use hashferry_packed::forest::Forest;
 use hashferry_packed::key;
 
 use super::Setting;
-use super::first_order::FirstOrder;
 use super::terms::Terms;
 use crate::Algebra;
 use crate::limits::{BATCH, fewer_if_wide};
@@ -36,7 +35,7 @@ pub fn sow(world: &World, setting: Setting<'_>, terms: &mut Terms, record: &mut 
             let seed: f64 = alike.iter().map(|&[_, coefficient]| f64::from_bits(coefficient)).sum();
             let value = setting.threshold.seed(seed);
             if !setting.threshold.leaves_out(seed) {
-                terms.push(key, value, FirstOrder::default(), ids.own(record.seeds.len() as u64))?;
+                terms.push(key, value, ids.own(record.seeds.len() as u64))?;
             }
             record.seeds.push(seed)?;
         }

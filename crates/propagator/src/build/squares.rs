@@ -1,14 +1,14 @@
 //! What a recorded build has kept of the observable, and what it has left out.
 
 use hashferry_core::Result;
+use hashferry_packed::key;
 
+use super::lens::Seen;
 use super::reach::Reach;
 use super::rotations::Rotations;
-use super::row::{self, SETTLED};
-use super::seen::Seen;
 use super::{Build, Setting};
 use crate::CompensatedSum;
-use crate::limits::{BATCH, NEGLIGIBLE_IN_BUILD};
+use crate::limits::NEGLIGIBLE_IN_BUILD;
 
 impl Build {
     /// This rank's sum of `(coefficient / norm)²`, without the constant. It adds the last stage's leaks, changes no row,
@@ -17,22 +17,22 @@ impl Build {
         let setting = self.complete(setting);
         let (last, terms, lens) = (self.owed(setting)?, &self.terms, &mut self.scratch.lens);
         lens.move_to(&last, Rotations::default(), Reach::FULL, 0, setting.threshold)?;
+        lens.prepare(terms)?;
         let (norm, mut seen, mut sum) = (setting.threshold.seed(norm), Seen::EMPTY, CompensatedSum::default());
-        // The first bin is for the key with no bits.
-        for bin in terms.bins.iter().skip(1) {
-            for start in (0..bin.rows).step_by(BATCH) {
-                seen.list(bin, (start..bin.rows).take(BATCH), 0, |_| true);
-                lens.look(terms, bin, &mut seen);
-                for entry in 0..seen.len {
-                    let (row, share) =
-                        (bin.from(seen.rows[entry]), lens.weigh(terms, bin, &seen, entry).0.value / norm);
-                    sum.add(share * share);
-                    if self.counts_leaks && !row::has(row, SETTLED) {
-                        self.losses.leaks += row::value(row).abs() * seen.leak_shares[entry];
+        terms.each_group(|listed| {
+            for rows in listed.batches(0) {
+                let mut batch = listed.batch(rows);
+                lens.look(terms, &batch, &mut seen);
+                self.losses += lens.losses(&batch, &mut seen);
+                lens.scale(&mut batch, &seen);
+                for (&place, value) in batch.places.iter().zip(batch.values) {
+                    if key::length(&terms.sheets.bytes[place..], terms.words) > terms.words {
+                        sum.add((*value / norm).powi(2));
                     }
                 }
             }
-        }
+            Ok(())
+        })?;
         Ok(sum.total())
     }
 

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::dealing::{Dealing, PARTS, part};
-use super::lens::Lens;
-use super::seen::Seen;
+use super::lens::{Lens, Numbers, Seen};
+use super::listed::{Front, Listed};
 use super::terms::Terms;
 use crate::limits::{BATCH, FLOOD_CLASSES, class_limit};
 
@@ -68,26 +68,38 @@ impl Tally {
     }
 
     /// Terms that are 0 travel only while they have rows.
-    pub fn sample(&mut self, terms: &Terms, lens: &Lens, zeros_travel: bool) {
+    pub fn sample(&mut self, terms: &Terms, lens: &mut Lens, listed: &mut Listed, zeros_travel: bool) -> Result<()> {
         let (stride, mut seen) = ((terms.len() / SAMPLED_ROWS).clamp(1, MOST_STRIDE), Seen::EMPTY);
         (self.rows, self.unseen_rows) = (terms.len() as u64, u64::from(stride > 1));
-        let (weight, mut first) = (stride as u64, 0);
-        for bin in &terms.bins {
-            for start in (first..bin.rows).step_by(BATCH * stride) {
-                seen.list(bin, (start..bin.rows).step_by(stride).take(BATCH), 0, |_| true);
-                lens.look(terms, bin, &mut seen);
-                for entry in 0..seen.len {
-                    let (numbers, asks) = lens.weigh(terms, bin, &seen, entry);
-                    let is_zero = numbers.is_zero(terms.has_first_orders());
-                    let is_acted = (zeros_travel || !is_zero) && seen.masks[entry] != 0;
+        let (weight, has_first_orders, mut passed) = (stride as u64, terms.has_first_orders(), 0usize);
+        // Rows have no order, so a sheet's share is taken from its front, where they are found at once.
+        let shares = terms.fronts().map(|Front { sheet, rows }| {
+            passed += rows;
+            Front { sheet, rows: passed.div_ceil(stride) - (passed - rows).div_ceil(stride) }
+        });
+        let (mut fronts, mut has_more) = (shares.filter(|front| front.rows > 0), true);
+        lens.prepare(terms)?;
+        while has_more {
+            listed.truncate(0);
+            while has_more && 4 * listed.len() < 3 * BATCH {
+                has_more = listed.add_group(terms, &mut fronts)?;
+            }
+            for rows in listed.batches(0) {
+                let mut batch = listed.batch(rows);
+                lens.look(terms, &batch, &mut seen);
+                lens.scale(&mut batch, &seen);
+                for entry in 0..batch.places.len() {
+                    let (numbers, mask) = (Numbers::of(&batch, entry), seen.masks()[entry]);
+                    let is_zero = numbers.is_zero(has_first_orders);
+                    let is_acted = (zeros_travel || !is_zero) && mask != 0;
                     self.zeros += weight * u64::from(is_zero);
                     self.acted += weight * u64::from(is_acted);
-                    self.askers += weight * u64::from(asks);
+                    self.askers += weight * u64::from(lens.asks(numbers, mask, has_first_orders));
                     self.acted_by_part[part(seen.classes[entry])] += weight as u32 * u32::from(is_acted);
                 }
             }
-            first = (first + bin.rows.next_multiple_of(stride) - bin.rows) % stride;
         }
+        Ok(())
     }
 
     /// All ranks must call it.

@@ -1,264 +1,300 @@
-//! The terms that a rank holds with their keys. They have no index, and stay wherever their last class was.
-//!
-//! Rows are sorted into *bins* by their length. So a sweep's loops are all as long as the one before, and a row that
-//! leaves just trades places with its bin's last.
+//! The terms that a rank holds with their keys. They have no index and no order, and stay wherever their last class was.
 
-use hashferry_core::engine::require;
-use hashferry_core::{Budget, Buffer, Result, Save, World};
+use std::ops::Range;
+
+use hashferry_core::{Budget, Buffer, Result, Save, World, prefetch};
 use hashferry_packed::key;
+use hashferry_packed::unaligned::{read, write};
 
 use super::first_order::FirstOrder;
-use super::row::{self, HEAD_BYTES, SETTLED};
+use super::gfni::Gfni;
+use super::lens::Numbers;
+use super::listed::{Batch, Front, Listed, Picked};
+use super::row::{self, Form, TAG_BYTES, VALUE_BYTES, VISIT_BYTES};
+use super::sheets::{Pile, Sheets};
+use crate::limits::BATCH;
 
-/// Keys with up to so many bytes that are not 0 have a bin for each count. Longer ones are filled up by an eighth at most.
-const EXACT_BINS: usize = 64;
-
-/// Rows are renamed in pieces of this size, after each of which their room is freed.
-const RENAMED_BYTES: usize = 64 << 10;
-
-/// A bin's number, and that of a row there.
-#[derive(Clone, Copy)]
-pub struct Place {
-    pub bin: u8,
-    pub row: u32,
-}
-
-/// The bin for keys with so many bytes that are not 0.
-#[inline(always)]
-fn bin_for(bytes: usize) -> usize {
-    if bytes <= EXACT_BINS {
-        return bytes;
-    }
-    let step = (bytes - 1).ilog2() as usize - 3;
-    EXACT_BINS + 8 * (step - 3) + ((bytes - 1) >> step) - 7
-}
-
-/// The most such bytes that a bin's keys have.
-#[inline(always)]
-fn most_bytes_in(bin: usize) -> usize {
-    bin.checked_sub(EXACT_BINS + 1).map_or(bin, |past| (9 + past % 8) << (3 + past / 8))
-}
-
-pub struct Bin {
-    pub bytes: Buffer<u8>,
-    pub row_bytes: usize,
-    /// Those that are about to leave lie past these, until the bin is trimmed.
-    pub rows: usize,
-}
-
-impl Bin {
-    /// The bytes from a row on.
-    #[inline(always)]
-    pub fn from(&self, row: u32) -> &[u8] {
-        &self.bytes[row as usize * self.row_bytes..]
-    }
-
-    #[inline(always)]
-    pub fn row_mut(&mut self, row: u32) -> &mut [u8] {
-        &mut self.bytes[row as usize * self.row_bytes..][..self.row_bytes]
-    }
-
-    /// Adds a row at the end, with `spare` more bytes that the caller must [trim](Self::trim).
-    #[inline(always)]
-    fn append(&mut self, spare: usize) -> Result<&mut [u8]> {
-        require!(self.rows < u32::MAX as usize, "a process holds under 2^32 terms of one length; use more processes");
-        let bytes = self.bytes.extend_by(self.row_bytes + spare)?;
-        self.rows += 1;
-        Ok(bytes)
-    }
-
-    #[inline(always)]
-    pub fn trim(&mut self) {
-        self.bytes.truncate(self.rows * self.row_bytes);
-    }
-}
+/// While a sweep copies rows, it fetches those that lie so far ahead.
+const AHEAD_BYTES: usize = 16 << 10;
 
 pub struct Terms {
     pub words: usize,
-    /// Where a row's key starts.
-    pub key_at: usize,
-    pub bins: Vec<Bin>,
+    pub sheets: Sheets,
+    /// The numbers that a term has.
+    form: Form,
+    /// The terms that have been added since the gaps were last closed.
+    made: Pile,
+    /// Likewise those that are still due the last stage's cosines.
+    due: Pile,
+    /// The largest that a sweep has met.
+    pub largest_sine: f64,
+    pub gfni: Option<Gfni>,
     budget: Budget,
 }
 
+/// A term that is to be added.
+pub struct NewTerm<'a> {
+    pub key: &'a [u64],
+    pub numbers: Numbers,
+    pub visit: u64,
+}
+
 impl Terms {
-    pub fn new(budget: &Budget, words: usize, has_first_orders: bool) -> Self {
-        let key_at = HEAD_BYTES + usize::from(has_first_orders) * FirstOrder::BYTES;
-        Self { words, key_at, bins: Vec::new(), budget: budget.clone() }
+    pub fn new(budget: &Budget, words: usize, form: Form) -> Self {
+        let sheets = Sheets::new(budget, Form::ALL.head_bytes() + key::most_bytes(words));
+        Self {
+            words,
+            sheets,
+            form,
+            made: Pile::EMPTY,
+            due: Pile::EMPTY,
+            largest_sine: 0.0,
+            gfni: Gfni::detect(),
+            budget: budget.clone(),
+        }
     }
 
     pub fn restore(world: &mut World, words: usize) -> Result<Self> {
-        let (has_first_orders, bins): (bool, Vec<u8>) = world.restore_value("bins of terms")?.unwrap_or_default();
-        let mut terms = Self::new(world.budget(), words, has_first_orders);
-        for number in bins {
-            let bin = terms.bin(number.into());
-            bin.bytes = world.restore(&format!("terms of bin {number}"))?;
-            bin.rows = bin.bytes.len() / bin.row_bytes;
-        }
-        Ok(terms)
+        let form = world.restore::<Form>("form of terms")?.first().copied().unwrap_or(Form::BARE);
+        let mut terms = Self::new(world.budget(), words, form);
+        terms.largest_sine = world.restore_value("largest sine")?.unwrap_or_default();
+        terms.sheets.restore(world).map(|()| terms)
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        let used = || self.bins.iter().zip(0u8..).filter(|(bin, _)| bin.rows > 0);
-        save.value("bins of terms", &(self.has_first_orders(), Vec::from_iter(used().map(|(_, number)| number))));
-        for (bin, number) in used() {
-            save.rewrite(&format!("terms of bin {number}"), &bin.bytes);
-        }
+        save.value("largest sine", &self.largest_sine);
+        self.sheets.save(save.rewrite("form of terms", std::slice::from_ref(&self.form)));
+    }
+
+    #[inline(always)]
+    pub fn form(&self) -> Form {
+        self.form
     }
 
     #[inline(always)]
     pub fn has_first_orders(&self) -> bool {
-        self.key_at > HEAD_BYTES
+        self.form.has(Form::FIRST_ORDER)
+    }
+
+    /// Gives every term a first order of 0.
+    pub fn add_first_orders(&mut self) {
+        (self.form, self.made) = (self.form.with(Form::FIRST_ORDER), Pile::EMPTY);
     }
 
     pub fn len(&self) -> usize {
-        self.bins.iter().map(|bin| bin.rows).sum()
-    }
-
-    /// The bytes from a row on.
-    #[inline(always)]
-    pub fn from(&self, place: Place) -> &[u8] {
-        self.bins[usize::from(place.bin)].from(place.row)
+        self.sheets.rows()
     }
 
     #[inline(always)]
-    pub fn row_mut(&mut self, place: Place) -> &mut [u8] {
-        self.bins[usize::from(place.bin)].row_mut(place.row)
+    pub fn whole(&self, sheet: usize) -> Front {
+        Front { sheet, rows: self.sheets.labels[sheet].rows.into() }
+    }
+
+    /// All sheets that have rows.
+    pub fn fronts(&self) -> impl Iterator<Item = Front> {
+        (0..self.sheets.labels.len()).map(|sheet| self.whole(sheet)).filter(|front| front.rows > 0)
+    }
+
+    /// Adds a term, with its value after the last stage.
+    pub fn push(&mut self, key: &[u64], value: f64, visit: u64) -> Result<()> {
+        self.extend([NewTerm { key, numbers: Numbers { value, first_order: FirstOrder::default() }, visit }])
     }
 
     #[inline(always)]
-    fn bin(&mut self, number: usize) -> &mut Bin {
-        if number >= self.bins.len() {
-            self.add_bins(number);
+    pub fn extend<'a>(&mut self, terms: impl IntoIterator<Item = NewTerm<'a>>) -> Result<()> {
+        self.made = self.extend_pile(self.made, self.form.with(Form::SETTLED), terms)?;
+        Ok(())
+    }
+
+    /// Adds a term that has no visit, with its value before the last stage.
+    pub fn push_due(&mut self, key: &[u64], value: f64) -> Result<()> {
+        let numbers = Numbers { value, first_order: FirstOrder::default() };
+        self.due = self.extend_pile(self.due, self.form, [NewTerm { key, numbers, visit: 0 }])?;
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn extend_pile<'a>(
+        &mut self,
+        mut pile: Pile,
+        form: Form,
+        terms: impl IntoIterator<Item = NewTerm<'a>>,
+    ) -> Result<Pile> {
+        let (gfni, mut bytes, head_bytes) = (self.gfni, &mut self.sheets.bytes[..], form.head_bytes());
+        for NewTerm { key, numbers, visit } in terms {
+            if !pile.has_room(head_bytes + key::most_bytes(key.len()))
+                && !pile.has_room(head_bytes + key::packed_length(key))
+            {
+                pile = self.sheets.add_sheet(pile, form)?;
+                bytes = &mut self.sheets.bytes[..];
+            }
+            let place = pile.next() + head_bytes;
+            numbers.write(bytes, place, form, visit);
+            let packed = &mut bytes[place..];
+            pile.add(head_bytes + if let Some(gfni) = gfni { gfni.pack(key, packed) } else { key::pack(key, packed) });
         }
-        &mut self.bins[number]
+        self.sheets.label_top(pile);
+        Ok(pile)
     }
 
-    #[cold]
-    fn add_bins(&mut self, last: usize) {
-        for number in self.bins.len()..=last {
-            let row_bytes = self.key_at + self.words + most_bytes_in(number);
-            self.bins.push(Bin { bytes: Buffer::new(&self.budget), row_bytes, rows: 0 });
-        }
-    }
-
-    /// Adds a term at the end of its bin, with its value after the last stage.
+    /// Sets the keys of some rows, back to back.
     #[inline(always)]
-    pub fn push(&mut self, key: &[u64], value: f64, first_order: FirstOrder, visit: u64) -> Result<Place> {
-        let (key_at, has_first_orders) = (self.key_at, self.has_first_orders());
-        let number = bin_for(key::packed_length(key) - key.len());
-        let bin = self.bin(number);
-        let (row_bytes, row) = (bin.row_bytes, bin.append(key::most_bytes(key.len()))?);
-        row::set(row, value, visit | SETTLED);
-        if has_first_orders {
-            row::set_first_order(row, first_order);
-        }
-        let end = key_at + key::pack(key, &mut row[key_at..]);
-        if end < row_bytes {
-            row[end..row_bytes].fill(0);
-        }
-        bin.trim();
-        Ok(Place { bin: number as u8, row: bin.rows as u32 - 1 })
-    }
-
-    /// The length of the row at the front of some bytes.
-    #[inline(always)]
-    pub fn row_bytes(&self, bytes: &[u8]) -> Option<usize> {
-        let bin = bin_for(key::length(bytes.get(self.key_at..)?, self.words) - self.words);
-        Some(self.key_at + self.words + most_bytes_in(bin))
-    }
-
-    /// Adds the row at the front of some bytes, and takes it off them.
-    #[inline(always)]
-    pub fn take_in(&mut self, bytes: &mut &[u8]) -> Result<Place> {
-        let number = bin_for(key::length(&bytes[self.key_at..], self.words) - self.words);
-        let bin = self.bin(number);
-        row::copy(bytes.split_off(..bin.row_bytes).expect("the row is whole"), bin.append(0)?);
-        Ok(Place { bin: number as u8, row: bin.rows as u32 - 1 })
-    }
-
-    /// How many rows each bin has.
-    pub fn ends(&self) -> Vec<usize> {
-        self.bins.iter().map(|bin| bin.rows).collect()
-    }
-
-    /// Drops the terms that were added since the bins had these [`ends`](Self::ends).
-    pub fn truncate(&mut self, ends: &[usize]) {
-        for (number, bin) in self.bins.iter_mut().enumerate() {
-            bin.rows = ends.get(number).copied().unwrap_or(0);
-            bin.trim();
+    pub fn unpack(&self, places: impl Iterator<Item = usize>, keys: &mut [u64]) {
+        let bytes = &self.sheets.bytes[..];
+        for (key, place) in keys.chunks_exact_mut(self.words).zip(places) {
+            match self.gfni {
+                Some(gfni) => gfni.unpack(&bytes[place..], key),
+                None => _ = key::unpack(&bytes[place..], key),
+            }
         }
     }
 
-    /// Frees the room of the rows that have left.
-    pub fn free_spare(&mut self) {
-        self.bins.iter_mut().for_each(|bin| bin.bytes.trim());
-    }
-
-    pub fn age(&mut self) {
-        self.bins.iter_mut().for_each(|bin| bin.bytes.age());
-    }
-
-    /// Gives every row a first order of 0.
-    pub fn add_first_orders(&mut self) -> Result<()> {
-        self.key_at += FirstOrder::BYTES;
-        for bin in &mut self.bins {
-            let (old, new) = (bin.row_bytes, bin.row_bytes + FirstOrder::BYTES);
-            bin.row_bytes = new;
-            bin.bytes.set_len(bin.rows * new)?;
-            let bytes = &mut bin.bytes[..];
-            for row in (0..bin.rows).rev() {
-                bytes.copy_within(row * old + HEAD_BYTES..(row + 1) * old, row * new + self.key_at);
-                bytes.copy_within(row * old..row * old + HEAD_BYTES, row * new);
-                row::set_first_order(&mut bytes[row * new..], FirstOrder::default());
+    /// Copies some rows to a pile, with the numbers that the batch has for them, and with tags if their form has any.
+    #[inline(always)]
+    pub fn copy(
+        &mut self,
+        batch: &Batch<'_>,
+        picked: &Picked,
+        classes: &[u32; BATCH],
+        pile: &mut Pile,
+        form: Form,
+    ) -> Result<()> {
+        let (mut entries, head_bytes, mut starts) = (picked.entries(), form.head_bytes(), [0; BATCH]);
+        let copied_bytes = self.form.without(Form::FIRST_ORDER).head_bytes();
+        while let Some(&first) = entries.first() {
+            if !pile.has_room(head_bytes + batch.lengths[usize::from(first)] as usize) {
+                *pile = self.sheets.add_sheet(*pile, form)?;
+            }
+            let (bytes, start) = (&mut self.sheets.bytes[..], pile.next());
+            let (count, used) =
+                fill(bytes, batch, entries, start..start + pile.room(), [head_bytes, copied_bytes], &mut starts);
+            pile.add_all(count, used);
+            let copied = entries.split_off(..count).expect("it has copied no more");
+            let rows = || copied.iter().zip(&starts).map(|(&entry, &own)| (usize::from(entry), start + own as usize));
+            if form.has(Form::TAG) {
+                rows().for_each(|(entry, start)| {
+                    write::<TAG_BYTES>(bytes, start, read(&classes[entry].to_le_bytes(), 0))
+                });
+            }
+            if form.has(Form::FIRST_ORDER) {
+                rows().for_each(|(entry, start)| {
+                    row::set_first_order(bytes, start + head_bytes, form, batch.first_orders[entry])
+                });
             }
         }
         Ok(())
+    }
+
+    /// Drops the terms that have been added since the gaps were last closed.
+    pub fn drop_made(&mut self) {
+        self.sheets.free_pile(std::mem::replace(&mut self.made, Pile::EMPTY));
+    }
+
+    /// See [`Sheets::close_gaps`].
+    pub fn close_gaps(&mut self) {
+        (self.made, self.due) = (Pile::EMPTY, Pile::EMPTY);
+        self.sheets.close_gaps();
     }
 
     /// `rename` sets a key's image, and says whether the value changes its sign. The rows must be settled, with no first orders.
     pub fn rename(&mut self, rename: &dyn Fn(&[u64], &mut [u64]) -> bool) -> Result<()> {
-        let [mut key, mut image] = [(); 2].map(|()| vec![0; self.words]);
-        for mut bin in std::mem::take(&mut self.bins) {
-            while bin.rows > 0 {
-                let first = bin.rows.saturating_sub(RENAMED_BYTES.div_ceil(bin.row_bytes));
-                for row in (first..bin.rows).map(|row| bin.from(row as u32)) {
-                    key::unpack(&row[self.key_at..], &mut key);
-                    let value = if rename(&key, &mut image) { -row::value(row) } else { row::value(row) };
-                    self.push(&image, value, FirstOrder::default(), 0)?;
-                }
-                bin.rows = first;
-                bin.trim();
-                bin.bytes.trim();
+        let ([mut key, mut image], mut listed) = ([(); 2].map(|()| vec![0; self.words]), Listed::new(&self.budget));
+        self.close_gaps();
+        for sheet in 0..self.sheets.labels.len() {
+            listed.truncate(0);
+            listed.add_group(self, &mut std::iter::once(self.whole(sheet)))?;
+            for (&place, &value) in listed.places.iter().zip(listed.values.iter()) {
+                key::unpack(&self.sheets.bytes[place..], &mut key);
+                let value = if rename(&key, &mut image) { -value } else { value };
+                self.push(&image, value, 0)?;
             }
+            self.sheets.free(sheet);
+        }
+        self.close_gaps();
+        Ok(())
+    }
+
+    /// Visits all rows, a few sheets at a time.
+    pub fn each_group(&self, mut visit: impl FnMut(&mut Listed) -> Result<()>) -> Result<()> {
+        let (mut listed, mut fronts) = (Listed::new(&self.budget), self.fronts());
+        while listed.add_group(self, &mut fronts)? {
+            visit(&mut listed)?;
+            listed.truncate(0);
         }
         Ok(())
     }
 
-    /// The bytes from each row on.
-    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
-        self.bins.iter().flat_map(|bin| (0..bin.rows as u32).map(|row| bin.from(row)))
-    }
-
-    /// Visits some terms, at most `batch` at a time: their keys back to back, and their rows.
-    pub fn each_batch<'a>(
+    /// Visits the terms whose values are wanted, at most `batch` at a time: their keys back to back, and their places.
+    pub fn each_batch(
         &self,
-        mut all: impl Iterator<Item = &'a [u8]>,
         batch: usize,
-        mut visit: impl FnMut(&[u64], &[&[u8]]) -> Result<()>,
+        is_wanted: impl Fn(f64) -> bool,
+        mut visit: impl FnMut(&[u64], &[usize]) -> Result<()>,
     ) -> Result<()> {
-        let (mut keys, mut rows) = (Buffer::zeroed(&self.budget, batch.min(self.len()) * self.words)?, Vec::new());
-        loop {
-            rows.clear();
-            for (key, row) in keys.chunks_exact_mut(self.words).zip(&mut all) {
-                key::unpack(&row[self.key_at..], key);
-                rows.push(row);
+        let (mut keys, mut places) = (Buffer::new(&self.budget), Vec::new());
+        let mut flush = |places: &[usize]| {
+            keys.set_len(places.len() * self.words)?;
+            unpack_all(self, places, &mut keys);
+            visit(&keys, places)
+        };
+        self.each_group(|listed| {
+            let rows = listed.places.iter().zip(listed.values.iter());
+            places.extend(rows.filter(|(_, value)| is_wanted(**value)).map(|(&place, _)| place));
+            places.chunks_exact(batch).try_for_each(&mut flush)?;
+            places.drain(..places.len() / batch * batch);
+            Ok(())
+        })?;
+        places.chunks(batch).try_for_each(flush)
+    }
+}
+
+/// Copies rows into some room until it is full, and lists where they start there. Of each head, only the last bytes are
+/// copied. Returns the number of rows, and what they take.
+#[multiversion::multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn fill<'a>(
+    bytes: &mut [u8],
+    batch: &Batch<'a>,
+    entries: &[u8],
+    room: Range<usize>,
+    head: [usize; 2],
+    starts: &mut [u32; BATCH],
+) -> (usize, usize) {
+    let (places, lengths, values) =
+        (batch.places, &batch.lengths[..batch.places.len()], &batch.values[..batch.places.len()]);
+    let mut fill = std::convert::identity(
+        #[inline(always)]
+        |head_bytes: usize, copied_bytes: usize| {
+            let mut next = room.start;
+            for (count, (&entry, start)) in entries.iter().zip(&mut *starts).enumerate() {
+                let (from, length, to) =
+                    (places[usize::from(entry)], lengths[usize::from(entry)] as usize, next + head_bytes);
+                if to + length > room.end {
+                    return (count, next - room.start);
+                }
+                prefetch(bytes, from + AHEAD_BYTES);
+                row::copy_within(bytes, from.wrapping_sub(copied_bytes), to - copied_bytes, copied_bytes + length);
+                row::set_value(bytes, to, values[usize::from(entry)]);
+                if head_bytes > copied_bytes {
+                    *start = (next - room.start) as u32;
+                }
+                next = to + length;
             }
-            if rows.is_empty() {
-                return Ok(());
-            }
-            visit(&keys[..rows.len() * self.words], &rows)?;
-        }
+            (entries.len(), next - room.start)
+        },
+    );
+    // With constant sizes the loop keeps all that it needs in registers.
+    const VISITED: usize = VALUE_BYTES + VISIT_BYTES;
+    match head {
+        [VALUE_BYTES, _] => fill(VALUE_BYTES, VALUE_BYTES),
+        [VISITED, VISITED] => fill(VISITED, VISITED),
+        [head_bytes, VISITED] => fill(head_bytes, VISITED),
+        [head_bytes, _] => fill(head_bytes, VALUE_BYTES),
+    }
+}
+
+vectorized! {
+    fn unpack_all(terms: &Terms, places: &[usize], keys: &mut [u64]) {
+        terms.unpack(places.iter().copied(), keys);
     }
 }
 
@@ -270,66 +306,84 @@ mod tests {
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
 
+    use super::super::undo::UndoLog;
     use super::*;
 
-    #[test]
-    fn each_length_has_the_first_bin_that_holds_it() {
-        for bytes in (1..5000).chain([1 << 20, (1 << 20) + 1, 1 << 29]) {
-            let bin = bin_for(bytes);
-            assert!(most_bytes_in(bin - 1) < bytes && bytes <= most_bytes_in(bin) && bin < 256, "{bytes}");
-            assert!(8 * most_bytes_in(bin) <= 9 * bytes);
-        }
-    }
-
-    fn contents(terms: &Terms) -> BTreeMap<u64, Vec<u64>> {
+    /// By visit: the key, the value and the size of the first order.
+    fn contents(terms: &Terms) -> BTreeMap<u64, (Vec<u64>, f64, f64)> {
         let mut found = BTreeMap::new();
-        let mut note = |key: &[u64], row: &[u8]| {
-            assert_eq!(row::value(row), row::visit(row) as f64);
-            assert!(found.insert(row::visit(row), key.to_vec()).is_none());
-        };
-        let visit = |keys: &[u64], rows: &[&[u8]]| {
-            keys.chunks(terms.words).zip(rows).for_each(|(key, row)| note(key, row));
+        let visit = |listed: &mut Listed| {
+            let batch = listed.batch(0..listed.len());
+            for (entry, &place) in batch.places.iter().enumerate() {
+                let (mut key, Numbers { value, first_order }) = (vec![0; terms.words], Numbers::of(&batch, entry));
+                terms.unpack([place].into_iter(), &mut key);
+                assert_eq!(key::packed_length(&key), batch.lengths[entry] as usize);
+                assert!(
+                    found.insert(row::visit(&terms.sheets.bytes, place), (key, value, first_order.size())).is_none()
+                );
+            }
             Ok(())
         };
-        terms.each_batch(terms.iter(), 7, visit).unwrap();
+        terms.each_group(visit).unwrap();
+        assert_eq!(found.len(), terms.len());
         found
     }
 
+    /// Copies the rows that are wanted to a pile with tags, and frees all others.
+    fn move_all(terms: &mut Terms, is_wanted: impl Fn(f64) -> bool) {
+        let (mut listed, mut pile) = (Listed::new(&terms.budget), Pile::EMPTY);
+        terms.close_gaps();
+        for sheet in 0..terms.sheets.labels.len() {
+            listed.truncate(0);
+            listed.add_group(terms, &mut [terms.whole(sheet)].into_iter()).unwrap();
+            let batch = listed.batch(0..listed.len());
+            let picked = Picked::new(batch.values.iter().map(|&value| is_wanted(value)));
+            terms.copy(&batch, &picked, &[0; BATCH], &mut pile, terms.form.with(Form::TAG)).unwrap();
+            terms.sheets.free(sheet);
+        }
+        terms.sheets.label_top(pile);
+    }
+
     proptest! {
-        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 128, ..Default::default() })]
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 64, ..Default::default() })]
 
         #[test]
-        fn terms_survive_moves_and_first_orders(
-            words in prop_oneof![1..4usize, Just(12)],
-            drawn in vec((any::<u64>(), 0..64u32, 0..3u8), 0..200),
+        fn terms_survive_moves_in_little_room_and_a_stage_that_is_undone(
+            words in prop_oneof![1..10usize, Just(40)],
+            (has_first_orders, uses_vectors) in any::<(bool, bool)>(),
+            drawn in vec((any::<u64>(), 0..64u32), 0..3000),
         ) {
             let budget = Budget::unlimited();
-            let (mut terms, mut expected) = (Terms::new(&budget, words, false), BTreeMap::new());
-            for (&(bits, shift, _), visit) in drawn.iter().zip(1..) {
-                expected.insert(visit, vec![bits >> shift; words]);
-                terms.push(&expected[&visit], visit as f64, FirstOrder::default(), visit).unwrap();
+            let (mut terms, mut expected) = (Terms::new(&budget, words, Form::VISIT), BTreeMap::new());
+            terms.gfni = terms.gfni.filter(|_| uses_vectors);
+            for (&(bits, shift), visit) in drawn.iter().zip(1..) {
+                let key = Vec::from_iter((0..words as u32).map(|word| (bits >> shift).rotate_left(8 * word)));
+                terms.push(&key, visit as f64, visit).unwrap();
+                expected.insert(visit, (key, visit as f64, 0.0));
             }
-            let mut sent = Vec::new();
-            for bin in &mut terms.bins {
-                for number in (0..bin.rows as u32).rev() {
-                    let visit = row::visit(bin.from(number));
-                    match drawn[visit as usize - 1].2 {
-                        0 => continue,
-                        1 => sent.extend_from_slice(bin.row_mut(number)),
-                        _ => drop(expected.remove(&visit)),
-                    }
-                    bin.rows -= 1;
-                    row::swap(&mut bin.bytes, [number as usize, bin.rows].map(|row| row * bin.row_bytes), bin.row_bytes);
-                }
-                bin.trim();
+            let sheets = terms.sheets.labels.len();
+            move_all(&mut terms, |value| value % 4.0 != 0.0);
+            expected.retain(|visit, _| visit % 4 != 0);
+            prop_assert!(terms.sheets.labels.len() <= sheets + 2);
+            if has_first_orders {
+                terms.add_first_orders();
+                move_all(&mut terms, |_| true);
             }
-            let mut rest = &sent[..];
-            while !rest.is_empty() {
-                terms.take_in(&mut rest).unwrap();
+            prop_assert_eq!(&contents(&terms), &expected);
+
+            let (mut log, mut places) = (UndoLog::new(&budget), Vec::new());
+            terms.each_batch(9, |value| value % 3.0 == 0.0, |_, own| { places.extend(own); Ok(()) }).unwrap();
+            places.sort_by_key(|place: &usize| place % 5);
+            places.chunks(100).for_each(|places| log.note(&mut terms, places.iter().copied()).unwrap());
+            let other = Numbers { value: -1.0, first_order: FirstOrder::read(&[0x3F; 16]) };
+            for &place in &places {
+                other.write(&mut terms.sheets.bytes, place, terms.form, 0);
+                terms.push(&vec![7; words], 1.0, 0).unwrap();
             }
-            prop_assert_eq!((terms.len(), &contents(&terms)), (expected.len(), &expected));
-            terms.add_first_orders().unwrap();
-            prop_assert!(terms.iter().all(|row| row::first_order(row) == FirstOrder::default()));
+            terms.drop_made();
+            log.undo(&mut terms);
+            terms.close_gaps();
+            prop_assert!(terms.sheets.labels.iter().all(|label| label.rows > 0));
             prop_assert_eq!(contents(&terms), expected);
         }
     }

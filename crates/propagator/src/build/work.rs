@@ -5,9 +5,11 @@ use std::ops::Range;
 use hashferry_core::{Budget, Buffer, Result};
 
 use super::arrivals::{Arrival, Arrivals};
-use super::block::{Block, Cell};
+use super::block::{Block, Room};
 use super::classes::bucket;
 use super::gates::Gates;
+use super::listed::Listed;
+use super::mapper::Mapper;
 use super::reach::HALVINGS;
 use super::report::{Reporter, Sink};
 use crate::Algebra;
@@ -39,34 +41,40 @@ impl Work {
     /// Returns the terms of the largest class, or 0 if that is small. It gives up once one has too many.
     pub fn run(
         &mut self,
-        arrivals: &mut Arrivals,
+        (arrivals, listed, mapper): (&mut Arrivals, &mut Listed, &mut Mapper),
         gates: &Gates<'_>,
         algebra: &mut dyn Algebra,
         bounds: Bounds,
         sink: &mut Sink<'_>,
     ) -> Result<u64> {
-        let most = (bounds.class_terms as usize).max(2 * bounds.block_terms);
-        let most_pairs = most.saturating_mul(bounds.pairs_per_term);
+        let most_terms = (bounds.class_terms as usize).max(2 * bounds.block_terms);
+        let most_pairs = most_terms.saturating_mul(bounds.pairs_per_term);
         // The terms that blocks have taken and those that they grew to, from a first guess of four for one.
         let (mut taken, mut grown) = (1, 4);
         let (mut parts, mut largest) = (Vec::new(), 0);
         while largest <= bounds.class_terms {
             let Some(places) = parts.pop() else {
-                match arrivals.take_some(sink.terms, (bounds.block_terms * taken / grown).max(1), &mut parts)? {
+                match arrivals.take_some(
+                    (sink.terms, listed),
+                    gates,
+                    (bounds.block_terms * taken / grown).max(1),
+                    &mut parts,
+                )? {
                     true => continue,
                     false => break,
                 }
             };
             let own = &mut arrivals.taken[places.clone()];
-            if !self.block.run((sink.terms, own), gates, algebra, [own.len() * grown / taken, most, most_pairs])? {
+            let room = Room { expected_terms: own.len() * grown / taken, most_terms, most_pairs };
+            if !self.block.run((sink.terms, own, mapper), gates, algebra, room)? {
                 match halve(own, places) {
                     Some([first, second]) => parts.extend([second, first]),
                     None => largest = u64::MAX,
                 }
                 continue;
             }
-            self.reporter.report((&mut self.block, own), gates, algebra, sink)?;
-            (taken, grown) = (taken + own.len(), grown + self.block.cells.len());
+            self.reporter.report(&mut self.block, gates, algebra, sink)?;
+            (taken, grown) = (taken + own.len(), grown + self.block.terms());
             largest = largest.max(self.largest_class(largest.max(bounds.class_terms >> HALVINGS))?);
         }
         Ok(largest)
@@ -74,7 +82,7 @@ impl Work {
 
     /// Whether it has the memory of a block far larger than usual, which only a large class makes.
     pub fn is_swollen(&self, bounds: Bounds) -> bool {
-        self.block.cells.charged_bytes() > (3 * bounds.block_terms * size_of::<Cell>()) as u64
+        self.block.capacity() > 4 * bounds.block_terms
     }
 
     pub fn age(&mut self) {
@@ -85,18 +93,22 @@ impl Work {
 
     /// The terms of the block's largest class, or 0 unless they are over `least`.
     fn largest_class(&mut self, least: u64) -> Result<u64> {
-        let (classes, mut counts) = (&self.block.classes[..], [0u32; COUNTERS]);
-        if classes.len() as u64 <= least {
+        let (block, mut counts) = (&self.block, [0u32; COUNTERS]);
+        if block.terms() as u64 <= least {
             return Ok(0);
         }
+        self.suspects.set_len(block.terms())?;
+        let (suspects, active, mut count) = (&mut self.suspects[..], &block.classes[..], 0);
+        let (arrived, made) = suspects.split_at_mut(block.arrivals.len());
+        arrived.iter_mut().zip(block.arrivals.iter()).for_each(|(class, arrival)| *class = arrival.class());
+        made.iter_mut().zip(block.made.iter()).for_each(|(class, &term)| *class = active[term as usize]);
         let counter = |class: u32| bucket(class, COUNTERS);
-        classes.iter().for_each(|&class| counts[counter(class)] += 1);
+        suspects.iter().for_each(|&class| counts[counter(class)] += 1);
         if counts.iter().all(|&count| u64::from(count) <= least) {
             return Ok(0);
         }
-        self.suspects.set_len(classes.len())?;
-        let (suspects, mut count) = (&mut self.suspects[..], 0);
-        for &class in classes {
+        for place in 0..suspects.len() {
+            let class = suspects[place];
             suspects[count] = class;
             count += usize::from(u64::from(counts[counter(class)]) > least);
         }

@@ -72,6 +72,10 @@ impl Algebra for Strings {
         Ok(())
     }
 
+    fn keeps_all(&self) -> bool {
+        matches!(self.basis, Basis::Paulis { max_weight: None })
+    }
+
     fn keep_in_probe(&mut self, _: &[u64], is_kept: &mut [bool]) -> Result<()> {
         is_kept.fill(true);
         Ok(())

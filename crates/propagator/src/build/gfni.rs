@@ -1,0 +1,233 @@
+//! Linear maps of packed keys by Galois-field instructions, and their packing by AVX-512's moves of bytes.
+//!
+//! One instruction multiplies a byte of eight keys by eight matrices of 8 x 8 bits, which gives all that the byte adds to
+//! their images under one map.
+#![allow(unsafe_code)]
+
+use std::arch::x86_64::*;
+
+use hashferry_packed::bits::set_bits;
+use hashferry_packed::key::{self, Images, MAPS};
+use hashferry_packed::unaligned::{read, write};
+use zerocopy::{IntoBytes, transmute};
+
+use super::mapper::{ByteMatrices, Columns};
+use super::row;
+
+/// The keys that are mapped together, in so many vectors. A matrix is then loaded once for all.
+const VECTORS: usize = 8;
+const KEYS: usize = 8 * VECTORS;
+
+/// Proof that the processor has what they take.
+#[derive(Clone, Copy)]
+pub struct Gfni(());
+
+impl Gfni {
+    pub fn detect() -> Option<Self> {
+        macro_rules! has {
+            ($($feature:tt),+) => { $(is_x86_feature_detected!($feature))&&+ };
+        }
+        has!("avx512bw", "avx512vl", "avx512vbmi", "avx512vbmi2", "gfni", "bmi1", "bmi2", "popcnt").then_some(Self(()))
+    }
+
+    /// From the images of a byte's bits under one map.
+    pub fn matrices(self, images: [u64; 8]) -> [u64; 8] {
+        // SAFETY: the processor has the features.
+        unsafe { matrices(images) }
+    }
+
+    /// Sets the images of the keys at some places. For each eight words, `inputs` has the bytes that each map depends on.
+    #[inline(always)]
+    pub fn map(self, maps: (&[ByteMatrices], &[Images]), bytes: &[u8], places: &[usize], images: &mut Columns) {
+        // SAFETY: the processor has the features.
+        unsafe {
+            match maps.0.len() / 8 {
+                1 => map::<1>(maps, bytes, places, images),
+                2 => map::<2>(maps, bytes, places, images),
+                3 | 4 => map::<4>(maps, bytes, places, images),
+                _ => map::<8>(maps, bytes, places, images),
+            }
+        }
+    }
+
+    /// Like [`key::pack`].
+    #[inline(always)]
+    pub fn pack(self, key: &[u64], packed: &mut [u8]) -> usize {
+        // SAFETY: the processor has the features.
+        unsafe { pack(key, packed) }
+    }
+
+    /// Like [`row::copy`].
+    #[inline(always)]
+    pub fn copy(self, from: &[u8], to: &mut [u8]) {
+        if from.len() > 32 || from.len() != to.len() {
+            return row::copy(from, to);
+        }
+        // SAFETY: the processor has the features, and only bytes within both slices are touched.
+        unsafe {
+            let bytes = _bzhi_u32(!0, from.len() as u32);
+            _mm256_mask_storeu_epi8(
+                to.as_mut_ptr().cast(),
+                bytes,
+                _mm256_maskz_loadu_epi8(bytes, from.as_ptr().cast()),
+            );
+        }
+    }
+
+    /// Like [`key::unpack`].
+    #[inline(always)]
+    pub fn unpack(self, packed: &[u8], key: &mut [u64]) {
+        // SAFETY: the processor has the features.
+        unsafe { unpack(packed, key) }
+    }
+}
+
+/// Byte `j` of word `i` becomes byte `i` of word `j`.
+#[inline]
+#[target_feature(enable = "avx512vbmi")]
+fn transposed(words: __m512i) -> __m512i {
+    const SOURCES: [u8; 64] = {
+        let (mut sources, mut byte) = ([0; 64], 0);
+        while byte < 64 {
+            sources[byte] = (byte % 8 * 8 + byte / 8) as u8;
+            byte += 1;
+        }
+        sources
+    };
+    _mm512_permutexvar_epi8(transmute!(SOURCES), words)
+}
+
+#[target_feature(enable = "avx512vbmi,gfni")]
+fn matrices(mut images: [u64; 8]) -> [u64; 8] {
+    // The instruction takes a matrix's rows from the last byte down. Applied to single bits, it transposes the matrix.
+    images.reverse();
+    let single_bits = _mm512_set1_epi64(0x0102_0408_1020_4080);
+    transmute!(_mm512_gf2p8affine_epi64_epi8::<0>(single_bits, transposed(transmute!(images))))
+}
+
+/// It takes `WORDS` words of each key at a time.
+#[target_feature(enable = "avx512bw,avx512vl,avx512vbmi,avx512vbmi2,gfni,bmi1,bmi2,popcnt")]
+fn map<const WORDS: usize>(
+    (matrices, inputs): (&[ByteMatrices], &[Images]),
+    bytes: &[u8],
+    places: &[usize],
+    images: &mut Columns,
+) {
+    let (words, zero) = (matrices.len() / 8, _mm512_setzero_si512());
+    let (mut keys, mut taken) = ([[zero; WORDS]; VECTORS], [0; KEYS]);
+    for (part, places) in places.chunks(KEYS).enumerate() {
+        for ((matrices, inputs), first) in matrices.chunks(64).zip(inputs).zip((0..).step_by(8)) {
+            let (own_bytes, mut used) = (key::present(&[!0; 8], 0, words - first), 0);
+            let unpacked = keys.as_mut_bytes().chunks_exact_mut(8 * WORDS);
+            for ((key, &place), taken) in unpacked.zip(places).zip(&mut taken) {
+                if WORDS == 8 {
+                    let present = u64::from_le_bytes(read(bytes, place + first)) & own_bytes;
+                    let start = if first == 0 { words } else { *taken };
+                    key.copy_from_slice(expanded(&bytes[place + start..], present).as_bytes());
+                    (*taken, used) = (start + present.count_ones() as usize, used | present);
+                } else {
+                    // A sheet has room for this after its last row.
+                    let packed = &bytes[place..place.wrapping_add(words.min(WORDS) + 32)];
+                    let present = u32::from_le_bytes(read(packed, 0)) & own_bytes as u32;
+                    let whole = _mm256_maskz_expand_epi8(present, transmute!(read::<32>(packed, words.min(WORDS))));
+                    key.copy_from_slice(&whole.as_bytes()[..8 * WORDS]);
+                    used |= u64::from(present);
+                }
+            }
+            if first > 0 && used == 0 {
+                continue;
+            }
+            for eight in &mut keys {
+                *eight = by_bytes(*eight);
+            }
+            for map in 0..MAPS {
+                let mut sums = [zero; VECTORS];
+                for byte in set_bits(used & inputs[map]).map(|byte| byte % (8 * WORDS)) {
+                    let matrices = transmute!(matrices[byte][map]);
+                    for (sum, eight) in sums.iter_mut().zip(&keys) {
+                        let own = _mm512_set1_epi64(i64::from_le_bytes(read(eight.as_bytes(), 8 * byte)));
+                        *sum = _mm512_xor_si512(*sum, _mm512_gf2p8affine_epi64_epi8::<0>(own, matrices));
+                    }
+                }
+                for (images, sum) in images.0[map][KEYS * part..][..KEYS].as_chunks_mut::<8>().0.iter_mut().zip(sums) {
+                    let earlier = if WORDS == 8 && first > 0 { transmute!(*images) } else { zero };
+                    *images = transmute!(_mm512_xor_si512(earlier, transposed(sum)));
+                }
+            }
+        }
+    }
+}
+
+/// From eight keys back to back, to a word for each of their bytes.
+#[inline]
+#[target_feature(enable = "avx512vbmi")]
+fn by_bytes<const WORDS: usize>(mut vectors: [__m512i; WORDS]) -> [__m512i; WORDS] {
+    let (evens, odds) = (_mm512_setr_epi64(0, 2, 4, 6, 8, 10, 12, 14), _mm512_setr_epi64(1, 3, 5, 7, 9, 11, 13, 15));
+    for _ in 0..WORDS.ilog2() {
+        let old = vectors;
+        for pair in 0..WORDS / 2 {
+            vectors[pair] = _mm512_permutex2var_epi64(old[2 * pair], evens, old[2 * pair + 1]);
+            vectors[WORDS / 2 + pair] = _mm512_permutex2var_epi64(old[2 * pair], odds, old[2 * pair + 1]);
+        }
+    }
+    for vector in &mut vectors {
+        *vector = transposed(*vector);
+    }
+    vectors
+}
+
+/// Up to 64 bytes, and then zeros.
+#[inline]
+#[target_feature(enable = "avx512bw,bmi2")]
+fn load(bytes: &[u8]) -> __m512i {
+    // SAFETY: only bytes within the slice are read.
+    unsafe { _mm512_maskz_loadu_epi8(_bzhi_u64(!0, bytes.len().min(64) as u32), bytes.as_ptr().cast()) }
+}
+
+/// Sets up to 64 bytes.
+#[inline]
+#[target_feature(enable = "avx512bw,bmi2")]
+fn store(bytes: &mut [u8], vector: __m512i) {
+    // SAFETY: only bytes within the slice are written.
+    unsafe { _mm512_mask_storeu_epi8(bytes.as_mut_ptr().cast(), _bzhi_u64(!0, bytes.len().min(64) as u32), vector) }
+}
+
+/// Moves the first bytes to the places that are present.
+#[inline]
+#[target_feature(enable = "avx512bw,avx512vbmi2,bmi2")]
+fn expanded(bytes: &[u8], present: u64) -> __m512i {
+    let whole = if let Some(&whole) = bytes.first_chunk::<64>() { transmute!(whole) } else { load(bytes) };
+    _mm512_maskz_expand_epi8(present, whole)
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw,avx512vl,avx512vbmi2,bmi2,popcnt")]
+fn pack(key: &[u64], packed: &mut [u8]) -> usize {
+    if let (words @ ..=4, Some(packed)) = (key.len(), packed.get_mut(..key.len() + 32)) {
+        let whole = _mm512_castsi512_si256(load(key.as_bytes()));
+        let present = _mm256_test_epi8_mask(whole, whole);
+        write(packed, 0, present.to_le_bytes());
+        write::<32>(packed, words, transmute!(_mm256_maskz_compress_epi8(present, whole)));
+        return words + present.count_ones() as usize;
+    }
+    let mut end = key.len();
+    for (words, first) in key.chunks(8).zip((0..).step_by(8)) {
+        let whole = load(words.as_bytes());
+        let present = _mm512_test_epi8_mask(whole, whole);
+        store(&mut packed[first..][..words.len()], _mm512_set1_epi64(present as i64));
+        store(&mut packed[end..][..present.count_ones() as usize], _mm512_maskz_compress_epi8(present, whole));
+        end += present.count_ones() as usize;
+    }
+    end
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw,avx512vbmi2,bmi2,popcnt")]
+fn unpack(packed: &[u8], key: &mut [u64]) {
+    let (words, mut start) = (key.len(), key.len());
+    for (own, first) in key.chunks_mut(8).zip((0..).step_by(8)) {
+        let present = key::present(packed, first, words);
+        store(own.as_mut_bytes(), expanded(&packed[start..], present));
+        start += present.count_ones() as usize;
+    }
+}

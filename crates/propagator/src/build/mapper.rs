@@ -1,0 +1,149 @@
+//! The images of a batch of packed keys, in the quickest way that the processor has. All ways give the same bits.
+
+use hashferry_core::{Budget, Buffer, Result};
+use hashferry_packed::key::{self, Images, KeyMaps, MAPS};
+
+use super::gfni::Gfni;
+use super::planes::Planes;
+use super::terms::Terms;
+use crate::limits::{BATCH, LEAST_MATRIX_ROWS, LEAST_PLANED_ROWS, MOST_MATRIX_WORDS, MOST_PLANED_WORDS};
+
+/// For each map, the images of a batch of keys.
+#[repr(align(64))]
+pub struct Columns(pub [[u64; BATCH]; MAPS]);
+
+impl Columns {
+    pub const EMPTY: Self = Self([[0; BATCH]; MAPS]);
+
+    #[inline(always)]
+    pub fn of(&self, entry: usize) -> Images {
+        [self.0[0][entry], self.0[1][entry], self.0[2][entry], self.0[3][entry]]
+    }
+}
+
+/// What one byte of a key adds to each byte of each image, as matrices of 8 x 8 bits.
+pub type ByteMatrices = [[u64; 8]; MAPS];
+
+#[derive(Clone, Copy)]
+enum Way {
+    Singly,
+    Planes,
+    Matrices(Gfni),
+}
+
+pub struct Mapper {
+    way: Way,
+    planes: Option<Planes>,
+    matrices: Buffer<ByteMatrices>,
+    /// For each eight words, the bytes that each map depends on.
+    inputs: Vec<Images>,
+}
+
+impl Mapper {
+    pub fn new(budget: &Budget, words: usize) -> Self {
+        let planes = Planes::new(budget, words).filter(|_| words <= MOST_PLANED_WORDS);
+        Self { way: Way::Singly, planes, matrices: Buffer::new(budget), inputs: Vec::new() }
+    }
+
+    /// The maps have changed.
+    pub fn forget(&mut self) {
+        self.way = Way::Singly;
+    }
+
+    /// Makes the tables of a quicker way, unless it has them or there are too few terms to pay for them.
+    pub fn prepare(&mut self, maps: &KeyMaps, terms: &Terms) -> Result<()> {
+        match (self.way, Gfni::detect().filter(|_| terms.words <= MOST_MATRIX_WORDS)) {
+            (Way::Singly, Some(gfni)) if terms.len() >= LEAST_MATRIX_ROWS => self.use_matrices(gfni, maps, terms.words),
+            (Way::Singly, None) if terms.len() >= LEAST_PLANED_ROWS => self.use_planes(maps),
+            _ => Ok(()),
+        }
+    }
+
+    fn use_planes(&mut self, maps: &KeyMaps) -> Result<()> {
+        self.way = Way::Planes;
+        self.planes.iter_mut().try_for_each(|planes| planes.move_to(maps))
+    }
+
+    fn use_matrices(&mut self, gfni: Gfni, maps: &KeyMaps, words: usize) -> Result<()> {
+        self.matrices.set_len(8 * words)?;
+        self.inputs = vec![[0; MAPS]; words.div_ceil(8)];
+        for (byte, matrices) in self.matrices.iter_mut().enumerate() {
+            let of_bits: [Images; 8] = std::array::from_fn(|bit| maps.of_nibble(2 * byte + bit / 4, 1 << (bit % 4)));
+            for (map, matrices) in matrices.iter_mut().enumerate() {
+                *matrices = gfni.matrices(of_bits.map(|images| images[map]));
+                self.inputs[byte / 64][map] |= u64::from(*matrices != [0; 8]) << (byte % 64);
+            }
+        }
+        self.way = Way::Matrices(gfni);
+        Ok(())
+    }
+
+    /// Sets the images of the rows at up to a batch of places. Those past them may change too.
+    #[inline(always)]
+    pub fn map(&mut self, maps: &KeyMaps, terms: &Terms, places: &[usize], images: &mut Columns) {
+        let bytes = &terms.sheets.bytes[..];
+        // About the instructions that one key's lookups take, by its bytes that are not 0.
+        let cost = |place: usize| 80 + 14 * (key::length(&bytes[place..], terms.words) - terms.words);
+        match (self.way, &mut self.planes, places) {
+            (Way::Matrices(gfni), ..) => gfni.map((&self.matrices, &self.inputs), bytes, places, images),
+            (Way::Planes, Some(planes), &[first, ..]) if planes.cost(places.len()) < cost(first) * places.len() => {
+                planes.map(bytes, places, images);
+            }
+            _ => map_singly(maps, bytes, places, images),
+        }
+    }
+}
+
+#[multiversion::multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn map_singly(maps: &KeyMaps, bytes: &[u8], places: &[usize], images: &mut Columns) {
+    let images_of = maps.of_packed();
+    for (entry, &place) in (0..BATCH).zip(places) {
+        images.0.iter_mut().zip(images_of(&bytes[place..])).for_each(|(column, image)| column[entry] = image);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hashferry_packed::bits::mix;
+
+    use super::super::row::Form;
+    use super::*;
+
+    #[test]
+    fn every_way_gives_the_images_of_the_keys_bits() {
+        let budget = Budget::unlimited();
+        for (seed, words) in (1..=36).zip([1, 2, 3, 4, 5, 8, 9, 13, 32].into_iter().cycle()) {
+            let bits = 64 * words as u32;
+            // Each map is sparser than the one before.
+            let image = |map: usize, bit: u32| {
+                let drawn = mix(seed << 32 | u64::from(bit) << 2 | map as u64);
+                if drawn.is_multiple_of(1 << (2 * map)) { drawn >> (9 * map) } else { 0 }
+            };
+            let mut maps = KeyMaps::new(&budget, words).unwrap();
+            (0..MAPS).for_each(|map| maps.add(map, (0..bits).map(|bit| (bit, image(map, bit)))).unwrap());
+            let (mut terms, mut expected) = (Terms::new(&budget, words, Form::BARE), Vec::new());
+            for term in 0..700 + seed {
+                let own = Vec::from_iter((0..term % (9 * seed)).map(|bit| mix(term << 16 | bit) as u32 % bits));
+                let mut key = vec![0; words];
+                key::flip(&mut key, &own);
+                terms.push(&key, term as f64, 0).unwrap();
+                expected.push([0, 1, 2, 3].map(|map| own.iter().fold(0, |sum, &bit| sum ^ image(map, bit))));
+            }
+            let mut mappers = [(); 3].map(|()| Mapper::new(&budget, words));
+            mappers[1].use_planes(&maps).unwrap();
+            Gfni::detect().inspect(|&gfni| mappers[2].use_matrices(gfni, &maps, words).unwrap());
+            let mut images = Columns::EMPTY;
+            let check = |_: &[u64], places: &[usize]| {
+                for (way, mapper) in mappers.iter_mut().enumerate() {
+                    mapper.map(&maps, &terms, places, &mut images);
+                    for (entry, &place) in places.iter().enumerate() {
+                        let term = super::super::row::value(&terms.sheets.bytes, place) as usize;
+                        assert_eq!(images.of(entry), expected[term], "seed {seed}, way {way}");
+                    }
+                }
+                Ok(())
+            };
+            terms.each_batch(BATCH, |_| true, check).unwrap();
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! In place of `gfni` on other processors.
+
+use hashferry_packed::key::Images;
+
+use super::mapper::{ByteMatrices, Columns};
+
+#[derive(Clone, Copy)]
+pub enum Gfni {}
+
+impl Gfni {
+    pub fn detect() -> Option<Self> {
+        None
+    }
+
+    pub fn matrices(self, _: [u64; 8]) -> [u64; 8] {
+        match self {}
+    }
+
+    pub fn map(self, _: (&[ByteMatrices], &[Images]), _: &[u8], _: &[usize], _: &mut Columns) {
+        match self {}
+    }
+
+    pub fn pack(self, _: &[u64], _: &mut [u8]) -> usize {
+        match self {}
+    }
+
+    pub fn copy(self, _: &[u8], _: &mut [u8]) {
+        match self {}
+    }
+
+    pub fn unpack(self, _: &[u8], _: &mut [u64]) {
+        match self {}
+    }
+}
