@@ -27,6 +27,7 @@ const WAIVED: usize = 48;
 const DEAR: usize = 56;
 const AWAITED: usize = 64;
 const FAR_OFF: usize = 72;
+const DEPOSIT_NANOS: usize = 120;
 const MOST_BYTES: usize = 80;
 
 // A post has two cache lines to itself, since processors fetch them in pairs.
@@ -64,6 +65,12 @@ pub struct Order {
     /// With this, the ranks meet at the safe point, and all decline the order if the mean rank would write more. A later
     /// release may change the figure, which is never 0, but not whether there is one.
     pub most_bytes: Option<u64>,
+}
+
+/// The [time](Post::deposit_time) that deposits may take in an attempt of this age. Past it, ranks deposit only what
+/// they have no room for. It is half of what saving may cost, with a little in advance.
+pub fn deposit_allowance(age: Duration) -> Duration {
+    Duration::from_millis(500) + age / 20
 }
 
 /// What a rank is blocked on.
@@ -219,6 +226,16 @@ impl Board {
         self.wake_ranks();
     }
 
+    /// See [`Post::deposit_time`].
+    pub fn add_deposit_time(&self, time: Duration) {
+        self.memory.word(DEPOSIT_NANOS).fetch_add(time.as_nanos() as u64, Relaxed);
+    }
+
+    /// The sum of what was added.
+    pub fn deposit_time(&self) -> Duration {
+        Duration::from_nanos(self.memory.word(DEPOSIT_NANOS).load(Relaxed))
+    }
+
     /// See [`Post::is_commit_dear`].
     pub fn show_dear(&self, is_dear: bool) {
         self.memory.word(DEAR).store(is_dear.into(), Relaxed);
@@ -301,6 +318,11 @@ impl Post {
     /// How long this attempt has waited for requests, as of a moment ago.
     pub fn idle_time(&self) -> Duration {
         Duration::from_nanos(self.orders.word(IDLE_NANOS).load(Relaxed))
+    }
+
+    /// How long the disk has held up this machine's ranks, in taking their deposits and giving them back.
+    pub fn deposit_time(&self) -> Duration {
+        Duration::from_nanos(self.orders.word(DEPOSIT_NANOS).load(Relaxed))
     }
 
     /// Whether commits are so slow that the rank is not to wait for them.

@@ -83,6 +83,13 @@ pub enum ToAgent {
     HasSteps,
     /// Under [`Welcome::lists_code`], before `Ready`, a cut or `Done`: more code that the rank has loaded.
     Loaded(Vec<Code>),
+    /// Shortens a stream and appends to it, between two cuts. The bytes follow raw. No commit holds the change until a
+    /// cut edits that stream, which it must do with one edit that keeps the stream's start.
+    Deposit(Edit),
+    /// These bytes of a stream, as all cuts and deposits so far have left it. Answered by `Data`.
+    ReadDeposited(String, Range<u64>),
+    /// The rank will soon ask for them.
+    ReadAhead(String, Range<u64>),
 }
 
 /// What is known of a job's size.

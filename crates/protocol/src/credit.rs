@@ -51,6 +51,11 @@ impl Credit {
         self.margin.pay(cost);
     }
 
+    pub fn pay_for_deposits(&mut self, time: Duration) {
+        self.earned.balance = self.earned.balance.saturating_sub(time);
+        self.pay_for_wait(time);
+    }
+
     pub fn pay_for_wait(&mut self, time: Duration) {
         self.margin.balance = self.margin.balance.saturating_sub(time);
     }

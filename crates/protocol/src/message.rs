@@ -348,6 +348,10 @@ pub struct CrewView {
     /// What those cuts came to. Here and in the forecast, bytes are for each thread that drains the ranks.
     pub cut_bytes: u64,
     pub forecast: Forecast,
+    /// The deposits whose second copies a cut would have to wait for.
+    pub unsent_bytes: u64,
+    /// How long deposits have held up the ranks.
+    pub deposit_time: Duration,
     /// The bytes a second that its disk takes from one thread. It is measured once [`Self::needs_write_speed`].
     pub write_speed: Option<u64>,
     pub is_measuring_write_speed: bool,

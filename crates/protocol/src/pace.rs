@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hashferry_control::{Forecast, MAX_EXPOSURE, Order};
+use hashferry_control::{Forecast, MAX_EXPOSURE, Order, deposit_allowance};
 
 use super::credit::Credit;
 use super::message::{Commits, CrewView, Experience};
@@ -44,6 +44,8 @@ pub struct Pacer {
     price: Price,
     hoped_cost: Duration,
     credit: Credit,
+    /// What it has paid for deposits. Any beyond their allowance were made for lack of memory, and are no cost of saving.
+    deposit_time: Duration,
     steps: Steps,
     last_look: Duration,
     /// The memory of the fullest machine's ranks at the last commit.
@@ -118,6 +120,7 @@ impl Pacer {
             price: Price::default(),
             hoped_cost: Duration::ZERO,
             credit: Credit::new(),
+            deposit_time: Duration::ZERO,
             steps: Steps::default(),
             last_look: now,
             saved_bytes: 0,
@@ -396,6 +399,10 @@ impl Pacer {
         self.safe_since = now.min(self.safe_since + idle);
         self.running_since = now.min(self.running_since + idle);
         self.credit.earn(running, self.price.cost);
+        let deposit_time = crews.iter().map(|crew| crew.deposit_time).max().unwrap_or_default();
+        let owed = deposit_time.min(deposit_allowance(now - self.began)).saturating_sub(self.deposit_time);
+        self.credit.pay_for_deposits(owed);
+        self.deposit_time += owed;
         self.credit.pay_for_wait(if self.was_at_fault || self.is_awaiting { Duration::ZERO } else { held });
         let rearmost = crews.iter().filter_map(|crew| crew.rearmost).min().map(|(safe_point, _)| safe_point);
         let last_cut = crews.iter().map(|crew| crew.last_cut).max().unwrap_or(0);
@@ -452,7 +459,7 @@ impl Pacer {
             let bytes = forecast(crews).any_cut_bytes.unwrap_or(0);
             (self.price, self.hoped_cost) = (self.prices.of(bytes), self.prices.hoped_cost(bytes));
         }
-        let cost = self.stall_so_far + self.held.total.saturating_sub(self.excused.total);
+        let cost = self.stall_so_far + self.deposit_time + self.held.total.saturating_sub(self.excused.total);
         self.waiver.weigh(cost, now - self.began, self.held.since.is_some() && self.excused.since.is_none());
         let is_held_up = self.is_paid_for(crews, now).is_some_and(|is_paid| !is_paid || lacks_disk(crews));
         self.was_put_off |= is_held_up && !self.is_cutting() && now - self.safe_since >= LOSS_TARGET / 4;
@@ -472,7 +479,12 @@ impl Pacer {
 }
 
 fn forecast(crews: &[&CrewView]) -> Forecast {
-    crews.iter().fold(Forecast::default(), |all, crew| all.merge(crew.forecast, u64::max))
+    let with_unsent = |CrewView { forecast, unsent_bytes, .. }: &CrewView| Forecast {
+        any_cut_bytes: forecast.any_cut_bytes.map(|bytes| bytes + unsent_bytes),
+        cheap_cut_bytes: forecast.cheap_cut_bytes.map(|bytes| bytes + unsent_bytes),
+        ..*forecast
+    };
+    crews.iter().fold(Forecast::default(), |all, crew| all.merge(with_unsent(crew), u64::max))
 }
 
 fn is_declined(order: Order, crews: &[&CrewView]) -> bool {

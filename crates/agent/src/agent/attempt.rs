@@ -260,8 +260,9 @@ impl Attempt {
 
     /// Brings the view up to date with what the cuts have cost. That is known by the time that their record is written.
     pub fn note_cuts(&self, site: &Site, view: &mut CrewView) {
-        view.stall = self.crew.stall() + self.copier.shipping_time().mul_f64(site.loss_to_copying(&self.layout));
-        view.cut_bytes = self.crew.cut_bytes();
+        let shipped = self.copier.shipper.totals();
+        view.stall = self.crew.stall() + shipped.time.mul_f64(site.loss_to_copying(&self.layout));
+        view.cut_bytes = self.crew.cut_bytes() + shipped.late_bytes / self.crew.io_threads();
     }
 
     /// Brings the view up to date with what no thread reports.
@@ -277,6 +278,8 @@ impl Attempt {
         if is_beat {
             self.routes.look();
             self.tally.look(&self.crew, view, now);
+            view.unsent_bytes = self.copier.shipper.waiting_bytes() / self.crew.io_threads();
+            view.deposit_time = self.crew.deposit_time();
             view.stopped = view.stopped.take().or_else(|| self.stalled_rank(&fixtures.site, view, now));
         }
         // After a failure, cuts may come before the first beat.

@@ -3,11 +3,8 @@
 use std::io::{self, BufReader, BufWriter, Write};
 use std::net::{Shutdown, TcpStream};
 use std::os::unix::net::UnixStream;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use hashferry_control::seal::Chain;
 use hashferry_control::wire;
@@ -15,6 +12,7 @@ use hashferry_store::{Epoch, Inventory, Parcel, Store, misuse};
 
 use super::flow::{Heartbeat, Inflow, Outflow, Timed};
 use super::handshake::{Endpoint, Purpose};
+use super::shipper::Shipper;
 use super::waits::locked;
 use crate::mailbox;
 
@@ -36,9 +34,7 @@ pub struct Copier {
     /// To be shut when the attempt ends, which wakes the threads. `None` from then on.
     open: Mutex<Option<Vec<TcpStream>>>,
     heartbeats: Mutex<Vec<Heartbeat>>,
-    /// Keeps the link for second copies beating after the ranks have left, since its reader waits until the attempt ends.
-    shipper: Mutex<Option<Sender<Parcel>>>,
-    shipping_nanos: AtomicU64,
+    pub shipper: Arc<Shipper>,
 }
 
 impl Copier {
@@ -49,17 +45,12 @@ impl Copier {
         tell: impl Fn(CopyNews) + Send + Sync + 'static,
     ) -> Arc<Self> {
         let (tell, open) = (Box::new(tell), Mutex::new(Some(Vec::new())));
-        let (heartbeats, shipper, shipping_nanos) = Default::default();
-        Arc::new(Self { endpoint, epoch, tell, beat, open, heartbeats, shipper, shipping_nanos })
-    }
-
-    /// How long second copies have been on their way out.
-    pub fn shipping_time(&self) -> Duration {
-        Duration::from_nanos(self.shipping_nanos.load(Relaxed))
+        let (heartbeats, shipper) = Default::default();
+        Arc::new(Self { endpoint, epoch, tell, beat, open, heartbeats, shipper })
     }
 
     pub fn cancel(&self) {
-        *locked(&self.shipper) = None;
+        self.shipper.close();
         locked(&self.open).take().into_iter().flatten().for_each(|stream| drop(stream.shutdown(Shutdown::Both)));
     }
 
@@ -95,22 +86,13 @@ impl Copier {
         report(self, mailbox::spawn(name, move || report(&copier, work(&copier))));
     }
 
-    /// Sends each cut that is put in the channel to the machine that keeps the second copies.
-    pub fn ship(self: &Arc<Self>, buddy: u16) -> Sender<Parcel> {
-        let (sender, parcels) = channel::<Parcel>();
+    /// Sends what the shipper is given to the machine that keeps the second copies. The link goes on beating after the
+    /// ranks have left, since its reader waits until the attempt ends.
+    pub fn ship(self: &Arc<Self>, buddy: u16) -> Arc<Shipper> {
         self.spawn("ship", buddy, move |copier| {
-            let (mut to, mut buffer) = (copier.outflow(copier.call(buddy, Purpose::Ship(copier.epoch))?), Vec::new());
-            while let Ok(first) = parcels.recv() {
-                for parcel in [first].into_iter().chain(parcels.try_iter()) {
-                    let began = Instant::now();
-                    parcel.send(&mut to, &mut buffer)?;
-                    copier.shipping_nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
-                }
-                to.flush()?;
-            }
-            Ok(())
+            copier.shipper.run(copier.outflow(copier.call(buddy, Purpose::Ship(copier.epoch))?))
         });
-        locked(&self.shipper).insert(sender).clone()
+        self.shipper.clone()
     }
 
     /// Stores what another machine ships, having said that it is of `epoch`.

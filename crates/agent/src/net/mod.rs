@@ -12,8 +12,10 @@ mod listen;
 mod mesh;
 mod own_addresses;
 mod routes;
+mod shipper;
 mod waits;
 
+pub use shipper::Shipper;
 pub use copies::{Copier, CopyNews};
 pub use directory::{Directory, resolve, resolve_all};
 pub use fabric::{Fabric, choose_interfaces, describe_network};

@@ -224,6 +224,10 @@ impl Crew {
         !self.shared.ranks.is_empty() && self.shared.board.is_building(0)
     }
 
+    pub fn deposit_time(&self) -> Duration {
+        self.shared.board.deposit_time()
+    }
+
     pub fn io_threads(&self) -> u64 {
         self.shared.io_threads
     }

@@ -5,11 +5,10 @@ use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::Sender;
 use std::time::Instant;
 
 use hashferry_control::{Cut, PROTOCOL_VERSION, ToAgent, ToRank, Welcome, wire};
-use hashferry_store::{BLOCK_BYTES, CutWriter, Extent, Parcel, Store, extend_annex, misuse};
+use hashferry_store::{BLOCK_BYTES, CutWriter, Extent, Kind, Store, extend_annex, misuse};
 use mio::net::UnixStream;
 
 use super::rank_listener;
@@ -17,6 +16,7 @@ use super::shared::{News, Shared};
 use crate::bounds::{MAX_HELLO_BYTES, MAX_PENDING_CUTS, PENDING_DISK_PARTS};
 use crate::frames::Frames;
 use crate::identity::{Check, RankCode};
+use crate::net::Shipper;
 use crate::{Error, ErrorKind};
 
 /// Between cuts, no more than this is read at once, or a socket full of tiny ones would overrun their bound.
@@ -29,8 +29,8 @@ pub struct Terms {
     pub store: Arc<Store>,
     /// Says which files each cut comes from.
     pub check: Option<Arc<Check>>,
-    /// Takes each cut to its second copy.
-    pub shipper: Option<Sender<Parcel>>,
+    /// Takes each cut and deposit to its second copy.
+    pub shipper: Option<Arc<Shipper>>,
 }
 
 /// For every rank of a crew.
@@ -51,6 +51,8 @@ enum Outgoing {
     Message(Arc<[u8]>, usize),
     /// Read from the disk only when the socket has room.
     Stored(Extent),
+    /// The same, and it then leaves the page cache.
+    Deposited(Extent),
 }
 
 pub struct Session {
@@ -61,7 +63,7 @@ pub struct Session {
     post: Option<usize>,
     terms: Option<Arc<Terms>>,
     frames: Frames,
-    /// The cut whose bytes are arriving, and since when.
+    /// The cut or deposit whose bytes are arriving, and since when.
     cut: Option<(CutWriter, Instant)>,
     /// The safe points of its cuts that are not yet committed, and whether it awaits each, and their bytes.
     uncommitted: VecDeque<(u64, bool, u64)>,
@@ -190,15 +192,20 @@ impl Session {
         let bytes = match next {
             Outgoing::Message(message, sent) => &message[*sent..],
             Outgoing::Stored(extent) => extent.read(buffer)?,
+            Outgoing::Deposited(extent) => self.shared.time_deposit(|| extent.read(buffer))?,
         };
         let count = match self.socket.write(bytes) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
             count => count?,
         };
         match (count == bytes.len(), next) {
-            (true, _) => drop(self.outgoing.pop_front()),
+            (true, _) => {
+                if let Some(Outgoing::Deposited(extent)) = self.outgoing.pop_front() {
+                    extent.uncache();
+                }
+            }
             (false, Outgoing::Message(_, sent)) => *sent += count,
-            (false, Outgoing::Stored(extent)) => extent.block.used.start += count as u32,
+            (false, Outgoing::Stored(extent) | Outgoing::Deposited(extent)) => extent.block.used.start += count as u32,
         }
         Ok(!self.outgoing.is_empty())
     }
@@ -226,13 +233,18 @@ impl Session {
         while !bytes.is_empty() && !self.is_broken {
             if let Some((writer, _)) = &mut self.cut {
                 let piece = bytes.split_off(..writer.missing_bytes().min(bytes.len() as u64) as usize);
-                writer.write(piece.unwrap_or_default())?;
+                match (writer.kind(), piece.unwrap_or_default()) {
+                    (Kind::Deposit, piece) => self.shared.time_deposit(|| writer.write(piece))?,
+                    (_, piece) => writer.write(piece)?,
+                }
             } else {
                 let most_bytes = if self.post.is_some() { wire::MAX_MESSAGE_BYTES } else { MAX_HELLO_BYTES };
                 self.frames.take(&mut bytes, most_bytes)?.map(|message| self.handle(message)).transpose()?;
             }
             if let Some((writer, began)) = self.cut.take_if(|(writer, _)| writer.missing_bytes() == 0) {
-                self.shared.stall_nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
+                if writer.kind() == Kind::Cut {
+                    self.shared.stall_nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
+                }
                 self.finish_cut(writer)?;
             }
         }
@@ -287,6 +299,21 @@ impl Session {
                 })?;
                 self.say(&ToRank::Data);
                 self.outgoing.extend(extents.into_iter().map(Outgoing::Stored));
+                return Ok(());
+            }
+            (ToAgent::Deposit(edit), Some(terms)) => {
+                self.cut = Some((CutWriter::of_deposit(terms.store.clone(), rank, edit), Instant::now()));
+                return Ok(());
+            }
+            (ToAgent::ReadDeposited(stream, range), Some(terms)) => {
+                let extents = terms.store.locate_deposited(rank, &stream, range.clone());
+                let extents = extents.ok_or_else(|| misuse(format!("rank {rank} has no bytes {range:?} in {stream:?}")))?;
+                self.say(&ToRank::Data);
+                self.outgoing.extend(extents.into_iter().map(Outgoing::Deposited));
+                return Ok(());
+            }
+            (ToAgent::ReadAhead(stream, range), Some(terms)) => {
+                terms.store.locate_deposited(rank, &stream, range).iter().flatten().for_each(Extent::read_ahead);
                 return Ok(());
             }
             (ToAgent::NextRequest, _) => {
@@ -365,8 +392,7 @@ impl Session {
         if terms.store.add_cut(terms.store.epoch, parcel)? {
             self.shared.tell(0, News::CutsAreReady);
         }
-        // If the shipper has ended, it has said why.
-        let _ = copy.map(|(shipper, parcel)| shipper.send(parcel));
+        copy.into_iter().for_each(|(shipper, parcel)| shipper.push(parcel));
         Ok(())
     }
 

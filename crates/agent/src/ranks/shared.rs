@@ -6,6 +6,7 @@ use std::process::ExitStatus;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
 
 use hashferry_control::{Board, Failure, Sizing, Stats};
 use hashferry_protocol::Entry;
@@ -72,6 +73,13 @@ pub struct Shared {
 impl Shared {
     pub fn trace(&self) -> Option<MutexGuard<'_, Trace>> {
         self.trace.as_ref().map(|trace| trace.lock().expect("nobody panics with it locked"))
+    }
+
+    /// Does some of the disk's work on a deposit. Each thread holds up its share of the ranks meanwhile.
+    pub fn time_deposit<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (began, outcome) = (Instant::now(), work());
+        self.board.add_deposit_time(began.elapsed() / self.io_threads as u32);
+        outcome
     }
 
     pub fn tell(&self, post: usize, news: News) {

@@ -93,24 +93,31 @@ impl World {
         let held = HeldBack { rank: rank.rank, safe_point: rank.passed + 1, age: Duration::ZERO };
         let others = view.held_back.iter().copied().filter(|other| other.rank != held.rank);
         view.held_back = Arc::new(others.chain(rank.is_held_back.then_some(held)).collect());
-        if let Some(parcel) = rank.step(&store, order, every)? {
+        let (deposit, cut) = (rank.work(&store)?, rank.step(&store, order, every)?);
+        if let Some(parcel) = &cut {
             view.last_cut = view.last_cut.max(rank.passed);
             if rank.rank == 0 && store.old_processes().is_some() && rank.passed <= LAST_OF_A_TRIAL {
                 view.provisional_until = rank.passed;
             }
-            let (place, content, mut copy) = (Some((epoch, rank.passed)), rank.content.clone(), Vec::new());
+            let (place, content) = (Some((epoch, rank.passed)), rank.content.clone());
             self.oracle.rank_cuts(place, parcel.rank, content);
-            if let Some(buddy) = buddy {
-                parcel.send(&mut copy, &mut Vec::new())?;
-                self.shipments.entry((machine, epoch)).or_default().push_back(copy);
-                self.soon(buddy, Due::Shipment(machine, epoch));
-            }
+        }
+        for parcel in deposit.into_iter().chain(cut) {
+            buddy.map_or(Ok(()), |buddy| self.ship(machine, buddy, epoch, &parcel))?;
             if store.add_cut(epoch, parcel)? {
                 self.agent(machine).expect("it lives").node.cuts_are_ready(epoch);
             }
         }
         let delay = self.work_time + millis(self.rng.u64(..most_millis));
         self.after(delay, machine, Due::Rank(epoch, post));
+        Ok(())
+    }
+
+    fn ship(&mut self, machine: u16, buddy: u16, epoch: Epoch, parcel: &Parcel) -> io::Result<()> {
+        let mut copy = Vec::new();
+        parcel.send(&mut copy, &mut Vec::new())?;
+        self.shipments.entry((machine, epoch)).or_default().push_back(copy);
+        self.soon(buddy, Due::Shipment(machine, epoch));
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use hashferry_control::{Cut, Exposure, Order};
-use hashferry_store::simulation::{Content, edit};
+use hashferry_store::simulation::{Content, Shelves};
 use hashferry_store::{CutWriter, Epoch, Inventory, Parcel, Recap, Store};
 
 use crate::Layout;
@@ -21,6 +21,7 @@ pub const LAST_OF_A_TRIAL: u64 = 12;
 pub struct Rank {
     pub rank: u32,
     pub content: Content,
+    pub shelves: Shelves,
     /// The last safe point that it has passed, and the last that it has shown on the board.
     pub passed: u64,
     pub shown: u64,
@@ -57,6 +58,16 @@ impl Rank {
         order.filter(|_| !self.is_held_back)
     }
 
+    /// On its way to every other safe point it makes a deposit, and reads some back.
+    pub fn work(&mut self, store: &Arc<Store>) -> io::Result<Option<Parcel>> {
+        let mut rng = Rng::with_seed(!store.epoch.id ^ self.passed << 32 ^ u64::from(self.rank));
+        if self.shown > self.passed || rng.bool() {
+            return Ok(None);
+        }
+        self.shelves.check(store, self.rank, &mut rng)?;
+        self.shelves.deposit((store, self.rank), &self.content, &mut rng, 60).map(Some)
+    }
+
     /// Reaches the next safe point, and cuts there if it should.
     pub fn step(&mut self, store: &Arc<Store>, order: Option<Order>, every: Option<u64>) -> io::Result<Option<Parcel>> {
         self.shown = self.passed + 1;
@@ -72,7 +83,7 @@ impl Rank {
     fn cut(&mut self, store: &Arc<Store>) -> io::Result<Parcel> {
         self.exposure.note_cut(self.passed);
         let mut rng = Rng::with_seed(store.epoch.id ^ self.passed << 32 ^ u64::from(self.rank));
-        let (edits, bytes) = edit(&mut self.content, &mut rng, 60);
+        let (edits, bytes) = self.shelves.cut(&mut self.content, &mut rng, 60);
         let cut = Cut { safe_point: self.passed, round: self.passed, edits, awaited: false, obeyed: self.obeyed };
         let mut writer = CutWriter::new(store.clone(), self.rank, cut);
         bytes.chunks(rng.usize(30..200)).try_for_each(|piece| writer.write(piece))?;
