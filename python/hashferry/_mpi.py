@@ -27,6 +27,7 @@ def join_among(
     memory_bytes: int | None = None,
     timeout: float | None = None,
     commit_every: int | None = None,
+    commit_interval: float | None = None,
     host: str | None = None,
     interface: str | None = None,
     machines: int | None = None,
@@ -43,7 +44,7 @@ def join_among(
 ) -> World:
     """Forms a job from the ranks of an mpi4py communicator, and starts an agent on each machine. Collective.
 
-    The settings are those of `hashferry run`, with `timeout` in seconds. `host` is this machine's name or address,
+    The settings are those of `hashferry run`, with times in seconds. `host` is this machine's name or address,
     which picks the network. Nobody restarts these ranks: a fault ends the job, and launching it again resumes.
     Unless `no_commit` is set, Python must have started with `PYTHONHASHSEED`, as by `mpirun -x PYTHONHASHSEED=0`.
     """
@@ -52,6 +53,7 @@ def join_among(
         "memory_bytes": memory_bytes,
         "timeout": None if timeout is None else timedelta(seconds=timeout),
         "commit_every": commit_every,
+        "commit_interval": None if commit_interval is None else timedelta(seconds=commit_interval),
         "host": host,
         "interface": interface,
         "program": executable(),

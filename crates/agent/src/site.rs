@@ -183,7 +183,8 @@ impl Site {
 
     /// The most threads that may drain this machine's ranks.
     pub fn most_io_threads(&self) -> usize {
-        self.own_cores().min(if self.launch.pace == Pace::Timed { MAX_IO_THREADS } else { MAX_JOURNAL_IO_THREADS })
+        let has_journals = matches!(self.launch.pace, Pace::EveryRounds(_));
+        self.own_cores().min(if has_journals { MAX_JOURNAL_IO_THREADS } else { MAX_IO_THREADS })
     }
 
     /// A digest of all that the machines must agree on.

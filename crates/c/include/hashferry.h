@@ -131,6 +131,8 @@ typedef struct hf_settings {
     const char *const *env;
     // The network interfaces for the job's traffic, with commas between. Default: the one that `host` is on.
     const char *interface;
+    // In place of `commit_every`, commit after each such stretch of running time.
+    uint64_t commit_interval_ms;
 } hf_settings;
 
 // What a rank has sent and what it holds.

@@ -79,6 +79,8 @@ pub struct hf_settings {
     pub env: *const *const c_char,
     /// The network interfaces for the job's traffic, with commas between. Default: the one that `host` is on.
     pub interface: *const c_char,
+    /// In place of `commit_every`, commit after each such stretch of running time.
+    pub commit_interval_ms: u64,
 }
 
 impl hf_settings {
@@ -95,6 +97,7 @@ impl hf_settings {
             memory_bytes: given(self.memory_bytes),
             timeout: given(self.timeout_ms).map(Duration::from_millis),
             commit_every: given(self.commit_every),
+            commit_interval: given(self.commit_interval_ms).map(Duration::from_millis),
             // A bad name is refused where all ranks hear of it.
             host: optional_text(self.host).map(|name| name.to_string_lossy().into_owned()),
             interface: optional_text(self.interface).map(|names| names.to_string_lossy().into_owned()),

@@ -182,6 +182,9 @@ pub struct CommitOptions {
     /// Commit at the first safe point after every N rounds [default: every few seconds]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
     pub commit_every: Option<u64>,
+    /// Commit after each such stretch of running time, such as 10min, and never hold the ranks back for it
+    #[arg(long, value_name = "TIME", value_parser = time, conflicts_with_all = ["commit_every", "no_commit"])]
+    pub commit_interval: Option<Duration>,
     /// Store nothing
     #[arg(long, conflicts_with_all = ["commit_every", "accept_loss", "take_over", "resize"])]
     pub no_commit: bool,

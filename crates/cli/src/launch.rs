@@ -52,7 +52,7 @@ impl Launcher {
             pace: if commits.no_commit {
                 Pace::Never
             } else {
-                commits.commit_every.map_or(Pace::Timed, Pace::EveryRounds)
+                Pace::of_commits(commits.commit_every, commits.commit_interval)
             },
             placement: cluster.placement()?,
             arrangement: cluster.arrangement.clone(),

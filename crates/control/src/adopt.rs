@@ -26,6 +26,8 @@ pub struct Settings {
     pub timeout: Option<Duration>,
     /// Commit at the first safe point after every so many rounds. `None` commits every few seconds.
     pub commit_every: Option<u64>,
+    /// Or commit after each such stretch of running time.
+    pub commit_interval: Option<Duration>,
     /// This machine's name or address, which picks the network. `None` is its host name.
     pub host: Option<String>,
     /// The network interfaces for the job's traffic, with commas between. `None` is the one that `host` is on.

@@ -21,7 +21,7 @@ pub mod wire;
 
 pub use address_space::address_space_bytes;
 pub use adopt::{Adoption, AgentAddress, Settings};
-pub use board::{deposit_allowance, Board, Forecast, Order, Post, Reading, Wait};
+pub use board::{Board, Forecast, Order, Post, Reading, Wait, deposit_allowance};
 pub use exposure::{Exposure, MAX_EXPOSURE};
 pub use identity::{Code, CodeKind, Listing, Stamp, path_from};
 pub use limit::limit_behind;

@@ -102,6 +102,10 @@ fn check(settings: &Settings) -> Result<()> {
     require!(timeout.is_none_or(|time| !time.is_zero() && time <= YEAR), "the timeout must be above 0, up to a year");
     require!(*commit_every != Some(0) && *machines != Some(0), "commit_every and machines must be at least 1");
     require!(!(*no_commit && commit_every.is_some()), "no_commit and commit_every contradict each other");
+    if let Some(interval) = settings.commit_interval {
+        require!(!interval.is_zero() && interval <= YEAR, "commit_interval must be above 0, up to a year");
+        require!(!no_commit && commit_every.is_none(), "commit_interval contradicts commit_every and no_commit");
+    }
     require!(
         dir.is_some() || !(shared_storage | accept_loss | resize),
         "shared_storage, accept_loss and resize need dir"

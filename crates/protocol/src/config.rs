@@ -112,6 +112,15 @@ pub enum Pace {
     EveryRounds(u64),
     /// Store nothing.
     Never,
+    /// Once the ranks have run for so long since the last cut. They wait for no such commit.
+    Interval(Duration),
+}
+
+impl Pace {
+    /// From the options, of which at most one is given.
+    pub fn of_commits(rounds: Option<u64>, interval: Option<Duration>) -> Self {
+        rounds.map(Self::EveryRounds).or(interval.map(Self::Interval)).unwrap_or(Self::Timed)
+    }
 }
 
 /// Whether a job makes its state again when both copies of a rank are lost, or stay away for the timeout.

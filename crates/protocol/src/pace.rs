@@ -72,7 +72,8 @@ pub struct Pacer {
     restored: Option<Duration>,
     /// After a failure, how soon the first cut is due.
     first_interval: Option<Duration>,
-    has_failed: bool,
+    fruitless: u32,
+    minds_cost: bool,
     strides: Option<Strides>,
     /// The ranks are to wait for the next commit because the job is hit often, which says nothing of the bound's cost.
     is_awaiting: bool,
@@ -137,7 +138,8 @@ impl Pacer {
             began: now,
             restored: None,
             first_interval: None,
-            has_failed: false,
+            fruitless: 0,
+            minds_cost: false,
             strides: None,
             is_awaiting: false,
             resumed_from: 0,
@@ -157,7 +159,12 @@ impl Pacer {
         let interval = respite / 2_u32.saturating_pow(fruitless.saturating_sub(1));
         // The leader may not look again for a beat.
         self.first_interval = Some(if 2 * interval < beat(Duration::MAX) { Duration::ZERO } else { interval });
-        self.has_failed = fruitless > 0;
+        self.fruitless = fruitless;
+    }
+
+    /// The last attempt has made progress, so nothing shows that this one needs cuts which cost more than the credit.
+    pub fn mind_the_cost(&mut self) {
+        self.minds_cost = true;
     }
 
     /// Makes the cuts go by [`Strides`], if the job has failed more than once and its attempts are short or in vain.
@@ -268,8 +275,9 @@ impl Pacer {
         self.first_interval.is_some_and(|first| now - self.safe_since >= first.max(saved_time))
     }
 
-    fn is_worth_any_cost(&self, now: Duration) -> bool {
-        self.is_hurried(now) && (self.has_failed || self.committed == 0)
+    fn is_due_after_failure(&self, now: Duration) -> bool {
+        let is_too_dear = self.minds_cost && !self.credit.covers_need(self.price.cost, self.price.cost);
+        self.is_hurried(now) && (self.fruitless > 0 || self.committed == 0) && !is_too_dear
     }
 
     /// The size past which the ranks are to decline a cut that is ordered now.
@@ -290,25 +298,35 @@ impl Pacer {
         if self.pace != Pace::Timed || self.is_cutting() || is_short_job || awaits_price {
             return (false, false);
         }
-        let (is_hurried, is_worth_any_cost) = (self.is_hurried(now), self.is_worth_any_cost(now));
         // If the ranks will wait anyway, they first run all that they may.
         let has_run = commits.is_waived || self.latency < LOSS_TARGET || now - self.running_since >= LOSS_TARGET;
         let is_affordable = |price: Price| has_run && self.credit.covers(price.cost);
         let is_slight = |price: Price| has_run && age >= RUN_PER_EARLY_STALL * price.cost;
 
         let is_paid = self.is_paid_for(crews, now) == Some(true);
-        let is_due = (is_paid && has_run) || (is_hurried && is_affordable(self.price));
+        let is_due = (is_paid && has_run) || (self.is_hurried(now) && is_affordable(self.price));
         // The first large cut has no price, so it is made while the state is still small.
         let is_sample = !self.prices.is_measured() && !self.has_sampled && would_sample(forecast);
         let least_age = (RUN_PER_TRIFLING_STALL * self.price.cost).max(RUN_PER_STALL * self.forced_latency);
         let is_trifle = forecast.any_cut_bytes.is_some() && age >= least_age.max(LEAST_EARLY_INTERVAL);
         let is_due = is_due || (is_trifle && is_affordable(self.price) && !Mutation::SkipTrifles.is_active());
-        let any = is_due || is_worth_any_cost || ((forecast.is_near_budget || is_sample) && is_slight(self.price));
+        let any = is_due
+            || self.is_due_after_failure(now)
+            || ((forecast.is_near_budget || is_sample) && is_slight(self.price));
         let any = any && !lacks_disk(crews);
         let cheap_price = self.cheap_price(forecast);
         let is_near = age >= interval / if self.was_forced { 4 } else { 2 } && is_affordable(cheap_price);
         let is_early = forecast.cheap_cut_bytes.is_some() && age >= LEAST_EARLY_INTERVAL && is_slight(cheap_price);
         (any, any || is_near || is_early)
+    }
+
+    /// The same at an interval that the user has chosen. A solver that has cheap safe points gets a quarter of it more to
+    /// reach one. Attempts that get nowhere halve it, or a job that fails more often than that would never end.
+    fn due_cuts_at(&self, interval: Duration, crews: &[&CrewView], now: Duration) -> (bool, bool) {
+        let interval = interval / 2_u32.saturating_pow(self.fruitless.saturating_sub(1));
+        let grace = if forecast(crews).cheap_cut_bytes.is_some() { interval / 4 } else { Duration::ZERO };
+        let is_due = |time| !self.is_cutting() && now - self.safe_since >= time;
+        (is_due(interval + grace) && !lacks_disk(crews), is_due(interval))
     }
 
     /// Whether the bound is about to be passed, and is known to cost over a tenth of the run.
@@ -333,7 +351,10 @@ impl Pacer {
     pub fn step(&mut self, commits: &mut Commits, crews: &[&CrewView], is_urgent: bool, now: Duration) {
         self.measure(commits, crews, now);
         self.urgent_from = self.urgent_from.filter(|_| is_urgent);
-        let (is_any_due, is_cheap_due) = self.due_cuts(commits, crews, now);
+        let (is_any_due, is_cheap_due) = match self.pace {
+            Pace::Interval(interval) => self.due_cuts_at(interval, crews, now),
+            _ => self.due_cuts(commits, crews, now),
+        };
         // When some ranks have cut without being forced to, the others cannot know that the cut is near.
         let is_awaited = self.is_cutting() && crews.iter().any(|crew| !crew.held_back.is_empty());
         let wants_any = (is_urgent && !self.has_caught_up()) || is_awaited || is_any_due;
@@ -344,7 +365,8 @@ impl Pacer {
         let strides = self.strides.as_ref().filter(|_| is_young && !self.is_cutting() && !lacks_disk(crews));
         let goal = strides.map(|strides| self.resumed_from + strides.goal(self.gain));
 
-        let is_forced = is_urgent || is_awaited || goal.is_some() || self.is_worth_any_cost(now);
+        let is_worth_any_cost = self.pace != Pace::Timed || (self.is_due_after_failure(now) && !self.minds_cost);
+        let is_forced = is_urgent || is_awaited || goal.is_some() || is_worth_any_cost;
         let most_bytes = if is_forced { u64::MAX } else { self.most_bytes(is_any_due, crews, now) };
 
         let (is_obeyed, order) = (is_order_done(commits, crews), &mut commits.order);
@@ -465,7 +487,7 @@ impl Pacer {
         self.was_put_off |= is_held_up && !self.is_cutting() && now - self.safe_since >= LOSS_TARGET / 4;
         self.has_foreseen_waiver |= self.foresees_waiver(is_ordered && !commits.order.is_far_off, now);
         commits.is_dear = self.cheap_price(forecast(crews)).cost > LOSS_TARGET.max(now - self.began) / RUN_PER_STALL;
-        commits.is_waived = self.waiver.is_given || self.has_foreseen_waiver;
+        commits.is_waived = self.waiver.is_given || self.has_foreseen_waiver || matches!(self.pace, Pace::Interval(_));
         if let Some(new) = crews.iter().filter_map(|crew| crew.progress).reduce(Progress::merge) {
             self.progress = match self.progress.filter(|[first, _]| first.0.work_total == new.work_total) {
                 Some([first, last]) => Some([first, if new.work_done > last.0.work_done { (new, now) } else { last }]),

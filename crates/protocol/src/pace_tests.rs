@@ -392,3 +392,32 @@ fn a_job_that_is_suspended_during_a_cut_goes_on_committing() {
     let run = undisturbed(&steps);
     assert!(run.cuts.iter().filter(|cut| **cut >= 200).count() >= 4, "{run:?}");
 }
+
+/// Its cuts grow to 10 s by the middle of its 24.
+#[test]
+fn an_evaluation_is_cut_at_any_cost_only_after_an_attempt_that_got_nowhere() {
+    let steps: Vec<_> = (1..=120).map(|number| step(2, 2000 * MB * number.min(60) / 60)).collect();
+    let lost_tenths = |has_progressed: bool| {
+        let mut pacer = Pacer::new(Pace::Timed, Duration::ZERO);
+        pacer.hurry(1, Duration::from_secs(9));
+        has_progressed.then(|| pacer.mind_the_cost());
+        run(pacer, &steps, false).lost_tenths
+    };
+    assert!(lost_tenths(true) == 0 && lost_tenths(false) >= 75);
+}
+
+#[test]
+fn a_chosen_interval_is_kept_whatever_cuts_cost_and_ranks_wait_for_no_commit() {
+    let cuts = |fruitless, steps: &[Step]| {
+        let mut pacer = Pacer::new(Pace::Interval(Duration::from_secs(60)), Duration::ZERO);
+        pacer.hurry(fruitless, Duration::ZERO);
+        let run = run(pacer, steps, false);
+        assert_eq!(run.lost_tenths, run.cuts.iter().map(|cut| steps[*cut].bytes / BYTES_PER_TENTH).sum::<u64>());
+        run.cuts
+    };
+    let mut steps = [Step { late_tenths: 300, ..step(10, MB) }; 150];
+    assert_eq!([0, 1, 2].map(|fruitless| cuts(fruitless, &steps)[0]), [60, 60, 30]);
+    assert_eq!(cuts(0, &[step(10, 4000 * MB); 150]), [60, 101, 142]);
+    [5, 70].into_iter().for_each(|cheap| steps[cheap].is_cheap = true);
+    assert_eq!(cuts(0, &steps), [70, 146]);
+}

@@ -72,6 +72,10 @@ impl State {
         let dropped_bytes = deposited.shorten(rank, edit)?;
         deposited.tail.extend(appended);
         deposited.tail_bytes += edit.append_bytes;
+        // No cut will come to take in a stream that has come and gone since the last.
+        if kept_bytes + deposited.tail_bytes == 0 {
+            part.deposited.remove(&edit.stream);
+        }
         self.live_bytes = self.live_bytes + edit.append_bytes - dropped_bytes;
         self.dead_bytes += dropped_bytes;
         Ok(())

@@ -72,16 +72,15 @@ impl Shelves {
         writer.write(&new).map(|()| writer.finish())
     }
 
-    /// Reads a part of each back.
-    ///
-    /// # Panics
-    /// If the store gives other bytes.
+    /// Reads a part of each back, and fails if the store gives other bytes.
     pub fn check(&self, store: &Store, rank: u32, rng: &mut Rng) -> io::Result<()> {
         for (stream, bytes) in &self.0 {
             let start = rng.usize(..=bytes.len());
             let end = rng.usize(start..=bytes.len());
-            let extents = store.locate_deposited(rank, stream, start as u64..end as u64).expect("it was deposited");
-            assert!(read_all(&extents)? == bytes[start..end], "rank {rank} reads bytes that it did not deposit");
+            let extents = store.locate_deposited(rank, stream, start as u64..end as u64);
+            if extents.as_deref().map(read_all).transpose()?.as_deref() != Some(&bytes[start..end]) {
+                return Err(io::Error::other(format!("rank {rank} reads bytes that it did not deposit")));
+            }
         }
         Ok(())
     }

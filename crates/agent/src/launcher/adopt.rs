@@ -89,7 +89,7 @@ fn launch(Adoption { settings, identity, hosts, machine_of, .. }: &Adoption) -> 
         pace: if settings.no_commit {
             Pace::Never
         } else {
-            settings.commit_every.map_or(Pace::Timed, Pace::EveryRounds)
+            Pace::of_commits(settings.commit_every, settings.commit_interval)
         },
         shared_storage: settings.shared_storage,
         tcp_only: settings.tcp_only,

@@ -15,7 +15,6 @@ mod routes;
 mod shipper;
 mod waits;
 
-pub use shipper::Shipper;
 pub use copies::{Copier, CopyNews};
 pub use directory::{Directory, resolve, resolve_all};
 pub use fabric::{Fabric, choose_interfaces, describe_network};
@@ -24,3 +23,4 @@ pub use listen::{listen, listen_at};
 pub use mesh::{Arrival, Mesh};
 pub use own_addresses::{is_own, own_ips};
 pub use routes::Routes;
+pub use shipper::Shipper;

@@ -90,7 +90,8 @@ impl Shipper {
     fn await_work(&self, rested: Instant) -> bool {
         let rest = rested.saturating_duration_since(Instant::now());
         let state = self.has_work.wait_timeout_while(locked(&self.state), rest, |state| !state.is_pressing());
-        let state = self.has_work.wait_while(state.unwrap_or_else(PoisonError::into_inner).0, |state| !state.has_work());
+        let state =
+            self.has_work.wait_while(state.unwrap_or_else(PoisonError::into_inner).0, |state| !state.has_work());
         state.is_ok_and(|state| !state.is_closed)
     }
 

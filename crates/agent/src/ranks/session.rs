@@ -307,7 +307,8 @@ impl Session {
             }
             (ToAgent::ReadDeposited(stream, range), Some(terms)) => {
                 let extents = terms.store.locate_deposited(rank, &stream, range.clone());
-                let extents = extents.ok_or_else(|| misuse(format!("rank {rank} has no bytes {range:?} in {stream:?}")))?;
+                let extents =
+                    extents.ok_or_else(|| misuse(format!("rank {rank} has no bytes {range:?} in {stream:?}")))?;
                 self.say(&ToRank::Data);
                 self.outgoing.extend(extents.into_iter().map(Outgoing::Deposited));
                 return Ok(());

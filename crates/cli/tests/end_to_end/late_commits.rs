@@ -64,3 +64,17 @@ fn no_answer_of_a_replay_comes_before_a_sync_that_began_after_its_point() {
     }
     run.finish().expect(0, &[]);
 }
+
+/// The job takes 11 s, which is past the bound of the default pace.
+#[test]
+fn a_chosen_interval_replaces_the_bound() {
+    let scratches = [Scratch::new(), Scratch::new()];
+    let start = |scratch: &Scratch, time| {
+        scratch.start(&format!("run -n 2 --commit-interval {time} -- {}", example("plodding")))
+    };
+    let (seldom, often) = (start(&scratches[0], "1h"), start(&scratches[1], "3s"));
+    let logs = [seldom, often].map(|run| run.finish().expect(0, &[]).stderr);
+    let counts = logs.each_ref().map(|log| log.matches("committed round").count());
+    assert!(counts[0] == 0 && counts[1] >= 2 && !logs.concat().contains("may lose"), "{logs:?}");
+    scratches[0].run("run --commit-interval 1h --commit-every 5 -- true").expect(2, &["cannot be used with"]);
+}

@@ -343,6 +343,9 @@ impl Attempt {
                 if self.is_restart {
                     let fruitless = directive.failures_in_a_row().max(self.fruitless);
                     self.pacer.hurry(fruitless, directive.experience.respite);
+                    if directive.failures_in_a_row() <= 1 && directive.experience.has_committed {
+                        self.pacer.mind_the_cost();
+                    }
                     self.pacer.brace(&directive.experience, [restarts, fruitless], self.resumed_from_safe_point);
                 }
                 if self.config.pace == Pace::Timed {
@@ -522,6 +525,9 @@ impl Attempt {
                 let folder = self.config.name_folder(report);
                 notices.push(format!("{FULL} in {folder}; a crash loses what was built since the last commit"));
             }
+            return;
+        }
+        if self.config.pace != Pace::Timed {
             return;
         }
         let (loss, soon_at_risk) = (self.pacer.unbounded_loss(now), self.pacer.at_risk(now) + 2 * beat(Duration::MAX));

@@ -94,30 +94,27 @@ impl World {
         let others = view.held_back.iter().copied().filter(|other| other.rank != held.rank);
         view.held_back = Arc::new(others.chain(rank.is_held_back.then_some(held)).collect());
         let (deposit, cut) = (rank.work(&store)?, rank.step(&store, order, every)?);
+        deposit.iter().chain(&cut).try_for_each(|parcel| parcel.send(&mut rank.unsent, &mut Vec::new()))?;
         if let Some(parcel) = &cut {
+            let copy = std::mem::take(&mut rank.unsent);
             view.last_cut = view.last_cut.max(rank.passed);
             if rank.rank == 0 && store.old_processes().is_some() && rank.passed <= LAST_OF_A_TRIAL {
                 view.provisional_until = rank.passed;
             }
             let (place, content) = (Some((epoch, rank.passed)), rank.content.clone());
             self.oracle.rank_cuts(place, parcel.rank, content);
+            if let Some(buddy) = buddy {
+                self.shipments.entry((machine, epoch)).or_default().push_back(copy);
+                self.soon(buddy, Due::Shipment(machine, epoch));
+            }
         }
         for parcel in deposit.into_iter().chain(cut) {
-            buddy.map_or(Ok(()), |buddy| self.ship(machine, buddy, epoch, &parcel))?;
             if store.add_cut(epoch, parcel)? {
                 self.agent(machine).expect("it lives").node.cuts_are_ready(epoch);
             }
         }
         let delay = self.work_time + millis(self.rng.u64(..most_millis));
         self.after(delay, machine, Due::Rank(epoch, post));
-        Ok(())
-    }
-
-    fn ship(&mut self, machine: u16, buddy: u16, epoch: Epoch, parcel: &Parcel) -> io::Result<()> {
-        let mut copy = Vec::new();
-        parcel.send(&mut copy, &mut Vec::new())?;
-        self.shipments.entry((machine, epoch)).or_default().push_back(copy);
-        self.soon(buddy, Due::Shipment(machine, epoch));
         Ok(())
     }
 
@@ -130,10 +127,12 @@ impl World {
         let bytes = self.shipments.entry((from, epoch)).or_default().pop_front().expect("each parcel is due once");
         let agent = self.agent(machine).expect("it lives");
         // A connection ends with the first parcel that cannot be stored.
-        if let Some(store) = agent.crew.as_ref().and_then(|crew| crew.store.as_ref()).filter(|_| !agent.has_failed)
-            && store.add_cut(epoch, Parcel::receive(&mut &bytes[..], store, &mut Vec::new())?)?
-        {
-            agent.node.cuts_are_ready(store.epoch);
+        let store = agent.crew.as_ref().and_then(|crew| crew.store.as_ref()).filter(|_| !agent.has_failed);
+        let mut rest = &bytes[..];
+        while let Some(store) = store.filter(|_| !rest.is_empty()) {
+            if store.add_cut(epoch, Parcel::receive(&mut rest, store, &mut Vec::new())?)? {
+                agent.node.cuts_are_ready(store.epoch);
+            }
         }
         Ok(())
     }

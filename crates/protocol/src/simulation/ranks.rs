@@ -22,6 +22,8 @@ pub struct Rank {
     pub rank: u32,
     pub content: Content,
     pub shelves: Shelves,
+    /// The parcels that are to travel with its next cut.
+    pub unsent: Vec<u8>,
     /// The last safe point that it has passed, and the last that it has shown on the board.
     pub passed: u64,
     pub shown: u64,
