@@ -1,5 +1,7 @@
 # Fingerprints for 10^11 terms
 
+A build no longer starts again: see [the table of zeros](table-of-zeros.md#no-second-start).
+
 ## The problem
 
 A term that is 0 is filed under a fingerprint, with no key. Two terms with one fingerprint pass for one, and the answer is wrong with no sign. Among N terms the chance is N² / 2^89 with 88 bits:

@@ -4,7 +4,7 @@
 
 use hashferry_core::{Budget, Buffer, Result};
 
-use super::bits::{low_bits, mix, set_bits};
+use super::bits::{mix, set_bits};
 use super::key::{Images, MAPS};
 
 /// A random image for every bit of a key.
@@ -24,7 +24,8 @@ impl Draw {
     /// The image of the key with these bits.
     #[inline(always)]
     pub fn of_bits(self, bits: impl Iterator<Item = usize>) -> u64 {
-        bits.fold(0, |sum, bit| sum ^ mix(self.seed ^ (self.origin + bit as u64))) >> self.shift & low_bits(self.width)
+        bits.fold(0, |sum, bit| sum ^ mix(self.seed ^ (self.origin + bit as u64))) >> self.shift
+            & u64::MAX >> (u64::BITS - self.width)
     }
 }
 

@@ -31,10 +31,12 @@ pub const SWOLLEN_FLOW_BYTES: u64 = 256 << 10;
 /// A circuit with no more distinct angles than this gets a plan with counts. Each angle takes a pass over the flows.
 pub const MOST_DISTINCT_ANGLES: usize = 8;
 
-/// A stage is cut short once a class holds more than one in so many of all terms, and more than the least below. That
-/// is an eighth of a rank's share at P = 4,096. It is the same at every P.
-const CLASS_SHARE: u64 = 8 * 4096;
+/// A stage is cut short once a class holds more than one in so many of all terms, and more than the least below.
+const CLASS_SHARE: u64 = 1 << 15;
 const LEAST_CLASS_LIMIT: u64 = 5120;
+
+/// Or more than one in so many of a rank's terms. A term takes about eight times as much in a block as it does at rest.
+const CLASS_SHARE_OF_A_RANK: u64 = 64;
 
 /// A stage is cut short before its terms are sent, if a sample shows a class of so many times that limit.
 pub const FLOOD_CLASSES: f64 = 4.0;
@@ -90,8 +92,9 @@ pub fn block_visits(words: usize) -> usize {
 }
 
 /// The terms that a class may hold, in a build that has so many. One gate makes classes of two.
-pub fn class_limit(terms: u64, words: usize) -> u64 {
-    (terms / CLASS_SHARE).clamp(fewer_if_wide(LEAST_CLASS_LIMIT as usize, words).max(16) as u64, MOST_CLASS_LIMIT)
+pub fn class_limit(terms: u64, processes: u32, words: usize) -> u64 {
+    let share = CLASS_SHARE.max(CLASS_SHARE_OF_A_RANK * u64::from(processes));
+    (terms / share).clamp(fewer_if_wide(LEAST_CLASS_LIMIT as usize, words).max(16) as u64, MOST_CLASS_LIMIT)
 }
 
 /// The pairs of a block, for each term that it may have. A class of a few qubits has 32, and on many ranks those would be most of

@@ -73,8 +73,7 @@ impl Exchange {
         mut sweeping: Option<&mut Rules<'_>>,
         pass_bytes: usize,
     ) -> Result<()> {
-        // The passes fix the order of the terms, and so the last bits of a result. Tails must not move them.
-        let notice_bytes = cargo.packing.notice_bytes() - cargo.packing.width.tail_bytes();
+        let notice_bytes = cargo.packing.most_bytes();
         let (mut seen, mut sent) = (Seen::EMPTY, 0);
         loop {
             let mut is_swept = true;
@@ -163,10 +162,12 @@ fn measure<'a>(exchange: &mut Exchange, cargo: &Cargo<'a>, notices: &[Notice]) {
     for departure in exchange.sweep.departures.iter() {
         sizes[rank_of(departure.class, cargo.dealing, counts.len())] += departure.bytes;
     }
-    notices.iter().for_each(|&notice| counts[packing.owner(notice)] += 1);
+    for notice in notices {
+        let rank = packing.owner(notice);
+        (counts[rank], sizes[rank]) = (counts[rank] + 1, sizes[rank] + packing.bytes(notice) as u32);
+    }
     cargo.mail.askers.iter().for_each(|&[rank, count]| sizes[rank as usize] += count * packing.visit_bytes as u32);
     for (size, count) in sizes.iter_mut().zip(counts) {
-        *size += *count * packing.notice_bytes() as u32;
         *size += u32::from(*size > 0) * number_bytes(*count as usize) as u32;
         // One more than its notices marks a lane that is not empty.
         *count += u32::from(*size > 0);
@@ -202,10 +203,10 @@ fn write_mail(
     let (start, mut count) = (mail.asked.len(), 0);
     let asked = mail.asked.extend_by(notices.len())?;
     let tails = mail.unsent.tails.get(notices.clone()).unwrap_or_default();
-    for (number, &notice) in mail.unsent.notices[notices].iter().enumerate() {
-        let (rank, tail) = (packing.owner(notice), tails.get(number).map_or(0, |tail| packing.width.read(tail)));
-        packing.write(notice, tail, &mut frame[cursors[rank] as usize..][..packing.notice_bytes()]);
-        cursors[rank] += packing.notice_bytes() as u32;
+    for (number, notice) in mail.unsent.notices[notices].iter().enumerate() {
+        let (rank, tail) = (packing.owner(notice), tails.get(number).copied().unwrap_or(0));
+        packing.write(notice, tail, &mut frame[cursors[rank] as usize..][..packing.bytes(notice)]);
+        cursors[rank] += packing.bytes(notice) as u32;
         asked[count] = rank as u32;
         count += usize::from(notice.asks());
     }
@@ -228,16 +229,12 @@ vectorized! {
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn read_lane<'a, 'b>(cargo: &mut Cargo<'a>, answers: &mut Awaited<'b>, source: u32, mut lane: &[u8]) -> Result<()> {
-    let notices = take_number(&mut lane).and_then(|count| count.checked_mul(cargo.packing.notice_bytes()));
+    let notices = take_number(&mut lane).ok_or_else(malformed)?;
     let start = source.checked_sub(1).map_or(0, |earlier| answers.ends[earlier as usize]);
     let own = &mut answers.bytes[start as usize..answers.ends[source as usize] as usize];
     own.copy_from_slice(lane.split_off(..own.len()).ok_or_else(malformed)?);
     answers.arrived_bytes += own.len();
-    cargo.mail.receive(
-        source,
-        cargo.packing,
-        notices.and_then(|bytes| lane.split_off(..bytes)).ok_or_else(malformed)?,
-    )?;
+    cargo.mail.receive(source, cargo.packing, notices, &mut lane)?;
     cargo.arrivals.receive(cargo.terms, lane)
 }
 
@@ -285,22 +282,6 @@ mod tests {
         terms.each_batch(5, |_| true, |_, _| Ok(())).map(|()| terms.len())
     }
 
-    #[test]
-    fn wide_notices_take_as_many_passes_as_narrow_ones() {
-        let passes = |world: &mut World, width| {
-            let (budget, before) = (world.budget().clone(), world.rounds());
-            let (terms, arrivals) = (&mut Terms::new(&budget, 2, Form::VISIT), &mut Arrivals::new(&budget));
-            let (mail, links) = (&mut Mail::new(&budget, width), &mut Links::new(&budget));
-            mail.unsent.extend_by(100_000)?.0.fill(Notice::default());
-            let mut cargo = Cargo { terms, mail, links, arrivals, packing: Packing::new(1, 9, width), dealing: None };
-            Exchange::new(world)?.run(world, &mut cargo, None, 100_000).map(|()| world.rounds() - before)
-        };
-        let both =
-            hashferry_core::local::run(1, |world| Ok([passes(world, Width::Narrow)?, passes(world, Width::Wide)?]));
-        let [narrow, wide] = both.unwrap()[0];
-        assert!(narrow > 5 && wide == narrow, "{wide} for {narrow}");
-    }
-
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 2000, ..Default::default() })]
 
@@ -313,7 +294,7 @@ mod tests {
         ) {
             let packing = Packing::new(3, 1 << 20, Width::Wide);
             let (answer_bytes, mut lane) = (answers * packing.visit_bytes, vec![notices]);
-            lane.extend((0..answer_bytes + usize::from(notices) * packing.notice_bytes()).map(|byte| (37 * byte) as u8));
+            lane.extend((0..answer_bytes + usize::from(notices) * packing.most_bytes()).map(|byte| (37 * byte) as u8 | 1));
             for &(bits, shift) in &keys {
                 let mut packed = vec![0; hashferry_packed::key::most_bytes(words)];
                 let length = hashferry_packed::key::pack(&vec![bits >> shift; words], &mut packed);

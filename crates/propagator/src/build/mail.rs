@@ -6,8 +6,9 @@
 use hashferry_core::{Budget, Buffer, Result, Save, World};
 use hashferry_packed::bits::{Five, to_five};
 
+use super::exchange::malformed;
 use super::fingerprint::{Tail, Width};
-use super::notice::{Delivered, Filing, Notice, Packing};
+use super::notice::{Delivered, Notice, Packing};
 use super::zeros::{LOOKUPS, Zeros};
 
 pub struct Unsent {
@@ -46,15 +47,27 @@ pub struct Mail {
     pub owed: Buffer<Five>,
     pub askers: Buffer<[u32; 2]>,
     pub zeros: Zeros,
-    /// Notices that have arrived, and wait for more to be looked up with.
-    inbox: Vec<Delivered>,
+    inbox: Box<Inbox>,
+}
+
+/// Notices that have arrived, and wait for more to be looked up with.
+struct Inbox {
+    notices: [Delivered; LOOKUPS],
+    asks: [bool; LOOKUPS],
+    len: usize,
+}
+
+impl Inbox {
+    fn new() -> Box<Self> {
+        Box::new(Self { notices: [Delivered::default(); LOOKUPS], asks: [false; LOOKUPS], len: 0 })
+    }
 }
 
 impl Mail {
     pub fn new(budget: &Budget, width: Width) -> Self {
         let unsent = Unsent { width, notices: Buffer::new(budget), tails: Buffer::new(budget) };
         let (asked, owed) = (Buffer::new(budget), Buffer::new(budget));
-        Self { unsent, asked, owed, askers: Buffer::new(budget), zeros: Zeros::new(budget, width), inbox: Vec::new() }
+        Self { unsent, asked, owed, askers: Buffer::new(budget), zeros: Zeros::new(budget), inbox: Inbox::new() }
     }
 
     pub fn restore(world: &mut World) -> Result<Self> {
@@ -65,8 +78,8 @@ impl Mail {
             asked: world.restore("asked ranks")?,
             owed: world.restore("owed answers")?,
             askers: world.restore("asking ranks")?,
-            zeros: Zeros::restore(world, width)?,
-            inbox: Vec::new(),
+            zeros: Zeros::restore(world)?,
+            inbox: Inbox::new(),
         })
     }
 
@@ -94,30 +107,36 @@ impl Mail {
         self.owed.age();
     }
 
-    /// Takes in one rank's notices. The last few wait for [`flush`](Self::flush).
+    /// Takes so many notices of one rank off the front of its lane. The last few wait for [`flush`](Self::flush).
     #[inline(always)]
-    pub fn receive(&mut self, source: u32, packing: Packing, notices: &[u8]) -> Result<()> {
-        let mut questions = 0;
-        for notice in notices.chunks_exact(packing.notice_bytes()).map(|bytes| packing.read(bytes)) {
-            questions += u32::from(notice.asks());
-            self.inbox.push(notice);
-            if self.inbox.len() == LOOKUPS {
+    pub fn receive(&mut self, source: u32, packing: Packing, mut count: usize, lane: &mut &[u8]) -> Result<()> {
+        let (mut questions, mut rest) = (0, *lane);
+        while count > 0 {
+            let Inbox { notices, asks, len } = &mut *self.inbox;
+            let taken = count.min(LOOKUPS - *len);
+            for (notice, asks) in notices[*len..][..taken].iter_mut().zip(&mut asks[*len..]) {
+                (*notice, *asks) = packing.take(&mut rest).ok_or_else(malformed)?;
+                questions += u32::from(*asks);
+            }
+            (*len, count) = (*len + taken, count - taken);
+            if *len == LOOKUPS {
                 self.flush(packing)?;
             }
         }
+        *lane = rest;
         if questions > 0 { self.askers.push([source, questions]) } else { Ok(()) }
     }
 
     pub fn flush(&mut self, packing: Packing) -> Result<()> {
-        if self.inbox.is_empty() {
+        let len = std::mem::take(&mut self.inbox.len);
+        if len == 0 {
             return Ok(());
         }
-        let (mut earlier, start, mut count) = ([Filing::NONE; LOOKUPS], self.owed.len(), 0);
-        self.zeros.apply(packing, &self.inbox, &mut earlier)?;
-        let owed = self.owed.extend_by(LOOKUPS)?;
-        for (notice, earlier) in self.inbox.drain(..).zip(earlier) {
+        let (earlier, start, mut count) = (self.zeros.apply(packing, &self.inbox.notices, len)?, self.owed.len(), 0);
+        let owed = self.owed.extend_by(len)?;
+        for (&asks, earlier) in self.inbox.asks[..len].iter().zip(&earlier) {
             owed[count] = to_five(earlier.visit());
-            count += usize::from(notice.asks());
+            count += usize::from(asks);
         }
         self.owed.truncate(start + count);
         Ok(())

@@ -26,6 +26,7 @@ mod asking;
 mod avx2;
 mod blind_spots;
 mod block;
+mod buckets;
 mod by_byte;
 mod classes;
 mod dealing;
@@ -316,11 +317,13 @@ impl Build {
             return Ok(());
         }
         let bounds = Bounds {
-            class_terms: class_limit(survey.terms, words),
+            class_terms: class_limit(survey.terms, world.size(), words),
             block_terms: limits::block_terms(algebra.block_terms(), survey.terms / u64::from(world.size()), words),
             pairs_per_term: limits::pairs_per_term(world.size()),
         };
         self.move_terms(world, setting, &survey, algebra)?;
+        // No notice is unsent now.
+        self.mail.unsent.width = self.mail.unsent.width.max(Width::needed(survey.terms - survey.rows, words));
         let start = self.record.bytes.len() as u64;
         let (own, losses) = self.run_blocks(world, setting, bounds, algebra)?;
 
@@ -337,23 +340,6 @@ impl Build {
             self.confirm(world, setting, extent, start, [&own, &all], bounds)?;
         }
         self.free_scratch(world, bounds);
-        self.widen_fingerprints(world, setting, algebra)
-    }
-
-    /// Once there are too many terms for narrow ones. Those that have been filed have no keys, so the build then starts again.
-    fn widen_fingerprints(&mut self, world: &mut World, setting: Setting<'_>, algebra: &mut dyn Algebra) -> Result<()> {
-        let needed = Width::needed(self.position.survey.map_or(0, |survey| survey.terms), self.terms.words);
-        if needed == Width::Narrow || self.mail.unsent.width == Width::Wide {
-            return Ok(());
-        }
-        if self.position.files_zeros {
-            engine::notify(world, "the build has so many terms that it starts again, with wider fingerprints")?;
-            // The old build is freed before the new one takes memory.
-            self.mail = Mail::new(world.budget(), needed);
-            self.record = Record::new(world);
-            *self = Self { counts_leaks: self.counts_leaks, ..Self::start(world, setting, algebra)? };
-        }
-        self.mail = Mail::new(world.budget(), needed);
         Ok(())
     }
 

@@ -1,38 +1,36 @@
 //! What a rank tells the owner of a term's fingerprint: that the term has become 0, or was made by a block, or both.
 
-use hashferry_packed::bits::{low_bits, width_of};
+use std::hint::select_unpredictable;
+
+use hashferry_packed::bits::{Five, from_five, load, low_bits, to_five, width_of};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::fingerprint::{Fingerprint, HIGH_BITS, Width};
+use super::fingerprint::{Fingerprint, Tail, Width};
 
-/// In the low word: the sender wants the term's latest visit.
-const ASKS: u64 = 0x80;
+/// A fingerprint but for its tail, and what is to be done about its term.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C, packed)]
+pub struct Notice {
+    /// See [`Fingerprint::hash`].
+    hash: u64,
+    high: u32,
+    /// A [`Filing`], above a bit for whether the sender wants the one before.
+    errand: Five,
+}
 
-/// A scrambled narrow fingerprint, and a [`Filing`] above it.
+/// A notice at its owner.
 #[derive(Clone, Copy, Debug, Default, PartialEq, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
-pub struct Notice {
-    pub low: u64,
-    pub high: u64,
-}
-
-/// A notice at its owner. It lacks the bits that picked that owner, and has the fingerprint's tail, or 0.
-#[derive(Clone, Copy, Default)]
 pub struct Delivered {
-    pub low: u64,
-    pub high: u64,
-    pub tail: u32,
-}
-
-impl Delivered {
-    #[inline(always)]
-    pub fn asks(self) -> bool {
-        self.low & ASKS != 0
-    }
+    pub hash: u64,
+    /// What the owner does not imply of the fingerprint's high part, above any tail.
+    pub rest: u64,
+    pub filing: Filing,
 }
 
 /// The latest visit of a term that is 0, above a bit for whether the term is worth anything.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, FromBytes, IntoBytes, Immutable)]
+#[repr(transparent)]
 pub struct Filing(pub u64);
 
 impl Filing {
@@ -49,90 +47,102 @@ impl Filing {
         self.0 >> 1
     }
 
+    #[inline(always)]
     pub fn has_worth(self) -> bool {
         self.0 & 1 != 0
     }
 }
 
 impl Notice {
+    /// One with no filing asks.
     #[inline(always)]
     pub fn new(print: Fingerprint, asks: bool, filing: Filing) -> Self {
-        let Fingerprint { low, high } = print.scrambled();
-        Self {
-            low: low >> 7 << 8 | (ASKS * u64::from(asks)) | low & 0x7F,
-            high: filing.0 << HIGH_BITS | u64::from(high),
-        }
+        Self { hash: print.hash(), high: print.high, errand: to_five(filing.0 << 1 | u64::from(asks)) }
     }
 
     #[inline(always)]
-    pub fn asks(self) -> bool {
-        self.low & ASKS != 0
+    pub fn asks(&self) -> bool {
+        self.errand[0] & 1 != 0
+    }
+
+    #[inline(always)]
+    fn files(&self) -> bool {
+        from_five(self.errand) > 1
     }
 }
 
 /// How notices and their answers are packed. All ranks have the same.
+///
+/// A notice starts with a bit for whether it files, below any tail and what its owner does not imply of the high part. Its errand
+/// follows if it files, and then its hash.
 #[derive(Clone, Copy)]
 pub struct Packing {
     processes: u64,
     pub width: Width,
-    /// Those of the fingerprint that are left in the high word.
-    pub print_bits: u32,
-    pub high_bytes: usize,
+    /// Those of the high part that are sent.
+    pub rest_bits: u32,
     pub visit_bits: u32,
     pub visit_bytes: usize,
+    head_bytes: usize,
+    errand_bytes: usize,
 }
 
 impl Packing {
     pub fn new(processes: u32, largest_visit: u64, width: Width) -> Self {
-        let (print_bits, visit_bits) = (HIGH_BITS - processes.ilog2(), width_of(largest_visit | 1));
-        let (high_bytes, visit_bytes) = ((print_bits + 1 + visit_bits).div_ceil(8), visit_bits.div_ceil(8));
-        Self {
-            processes: processes.into(),
-            width,
-            print_bits,
-            high_bytes: high_bytes as usize,
-            visit_bits,
-            visit_bytes: visit_bytes as usize,
+        let (rest_bits, visit_bits) = (u32::BITS - processes.ilog2(), width_of(largest_visit | 1));
+        let [visit_bytes, head_bytes, errand_bytes] =
+            [visit_bits, 1 + rest_bits + width.tail_bits(), visit_bits + 2].map(|bits| bits.div_ceil(8) as usize);
+        Self { processes: processes.into(), width, rest_bits, visit_bits, visit_bytes, head_bytes, errand_bytes }
+    }
+
+    /// Those of one that files.
+    pub fn most_bytes(self) -> usize {
+        self.bytes_if(true)
+    }
+
+    #[inline(always)]
+    pub fn bytes(self, notice: &Notice) -> usize {
+        self.bytes_if(notice.files())
+    }
+
+    #[inline(always)]
+    fn bytes_if(self, files: bool) -> usize {
+        self.head_bytes + select_unpredictable(files, self.errand_bytes, 0) + size_of::<u64>()
+    }
+
+    /// The owner, above 32 bits that tell its fingerprints apart. Those are P apart, so the lowest are not needed.
+    #[inline(always)]
+    fn place(self, notice: &Notice) -> u64 {
+        u64::from(notice.high ^ notice.hash as u32) * self.processes
+    }
+
+    #[inline(always)]
+    pub fn owner(self, notice: &Notice) -> usize {
+        (self.place(notice) >> 32) as usize
+    }
+
+    /// Fills its [`bytes`](Self::bytes) with a notice for its owner.
+    #[inline(always)]
+    pub fn write(self, notice: &Notice, tail: Tail, bytes: &mut [u8]) {
+        let rest = u64::from(self.place(notice) as u32 >> (u32::BITS - self.rest_bits));
+        let head = (rest << self.width.tail_bits() | u64::from(tail)) << 1 | u64::from(notice.files());
+        // Each word covers what the one before has spoilt.
+        for (at, word) in [(0, head), (self.head_bytes, from_five(notice.errand)), (bytes.len() - 8, notice.hash)] {
+            bytes[at..][..8].copy_from_slice(&word.to_le_bytes());
         }
     }
 
+    /// Takes a notice off the front of a lane, and says whether it asks.
     #[inline(always)]
-    pub fn notice_bytes(self) -> usize {
-        8 + self.width.tail_bytes() + self.high_bytes
+    pub fn take(self, lane: &mut &[u8]) -> Option<(Delivered, bool)> {
+        let head = u64::from_le_bytes(*lane.first_chunk()?);
+        let bytes = lane.split_off(..self.bytes_if(head & 1 != 0))?;
+        let errand =
+            select_unpredictable(head & 1 != 0, load(bytes, self.head_bytes) & low_bits(self.visit_bits + 2), 1);
+        let (hash, rest) =
+            (u64::from_le_bytes(*bytes.last_chunk()?), head >> 1 & low_bits(self.rest_bits + self.width.tail_bits()));
+        Some((Delivered { hash, rest, filing: Filing(errand >> 1) }, errand & 1 != 0))
     }
-
-    #[inline(always)]
-    pub fn owner(self, notice: Notice) -> usize {
-        (((notice.high & low_bits(HIGH_BITS)) * self.processes) >> HIGH_BITS) as usize
-    }
-
-    /// Fills `bytes` with a notice for its owner.
-    #[inline(always)]
-    pub fn write(self, notice: Notice, tail: u32, bytes: &mut [u8]) {
-        // An owner's fingerprints are P apart in this product, so its lowest bits tell none of them apart.
-        let product = ((notice.high & low_bits(HIGH_BITS)) * self.processes) & low_bits(HIGH_BITS);
-        let high = notice.high >> HIGH_BITS << self.print_bits | product >> (HIGH_BITS - self.print_bits);
-        write_ending(high, self.high_bytes, bytes);
-        bytes[..8].copy_from_slice(&notice.low.to_le_bytes());
-        self.width.write(tail, &mut bytes[8..]);
-    }
-
-    #[inline(always)]
-    pub fn read(self, bytes: &[u8]) -> Delivered {
-        let low = u64::from_le_bytes(*bytes.first_chunk().expect("a notice has a low word"));
-        Delivered { low, high: read_ending(self.high_bytes, bytes), tail: self.width.read(&bytes[8..]) }
-    }
-}
-
-/// Puts a number into the last `length` of eight or more bytes. It spoils those before, up to eight in all.
-#[inline(always)]
-pub fn write_ending(number: u64, length: usize, bytes: &mut [u8]) {
-    *bytes.last_chunk_mut().expect("there are eight bytes") = (number << (64 - 8 * length)).to_le_bytes();
-}
-
-#[inline(always)]
-pub fn read_ending(length: usize, bytes: &[u8]) -> u64 {
-    u64::from_le_bytes(*bytes.last_chunk().expect("there are eight bytes")) >> (64 - 8 * length)
 }
 
 #[cfg(test)]
@@ -146,18 +156,24 @@ mod tests {
         for ((processes, visit), width) in
             sizes.into_iter().flat_map(|size| [(size, Width::Narrow), (size, Width::Wide)])
         {
-            let (packing, filing) = (Packing::new(processes, visit, width), Filing::new(visit, true));
-            let arrived = |print: u64| {
-                let (notice, mut bytes) = (Notice { low: !print, high: filing.0 << HIGH_BITS | print }, [0; 19]);
-                packing.write(notice, 0xAB_CDEF, &mut bytes[..packing.notice_bytes()]);
-                let Delivered { low, high, tail } = packing.read(&bytes[..packing.notice_bytes()]);
-                assert_eq!(tail == 0xAB_CDEF, width == Width::Wide);
-                assert_eq!((low, high >> packing.print_bits), (!print, filing.0));
-                (packing.owner(notice), high & low_bits(packing.print_bits))
+            let (packing, tail) = (Packing::new(processes, visit, width), 0xABCD * u16::from(width == Width::Wide));
+            let arrived = |number: u32| {
+                let (asks, filing) =
+                    (number % 3 < 2, if !number.is_multiple_of(3) { Filing::new(visit, true) } else { Filing::NONE });
+                let (hash, mut bytes) = (u64::from(!number) << 32, [0xFF; 24]);
+                let notice = Notice { hash, ..Notice::new(Fingerprint { low: 0, high: number }, asks, filing) };
+                packing.write(&notice, tail, &mut bytes[..packing.bytes(&notice)]);
+                let mut lane = &bytes[..];
+                let (found, found_asks) = packing.take(&mut lane).unwrap();
+                assert_eq!((found.hash, found.filing, found_asks), (hash, filing, asks));
+                assert_eq!(
+                    (found.rest & low_bits(width.tail_bits()), 24 - lane.len()),
+                    (u64::from(tail), packing.bytes(&notice))
+                );
+                (packing.owner(&notice), found.rest)
             };
-            let last = low_bits(HIGH_BITS);
-            assert!((0..100_000).chain(last - 100_000..=last).map(arrived).is_sorted_by(|a, b| a < b));
-            assert_eq!(arrived(last).0, processes as usize - 1);
+            assert!((0..100_000).chain(u32::MAX - 100_000..=u32::MAX).map(arrived).is_sorted_by(|a, b| a < b));
+            assert_eq!(arrived(u32::MAX).0, processes as usize - 1);
         }
     }
 }

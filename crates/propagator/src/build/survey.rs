@@ -127,7 +127,7 @@ impl Tally {
     pub fn survey(&self, words: usize, lens: &Lens, processes: u32, stage: usize) -> Survey {
         let Self { rows, zeros, acted, askers, .. } = *self;
         let (terms, may_pair) = (rows + self.filed, askers + self.unseen_rows > 0);
-        let has_flood = self.has_flood(class_limit(terms, words) as f64);
+        let has_flood = self.has_flood(class_limit(terms, processes, words) as f64);
         Survey {
             terms,
             rows,

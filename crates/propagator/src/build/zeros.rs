@@ -1,324 +1,273 @@
 //! A rank's share of the terms that are 0: each one's latest visit under its fingerprint, and no key.
 //!
-//! It is a hash table with linear probing. A slot has a *tag* of seven bits of the fingerprint, and an entry with the rest
-//! and the filing. A term's first slot rises with its hash whatever the table's size, so the table grows in place.
-
-use std::hint::select_unpredictable;
+//! It is a hash table of [`Buckets`] that grows in place and in small steps. Most only give each bucket more slots, which reads no term.
+//! See `journal/table-of-zeros.md`.
 
 use hashferry_core::{Budget, Buffer, Result, Save, World, prefetch};
-use hashferry_packed::bits::low_bits;
 use multiversion::multiversion;
-use serde::{Deserialize, Serialize};
-use wide::u8x16;
 
-use super::fingerprint::Width;
-use super::notice::{Delivered, Filing, Packing, read_ending, write_ending};
+use super::buckets::{Buckets, Choice, Fields, MOST_SLOTS, Shape};
+use super::notice::{Delivered, Filing, Packing};
 
 /// The notices that are looked up together, which hides the latency of memory.
-pub const LOOKUPS: usize = 64;
+pub const LOOKUPS: usize = 128;
 
-/// The tags that are compared at once. The table ends with as many vacant slots.
-const WINDOW: usize = 32;
-
-/// In a tag. A vacant slot's is 0.
-const TAKEN: u8 = 0x80;
-
-/// An entry starts with the bytes of a notice's low word that the tag lacks. Any tail follows, and then the high word.
-const LOW_BYTES: usize = 7;
-
-/// The table grows when nine slots in ten are taken, by a sixth. A slot takes 14 or 15 bytes, and growing moves each
-/// term about seven times in all.
-const FULL_TENTHS: usize = 9;
-const GROWTH_PARTS: usize = 6;
+/// The table grows when so many of 100 slots are taken, until at most so many are.
+const FULL_PERCENT: usize = 95;
+const GROWN_PERCENT: usize = 91;
 
 /// A table with fewer slots doubles, since it will soon grow again and weighs little.
-const SMALL_SLOTS: usize = 2048;
+const FEW_SLOTS: usize = 2048;
 
-/// The slots that are emptied together as it grows.
-const MOVED_SLOTS: usize = 512;
-
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Shape {
-    /// The slots that a search may start at.
-    slots: usize,
-    /// Some of these have no filing, since their terms have come back to life.
-    taken: usize,
-    filed: usize,
-    print_bits: u32,
-    high_bytes: usize,
-    /// A commit holds it once, for all of the mail.
-    #[serde(skip)]
-    width: Width,
-}
+/// Growing fetches the table so far before where it is.
+const BYTES_AHEAD: usize = 4096;
 
 pub struct Zeros {
     shape: Shape,
-    tags: Buffer<u8>,
-    entries: Buffer<u8>,
+    filed: usize,
+    /// Some slots have no filing, since their terms have come back to life.
+    taken: usize,
+    bytes: Buffer<u8>,
 }
 
-/// The table while its size stays the same.
-struct Slots<'a> {
-    shape: Shape,
-    tags: &'a mut [u8],
-    entries: &'a mut [u8],
+/// Some of a batch's notices, by their numbers.
+struct List {
+    numbers: [u8; LOOKUPS],
+    len: usize,
 }
 
-impl Shape {
+impl List {
+    const EMPTY: Self = Self { numbers: [0; LOOKUPS], len: 0 };
+
     #[inline(always)]
-    fn entry_bytes(self) -> usize {
-        LOW_BYTES + self.width.tail_bytes() + self.high_bytes
+    fn push_if(&mut self, is_wanted: bool, number: usize) {
+        self.numbers[self.len % LOOKUPS] = number as u8;
+        self.len += usize::from(is_wanted);
     }
 
     #[inline(always)]
-    fn first_slot(self, notice: Delivered) -> usize {
-        ((u128::from(notice.low) * self.slots as u128) >> 64) as usize
-    }
-
-    #[inline(always)]
-    fn filing(self, notice: Delivered) -> Filing {
-        Filing(notice.high >> self.print_bits)
-    }
-
-    #[inline(always)]
-    fn read(self, tag: u8, entries: &[u8], slot: usize) -> Delivered {
-        let entry = &entries[slot * self.entry_bytes()..][..self.entry_bytes()];
-        let low = u64::from_le_bytes(*entry.first_chunk().expect("an entry has eight bytes")) << 8 | u64::from(tag);
-        Delivered { low, high: read_ending(self.high_bytes, entry), tail: self.width.read(&entry[LOW_BYTES..]) }
-    }
-
-    #[inline(always)]
-    fn write(self, notice: Delivered, entries: &mut [u8], slot: usize) {
-        let entry = &mut entries[slot * self.entry_bytes()..][..self.entry_bytes()];
-        write_ending(notice.high, self.high_bytes, entry);
-        entry[..8].copy_from_slice(&(notice.low >> 8 | notice.high << 56).to_le_bytes());
-        self.width.write(notice.tail, &mut entry[LOW_BYTES..]);
-    }
-}
-
-impl Slots<'_> {
-    /// Makes the width a constant, so that no lookup tests it.
-    #[inline(always)]
-    fn fix_width(&mut self, is_wide: bool) {
-        self.shape.width = if is_wide { Width::Wide } else { Width::Narrow };
-    }
-
-    /// The first slot from `start` on that is vacant or has this tag.
-    #[inline(always)]
-    fn next(&self, mut start: usize, tag: u8) -> usize {
-        loop {
-            let halves = self.tags[start..][..WINDOW].as_chunks().0.iter().map(|&half| u8x16::from(half));
-            let stops = halves.map(|half| half.simd_eq(u8x16::splat(tag)) | half.simd_eq(u8x16::splat(0)));
-            match stops.rfold(0, |bits, stops| bits << 16 | stops.to_bitmask()) {
-                0 => start += WINDOW,
-                bits => return start + bits.trailing_zeros() as usize,
-            }
-        }
-    }
-
-    #[inline(always)]
-    fn get(&self, slot: usize) -> Delivered {
-        self.shape.read(self.tags[slot], self.entries, slot)
-    }
-
-    #[inline(always)]
-    fn set(&mut self, slot: usize, notice: Delivered) {
-        self.tags[slot] = notice.low as u8;
-        self.shape.write(notice, self.entries, slot);
-    }
-
-    /// Replaces a term's filing, and returns the one before. No slot before this one has the term.
-    #[inline(always)]
-    fn swap(&mut self, mut slot: usize, notice: Delivered) -> Filing {
-        let (print, filing) = (low_bits(self.shape.print_bits), self.shape.filing(notice));
-        let is_same = |other: Delivered| {
-            (other.low ^ notice.low) | (other.high ^ notice.high) & print | u64::from(other.tail ^ notice.tail) == 0
-        };
-        let mut found = self.get(slot);
-        while (found.low as u8 != 0) & !is_same(found) {
-            slot = self.next(slot + 1, notice.low as u8);
-            found = self.get(slot);
-        }
-        let was_taken = found.low as u8 != 0;
-        let earlier = Filing(select_unpredictable(was_taken, self.shape.filing(found).0, 0));
-        let is_taken = was_taken | (filing != Filing::NONE);
-        self.set(slot, Delivered { low: select_unpredictable(is_taken, notice.low, 0), ..notice });
-        self.shape.taken += usize::from(is_taken & !was_taken);
-        self.shape.filed =
-            self.shape.filed + usize::from(filing != Filing::NONE) - usize::from(earlier != Filing::NONE);
-        earlier
+    fn iter(&self) -> impl Iterator<Item = usize> {
+        self.numbers[..self.len].iter().map(|&number| usize::from(number) % LOOKUPS)
     }
 }
 
 impl Zeros {
-    pub fn new(budget: &Budget, width: Width) -> Self {
-        Self { shape: Shape { width, ..Shape::default() }, tags: Buffer::new(budget), entries: Buffer::new(budget) }
+    pub fn new(budget: &Budget) -> Self {
+        Self { shape: Shape::default(), filed: 0, taken: 0, bytes: Buffer::new(budget) }
     }
 
-    pub fn restore(world: &mut World, width: Width) -> Result<Self> {
-        let shape = Shape { width, ..world.restore_value("shape of zeros")?.unwrap_or_default() };
-        Ok(Self { shape, tags: world.restore("tags of zeros")?, entries: world.restore("entries of zeros")? })
+    pub fn restore(world: &mut World) -> Result<Self> {
+        let (shape, filed, taken): (Shape, usize, usize) = world.restore_value("shape of zeros")?.unwrap_or_default();
+        Ok(Self { shape, filed, taken, bytes: world.restore("buckets of zeros")? })
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        save.value("shape of zeros", &self.shape)
-            .rewrite("tags of zeros", &self.tags)
-            .rewrite("entries of zeros", &self.entries);
+        save.value("shape of zeros", &(self.shape, self.filed, self.taken)).rewrite("buckets of zeros", &self.bytes);
     }
 
     pub fn len(&self) -> usize {
-        self.shape.filed
+        self.filed
     }
 
+    /// Some are [`Filing::NONE`].
     pub fn filings(&self) -> impl Iterator<Item = Filing> {
-        let taken = self.tags.iter().enumerate().filter(|&(_, &tag)| tag != 0);
-        taken.map(|(slot, &tag)| self.shape.filing(self.shape.read(tag, &self.entries, slot)))
+        let (shape, bytes) = (&self.shape, &self.bytes[..]);
+        (0..shape.buckets).flat_map(move |bucket| {
+            (0..shape.head(bytes, bucket).len()).map(move |slot| shape.filing(bytes, shape.bit(bucket, slot)))
+        })
     }
 
-    /// Applies up to [`LOOKUPS`] notices, and sets the filing that each term had before.
-    pub fn apply(&mut self, packing: Packing, notices: &[Delivered], earlier: &mut [Filing]) -> Result<()> {
-        self.shape.print_bits = packing.print_bits;
-        if packing.high_bytes > self.shape.high_bytes {
-            self.widen(packing.high_bytes)?;
+    /// Applies the first `count` notices, which are of different terms. Returns the filing that each term had before.
+    pub fn apply(
+        &mut self,
+        packing: Packing,
+        notices: &[Delivered; LOOKUPS],
+        count: usize,
+    ) -> Result<[Filing; LOOKUPS]> {
+        if 100 * (self.taken + count) > FULL_PERCENT * self.shape.all_slots() {
+            let slots = (100 * (self.taken + count)).div_ceil(GROWN_PERCENT);
+            self.reshape(Fields::of(packing), slots.max(FEW_SLOTS.min(2 * slots)), Vec::new())?;
+        } else if Fields::of(packing) != self.shape.fields {
+            self.reshape(Fields::of(packing), 0, Vec::new())?;
         }
-        if 10 * (self.shape.taken + notices.len()) > FULL_TENTHS * self.shape.slots {
-            self.grow()?;
+        let (mut earlier, mut left_over) = ([Filing::NONE; LOOKUPS], Vec::new());
+        self.taken += apply(&self.shape, &mut self.bytes, (notices, count), &mut earlier, &mut left_over);
+        self.filed += notices[..count].iter().filter(|notice| notice.filing != Filing::NONE).count();
+        self.filed -= earlier.iter().filter(|&&filing| filing != Filing::NONE).count();
+        self.make_room_for(left_over).map(|()| earlier)
+    }
+
+    /// Only hashes that are far from even leave any.
+    fn make_room_for(&mut self, left_over: Vec<Delivered>) -> Result<()> {
+        if left_over.is_empty() {
+            return Ok(());
         }
-        self.keep_end_vacant(self.shape.slots, notices.len())?;
-        self.shape = match self.shape.width {
-            Width::Narrow => apply::<false>(self.slots(), notices, earlier),
-            Width::Wide => apply::<true>(self.slots(), notices, earlier),
-        };
-        Ok(())
+        self.reshape(self.shape.fields, self.shape.all_slots() + 1, left_over)
     }
 
-    #[inline(always)]
-    fn slots(&mut self) -> Slots<'_> {
-        Slots { shape: self.shape, tags: &mut self.tags, entries: &mut self.entries }
-    }
-
-    /// Makes the table so long that it ends with a vacant window, even after `more` terms have been pushed past `slots`.
-    fn keep_end_vacant(&mut self, slots: usize, more: usize) -> Result<()> {
-        let overflowing = self.tags.iter().skip(slots).position(|&tag| tag == 0).unwrap_or(0);
-        let len = (slots + overflowing + more + WINDOW).max(self.tags.len());
-        self.entries.set_len(len * self.shape.entry_bytes())?;
-        self.tags.resize(len, 0)
-    }
-
-    /// Makes room in each entry for a larger visit.
-    fn widen(&mut self, high_bytes: usize) -> Result<()> {
-        let (old, new) = (self.shape, Shape { high_bytes, ..self.shape });
-        self.entries.set_len(self.tags.len() * new.entry_bytes())?;
-        let entries = &mut self.entries[..];
-        (0..self.tags.len()).rev().for_each(|slot| new.write(old.read(0, entries, slot), entries, slot));
-        self.shape = new;
-        Ok(())
-    }
-
-    /// From the last slot to the first, each term moves up to its new place, or is dropped if it has no filing.
-    fn grow(&mut self) -> Result<()> {
-        let (slots, mut end) = (self.shape.slots, self.tags.len());
-        let grown = if slots < SMALL_SLOTS { 2 * slots.max(LOOKUPS) } else { slots + slots / GROWTH_PARTS };
-        (self.shape.slots, self.shape.taken) = (grown, self.shape.filed);
-        let mut early = Vec::new();
-        while end > 0 {
-            let start = end.saturating_sub(MOVED_SLOTS);
-            self.keep_end_vacant(grown, early.len() + end - start)?;
-            match self.shape.width {
-                Width::Narrow => move_up::<false>(self.slots(), start, end, &mut early),
-                Width::Wide => move_up::<true>(self.slots(), start, end, &mut early),
-            }
-            end = start;
+    /// It never shrinks. The terms that wait are added.
+    #[cold]
+    fn reshape(&mut self, fields: Fields, slots: usize, mut waiting: Vec<Delivered>) -> Result<()> {
+        let (old, shape) = (self.shape, Shape::new(fields, slots.max(self.shape.all_slots())));
+        self.bytes.set_len(shape.bytes_of(shape.buckets))?;
+        self.shape = shape;
+        if (old.fields, old.buckets) == (shape.fields, shape.buckets) && waiting.is_empty() {
+            widen([&old, &shape], &mut self.bytes);
+            return Ok(());
         }
-        Ok(())
+        rehash(&old, &shape, &mut self.bytes, &mut waiting);
+        self.taken = self.filed;
+        self.make_room_for(waiting)
     }
 }
 
+/// Returns how many terms were new.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn apply<'a, const IS_WIDE: bool>(mut table: Slots<'a>, notices: &[Delivered], earlier: &mut [Filing]) -> Shape {
-    table.fix_width(IS_WIDE);
-    let (shape, mut slots) = (table.shape, [0; LOOKUPS]);
-    // Each takes two dependent reads of far memory, so all make the first before any makes the second.
-    for (slot, &notice) in slots.iter_mut().zip(notices) {
-        *slot = shape.first_slot(notice);
-        prefetch(table.tags, *slot);
-        prefetch(table.tags, *slot + WINDOW - 1);
-    }
-    for (slot, notice) in slots.iter_mut().zip(notices) {
-        *slot = table.next(*slot, notice.low as u8 | TAKEN);
-        prefetch(table.entries, *slot * shape.entry_bytes());
-        prefetch(table.entries, (*slot + 1) * shape.entry_bytes() - 1);
-    }
-    for ((earlier, &notice), slot) in earlier.iter_mut().zip(notices).zip(slots) {
-        *earlier = table.swap(slot, Delivered { low: notice.low | u64::from(TAKEN), ..notice });
-    }
-    table.shape
-}
-
-/// Empties the slots from `start` to `end`. A term whose search would start before them waits in `early`.
-#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn move_up<'a, const IS_WIDE: bool>(mut table: Slots<'a>, start: usize, end: usize, early: &mut Vec<Delivered>) {
-    table.fix_width(IS_WIDE);
-    let (shape, mut count) = (table.shape, early.len());
-    early.resize(count + end - start, Delivered::default());
-    for slot in start..end {
-        let notice = table.get(slot);
-        early[count] = notice;
-        count += usize::from((notice.low as u8 != 0) & (shape.filing(notice) != Filing::NONE));
-    }
-    table.tags[start..end].fill(0);
-    early.truncate(count);
-    // A search would wait for the store of a neighbour's tag, so neighbours are far apart in time.
-    for first in 0..WINDOW {
-        for notice in early.iter_mut().skip(first).step_by(WINDOW) {
-            if shape.first_slot(*notice) >= start {
-                table.set(table.next(shape.first_slot(*notice), 0), std::mem::take(notice));
+fn apply(
+    shape: &Shape,
+    bytes: &mut [u8],
+    batch: (&[Delivered; LOOKUPS], usize),
+    earlier: &mut [Filing; LOOKUPS],
+    left_over: &mut Vec<Delivered>,
+) -> usize {
+    let ((notices, count), mut table) = (batch, Buckets { shape, bytes });
+    let (mut choices, mut bits) = ([Choice::default(); LOOKUPS], [0; LOOKUPS]);
+    choices.iter_mut().zip(&notices[..count]).for_each(|(choice, notice)| *choice = shape.first(notice.hash));
+    let (mut sought, mut new) = (List { numbers: std::array::from_fn(|number| number as u8), len: count }, List::EMPTY);
+    while sought.len > 0 {
+        // Each takes two dependent reads of far memory, so all make the first before any makes the second. A prefetch waits
+        // until its page is found, and only a short loop has many looked for at once.
+        sought.iter().for_each(|number| table.prefetch_tags(choices[number].bucket));
+        let [mut tagged, mut lacking] = [List::EMPTY; 2];
+        for number in sought.iter() {
+            let (slots, next) = table.matching(choices[number]);
+            bits[number] = shape.bit(choices[number].bucket, (slots | next).trailing_zeros() as usize);
+            tagged.push_if(slots != 0, number);
+            lacking.push_if(slots == 0, number);
+        }
+        sought.iter().for_each(|number| table.prefetch_body(bits[number]));
+        for number in tagged.iter() {
+            let notice = &notices[number];
+            match table
+                .exchange(bits[number], notice)
+                .or_else(|| Buckets { shape, bytes: table.bytes }.exchange_in(choices[number], notice))
+            {
+                Some(filing) => earlier[number] = filing,
+                None => lacking.push_if(true, number),
             }
         }
+        sought = List::EMPTY;
+        for number in lacking.iter() {
+            let goes_on = table.head(choices[number].bucket).may_have_turned_away(choices[number].tag);
+            choices[number] = shape.other(choices[number]);
+            sought.push_if(goes_on, number);
+            new.push_if(!goes_on & (notices[number].filing != Filing::NONE), number);
+        }
     }
-    early.retain(|notice| notice.low != 0);
+    let mut seekers = Vec::with_capacity(new.len);
+    for number in new.iter() {
+        table.add(&notices[number], &mut seekers);
+    }
+    table.seat(&mut seekers, 0, left_over);
+    new.len
+}
+
+#[inline(always)]
+fn prefetch_before(shape: &Shape, bytes: &[u8], bucket: u32) {
+    (0..8).for_each(|line| prefetch(bytes, (shape.start(bucket) + 64 * line).wrapping_sub(BYTES_AHEAD)));
+}
+
+/// Moves the buckets apart, for more slots in each.
+fn widen([old, new]: [&Shape; 2], bytes: &mut [u8]) {
+    for bucket in (0..old.buckets).rev() {
+        [old, new].into_iter().for_each(|shape| prefetch_before(shape, bytes, bucket));
+        bytes.copy_within(old.bodies_at(bucket)..old.start(bucket + 1), new.bodies_at(bucket));
+        bytes.copy_within(old.start(bucket)..old.bodies_at(bucket), new.start(bucket));
+    }
+}
+
+/// From the last old bucket to the first, each term moves up to its new place, or is dropped if it has no filing. One that needs a
+/// bucket whose memory is still in use waits for the end.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn rehash(old: &Shape, shape: &Shape, bytes: &mut [u8], waiting: &mut Vec<Delivered>) {
+    let (mut table, mut floor) = (Buckets { shape, bytes }, shape.buckets);
+    let (mut terms, mut seekers) = ([Delivered::default(); MOST_SLOTS], Vec::new());
+    for bucket in (0..old.buckets).rev() {
+        prefetch_before(old, table.bytes, bucket);
+        prefetch_before(shape, table.bytes, bucket * (shape.buckets / old.buckets));
+        let (from, mut count) = (Buckets { shape: old, bytes: table.bytes }, 0);
+        for slot in 0..from.head(bucket).len() {
+            (terms[count], _) = from.get(bucket, slot);
+            terms[count].rest <<= shape.fields.tail_bits - old.fields.tail_bits;
+            count += usize::from(terms[count].filing != Filing::NONE);
+        }
+        let freed = old.start(bucket).div_ceil(shape.bucket_bytes) as u32..floor;
+        floor = freed.start;
+        freed.for_each(|bucket| table.clear(bucket));
+        for term in &terms[..count] {
+            if shape.first(term.hash).bucket < floor { waiting.push(*term) } else { table.add(term, &mut seekers) }
+        }
+        if seekers.len() >= LOOKUPS {
+            table.seat(&mut seekers, floor, waiting);
+        }
+    }
+    (0..floor).for_each(|bucket| table.clear(bucket));
+    waiting.drain(..).for_each(|term| table.add(&term, &mut seekers));
+    table.seat(&mut seekers, 0, waiting);
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::collections::{BTreeMap, BTreeSet};
 
     use hashferry_packed::bits::mix;
 
+    use super::super::fingerprint::Width;
     use super::*;
 
-    /// Some hashes crowd the table's first slots or its last, and some share all but their high word or their tail.
+    fn apply_all(zeros: &mut Zeros, packing: Packing, notices: &[Delivered]) -> Vec<Filing> {
+        let mut earlier = Vec::new();
+        for some in notices.chunks(LOOKUPS) {
+            let batch = std::array::from_fn(|at| some[at % some.len()]);
+            earlier.extend(&zeros.apply(packing, &batch, some.len()).unwrap()[..some.len()]);
+        }
+        earlier
+    }
+
+    /// Some hashes crowd the first bucket or the last. Others differ only in one bit, or only in their rest.
     #[test]
     fn each_notice_gets_the_filing_before_it_as_the_table_grows_and_widens() {
-        for (crowd, width) in [(0, Width::Narrow), (u64::MAX, Width::Narrow), (0, Width::Wide), (u64::MAX, Width::Wide)]
-        {
-            let (mut zeros, mut expected, mut visit) = (Zeros::new(&Budget::unlimited(), width), BTreeMap::new(), 0);
-            for batch in 0..3000u64 {
-                let packing = Packing::new(5, visit + 1000 * batch * batch + 64, width);
-                let notices = Vec::from_iter((0..batch % 65).map(|_| {
-                    visit += 1;
-                    let term = mix(visit) % (20 * batch + 1);
-                    let low = if term.is_multiple_of(50) { mix(term) >> 9 ^ crowd } else { mix(term / 2) };
-                    let filing = if mix(!visit).is_multiple_of(4) {
-                        0
-                    } else {
-                        Filing::new(visit + 1000 * batch * batch, true).0
-                    };
-                    match width {
-                        Width::Narrow => Delivered { low, high: filing << packing.print_bits | (term % 2), tail: 0 },
-                        Width::Wide => Delivered {
-                            low,
-                            high: filing << packing.print_bits,
-                            tail: 0x0707 | (term as u32 % 2) << 23,
+        for (crowd, processes, first_wide) in [(0, 1, 200), (u64::MAX, 5, 0), (0, 65_535, 70), (u64::MAX, 1, 70)] {
+            let (mut zeros, mut expected) = (Zeros::new(&Budget::unlimited()), BTreeMap::new());
+            for stage in 0..150u64 {
+                let (largest_visit, width) =
+                    (2 << (stage / 5), if stage < first_wide { Width::Narrow } else { Width::Wide });
+                let packing = Packing::new(processes, largest_visit, width);
+                let terms = BTreeSet::from_iter(
+                    (0..(mix(stage) % 2500) >> (stage % 3 * 4)).map(|at| mix(stage << 32 | at) % (500 * stage + 1)),
+                );
+                let notices = Vec::from_iter(terms.iter().map(|&term| {
+                    let (kin, drawn) = (mix(term / 4), mix(term ^ stage << 40));
+                    let tail = if width == Width::Wide { mix(term) >> 48 | 1 } else { 0 };
+                    Delivered {
+                        hash: (if (term / 4).is_multiple_of(50) { kin >> 19 ^ crowd } else { kin })
+                            ^ (term & 1) << (kin % 64),
+                        rest: (kin >> (64 - packing.rest_bits) ^ term >> 1 & 1) << width.tail_bits() | tail,
+                        filing: if drawn >> 62 == 0 {
+                            Filing::NONE
+                        } else {
+                            Filing::new(1 + drawn % largest_visit, drawn >> 63 == 0)
                         },
                     }
                 }));
-                let mut earlier = [Filing::NONE; LOOKUPS];
-                zeros.apply(packing, &notices, &mut earlier).unwrap();
-                for (notice, earlier) in notices.iter().zip(earlier) {
-                    let before = expected
-                        .insert((notice.low | 0x80, notice.high & 1, notice.tail), notice.high >> packing.print_bits);
-                    assert_eq!(earlier.0, before.unwrap_or(0));
+                for ((&term, notice), earlier) in
+                    terms.iter().zip(&notices).zip(apply_all(&mut zeros, packing, &notices))
+                {
+                    assert_eq!(
+                        earlier.0,
+                        expected.insert(term, notice.filing.0).unwrap_or(0),
+                        "{term} in stage {stage}"
+                    );
                 }
             }
             let [mut found, mut left] =
@@ -327,7 +276,30 @@ mod tests {
                 filings.retain(|&filing| filing != 0);
                 filings.sort_unstable();
             }
-            assert!(found == left && zeros.len() == left.len() && left.len() > 20_000);
+            assert!(found == left && zeros.len() == left.len() && left.len() > 20_000, "{}", left.len());
         }
+    }
+
+    #[test]
+    fn a_term_without_a_tail_takes_that_of_its_next_notice() {
+        let (mut zeros, [narrow, wide]) =
+            (Zeros::new(&Budget::unlimited()), [Width::Narrow, Width::Wide].map(|width| Packing::new(1, 9, width)));
+        let steps = [(narrow, 0), (wide, 7), (wide, 8), (wide, 7), (wide, 8)].into_iter().zip(1..);
+        let earlier = steps.map(|((packing, tail), visit)| {
+            let notice =
+                Delivered { hash: 1, rest: 1 << packing.width.tail_bits() | tail, filing: Filing::new(visit, false) };
+            apply_all(&mut zeros, packing, &[notice])[0].visit()
+        });
+        assert_eq!(Vec::from_iter(earlier), [0, 1, 0, 2, 3]);
+    }
+
+    /// These are a rank's sizes for 91 million terms on 512 processes.
+    #[test]
+    fn a_filed_term_never_takes_fifteen_bytes() {
+        let (budget, packing) = (Budget::unlimited(), Packing::new(512, 1 << 29, Width::Narrow));
+        let notices =
+            Vec::from_iter((1..=178_000).map(|term| Delivered { hash: mix(term), rest: 0, filing: Filing(term) }));
+        apply_all(&mut Zeros::new(&budget), packing, &notices);
+        assert!(budget.peak_bytes() < 15 * notices.len() as u64, "{}", budget.peak_bytes());
     }
 }
