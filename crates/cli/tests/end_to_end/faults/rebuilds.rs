@@ -64,9 +64,7 @@ fn a_grown_job_keeps_its_steps_though_the_first_host_is_lost_before_the_next_com
     let mut undisturbed = cluster.undisturbed();
     cluster.assert_answers_like(&mut undisturbed, &[STEP, POINT, STEP]);
     [1, 3].into_iter().for_each(|machine| cluster.kill(machine));
-    cluster
-        .reader()
-        .wait_for("the new start", |run| run.stderr().split_once(BUILDS_AGAIN)?.1.contains("started").then_some(()));
+    cluster.reader().wait_for_log("resumed from round 0");
     cluster.destroy(0);
     [2, 4].into_iter().for_each(|machine| cluster.kill(machine));
     (0..5).for_each(|machine| cluster.boot(machine, ""));
