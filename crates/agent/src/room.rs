@@ -49,3 +49,12 @@ impl Room {
         Self::measure(agents, copies, launch.dir.as_deref())
     }
 }
+
+/// Where ranks keep their shelves, given the state folder if there is one: in it, or in the nearest folder above it that
+/// exists. There is none if that is held in memory.
+pub fn shelf_folder(dir: Option<&Path>) -> Option<PathBuf> {
+    let dir = std::path::absolute(dir.map_or_else(default_parent_dir, PathBuf::from)).ok()?;
+    let is_writable = |folder: &&Path| rustix::fs::access(*folder, rustix::fs::Access::WRITE_OK).is_ok();
+    let folder = dir.ancestors().find(|folder| folder.is_dir()).filter(is_writable)?;
+    (!is_in_memory(folder)).then(|| folder.into())
+}

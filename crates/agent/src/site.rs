@@ -29,6 +29,9 @@ pub struct Site {
     /// The job's folder, temporary or not. `None` if nothing is stored.
     #[serde(with = "crate::any_path")]
     pub dir: Option<PathBuf>,
+    /// Where its ranks keep their shelves, if there is a disk.
+    #[serde(with = "crate::any_path")]
+    pub shelf_folder: Option<PathBuf>,
     /// What this machine's ranks may take together.
     pub memory_bytes: u64,
     /// Whether the state folder is held in memory.
@@ -70,6 +73,7 @@ impl Site {
             secret: Secret::random(),
             dir: None,
             cores: Cores::find(),
+            shelf_folder: None,
             admitted_bytes: None,
             placed: None,
             setback: None,
@@ -271,6 +275,7 @@ impl Site {
             memory_bytes: launch.memory_bytes.unwrap_or(share_bytes).min(most_bytes),
             share_bytes,
             disk_bytes: u64::MAX,
+            shelf_folder: self.shelf_folder.as_ref().map(|folder| folder.as_os_str().as_encoded_bytes().into()),
             admitted_bytes: self.admitted_bytes,
             commits: launch.pace != Pace::Never,
             lists_code: launch.inputs.is_some(),

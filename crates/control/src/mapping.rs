@@ -16,6 +16,8 @@ use std::ptr::{self, NonNull};
 pub enum Advice {
     /// Free them. Private pages then read as zero.
     Discard = libc::MADV_DONTNEED,
+    /// Map them now, for writing. Linux has this from 5.14 on.
+    Populate = libc::MADV_POPULATE_WRITE,
     /// Use huge pages.
     Huge = libc::MADV_HUGEPAGE,
     /// Use none.

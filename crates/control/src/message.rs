@@ -177,6 +177,8 @@ pub struct Welcome {
     pub share_bytes: u64,
     /// What the disk had free for one copy of each rank's cuts when the attempt began.
     pub disk_bytes: u64,
+    /// The bytes of the path of a folder on a disk, in which the rank may make files with no name.
+    pub shelf_folder: Option<Vec<u8>>,
     /// From the last [`Sizing::Admitted`] that this agent has heard.
     pub admitted_bytes: Option<u64>,
     /// False under `--no-commit`: the rank then sends no cuts.
@@ -266,6 +268,8 @@ pub enum Failure {
     Fatal(String),
     /// A file of the solver's own cannot be written: exit status 75.
     Storage(String),
+    /// Bytes that the rank had put aside are damaged or lost. A restart from the last commit may help.
+    Damaged(String),
 }
 
 /// What a rank measured about itself.

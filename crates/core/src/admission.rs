@@ -1,5 +1,8 @@
 //! What a world charges for itself, and its verdict on a solver's need.
 
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
@@ -9,8 +12,9 @@ use hashferry_router::shared_bytes;
 
 use crate::agent::Agent;
 use crate::limits::{BUDGET_PER_NEAR_PEAK, PROCESS_SPREAD_BYTES};
-use crate::memory::{Budget, Prediction, Reservation, Sizes, address_bytes, library_bytes, process_bytes};
+use crate::memory::{Budget, Charges, Prediction, Reservation, Sizes, address_bytes, library_bytes, process_bytes};
 use crate::round::Rounds;
+use crate::shelf::Disk;
 use crate::{Error, Result};
 
 /// One that is being deleted, the last commit, one that is being synced and one that is being written.
@@ -47,6 +51,7 @@ pub struct Admission {
     share_bytes: Option<u64>,
     /// What the disk has for this rank's cuts, if they are stored.
     disk_bytes: Option<u64>,
+    pub(crate) shelf_disk: Option<Disk>,
     /// The need at which a trial ended in an earlier attempt.
     earlier_need_bytes: Option<u64>,
     /// What that need allows for a journal.
@@ -55,6 +60,12 @@ pub struct Admission {
 
 impl Admission {
     pub(crate) fn new(size: u32, budget: &Budget, agent: Option<Arc<Agent>>, welcome: Option<&Welcome>) -> Self {
+        welcome.iter().for_each(|welcome| budget.note_share(welcome.share_bytes));
+        let disk_bytes = welcome.filter(|welcome| welcome.commits).map(|welcome| welcome.disk_bytes);
+        let shelf_disk = welcome.and_then(|welcome| welcome.shelf_folder.as_ref()).map(|folder| Disk {
+            folder: Path::new(OsStr::from_bytes(folder)).into(),
+            ample_bytes: disk_bytes.unwrap_or(u64::MAX) / CUTS_ON_DISK,
+        });
         Self {
             size,
             budget: budget.clone(),
@@ -71,7 +82,8 @@ impl Admission {
             largest_image_bytes: 0,
             need_bytes: 0.into(),
             share_bytes: welcome.map(|welcome| welcome.share_bytes),
-            disk_bytes: welcome.filter(|welcome| welcome.commits).map(|welcome| welcome.disk_bytes),
+            disk_bytes,
+            shelf_disk,
             earlier_need_bytes: welcome.and_then(|welcome| welcome.admitted_bytes),
             declared_journal_bytes: 0.into(),
         }
@@ -112,7 +124,27 @@ impl Admission {
 
     /// What this process may have: its budget, or its share of the machine's free memory if that is less.
     pub fn room_bytes(&self) -> u64 {
-        self.budget.limit_bytes().min(self.share_bytes.unwrap_or(u64::MAX))
+        self.budget.room_bytes()
+    }
+
+    /// Whether this rank's [shelves](crate::engine::Shelf) have a disk.
+    pub fn has_shelf_disk(&self) -> bool {
+        self.shelf_disk.is_some()
+    }
+
+    /// What is charged now.
+    pub fn charges(&self) -> Charges {
+        self.budget.charges()
+    }
+
+    /// The most that was ever charged.
+    pub fn peak_charges(&self) -> Charges {
+        self.budget.peak_charges()
+    }
+
+    /// The most that its shelves could ever have had on a disk.
+    pub fn most_shelved_bytes(&self) -> u64 {
+        self.budget.most_shelved_bytes()
     }
 
     /// Whether [`admit`](crate::World::admit) would accept this need on this rank.
@@ -143,7 +175,7 @@ impl Admission {
 
     /// Whether the disk could take this rank's cuts if it held so much more.
     pub fn has_disk_for(&self, more_bytes: u64) -> bool {
-        let state_bytes = self.budget.used_bytes() - self.floor.bytes() + more_bytes;
+        let state_bytes = self.charges().without_disk_bytes - self.floor.bytes() + more_bytes;
         self.disk_bytes.is_none_or(|disk_bytes| state_bytes <= disk_bytes / CUTS_ON_DISK)
     }
 

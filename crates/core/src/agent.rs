@@ -4,6 +4,7 @@ mod loaded;
 
 use std::fs::File;
 use std::io::{self, IoSlice, Read};
+use std::net::Shutdown;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::linux::net::SocketAddrExt;
@@ -65,6 +66,9 @@ impl Alarm {
     }
 }
 
+/// Takes the next bytes of a message.
+pub(crate) type Writer<'a> = &'a mut dyn FnMut(&[u8]) -> Result<()>;
+
 struct Line {
     socket: UnixStream,
     /// Held for the whole of a message.
@@ -117,6 +121,28 @@ impl Agent {
         let frame = wire::encode(message);
         let pieces: Vec<&[u8]> = [&frame[..]].into_iter().chain(raw.iter().copied()).collect();
         self.waiting(|agent| agent.line.write(&pieces).map_err(|_| agent.verdict()))
+    }
+
+    /// The same, followed by the bytes that `more` writes. If that fails, no message can follow. So the rank says why in its
+    /// own output and hangs up, and the job goes back to its last commit.
+    pub fn tell_at_length(
+        &self,
+        message: &ToAgent,
+        raw: &[&[u8]],
+        more: &mut dyn FnMut(Writer<'_>) -> Result<()>,
+    ) -> Result<()> {
+        self.report_code()?;
+        let (frame, line) = (wire::encode(message), self.line.clone());
+        let pieces: Vec<&[u8]> = [&frame[..]].into_iter().chain(raw.iter().copied()).collect();
+        let _writing = line.writing.lock();
+        let write =
+            |pieces: &[&[u8]]| self.waiting(|agent| write_all(&line.socket, pieces).map_err(|_| agent.verdict()));
+        let outcome = write(&pieces).and_then(|()| more(&mut |piece| write(&[piece])));
+        if let Err(Error::Damaged(why)) = &outcome {
+            let _ = hashferry_control::write_whole(io::stderr(), format!("error: {why}\n").as_bytes());
+            let _ = line.socket.shutdown(Shutdown::Both);
+        }
+        outcome
     }
 
     /// The agent must know the code behind whatever it lets start, commit or finish.

@@ -23,14 +23,17 @@ pub use crate::admission::Admission;
 pub use crate::commit::{Commits, ORIGIN_REGION, Spare};
 #[doc(inline)]
 pub use crate::error::require;
+pub use crate::layer::LayerSizes;
 pub use crate::layer::{
     Blocks, Cursor, Incomplete, IncompleteLayers, NotedReplay, Notes, SharedIncomplete, consecutive,
 };
 pub use crate::limits::{BLOCK, GROUP_RANKS, HUGE_FROM_START_BYTES};
-pub use crate::memory::Seal;
+pub use crate::memory::{Charges, Seal};
 pub use crate::round::PostedRoute;
+pub use crate::shelf::{Shelf, ShelfReader, Shelving};
 pub use crate::state::{cannot_move, read_old_ranks, steps_after_check};
 pub use crate::vector::bounds;
+pub use crate::world::packed_layers::{has_part_in, pack_layer, replay_packed_layer, show_packed_layers};
 use crate::{Direction, Ends, Layer, Plain, Result, Route, Save, Saved, Value, World};
 
 /// The room that this rank has, and the verdict on the job's size.
@@ -70,7 +73,10 @@ pub fn trim_posts(world: &mut World) {
 
 /// Whether every rank has room to go on beside what it holds now. All ranks must call it.
 pub fn all_have_margin(world: &mut World) -> Result<bool> {
-    let bytes = world.budget().used_bytes().max(world.budget().resident()?.now_bytes);
+    let bytes = world
+        .budget()
+        .used_bytes()
+        .max(world.budget().resident()?.now_bytes.saturating_sub(world.budget().borrowed_bytes()));
     crate::commit::all_have_margin(&mut world.rounds, &world.admission, bytes)
 }
 

@@ -44,6 +44,9 @@ pub enum Error {
     /// A file of the solver's own cannot be written, as on a full disk. The job stops, and can be resumed.
     #[error("{0}")]
     Storage(String),
+    /// Bytes that this rank had put aside came back damaged, or not at all. The job goes back to its last commit.
+    #[error("{0}")]
+    Damaged(String),
     /// A system call failed.
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -62,6 +65,7 @@ impl From<&Error> for Failure {
             Error::Budget(message) => Self::Budget(message.clone()),
             Error::Input(message) => Self::Input(message.clone()),
             Error::Storage(message) => Self::Storage(message.clone()),
+            Error::Damaged(message) => Self::Damaged(message.clone()),
             other => Self::Fatal(other.to_string()),
         }
     }

@@ -21,6 +21,7 @@ mod owner;
 mod printing;
 mod round;
 mod serving;
+mod shelf;
 mod signals;
 mod state;
 mod table;
@@ -36,7 +37,7 @@ pub use error::{Error, Result};
 pub use hashferry_control::{Listing, Settings, Stats};
 pub use join::{Invitation, run};
 pub use layer::{Ends, Entries, Home, Layer, OpenLayer, Replay, Suspended};
-pub use memory::{Budget, Buffer, Plain, Prediction, Reservation, Sizes, Traffic};
+pub use memory::{Budget, Buffer, Plain, Prediction, Reservation, ShelfNeed, Sizes, Traffic};
 pub use owner::{LinearHash, first_hash, mixing_hash, owner};
 #[doc(hidden)]
 pub use printing::print_line_by_line;

@@ -188,3 +188,22 @@ pub const REQUEST_ROOM_PARTS: u64 = 8;
 
 /// A traced rank tells its agent of this many exchanges at once, which takes about 6 KiB.
 pub const TRACE_BATCH: usize = 64;
+
+/// A shelf's strings move in volumes of one part in so many of the shelf, within these bounds. Its writer holds one, and so
+/// does each reader. Smaller ones would waste over a sixteenth in their last pages, and larger ones leave the cache.
+pub const SHELF_PER_VOLUME: u64 = 64;
+pub const VOLUME_BYTES: std::ops::RangeInclusive<u64> = 32 << 10..=512 << 10;
+
+/// What a shelf may have on its way to the disk or from it: one part in so many of the rank's room, which a machine keeps
+/// back for its kernel, and no more than a disk needs to stay busy.
+pub const ROOM_PER_SHELF_WINDOW: u64 = 64;
+pub const SHELF_WINDOW_BYTES: u64 = 16 << 20;
+
+/// A rank may hold one part in so many of its room and this much more without a charge, in code and small allocations. So
+/// shelves cannot borrow that.
+pub const UNCHARGED_PARTS: u64 = 64;
+pub const UNCHARGED_BYTES: u64 = 256 << 10;
+
+/// Of the room that a rank has never needed, shelves leave one part in so many. If they took it all, then under a fixed
+/// budget the peak would stay the same when P doubles.
+pub const UNLENT_PARTS: u64 = 4;

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::num::NonZero;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::{panic, thread};
 
@@ -11,6 +12,7 @@ use hashferry_router::{Placement, Port, Routers, Setting};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::link::Links;
+use crate::shelf::Disk;
 use crate::{Budget, Error, Result, World};
 
 /// How the ranks are linked.
@@ -95,4 +97,9 @@ pub fn run_with<T: Send>(
         results.swap(0, cause);
     }
     results.into_iter().collect()
+}
+
+/// Lets the shelves that a local world makes from now on keep their bytes in a folder, as they do under a launcher.
+pub fn give_disk(world: &mut World, folder: &Path) {
+    world.admission.shelf_disk = Some(Disk { folder: folder.into(), ample_bytes: u64::MAX });
 }

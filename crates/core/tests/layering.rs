@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// From the bottom up. The modules of one layer may use each other.
-const LAYERS: [&[&str]; 10] = [
+const LAYERS: [&[&str]; 11] = [
     &["error", "hops", "limits", "owner", "printing", "signals", "vector"],
     &["memory"],
     &["table"],
@@ -12,6 +12,7 @@ const LAYERS: [&[&str]; 10] = [
     &["round"],
     &["layer"],
     &["agent"],
+    &["shelf"],
     &["admission"],
     &["commit"],
     // A step is handed the world, so state stands beside that.
@@ -53,7 +54,7 @@ fn no_module_names_one_above_it() {
     let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
     let root = code_of(&source.join("lib.rs"));
     let exports: Vec<Vec<&str>> = root.split("pub use").skip(1).map(|export| words(export).collect()).collect();
-    for file in files_in(&source).into_iter().filter(|file| !file.ends_with("lib.rs")) {
+    for file in files_in(&source).into_iter().filter(|file| !file.ends_with("lib.rs") && !file.ends_with("tests.rs")) {
         let module = words(file.strip_prefix(&source).unwrap().to_str().unwrap()).next().unwrap();
         let own = layer_of(module).unwrap_or_else(|| panic!("`{module}` has no place among the layers"));
         for name in names_from_root(&code_of(&file)) {

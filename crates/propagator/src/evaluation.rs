@@ -68,8 +68,10 @@ impl<A: Algebra> Propagator<A> {
         // Two or three points would gain too little for their memory.
         let is_worthwhile = |&lanes: &usize| points.len() > (lanes / 2).max(3) && self.pace.allows(lanes);
         let choices: Vec<usize> = [8, 4].into_iter().filter(is_worthwhile).collect();
-        let lanes =
-            most_lanes(world, self.ready().1, self.state.progress, &choices, self.error_bytes(world, MOST_POINTS))?;
+        // A plan that is all in memory does not leave it for their sake.
+        let plan_bytes = if self.ready().0.is_resident() { world.budget().borrowed_bytes() } else { 0 };
+        let other_bytes = self.error_bytes(world, MOST_POINTS) + plan_bytes;
+        let lanes = most_lanes(world, self.ready().1, self.state.progress, &choices, other_bytes)?;
         self.narrow_if_short_of_room(world, lanes)?;
         // Another launch may have other points or another budget, so no journal may reach back past here.
         engine::abandon_journal(world);
@@ -184,10 +186,10 @@ fn fill_lanes<'a>(points: &'a [Point<'_>], lanes: usize) -> Vec<Point<'a>> {
     points.iter().cycle().take(lanes).map(take).collect()
 }
 
-/// Whether this rank has room for a pass of so many points, for their results, and for what their errors take.
-fn fits(world: &World, replay: &Replay, progress: Progress, lanes: usize, error_bytes: u64) -> bool {
+/// Whether this rank has room for a pass of so many points, for their results, and for so much else.
+fn fits(world: &World, replay: &Replay, progress: Progress, lanes: usize, other_bytes: u64) -> bool {
     let spare_bytes = (engine::admission(world).room_bytes() / 4 * 3).saturating_sub(world.budget().used_bytes());
-    replay.more_bytes(lanes) + lanes as u64 * progress.round_bytes + error_bytes <= spare_bytes
+    replay.more_bytes(lanes) + lanes as u64 * progress.round_bytes + other_bytes <= spare_bytes
 }
 
 /// The first of some numbers of points that all ranks have memory and disk for in one pass, or else 1.
@@ -196,10 +198,10 @@ fn most_lanes(
     replay: &Replay,
     progress: Progress,
     choices: &[usize],
-    error_bytes: u64,
+    other_bytes: u64,
 ) -> Result<usize> {
     let has_room = |&lanes: &usize| {
-        fits(world, replay, progress, lanes, error_bytes)
+        fits(world, replay, progress, lanes, other_bytes)
             && engine::admission(world).has_disk_for(replay.more_bytes(lanes))
     };
     let mut lanes = [choices.iter().copied().find(has_room).unwrap_or(1)];

@@ -107,7 +107,7 @@ pub struct Propagator<A> {
     /// That of a new job's first safe point, where a restart may cut before the ranks have shown that they build.
     first_image_bytes: Option<u64>,
     /// The most that this attempt had charged when it finished a build, less the results of propagations.
-    bare_build_bytes: u64,
+    bare_build: engine::Charges,
     /// Since when the progress's seconds have not been brought up to date.
     clock: Instant,
     /// The evaluations that this run has made, and those that it says are to come.
@@ -152,7 +152,7 @@ impl<A: Algebra> Propagator<A> {
             built_at: 0,
             build_image_bytes: 0,
             first_image_bytes: None,
-            bare_build_bytes: 0,
+            bare_build: engine::Charges::default(),
             clock,
             evaluations: [0; 2],
             tables,
@@ -261,7 +261,8 @@ impl<A: Algebra> Propagator<A> {
         }
         self.show(world, work);
         self.build_image_bytes = engine::admission_mut(world).take_largest_image_bytes();
-        self.bare_build_bytes = world.budget().peak_bytes() - self.state.afresh.results_bytes();
+        self.bare_build =
+            engine::admission(world).peak_charges().map(|bytes| bytes - self.state.afresh.results_bytes());
         world.cheap_safe_point(|save| self.state.save(save))?;
         self.built_at = engine::commits(world).safe_point();
         let seconds = self.clock.elapsed().as_secs_f64();
@@ -324,15 +325,12 @@ impl<A: Algebra> Propagator<A> {
         })
     }
 
-    /// The program's own layers stay, which after a resume may lie among the build's.
     fn drop_phase(&mut self, world: &mut World) {
         self.state.estimating = None;
-        match std::mem::replace(&mut self.state.phase, Phase::Unbuilt) {
-            Phase::Unbuilt => return,
-            Phase::Building(_) => {}
-            Phase::Pruning(prune) => engine::drop_layers(world, prune.into_plan().0.stages.layers()),
-            Phase::Ready(plan, _) | Phase::Unclaimed(plan) => engine::drop_layers(world, plan.stages.layers()),
+        if matches!(std::mem::replace(&mut self.state.phase, Phase::Unbuilt), Phase::Unbuilt) {
+            return;
         }
+        engine::show_packed_layers(world, engine::LayerSizes::default());
         engine::discard_journal(world);
     }
 
@@ -380,7 +378,7 @@ impl<A: Algebra> Propagator<A> {
                 Phase::Pruning(prune)
             }
             Phase::Pruning(prune) => {
-                let (plan, largest_round) = prune.into_plan();
+                let (plan, largest_round) = prune.into_plan()?;
                 progress.round_bytes = size::round_bytes(world, largest_round, &self.point)?;
                 self.state.findings.note_plan(world, &plan)?;
                 world.release_scratch();

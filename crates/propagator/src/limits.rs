@@ -24,6 +24,13 @@ const MOST_BLOCK_TERMS: usize = 1 << 20;
 /// The visits that a replay takes through a stage together, unless one group has more. They take 100 to 250 KiB.
 pub const BLOCK_VISITS: usize = 2048;
 
+/// A string of a shelf ends with the block that takes it to this size. The next one is then in the cache when its checksum is
+/// verified, since unpacking fetches that far ahead.
+pub const STRING_BYTES: usize = 4 << 10;
+
+/// The answers of one string, which take up to 40 KiB.
+pub const ANSWERS_PER_RUN: usize = 8192;
+
 /// On many ranks, flows of more bytes a point are much of a rank's peak. They are given up between evaluations, when errors
 /// and results need memory.
 pub const SWOLLEN_FLOW_BYTES: u64 = 256 << 10;

@@ -1,222 +1,155 @@
 //! For each visit of the record, the id of the same term's visit before, or 0 if it had none.
 //!
-//! A term that came to its block with a value brings that id along. One that the block made may have been 0 before, and
-//! the answer to that comes a stage or two later. So there are two streams, and a visit with no id in the first takes
-//! the next of the second, if its stage asked.
+//! A term that came to its block with a value brings that id along, and it is recorded with the block. One that the block
+//! made may have been 0 before, and the answer to that comes a stage or two later. So answers have a shelf of their own,
+//! and a visit with no id takes the next of them, if its stage asked.
 
-use hashferry_core::{Budget, Buffer, Result, Save, World};
+use std::ops::Range;
+
+use hashferry_core::engine::{Shelf, ShelfReader, Shelving};
+use hashferry_core::{Buffer, Result, Save, World};
 use hashferry_packed::bits::{self, Reader, low_bits, width_of};
-use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-/// A stage in which this rank has visits.
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
-struct Row {
-    start: u64,
-    questions: u64,
+use super::limits::ANSWERS_PER_RUN;
+
+const ANSWERS: &str = "the record's answers";
+
+/// Appends the width of a block's ids, and then an optional one for each visit.
+#[inline(always)]
+pub fn pack_known(earlier: &[u64], bytes: &mut Buffer<u8>) -> Result<()> {
+    let width = width_of(earlier.iter().fold(0, |all, id| all | id));
+    bits::append(
+        bytes,
+        8 + earlier.len() * (1 + width as usize),
+        #[inline(always)]
+        |writer| {
+            writer.put(width.into(), 8);
+            earlier.iter().for_each(|&id| writer.put_optional(id != 0, id, width));
+        },
+    )
 }
 
-/// What starts and ends each run of answers, so that runs can be found from either side.
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
-struct Run {
-    answers: u32,
-    bytes: u32,
+/// Takes those off the front of some bytes.
+#[inline(always)]
+pub fn take_known(bytes: &mut &[u8], earlier: &mut [u64]) {
+    let mut known = Reader::new(bytes);
+    let width = known.take(8) as u32;
+    earlier.iter_mut().for_each(|id| *id = known.take_optional(width).1);
+    *bytes = known.rest();
 }
 
+/// Each string is a *run* of answers for one stage, packed like a block's ids.
 pub struct Links {
-    rows: Buffer<Row>,
-    /// For each block, the width of its ids and then an optional one for each visit.
-    known: Buffer<u8>,
-    answers: Buffer<u8>,
-    /// That of the stage which is being built.
-    open: Row,
+    runs: Shelf,
+    /// How many answers each has.
+    counts: Buffer<u32>,
 }
 
 impl Links {
-    pub fn new(budget: &Budget) -> Self {
-        let (rows, open) = (Buffer::new(budget), Row { start: 0, questions: 0 });
-        Self { rows, known: Buffer::new(budget), answers: Buffer::new(budget), open }
+    pub fn new(world: &World) -> Self {
+        Self { runs: Shelf::new(world, ANSWERS, Shelving::Disk), counts: Buffer::new(world.budget()) }
     }
 
     pub fn restore(world: &mut World) -> Result<Self> {
-        let (rows, known) = (world.restore("linked stages")?, world.restore::<u8>("known links")?);
-        let open = Row { start: known.len() as u64, questions: 0 };
-        Ok(Self { rows, known, answers: world.restore("answered links")?, open })
+        Ok(Self { runs: Shelf::restore(world, ANSWERS, Shelving::Disk)?, counts: world.restore("counts of answers")? })
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        save.rewrite("linked stages", &self.rows)
-            .rewrite("known links", &self.known)
-            .rewrite("answered links", &self.answers);
-    }
-
-    /// Adds a block's visits. If it has questions, it has one for each visit with no id.
-    #[inline(always)]
-    pub fn push_block(&mut self, earlier: &[u64], questions: usize) -> Result<()> {
-        self.open.questions += questions as u64;
-        let width = width_of(earlier.iter().fold(0, |all, id| all | id));
-        bits::append(
-            &mut self.known,
-            8 + earlier.len() * (1 + width as usize),
-            #[inline(always)]
-            |writer| {
-                writer.put(width.into(), 8);
-                earlier.iter().for_each(|&id| writer.put_optional(id != 0, id, width));
-            },
-        )
-    }
-
-    /// Keeps the blocks that were added since the last stage.
-    pub fn end_stage(&mut self) -> Result<()> {
-        let next = Row { start: self.known.len() as u64, questions: 0 };
-        let ended = std::mem::replace(&mut self.open, next);
-        if ended.start < next.start { self.rows.push(ended) } else { Ok(()) }
-    }
-
-    /// Drops them.
-    pub fn give_up_stage(&mut self) {
-        self.known.truncate(self.open.start as usize);
-        self.open.questions = 0;
+        self.runs.save(save.append("counts of answers", &self.counts));
     }
 
     /// Adds the next answers, which are all for one stage and have up to `width` bits.
     #[inline(always)]
-    pub fn push_answers(&mut self, answers: impl ExactSizeIterator<Item = u64>, width: u32) -> Result<()> {
-        let (start, count) = (self.answers.len(), answers.len());
-        if count == 0 {
-            return Ok(());
+    pub fn push_answers(&mut self, mut answers: impl ExactSizeIterator<Item = u64>, width: u32) -> Result<()> {
+        while let count @ 1.. = answers.len().min(ANSWERS_PER_RUN) {
+            bits::append(
+                self.runs.open(),
+                8 + count * (1 + width as usize),
+                #[inline(always)]
+                |writer| {
+                    writer.put(width.into(), 8);
+                    for id in answers.by_ref().take(count) {
+                        writer.put_optional(id != 0, id & low_bits(width), width);
+                    }
+                },
+            )?;
+            self.counts.push(count as u32)?;
+            self.runs.seal()?;
         }
-        self.answers.extend_by(size_of::<Run>())?;
-        bits::append(
-            &mut self.answers,
-            8 + count * (1 + width as usize),
-            #[inline(always)]
-            |writer| {
-                writer.put(width.into(), 8);
-                for id in answers {
-                    writer.put_optional(id != 0, id & low_bits(width), width);
-                }
-            },
-        )?;
-        let run = Run { answers: count as u32, bytes: (self.answers.len() + size_of::<Run>() - start) as u32 };
-        self.answers[start..][..size_of::<Run>()].copy_from_slice(run.as_bytes());
-        self.answers.extend_from_slice(run.as_bytes())
+        Ok(())
     }
 
-    /// Where the last stage's answers start.
-    fn last_answers(&self, row: Row) -> usize {
-        let (mut start, mut left) = (self.answers.len(), row.questions);
-        while left > 0 {
-            let (_, run) = Run::read_from_suffix(&self.answers[..start]).expect("every question has its answer");
-            (start, left) = (start - run.bytes as usize, left - u64::from(run.answers));
+    /// Call when all questions have their answers.
+    pub fn reader(&mut self) -> Result<AnswerReader> {
+        self.runs.close()?;
+        Ok(AnswerReader { runs: self.runs.reader()?, next_run: 0, run: Run::default() })
+    }
+
+    /// The runs of a stage with so many questions, which end before the run `end`.
+    fn runs_before(&self, end: usize, mut questions: u64) -> Range<usize> {
+        let mut start = end;
+        while questions > 0 {
+            start -= 1;
+            questions -= u64::from(self.counts[start]);
         }
-        start
+        start..end
     }
 
-    /// Those of the last stage in which this rank has visits.
-    pub fn last(&self) -> LastLinks<'_> {
-        let row = self.rows.last().copied().unwrap_or(self.open);
-        let (known, runs) = (&self.known[row.start as usize..], &self.answers[self.last_answers(row)..]);
-        LastLinks { known, has_asked: row.questions > 0, runs, run: Reader::new(&[]), left_in_run: 0, width: 0 }
-    }
-
-    /// Frees them.
-    pub fn pop(&mut self) {
-        let Some(&row) = self.rows.last() else { return };
-        self.answers.truncate(self.last_answers(row));
-        self.known.truncate(row.start as usize);
-        self.rows.truncate(self.rows.len() - 1);
-        self.open.start = row.start;
-        [&mut self.answers, &mut self.known].into_iter().for_each(Buffer::shrink_to_fit);
+    /// Frees the answers to the last so many questions.
+    pub fn pop(&mut self, questions: u64) {
+        self.runs.truncate(self.runs_before(self.counts.len(), questions).start);
+        self.counts.truncate(self.runs.len());
     }
 }
 
-pub struct LastLinks<'a> {
-    known: &'a [u8],
-    has_asked: bool,
-    runs: &'a [u8],
-    run: Reader<'a>,
-    left_in_run: u32,
+/// What is left of a run.
+#[derive(Clone, Copy, Default)]
+struct Run {
+    bytes: usize,
+    at_bit: usize,
+    answers: u32,
     width: u32,
 }
 
-impl LastLinks<'_> {
-    /// Sets those of the next block's visits.
-    #[inline(always)]
-    pub fn fill(&mut self, earlier: &mut [u64]) {
-        let mut known = Reader::new(self.known);
-        let width = known.take(8) as u32;
-        earlier.iter_mut().for_each(|id| *id = known.take_optional(width).1);
-        self.known = known.rest();
-        if !self.has_asked {
-            return;
-        }
-        for id in earlier {
-            let is_asked = *id == 0;
-            if (self.left_in_run == 0) & is_asked {
-                self.next_run();
-            }
-            let word = std::hint::select_unpredictable(is_asked, self.run.peek(), 0);
-            let width = self.width * (word & 1) as u32;
-            *id |= word >> 1 & low_bits(width);
-            self.run.skip(usize::from(is_asked) + width as usize);
-            self.left_in_run -= u32::from(is_asked);
-        }
-    }
-
-    #[cold]
-    fn next_run(&mut self) {
-        let (run, body) = Run::read_from_prefix(self.runs).expect("every question has its answer");
-        (self.run, self.left_in_run, self.runs) = (Reader::new(body), run.answers, &self.runs[run.bytes as usize..]);
-        self.width = self.run.take(8) as u32;
-    }
+pub struct AnswerReader {
+    runs: ShelfReader,
+    next_run: usize,
+    run: Run,
 }
 
-#[cfg(test)]
-mod tests {
-    use proptest::collection::vec;
-    use proptest::prelude::*;
-    use proptest::test_runner::RngSeed;
+impl AnswerReader {
+    /// Starts on the last stage, given its questions and those of the stage before.
+    pub fn start(&mut self, links: &Links, [questions, questions_before]: [u64; 2]) {
+        let runs = links.runs_before(links.counts.len(), questions);
+        (self.next_run, self.run) = (runs.start, Run::default());
+        self.runs.start(runs, links.runs_before(self.next_run, questions_before));
+    }
 
-    use super::*;
-
-    proptest! {
-        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
-
-        /// A stage is its blocks, whether it asks, and how many answers come at a time. A visit is its link, and whether
-        /// the block knew that.
-        #[test]
-        fn links_read_back_from_the_last_stage_to_the_first(
-            stages in vec((vec(vec((0..1u64 << 38, 0..40u32, any::<bool>()), 1..9), 1..4), any::<bool>(), 1..9usize), 1..6),
-        ) {
-            let (mut links, mut expected) = (Links::new(&Budget::unlimited()), Vec::new());
-            for (blocks, asks, at_a_time) in &stages {
-                links.push_block(&[7, 0], 1).unwrap();
-                links.give_up_stage();
-                let (mut answers, mut all) = (Vec::new(), Vec::new());
-                for block in blocks {
-                    let ids = Vec::from_iter(block.iter().map(|&(id, shift, _)| id >> shift));
-                    let known = Vec::from_iter(ids.iter().zip(block).map(|(id, visit)| id * u64::from(visit.2 || !asks)));
-                    let asked = answers.len();
-                    answers.extend(ids.iter().zip(&known).filter(|(_, known)| *asks && **known == 0).map(|(id, _)| *id));
-                    links.push_block(&known, answers.len() - asked).unwrap();
-                    all.push(ids);
+    /// Gives the next answers to a block's visits with no id.
+    #[inline(always)]
+    pub fn fill(&mut self, links: &Links, mut earlier: &mut [u64]) -> Result<()> {
+        loop {
+            let (Run { bytes, mut at_bit, mut answers, width }, mut done) = (self.run, 0);
+            let bytes = self.runs.last_bytes(bytes);
+            for id in earlier.iter_mut() {
+                let is_asked = *id == 0;
+                if (answers == 0) & is_asked {
+                    break;
                 }
-                links.end_stage().unwrap();
-                answers.chunks(*at_a_time).for_each(|some| links.push_answers(some.iter().copied(), 38).unwrap());
-                expected.push(all);
+                let word = std::hint::select_unpredictable(is_asked, bits::load(bytes, at_bit / 8) >> (at_bit % 8), 0);
+                let width = width * (word & 1) as u32;
+                *id |= word >> 1 & low_bits(width);
+                at_bit += usize::from(is_asked) + width as usize;
+                (answers, done) = (answers - u32::from(is_asked), done + 1);
             }
-            for blocks in expected.iter().rev() {
-                let mut last = links.last();
-                for ids in blocks {
-                    let mut found = vec![9; ids.len()];
-                    last.fill(&mut found);
-                    prop_assert_eq!(&found, ids);
-                }
-                links.pop();
+            earlier = &mut earlier[done..];
+            if earlier.is_empty() {
+                (self.run.at_bit, self.run.answers) = (at_bit, answers);
+                return Ok(());
             }
-            prop_assert!(links.known.is_empty() && links.answers.is_empty());
+            let run = self.runs.take(std::mem::take)?.expect("every question has its answer");
+            self.run = Run { bytes: run.len(), at_bit: 8, answers: links.counts[self.next_run], width: run[0].into() };
+            self.next_run += 1;
         }
     }
 }

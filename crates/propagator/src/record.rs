@@ -1,10 +1,13 @@
 //! What the build leaves of each stage for the pruning.
 //!
 //! A rank's visits are numbered through all stages, and a visit's *id* is its number times P, plus the rank, plus 1.
-//! A stage's record is its blocks, and its [`Links`] to the same terms' visits before.
+//! A stage's record is its blocks, each followed by its [`links`] to the same terms' visits before. In stage 0, the terms'
+//! coefficients stand in their place. The strings of a shelf hold whole blocks, of one stage each.
+//!
 //! A block's visits are numbered as its pairs first name them. So it has the pairs of each gate, a bit for each end that
 //! names a new visit, a column of the other ends, and then the key of each group's root.
 
+use hashferry_core::engine::{Shelf, ShelfReader, Shelving};
 use hashferry_core::{Budget, Buffer, Result, Save, World};
 use hashferry_packed::bits::{self, Reader, set_bits, width_of};
 use hashferry_packed::columns::{self, Column};
@@ -12,12 +15,14 @@ use hashferry_packed::forest::{Forest, Pair};
 use hashferry_packed::key;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::limits::STAGE_GATES;
-use super::links::Links;
+use super::limits::{STAGE_GATES, STRING_BYTES};
+use super::links::{self, AnswerReader, Links};
 use super::plan::outline::Outline;
 
+const BLOCKS: &str = "the record's blocks";
+
 /// A run of gates. Stage 0 has none, and its visits are the observable's terms.
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct Stage {
     pub first_gate: u32,
@@ -27,14 +32,19 @@ pub struct Stage {
     /// This rank's.
     pub first_visit: u64,
     pub visits: u64,
-    /// Where its blocks start and end.
-    pub start: u64,
-    pub links_start: u64,
+    /// How many of those wait for an answer.
+    questions: u64,
+    first_string: u32,
+    end_string: u32,
 }
 
 impl Stage {
     pub fn gates(&self) -> std::ops::Range<usize> {
         self.first_gate as usize..self.end_gate as usize
+    }
+
+    fn strings(&self) -> std::ops::Range<usize> {
+        self.first_string as usize..self.end_string as usize
     }
 }
 
@@ -109,22 +119,21 @@ impl Ids {
 
 pub struct Record {
     pub stages: Stages,
-    pub bytes: Buffer<u8>,
+    blocks: Shelf,
     pub links: Links,
-    /// The coefficients of this rank's visits in stage 0.
-    pub seeds: Buffer<f64>,
+    /// Those of the stage that is being built.
+    open_questions: u64,
     /// The most visits and pairs that were pushed at once.
     pub largest_block: usize,
 }
 
 impl Record {
     pub fn new(world: &World) -> Self {
-        let budget = world.budget();
         Self {
-            stages: Stages::new(budget),
-            bytes: Buffer::new(budget),
-            links: Links::new(budget),
-            seeds: Buffer::new(budget),
+            stages: Stages::new(world.budget()),
+            blocks: Shelf::new(world, BLOCKS, Shelving::Disk),
+            links: Links::new(world),
+            open_questions: 0,
             largest_block: 0,
         }
     }
@@ -132,35 +141,35 @@ impl Record {
     pub fn restore(world: &mut World) -> Result<Self> {
         Ok(Self {
             stages: Stages::restore(world)?,
-            bytes: world.restore("recorded pairs")?,
+            blocks: Shelf::restore(world, BLOCKS, Shelving::Disk)?,
             links: Links::restore(world)?,
-            seeds: world.restore("recorded seeds")?,
+            open_questions: 0,
             largest_block: 0,
         })
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        save.append("recorded stages", self.stages.outline.bytes())
-            .append("own recorded stages", &self.stages.rows)
-            .append("recorded pairs", &self.bytes)
-            .append("recorded seeds", &self.seeds);
+        save.append("recorded stages", self.stages.outline.bytes()).append("own recorded stages", &self.stages.rows);
+        self.blocks.save(save);
         self.links.save(save);
     }
 
     /// The latest stage.
     pub fn last(&self) -> Stage {
         let entry = self.stages.outline.get(self.stages.len() - 1);
-        let (first_gate, end_gate, end) =
-            (entry.gates_before, entry.gates_before + entry.gates, self.bytes.len() as u64);
+        let (first_gate, end_gate) = (entry.gates_before, entry.gates_before + entry.gates);
         self.stages.rows.last().copied().filter(|row| row.end_gate == end_gate).unwrap_or(Stage {
             first_gate,
             end_gate,
             all_visits: entry.is_flagged.into(),
             first_visit: self.visits(),
-            visits: 0,
-            start: end,
-            links_start: end,
+            ..Stage::default()
         })
+    }
+
+    /// Those of the stages that have ended.
+    fn strings(&self) -> u32 {
+        self.stages.rows.last().map_or(0, |stage| stage.end_string)
     }
 
     /// The number of the next visit.
@@ -178,35 +187,102 @@ impl Record {
         key_of: impl Fn(usize) -> &'k [u64],
     ) -> Result<()> {
         self.largest_block = self.largest_block.max(visits + pairs.len());
-        let start = self.bytes.len();
-        pack_pairs(visits, pairs, forest.scratch(), &mut self.bytes)?;
+        self.blocks.seal_from(STRING_BYTES)?;
+        let bytes = self.blocks.open();
+        let start = bytes.len();
+        pack_pairs(visits, pairs, forest.scratch(), bytes)?;
         for &root in forest.list_roots(visits, pairs)? {
-            key::append(key_of(root as usize), &mut self.bytes)?;
+            key::append(key_of(root as usize), bytes)?;
         }
-        let length = (self.bytes.len() - start) as u64;
-        self.bytes[start..start + 6].copy_from_slice(&length.to_le_bytes()[..6]);
+        let length = (bytes.len() - start) as u64;
+        bytes[start..start + 6].copy_from_slice(&length.to_le_bytes()[..6]);
         Ok(())
     }
 
-    /// The last stage's blocks.
-    pub fn last_blocks(&self) -> impl Iterator<Item = RecordedBlock<'_>> {
-        let stage = self.last();
-        let mut rest = &self.bytes[stage.start as usize..stage.links_start as usize];
-        std::iter::from_fn(move || {
-            let mut reader = Some(rest).filter(|rest| !rest.is_empty()).map(Reader::new)?;
-            rest = &rest[reader.take(48) as usize..];
-            Some(RecordedBlock { visits: reader.take(32) as usize, pairs: reader.take(32) as usize, reader })
+    /// Adds the last block's links. If it has questions, it has one for each visit with no id.
+    #[inline(always)]
+    pub fn push_links(&mut self, earlier: &[u64], questions: usize) -> Result<()> {
+        self.open_questions += questions as u64;
+        links::pack_known(earlier, self.blocks.open())
+    }
+
+    /// In stage 0, adds the coefficients of the last block's visits instead.
+    pub fn push_seeds(&mut self, seeds: &[f64]) -> Result<()> {
+        self.blocks.open().extend_from_slice(seeds.as_bytes())
+    }
+
+    /// Makes a stage of the blocks that were added since the last, given its visits here and on all ranks.
+    pub fn end_stage(&mut self, gates: std::ops::Range<usize>, [visits, all_visits]: [u64; 2]) -> Result<()> {
+        self.blocks.seal_from(1)?;
+        self.stages.push(Stage {
+            first_gate: gates.start as u32,
+            end_gate: gates.end as u32,
+            all_visits,
+            first_visit: self.visits(),
+            visits,
+            questions: std::mem::take(&mut self.open_questions),
+            first_string: self.strings(),
+            end_string: self.blocks.len() as u32,
         })
+    }
+
+    /// Drops those blocks.
+    pub fn give_up_stage(&mut self) {
+        self.blocks.truncate(self.strings() as usize);
+        self.open_questions = 0;
+    }
+
+    /// Call when the build has ended.
+    pub fn reader(&mut self) -> Result<RecordReader> {
+        self.blocks.close()?;
+        Ok(RecordReader { blocks: self.blocks.reader()?, answers: self.links.reader()?, stage: Stage::default() })
     }
 
     /// Frees the last stage.
     pub fn pop(&mut self) {
-        if self.last().visits > 0 {
-            self.links.pop();
-        }
-        self.bytes.truncate(self.last().start as usize);
-        self.bytes.shrink_to_fit();
+        self.links.pop(self.last().questions);
         self.stages.truncate(self.stages.len() - 1);
+        self.give_up_stage();
+    }
+}
+
+/// Reads a record's last stage, a block at a time.
+pub struct RecordReader {
+    blocks: ShelfReader,
+    answers: AnswerReader,
+    stage: Stage,
+}
+
+impl RecordReader {
+    pub fn start(&mut self, record: &Record) {
+        self.stage = record.last();
+        let later_rows = usize::from(self.stage.visits > 0);
+        let before = record.stages.rows.iter().nth_back(later_rows).copied().unwrap_or_default();
+        self.blocks.start(self.stage.strings(), before.strings());
+        self.answers.start(&record.links, [self.stage.questions, before.questions]);
+    }
+
+    /// The next block. It sets `earlier` to its visits' links or, in stage 0, to the bits of their coefficients.
+    #[inline(always)]
+    pub fn next(&mut self, record: &Record, earlier: &mut Buffer<u64>) -> Result<Option<RecordedBlock<'_>>> {
+        let has_seeds = self.stage.end_gate == 0;
+        let block = self.blocks.take(|bytes| -> Result<_> {
+            let mut reader = Reader::new(bytes);
+            *bytes = &bytes[reader.take(48) as usize..];
+            let block = RecordedBlock { visits: reader.take(32) as usize, pairs: reader.take(32) as usize, reader };
+            earlier.set_len(block.visits)?;
+            if has_seeds {
+                let seeds = bytes.split_off(..size_of_val(&earlier[..])).expect("each visit has its coefficient");
+                earlier.as_mut_bytes().copy_from_slice(seeds);
+            } else {
+                links::take_known(bytes, earlier);
+            }
+            Ok(block)
+        })?;
+        if self.stage.questions > 0 && matches!(block, Some(Ok(_))) {
+            self.answers.fill(&record.links, earlier)?;
+        }
+        block.transpose()
     }
 }
 
@@ -289,5 +365,60 @@ impl<'a> RecordedBlock<'a> {
             start = end;
         }
         Ok(rest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hashferry_core::local;
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        /// A stage is its blocks, whether it asks, and how many answers come at a time. A visit is its link, and whether
+        /// the block knew that.
+        #[test]
+        fn links_read_back_from_the_last_stage_to_the_first(
+            stages in vec((vec(vec((0..1u64 << 38, 0..40u32, any::<bool>()), 1..9), 0..4), any::<bool>(), 1..9usize), 1..6),
+        ) {
+            let world = local::worlds(1, local::Options::default()).unwrap().remove(0);
+            let (mut record, mut forest, mut expected) = (Record::new(&world), Forest::new(world.budget()), Vec::new());
+            let mut push = |record: &mut Record, known: &[u64], questions| {
+                record.push_block(known.len(), &[], &mut forest, |_| &[5]).unwrap();
+                record.push_links(known, questions).unwrap();
+            };
+            for (gate, (blocks, asks, at_a_time)) in stages.iter().enumerate() {
+                push(&mut record, &[7, 0], 1);
+                record.give_up_stage();
+                let (mut answers, mut all) = (Vec::new(), Vec::new());
+                for block in blocks {
+                    let ids = Vec::from_iter(block.iter().map(|&(id, shift, _)| id >> shift));
+                    let known = Vec::from_iter(ids.iter().zip(block).map(|(id, visit)| id * u64::from(visit.2 || !asks)));
+                    let asked = answers.len();
+                    answers.extend(ids.iter().zip(&known).filter(|(_, known)| *asks && **known == 0).map(|(id, _)| *id));
+                    push(&mut record, &known, answers.len() - asked);
+                    all.push(ids);
+                }
+                record.end_stage(gate..gate + 1, [all.concat().len() as u64, 1]).unwrap();
+                answers.chunks(*at_a_time).for_each(|some| record.links.push_answers(some.iter().copied(), 38).unwrap());
+                expected.push(all);
+            }
+            let (mut reader, mut found) = (record.reader().unwrap(), Buffer::new(world.budget()));
+            for blocks in expected.iter().rev() {
+                reader.start(&record);
+                for ids in blocks {
+                    prop_assert!(reader.next(&record, &mut found).unwrap().is_some());
+                    prop_assert_eq!(&found[..], ids);
+                }
+                prop_assert!(reader.next(&record, &mut found).unwrap().is_none());
+                record.pop();
+            }
+            prop_assert!(record.blocks.is_empty());
+        }
     }
 }

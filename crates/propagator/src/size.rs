@@ -3,8 +3,9 @@
 //! The ranks' accounts are the measure, so nothing here knows the engine's arrays. What a rank charges depends only on
 //! the job and P.
 
-use hashferry_core::{Prediction, Result, Sizes, World, engine};
+use hashferry_core::{Prediction, Result, ShelfNeed, Sizes, World, engine};
 use serde::{Deserialize, Serialize};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::errors::Estimating;
 use super::{Algebra, Phase, Point, Propagator};
@@ -24,15 +25,31 @@ const CODE_BYTES: u64 = 320 << 10;
 /// What a visit or a pair takes while its block is at work.
 const BLOCK_ITEM_BYTES: u64 = 64;
 
-/// The memory of a build and of its evaluations, a point at a time. See [`Propagator::measure`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Size {
-    processes: u32,
-    /// The most that a rank charges beyond the process itself: on the fullest, and on average.
+/// What ranks charge beyond the process itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Spread {
     fullest_bytes: u64,
     mean_bytes: u64,
-    /// The part of that which a rank holds however many there are.
+}
+
+/// The memory of a build and of its evaluations, a point at a time. See [`Propagator::measure`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Size {
+    /// It comes first, since stored sizes are found by it.
+    processes: u64,
+    /// 1 if the need is for ranks whose shelves have a disk, and else 0.
+    has_disk: u64,
+    /// The peak in either case.
+    with_disk: Spread,
+    without_disk: Spread,
+    /// An evaluation with all of its plan in memory.
+    resident_evaluation: Spread,
+    /// The part of each which a rank holds however many there are.
     fixed_bytes: u64,
+    /// The most that the shelves hold, over all ranks.
+    shelved_bytes: u64,
     /// Half of what its commits need on a disk, over all ranks.
     commit_bytes: u64,
     /// The same while it builds. The default pace leaves those commits out where they do not fit.
@@ -40,19 +57,29 @@ pub struct Size {
 }
 
 impl Size {
+    pub(super) const WORDS: usize = size_of::<Self>() / size_of::<u64>();
+
     /// Whether [`need`](Self::need) is a measurement at this P. Otherwise it is an estimate, on which no job should be
     /// accepted.
     pub fn is_exact_at(&self, processes: u32) -> bool {
-        processes == self.processes
+        u64::from(processes) == self.processes
     }
 
     /// The need of the worst of so many processes. That of the default size is the least that any job has.
     pub fn need(&self, processes: u32) -> Prediction {
-        let bytes = if self.is_exact_at(processes) { self.fullest_bytes } else { self.estimated_bytes(processes) };
+        let with_margin = |spread| {
+            let bytes = self.fullest_bytes(spread, processes);
+            bytes + bytes / RESUME_PARTS
+        };
+        let bytes = with_margin(if self.has_disk == 1 { self.with_disk } else { self.without_disk });
         let mut need = Sizes { fixed_bytes: CODE_BYTES, ..Sizes::default() }.predict(processes);
         need.parts.retain(|part| part.1 > 0);
-        need.parts.extend((bytes > 0).then(|| ("terms and stages".to_owned(), bytes + bytes / RESUME_PARTS)));
-        Prediction { disk_bytes: self.commit_bytes, ..need }
+        need.parts.extend((bytes > 0).then(|| ("terms and stages".to_owned(), bytes)));
+        let shelves = (self.has_disk == 1 && self.shelved_bytes > 0).then(|| ShelfNeed {
+            disk_bytes: self.shelved_bytes,
+            more_memory_bytes: with_margin(self.resident_evaluation).saturating_sub(bytes),
+        });
+        Prediction { disk_bytes: self.commit_bytes, shelves, ..need }
     }
 
     /// The size of the same job under `--commit-every`, whose disk must hold the commits of the build too.
@@ -60,23 +87,20 @@ impl Size {
         Self { commit_bytes: self.commit_bytes.max(self.build_commit_bytes), ..self }
     }
 
-    /// P comes first.
-    pub(super) fn to_words(self) -> [u64; 6] {
-        let Self { processes, fullest_bytes, mean_bytes, fixed_bytes, commit_bytes, build_commit_bytes } = self;
-        [processes.into(), fullest_bytes, mean_bytes, fixed_bytes, commit_bytes, build_commit_bytes]
-    }
-
-    pub(super) fn of_words(words: [u64; 6]) -> Self {
-        let [processes, fullest_bytes, mean_bytes, fixed_bytes, commit_bytes, build_commit_bytes] = words;
-        Self { processes: processes as u32, fullest_bytes, mean_bytes, fixed_bytes, commit_bytes, build_commit_bytes }
+    /// The size of the same job where the record and the plan can lie on a disk, or where they cannot.
+    pub fn with_disk(self, has_disk: bool) -> Self {
+        Self { has_disk: has_disk.into(), ..self }
     }
 
     /// A rank's share goes as 1/P, and what chance adds to the fullest as the root of that.
-    fn estimated_bytes(&self, processes: u32) -> u64 {
-        let scale = f64::from(self.processes) / f64::from(processes);
+    fn fullest_bytes(&self, Spread { fullest_bytes, mean_bytes }: Spread, processes: u32) -> u64 {
+        if self.is_exact_at(processes) {
+            return fullest_bytes;
+        }
+        let scale = self.processes as f64 / f64::from(processes);
         // The fixed part is known only roughly, and fewer ranks would multiply its error.
-        let fixed_bytes = if scale < 1.0 { self.fixed_bytes.min(self.mean_bytes) } else { 0 };
-        let (share, chance) = ((self.mean_bytes - fixed_bytes) as f64, (self.fullest_bytes - self.mean_bytes) as f64);
+        let fixed_bytes = if scale < 1.0 { self.fixed_bytes.min(mean_bytes) } else { 0 };
+        let (share, chance) = ((mean_bytes - fixed_bytes) as f64, (fullest_bytes - mean_bytes) as f64);
         fixed_bytes + (share * scale + chance * scale.sqrt()) as u64
     }
 }
@@ -107,27 +131,28 @@ impl<A: Algebra> Propagator<A> {
 
     /// Like [`measure`](Self::measure), for whatever has been built and [propagated](Self::propagate) so far.
     pub fn measure_so_far(&mut self, world: &mut World) -> Result<Size> {
-        let (budget, progress) = (world.budget(), self.state.progress);
+        let (admission, progress) = (engine::admission(world), self.state.progress);
         let cut_pass_bytes = if let Phase::Ready(_, replay) = &self.state.phase { replay.restored_bytes } else { 0 };
         let cut_probe_bytes = self.state.estimating.as_ref().map_or(0, Estimating::restored_bytes);
-        let used_bytes =
-            budget.used_bytes() - engine::admission(world).floor_bytes() - cut_pass_bytes - cut_probe_bytes;
+        let used = admission.charges().map(|bytes| bytes - admission.floor_bytes() - cut_pass_bytes - cut_probe_bytes);
         let error_bytes = self.error_bytes(world, 1);
-        let evaluation_bytes = used_bytes + progress.round_bytes + error_bytes;
+        let evaluation = used.map(|bytes| bytes + progress.round_bytes + error_bytes);
         // After a resize, the build is made beside the results of all propagations so far.
-        let peak_bytes = budget.peak_bytes().max(self.bare_build_bytes + self.state.afresh.results_bytes());
+        let peak = admission.peak_charges().max(self.bare_build.map(|bytes| bytes + self.state.afresh.results_bytes()));
         // A resumed job has been through its build, and has in its account what the margin for resuming stands for.
-        let own_bytes = match world.is_resumed() {
-            true => evaluation_bytes - evaluation_bytes / (RESUME_PARTS + 1),
-            false => evaluation_bytes.max(peak_bytes.saturating_sub(engine::admission(world).floor_bytes())),
+        let own = match world.is_resumed() {
+            true => evaluation.map(|bytes| bytes - bytes / (RESUME_PARTS + 1)),
+            false => evaluation.max(peak.map(|bytes| bytes.saturating_sub(admission.floor_bytes()))),
         };
         // Results that were kept are the solver's to allow for, like those to come.
-        let own_bytes = own_bytes.saturating_sub(self.state.log.charged_bytes());
+        let [with_disk, without_disk, resident] =
+            [own.with_disk_bytes, own.without_disk_bytes, evaluation.without_disk_bytes]
+                .map(|bytes| bytes.saturating_sub(self.state.log.charged_bytes()));
         // A disk holds two commits. Two cuts within an evaluation share the plan, beside which they hold most of what
         // is in use. The first may have gone into the plan's files, which are copied only once they are half garbage. Cuts
         // within a propagation afresh are the largest since the build.
         let plan_bytes = engine::admission(world).last_image_bytes();
-        let pass_bytes = used_bytes.saturating_sub(plan_bytes).max(self.saved_probe_bytes(world));
+        let pass_bytes = used.without_disk_bytes.saturating_sub(plan_bytes).max(self.saved_probe_bytes(world));
         let saved_bytes = if let Phase::Ready(_, replay) = &self.state.phase { replay.saved_bytes } else { 0 };
         let unsaved_bytes = pass_bytes.saturating_sub(saved_bytes + CUT_MARGIN_BYTES);
         let garbage_bytes = pass_bytes.min(plan_bytes.saturating_sub(2 * unsaved_bytes));
@@ -135,17 +160,29 @@ impl<A: Algebra> Propagator<A> {
         let first_cut_bytes = self.first_image_bytes.map_or(0, |bytes| (bytes + plan_bytes + saved_bytes) / 2);
         let commit_bytes =
             engine::admission(world).largest_image_bytes().max(evaluation_cut_bytes).max(first_cut_bytes);
-        let mut most = [own_bytes, progress.largest_block];
-        let mut sums = [own_bytes, commit_bytes, self.build_image_bytes];
-        world.all_reduce(&mut most, u64::max)?;
-        world.all_reduce(&mut sums, |a, b| a + b)?;
-        let ([fullest_bytes, largest_block], [total_bytes, commit_bytes, build_commit_bytes]) = (most, sums);
+        let (processes, has_disk) = (u64::from(world.size()), admission.has_shelf_disk().into());
+        let (block, shelved) = (progress.largest_block, admission.most_shelved_bytes());
+        let mut all = [with_disk, without_disk, resident, block, shelved, commit_bytes, self.build_image_bytes]
+            .map(|own| [own; 2]);
+        world.all_reduce(&mut all, |[a_most, a_sum], [b_most, b_sum]| [a_most.max(b_most), a_sum + b_sum])?;
+        let [peaks @ .., [largest_block, _], [_, shelved_bytes], [_, commit_bytes], [_, build_commit_bytes]] = all;
+        let [with_disk, without_disk, resident_evaluation] =
+            peaks.map(|[fullest_bytes, sum]| Spread { fullest_bytes, mean_bytes: sum / processes });
         let fixed_bytes = self.tables.bytes()
             + self.point_room.bytes()
             + Prediction::page_ends_bytes(BUFFERS / 2)
             + BLOCK_ITEM_BYTES * largest_block;
-        let (processes, mean_bytes) = (world.size(), total_bytes / u64::from(world.size()));
-        Ok(Size { processes, fullest_bytes, mean_bytes, fixed_bytes, commit_bytes, build_commit_bytes })
+        Ok(Size {
+            processes,
+            has_disk,
+            with_disk,
+            without_disk,
+            resident_evaluation,
+            fixed_bytes,
+            shelved_bytes,
+            commit_bytes,
+            build_commit_bytes,
+        })
     }
 
     /// A commit that the solver has not asked for, and that so must not replace that of another P too soon.

@@ -2,18 +2,19 @@
 //! which it would lose by making them again.
 
 use hashferry_core::{Result, Save, World};
+use zerocopy::IntoBytes;
 
 use super::dealt::Dealt;
 use super::{Size, Summary};
 
 const REGION: &str = "dealt summaries";
-const SIZES: &str = "dealt sizes";
+const SIZES: &str = "dealt sizes of shelved builds";
 
 /// Each entry is a build's digest, and then its fields. All ranks make the same calls.
 pub struct Summaries {
     summaries: Dealt<[u64; 4]>,
     /// Of the builds that the solver has measured.
-    sizes: Dealt<[u64; 7]>,
+    sizes: Dealt<[u64; 1 + Size::WORDS]>,
     /// How many of each earlier attempts have stored.
     restored: [u64; 2],
 }
@@ -53,15 +54,15 @@ impl Summaries {
     }
 
     pub fn push_size(&mut self, build: u64, size: Size) -> Result<()> {
-        let mut entry = [build; 7];
-        entry[1..].copy_from_slice(&size.to_words());
+        let mut entry = [build; 1 + Size::WORDS];
+        entry[1..].as_mut_bytes().copy_from_slice(size.as_bytes());
         self.sizes.extend(&[entry])
     }
 
     /// Only one that an earlier attempt has measured at this P.
     pub fn recall_size(&self, world: &mut World, build: u64) -> Result<Option<Size>> {
         let found = find(world, &self.sizes, self.restored[1], &[build, world.size().into()])?;
-        Ok(found.map(|[_, words @ ..]| Size::of_words(words)))
+        Ok(found.map(|[_, words @ ..]| zerocopy::transmute!(words)))
     }
 }
 

@@ -40,6 +40,7 @@ pub fn run_site(
     let watch = DiskWatch::over(dir.as_deref(), site.launch.timeout);
     let lock = dir.as_deref().filter(|_| is_ours_alone).map(crate::lock::whole).transpose();
     let _lock = lock.map_err(|error| folder_error(&error))?;
+    site.shelf_folder = crate::shelf_folder(dir.as_deref().or(site.launch.dir.as_deref()));
     drop(watch);
     dir.iter().for_each(|dir| events(Event::Folder(dir.clone())));
 

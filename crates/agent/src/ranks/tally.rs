@@ -140,6 +140,9 @@ impl Tally {
             News::Failed(Failure::Input(message)) => fail(ErrorKind::Usage, message),
             News::Failed(Failure::Fatal(message)) => fail(ErrorKind::Failed, message),
             News::Failed(Failure::Storage(message)) => fail(ErrorKind::Resumable, message),
+            News::Failed(Failure::Damaged(message)) => {
+                view.dead.get_or_insert((self.culprit(crew, post, Fault::Dead, message), false));
+            }
             News::Fatal(error) => fail(error.kind, error.message),
             // Machines leave one by one at the end.
             News::Failed(Failure::LinkLost { .. }) if view.stage >= CrewStage::Done => {}

@@ -20,6 +20,8 @@ struct Planned<'a> {
     is_lower_bound: bool,
     parts: Vec<Part<'a>>,
     budget_bytes: u64,
+    ample_budget_bytes: u64,
+    has_disk: bool,
     smallest_processes: Option<u32>,
     disk_bytes: u64,
     links: u64,
@@ -48,6 +50,8 @@ pub fn plan(Plan { job, count, options }: &Plan) -> Result<()> {
             is_lower_bound: fit.certainty == Certainty::LowerBound,
             parts: prediction.parts.iter().map(|(name, bytes)| Part { name, bytes: *bytes }).collect(),
             budget_bytes: fit.budget_bytes,
+            ample_budget_bytes: prediction.ample_budget_bytes(),
+            has_disk: setting.has_shelf_disk,
             smallest_processes: fit.smallest_processes,
             disk_bytes: fit.disk_bytes,
             links: prediction.links,
@@ -55,12 +59,12 @@ pub fn plan(Plan { job, count, options }: &Plan) -> Result<()> {
             losses_survived: fit.losses_survived,
         }))?;
     } else {
-        print(table(&fit, options.processes, cluster.machines(), &job))?;
+        print(table(&fit, &setting, options.processes, cluster.machines(), &job))?;
     }
     fit.verdict()
 }
 
-fn table(fit: &Fit, processes: u32, machines: u32, job: &Job) -> Table {
+fn table(fit: &Fit, setting: &Setting, processes: u32, machines: u32, job: &Job) -> Table {
     let (mut table, bound) = (Table::default(), fit.bound());
     table.row("processes", processes);
     table.row("peak memory", format_args!("{bound}{} in the worst process", ByteSize(fit.prediction.peak_bytes())));
@@ -71,6 +75,9 @@ fn table(fit: &Fit, processes: u32, machines: u32, job: &Job) -> Table {
         table.row("  if there is room", "up to 3/4 of the budget, for points that share a pass");
     }
     table.row("budget", ByteSize(fit.budget_bytes));
+    if matches!(job, Job::Pauli(_)) && fit.certainty != Certainty::LowerBound {
+        table.row("stages lie", where_stages_lie(fit, setting));
+    }
     table.row("smallest P for it", fit.smallest_processes_text(""));
     table.row("disk", format_args!("{bound}{} a host", ByteSize(fit.disk_bytes)));
     table.row("links", format_args!("at most {} a process", fit.prediction.links));
@@ -82,4 +89,20 @@ fn table(fit: &Fit, processes: u32, machines: u32, job: &Job) -> Table {
     let unsure = if is_likely { "probably, by an estimate from a count at another P" } else { "not known" };
     table.row("fits", fit.fits().map_or(unsure, |fits| if fits { "yes" } else { "no" }));
     table
+}
+
+fn where_stages_lie(fit: &Fit, setting: &Setting) -> String {
+    let ample_bytes = fit.prediction.ample_budget_bytes();
+    match fit.prediction.shelves {
+        _ if !setting.has_shelf_disk => {
+            "in memory, since the folder is on no disk; with one, less memory may do".into()
+        }
+        None => "in memory".into(),
+        Some(_) if ample_bytes <= fit.budget_bytes => "on the disk in the build, and in memory for evaluations".into(),
+        Some(_) => format!(
+            "on the disk, which each evaluation reads; with {}--memory {}KiB, none would",
+            fit.bound(),
+            ample_bytes.div_ceil(1 << 10)
+        ),
+    }
 }

@@ -34,6 +34,8 @@ pub struct Setting {
     disks: u32,
     /// Where they go, and what that disk has for them. If the folder cannot be made, the agent says why.
     disk: Option<(PathBuf, u64)>,
+    /// Whether the ranks' shelves have a disk, which is that one.
+    pub has_shelf_disk: bool,
     /// What the folder holds for another P or number of machines, if that is counted.
     old_bytes: u64,
 }
@@ -42,7 +44,7 @@ impl Setting {
     pub fn new(job: &Job, options: &Options, cluster: &Cluster<'_>) -> Self {
         let (commits, hosts, machines) = (&options.commits, cluster.hosts(), cluster.machines());
         let (copies, disks) = if commits.no_commit {
-            (0, 1)
+            (0, hosts)
         } else if commits.shared_storage || machines == 1 {
             (1, 1)
         } else {
@@ -58,8 +60,10 @@ impl Setting {
         };
         let room = Room::measure(machines / hosts, copies, commits.dir.as_deref());
         let launcher_bytes = launcher_bytes(job, machines / hosts, machines);
+        let has_shelf_disk = hashferry_agent::shelf_folder(commits.dir.as_deref()).is_some();
         Self {
             launcher_bytes,
+            has_shelf_disk,
             processes: options.processes,
             hosts,
             machines,
@@ -71,7 +75,7 @@ impl Setting {
             has_journal: commits.commit_every.is_some(),
             copies,
             disks,
-            disk: (copies > 0).then(disk).flatten(),
+            disk: (copies > 0 || has_shelf_disk).then(disk).flatten(),
             old_bytes: 0,
         }
     }
@@ -88,8 +92,9 @@ impl Setting {
     /// What this host tells the leader of several, for a job that needs at least so much.
     pub(super) fn reckoning(&self, least: Option<&Prediction>) -> Reckoning {
         let most_ranks_kept = || {
-            let (_, free_bytes) = self.disk.as_ref().filter(|_| self.disks > 1)?;
-            let all_bytes = least?.disk_bytes.saturating_mul(limits::COMMITS_ON_DISK);
+            let (_, free_bytes) = self.disk.as_ref().filter(|_| self.disks > 1 && self.copies > 0)?;
+            let commits_bytes = least?.disk_bytes.saturating_mul(limits::COMMITS_ON_DISK);
+            let all_bytes = commits_bytes.saturating_add(self.shelved_bytes(least?) / self.copies);
             (u128::from(*free_bytes) * u128::from(self.processes)).checked_div(all_bytes.into())?.try_into().ok()
         };
         Reckoning {
@@ -117,9 +122,10 @@ impl Setting {
 
     /// A job's need. `--commit-every` adds a journal, and takes more disk.
     pub(super) fn need(&self, sizer: &Sizer, count: Option<&Count>, processes: u32) -> Prediction {
+        let count = count.map(|count| count.with_disk(self.has_shelf_disk));
         match self.has_journal {
             true => sizer.need(count.map(|count| count.with_frequent_commits()).as_ref(), processes).with_journal(),
-            false => sizer.need(count, processes),
+            false => sizer.need(count.as_ref(), processes),
         }
     }
 
@@ -171,7 +177,14 @@ impl Setting {
         let folders = if self.copies == 0 { 0 } else { u64::from(self.machines / self.disks) };
         let least_bytes =
             if self.has_journal { limits::LEAST_JOURNALLED_FOLDER_BYTES } else { limits::LEAST_FOLDER_BYTES };
-        self.commits_bytes(need).max(folders * least_bytes).saturating_add(self.old_bytes)
+        let ranks = if self.disks == 1 { self.processes.into() } else { self.ranks_here(self.processes) };
+        let shelved_bytes = self.shelved_bytes(need).div_ceil(self.processes.into()) * ranks;
+        self.commits_bytes(need).max(folders * least_bytes).saturating_add(self.old_bytes + shelved_bytes)
+    }
+
+    /// What all shelves must be able to put on a disk.
+    fn shelved_bytes(&self, need: &Prediction) -> u64 {
+        need.shelves.map_or(0, |shelves| shelves.disk_bytes)
     }
 
     fn commits_bytes(&self, need: &Prediction) -> u64 {

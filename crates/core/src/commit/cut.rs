@@ -21,6 +21,7 @@ use crate::limits::{
 };
 use crate::link::{Label, Supervisor};
 use crate::round::Rounds;
+use crate::shelf::Shelf;
 use crate::{Error, Result};
 
 /// A stream, and the pieces that it now consists of.
@@ -64,7 +65,8 @@ impl SafePoint<'_> {
     fn pass_with(&mut self, save: Save<'_>, place: DescribePlace<'_>, began: Instant, is_due: bool) -> Result<Onward> {
         self.commits.note_kept(&save)?;
         if self.admission.is_on_trial() {
-            self.admission.note_image((save.given_bytes() + self.layers.arena.image_bytes()) as u64);
+            self.admission
+                .note_image((save.given_bytes() + self.layers.arena.image_bytes()) as u64 + save.shelved_bytes());
         }
         if self.wants_forecast() {
             self.commits.forecast(&save, &self.layers.arena, self.occasion, began);
@@ -133,10 +135,7 @@ impl SafePoint<'_> {
             commits.checked_time = Some(self.now);
             commits.budget.shed_code();
             commits.agent().check()?;
-            let resident_bytes = commits.budget.resident()?.now_bytes;
-            if resident_bytes > commits.budget.limit_bytes() {
-                return Err(commits.budget.refuse("memory that the solver did not reserve", resident_bytes));
-            }
+            commits.budget.check_resident_size()?;
         }
         // Rounds that a journal repeats are committed already.
         if !commits.enabled || self.rounds.round < commits.last_cut_round {
@@ -175,7 +174,7 @@ impl SafePoint<'_> {
         }
         let journal = &self.rounds.links.journal;
         let piece = (0..self.commits.streams.length(JOURNAL_STREAM), journal.recorded().unwrap_or_default());
-        self.commits.send(self.rounds.round, &[(JOURNAL_STREAM, vec![piece])], false)?;
+        self.commits.send(self.rounds.round, &[(JOURNAL_STREAM, vec![piece])], Vec::new(), false)?;
         self.restart_journal();
         Ok(false)
     }
@@ -184,6 +183,8 @@ impl SafePoint<'_> {
         let is_provisional = self.commits.announce_image(self.admission, self.occasion)?;
         let (result, peak) = (self.commits.take_unsaved_result(), self.commits.peak()?);
         let (regions, mut changes) = self.commits.compare(&save, self.occasion);
+        let shelves = Vec::from_iter(save.shelves.iter().map(|named| (self.commits.shelf_edit(named), named.1)));
+        let shelved_bytes: u64 = shelves.iter().map(|(edit, _)| edit.append_bytes).sum();
         let (handles, kept_layers, new_layers) = self.layers.arena.image(save.omits_layers);
         let counters = Counters {
             round: self.rounds.round,
@@ -203,14 +204,17 @@ impl SafePoint<'_> {
         changes.push((RESULT_STREAM, vec![self.commits.result_piece(result.as_deref())]));
         changes.push((PEAK_STREAM, vec![(0..0, peak.as_bytes())]));
         // The journal is among these.
-        let is_unnamed = |stream: &&String| changes.iter().all(|change| change.0 != *stream);
+        let is_unnamed = |stream: &&String| {
+            changes.iter().all(|change| change.0 != *stream) && save.shelves.iter().all(|shelf| shelf.0 != **stream)
+        };
         let dropped: Vec<String> =
             self.commits.streams.0.iter().map(|(stream, _)| stream).filter(is_unnamed).cloned().collect();
         changes.extend(dropped.iter().map(|stream| (stream.as_str(), vec![(0..0, &[][..])])));
 
-        self.commits.send(self.rounds.round, &changes, is_awaited)?;
+        self.commits.send(self.rounds.round, &changes, shelves, is_awaited)?;
         self.commits.image_time = Instant::now();
         let written_bytes: usize = changes.iter().flat_map(|change| &change.1).map(|piece| piece.1.len()).sum();
+        let written_bytes = written_bytes + shelved_bytes as usize;
         self.commits.image_bytes[self.occasion as usize] =
             (written_bytes + save.given_bytes() / CHECKED_PER_WRITTEN) as u64;
         if written_bytes as u64 >= UNSETTLING_IMAGE_BYTES {
@@ -308,10 +312,17 @@ impl Commits {
             regions.set(stream, stored);
             changes.push((stream.as_str(), pieces));
         }
+        save.shelves.iter().for_each(|(stream, shelf)| regions.set(stream, Some(Stored::of_shelf(shelf))));
         (regions, changes)
     }
 
-    fn send(&mut self, round: u64, changes: &[Change<'_>], awaited: bool) -> Result<()> {
+    fn send(
+        &mut self,
+        round: u64,
+        changes: &[Change<'_>],
+        mut shelves: Vec<(Edit, &Shelf)>,
+        awaited: bool,
+    ) -> Result<()> {
         let (mut edits, mut raw) = (Vec::new(), Vec::new());
         for (stream, pieces) in changes {
             let (old_len, mut len) = (self.streams.length(stream), 0);
@@ -325,10 +336,17 @@ impl Commits {
             }
             self.streams.set(stream, (len > 0).then_some(len));
         }
+        shelves.retain(|(edit, _)| edit.append_bytes > 0 || edit.keep.end != self.streams.length(&edit.stream));
+        for (edit, shelf) in &shelves {
+            self.streams.set(&edit.stream, Some(shelf.bytes()).filter(|&bytes| bytes > 0));
+            edits.push(edit.clone());
+            shelf.mark_saved();
+        }
         (self.last_cut_round, self.last_cut_safe_point, self.inherited) = (round, self.safe_point, None);
-        self.agent().tell(
+        self.agent().tell_at_length(
             &ToAgent::Cut(Cut { safe_point: self.safe_point, round, edits, awaited, obeyed: self.obeyed_order }),
             &raw,
+            &mut |write| shelves.iter().try_for_each(|(edit, shelf)| shelf.copy_from(edit.keep.end, write)),
         )?;
         if awaited {
             self.agent().expect(&ToRank::Committed)?;

@@ -18,6 +18,7 @@ mod restore;
 mod result;
 mod save;
 mod saved;
+mod shelves;
 mod spare;
 
 use std::sync::Arc;

@@ -9,6 +9,7 @@ use zerocopy::IntoBytes;
 
 use super::Commits;
 use super::contents::Contents;
+use super::shelves::NamedShelf;
 use crate::memory::{Plain, Seal};
 
 /// The solver's state, as named regions. A region that a cut does not name is dropped.
@@ -17,6 +18,7 @@ pub struct Save<'a> {
     pub(super) regions: Vec<(String, Region<'a>)>,
     /// By stream, each with the bytes that may have changed under it.
     pub(super) seals: Vec<(String, Seal, Range<usize>)>,
+    pub(super) shelves: Vec<NamedShelf<'a>>,
     pub(super) omits_layers: bool,
     pub(super) error: Option<postcard::Error>,
 }

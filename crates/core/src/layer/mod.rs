@@ -13,6 +13,7 @@ mod noted;
 mod old_layers;
 mod record;
 mod replay;
+mod sizes;
 mod split;
 
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,7 @@ pub use self::noted::{NotedReplay, Notes};
 pub(crate) use self::old_layers::OldLayers;
 use self::replay::ReplayScratch;
 pub use self::replay::{Replay, Suspended};
+pub use self::sizes::LayerSizes;
 pub use self::split::Home;
 use crate::Result;
 use crate::error::require;
@@ -119,12 +121,20 @@ pub(crate) struct Layers {
     pub arena: Arena,
     pub incomplete: IncompleteLayers,
     replay: ReplayScratch,
+    /// Those of the layers that engines keep themselves.
+    pub packed_sizes: LayerSizes,
 }
 
 impl Layers {
     pub(crate) fn new(rounds: &Rounds) -> Self {
         let (arena, replay) = (Arena::new(&rounds.budget), ReplayScratch::new(rounds.rank(), &rounds.budget));
-        Self { size: rounds.size(), arena, incomplete: IncompleteLayers::default(), replay }
+        Self {
+            size: rounds.size(),
+            arena,
+            incomplete: IncompleteLayers::default(),
+            replay,
+            packed_sizes: LayerSizes::default(),
+        }
     }
 
     /// The handle that the next one will get.
@@ -156,12 +166,9 @@ impl Layers {
         targets: Ends<'_>,
         notes: Notes<'_>,
     ) -> Result<Layer> {
-        route.check_is_whole(rounds)?;
-        sources.check(route.sent(), "sources")?;
-        targets.check(route.arrived(), "targets")?;
+        prepare_to_retain(rounds, route, sources, targets)?;
         let is_empty = route.passes.is_empty() && notes.lists.iter().all(|note| note.is_empty());
         let size = self.size;
-        rounds.links.note_choice(route.origin);
         let write =
             |bytes: &mut _| if is_empty { Ok(()) } else { record::write(bytes, size, route, notes, sources, targets) };
         rounds.all_or_fail("a `retain`", |_| self.arena.append(write))
@@ -177,23 +184,37 @@ impl Layers {
 
     /// Adds up what the retained layers hold: the bytes that cross in a replay, those for routing, and those of local lists.
     pub(crate) fn measure(&self, rounds: &Rounds) -> Result<(u64, u64, u64)> {
-        let mut route = Route::new(rounds.rank(), &rounds.budget);
-        let (mut crossing, mut record_bytes, mut local_bytes) = (0, 0, 0.0);
+        let (mut route, mut sizes) = (Route::new(rounds.rank(), &rounds.budget), self.packed_sizes);
+        let all_bytes = self.arena.allocated_bytes() + sizes.bytes;
         for (_, bytes) in self.arena.records() {
-            let lists = record::read(bytes, self.size, &mut route, &mut Vec::new())?;
-            let (crossing_here, local) = route.crossing_and_local();
-            crossing += crossing_here as u64;
-            record_bytes += bytes.len();
-            local_bytes += match crossing_here {
-                // Earlier releases kept spreads in which a rank had no part.
-                0 if route.spreads().is_empty() => bytes.len() as f64,
-                _ => record::local_bits(bytes, &route, lists, local) / 8.0,
-            };
+            sizes += LayerSizes::of(bytes, self.size, &mut route)?;
         }
         // The index, the framing and the unused end of the allocation are shared out in proportion.
-        let local_share = (local_bytes / record_bytes.max(1) as f64).min(1.0);
-        let local_bytes = (self.arena.allocated_bytes() as f64 * local_share) as u64;
-        let traffic_bytes = crossing * self.replay.least_value_bytes.unwrap_or(0).max(8) as u64;
-        Ok((traffic_bytes, self.arena.allocated_bytes() - local_bytes, local_bytes))
+        let local_bytes = (all_bytes as f64 * (sizes.local_bytes / sizes.bytes.max(1) as f64).min(1.0)) as u64;
+        let traffic_bytes = sizes.crossing_entries * self.replay.least_value_bytes.unwrap_or(0).max(8) as u64;
+        Ok((traffic_bytes, all_bytes - local_bytes, local_bytes))
     }
+}
+
+fn prepare_to_retain(rounds: &mut Rounds, route: &Route, sources: Ends<'_>, targets: Ends<'_>) -> Result<()> {
+    route.check_is_whole(rounds)?;
+    sources.check(route.sent(), "sources")?;
+    targets.check(route.arrived(), "targets")?;
+    rounds.links.note_choice(route.origin);
+    Ok(())
+}
+
+/// Appends a layer to bytes of the caller's.
+pub(crate) fn pack(
+    rounds: &mut Rounds,
+    route: &Route,
+    sources: Ends<'_>,
+    targets: Ends<'_>,
+    bytes: &mut Buffer<u8>,
+) -> Result<()> {
+    prepare_to_retain(rounds, route, sources, targets)?;
+    if route.passes.is_empty() {
+        return Ok(());
+    }
+    record::write(bytes, rounds.size(), route, Notes::default(), sources, targets)
 }

@@ -8,7 +8,7 @@ use zerocopy::IntoBytes;
 use super::cursor::{Blocks, Cursor};
 use super::list::EndList;
 use super::noted::Visitor;
-use super::{Entries, Layer, Layers, record};
+use super::{Arena, Entries, Layer, Layers, record};
 use crate::Result;
 use crate::error::require;
 use crate::limits::BLOCK;
@@ -43,6 +43,8 @@ impl ReplayScratch {
 pub struct Replay<'w, V> {
     layers: &'w mut Layers,
     rounds: &'w mut Rounds,
+    /// The layer's bytes, unless they are in the arena.
+    packed: Option<&'w [u8]>,
     unfinished: Unfinished,
     value: PhantomData<V>,
 }
@@ -62,7 +64,7 @@ impl<V> Suspended<V> {
             self.position == (rounds.round, rounds.links.exchanges),
             "the world was used before its replay was finished"
         );
-        Ok(Replay { layers, rounds, unfinished: self.unfinished, value: PhantomData })
+        Ok(Replay { layers, rounds, packed: None, unfinished: self.unfinished, value: PhantomData })
     }
 }
 
@@ -84,23 +86,34 @@ impl Layers {
         direction: Direction,
         width: usize,
     ) -> Result<Replay<'w, V>> {
-        let unfinished = self.unpack(rounds, layer, direction, ValueKind::of::<V>(width), width)?;
+        self.arena.go_to(layer);
+        self.prepare_replay_of(rounds, (layer, None), direction, width)
+    }
+
+    /// The same for a layer that may come with its bytes.
+    pub(crate) fn prepare_replay_of<'w, V: Value>(
+        &'w mut self,
+        rounds: &'w mut Rounds,
+        (layer, packed): (Layer, Option<&'w [u8]>),
+        direction: Direction,
+        width: usize,
+    ) -> Result<Replay<'w, V>> {
+        let unfinished = self.unpack(rounds, (layer, packed), direction, ValueKind::of::<V>(width), width)?;
         rounds.expect_same_type::<V>();
-        Ok(Replay { layers: self, rounds, unfinished, value: PhantomData })
+        Ok(Replay { layers: self, rounds, packed, unfinished, value: PhantomData })
     }
 
     fn unpack(
         &mut self,
         rounds: &mut Rounds,
-        layer: Layer,
+        (layer, packed): (Layer, Option<&[u8]>),
         direction: Direction,
         kind: ValueKind,
         width: usize,
     ) -> Result<Unfinished> {
         let (round, size) = (rounds.next_round()?, rounds.size());
         let ReplayScratch { route, notes, notes_charge, least_value_bytes, .. } = &mut self.replay;
-        self.arena.go_to(layer);
-        let lists = record::read(self.arena.record(layer)?, size, route, notes)?;
+        let lists = record::read(record_of(&self.arena, layer, packed)?, size, route, notes)?;
         let notes_bytes = notes.iter().map(|list| (size_of::<u32>() * list.capacity()) as u64).sum();
         if notes_bytes != notes_charge.bytes() {
             notes_charge.resize(notes_bytes)?;
@@ -114,6 +127,10 @@ impl Layers {
             targets_from: if direction == Direction::Both { route.sent() } else { 0 },
         })
     }
+}
+
+fn record_of<'a>(arena: &'a Arena, layer: Layer, packed: Option<&'a [u8]>) -> Result<&'a [u8]> {
+    packed.map_or_else(|| arena.record(layer), Ok)
 }
 
 impl<V: Value> Replay<'_, V> {
@@ -160,7 +177,7 @@ impl<V: Value> Replay<'_, V> {
             links.leave_round();
             return Ok(self);
         }
-        let (record, bytes) = (arena.record(layer)?, width * size_of::<V>());
+        let (record, bytes) = (record_of(arena, layer, self.packed)?, width * size_of::<V>());
         if !mover.ahead.is_empty() {
             let (mut cursor, mut rest) = (Cursor::new(record, sources, 0, blocks), mover.ahead.view_mut::<V>());
             for pass in &route.passes {
@@ -206,7 +223,7 @@ impl<V: Value> Replay<'_, V> {
         if route.passes.is_empty() {
             return Ok(());
         }
-        let (record, bytes) = (arena.record(layer)?, width * size_of::<V>());
+        let (record, bytes) = (record_of(arena, layer, self.packed)?, width * size_of::<V>());
         let mut sources = Cursor::new(record, sources, 0, source_blocks);
         let mut targets = Cursor::new(record, targets, targets_from, target_blocks);
         mover.finish(links, route, &mut |mover, pass| {

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use bytesize::ByteSize;
 
 use super::process::Resident;
+use super::shelved::Shelved;
 use super::{code, peak};
 use crate::limits::{LATER_CODE_BYTES, SHED_CODE_STEP_BYTES, STARTING_CODE_BYTES};
 use crate::{Error, Result};
@@ -25,6 +26,7 @@ struct Account {
     /// The charge at which unused code was last shed.
     shed_at_bytes: AtomicU64,
     first_refusal: OnceLock<String>,
+    shelved: Shelved,
 }
 
 impl Budget {
@@ -66,6 +68,18 @@ impl Budget {
         peak::read()
     }
 
+    /// Fails if the process holds more than the limit, even once its shelves have made room.
+    pub(crate) fn check_resident_size(&self) -> Result<()> {
+        let mut resident_bytes = self.resident()?.now_bytes;
+        if self.make_room_beside(resident_bytes) {
+            resident_bytes = self.resident()?.now_bytes;
+        }
+        if resident_bytes <= self.limit_bytes() {
+            return Ok(());
+        }
+        Err(self.blame_disk().unwrap_or_else(|| self.refuse("memory that the solver did not reserve", resident_bytes)))
+    }
+
     /// Sheds the code of the process's start. Returns its size, with room for the code that it may yet map.
     pub(crate) fn size_at_joining(&self) -> io::Result<u64> {
         let shed_bytes = code::trim();
@@ -104,8 +118,12 @@ impl Budget {
         }
     }
 
+    pub(super) fn shelved(&self) -> &Shelved {
+        &self.0.shelved
+    }
+
     fn read_before_freeing(&self) {
-        let (used_bytes, read_at_bytes) = (self.used_bytes(), self.0.read_at_bytes.load(Relaxed));
+        let (used_bytes, read_at_bytes) = (self.held_bytes(), self.0.read_at_bytes.load(Relaxed));
         if used_bytes > read_at_bytes + read_at_bytes / 128 {
             self.0.read_at_bytes.store(used_bytes, Relaxed);
             // A reading that fails here fails again, and is reported, when the statistics are taken.
@@ -161,6 +179,7 @@ impl Reservation {
                 Err(used) => return Err(self.budget.refuse(self.purpose, used.saturating_add(more))),
             };
             self.bytes = bytes;
+            self.budget.make_room().inspect_err(|_| self.lower_to(bytes - more))?;
             self.budget.shed_code_before_growing();
         }
         self.lower_to(bytes);

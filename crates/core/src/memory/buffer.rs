@@ -166,6 +166,12 @@ impl<T: Plain> Buffer<T> {
         (self.len, self.paid_len) = (len, len);
     }
 
+    /// Maps all of its pages in one call, which is quicker than a fault for each.
+    pub(crate) fn populate(&mut self) {
+        // Without that, they come as they are touched.
+        let _ = self.pages.populate();
+    }
+
     /// Empties two buffers, and gives each the other's memory.
     pub fn trade<U: Plain>(&mut self, other: &mut Buffer<U>) {
         let paid_bytes = [self.paid_len * size_of::<T>(), other.paid_len * size_of::<U>()];

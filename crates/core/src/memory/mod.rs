@@ -8,10 +8,13 @@ mod peak;
 mod predict;
 mod process;
 mod seal;
+mod shelved;
 
 pub use budget::{Budget, Reservation};
 pub use buffer::{Buffer, Plain};
-pub use predict::{Prediction, Sizes, Traffic};
+pub use predict::{Prediction, ShelfNeed, Sizes, Traffic};
 pub(crate) use predict::{address_bytes, process_bytes};
 pub(crate) use process::library_bytes;
 pub use seal::Seal;
+pub use shelved::Charges;
+pub(crate) use shelved::{Borrower, Claim};

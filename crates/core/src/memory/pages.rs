@@ -60,6 +60,11 @@ impl Pages {
         unsafe { advise(self.start.add(offset), self.bytes - offset, Advice::Discard) }
     }
 
+    pub fn populate(&mut self) -> io::Result<()> {
+        // SAFETY: this advice leaves the contents alone.
+        unsafe { advise(self.start, self.bytes, Advice::Populate) }
+    }
+
     /// Asks for huge pages, or for none. A kernel without them refuses, which changes nothing.
     pub fn advise_huge(&mut self, huge: bool) {
         let advice = if huge { Advice::Huge } else { Advice::NotHuge };

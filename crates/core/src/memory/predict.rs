@@ -8,6 +8,7 @@ use rustix::param::page_size;
 use serde::{Deserialize, Serialize};
 
 use super::buffer::HUGE_PAGE_BYTES;
+use super::shelved::room_to_borrow;
 use crate::hops::Hops;
 use crate::limits::{
     ARRIVING_BYTES, BLOCK, FRAME_STATE_BYTES, HUGE_FROM_START_BYTES, HUGE_WHEN_GROWN_BYTES, JOURNAL_CHUNK_BYTES,
@@ -111,6 +112,17 @@ pub struct Prediction {
     pub links: u64,
     /// What the journal may take as well, when commits come every few rounds. See [`Self::with_journal`].
     pub journal_bytes: u64,
+    /// There is none unless the peak leaves out [shelves](crate::engine::Shelf) that lie on a disk.
+    pub shelves: Option<ShelfNeed>,
+}
+
+/// What a job's shelves take where they have a disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShelfNeed {
+    /// The most that they hold, over all ranks.
+    pub disk_bytes: u64,
+    /// What the worst process would hold beyond its peak, if all that it reads more than once stayed in memory.
+    pub more_memory_bytes: u64,
 }
 
 impl Prediction {
@@ -137,6 +149,12 @@ impl Prediction {
     /// The peak resident size.
     pub fn peak_bytes(&self) -> u64 {
         self.parts.iter().fold(0, |sum, (_, bytes)| sum.saturating_add(*bytes))
+    }
+
+    /// The least budget at which all that the job reads more than once stays in memory.
+    pub fn ample_budget_bytes(&self) -> u64 {
+        let need_bytes = self.peak_bytes();
+        self.shelves.map_or(need_bytes, |shelves| room_to_borrow(need_bytes, shelves.more_memory_bytes))
     }
 
     /// The need of the same job under `--commit-every`, which buffers what arrives between two cuts.
@@ -202,6 +220,7 @@ impl Sizes {
         ];
         parts[0].1 += parts.iter().fold(STARTING_BYTES, |rest, (_, bytes)| rest.saturating_sub(*bytes));
         Prediction {
+            shelves: None,
             parts: parts.into_iter().map(|(name, bytes)| (name.to_owned(), bytes)).collect(),
             disk_bytes: state
                 .saturating_add(

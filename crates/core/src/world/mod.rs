@@ -5,8 +5,10 @@ mod binding;
 mod collectives;
 mod commits;
 mod layers;
+pub(crate) mod packed_layers;
 mod resize;
 mod rounds;
+mod shelves;
 
 use std::fs::File;
 use std::sync::Arc;

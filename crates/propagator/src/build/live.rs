@@ -1,7 +1,6 @@
 //! The terms of a build that records nothing, which are all that it has.
 
 use hashferry_core::{Result, World};
-use zerocopy::FromZeros;
 
 use super::fingerprint::Width;
 use super::mail::Mail;
@@ -12,7 +11,7 @@ use super::terms::Terms;
 use super::{Build, Position, Setting, row};
 use crate::Algebra;
 use crate::limits::BATCH;
-use crate::record::{Record, Stage};
+use crate::record::Record;
 
 /// One rank's share of an operator. Each term is on one rank, and no coefficient is 0.
 #[derive(Clone, Copy)]
@@ -70,7 +69,7 @@ impl Build {
         let (budget, mut record, mut end_gate) = (world.budget(), Record::new(world), 0);
         for gates in standing.stage_gates {
             end_gate += gates;
-            record.stages.push(Stage { first_gate: end_gate - gates, end_gate, ..Stage::new_zeroed() })?;
+            record.end_stage((end_gate - gates) as usize..end_gate as usize, [0; 2])?;
         }
         let position =
             Position { owes_cosines: standing.cosines == Cosines::Due, pairs: standing.pairs, ..Position::START };

@@ -93,7 +93,7 @@ use self::undo::UndoLog;
 use self::work::{Bounds, Work};
 use super::Point;
 use super::limits::{self, AGING_STAGES, FILED_ONE_IN, STAGE_GATES, class_limit, fewer_if_wide};
-use super::record::{Ids, Record, Stage};
+use super::record::{Ids, Record};
 use super::window::Window;
 use super::{Algebra, Circuit};
 
@@ -207,17 +207,6 @@ impl Build {
         let form = if setting.is_recorded { Form::VISIT } else { Form::BARE };
         let (mut terms, mut record) = (Terms::new(world.budget(), setting.circuit.words(), form), Record::new(world));
         seeds::sow(world, setting, &mut terms, &mut record)?;
-        let (visits, links_start) = (record.seeds.len() as u64, record.bytes.len() as u64);
-        let all_visits = setting.circuit.term_count() as u64;
-        record.stages.push(Stage {
-            first_gate: 0,
-            end_gate: 0,
-            all_visits,
-            first_visit: 0,
-            visits,
-            start: 0,
-            links_start,
-        })?;
         Ok(Self {
             has_heavy_term,
             ..Self::new(world, Position::START, terms, Mail::new(world.budget(), Width::Narrow), record)?
@@ -324,7 +313,6 @@ impl Build {
         self.move_terms(world, setting, &survey, algebra)?;
         // No notice is unsent now.
         self.mail.unsent.width = self.mail.unsent.width.max(Width::needed(survey.terms - survey.rows, words));
-        let start = self.record.bytes.len() as u64;
         let (own, losses) = self.run_blocks(world, setting, bounds, algebra)?;
 
         // One reduction brings the verdict and surveys the next stage, so that is taken to be as long as it could be.
@@ -334,10 +322,10 @@ impl Build {
         let all = self.tally(world, setting, own)?;
         if all.largest_class > bounds.class_terms {
             self.position.reach.shorten(extent);
-            self.undo(start);
+            self.undo();
         } else {
             self.losses += losses;
-            self.confirm(world, setting, extent, start, [&own, &all], bounds)?;
+            self.confirm(world, setting, extent, [&own, &all], bounds)?;
         }
         self.free_scratch(world, bounds);
         Ok(())
@@ -458,12 +446,11 @@ impl Build {
         Ok((own, losses))
     }
 
-    /// Takes back all that a stage's blocks have done, given where the record ended before them.
-    fn undo(&mut self, start: u64) {
+    /// Takes back all that a stage's blocks have done.
+    fn undo(&mut self) {
         self.terms.drop_made();
         self.mail.unsent.clear();
-        self.record.bytes.truncate(start as usize);
-        self.record.links.give_up_stage();
+        self.record.give_up_stage();
         self.scratch.undo_log.undo(&mut self.terms);
     }
 
@@ -472,7 +459,6 @@ impl Build {
         world: &World,
         setting: Setting<'_>,
         extent: Extent,
-        start: u64,
         [own, all]: [&Tally; 2],
         bounds: Bounds,
     ) -> Result<()> {
@@ -484,16 +470,7 @@ impl Build {
         position.survey = (first + gates < setting.end || setting.is_recorded)
             .then(|| all.survey(self.terms.words, &self.scratch.lens, world.size(), next));
         self.scratch.has_looked_ahead = position.survey.is_some();
-        self.record.links.end_stage()?;
-        self.record.stages.push(Stage {
-            first_gate: first as u32,
-            end_gate: (first + gates) as u32,
-            all_visits: all.visits,
-            first_visit: self.record.visits(),
-            visits: own.visits * u64::from(setting.is_recorded),
-            start,
-            links_start: self.record.bytes.len() as u64,
-        })
+        self.record.end_stage(first..first + gates, [own.visits * u64::from(setting.is_recorded), all.visits])
     }
 
     /// Ends the build. `matters` is given the latest visit of each term that is worth something.

@@ -202,7 +202,7 @@ vectorized! {
         let (visits, keys, words) = (&block.visited[..], &block.keys[..], block.words);
         let key_of = |visit: usize| &keys[visits[visit] as usize * words..][..words];
         sink.record.push_block(visits.len(), &block.pairs, &mut reporter.forest, key_of)?;
-        sink.record.links.push_block(&reporter.earlier, if sink.keeping == Keeping::Files { block.made.len() } else { 0 })?;
+        sink.record.push_links(&reporter.earlier, if sink.keeping == Keeping::Files { block.made.len() } else { 0 })?;
         sink.visits += visits.len() as u64;
         Ok(())
     }

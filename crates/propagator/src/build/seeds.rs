@@ -28,21 +28,24 @@ pub fn sow(world: &World, setting: Setting<'_>, terms: &mut Terms, record: &mut 
 
     let (mut distinct, mut forest) = (own.chunk_by(|a, b| packed(a) == packed(b)), Forest::new(budget));
     let mut keys = Buffer::zeroed(budget, fewer_if_wide(BATCH, words).min(own.len()) * words)?;
+    let (mut seeds, mut visits) = (Vec::new(), 0);
     loop {
-        let first = record.seeds.len();
+        seeds.clear();
         for (key, alike) in keys.chunks_exact_mut(words).zip(&mut distinct) {
             key::unpack(packed(&alike[0]), key);
             let seed: f64 = alike.iter().map(|&[_, coefficient]| f64::from_bits(coefficient)).sum();
             let value = setting.threshold.seed(seed);
             if !setting.threshold.leaves_out(seed) {
-                terms.push(key, value, ids.own(record.seeds.len() as u64))?;
+                terms.push(key, value, ids.own(visits))?;
             }
-            record.seeds.push(seed)?;
+            seeds.push(seed);
+            visits += 1;
         }
-        if record.seeds.len() == first {
-            return Ok(());
+        if seeds.is_empty() {
+            return record.end_stage(0..0, [visits, setting.circuit.term_count() as u64]);
         }
-        record.push_block(record.seeds.len() - first, &[], &mut forest, |visit| &keys[visit * words..][..words])?;
+        record.push_block(seeds.len(), &[], &mut forest, |visit| &keys[visit * words..][..words])?;
+        record.push_seeds(&seeds)?;
     }
 }
 

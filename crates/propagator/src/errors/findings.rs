@@ -52,7 +52,7 @@ impl Findings {
     }
 
     pub fn note_plan(&mut self, world: &mut World, plan: &Plan) -> Result<()> {
-        let mut bytes = [(plan.bytes.len() + size_of::<f64>() * (plan.inputs() + plan.worths.len())) as u64];
+        let mut bytes = [plan.bytes() + (size_of::<f64>() * (plan.inputs() + plan.worths.len())) as u64];
         world.all_reduce(&mut bytes, |a, b| a + b)?;
         self.plan_bytes = Some(bytes[0]);
         Ok(())

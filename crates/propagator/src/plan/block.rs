@@ -204,19 +204,13 @@ pub struct PackedBlock<'a> {
     pub keys: &'a [u8],
 }
 
-/// The blocks in some bytes.
-#[derive(Clone)]
-pub struct Blocks<'a>(pub &'a [u8]);
-
-impl<'a> Iterator for Blocks<'a> {
-    type Item = PackedBlock<'a>;
-
+impl<'a> PackedBlock<'a> {
+    /// Takes a block off the front of some bytes.
     #[inline(always)]
-    fn next(&mut self) -> Option<PackedBlock<'a>> {
-        self.0.first()?;
-        let columns = [(); COLUMNS].map(|()| Column::take(&mut self.0));
-        let (&key_bytes, keys) = self.0.split_first_chunk()?;
-        self.0 = &keys[u64::from_ne_bytes(key_bytes) as usize..];
-        Some(PackedBlock { columns, keys })
+    pub fn take(bytes: &mut &'a [u8]) -> Self {
+        let columns = [(); COLUMNS].map(|()| Column::take(bytes));
+        let (&key_bytes, keys) = bytes.split_first_chunk().expect("a block has the length of its keys");
+        *bytes = &keys[u64::from_ne_bytes(key_bytes) as usize..];
+        Self { columns, keys }
     }
 }

@@ -12,28 +12,33 @@
 //! | with [`counts`] | of few distinct angles | an entry for each end and output | each entry's cosines of each angle |
 //! | with keys | any | one key for each group, which gives its [`masks`] | the shifts of its pairs |
 //!
-//! A stage's bytes are its blocks, its table, the length of that, and its [`Outputs`].
+//! One shelf has the blocks, in strings of one stage each. Another has two strings for each row: its table and its route.
 
 pub mod block;
 pub mod counts;
 pub mod masks;
 pub mod outline;
+mod reader;
 mod stages;
 pub mod turns;
 
-use hashferry_core::engine;
-use hashferry_core::engine::Seal;
-use hashferry_core::{Buffer, Result, Save, World};
+use std::ops::Range;
+
+use hashferry_core::engine::{self, LayerSizes, Shelf, Shelving};
+use hashferry_core::{Buffer, Direction, Ends, Error, Result, Route, Save, World};
 use hashferry_packed::rounding::unit_of;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use self::block::Blocks;
-pub use self::stages::{NO_EXIT, PlannedStage, Stages};
+pub use self::reader::{Contents, PlanReader};
+use self::stages::Round;
+pub use self::stages::{PlannedStage, Stages};
 
-const BLOCKS: &str = "planned blocks";
+const BLOCKS: &str = "the plan's blocks";
+const ROUTES: &str = "the plan's routes";
 
 /// What a stage hands on from one rank, beside the outputs that stay there.
-#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct Outputs {
     /// Those that are for the value, and those that go to other ranks.
@@ -43,56 +48,73 @@ pub struct Outputs {
     pub furthest: u32,
 }
 
-/// What a stage has on this rank.
-pub struct Contents<'a> {
-    pub outputs: Outputs,
-    pub blocks: Blocks<'a>,
-    pub table: &'a [u8],
-}
-
 pub struct Plan {
     pub stages: Stages,
-    pub bytes: Buffer<u8>,
+    pub blocks: Shelf,
+    routes: Shelf,
+    route_sizes: LayerSizes,
     /// For each output that is for the value.
     pub worths: Buffer<f64>,
     /// A power of two near the largest worth on any rank, once the plan is finished.
     pub worth_unit: f64,
     /// The inputs of stage 0.
     pub seeds: Buffer<f64>,
-    /// Of `bytes`, once the plan is finished.
-    seal: Option<Seal>,
+    /// Of all that is on no shelf, once the plan is finished.
+    checksum: u64,
 }
 
 impl Plan {
     pub fn new(world: &World) -> Self {
         let budget = world.budget();
-        let (worths, seeds) = (Buffer::new(budget), Buffer::new(budget));
-        Self { stages: Stages::new(budget), bytes: Buffer::new(budget), worths, worth_unit: 1.0, seeds, seal: None }
+        Self {
+            stages: Stages::new(budget),
+            blocks: Shelf::new(world, BLOCKS, Shelving::MemoryIfRoom),
+            routes: Shelf::new(world, ROUTES, Shelving::MemoryIfRoom),
+            route_sizes: LayerSizes::default(),
+            worths: Buffer::new(budget),
+            worth_unit: 1.0,
+            seeds: Buffer::new(budget),
+            checksum: 0,
+        }
     }
 
     /// All ranks must call it.
     pub fn restore(world: &mut World) -> Result<Self> {
         let mut plan = Self {
             stages: Stages::restore(world)?,
-            bytes: world.restore(BLOCKS)?,
+            blocks: Shelf::restore(world, BLOCKS, Shelving::MemoryIfRoom)?,
+            routes: Shelf::restore(world, ROUTES, Shelving::MemoryIfRoom)?,
+            route_sizes: world.restore_value("sizes of planned routes")?.unwrap_or_default(),
             worths: world.restore("planned worths")?,
             worth_unit: 1.0,
             seeds: world.restore("planned seeds")?,
-            seal: None,
+            checksum: 0,
         };
+        engine::show_packed_layers(world, plan.route_sizes);
         plan.find_worth_unit(world).map(|()| plan)
     }
 
     /// The same, for a plan that was finished.
     pub fn restore_finished(world: &mut World) -> Result<Self> {
-        let plan = Self::restore(world)?.finish();
-        plan.seal.into_iter().for_each(|seal| engine::commits_mut(world).seal_restored(BLOCKS, seal));
-        Ok(plan)
+        Self::restore(world)?.finish()
     }
 
-    /// Its bytes must not change after this, since cuts no longer read them.
-    pub fn finish(self) -> Self {
-        Self { seal: Some(Seal::new()), ..self }
+    /// It must not change after this.
+    pub fn finish(mut self) -> Result<Self> {
+        self.blocks.close()?;
+        self.routes.close()?;
+        Ok(Self { checksum: self.find_checksum(), ..self })
+    }
+
+    fn find_checksum(&self) -> u64 {
+        let parts = [self.worths.as_bytes(), self.worth_unit.as_bytes(), self.seeds.as_bytes()];
+        parts.into_iter().chain(self.stages.bytes()).fold(0, |seed, bytes| xxh3_64_with_seed(bytes, seed))
+    }
+
+    /// Checks what no shelf checks.
+    pub fn verify(&self) -> Result<()> {
+        let damage = || Error::Damaged("some bytes of the plan were damaged in memory".into());
+        if self.find_checksum() == self.checksum { Ok(()) } else { Err(damage()) }
     }
 
     /// All ranks must call it.
@@ -104,15 +126,30 @@ impl Plan {
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        self.stages.save(save);
-        save.sealed(BLOCKS, &self.bytes, self.seal, 0..0)
-            .append("planned worths", &self.worths)
-            .append("planned seeds", &self.seeds);
+        self.stages.save(save.value("sizes of planned routes", &self.route_sizes));
+        self.blocks.save(save.append("planned worths", &self.worths).append("planned seeds", &self.seeds));
+        self.routes.save(save);
+    }
+
+    /// Whether an evaluation reads no disk.
+    pub fn is_resident(&self) -> bool {
+        self.blocks.is_resident() && self.routes.is_resident()
+    }
+
+    /// Of its blocks and tables.
+    pub fn bytes(&self) -> u64 {
+        self.blocks.bytes() + self.routes.bytes() - self.route_sizes.bytes()
     }
 
     /// A stage of a finished plan.
     pub fn stage(&self, number: usize) -> PlannedStage {
         self.stages.get(self.stages.len() - 1 - number)
+    }
+
+    /// The same, with the next that this rank will have a part in.
+    pub fn stage_and_next(&self, number: usize, direction: Direction) -> [PlannedStage; 2] {
+        let stage = self.stage(number);
+        [stage, self.stages.next_row(stage, direction)]
     }
 
     /// The slots of a finished plan.
@@ -125,20 +162,41 @@ impl Plan {
         self.stages.row_before(stage).map_or_else(|| self.inputs(), |earlier| earlier.first_input as usize)
     }
 
-    /// Ends a stage's bytes with the table that `write` appends.
-    pub fn push_table(&mut self, outputs: Outputs, write: impl FnOnce(&mut Buffer<u8>) -> Result<()>) -> Result<()> {
-        let start = self.bytes.len();
-        write(&mut self.bytes)?;
-        let length = (self.bytes.len() - start) as u64;
-        self.bytes.extend_from_slice(length.as_bytes())?;
-        self.bytes.extend_from_slice(outputs.as_bytes())
+    /// The stage before all others, as yet with no blocks.
+    pub fn start_stage(&self, gates: Range<usize>, first_input: u64) -> PlannedStage {
+        let mut stage = PlannedStage::default();
+        (stage.first_gate, stage.end_gate, stage.first_input) = (gates.start as u32, gates.end as u32, first_input);
+        (stage.first_worth, stage.first_string) = (self.worths.len() as u32, self.blocks.len() as u32);
+        stage
     }
 
-    /// There is nothing if this rank has no part in the stage.
-    pub fn open(&self, stage: PlannedStage) -> Option<Contents<'_>> {
-        let (rest, outputs) = Outputs::read_from_suffix(&self.bytes[stage.start as usize..stage.end as usize]).ok()?;
-        let (rest, table_bytes) = u64::read_from_suffix(rest).ok()?;
-        let (blocks, table) = rest.split_at(rest.len() - table_bytes as usize);
-        Some(Contents { outputs, blocks: Blocks(blocks), table })
+    /// Where a stage that has blocks appends its table.
+    pub fn table(&mut self) -> &mut Buffer<u8> {
+        self.routes.open()
+    }
+
+    /// Adds the stage, with its round if it has one. All ranks must call it.
+    pub fn end_stage(
+        &mut self,
+        world: &mut World,
+        mut stage: PlannedStage,
+        route: Option<(Route, [Ends<'_>; 2])>,
+    ) -> Result<()> {
+        self.blocks.seal_from(1)?;
+        stage.end_string = self.blocks.len() as u32;
+        let round = match &route {
+            None => Round::None,
+            Some((route, _)) if engine::has_part_in(route) => Round::Own,
+            Some(_) => Round::AmongOthers,
+        };
+        let has_row = self.stages.push(stage, round)?;
+        if has_row {
+            self.routes.seal()?;
+        }
+        if let Some((route, ends)) = route {
+            self.route_sizes += engine::pack_layer(world, route, ends, self.routes.open())?;
+            engine::show_packed_layers(world, self.route_sizes);
+        }
+        if has_row { self.routes.seal() } else { Ok(()) }
     }
 }

@@ -1,11 +1,11 @@
-//! The plan's table of stages. A rank has a row only for those in which it has a part.
+//! The plan's table of stages. A rank has a row only for those in which it has blocks, or a part in the round.
 
 use std::ops::Range;
 
-use hashferry_core::{Budget, Buffer, Layer, Result, Save, World};
-use serde::{Deserialize, Serialize};
+use hashferry_core::{Budget, Buffer, Direction, Result, Save, World};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use super::Outputs;
 use super::outline::Outline;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, FromBytes, IntoBytes, Immutable)]
@@ -13,59 +13,76 @@ use super::outline::Outline;
 pub struct PlannedStage {
     pub first_gate: u32,
     pub end_gate: u32,
-    /// Its bytes, which are none if this rank has no part in it.
-    pub start: u64,
-    pub end: u64,
     pub first_input: u64,
-    pub first_worth: u64,
-    /// A layer's handle, or [`NO_EXIT`].
-    pub exit: u64,
+    pub first_worth: u32,
+    pub outputs: Outputs,
+    /// Of its blocks.
+    pub(super) first_string: u32,
+    pub(super) end_string: u32,
+    /// The number of its row plus 1, or 0.
+    rows_through: u32,
+    /// 1 if some of its outputs may leave their ranks, and else 0.
+    rounds: u32,
 }
-
-/// This rank has nothing to send, to receive or to relay.
-pub const NO_EXIT: u64 = 0;
 
 impl PlannedStage {
     pub fn gates(&self) -> Range<usize> {
         self.first_gate as usize..self.end_gate as usize
     }
 
-    pub fn layer(&self) -> Option<Layer> {
-        (self.exit != NO_EXIT).then_some(Layer(self.exit))
+    pub fn has_round(&self) -> bool {
+        self.rounds > 0
+    }
+
+    pub fn has_blocks(&self) -> bool {
+        self.first_string < self.end_string
+    }
+
+    pub(super) fn strings(&self) -> Range<usize> {
+        self.first_string as usize..self.end_string as usize
+    }
+
+    pub(super) fn row(&self) -> Option<usize> {
+        (self.rows_through as usize).checked_sub(1)
     }
 }
 
-/// What the outline counts from.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct Origin {
-    all_gates: u32,
-    first_layer: u64,
+/// What this rank has to do with a stage's round.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Round {
+    None,
+    AmongOthers,
+    Own,
 }
 
 /// The last stage comes first, as they are pruned. A stage's *place* counts from there.
 pub struct Stages {
-    origin: Origin,
-    /// A stage is flagged if it has a layer.
+    all_gates: u32,
+    /// A stage is flagged if it has a round.
     outline: Outline,
     rows: Buffer<PlannedStage>,
 }
 
 impl Stages {
     pub fn new(budget: &Budget) -> Self {
-        Self { origin: Origin::default(), outline: Outline::new(budget), rows: Buffer::new(budget) }
+        Self { all_gates: 0, outline: Outline::new(budget), rows: Buffer::new(budget) }
     }
 
     pub fn restore(world: &mut World) -> Result<Self> {
-        let budget = world.budget().clone();
-        let origin = world.restore_value("origin of planned stages")?.unwrap_or_default();
+        let (budget, all_gates) = (world.budget().clone(), world.restore_value("planned gates")?.unwrap_or(0));
         let outline = Outline::from_bytes(&budget, world.restore("planned stages")?)?;
-        Ok(Self { origin, outline, rows: world.restore("own planned stages")? })
+        Ok(Self { all_gates, outline, rows: world.restore("own planned stages")? })
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        save.value("origin of planned stages", &self.origin)
+        save.value("planned gates", &self.all_gates)
             .append("planned stages", self.outline.bytes())
             .append("own planned stages", &self.rows);
+    }
+
+    /// All that it holds.
+    pub fn bytes(&self) -> [&[u8]; 2] {
+        [self.outline.bytes(), self.rows.as_bytes()]
     }
 
     /// Of all stages.
@@ -73,16 +90,17 @@ impl Stages {
         self.outline.len()
     }
 
-    /// Adds the stage before all others.
-    pub fn push(&mut self, stage: PlannedStage) -> Result<()> {
-        self.origin.all_gates = self.origin.all_gates.max(stage.end_gate);
-        if let (0, Some(layer)) = (self.origin.first_layer, stage.layer()) {
-            self.origin.first_layer = layer.0;
-        }
-        self.outline.push(stage.end_gate - stage.first_gate, stage.layer().is_some())?;
+    /// Adds the stage before all others. Returns whether it has a row.
+    pub fn push(&mut self, stage: PlannedStage, round: Round) -> Result<bool> {
+        self.all_gates = self.all_gates.max(stage.end_gate);
+        self.outline.push(stage.end_gate - stage.first_gate, round != Round::None)?;
         // The row of stage 0 says how many inputs there are.
-        let has_part = stage.start < stage.end || stage.end_gate == 0;
-        if has_part || self.outlined(self.len() - 1).layer() != stage.layer() { self.rows.push(stage) } else { Ok(()) }
+        let has_row = stage.has_blocks() || round == Round::Own || stage.end_gate == 0;
+        if has_row {
+            let (rows_through, rounds) = (self.rows.len() as u32 + 1, (round != Round::None).into());
+            self.rows.push(PlannedStage { rows_through, rounds, ..stage })?;
+        }
+        Ok(has_row)
     }
 
     pub fn get(&self, place: usize) -> PlannedStage {
@@ -90,53 +108,43 @@ impl Stages {
         self.rows.binary_search_by(|row| outlined.end_gate.cmp(&row.end_gate)).map_or(outlined, |row| self.rows[row])
     }
 
-    /// The handles of their layers, in ascending runs.
-    pub fn layers(&self) -> Vec<Range<u64>> {
-        let mut runs: Vec<Range<u64>> = Vec::new();
-        for Layer(handle) in (0..self.len()).filter_map(|place| self.get(place).layer()) {
-            match runs.last_mut() {
-                Some(run) if run.end == handle => run.end += 1,
-                _ => runs.push(handle..handle + 1),
-            }
-        }
-        runs
-    }
-
     /// The nearest earlier stage that has a row.
     pub fn row_before(&self, stage: PlannedStage) -> Option<&PlannedStage> {
         self.rows.get(self.rows.partition_point(|row| row.end_gate >= stage.end_gate))
     }
 
+    /// The row that a replay comes to after that of a stage. At either end, it turns round.
+    pub fn next_row(&self, stage: PlannedStage, direction: Direction) -> PlannedStage {
+        let step = if direction == Direction::Forward { -1 } else { 1 };
+        *stage.row().and_then(|row| self.rows.get(row.checked_add_signed(step)?)).unwrap_or(&stage)
+    }
+
     /// A stage as it is if it has no row.
     fn outlined(&self, place: usize) -> PlannedStage {
         let entry = self.outline.get(place);
-        let end_gate = self.origin.all_gates - entry.gates_before;
-        let exit = if entry.is_flagged { self.origin.first_layer + u64::from(entry.flags_before) } else { NO_EXIT };
-        PlannedStage { first_gate: end_gate - entry.gates, end_gate, exit, ..PlannedStage::default() }
+        let (end_gate, rounds) = (self.all_gates - entry.gates_before, entry.is_flagged.into());
+        PlannedStage { first_gate: end_gate - entry.gates, end_gate, rounds, ..PlannedStage::default() }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_own_stages_and_unexpected_layers_have_rows() {
-        let stage =
-            |first_gate, end_gate, end, exit| PlannedStage { first_gate, end_gate, end, exit, ..Default::default() };
-        let pushed = [
-            stage(70, 75, 0, NO_EXIT),
-            stage(69, 70, 9, NO_EXIT),
-            stage(5, 69, 0, 7),
-            stage(4, 5, 9, 8),
-            stage(2, 4, 0, 9),
-            stage(0, 2, 0, 12),
-            stage(0, 0, 0, NO_EXIT),
-        ];
-        let mut stages = Stages::new(&Budget::unlimited());
-        pushed.iter().for_each(|&stage| stages.push(stage).unwrap());
-        assert_eq!(Vec::from_iter((0..stages.len()).map(|place| stages.get(place))), pushed);
-        assert_eq!(Vec::from_iter(stages.rows.iter().map(|row| row.end_gate)), [70, 5, 2, 0]);
-        assert_eq!(stages.layers(), [7..10, 12..13]);
+#[test]
+fn only_stages_with_own_blocks_or_routes_have_rows() {
+    let pushed = [
+        (70..75, 0, Round::None),
+        (69..70, 9, Round::None),
+        (5..69, 0, Round::AmongOthers),
+        (4..5, 9, Round::AmongOthers),
+        (0..4, 0, Round::Own),
+        (0..0, 0, Round::None),
+    ];
+    let mut stages = Stages::new(&Budget::unlimited());
+    for (Range { start: first_gate, end: end_gate }, end_string, round) in pushed.clone() {
+        stages.push(PlannedStage { first_gate, end_gate, end_string, ..Default::default() }, round).unwrap();
     }
+    for (place, (gates, strings, round)) in pushed.into_iter().enumerate() {
+        let stage = stages.get(place);
+        assert_eq!((stage.first_gate..stage.end_gate, stage.end_string), (gates, strings));
+        assert_eq!(stage.has_round(), round != Round::None);
+    }
+    assert_eq!(Vec::from_iter(stages.rows.iter().map(|row| row.end_gate)), [70, 5, 4, 0]);
 }

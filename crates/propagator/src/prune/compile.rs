@@ -12,6 +12,7 @@ use super::ends::{Ends, find_worths};
 use super::exchange::Exits;
 use super::parcel::{self, Context};
 use super::requests::Requests;
+use crate::limits::STRING_BYTES;
 use crate::plan::counts::DistinctAngles;
 use crate::plan::masks::{Groups, Lookups, Planes};
 use crate::plan::turns::{Course, TurnCache, Turns};
@@ -83,17 +84,17 @@ impl Compiler {
         write_blocks(self, parcels, target)
     }
 
-    /// Returns the place among the stage's outputs of the first that leaves.
-    pub fn end_stage(&mut self, target: &mut Target<'_>) -> Result<usize> {
-        let Some(outputs) = self.outputs else { return Ok(0) };
+    pub fn end_stage(&mut self, target: &mut Target<'_>) -> Result<Outputs> {
+        let Some(outputs) = self.outputs else { return Ok(Outputs::default()) };
         self.cache.expect_waits(target.context.stage, outputs);
         find_worths(&mut self.valued_keys, self.draft.words, target.algebra, &mut target.plan.worths)?;
-        target.plan.push_table(outputs, |bytes| match &self.distinct {
+        let bytes = target.plan.table();
+        match &self.distinct {
             Some(Some(distinct)) => self.counter.pack(distinct, bytes),
             // No path has a gate without pairs.
             _ => self.shifts.set_shifts(target.window, self.gates).and_then(|()| self.shifts.pack(bytes)),
-        })?;
-        Ok(outputs.valued as usize)
+        }?;
+        Ok(outputs)
     }
 
     pub fn release_scratch(&mut self, budget: &Budget) {
@@ -108,7 +109,7 @@ impl Compiler {
 fn write_blocks<'a>(compiler: &mut Compiler, parcels: &mut Buffer<u8>, target: &mut Target<'a>) -> Result<()> {
     let Compiler { exits, outputs, gates, draft, arranger, groups, valued_keys, counter, cache, .. } = compiler;
     let Target { context: context @ Context { stage, last, .. }, circuit, window, large_visits, .. } = *target;
-    let Target { plan: Plan { stages, bytes, worths, seeds, .. }, inputs, requests, algebra, .. } = target;
+    let Target { plan: Plan { stages, blocks, worths, seeds, .. }, inputs, requests, algebra, .. } = target;
     let outputs = outputs.get_or_insert_default();
     let mut ends =
         Ends { context, window, inputs, requests, seeds, outputs, exits, valued_keys, algebra: *algebra, worths };
@@ -147,7 +148,8 @@ fn write_blocks<'a>(compiler: &mut Compiler, parcels: &mut Buffer<u8>, target: &
         } else {
             arranger.find_tree(draft, window)?;
         }
-        arranger.block.pack(&arranger.keys, bytes)?;
+        arranger.block.pack(&arranger.keys, blocks.open())?;
+        blocks.seal_from(STRING_BYTES)?;
         if is_large {
             arranger.block.release();
             counter.release();

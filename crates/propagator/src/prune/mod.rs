@@ -21,7 +21,7 @@ mod tree;
 mod waiting;
 mod wish;
 
-use hashferry_core::{Buffer, Ends, Layer, Result, Route, Save, World, engine};
+use hashferry_core::{Buffer, Ends, Result, Save, World, engine};
 use serde::{Deserialize, Serialize};
 
 use self::compile::{Compiler, Target};
@@ -31,11 +31,12 @@ use self::moving::Parcels;
 use self::parcel::Context;
 use self::requests::{Requests, User};
 use self::select::Selector;
+use self::source::Selection;
 use self::waiting::Waiting;
 use super::build::Build;
 use super::limits::{FEW_VISITS, LARGE_STAGE_BYTES, LARGEST_LOT_BYTES, large_block_visits, move_bytes, turn_bytes};
-use super::plan::{NO_EXIT, Plan, PlannedStage};
-use super::record::{Ids, Record};
+use super::plan::{Outputs, Plan};
+use super::record::{Ids, Record, RecordReader};
 use super::window::Window;
 use super::{Algebra, Circuit};
 
@@ -62,6 +63,7 @@ struct Kept {
 pub struct Prune {
     position: Position,
     record: Record,
+    reader: RecordReader,
     plan: Plan,
     waiting: Waiting,
     /// For each visit of a stage.
@@ -84,13 +86,21 @@ impl Prune {
         exchange::run(world, (&exits, &mut targets), (&mut requests, &mut waiting))?;
         let position =
             Position { terms: counts[0], inputs: 0, dealt_bytes: 0, is_all_gathered: true, largest_round: 0 };
-        Ok((Self::new(world, words, position, record, Plan::new(world), waiting), counts))
+        Ok((Self::new(world, words, position, record, Plan::new(world), waiting)?, counts))
     }
 
-    fn new(world: &World, words: usize, position: Position, record: Record, plan: Plan, waiting: Waiting) -> Self {
+    fn new(
+        world: &World,
+        words: usize,
+        position: Position,
+        mut record: Record,
+        plan: Plan,
+        waiting: Waiting,
+    ) -> Result<Self> {
         let budget = world.budget();
-        Self {
+        Ok(Self {
             position,
+            reader: record.reader()?,
             record,
             plan,
             waiting,
@@ -100,7 +110,7 @@ impl Prune {
             parcels: Parcels::new(budget, words),
             compiler: Compiler::new(budget, words),
             targets: Buffer::new(budget),
-        }
+        })
     }
 
     /// `None` unless the last commit was cut in the pruning.
@@ -108,7 +118,7 @@ impl Prune {
         let Some(position) = world.saved().optional_value("stage pruning")? else { return Ok(None) };
         let Some(waiting) = Waiting::restore(world)? else { return Ok(None) };
         let (record, plan) = (Record::restore(world)?, Plan::restore(world)?);
-        Ok(Some(Self::new(world, words, position, record, plan, waiting)))
+        Self::new(world, words, position, record, plan, waiting).map(Some)
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
@@ -128,8 +138,8 @@ impl Prune {
     }
 
     /// With the most entries that this rank has in one of its rounds.
-    pub fn into_plan(self) -> (Plan, u64) {
-        (self.plan.finish(), self.position.largest_round)
+    pub fn into_plan(self) -> Result<(Plan, u64)> {
+        Ok((self.plan.finish()?, self.position.largest_round))
     }
 
     /// Prunes the last stage that is left.
@@ -139,57 +149,54 @@ impl Prune {
     }
 
     fn plan_stage(&mut self, world: &mut World, circuit: &Circuit, algebra: &mut dyn Algebra) -> Result<()> {
-        let (recorded, start) = (self.record.last(), self.plan.bytes.len() as u64);
-        let mut stage = PlannedStage {
-            first_gate: recorded.first_gate,
-            end_gate: recorded.end_gate,
-            start,
-            end: start,
-            first_input: self.position.inputs,
-            first_worth: self.plan.worths.len() as u64,
-            exit: NO_EXIT,
-        };
+        let (recorded, start) = (self.record.last(), self.plan.blocks.bytes());
+        let mut stage = self.plan.start_stage(recorded.gates(), self.position.inputs);
         if recorded.all_visits == 0 {
             self.record.pop();
-            return self.plan.stages.push(stage);
+            return self.plan.end_stage(world, stage, None);
         }
-        let (kept, first_sent) = self.compile(world, circuit, algebra)?;
-        stage.end = self.plan.bytes.len() as u64;
+        let kept;
+        (kept, stage.outputs) = self.compile(world, circuit, algebra)?;
+        let stage_bytes = self.plan.blocks.bytes() + self.plan.blocks.open_bytes() as u64 - start;
         self.record.pop();
         // A rank with little memory frees the scratch of its blocks before the round takes its own, and then that.
-        let is_freed = stage.end - start > LARGE_STAGE_BYTES && self.record.visits() < FEW_VISITS;
+        let is_freed = stage_bytes > LARGE_STAGE_BYTES && self.record.visits() < FEW_VISITS;
         if is_freed {
             self.selector = Selector::new(world.budget());
             self.parcels = Parcels::new(world.budget(), circuit.words());
             self.users.release();
             self.compiler.release_scratch(world.budget());
         }
-        if kept.has_requests {
-            let exits = (&self.compiler.exits, &mut self.targets);
-            let route = exchange::run(world, exits, (&mut self.requests, &mut self.waiting))?;
-            if kept.has_round {
-                stage.exit = self.retain(world, &route, first_sent)?.0;
-            }
-        }
+        let (exits, waits) = ((&self.compiler.exits, &mut self.targets), (&mut self.requests, &mut self.waiting));
+        let route = kept.has_requests.then(|| exchange::run(world, exits, waits)).transpose()?;
+        // The outputs that leave follow those for the value.
+        let sources = &mut self.compiler.exits.slots;
+        sources.iter_mut().zip(stage.outputs.valued..).for_each(|(source, output)| *source = output);
+        let ends = [Ends::new(sources), Ends::new(&self.targets)];
+        let route = route.filter(|_| kept.has_round);
+        let entries = route.as_ref().map_or(0, |route| route.sent().max(route.arrived()));
+        self.position.largest_round = self.position.largest_round.max(entries as u64);
+        self.plan.end_stage(world, stage, route.map(|route| (route, ends)))?;
         if is_freed {
             (self.requests, self.compiler.exits) = (Requests::new(world), Exits::new(world.budget()));
             self.targets.release();
             world.release_scratch();
         }
-        self.plan.stages.push(stage)
+        Ok(())
     }
 
     /// Compiles the last stage's groups where their outputs go or, while all stages have been small, on the ranks whose turn
-    /// it is. Returns the place among its outputs here of the first that leaves.
-    fn compile(&mut self, world: &mut World, circuit: &Circuit, algebra: &mut dyn Algebra) -> Result<(Kept, usize)> {
-        let Self { position, record, plan, waiting, users, requests, selector, parcels, compiler, .. } = self;
+    /// it is.
+    fn compile(&mut self, world: &mut World, circuit: &Circuit, algebra: &mut dyn Algebra) -> Result<(Kept, Outputs)> {
+        let Self { position, record, reader, plan, waiting, users, requests, selector, parcels, compiler, .. } = self;
         let (recorded, stage) = (record.last(), record.stages.len() - 1);
         let context = Context { stage, last: stage + 1 + plan.stages.len(), ids: Ids::of(world) };
         let (window, large_visits) =
             (&Window::load(circuit, recorded.gates())?, large_block_visits(recorded.first_visit));
         waiting.take(recorded.first_visit as usize..(recorded.first_visit + recorded.visits) as usize, users)?;
         selector.large_visits = large_visits;
-        let (mut selection, inputs) = (source::of_last_stage(record, users, selector), &mut position.inputs);
+        reader.start(record);
+        let (mut selection, inputs) = (Selection { record, reader, users, selector }, &mut position.inputs);
         let mut target = Target { context, circuit, window, large_visits, plan, inputs, requests, algebra };
         let mut kept = Kept { has_requests: true, has_round: true };
         compiler.start_stage()?;
@@ -225,13 +232,5 @@ impl Prune {
             }
         }
         Ok((kept, compiler.end_stage(&mut target)?))
-    }
-
-    /// Keeps the way from the outputs of the stage that was just compiled to their slots.
-    fn retain(&mut self, world: &mut World, route: &Route, first_sent: usize) -> Result<Layer> {
-        let (sources, targets) = (&mut self.compiler.exits.slots, &self.targets);
-        sources.iter_mut().zip(first_sent as u32..).for_each(|(source, output)| *source = output);
-        self.position.largest_round = self.position.largest_round.max(sources.len().max(targets.len()) as u64);
-        world.retain(route, Ends::new(sources), Ends::new(targets))
     }
 }

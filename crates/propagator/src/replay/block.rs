@@ -145,7 +145,7 @@ impl Scratch {
 
 /// A stage at `L` points.
 pub struct Stage<'a, const L: usize> {
-    pub contents: &'a Contents<'a>,
+    pub contents: Contents<'a>,
     /// The slots from the stage's first on.
     pub inputs: &'a mut [Lanes<L>],
     /// Those of the later stages.
@@ -166,8 +166,8 @@ pub fn run<'a, const L: usize, F: Factors<L>>(
     turns: &Turns,
     factors: &mut F,
 ) -> Result<()> {
-    let Stage { contents, mut inputs, later, mut outputs, last, mut gradient } = stage;
-    for packed in contents.blocks.clone() {
+    let Stage { mut contents, mut inputs, later, mut outputs, last, mut gradient } = stage;
+    while let Some(packed) = contents.blocks.next()? {
         scratch.block.unpack(&packed)?;
         scratch.make_room(L)?;
         factors.find(&scratch.block, packed.keys)?;

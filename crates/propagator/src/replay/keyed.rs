@@ -95,7 +95,7 @@ impl Keyed {
 /// One stage's outputs on their way through a later band.
 pub struct Sweep<'a> {
     pub course: Course<'a>,
-    pub contents: &'a Contents<'a>,
+    pub contents: Contents<'a>,
     pub stage: usize,
     /// Where the stage's own band ends.
     pub band_end: usize,
@@ -111,13 +111,13 @@ pub fn sweep<'a, 'b, const L: usize>(
     mut first_flow: usize,
     gradient: &mut Slopes<'b, L>,
 ) -> Result<usize> {
-    let Sweep { course, contents: Contents { blocks, table, .. }, stage, band_end, later_band } = sweep;
+    let Sweep { course, contents: Contents { mut blocks, table }, stage, band_end, later_band } = sweep;
     let (Keyed { cache, shifts, arrays }, first) = (keyed, later_band.start);
     shifts.resize(course.stages.get(course.last - 1 - stage).gates().len())?;
     shifts.unpack(table);
     let turns = cache.get(course, first)?;
     let mut lookups = Lookups::<Xor, _>::new(course, cache, shifts, (first, turns), |_, _| {});
-    for packed in blocks.clone() {
+    while let Some(packed) = blocks.next()? {
         block.unpack(&packed)?;
         arrays.groups.load(block, packed.keys)?;
         let flows = &arrays.far_flows.as_chunks::<L>().0[first_flow..];

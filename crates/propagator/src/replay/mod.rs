@@ -12,7 +12,7 @@ mod summing;
 
 use std::ops::Range;
 
-use hashferry_core::engine::Seal;
+use hashferry_core::engine::{self, Seal};
 use hashferry_core::{Buffer, Direction, Result, World};
 use hashferry_packed::rounding::add_compensated;
 use hashferry_packed::tables::Lanes;
@@ -28,7 +28,7 @@ use super::errors::per_parameter;
 use super::limits::{BAND_GATES, MOST_DISTINCT_ANGLES, STAGE_GATES, WHOLE_PARAMETERS};
 use super::plan::counts::DistinctAngles;
 use super::plan::turns::Course;
-use super::plan::{Outputs, Plan, PlannedStage};
+use super::plan::{Outputs, Plan, PlanReader, PlannedStage};
 use super::results::SECONDS;
 use super::{Circuit, Evaluations, Point};
 
@@ -69,6 +69,7 @@ pub struct Replay {
     slopes: usize,
     /// Those of one stage, or their adjoints.
     outputs: Buffer<f64>,
+    reader: PlanReader,
     scratch: Scratch,
     scaling: Scaling,
     /// What each further point of a pass takes, and the most points that a pass has had.
@@ -86,7 +87,7 @@ impl Replay {
     /// Reserves what an evaluation of one point takes.
     pub fn new(world: &World, circuit: &Circuit, plan: &Plan) -> Result<Self> {
         let budget = world.budget();
-        let (mut scratch, mut most_outputs) = (Scratch::new(budget), 0);
+        let (mut reader, mut scratch, mut most_outputs) = (PlanReader::new(plan)?, Scratch::new(budget), 0);
         let mut scaling = match DistinctAngles::of(circuit)? {
             Some(distinct) => Scaling::Counted(Box::new(Counted::new(budget, distinct.angles))),
             None => Scaling::Keyed(Box::new(Keyed::new(budget, circuit.words())?)),
@@ -97,16 +98,17 @@ impl Replay {
             if number == band_end {
                 (band_end, band_flows) = (slopes::band(plan, number).end, 0);
             }
-            let Some(contents) = plan.open(plan.stage(number)) else { continue };
-            most_outputs = most_outputs.max((contents.outputs.valued + contents.outputs.leaving) as usize);
+            let stages @ [PlannedStage { outputs, .. }, _] = plan.stage_and_next(number, Direction::Forward);
+            let Some(mut contents) = reader.open(stages)? else { continue };
+            most_outputs = most_outputs.max((outputs.valued + outputs.leaving) as usize);
             match &mut scaling {
                 Scaling::Counted(counted) => counted.make_room(contents.table)?,
                 Scaling::Keyed(keyed) => {
-                    keyed.cache.expect_waits(number, contents.outputs);
-                    keyed.cache.make_room(circuit, plan.stages.len(), plan.bytes.len() as u64)?;
+                    keyed.cache.expect_waits(number, outputs);
+                    keyed.cache.make_room(circuit, plan.stages.len(), plan.bytes())?;
                 }
             }
-            for packed in contents.blocks {
+            while let Some(packed) = contents.blocks.next()? {
                 scratch.block.make_room(&packed)?;
                 scratch.make_room(1)?;
                 if let Scaling::Keyed(keyed) = &mut scaling {
@@ -151,6 +153,7 @@ impl Replay {
             slopes,
             outputs: Buffer::zeroed(budget, most_outputs)?,
             lane_bytes: 8 * numbers as u64 + scratch.lane_bytes() + scaling_bytes + 4096,
+            reader,
             scratch,
             scaling,
             widest: 1,
@@ -201,6 +204,7 @@ impl Replay {
 
     /// There are 1, 4 or 8 points.
     pub fn start(&mut self, circuit: &Circuit, plan: &Plan, points: &[Point<'_>]) -> Result<()> {
+        plan.verify()?;
         let lanes = points.len();
         self.inputs.set_len(plan.inputs() * lanes)?;
         let seeded = self.inputs[plan.stage(0).first_input as usize * lanes..].chunks_exact_mut(lanes);
@@ -281,15 +285,15 @@ impl Replay {
         (number, is_forward): (usize, bool),
         band: &Range<usize>,
     ) -> Result<()> {
-        let Self { inputs, touched, sums, lost, outputs, scratch, scaling, is_long, .. } = self;
-        let planned = plan.stage(number);
-        let contents = plan.open(planned);
-        let Outputs { valued, leaving, .. } = contents.as_ref().map(|contents| contents.outputs).unwrap_or_default();
+        let Self { inputs, touched, sums, lost, outputs, reader, scratch, scaling, is_long, .. } = self;
+        let direction = if is_forward { Direction::Forward } else { Direction::Backward };
+        let stages @ [planned, _] = plan.stage_and_next(number, direction);
+        let Outputs { valued, leaving, .. } = planned.outputs;
         outputs.set_len((valued + leaving) as usize * L)?;
         // On the way back, a stage writes only its own slots.
         let (first, end) =
             (if is_forward { 0 } else { planned.first_input as usize * L }, plan.inputs_through(planned) * L);
-        if is_forward || contents.is_some() {
+        if is_forward || planned.has_blocks() {
             *touched =
                 if Range::is_empty(touched) { first..end } else { touched.start.min(first)..touched.end.max(end) };
         }
@@ -302,9 +306,10 @@ impl Replay {
 
         if !is_forward {
             outputs.iter_mut().zip(worths.clone()).for_each(|(adjoint, worth)| *adjoint = [worth; L]);
-            cross(world, planned, Direction::Backward, outputs, inputs)?;
+            reader.expect(stages);
+            cross(world, reader, stages, direction, outputs, inputs)?;
         }
-        if let Some(contents) = &contents {
+        if let Some(contents) = reader.open(stages)? {
             let first = match scaling {
                 Scaling::Counted(_) => 0,
                 Scaling::Keyed(_) => plan.stage(band.start).gates().start,
@@ -322,7 +327,7 @@ impl Replay {
             for (&output, worth) in outputs.iter().zip(worths) {
                 add_compensated(value, value_lost, output.map(|output| worth * output));
             }
-            cross(world, planned, Direction::Forward, outputs, inputs)?;
+            cross(world, reader, stages, direction, outputs, inputs)?;
         }
         Ok(())
     }
@@ -331,22 +336,28 @@ impl Replay {
 /// Copies the outputs that leave a rank to their inputs, or the other way.
 fn cross<const L: usize>(
     world: &mut World,
-    stage: PlannedStage,
+    reader: &mut PlanReader,
+    stages @ [stage, _]: [PlannedStage; 2],
     direction: Direction,
     outputs: &mut [Lanes<L>],
     inputs: &mut [Lanes<L>],
 ) -> Result<()> {
-    if let Some(layer) = stage.layer() {
-        let (from, to) = if direction == Direction::Forward { (outputs, inputs) } else { (inputs, outputs) };
+    if !stage.has_round() {
+        return Ok(());
+    }
+    let (from, to) = if direction == Direction::Forward { (outputs, inputs) } else { (inputs, outputs) };
+    engine::replay_packed_layer(
+        world,
+        (reader.route(stages)?, u64::from(stage.end_gate) + 1),
+        direction,
         // Outputs lie in the order of their entries.
-        let replay = world.begin(layer, direction, |entries, values| match entries.consecutive() {
+        |entries, values| match entries.consecutive() {
             Some(slots) => values.copy_from_slice(&from[slots]),
             None => entries.read(1, from, values),
-        })?;
-        return replay.finish(|entries, values| match entries.consecutive() {
+        },
+        |entries, values| match entries.consecutive() {
             Some(slots) => to[slots].copy_from_slice(values),
             None => entries.write(values, to),
-        });
-    }
-    Ok(())
+        },
+    )
 }

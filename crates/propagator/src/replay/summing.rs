@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use hashferry_core::{Result, World};
+use hashferry_core::{Direction, Result, World};
 
 use super::keyed::{self, Sweep};
 use super::slopes::{Slopes, band};
@@ -33,8 +33,7 @@ impl Replay {
     ) -> Result<()> {
         self.add_up::<L>(world, plan, circuit, &band)?;
         if band.end < plan.stages.len() {
-            let stages = band.clone().filter_map(|stage| plan.open(plan.stage(stage)));
-            let mut furthest = [stages.map(|contents| contents.outputs.furthest).max().unwrap_or(0)];
+            let mut furthest = [band.clone().map(|stage| plan.stage(stage).outputs.furthest).max().unwrap_or(0)];
             world.all_reduce(&mut furthest, u32::max)?;
             self.unswept = band.end..furthest[0] as usize;
         }
@@ -55,7 +54,7 @@ impl Replay {
         let [sums, lost] = [&mut self.sums, &mut self.lost].map(|numbers| &mut numbers.as_chunks_mut::<L>().0[1..]);
         let mut gradient = Slopes { sums, lost, first_gate };
         for stage in left.clone().rev() {
-            let Some(contents) = &plan.open(plan.stage(stage)) else { continue };
+            let Some(contents) = self.reader.open(plan.stage_and_next(stage, Direction::Backward))? else { continue };
             let sweep = Sweep { course, contents, stage, band_end: left.end, later_band: later_band.clone() };
             first_flow = keyed::sweep(keyed, &mut self.scratch.block, sweep, first_flow, &mut gradient)?;
         }

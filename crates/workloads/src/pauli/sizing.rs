@@ -11,7 +11,7 @@ use crate::job::{ErrorFields, Method, PauliJob};
 pub type Count = hashferry::Size;
 
 /// Names the layout and the meaning of a [`Count`]. A count is believed only by the program that made it.
-pub const COUNT_FORMAT: &str = "hashferry pauli count 3";
+pub const COUNT_FORMAT: &str = "hashferry pauli count 4";
 
 /// What it takes to predict a job's need, without the job.
 pub struct Sizer {

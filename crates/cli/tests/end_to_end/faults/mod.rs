@@ -19,6 +19,7 @@ mod proxy;
 mod rebuilds;
 mod resumed_builds;
 mod schedules;
+mod shelves;
 mod short_lives;
 mod small_disks;
 mod solvers;

@@ -200,10 +200,12 @@ fn a_new_build_frees_the_old_ones_layers_and_none_of_the_programs() {
         let first = retain(world)?;
         let mut propagator = Propagator::new(world, wide_circuit()?, Chain, &[0.9], Some(1e-9))?;
         propagator.build(world)?;
-        let (second, layers) = (retain(world)?, world.layers().count());
+        let held = |world: &World| world.stats().map(|stats| [stats.routing_bytes, world.budget().borrowed_bytes()]);
+        let (second, layers, before) = (retain(world)?, world.layers().count(), held(world)?);
         propagator.move_to(&[if world.is_resumed() { 0.8 } else { 0.7 }])?;
         propagator.build(world)?;
-        assert!(layers > 4 && world.layers().count() == layers, "{layers} layers became {}", world.layers().count());
+        assert!(before[0] > 10_000 && held(world)? == before, "{before:?} became {:?}", held(world)?);
+        assert_eq!(world.layers().count(), layers);
         [first, second].into_iter().try_for_each(|layer| world.open_layer(layer).map(drop))?;
         propagator.commit(world)
     });

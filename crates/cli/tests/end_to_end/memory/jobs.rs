@@ -132,9 +132,9 @@ pub fn doubling(qubits: u64) -> Value {
 /// A few large angles come first and many small ones after, so a coarser cut-off shows next to none of its terms.
 pub fn sudden() -> Value {
     let mut job = doubling(10);
-    let small = (10..110).flat_map(|b| (0..10).map(move |a| json!({"pauli": format!("X{a} Z{b}"), "angle": 1e-3})));
+    let small = (10..250).flat_map(|b| (0..10).map(move |a| json!({"pauli": format!("X{a} Z{b}"), "angle": 1e-3})));
     job["gates"].as_array_mut().unwrap().splice(0..0, small);
-    (job["qubits"], job["parameters"], job["min_coefficient"]) = (110.into(), json!([0.7]), 1e-6.into());
+    (job["qubits"], job["parameters"], job["min_coefficient"]) = (250.into(), json!([0.7]), 1e-6.into());
     job
 }
 

@@ -73,12 +73,14 @@ fn a_saved_count_admits_a_job_only_at_its_own_process_count() {
 
     // At another P the job is counted again, whether its budget is exact or ample.
     for processes in [1, 5, 8] {
-        let need_bytes = scratch.json(&format!("plan job.json -n {processes}"))["peak_rss_bytes"].as_u64().unwrap();
+        let plan = scratch.json(&format!("plan job.json -n {processes}"));
+        let [need_bytes, ample_bytes] =
+            ["peak_rss_bytes", "ample_budget_bytes"].map(|field| plan[field].as_u64().unwrap());
         for (command, bytes) in [("plan", need_bytes), ("solve", need_bytes), ("solve", 10 * need_bytes)] {
             fs::copy(scratch.path("count"), scratch.path("copy")).unwrap();
             let arguments = format!("{command} job.json -n {processes} --memory {bytes} --count copy --json");
             let result = scratch.run(&arguments).expect(0, &[ON_TRIAL]).json();
-            assert!(command == "plan" || peak_bytes(&result) <= need_bytes, "{result}");
+            assert!(command == "plan" || peak_bytes(&result) <= bytes.min(ample_bytes), "{result}");
         }
     }
     // For other hosts, it is an estimate.

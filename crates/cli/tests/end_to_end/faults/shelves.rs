@@ -1,0 +1,151 @@
+//! A job whose plan is most of its memory gives the same bits wherever that lies, and whatever happens to the disk.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use super::{processes_on, signal_all};
+use crate::support::{Process, Running, Scratch, folder_in_memory, result_bits};
+
+const POINT: &str = "[0.7, 0.5]";
+
+/// All strings of seven qubits, paired again and again.
+fn scratch() -> Scratch {
+    let letter = |number: usize| ["X", "Y", "Z"][number % 3];
+    let string =
+        |gate: usize| format!("{}{} {}{}", letter(gate), gate % 7, letter(gate / 5), (gate + 1 + gate / 7 % 6) % 7);
+    let gates = Vec::from_iter((0..700).map(|gate| json!({"pauli": string(gate), "parameter": gate % 2})));
+    let (scratch, observable) = (Scratch::new(), json!([{"pauli": "Z0", "coefficient": 1}]));
+    let job = json!({"kind": "pauli", "qubits": 7, "observable": observable, "gates": gates, "parameters": [0.6, 0.4]});
+    scratch.write("job.json", job.to_string());
+    scratch
+}
+
+fn planned(scratch: &Scratch, options: &str, field: &str) -> u64 {
+    scratch.json(&format!("plan job.json --count count {options}"))[field].as_u64().unwrap()
+}
+
+/// The same options, with the least budget that they allow.
+fn tight(scratch: &Scratch, options: &str) -> String {
+    format!("{options} --memory {}", planned(scratch, options, "peak_rss_bytes"))
+}
+
+fn ask(run: &mut Running) -> Value {
+    run.send_line(POINT);
+    run.next_json()
+}
+
+/// Returns once the job has answered, with that answer.
+fn serve(scratch: &Scratch, options: &str) -> (Running, Value) {
+    let mut run = scratch.start(&format!("solve job.json --points - {options}"));
+    run.next_json();
+    let answer = ask(&mut run);
+    assert!(answer["value"].is_f64(), "{answer}");
+    (run, answer)
+}
+
+fn read_bytes(rank: Process) -> u64 {
+    let counts = fs::read_to_string(format!("/proc/{}/io", rank.pid)).unwrap();
+    counts.split_whitespace().nth(1).unwrap().parse().unwrap()
+}
+
+fn nameless_files(scratch: &Scratch, rank: Process) -> Vec<PathBuf> {
+    let is_nameless = |path: PathBuf| path.starts_with(scratch.path("")) && !path.exists();
+    let links = fs::read_dir(format!("/proc/{}/fd", rank.pid)).unwrap().map(|entry| entry.unwrap().path());
+    links.filter(|link| fs::read_link(link).is_ok_and(is_nameless)).collect()
+}
+
+#[test]
+fn an_evaluation_reads_the_disk_only_under_the_budget_that_plan_names() {
+    let scratch = scratch();
+    let [least, ample] = ["peak_rss_bytes", "ample_budget_bytes"].map(|field| planned(&scratch, "-n 2", field));
+    let [all, part, none] = [least, least.midpoint(ample), ample].map(|budget_bytes| {
+        let (mut run, answer) = serve(&scratch, &format!("-n 2 --json --memory {budget_bytes}"));
+        let ranks = run.ranks(0..2);
+        let all_read_bytes = || ranks.iter().copied().map(read_bytes).sum::<u64>();
+        let bytes_before = all_read_bytes();
+        assert_eq!(ask(&mut run), answer);
+        let bytes = all_read_bytes() - bytes_before;
+        let result: Value = serde_json::from_str(run.finish().expect(0, &[]).stdout.lines().last().unwrap()).unwrap();
+        assert!(result["exact_peak_rss_bytes"]["max"].as_u64().unwrap() <= budget_bytes, "{budget_bytes}: {result}");
+        (answer, bytes)
+    });
+    assert!(all.0 == none.0 && part.0 == none.0);
+    assert!(none.1 < 64 << 10 && part.1 > 1 << 20 && all.1 > part.1 + (1 << 20), "{:?}", [all.1, part.1, none.1]);
+}
+
+#[test]
+fn a_folder_in_memory_keeps_all_in_memory_and_plan_says_so() {
+    let (scratch, Some(folder)) = (scratch(), folder_in_memory()) else { return };
+    let options = format!("-n 2 --dir {}", folder.path().join("state").display());
+    let plan = scratch.run(&format!("plan job.json {options}")).expect(0, &[]).stdout;
+    assert!(plan.contains("in memory, since the folder is on no disk"), "{plan}");
+    let with_disk_bytes = planned(&scratch, "-n 2", "peak_rss_bytes");
+    scratch.run(&format!("solve job.json --count count {options} --memory {with_disk_bytes}")).expect(3, &["not fit"]);
+    let (mut run, _) = serve(&scratch, &tight(&scratch, &options));
+    assert!(read_bytes(run.rank(1)) < 2 << 20);
+}
+
+#[test]
+fn kills_in_every_phase_change_no_bit() {
+    let (scratch, in_memory) = (scratch(), folder_in_memory());
+    let whole = scratch.json("solve job.json -n 2");
+    let rounds = whole["rounds"].as_u64().unwrap();
+    let options = |folder: PathBuf| format!("-n 2 --commit-every 3 --dir {}", folder.display());
+    let [ample, shelved, mixed] = ["ample", "shelved", "mixed"].map(|name| options(scratch.path(name)));
+    let (shelved, in_turn) = (tight(&scratch, &shelved), vec![tight(&scratch, &mixed), mixed]);
+    let resident = in_memory.iter().map(|folder| vec![tight(&scratch, &options(folder.path().join("state")))]);
+    for launches in [vec![ample], vec![shelved], in_turn].into_iter().chain(resident) {
+        let mut commands = launches.iter().map(|options| format!("solve job.json --count count {options}")).cycle();
+        // The build, the pruning and each way of the replay take over an eighth of the rounds.
+        for (eighth, command) in (1..8).zip(&mut commands) {
+            let mut run = scratch.start(&format!("{command} --points -"));
+            run.send_line(POINT);
+            run.hold_within(&(eighth * rounds / 8..(eighth + 1) * rounds / 8));
+            run.kill_all();
+        }
+        let resumed = scratch.json(&commands.next().unwrap());
+        assert!(resumed["resumed_from_round"].as_u64() >= Some(7 * rounds / 8));
+        assert_eq!(result_bits(&resumed), result_bits(&whole));
+    }
+}
+
+#[test]
+fn a_shelved_plan_outlives_a_machine_with_shared_storage_and_without() {
+    let scratch = scratch();
+    for storage in ["--dir own", "--dir shared --shared-storage"] {
+        let (mut run, answer) = serve(&scratch, &tight(&scratch, &format!("-n 3 --machines 3 {storage}")));
+        signal_all(&processes_on(&run, 2), Signal::KILL);
+        assert_eq!(ask(&mut run), answer);
+        run.finish().expect(0, &["restart 1"]);
+    }
+}
+
+#[test]
+fn a_file_that_is_damaged_or_cut_short_is_named_and_changes_no_bit() {
+    let scratch = scratch();
+    let (mut run, answer) = serve(&scratch, &tight(&scratch, "-n 2 --no-commit"));
+    let flip = |file: &fs::File, bytes| (0..bytes).step_by(4096).for_each(|at| file.write_all_at(b"xy", at).unwrap());
+    for damage in [flip, |file: &fs::File, _| file.set_len(0).unwrap()] {
+        for path in nameless_files(&scratch, run.rank(1)) {
+            let file = fs::File::options().write(true).open(path).unwrap();
+            damage(&file, file.metadata().unwrap().len());
+        }
+        assert_eq!(ask(&mut run), answer);
+    }
+    run.finish().expect(0, &["rank 1", "gave back damaged bytes of the plan's", "cannot read the plan's"]);
+}
+
+#[test]
+fn a_disk_that_takes_no_more_stops_the_job_only_if_memory_is_short_too() {
+    let scratch = scratch();
+    let run = |options: &str| {
+        Running::start(&mut scratch.command_after("ulimit -f 2000", &format!("solve job.json --json {options}")))
+            .finish()
+    };
+    assert_eq!(result_bits(&run("-n 2 --no-commit").json()), result_bits(&scratch.json("solve job.json -n 2")));
+    run(&tight(&scratch, "-n 2 --no-commit")).expect(75, &["cannot write the", "ulimit -f", "no room for it either"]);
+}

@@ -1,0 +1,252 @@
+//! Shelves: byte strings that are written once, and lie in memory or on a disk until they are read.
+//!
+//! | part | job |
+//! | --- | --- |
+//! | [`Shelf`] | takes the strings, gives each a checksum, and gathers them into *volumes* |
+//! | `stock` | keeps each volume in memory or on the disk |
+//! | `file` | writes and reads the disk, and keeps the page cache small |
+//! | [`ShelfReader`] | fetches volumes, and checks each string as it is used |
+
+mod file;
+mod reader;
+mod stock;
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+pub use self::reader::ShelfReader;
+use self::stock::SharedStock;
+use crate::limits::{SHELF_PER_VOLUME, VOLUME_BYTES};
+use crate::memory::Seal;
+use crate::{Budget, Buffer, Result};
+
+/// Where a shelf's strings lie if there is a disk. If there is none they stay in memory, and are charged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shelving {
+    /// On the disk, which suits strings that are read once.
+    Disk,
+    /// In memory as far as the budget has room to spare, and for as long as it has.
+    MemoryIfRoom,
+}
+
+/// The disk that a rank has for its shelves.
+#[derive(Clone)]
+pub(crate) struct Disk {
+    pub folder: Arc<Path>,
+    /// Past this, the rank's shelves stay in memory if they can, and leave the rest of the disk to commits.
+    pub ample_bytes: u64,
+}
+
+/// A string that is sealed.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C, packed(4))]
+pub(crate) struct Sealed {
+    /// Among the bytes of all strings, back to back.
+    end: u64,
+    checksum: u32,
+}
+
+/// A list of byte strings that never change once they are sealed. They are numbered from 0.
+///
+/// Write strings, [`close`](Self::close) the shelf, and then read them with a [`reader`](Self::reader). What it charges is
+/// the same whatever the budget is.
+pub struct Shelf {
+    pub(crate) name: &'static str,
+    /// Sealed strings that are in no volume yet, and then the open one.
+    tail: Buffer<u8>,
+    /// The bytes of all volumes.
+    tail_start: u64,
+    /// Readers share it. It may have more entries than there are strings.
+    index: Arc<Buffer<Sealed>>,
+    len: usize,
+    stock: Arc<SharedStock>,
+    pub(crate) seal: Seal,
+}
+
+/// The bytes of the first so many strings.
+fn bytes_before(index: &[Sealed], string: usize) -> u64 {
+    string.checked_sub(1).map_or(0, |last| index[last].end)
+}
+
+impl Shelf {
+    pub(crate) fn empty(budget: &Budget, disk: Option<Disk>, name: &'static str, shelving: Shelving) -> Self {
+        Self {
+            name,
+            tail: Buffer::named(budget, name),
+            tail_start: 0,
+            index: Arc::new(Buffer::named(budget, name)),
+            len: 0,
+            stock: SharedStock::new(budget, name, disk, shelving),
+            seal: Seal::new(),
+        }
+    }
+
+    /// Fills an empty shelf. `read` gives its bytes from an offset on.
+    pub(crate) fn refill(
+        &mut self,
+        index: Buffer<Sealed>,
+        volume_ends: &[u64],
+        mut read: impl FnMut(u64, &mut [u8]) -> Result<()>,
+    ) -> Result<()> {
+        (self.len, self.index) = (index.len(), Arc::new(index));
+        for end in volume_ends {
+            self.tail.set_len((end - self.tail_start) as usize)?;
+            read(self.tail_start, &mut self.tail)?;
+            self.end_volume()?;
+        }
+        self.tail.set_len(self.sealed_tail_bytes())?;
+        read(self.tail_start, &mut self.tail)
+    }
+
+    pub(crate) fn index(&self) -> &[Sealed] {
+        &self.index[..self.len]
+    }
+
+    pub(crate) fn volume_ends(&self) -> Vec<u64> {
+        self.stock.lock().ends()
+    }
+
+    /// How many strings are sealed.
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Whether none is.
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// Of all sealed strings.
+    pub fn bytes(&self) -> u64 {
+        bytes_before(&self.index, self.len)
+    }
+
+    /// Whether reading all of it would take nothing from the disk.
+    pub fn is_resident(&self) -> bool {
+        self.stock.lock().is_resident()
+    }
+
+    /// A buffer that ends with the open string. Append to it, and leave what lies before that string alone.
+    #[inline]
+    pub fn open(&mut self) -> &mut Buffer<u8> {
+        &mut self.tail
+    }
+
+    /// The length of the open string.
+    #[inline]
+    pub fn open_bytes(&self) -> usize {
+        self.tail.len() - self.sealed_tail_bytes()
+    }
+
+    fn sealed_tail_bytes(&self) -> usize {
+        (self.bytes() - self.tail_start) as usize
+    }
+
+    /// Ends the open string, which may be empty.
+    ///
+    /// # Panics
+    ///
+    /// If the shelf has a reader.
+    pub fn seal(&mut self) -> Result<()> {
+        let checksum = crc32fast::hash(&self.tail[self.sealed_tail_bytes()..]);
+        let index = Arc::get_mut(&mut self.index).expect("a shelf that is being read takes no strings");
+        index.truncate(self.len);
+        index.push(Sealed { end: self.tail_start + self.tail.len() as u64, checksum })?;
+        self.len += 1;
+        let volume_bytes = (self.tail_start / SHELF_PER_VOLUME).clamp(*VOLUME_BYTES.start(), *VOLUME_BYTES.end());
+        if self.tail.len() as u64 >= volume_bytes { self.end_volume() } else { Ok(()) }
+    }
+
+    /// Ends the open string if it has at least so many bytes.
+    #[inline]
+    pub fn seal_from(&mut self, least_bytes: usize) -> Result<()> {
+        if self.open_bytes() >= least_bytes { self.seal() } else { Ok(()) }
+    }
+
+    fn end_volume(&mut self) -> Result<()> {
+        self.stock.add(&self.tail)?;
+        self.tail_start += self.tail.len() as u64;
+        self.tail.clear();
+        Ok(())
+    }
+
+    /// Makes all sealed strings readable, and frees the room for writing. The open string is dropped.
+    pub fn close(&mut self) -> Result<()> {
+        self.tail.truncate(self.sealed_tail_bytes());
+        match (self.tail.len(), self.tail_start) {
+            (0, _) => {}
+            (_, 0) => self.stock.lock().keep_only(&mut self.tail, &mut self.tail_start),
+            _ => self.end_volume()?,
+        }
+        self.tail.release();
+        Ok(())
+    }
+
+    /// Keeps the first so many strings, and frees the memory and the disk of the rest and of the open one.
+    pub fn truncate(&mut self, len: usize) {
+        self.len = self.len.min(len);
+        if let Some(index) = Arc::get_mut(&mut self.index) {
+            index.truncate(self.len);
+            index.shrink_to_fit();
+        }
+        self.stock.lock().truncate(self.bytes());
+        self.tail_start = self.tail_start.min(self.bytes());
+        self.tail.truncate(self.sealed_tail_bytes());
+    }
+
+    /// A reader of a closed shelf. It charges for the largest volume.
+    pub fn reader(&self) -> Result<ShelfReader> {
+        assert!(self.tail.is_empty(), "a shelf is closed before it is read");
+        ShelfReader::new(self.index.clone(), self.stock.clone())
+    }
+
+    /// How many of its first bytes the last cut holds.
+    pub(crate) fn saved_bytes(&self) -> u64 {
+        self.stock.lock().saved_bytes
+    }
+
+    pub(crate) fn mark_saved(&self) {
+        self.stock.lock().saved_bytes = self.bytes();
+    }
+
+    /// Hands on the bytes from the start of some string to the end, a piece at a time. It fails before the last piece of
+    /// a string that is damaged.
+    pub(crate) fn copy_from(&self, mut at: u64, take: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        let mut room =
+            vec![0; (self.bytes() - at).min(self.stock.lock().largest_bytes().clamp(4096, 64 << 10)) as usize];
+        let mut string = self.index[..self.len].partition_point(|sealed| sealed.end <= at);
+        let mut hasher = crc32fast::Hasher::new();
+        while at < self.bytes() {
+            let piece = match at.checked_sub(self.tail_start) {
+                Some(start) => &self.tail[start as usize..self.sealed_tail_bytes()],
+                None => self.stock.lock().copy_some(at, &mut room)?,
+            };
+            let mut rest = piece;
+            while !rest.is_empty() {
+                let Sealed { end, checksum } = self.index[string];
+                let part = rest.split_off(..rest.len().min((end - at) as usize)).unwrap_or_default();
+                hasher.update(part);
+                at += part.len() as u64;
+                if at == end {
+                    if std::mem::take(&mut hasher).finalize() != checksum {
+                        return Err(self.stock.lock().damage_at(bytes_before(&self.index, string)));
+                    }
+                    string += 1;
+                }
+            }
+            take(piece)?;
+        }
+        Ok(())
+    }
+}
+
+/// The bytes of some strings.
+fn span(index: &[Sealed], strings: &Range<usize>) -> Range<u64> {
+    bytes_before(index, strings.start)..bytes_before(index, strings.end)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,291 @@
+//! Where a shelf's volumes lie, and how they move between memory and the disk.
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+
+use rustix::param::page_size;
+
+use super::file::ShelfFile;
+use super::{Disk, Shelving};
+use crate::memory::{Borrower, Claim};
+use crate::{Budget, Buffer, Error, Result};
+
+/// Whole strings that move together.
+struct Volume {
+    /// Among the bytes of all strings.
+    bytes: Range<u64>,
+    memory: Option<Arc<Buffer<u8>>>,
+    /// Each has its place in the file, at the start of a page, whether it is ever written or not.
+    file_offset: u64,
+    is_in_file: bool,
+}
+
+impl Volume {
+    fn len(&self) -> usize {
+        (self.bytes.end - self.bytes.start) as usize
+    }
+
+    /// What it takes in memory, or in the file.
+    fn paged_bytes(&self) -> u64 {
+        self.len().next_multiple_of(page_size()) as u64
+    }
+
+    fn file_range(&self) -> Range<u64> {
+        self.file_offset..self.file_offset + self.paged_bytes()
+    }
+}
+
+/// Volumes with higher figures leave memory first. Those that have left are thus spread evenly, and the disk can fetch
+/// one while the rank works through the others.
+fn readiness_to_leave(volume: usize) -> u32 {
+    (volume as u32).wrapping_mul(0x9E37_79B9)
+}
+
+pub struct Stock {
+    pub name: &'static str,
+    /// How many of the shelf's first bytes the last cut holds.
+    pub saved_bytes: u64,
+    shelving: Shelving,
+    volumes: Vec<Volume>,
+    /// The shelf was closed before it had filled a volume. That one is charged like any buffer, and never leaves.
+    is_small: bool,
+    file: Option<ShelfFile>,
+    ample_disk_bytes: u64,
+    claim: Claim,
+    /// That of the volumes' buffers, since the claim stands for them in the rank's.
+    own_account: Budget,
+}
+
+/// A stock that its shelf, the readers and the budget can all reach.
+pub struct SharedStock(Mutex<Stock>);
+
+impl SharedStock {
+    pub fn new(budget: &Budget, name: &'static str, disk: Option<Disk>, shelving: Shelving) -> Arc<Self> {
+        Arc::new_cyclic(|me: &Weak<Self>| {
+            Self(Mutex::new(Stock {
+                name,
+                saved_bytes: 0,
+                shelving,
+                volumes: Vec::new(),
+                is_small: false,
+                ample_disk_bytes: disk.as_ref().map_or(0, |disk| disk.ample_bytes),
+                claim: Claim::new(budget, name, disk.is_some().then(|| me.clone() as Weak<dyn Borrower>)),
+                file: disk.map(|disk| ShelfFile::new(disk.folder, budget)),
+                own_account: Budget::unlimited(),
+            }))
+        })
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Stock> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Adds a volume.
+    pub fn add(&self, bytes: &[u8]) -> Result<()> {
+        let mut stock = self.lock();
+        stock.outgrow_smallness()?;
+        stock.add(bytes)
+    }
+}
+
+impl Borrower for SharedStock {
+    fn give_back(&self, bytes: u64) {
+        // A stock that is locked is the one that grows, and makes its own room.
+        let Ok(mut stock) = self.0.try_lock() else { return };
+        let mut given_bytes = 0;
+        while given_bytes < bytes
+            && let Some(number) = stock.next_to_leave()
+            && stock.evict(number)
+        {
+            given_bytes += stock.volumes[number].paged_bytes();
+        }
+    }
+}
+
+/// How a reader gets a volume.
+pub enum Fetched {
+    InPlace(Arc<Buffer<u8>>),
+    /// At the start of its own buffer.
+    Copied,
+}
+
+impl Stock {
+    pub fn budget(&self) -> &Budget {
+        self.claim.budget()
+    }
+
+    pub fn ends(&self) -> Vec<u64> {
+        self.volumes.iter().filter(|_| !self.is_small).map(|volume| volume.bytes.end).collect()
+    }
+
+    /// Of the volumes that may have to be copied.
+    pub fn largest_bytes(&self) -> u64 {
+        self.volumes.iter().filter(|_| !self.is_small).map(Volume::paged_bytes).max().unwrap_or(0)
+    }
+
+    pub fn is_resident(&self) -> bool {
+        self.volumes.iter().all(|volume| volume.memory.is_some())
+    }
+
+    pub fn has_used_disk(&self) -> bool {
+        self.file.as_ref().is_some_and(ShelfFile::is_open)
+    }
+
+    /// Takes the buffer of a shelf that is too small to be worth a file.
+    pub fn keep_only(&mut self, tail: &mut Buffer<u8>, tail_start: &mut u64) {
+        let mut bytes = std::mem::replace(tail, Buffer::named(self.claim.budget(), self.name));
+        bytes.shrink_to_fit();
+        (*tail_start, self.is_small) = (bytes.len() as u64, true);
+        let memory = Some(Arc::new(bytes));
+        self.volumes.push(Volume { bytes: 0..*tail_start, memory, file_offset: 0, is_in_file: false });
+    }
+
+    fn outgrow_smallness(&mut self) -> Result<()> {
+        let is_small = std::mem::take(&mut self.is_small);
+        let Some(only) = self.volumes.pop_if(|_| is_small) else { return Ok(()) };
+        only.memory.iter().try_for_each(|bytes| self.add(&bytes[..only.len()]))
+    }
+
+    fn add(&mut self, bytes: &[u8]) -> Result<()> {
+        let (start, file_offset) = self.volumes.last().map_or((0, 0), |last| (last.bytes.end, last.file_range().end));
+        let volume = Volume { bytes: start..start + bytes.len() as u64, memory: None, file_offset, is_in_file: false };
+        self.claim.resize(volume.file_range().end)?;
+        let (number, paged_bytes) = (self.volumes.len(), volume.paged_bytes());
+        self.volumes.push(volume);
+        let prefers_memory =
+            self.shelving == Shelving::MemoryIfRoom || self.budget().shelved_bytes() > self.ample_disk_bytes;
+        if prefers_memory
+            && !self.budget().can_lend(paged_bytes)
+            && let Some(other) = self.next_to_leave()
+            && readiness_to_leave(other) > readiness_to_leave(number)
+        {
+            self.evict(other);
+        }
+        let stays = (prefers_memory && self.budget().can_lend(paged_bytes)) || !self.write(number, bytes);
+        if stays { self.keep(number, bytes) } else { Ok(()) }
+    }
+
+    /// Puts a copy of a volume's bytes in memory.
+    fn keep(&mut self, number: usize, bytes: &[u8]) -> Result<()> {
+        let mut memory = Buffer::new(&self.own_account);
+        memory.set_len(bytes.len())?;
+        memory.populate();
+        memory.copy_from_slice(bytes);
+        self.claim.add_resident(self.volumes[number].paged_bytes() as i64);
+        self.volumes[number].memory = Some(Arc::new(memory));
+        Ok(())
+    }
+
+    /// Returns whether the file has the volume now.
+    fn write(&mut self, number: usize, bytes: &[u8]) -> bool {
+        let volume = &mut self.volumes[number];
+        if let Some(file) = self.file.as_mut().filter(|file| !volume.is_in_file && !file.has_failed()) {
+            match file.write(volume.file_offset, bytes) {
+                Ok(()) => volume.is_in_file = true,
+                Err(error) => {
+                    let (name, folder) = (self.name, file.folder().display());
+                    self.claim.budget().note_disk_fault(format!("cannot write {name} to a file in {folder}: {error}"));
+                }
+            }
+        }
+        volume.is_in_file
+    }
+
+    fn next_to_leave(&self) -> Option<usize> {
+        let takes_more = !self.file.as_ref()?.has_failed();
+        let can_leave = |volume: &Volume| volume.memory.is_some() && (takes_more || volume.is_in_file);
+        let numbers = (0..self.volumes.len()).filter(|&number| !self.is_small && can_leave(&self.volumes[number]));
+        numbers.max_by_key(|&number| readiness_to_leave(number))
+    }
+
+    /// Returns whether the volume has left memory. If a reader has it in place, the reader's own charge covers it.
+    fn evict(&mut self, number: usize) -> bool {
+        let (memory, len) = (self.volumes[number].memory.clone(), self.volumes[number].len());
+        let is_written = memory.is_some_and(|memory| self.write(number, &memory[..len]));
+        if is_written {
+            self.volumes[number].memory = None;
+            self.claim.add_resident(-(self.volumes[number].paged_bytes() as i64));
+        }
+        is_written
+    }
+
+    /// Keeps so many of the shelf's first bytes.
+    pub fn truncate(&mut self, bytes: u64) {
+        self.saved_bytes = self.saved_bytes.min(bytes);
+        if self.volumes.last().is_none_or(|last| last.bytes.end <= bytes) {
+            return;
+        }
+        while let Some(mut last) = self.volumes.pop_if(|last| last.bytes.end > bytes) {
+            let old_bytes = last.paged_bytes();
+            last.bytes.end = bytes.max(last.bytes.start);
+            let (len, freed_bytes) = (last.len(), old_bytes - last.paged_bytes());
+            if last.memory.is_some() && !self.is_small {
+                self.claim.add_resident(-(freed_bytes as i64));
+            }
+            if len > 0 {
+                if let Some(memory) = last.memory.as_mut().and_then(Arc::get_mut) {
+                    memory.truncate(len);
+                    memory.shrink_to_fit();
+                }
+                self.volumes.push(last);
+            }
+        }
+        let end = self.volumes.last().filter(|_| !self.is_small).map_or(0, |last| last.file_range().end);
+        self.claim.resize(end).expect("less always succeeds");
+        self.file.iter_mut().for_each(|file| file.truncate(end));
+    }
+
+    /// The volumes that have any of these bytes.
+    pub fn volumes_of(&self, bytes: Range<u64>) -> Range<usize> {
+        let first = self.volumes.partition_point(|volume| volume.bytes.end <= bytes.start);
+        first..if bytes.is_empty() { first } else { self.volumes.partition_point(|one| one.bytes.start < bytes.end) }
+    }
+
+    /// Has the disk start on a volume. Returns how many bytes that takes from it.
+    pub fn read_ahead(&self, number: usize) -> u64 {
+        let volume = self.volumes.get(number).filter(|volume| volume.memory.is_none());
+        let Some((volume, file)) = volume.zip(self.file.as_ref()) else { return 0 };
+        file.read_ahead(volume.file_range());
+        volume.paged_bytes()
+    }
+
+    /// The volume with this byte, and which bytes it has.
+    pub fn fetch(&mut self, at: u64, room: &mut [u8]) -> Result<(Fetched, Range<u64>)> {
+        let number = self.volumes_of(at..at).start;
+        let volume = self.volumes.get(number).ok_or_else(|| self.damage_at(at))?;
+        let (bytes, paged_bytes, is_resident) = (volume.bytes.clone(), volume.paged_bytes(), volume.memory.is_some());
+        // A reader has paid for one volume. So once its buffer has pages, it must not hold a volume that may be evicted.
+        if let Some(memory) = volume.memory.as_ref().filter(|_| !self.has_used_disk() || self.is_small) {
+            return Ok((Fetched::InPlace(memory.clone()), bytes));
+        }
+        let copy = self.copy_some(bytes.start, room)?;
+        if !is_resident && self.shelving == Shelving::MemoryIfRoom && self.budget().can_lend(paged_bytes) {
+            self.keep(number, copy)?;
+        }
+        Ok((Fetched::Copied, bytes))
+    }
+
+    /// Copies from a byte on, to the end of its volume or of the room.
+    pub fn copy_some<'a>(&mut self, at: u64, room: &'a mut [u8]) -> Result<&'a [u8]> {
+        let volume = &self.volumes[self.volumes_of(at..at).start];
+        let (start, len) = (at - volume.bytes.start, room.len().min((volume.bytes.end - at) as usize));
+        let room = &mut room[..len];
+        match (&volume.memory, &mut self.file) {
+            (Some(memory), _) => room.copy_from_slice(&memory[start as usize..][..len]),
+            (None, Some(file)) => file.read(volume.file_offset + start, room).map_err(|error| {
+                Error::Damaged(format!("cannot read {} from a file in {}: {error}", self.name, file.folder().display()))
+            })?,
+            (None, None) => unreachable!("only a volume that a file has leaves memory"),
+        }
+        Ok(room)
+    }
+
+    /// The error for a string that starts here, and fails its checksum.
+    pub fn damage_at(&self, at: u64) -> Error {
+        let is_in_file = self.volumes.get(self.volumes_of(at..at).start).is_some_and(|volume| volume.is_in_file);
+        Error::Damaged(match self.file.as_ref().filter(|_| is_in_file) {
+            Some(file) => format!("a file in {} gave back damaged bytes of {}", file.folder().display(), self.name),
+            None => format!("some bytes of {} were damaged in memory", self.name),
+        })
+    }
+}

@@ -1,0 +1,40 @@
+//! Layers whose bytes an engine keeps itself, as on a shelf.
+
+use crate::layer::{self, LayerSizes};
+use crate::{Buffer, Direction, Ends, Entries, Layer, Result, Route, Value, World};
+
+/// Like [`World::retain`], but appends the layer to `bytes`, and leaves it to the caller to save. All ranks must call it.
+///
+/// A rank that [has no part](has_part_in) in the route appends nothing.
+pub fn pack_layer(
+    world: &mut World,
+    mut route: Route,
+    [sources, targets]: [Ends<'_>; 2],
+    bytes: &mut Buffer<u8>,
+) -> Result<LayerSizes> {
+    let start = bytes.len();
+    layer::pack(&mut world.rounds, &route, sources, targets, bytes)?;
+    LayerSizes::of(&bytes[start..], world.size(), &mut route)
+}
+
+/// Whether this rank has anything to do when a route is replayed.
+pub fn has_part_in(route: &Route) -> bool {
+    !route.passes.is_empty()
+}
+
+/// Says what all of this rank's [packed](pack_layer) layers hold now.
+pub fn show_packed_layers(world: &mut World, sizes: LayerSizes) {
+    world.layers.packed_sizes = sizes;
+}
+
+/// [`World::begin`] and then `finish`, for a layer that was [packed](pack_layer). All ranks must give the same `label`.
+pub fn replay_packed_layer<V: Value>(
+    world: &mut World,
+    (bytes, label): (&[u8], u64),
+    direction: Direction,
+    gather: impl FnMut(Entries<'_>, &mut [V]),
+    scatter: impl FnMut(Entries<'_>, &[V]),
+) -> Result<()> {
+    let replay = world.layers.prepare_replay_of::<V>(&mut world.rounds, (Layer(label), Some(bytes)), direction, 1)?;
+    replay.begin(gather)?.finish(scatter)
+}
