@@ -406,13 +406,21 @@ impl Attempt {
     }
 
     /// Gives up a commit that lacks ranks, if the leader has allowed that.
-    fn rebuild(&mut self, why: String, works: &Works<'_>, directive: &mut Directive) -> Result<Phase, Turn> {
+    fn rebuild(
+        &mut self,
+        commit: Commit,
+        why: String,
+        works: &Works<'_>,
+        directive: &mut Directive,
+    ) -> Result<Phase, Turn> {
         let Some(recap) = self.recap.take() else { return Err(Turn::LacksRanks(why)) };
         directive
             .notices
             .push(format!("warning: {why}; the job builds again from round 0, and its answers stay the same"));
         let (rebuilt, recap) = (self.epoch.counter, Some(recap));
-        Ok(Phase::Adopt(Arc::new(Adoption { rebuilt, recap, ..self.adoption(None, works) })))
+        // The machines away keep their votes, as in any take-over.
+        let moves_fence = self.adoption(Some(commit), works).moves_fence;
+        Ok(Phase::Adopt(Arc::new(Adoption { rebuilt, recap, moves_fence, ..self.adoption(None, works) })))
     }
 
     fn survey(&self, commit: Commit, provisional: Option<Commit>) -> Phase {
@@ -453,7 +461,7 @@ impl Attempt {
                 self.tell_loss(Some(commit), directive);
                 Ok(Phase::Adopt(Arc::new(self.adoption(Some(commit), works))))
             }
-            Judgement::Wait(why) | Judgement::Lost(why) if can_rebuild => self.rebuild(why, works, directive),
+            Judgement::Wait(why) | Judgement::Lost(why) if can_rebuild => self.rebuild(commit, why, works, directive),
             Judgement::Lost(what) => Err(Turn::End(Err(recovery::loss(&what)))),
             Judgement::Wait(why) => Err(Turn::TooFew(why)),
             Judgement::End(error) => Err(Turn::End(Err(error))),
