@@ -36,6 +36,8 @@ pub enum CrewOrder {
     /// The store is ready.
     Welcome {
         has_committed: bool,
+        /// The ranks to send to the buddy first, which has not fetched them.
+        late_copies: Vec<u32>,
     },
     /// Every rank is ready, and has its router at this place on its machine.
     Start(Arc<Vec<u16>>),

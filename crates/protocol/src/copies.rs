@@ -39,6 +39,11 @@ pub fn buddies(arrangement: &Arrangement, machines: u16, loads: &BTreeMap<u16, u
     buddies
 }
 
+/// Whether two machines are unlikely to fail together.
+pub fn are_far_apart(arrangement: &Arrangement, machines: u16, one: u16, other: u16) -> bool {
+    nearness(arrangement, machines, one, other) == 0
+}
+
 /// How many ranks each member runs or copies.
 pub fn ranks_kept(loads: &BTreeMap<u16, u32>, buddies: &BTreeMap<u16, u16>) -> BTreeMap<u16, u32> {
     let mut kept = loads.clone();

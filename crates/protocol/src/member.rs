@@ -10,6 +10,7 @@ use super::layout::Layout;
 use super::message::{Commits, CrewStage, CrewView, Directive, Ending, Ident, Phase, Report, Setback, Stage, Work};
 use super::{Action, Config, CrewOrder};
 use crate::bounds::MAX_PROBES;
+use crate::copies::are_far_apart;
 use crate::{Error, ErrorKind, Fault};
 
 pub struct Member {
@@ -45,6 +46,8 @@ struct Attempt {
     fetches: BTreeMap<u16, Vec<u32>>,
     /// Its folder has ranks that it no longer keeps, which are to go before its own start.
     must_shed: bool,
+    /// Those of its ranks that it is to send to its buddy once they run.
+    late_copies: Vec<u32>,
     has_unsynced_cuts: bool,
     is_syncing: bool,
     turn: u64,
@@ -170,6 +173,7 @@ impl Member {
             adopted: None,
             fetches: BTreeMap::new(),
             must_shed: false,
+            late_copies: Vec::new(),
             has_unsynced_cuts: false,
             is_syncing: false,
             turn: 0,
@@ -291,6 +295,11 @@ fn commit_at(Point { safe_point, round, .. }: Point, epoch: Epoch, processes: u3
     Commit { epoch, safe_point, round, processes }
 }
 
+/// Whether a record's commit was made at this launch's P, and on a list as long.
+fn is_unchanged(config: &Config, record: Record) -> bool {
+    record.machines == config.machines() && record.commit.is_some_and(|at| at.processes == config.processes)
+}
+
 impl Attempt {
     /// Takes the next step toward running, if the leader has asked for it.
     fn recover(&mut self, config: &Config, work: &mut Work, phase: &Phase, actions: &mut Vec<Action>) {
@@ -321,14 +330,22 @@ impl Attempt {
             (Phase::Enrol, Stage::Prepared) => Job::Enrol { machines: config.machines() },
             (Phase::Prepare(sources), Stage::Adopted) => {
                 let recorded = self.surveying.map_or(0, |commit| commit.processes);
+                let mut stands_in = false;
                 for (rank, &source) in (0u32..).zip(sources.iter()) {
+                    if self.may_copy_late(config, rank, source) {
+                        stands_in |= source == config.machine;
+                        if self.layout.machine_of[rank as usize] != config.machine {
+                            continue;
+                        }
+                        self.late_copies.push(rank);
+                    }
                     // After a change of P, an old rank goes to the new one of the same remainder.
                     let heir = rank.checked_sub(recorded).unwrap_or(rank % config.processes);
                     if !self.owned.contains(&rank) && self.kept.binary_search(&heir).is_ok() {
                         self.fetches.entry(source).or_default().push(rank);
                     }
                 }
-                self.must_shed = self.has_surplus(config);
+                self.must_shed = self.has_surplus(config) && !stands_in;
                 (work.found, work.findings) = Default::default();
                 let provisional = self.provisional.filter(|_| sources.len() > recorded as usize);
                 Job::Open { processes: config.processes, provisional }
@@ -337,7 +354,8 @@ impl Attempt {
             _ => {
                 let (stage, order) = match (phase, work.stage) {
                     (&Phase::Welcome { has_committed }, Stage::Prepared | Stage::Enrolled) => {
-                        (Stage::Welcomed, CrewOrder::Welcome { has_committed })
+                        let late_copies = std::mem::take(&mut self.late_copies);
+                        (Stage::Welcomed, CrewOrder::Welcome { has_committed, late_copies })
                     }
                     (Phase::Start(router_places), Stage::Welcomed) => {
                         (Stage::Started, CrewOrder::Start(router_places.clone()))
@@ -355,15 +373,24 @@ impl Attempt {
         actions.push(Action::Disk(work.epoch, job));
     }
 
+    /// When one machine is lost, all wait for the one that has its ranks. So that sends each only to its heir, and itself
+    /// keeps the second copy until the next commit. The heir's buddy gets the rank from the heir meanwhile. With more lost,
+    /// the sources have other ranks to take in, and need the room.
+    fn may_copy_late(&self, config: &Config, rank: u32, source: u16) -> bool {
+        let is_plain = self.adopted.is_some_and(|record| is_unchanged(config, record));
+        is_plain && self.layout.members.len() + 1 == config.hosts.len() && {
+            let heir = self.layout.machine_of[rank as usize];
+            self.layout.buddy(heir).is_some_and(|buddy| buddy != source)
+                && are_far_apart(&config.arrangement, config.machines(), heir, source)
+        }
+    }
+
     fn has_surplus(&self, config: &Config) -> bool {
-        // Until a commit with a new P or a longer list, the user may go back to the old one.
-        let is_unchanged = |record: Record| {
-            record.machines == config.machines() && record.commit.is_some_and(|at| at.processes == config.processes)
-        };
         // A take-over is not held up by a folder that has not grown.
         let has_time = self.layout.members.len() == config.hosts.len() || !self.fetches.is_empty();
         let has_moved = |rank: &u32| self.kept.binary_search(rank).is_err();
-        has_time && self.adopted.is_some_and(is_unchanged) && self.owned.iter().any(has_moved)
+        // Until a commit with a new P or a longer list, the user may go back to the old one.
+        has_time && self.adopted.is_some_and(|record| is_unchanged(config, record)) && self.owned.iter().any(has_moved)
     }
 
     fn seal_if_whole(&self, epoch: Epoch, actions: &mut Vec<Action>) {

@@ -30,6 +30,7 @@ mod index;
 mod inventory;
 mod job_runner;
 mod lanes;
+mod late_copy;
 mod ledger;
 mod lineage;
 mod live;

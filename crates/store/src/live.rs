@@ -14,6 +14,7 @@ use super::annex::ANNEX;
 use super::disk::Folder;
 use super::index::{Entry, IndexWriter, places};
 use super::lanes::Lane;
+use super::late_copy::LateCopy;
 use super::parcel::{Kind, Parcel};
 use super::provisional::number_beside;
 use super::record::{Commit, Epoch};
@@ -40,6 +41,7 @@ pub(super) struct Part {
     pub lengths: BTreeMap<String, u64>,
     /// The streams that have had deposits since the last cut that edited them.
     pub deposited: BTreeMap<String, Deposited>,
+    pub late_copy: Option<LateCopy>,
 }
 
 #[derive(Default)]
@@ -141,9 +143,7 @@ impl Store {
 
     /// Adds a rank's state at the starting commit, fetched from another machine.
     pub fn add_origin(&self, parcel: Parcel) {
-        let mut streams = Streams::new();
-        segment::apply(&mut streams, parcel.cut, parcel.appended);
-        self.state().origin.insert(parcel.rank, streams);
+        self.state().origin.insert(parcel.rank, parcel.into_streams());
     }
 
     /// Starts to take the cuts of these ranks.
@@ -157,11 +157,11 @@ impl Store {
                 Some(_) => beside.remove(&(first_beside + rank)),
                 None => state.settled.and(state.origin.get(&rank).cloned()),
             };
+            let late_copy = (base.is_none() && state.settled.is_some()).then_some(LateCopy::Awaited);
             let base = base.unwrap_or_default();
-            let lengths: BTreeMap<_, _> =
-                base.iter().map(|(name, extents)| (name.clone(), segment::length(extents))).collect();
+            let lengths = segment::lengths(&base);
             state.live_bytes += lengths.values().sum::<u64>();
-            state.parts.insert(rank, Part { base, lengths, ..Part::default() });
+            state.parts.insert(rank, Part { base, lengths, late_copy, ..Part::default() });
         }
         if self.provisional.is_some() {
             state.leaving = beside.into_iter().map(|(number, streams)| (number - first_beside, streams)).collect();
@@ -173,7 +173,7 @@ impl Store {
         self.state().is_closed = true;
     }
 
-    /// Adds a cut or a deposit that was made in `epoch`. Returns whether there is now more to vote for.
+    /// Adds a parcel that was made in `epoch`. Returns whether there is now more to vote for.
     ///
     /// # Errors
     /// `InvalidInput` if the solver has broken the rules of cutting.
@@ -184,7 +184,7 @@ impl Store {
         }
         match parcel.kind {
             Kind::Deposit => return state.add_deposit(parcel).map(|()| false),
-            Kind::Whole => return Err(misuse(format!("rank {} is here already", parcel.rank))),
+            Kind::Whole => return state.add_late_copy(parcel).map(|()| false),
             Kind::Cut => state.fold_deposits(&mut parcel)?,
         }
         let (rank, Cut { safe_point, round, obeyed, .. }) = (parcel.rank, parcel.cut.clone());
@@ -222,6 +222,7 @@ impl Store {
                 part.lengths.insert(stream.clone(), new_bytes);
             }
         }
+        part.fold_late_copy(&mut parcel)?;
         part.pending.push_back(parcel);
         *arrived += 1;
         Ok(*arrived == parts || Mutation::VoteEarly.is_active())
@@ -281,6 +282,7 @@ impl Store {
         state.settled = Some(commit);
         state.dead_bytes += std::mem::take(&mut state.leaving).values().map(bytes).sum::<u64>();
         for part in state.parts.values_mut() {
+            part.late_copy = None;
             let mut bytes_in = bytes(&part.base);
             for parcel in part.pending.drain(..count.min(part.pending.len())) {
                 bytes_in += segment::length(&parcel.appended);

@@ -35,6 +35,13 @@ impl Parcel {
         Self { kind: Kind::Whole, rank, cut, appended: streams.values().flatten().cloned().collect() }
     }
 
+    /// Those of a cut from nothing.
+    pub(crate) fn into_streams(self) -> Streams {
+        let mut streams = Streams::new();
+        segment::apply(&mut streams, self.cut, self.appended);
+        streams
+    }
+
     pub fn bytes(&self) -> u64 {
         segment::length(&self.appended)
     }

@@ -149,6 +149,10 @@ pub fn length(extents: &[Extent]) -> u64 {
     extents.iter().map(Extent::bytes).sum()
 }
 
+pub fn lengths(streams: &Streams) -> BTreeMap<String, u64> {
+    streams.iter().map(|(name, extents)| (name.clone(), length(extents))).collect()
+}
+
 /// The extents that hold a range of a stream.
 pub fn slice(extents: &[Extent], range: Range<u64>) -> Vec<Extent> {
     let mut end = 0;

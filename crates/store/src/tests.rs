@@ -305,7 +305,8 @@ fn deposits_and_cuts_of_any_shape_are_refused_or_leave_streams_of_their_length()
             };
             let edits: Vec<_> = (0..1 + safe_point % 3 / 2).map(edit).collect();
             let cut = Cut { safe_point, round: 0, edits: edits.clone(), awaited: false, obeyed: 0 };
-            let bytes = [hashferry_control::wire::encode(&(0u32, cut, rng.u8(..9) % 4)), vec![1; 16]].concat();
+            let bytes = [hashferry_control::wire::encode(&(0u32, cut, [0u8, 1, 1, 1, 3][rng.usize(..5)])), vec![1; 16]]
+                .concat();
             let parcel = Parcel::receive(&mut &bytes[..], &store, &mut Vec::new());
             if parcel.and_then(|parcel| store.add_cut(store.epoch, parcel)).is_err() {
                 break;

@@ -158,7 +158,8 @@ impl Store {
         let leaving =
             leaving_ranks.iter().map(|&rank| Entry::whole(rank, self.provisional, false, &self.state().leaving[&rank]));
         let parts = self.ranks().into_iter().flat_map(|rank| {
-            let base = Entry::whole(rank, settled, true, &self.state().parts[&rank].base);
+            let at = settled.filter(|_| self.state().parts[&rank].late_copy.is_none());
+            let base = Entry::whole(rank, at, true, &self.state().parts[&rank].base);
             [base].into_iter().chain(self.cut_entries(rank, 0..logged))
         });
         let index = IndexWriter::replace(&self.folder, self.epoch, origins.chain(leaving).chain(parts))?;

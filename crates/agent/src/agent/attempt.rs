@@ -140,7 +140,7 @@ impl Attempt {
         match order {
             CrewOrder::EndFetches => self.inventory = Arc::default(),
             CrewOrder::Recap(requests) => self.recapping.requests = requests,
-            CrewOrder::Welcome { has_committed } => {
+            CrewOrder::Welcome { has_committed, late_copies } => {
                 let has_committed = has_committed || site.follows_own_commit;
                 let disk_bytes = share_of_disk(fixtures) / self.layout.kept_by(site.machine).len().max(1) as u64;
                 let welcome = Welcome { disk_bytes, ..site.welcome(&self.layout, crew.ranks().len(), has_committed) };
@@ -148,10 +148,12 @@ impl Attempt {
                     (Layout::home(&site.config()), |terms: &Welcome| terms.memory_bytes.min(terms.share_bytes));
                 view.is_crowded = room(&welcome) < room(&site.welcome(&home, home.ranks_of(site.machine).len(), false));
                 self.check.iter().for_each(|check| _ = check.committed.set(self.list.agreed.clone()));
+                let store = self.store.clone().expect("the store opens before the welcome");
+                late_copies.into_iter().for_each(|rank| self.copier.shipper.push(store.late_copy(rank)));
                 crew.welcome(Terms {
                     welcome,
                     check: self.check.clone(),
-                    store: self.store.clone().expect("the store opens before the welcome"),
+                    store,
                     shipper: self
                         .layout
                         .buddy(site.machine)

@@ -240,7 +240,7 @@ impl World {
         match order {
             CrewOrder::Recap(recap) => crew.recap = Some(recap),
             CrewOrder::EndFetches => crew.inventory = Arc::default(),
-            CrewOrder::Welcome { .. } => self.welcome(machine, epoch)?,
+            CrewOrder::Welcome { late_copies, .. } => self.welcome(machine, epoch, &late_copies)?,
             // A rank needs one byte.
             CrewOrder::Start(_) if posts as u64 > room_bytes => {
                 view.failure = Some(Error::new(ErrorKind::Budget, "it does not fit"));
@@ -265,7 +265,7 @@ impl World {
         Ok(())
     }
 
-    fn welcome(&mut self, machine: u16, epoch: Epoch) -> Checked {
+    fn welcome(&mut self, machine: u16, epoch: Epoch, late_copies: &[u32]) -> Checked {
         let (processes, machines) = (self.config.processes, self.config.hosts.len());
         let (crew, _) = self.crew(machine, epoch).expect("it was looked up just now");
         let (store, is_whole) = (crew.store.clone().expect("it is open"), crew.layout.members.len() == machines);
@@ -280,6 +280,12 @@ impl World {
         let place = from.map(|commit| (commit.epoch, commit.safe_point));
         self.whole_since = self.whole_since.max(is_whole.then(|| self.began[&epoch]));
         for (post, rank) in own.into_iter().enumerate() {
+            let unsent = &mut self.crew(machine, epoch).expect("it still lives").0.ranks[post].unsent;
+            if late_copies.contains(&rank)
+                && let Err(error) = store.late_copy(rank).send(unsent, &mut Vec::new())
+            {
+                return self.suffer(machine, &error);
+            }
             for old in (rank..from.map_or(0, |commit| commit.processes)).step_by(processes as usize) {
                 let content = match restore(&store, old) {
                     Ok(content) => content,

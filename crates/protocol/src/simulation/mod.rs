@@ -10,6 +10,7 @@ mod disk_faults;
 mod drains;
 mod faults;
 mod heirs;
+mod late_copies;
 mod moves;
 mod neighbours;
 mod oracle;

@@ -31,7 +31,7 @@ impl World {
     }
 
     /// Whether the ranks of an attempt that began after this time have started, so that each has two copies again.
-    fn has_copies_since(&self, time: Duration) -> bool {
+    pub fn has_copies_since(&self, time: Duration) -> bool {
         self.began.iter().any(|(epoch, began)| *began > time && self.oracle.has_resumed(*epoch))
     }
 }

@@ -1,0 +1,40 @@
+//! A take-over that starts before the heirs' buddies have the lost machine's ranks.
+
+use super::rules::running;
+use super::world::{TIMEOUT, World, millis};
+
+const MACHINES: u16 = 8;
+const LOST: u16 = 7;
+
+/// Returns at the moment when the first machine resumes.
+fn taken_over(seed: u64) -> World {
+    let mut world = running(MACHINES, |world| {
+        world.rng.seed(seed);
+        world.config.max_restarts = 5;
+    });
+    world.destroy(LOST);
+    let lost_at = world.now;
+    assert!(world.run_until(5 * TIMEOUT, |world| world.has_copies_since(lost_at)).unwrap());
+    world
+}
+
+#[test]
+fn only_the_heirs_have_fetched_the_lost_ranks_when_the_job_resumes() {
+    let (mut world, rank) = (taken_over(1), 2 * u32::from(LOST));
+    let heir = world.layout(0).unwrap().machine_of[rank as usize];
+    let has_rank = |machine: &u16| {
+        let crew = world.agent(*machine).unwrap().crew.as_ref().unwrap();
+        crew.store.as_ref().unwrap().resume(rank, false).is_some()
+    };
+    assert_eq!(Vec::from_iter((0..LOST).filter(has_rank)), [heir, LOST - MACHINES / 2]);
+}
+
+#[test]
+fn any_other_machine_may_be_destroyed_from_that_moment_on() {
+    for (second, delay) in (0..LOST).flat_map(|second| [0, 100, 300, 1000].map(|delay| (second, delay))) {
+        let mut world = taken_over(delay);
+        world.wait(millis(delay)).unwrap();
+        world.destroy(second);
+        assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8, "{second} after {delay} ms");
+    }
+}

@@ -1,0 +1,56 @@
+//! A rank whose copy reaches this machine only after the attempt has started, because two others have it already.
+//!
+//! The index never claims it at the starting commit. It shows the rank's first cut as one that wrote everything.
+
+use std::io;
+
+use crate::live::{Part, State, Store, misuse};
+use crate::parcel::Parcel;
+use crate::segment::{self, Streams};
+
+/// How far such a rank has come. That ends with its first commit.
+pub enum LateCopy {
+    Awaited,
+    Arrived(Streams),
+    Cut,
+}
+
+impl State {
+    pub fn add_late_copy(&mut self, parcel: Parcel) -> io::Result<()> {
+        let (bytes, part) = (parcel.bytes(), self.part(parcel.rank)?);
+        if !matches!(part.late_copy, Some(LateCopy::Awaited)) {
+            // The sender cannot know that an earlier attempt has left the rank here.
+            self.dead_bytes += bytes;
+            return Ok(());
+        }
+        let streams = parcel.into_streams();
+        (part.lengths, part.late_copy) = (segment::lengths(&streams), Some(LateCopy::Arrived(streams)));
+        self.live_bytes += bytes;
+        Ok(())
+    }
+}
+
+impl Part {
+    /// Makes the first cut after a late copy one from nothing.
+    pub fn fold_late_copy(&mut self, parcel: &mut Parcel) -> io::Result<()> {
+        match self.late_copy.as_mut().map(|copy| std::mem::replace(copy, LateCopy::Cut)) {
+            Some(LateCopy::Awaited) => {
+                return Err(misuse(format!("a cut of rank {} came before its copy", parcel.rank)));
+            }
+            Some(LateCopy::Arrived(mut streams)) => {
+                segment::apply(&mut streams, parcel.cut.clone(), std::mem::take(&mut parcel.appended));
+                let whole = Parcel::whole(parcel.rank, &streams);
+                (parcel.cut.edits, parcel.appended) = (whole.cut.edits, whole.appended);
+            }
+            Some(LateCopy::Cut) | None => {}
+        }
+        Ok(())
+    }
+}
+
+impl Store {
+    /// A rank as the attempt found it. It must be sent before any of the rank's cuts and deposits.
+    pub fn late_copy(&self, rank: u32) -> Parcel {
+        Parcel::whole(rank, &self.state().parts[&rank].base)
+    }
+}
