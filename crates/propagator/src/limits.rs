@@ -158,6 +158,12 @@ pub fn move_bytes(terms: u64, processes: u32) -> usize {
 /// A pass is not worth a post if a rank has fewer visits and pairs than this in the mean. Its groups stay where they are.
 pub const LEAST_MOVED_WEIGHT: f32 = 16.0;
 
+/// A group with more visits and pairs than this stays where the build has put it, on a rank that has so many in the pass. Such
+/// groups are too few for a draw to keep the ranks even.
+pub fn most_moved_weight(own_weight: u64) -> u32 {
+    (own_weight / 32).max(BLOCK_VISITS as u64) as u32
+}
+
 /// The grades in which wishes for a rank are added up. Every rank holds those of all, so many ranks get fewer.
 pub fn strengths(processes: u32) -> usize {
     (4096 / processes as usize).clamp(1, 8)

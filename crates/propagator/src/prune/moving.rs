@@ -9,7 +9,7 @@ use super::draft::KeptVisit;
 use super::parcel::{self, Context, Group, Members};
 use super::placement::Placement;
 use super::wish::{Wish, Wisher};
-use crate::limits::LEAST_MOVED_WEIGHT;
+use crate::limits::{LEAST_MOVED_WEIGHT, most_moved_weight};
 
 /// What is known of a parcel without opening it.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -78,7 +78,13 @@ impl Parcels {
             return Ok(());
         }
         let mut placement = Placement::new(world.budget(), world.size())?;
-        self.labels.iter().for_each(|label| placement.add(label.wish, label.weight));
+        let most_moved = most_moved_weight(self.weight());
+        for label in self.labels.iter_mut() {
+            if label.weight > most_moved {
+                label.wish = Wish { rank: world.rank(), strength: 255, ..label.wish };
+            }
+            placement.add(label.wish, label.weight);
+        }
         let (entries, demand) = (placement.demand.len(), &mut placement.demand);
         demand.push(self.has_more.into())?;
         world.all_reduce(demand, |a, b| a + b)?;
@@ -87,7 +93,7 @@ impl Parcels {
         if placement.settle()? < LEAST_MOVED_WEIGHT {
             return Ok(());
         }
-        for (label, number) in self.labels.iter_mut().zip(0..) {
+        for (label, number) in self.labels.iter_mut().zip(0..).filter(|(label, _)| label.weight <= most_moved) {
             label.wish.rank = placement.place(label.wish, self.first ^ number);
         }
         drop(placement);
