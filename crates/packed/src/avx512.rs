@@ -6,7 +6,7 @@ use std::arch::x86_64::*;
 use zerocopy::{FromBytes, IntoBytes, transmute};
 
 use super::bits::{low_bits, set_bits};
-use super::tables::{Join, Operation};
+use super::tables::{CHUNK, Join, Operation};
 
 /// Enough vectors to hide the latency of a multiplication.
 const VECTORS: usize = 8;
@@ -85,9 +85,9 @@ fn store(words: &mut [u64], vector: __m512i) {
     unsafe { _mm512_mask_storeu_epi64(words.as_mut_ptr().cast(), low_bits(words.len().min(8) as u32) as u8, vector) }
 }
 
-/// Eight words from a place that is at most [`SIEVED`].
+/// Eight words from a place on.
 #[inline(always)]
-fn eight(words: &mut [u64; SIEVED + 8], at: usize) -> &mut [u64; 8] {
+fn eight(words: &mut [u64], at: usize) -> &mut [u64; 8] {
     words[at..].first_chunk_mut().expect("there is room past the end")
 }
 
@@ -155,7 +155,7 @@ fn used_bytes(masks: &[u64]) -> impl Iterator<Item = usize> + use<> {
 /// Like `tables::sum_by_gate` for one point. Returns false, with nothing done, if the processor cannot.
 #[inline(always)]
 pub fn sum_by_gate(masks: &[u64], numbers: &[f64], sums: &mut [f64]) -> bool {
-    let is_able = is_x86_feature_detected!("avx512dq") && is_x86_feature_detected!("popcnt");
+    let is_able = is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("popcnt");
     if is_able {
         // SAFETY: the processor has the features.
         unsafe { add_masked(masks, numbers, sums.try_into().expect("a sum for each gate")) };
@@ -163,34 +163,44 @@ pub fn sum_by_gate(masks: &[u64], numbers: &[f64], sums: &mut [f64]) -> bool {
     is_able
 }
 
-#[target_feature(enable = "avx512dq,popcnt")]
+#[target_feature(enable = "avx512bw,popcnt")]
 fn add_masked(masks: &[u64], numbers: &[f64], sums: &mut [f64; 64]) {
-    let mut vectors: [__m512d; 8] = transmute!(*sums);
-    let mut add = |masks: &[u64], numbers: &[u64]| {
-        for (bytes, &number) in masks.as_bytes().as_chunks::<8>().0.iter().zip(numbers) {
-            let number = _mm512_set1_pd(f64::from_bits(number));
-            for (sum, &gates) in vectors.iter_mut().zip(bytes) {
-                *sum = _mm512_mask_add_pd(*sum, gates, *sum, number);
-            }
-        }
-    };
+    // Lane `l` of vector `v` has the sum of gate `8 * l + v`.
+    let mut vectors = [_mm512_setzero_pd(); 8];
     let numbers = <[u64]>::ref_from_bytes(numbers.as_bytes()).expect("words of one size");
-    if masks.len() < BLOCK {
-        add(masks, numbers);
-    } else {
-        let [mut sieved, mut their_numbers] = [[0; SIEVED + 8]; 2];
-        for (masks, numbers) in masks.chunks(SIEVED).zip(numbers.chunks(SIEVED)) {
-            let ((masks, last_masks), (numbers, last), mut count) = (masks.as_chunks(), numbers.as_chunks(), 0);
-            for (&masks, &numbers) in masks.iter().zip(numbers) {
-                let [masks, numbers]: [__m512i; 2] = transmute!([masks, numbers] as [[u64; 8]; 2]);
-                let is_set = _mm512_test_epi64_mask(masks, masks);
-                *eight(&mut sieved, count) = transmute!(_mm512_maskz_compress_epi64(is_set, masks));
-                *eight(&mut their_numbers, count) = transmute!(_mm512_maskz_compress_epi64(is_set, numbers));
-                count += is_set.count_ones() as usize;
-            }
-            add(&sieved[..count], &their_numbers[..count]);
-            add(last_masks, last);
+    let [mut sieved, mut their_numbers] = [[0; CHUNK + 8]; 2];
+    for (masks, numbers) in masks.chunks(CHUNK).zip(numbers.chunks(CHUNK)) {
+        let ((masks, last_masks), (numbers, last), mut count) = (masks.as_chunks::<8>(), numbers.as_chunks::<8>(), 0);
+        let mut sieve = |masks: __m512i, numbers: __m512i| {
+            let is_set = _mm512_test_epi64_mask(masks, masks);
+            *eight(&mut sieved, count) = transmute!(_mm512_maskz_compress_epi64(is_set, masks));
+            *eight(&mut their_numbers, count) = transmute!(_mm512_maskz_compress_epi64(is_set, numbers));
+            count += is_set.count_ones() as usize;
+        };
+        masks.iter().zip(numbers).for_each(|(&masks, &numbers)| sieve(transmute!(masks), transmute!(numbers)));
+        sieve(load(last_masks), load(last));
+        *eight(&mut sieved, count) = [0; 8];
+        for (masks, numbers) in sieved.as_chunks().0.iter().zip(their_numbers.as_chunks().0).take(count.div_ceil(4)) {
+            add_four(masks, numbers, &mut vectors);
         }
     }
-    *sums = transmute!(vectors);
+    let found: [[f64; 8]; 8] = transmute!(vectors);
+    *sums = std::array::from_fn(|gate| found[gate % 8][gate / 8]);
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw")]
+fn add_four(masks: &[u64; 4], numbers: &[u64; 4], sums: &mut [__m512d; 8]) {
+    let number = |at: usize| _mm512_set1_pd(f64::from_bits(numbers[at]));
+    let low = _mm512_maskz_mov_pd(0b1010_1010, number(0));
+    let low = _mm512_mask_add_pd(low, 0b1100_1100, low, number(1));
+    let low = _mm512_mask_add_pd(low, 0b1111_0000, low, number(2));
+    let (high, mut subsets) = (_mm512_add_pd(low, number(3)), _mm512_setzero_si512());
+    for (at, &mask) in masks.iter().enumerate() {
+        subsets = _mm512_mask_add_epi8(subsets, mask, subsets, _mm512_set1_epi8(1 << at));
+    }
+    for sum in sums {
+        *sum = _mm512_add_pd(*sum, _mm512_permutex2var_pd(low, subsets, high));
+        subsets = _mm512_srli_epi64::<8>(subsets);
+    }
 }

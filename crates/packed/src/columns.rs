@@ -3,7 +3,8 @@
 //! Every eighth number goes into one lane of 32-bit words. So eight numbers are always at the same place in their
 //! words, and plain vector shifts unpack them.
 
-use hashferry_core::{Buffer, Result, prefetch};
+use hashferry_core::{Buffer, Result};
+use multiversion::multiversion;
 use zerocopy::transmute;
 
 use super::bits::{low_bits, width_of};
@@ -12,10 +13,9 @@ const LANES: usize = 8;
 type Row = [u32; LANES];
 type Words = [u8; size_of::<Row>()];
 
-/// Columns lie back to back and are read in order, so unpacking one fetches those of the next block, 16 KiB on.
-const AHEAD_WORDS: usize = 512;
+/// So many rows fill whole words, at any width.
+const ROUND_ROWS: usize = 32;
 
-#[inline]
 fn word_count(len: usize, width: u32) -> usize {
     (len.div_ceil(LANES) * width as usize).div_ceil(32)
 }
@@ -83,23 +83,45 @@ impl<'a> Column<'a> {
     #[inline(always)]
     pub fn unpack(self, numbers: &mut Buffer<u32>) -> Result<()> {
         self.make_room(numbers)?;
-        if let Some(last) = self.words.len().checked_sub(1) {
-            let (mask, mut bit) = (low_bits(self.width) as u32, 0);
-            for row in numbers.as_chunks_mut().0 {
-                let (low, high) = (self.words[last.min(bit / 32)], self.words[last.min(bit / 32 + 1)]);
-                prefetch(self.words, bit / 32 + AHEAD_WORDS);
-                let shift = bit as u32 % 32;
-                *row = join(transmute!(low), transmute!(high), |low, high| {
-                    (low >> shift | high << 1 << (31 - shift)) & mask
-                });
-                bit += self.width as usize;
-            }
-        } else {
-            numbers.fill(0);
-        }
+        unpack_rows(self.words, self.width as usize, numbers.as_chunks_mut().0);
         numbers.truncate(self.len);
         Ok(())
     }
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn unpack_rows(words: &[Words], width: usize, rows: &mut [Row]) {
+    let rounds = rows.as_chunks_mut().0;
+    macro_rules! by_width {
+        ($($width:literal)+) => {
+            match width {
+                0 => return rows.fill([0; LANES]),
+                $($width => unpack_rounds::<$width>(words, rounds),)+
+                _ => 0,
+            }
+        };
+    }
+    let done = by_width!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20);
+    rows[done..].iter_mut().zip(done..).for_each(|(row, number)| *row = unpack_row(words, width, number));
+}
+
+/// With all shifts known, a row takes a quarter of the instructions. Returns how many rows it has set.
+#[inline(always)]
+fn unpack_rounds<const WIDTH: usize>(words: &[Words], rounds: &mut [[Row; ROUND_ROWS]]) -> usize {
+    for (words, rows) in words.as_chunks::<WIDTH>().0.iter().zip(&mut *rounds) {
+        macro_rules! each_row {
+            ($($row:literal)+) => {$(rows[$row] = unpack_row(words, WIDTH, $row);)+};
+        }
+        each_row!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31);
+    }
+    rounds.len() * ROUND_ROWS
+}
+
+#[inline(always)]
+fn unpack_row(words: &[Words], width: usize, row: usize) -> Row {
+    let (word, shift, mask) = (row * width / 32, row * width % 32, low_bits(width as u32) as u32);
+    let (low, high) = (words[word], words[word + usize::from(shift + width > 32)]);
+    join(transmute!(low), transmute!(high), |low, high| (low >> shift | high << 1 << (31 - shift)) & mask)
 }
 
 #[cfg(test)]
@@ -115,7 +137,7 @@ mod tests {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
 
         #[test]
-        fn columns_read_back(mut columns in vec((vec(any::<u32>(), 0..300), 0..=32u32), 1..4)) {
+        fn columns_read_back(mut columns in vec((vec(any::<u32>(), 0..700), 0..=32u32), 1..4)) {
             let (mut bytes, mut numbers) = (Buffer::new(&Budget::unlimited()), Buffer::new(&Budget::unlimited()));
             for (column, width) in &mut columns {
                 column.iter_mut().for_each(|number| *number &= low_bits(*width) as u32);

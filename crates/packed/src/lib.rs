@@ -6,6 +6,7 @@ pub mod bits;
 pub mod columns;
 pub mod forest;
 pub mod key;
+pub mod picked;
 pub mod rounding;
 pub mod span;
 #[cfg(target_arch = "x86_64")]

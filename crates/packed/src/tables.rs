@@ -8,9 +8,10 @@ use std::marker::PhantomData;
 use multiversion::multiversion;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
-/// The masks that the portable versions take together, so that a place fits a byte, and those whose gates they list.
-const CHUNK: usize = 256;
-const LISTED: usize = 64;
+use crate::bits::set_bits;
+
+/// The masks that the portable versions take together, so that a place fits a byte.
+pub(crate) const CHUNK: usize = 256;
 
 /// One number for each of `L` points.
 pub type Lanes<const L: usize> = [f64; L];
@@ -190,7 +191,10 @@ fn sieve(masks: &[u64], places: &mut [u8; CHUNK], sieved: &mut [u64; CHUNK]) -> 
     count
 }
 
-/// Adds each of `numbers` to the sums of the gates in its mask, in order.
+/// Sets each gate's sum of the `numbers` whose masks have it.
+///
+/// Every version takes a chunk's masks that are not 0 four at a time, and works out the sum of each subset of their numbers.
+/// A gate then takes one addition for all four.
 #[inline(always)]
 pub fn sum_by_gate<const L: usize>(masks: &[u64], numbers: &[Lanes<L>], sums: &mut [Lanes<L>; 64]) {
     #[cfg(target_arch = "x86_64")]
@@ -202,65 +206,27 @@ pub fn sum_by_gate<const L: usize>(masks: &[u64], numbers: &[Lanes<L>], sums: &m
 
 #[multiversion(targets("x86_64+avx512f+bmi1+bmi2+popcnt", "x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn sum_portably<const L: usize>(masks: &[u64], numbers: &[Lanes<L>], sums: &mut [Lanes<L>; 64]) {
-    let (mut places, mut sieved, mut listed) = ([0; CHUNK], [0; CHUNK], [0u16; 64 * LISTED + 4]);
+    let (mut places, mut sieved, mut subset_sums) = ([0; CHUNK], [0; CHUNK], [[0.0; L]; 16]);
+    sums.fill([0.0; L]);
     for (masks, numbers) in masks.chunks(CHUNK).zip(numbers.chunks(CHUNK)) {
         let count = sieve(masks, &mut places, &mut sieved);
-        if L == 1 {
-            sum_densely(&sieved[..count], &places, numbers.as_flattened(), sums.as_flattened_mut());
-            continue;
-        }
-        for (masks, places) in sieved[..count].chunks(LISTED).zip(places.chunks(LISTED)) {
-            let count = list_gates(masks, places, &mut listed);
-            for &item in &listed[..count] {
-                let sum = &mut sums[usize::from(item % 64)];
-                *sum = zip(*sum, numbers[usize::from(item >> 8)], |a, b| a + b);
+        let end = count.next_multiple_of(4);
+        (count..end).for_each(|spare| (places[spare], sieved[spare]) = (0, 0));
+        for (masks, places) in sieved[..end].as_chunks::<4>().0.iter().zip(places.as_chunks::<4>().0) {
+            // Nibble `n` of word `w` says which of the four have gate `4 * n + w`.
+            let (mut subsets, mut gates) = ([0; 4], 0);
+            for (at, (&mask, &place)) in masks.iter().zip(places).enumerate() {
+                for subset in 0..1 << at {
+                    subset_sums[subset | 1 << at] = zip(subset_sums[subset], numbers[usize::from(place)], |a, b| a + b);
+                }
+                (0..4).for_each(|word| subsets[word] |= (mask >> word & (u64::MAX / 15)) << at);
+                gates |= mask;
+            }
+            for gate in set_bits(gates) {
+                let subset = (subsets[gate % 4] >> (gate & !3)) as usize % 16;
+                sums[gate % 64] = zip(sums[gate % 64], subset_sums[subset], |a, b| a + b);
             }
         }
-    }
-}
-
-/// Lists each mask's gates, below its place. Returns how many there are.
-#[inline(always)]
-fn list_gates(masks: &[u64], places: &[u8], listed: &mut [u16]) -> usize {
-    let mut count = 0;
-    for (&mask, &place) in masks.iter().zip(places) {
-        let (mut rest, mut at) = (mask, count);
-        count += mask.count_ones() as usize;
-        // It writes four at a time, whether there are so many or not, since a loop over just the bits mispredicts.
-        while rest != 0 {
-            for item in &mut listed[at..at + 4] {
-                *item = u16::from(place) << 8 | rest.trailing_zeros() as u16;
-                rest &= rest.wrapping_sub(1);
-            }
-            at += 4;
-        }
-    }
-    count
-}
-
-/// For each nibble, a word of ones for each bit that is set.
-static SPREAD: [[u64; 4]; 16] = {
-    let (mut spread, mut bit) = ([[0; 4]; 16], 0);
-    while bit < 64 {
-        spread[bit / 4][bit % 4] = (((bit / 4) >> (bit % 4) & 1) as u64).wrapping_neg();
-        bit += 1;
-    }
-    spread
-};
-
-/// Adds each mask's number to every sum of one point, as 0 where its mask lacks the gate.
-#[inline(always)]
-fn sum_densely(masks: &[u64], places: &[u8], numbers: &[f64], sums: &mut [f64]) {
-    for (half, sums) in sums.as_chunks_mut::<4>().0.as_chunks_mut::<8>().0.iter_mut().enumerate() {
-        let mut held = *sums;
-        for (&mask, &place) in masks.iter().zip(places) {
-            let (gates, number) = (mask >> (32 * half), numbers[usize::from(place)]);
-            for (nibble, held) in held.iter_mut().enumerate() {
-                let spread = &SPREAD[(gates >> (4 * nibble)) as usize % 16];
-                (0..4).for_each(|bit| held[bit] += f64::from_bits(number.to_bits() & spread[bit]));
-            }
-        }
-        *sums = held;
     }
 }
 
@@ -271,7 +237,6 @@ mod tests {
     use proptest::test_runner::RngSeed;
 
     use super::*;
-    use crate::bits::set_bits;
 
     /// What the chosen version gives, once it has agreed with the portable one.
     fn joined<J: Join>(entries: impl Iterator<Item = J::Entry>, masks: &[u64], start: J::Entry) -> Vec<J::Entry> {
@@ -323,9 +288,13 @@ mod tests {
             prop_assert_eq!(chosen.as_bytes(), portable.as_bytes());
             let mut together = [[0.0; 4]; 64];
             sum_by_gate(&masks, &numbers.iter().map(|&[number]| [number; 4]).collect::<Vec<_>>(), &mut together);
+            let (mut whole, whole_of) = ([[9.0]; 64], |number: f64| (1e12 * number).round());
+            sum_by_gate(&masks, &Vec::from_iter(numbers.iter().map(|number| number.map(whole_of))), &mut whole);
             for (gate, (&[alone], together)) in chosen.iter().zip(together).enumerate() {
                 let through = masks.iter().zip(&numbers).filter(|&(mask, _)| mask >> gate & 1 != 0);
-                prop_assert!(together == [alone; 4] && alone == through.map(|(_, [number])| number).sum::<f64>());
+                prop_assert!(together == [alone; 4]);
+                // These sums are exact in any order.
+                prop_assert!(whole[gate] == [through.map(|(_, &[number])| whole_of(number)).sum::<f64>()]);
             }
         }
     }

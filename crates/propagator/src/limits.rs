@@ -21,7 +21,7 @@ pub const BLOCK_TERMS: usize = 512;
 /// An algebra that asks for more gets so many. Longer calls of its rules would gain nothing.
 const MOST_BLOCK_TERMS: usize = 1 << 20;
 
-/// The visits that a replay takes through a stage together, unless one group has more. They take 100 to 250 KiB.
+/// The visits that a small rank's replay takes through a stage together, unless one group has more. They take 100 to 250 KiB.
 pub const BLOCK_VISITS: usize = 2048;
 
 /// A string of a shelf ends with the block that takes it to this size. The next one is then in the cache when its checksum is
@@ -92,11 +92,15 @@ pub fn fewer_if_wide(count: usize, words: usize) -> usize {
     (count.min(MOST_BLOCK_TERMS) * NARROW_WORDS / words.max(NARROW_WORDS)).max(1)
 }
 
-/// The visits of a replay's block. Each block makes tables that grow with the words, so it shrinks only for keys four
-/// times as wide.
-pub fn block_visits(words: usize) -> usize {
-    fewer_if_wide(BLOCK_VISITS, words.div_ceil(4))
+/// The visits of a replay's block, on a rank with so many terms in the mean. Each block makes tables that grow with the words,
+/// so it shrinks only for keys four times as wide.
+pub fn block_visits(own_terms: u64, words: usize) -> usize {
+    let doublings = (own_terms / TERMS_PER_BLOCK_VISIT / BLOCK_VISITS as u64).clamp(1, 4).ilog2();
+    fewer_if_wide(BLOCK_VISITS << doublings, words.div_ceil(4))
 }
+
+/// Larger blocks have longer runs, which gains a tenth. Their scratch may take a byte for each of the rank's terms.
+const TERMS_PER_BLOCK_VISIT: u64 = 128;
 
 /// The terms that a class may hold, in a build that has so many. One gate makes classes of two.
 pub fn class_limit(terms: u64, processes: u32, words: usize) -> u64 {

@@ -56,13 +56,14 @@ impl Part {
 /// A part's places among the block's visits.
 pub struct Span {
     pub stage: usize,
+    /// Those with inputs, and the places of these among the block's.
     pub fed: Range<usize>,
+    pub inputs: Range<usize>,
     /// Those whose outputs go to other ranks, to the value or nowhere.
     pub leaving: Range<usize>,
     pub staying: Range<usize>,
-    /// Where the slots of those lie among the block's, and what they count from.
+    /// Where the slots of those lie among the block's.
     pub slots: Range<usize>,
-    pub first_slot: usize,
 }
 
 /// The first visits of a block, and the first roots, which are enough for those.
@@ -83,7 +84,7 @@ pub struct Block {
     /// With keys: each root's visit, and an end of every other visit, whose partner's has come before.
     /// With counts: the entry of each end, and of each output.
     pub scaling: [Buffer<u32>; 2],
-    /// Those of the outputs that stay.
+    /// Those of the outputs that stay. They are packed less their parts' pages.
     pub slots: Buffer<u32>,
 }
 
@@ -118,6 +119,11 @@ impl Block {
         for (numbers, column) in self.columns().into_iter().zip(packed.columns) {
             column.unpack(numbers)?;
         }
+        let mut slots = &mut self.slots[..];
+        for part in Part::all(&self.parts) {
+            let own = slots.split_off_mut(..part.staying as usize).expect("each has a slot");
+            own.iter_mut().for_each(|slot| *slot += part.page * PAGE_SLOTS);
+        }
         Ok(())
     }
 
@@ -148,17 +154,17 @@ impl Block {
 
     #[inline(always)]
     pub fn spans(&self) -> impl Iterator<Item = Span> {
-        Part::all(&self.parts).iter().scan([0; 2], |starts, part| {
-            let (end, staying) = (part.end as usize, part.staying as usize);
-            let [start, slot] = std::mem::replace(starts, [end, starts[1] + staying]);
+        Part::all(&self.parts).iter().scan([0; 3], |starts, part| {
+            let [end, fed, staying] = [part.end, part.fed, part.staying].map(|count| count as usize);
+            let [start, input, slot] = std::mem::replace(starts, [end, starts[1] + fed, starts[2] + staying]);
             let first_fed = start + part.made_first as usize;
             Some(Span {
                 stage: part.stage as usize,
-                fed: first_fed..first_fed + part.fed as usize,
+                fed: first_fed..first_fed + fed,
+                inputs: input..input + fed,
                 leaving: start..end - staying,
                 staying: end - staying..end,
                 slots: slot..slot + staying,
-                first_slot: (part.page * PAGE_SLOTS) as usize,
             })
         })
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use hashferry_core::{Budget, Buffer, Result};
 use hashferry_packed::key;
+use hashferry_packed::picked::Picked;
 use hashferry_packed::tables::{Join, Tables, Xor};
 
 use super::block::{Block, Front};
@@ -232,7 +233,8 @@ impl Groups {
     pub fn find_masks<J: Join>(&mut self, lookup: &Lookup<J>, front: Front, masks: &mut [u64]) {
         let root_masks = &mut self.root_masks[..front.roots];
         lookup.of_keys(&self.keys, root_masks);
-        masks.iter_mut().zip(self.roots.iter()).for_each(|(mask, &root)| *mask = root_masks[root as usize]);
+        let of_roots = Picked::new(&self.roots[..masks.len()], root_masks);
+        masks.iter_mut().zip(of_roots.iter()).for_each(|(mask, &of_root)| *mask = of_root);
         if lookup.has_changes {
             lookup.changes.join(&self.paths[..front.visits], masks);
         }

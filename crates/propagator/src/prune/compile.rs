@@ -25,6 +25,8 @@ pub struct Target<'a> {
     pub context: Context,
     pub circuit: &'a Circuit,
     pub window: &'a Window,
+    /// The most in a block of several groups.
+    pub block_visits: usize,
     /// A block with more visits frees each array as soon as it is used up.
     pub large_visits: usize,
     pub plan: &'a mut Plan,
@@ -108,7 +110,8 @@ impl Compiler {
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn write_blocks<'a>(compiler: &mut Compiler, parcels: &mut Buffer<u8>, target: &mut Target<'a>) -> Result<()> {
     let Compiler { exits, outputs, gates, draft, arranger, groups, valued_keys, counter, cache, .. } = compiler;
-    let Target { context: context @ Context { stage, last, .. }, circuit, window, large_visits, .. } = *target;
+    let Target { context: context @ Context { stage, last, .. }, circuit, window, block_visits, large_visits, .. } =
+        *target;
     let Target { plan: Plan { stages, blocks, worths, seeds, .. }, inputs, requests, algebra, .. } = target;
     let outputs = outputs.get_or_insert_default();
     let mut ends =
@@ -128,7 +131,7 @@ fn write_blocks<'a>(compiler: &mut Compiler, parcels: &mut Buffer<u8>, target: &
     let mut taken = 0;
     while taken < parcels.len() {
         draft.clear();
-        taken += parcel::unpack(&parcels[taken..], context, draft)?;
+        taken += parcel::unpack(&parcels[taken..], context, block_visits, draft)?;
         let is_large = draft.visits.len() > large_visits;
         if is_large && taken == parcels.len() {
             parcels.release();

@@ -6,7 +6,6 @@ use hashferry_packed::key;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::requests::User;
-use crate::limits::block_visits;
 use crate::window::Window;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -42,11 +41,6 @@ impl Draft {
         self.pairs.clear();
         self.keys.clear();
         self.key_starts.clear();
-    }
-
-    /// Whether a group of so many visits still goes into this block.
-    pub fn has_room(&self, visits: usize) -> bool {
-        self.visits.is_empty() || self.visits.len() + visits <= block_visits(self.words)
     }
 
     /// The bytes from a packed key on.

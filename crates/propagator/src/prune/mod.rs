@@ -34,7 +34,9 @@ use self::select::Selector;
 use self::source::Selection;
 use self::waiting::Waiting;
 use super::build::Build;
-use super::limits::{FEW_VISITS, LARGE_STAGE_BYTES, LARGEST_LOT_BYTES, large_block_visits, move_bytes, turn_bytes};
+use super::limits::{
+    FEW_VISITS, LARGE_STAGE_BYTES, LARGEST_LOT_BYTES, block_visits, large_block_visits, move_bytes, turn_bytes,
+};
 use super::plan::{Outputs, Plan};
 use super::record::{Ids, Record, RecordReader};
 use super::window::Window;
@@ -197,7 +199,10 @@ impl Prune {
         selector.large_visits = large_visits;
         reader.start(record);
         let (mut selection, inputs) = (Selection { record, reader, users, selector }, &mut position.inputs);
-        let mut target = Target { context, circuit, window, large_visits, plan, inputs, requests, algebra };
+        let block_visits = block_visits(position.terms / u64::from(world.size()), circuit.words());
+        let large_visits = large_visits.max(block_visits);
+        let mut target =
+            Target { context, circuit, window, block_visits, large_visits, plan, inputs, requests, algebra };
         let mut kept = Kept { has_requests: true, has_round: true };
         compiler.start_stage()?;
         for pass in 0.. {

@@ -141,14 +141,14 @@ fn append_key((key, length): (&[u8], usize), bytes: &mut Buffer<u8>) -> Result<(
 /// Takes parcels off the front of some bytes, until there are none left or the draft has no room for the next. Returns how
 /// many bytes it took.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
-pub fn unpack(parcels: &[u8], context: Context, draft: &mut Draft) -> Result<usize> {
+pub fn unpack(parcels: &[u8], context: Context, most_visits: usize, draft: &mut Draft) -> Result<usize> {
     let mut bytes = parcels;
     while !bytes.is_empty() {
         let mut reader = Reader::new(bytes);
         let count_bits = (reader.take(WIDTH_BITS) as u32).min(32);
         let [visits, pairs] = [(); 2].map(|()| reader.take(count_bits) as usize);
         check(visits > 0 && 3 * visits + 6 * pairs <= 8 * bytes.len())?;
-        if !draft.has_room(visits) {
+        if !draft.visits.is_empty() && draft.visits.len() + visits > most_visits {
             break;
         }
         let (first, key) = (draft.visits.len() as u32, draft.key_starts.len() as u32);
@@ -258,7 +258,7 @@ mod tests {
             let (mut bytes, mut draft) = (Buffer::new(&budget), Draft::new(&budget, 1));
             (0..2).for_each(|wished| pack(&group, &mut members, (context, fields[wished].2), &mut bytes).unwrap());
 
-            unpack(&bytes[..], context, &mut draft).unwrap();
+            unpack(&bytes[..], context, 64, &mut draft).unwrap();
             prop_assert_eq!((draft.visits.len(), &draft.keys[..]), (2 * visits.len(), &[5, 8, 9, 5, 8, 9][..]));
             let source = |place: u32| visits[place as usize % visits.len()];
             for (&KeptVisit { earlier: link, user, path, key }, place) in draft.visits.iter().zip(0..) {
@@ -271,7 +271,7 @@ mod tests {
             let length = bytes.len();
             flips.iter().map(|flip| flip.index(8 * length)).for_each(|bit| bytes[bit / 8] ^= 1 << (bit % 8));
             draft.clear();
-            if unpack(&bytes[..length + 1 - flips.len()], context, &mut draft).is_ok() {
+            if unpack(&bytes[..length + 1 - flips.len()], context, 64, &mut draft).is_ok() {
                 prop_assert!(draft.pairs.iter().all(|pair| (pair.from.max(pair.to) as usize) < draft.visits.len()));
                 prop_assert!(draft.visits.iter().all(|visit| (visit.key as usize) < draft.key_starts.len()));
                 prop_assert!(draft.visits.iter().all(|visit| visit.user.input(context.ids).0 < 70));

@@ -1,15 +1,15 @@
 //! The factors of a plan with counts. A stage works out those of its table's entries, and its blocks look them up.
 
-use std::ops::Range;
-
 use hashferry_core::{Budget, Buffer, Result};
-use hashferry_packed::bits::set_bits;
 use hashferry_packed::columns::Column;
+use hashferry_packed::picked::Picked;
 use hashferry_packed::rounding::square_precisely;
 use hashferry_packed::tables::Lanes;
 
-use super::block::{self, Factors, Scratch, Stage, plus, rounded, times};
+use super::block::{self, Factors, Scratch, Stage};
+use super::rotate::ByEnd;
 use super::slopes::Slopes;
+use super::two::{Two, rounded, times};
 use crate::limits::MOST_DISTINCT_ANGLES;
 use crate::plan::block::Block;
 use crate::plan::turns::Turns;
@@ -19,8 +19,8 @@ use crate::{Angle, Point};
 /// The entries of a stage's ends, or of its outputs.
 struct Entries {
     factors: Buffer<f64>,
-    /// For each angle, each entry's count.
-    counts: Buffer<f64>,
+    /// For each two angles, each entry's counts.
+    counts: Buffer<[f64; 2]>,
     /// The angles that some entry has.
     used: u64,
 }
@@ -56,8 +56,9 @@ impl Counted {
                 let (column, mut power, mut rest) = (Column::take(&mut table), cosine, [0.0; L]);
                 column.unpack(&mut self.column)?;
                 entries.factors.resize(column.len * L, 1.0)?;
-                let counts = entries.counts.extend_by(column.len)?;
-                counts.iter_mut().zip(self.column.iter()).for_each(|(count, &number)| *count = number.into());
+                entries.counts.resize((angle / 2 + 1) * column.len, [0.0; 2])?;
+                let counts = entries.counts[angle / 2 * column.len..].iter_mut();
+                counts.zip(self.column.iter()).for_each(|(counts, &number)| counts[angle % 2] = number.into());
                 entries.used |= u64::from(column.width > 0) << angle;
                 for bit in 0..column.width {
                     let choices = [[1.0; L], power];
@@ -99,28 +100,24 @@ impl<const L: usize> Factors<L> for Loaded<'_> {
     }
 
     #[inline(always)]
-    fn of_pairs(
-        &self,
-        block: &Block,
-        pairs: Range<usize>,
-    ) -> impl DoubleEndedIterator<Item = [Lanes<L>; 2]> + ExactSizeIterator {
-        let factors = self.entries[0].factors.as_chunks().0;
-        block.scaling[0].as_chunks().0[pairs].iter().map(|&[from, to]| [factors[from as usize], factors[to as usize]])
+    fn of_ends<'a>(&'a self, block: &'a Block) -> impl ByEnd<L> {
+        Picked::new(&block.scaling[0], self.entries[0].factors.as_chunks().0)
     }
 
     #[inline(always)]
-    fn of_outputs(&self, block: &Block, visits: Range<usize>) -> impl Iterator<Item = Lanes<L>> {
-        let factors = self.entries[1].factors.as_chunks().0;
-        block.scaling[1][visits].iter().map(|&entry| factors[entry as usize])
+    fn of_outputs<'a>(&'a self, block: &'a Block) -> impl Iterator<Item = Lanes<L>> {
+        Picked::new(&block.scaling[1], self.entries[1].factors.as_chunks().0).iter().copied()
     }
 
     #[inline(always)]
     fn add_slopes(&mut self, block: &Block, flows: &[Lanes<L>], gradient: &mut Slopes<'_, L>) -> Result<()> {
         let (mut sums, flows) = ([[0.0; L]; MOST_DISTINCT_ANGLES], <[_; 2]>::from(flows.split_at(block.ends.len())));
         for ((entries, numbers), flows) in self.entries.iter().zip(&block.scaling).zip(flows) {
-            let len = entries.factors.len() / L;
-            for angle in set_bits(entries.used & self.turns.varied) {
-                sums[angle] = plus(sums[angle], weigh(flows, numbers, &entries.counts[angle * len..][..len]));
+            let (len, angles) = (entries.factors.len() / L, entries.used & self.turns.varied);
+            for (two, sums) in
+                sums.as_chunks_mut().0.iter_mut().enumerate().filter(|(two, _)| angles >> (2 * two) & 3 != 0)
+            {
+                *sums = (Two(*sums) + weigh(flows, &Picked::new(numbers, &entries.counts[two * len..][..len]))).0;
             }
         }
         gradient.add_flows(self.turns, self.turns.varied, &sums);
@@ -128,19 +125,19 @@ impl<const L: usize> Factors<L> for Loaded<'_> {
     }
 }
 
-/// The sum of the flows, each times the count of its entry.
+/// For two angles, the sum of the flows, each times its count.
 #[inline(always)]
-fn weigh<const L: usize>(flows: &[Lanes<L>], entries: &[u32], counts: &[f64]) -> Lanes<L> {
+fn weigh<const L: usize>(flows: &[Lanes<L>], counts: &Picked<'_, [f64; 2]>) -> Two<L> {
+    let weighed = |flow: Lanes<L>, &[first, second]: &[f64; 2]| Two([flow; 2]) * Two([[first; L], [second; L]]);
     // Four sums hide the latency of an addition.
-    let ((flows, last_flows), (entries, last_entries)) = (flows.as_chunks::<4>(), entries.as_chunks::<4>());
-    let mut sums = [[0.0; L]; 4];
-    for (flows, entries) in flows.iter().zip(entries) {
+    let ((rows, last), mut sums) = (flows.as_chunks::<4>(), [Two::ZERO; 4]);
+    for (flows, counts) in rows.iter().zip(counts.chunks::<4>(0..rows.len())) {
         for index in 0..4 {
-            sums[index] = plus(sums[index], times(flows[index], [counts[entries[index] as usize]; L]));
+            sums[index] = sums[index] + weighed(flows[index], counts[index]);
         }
     }
-    for (&flow, &entry) in last_flows.iter().zip(last_entries) {
-        sums[0] = plus(sums[0], times(flow, [counts[entry as usize]; L]));
+    for (&flow, [counts]) in last.iter().zip(counts.chunks(4 * rows.len()..flows.len())) {
+        sums[0] = sums[0] + weighed(flow, counts);
     }
-    plus(plus(sums[0], sums[1]), plus(sums[2], sums[3]))
+    (sums[0] + sums[1]) + (sums[2] + sums[3])
 }

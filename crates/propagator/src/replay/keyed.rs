@@ -6,8 +6,10 @@ use hashferry_core::{Budget, Buffer, Result};
 use hashferry_packed::tables::{Lanes, Product, Xor, sum_by_gate};
 use multiversion::multiversion;
 
-use super::block::{self, Factors, Scratch, Stage, rounded};
+use super::block::{self, Factors, Scratch, Stage};
+use super::rotate::ByEnd;
 use super::slopes::Slopes;
+use super::two::rounded;
 use crate::limits::{BLOCK_VISITS, STAGE_GATES};
 use crate::plan::Contents;
 use crate::plan::block::Block;
@@ -162,17 +164,13 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
     }
 
     #[inline(always)]
-    fn of_pairs(
-        &self,
-        _: &Block,
-        pairs: Range<usize>,
-    ) -> impl DoubleEndedIterator<Item = [Lanes<L>; 2]> + ExactSizeIterator {
-        self.arrays.factors.as_chunks().0.as_chunks().0[pairs].iter().copied()
+    fn of_ends<'a>(&'a self, _: &'a Block) -> impl ByEnd<L> {
+        self.arrays.factors.as_chunks().0
     }
 
     #[inline(always)]
-    fn of_outputs(&self, block: &Block, visits: Range<usize>) -> impl Iterator<Item = Lanes<L>> {
-        self.arrays.factors.as_chunks().0[block.ends.len()..][visits].iter().copied()
+    fn of_outputs<'a>(&'a self, block: &'a Block) -> impl Iterator<Item = Lanes<L>> {
+        self.arrays.factors.as_chunks().0[block.ends.len()..].iter().copied()
     }
 
     #[inline(always)]

@@ -6,9 +6,11 @@
 mod block;
 mod counted;
 mod keyed;
+mod rotate;
 mod saving;
 mod slopes;
 mod summing;
+mod two;
 
 use std::ops::Range;
 

@@ -1,0 +1,70 @@
+//! Arithmetic on two numbers for each point, such as those at the ends of a pair. For one point they share a register.
+
+use std::ops::{Add, Mul, Sub};
+
+use hashferry_packed::tables::{Lanes, zip};
+use wide::f64x2;
+
+use crate::limits::NEGLIGIBLE_IN_REPLAY;
+
+#[inline(always)]
+pub fn times<const L: usize>(a: Lanes<L>, b: Lanes<L>) -> Lanes<L> {
+    zip(a, b, |a, b| a * b)
+}
+
+/// Rounds what is negligible to 0, before it can turn into a slow denormal.
+#[inline(always)]
+pub fn rounded<const L: usize>(lanes: Lanes<L>) -> Lanes<L> {
+    zip(lanes, lanes, |number, _| if number.abs() < NEGLIGIBLE_IN_REPLAY { 0.0 } else { number })
+}
+
+#[derive(Clone, Copy)]
+pub struct Two<const L: usize>(pub [Lanes<L>; 2]);
+
+impl<const L: usize> Two<L> {
+    pub const ZERO: Self = Self([[0.0; L]; 2]);
+
+    #[inline(always)]
+    fn vector(self) -> f64x2 {
+        f64x2::new([self.0[0][0], self.0[1][0]])
+    }
+
+    #[inline(always)]
+    fn of_vector(vector: f64x2) -> Self {
+        let [first, second] = vector.to_array();
+        Self([[first; L], [second; L]])
+    }
+
+    #[inline(always)]
+    pub fn swapped(self) -> Self {
+        Self([self.0[1], self.0[0]])
+    }
+
+    #[inline(always)]
+    pub fn rounded(self) -> Self {
+        if L == 1 {
+            Self::of_vector(!self.vector().abs().simd_lt(f64x2::splat(NEGLIGIBLE_IN_REPLAY)) & self.vector())
+        } else {
+            Self([rounded(self.0[0]), rounded(self.0[1])])
+        }
+    }
+}
+
+macro_rules! operators {
+    ($($name:ident $method:ident),+) => {$(
+        impl<const L: usize> $name for Two<L> {
+            type Output = Self;
+
+            #[inline(always)]
+            fn $method(self, other: Self) -> Self {
+                if L == 1 {
+                    Self::of_vector(self.vector().$method(other.vector()))
+                } else {
+                    Self([zip(self.0[0], other.0[0], f64::$method), zip(self.0[1], other.0[1], f64::$method)])
+                }
+            }
+        }
+    )+};
+}
+
+operators!(Add add, Sub sub, Mul mul);
