@@ -278,6 +278,7 @@ impl Site {
             shelf_folder: self.shelf_folder.as_ref().map(|folder| folder.as_os_str().as_encoded_bytes().into()),
             admitted_bytes: self.admitted_bytes,
             commits: launch.pace != Pace::Never,
+            spares_disk: matches!(launch.pace, Pace::Interval(_)),
             lists_code: launch.inputs.is_some(),
             is_traced: launch.trace.is_some(),
             folder_is_kept: launch.dir.is_some(),

@@ -183,6 +183,8 @@ pub struct Welcome {
     pub admitted_bytes: Option<u64>,
     /// False under `--no-commit`: the rank then sends no cuts.
     pub commits: bool,
+    /// The user has chosen an interval for commits, so the disk is to get no more than it must between them.
+    pub spares_disk: bool,
     /// Whether the rank is to tell of the code that it loads.
     pub lists_code: bool,
     /// Whether the rank is to tell of its exchanges.

@@ -62,9 +62,10 @@ impl Admission {
     pub(crate) fn new(size: u32, budget: &Budget, agent: Option<Arc<Agent>>, welcome: Option<&Welcome>) -> Self {
         welcome.iter().for_each(|welcome| budget.note_share(welcome.share_bytes));
         let disk_bytes = welcome.filter(|welcome| welcome.commits).map(|welcome| welcome.disk_bytes);
+        let spares_disk = welcome.is_some_and(|welcome| welcome.spares_disk);
         let shelf_disk = welcome.and_then(|welcome| welcome.shelf_folder.as_ref()).map(|folder| Disk {
             folder: Path::new(OsStr::from_bytes(folder)).into(),
-            ample_bytes: disk_bytes.unwrap_or(u64::MAX) / CUTS_ON_DISK,
+            ample_bytes: if spares_disk { 0 } else { disk_bytes.unwrap_or(u64::MAX) / CUTS_ON_DISK },
         });
         Self {
             size,

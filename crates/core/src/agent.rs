@@ -170,7 +170,17 @@ impl Agent {
             return Ok(());
         }
         let range: Range<u64> = from..from + into.len() as u64;
-        self.tell(&ToAgent::Read { inherited_rank, stream: stream.to_owned(), range }, &[])?;
+        self.fetch(&ToAgent::Read { inherited_rank, stream: stream.to_owned(), range }, into)
+    }
+
+    /// Sends a message that has no answer. If the agent has gone, the next call will find that.
+    pub fn mention(&self, message: &ToAgent) {
+        let _ = self.line.write(&[&wire::encode(message)]);
+    }
+
+    /// Asks for bytes, and takes them.
+    pub fn fetch(&self, question: &ToAgent, into: &mut [u8]) -> Result<()> {
+        self.tell(question, &[])?;
         self.expect(&ToRank::Data)?;
         self.waiting(|agent| (&agent.line.socket).read_exact(into).map_err(gone))
     }

@@ -94,7 +94,7 @@ impl Setting {
         let most_ranks_kept = || {
             let (_, free_bytes) = self.disk.as_ref().filter(|_| self.disks > 1 && self.copies > 0)?;
             let commits_bytes = least?.disk_bytes.saturating_mul(limits::COMMITS_ON_DISK);
-            let all_bytes = commits_bytes.saturating_add(self.shelved_bytes(least?) / self.copies);
+            let all_bytes = commits_bytes.saturating_add(self.shelved_bytes(least?));
             (u128::from(*free_bytes) * u128::from(self.processes)).checked_div(all_bytes.into())?.try_into().ok()
         };
         Reckoning {
@@ -178,11 +178,11 @@ impl Setting {
         let least_bytes =
             if self.has_journal { limits::LEAST_JOURNALLED_FOLDER_BYTES } else { limits::LEAST_FOLDER_BYTES };
         let ranks = if self.disks == 1 { self.processes.into() } else { self.ranks_here(self.processes) };
-        let shelved_bytes = self.shelved_bytes(need).div_ceil(self.processes.into()) * ranks;
+        let shelved_bytes = self.shelved_bytes(need).div_ceil(self.processes.into()) * ranks * self.copies.max(1);
         self.commits_bytes(need).max(folders * least_bytes).saturating_add(self.old_bytes + shelved_bytes)
     }
 
-    /// What all shelves must be able to put on a disk.
+    /// What all shelves must be able to put on a disk, for each copy.
     fn shelved_bytes(&self, need: &Prediction) -> u64 {
         need.shelves.map_or(0, |shelves| shelves.disk_bytes)
     }

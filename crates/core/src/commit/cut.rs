@@ -174,7 +174,7 @@ impl SafePoint<'_> {
         }
         let journal = &self.rounds.links.journal;
         let piece = (0..self.commits.streams.length(JOURNAL_STREAM), journal.recorded().unwrap_or_default());
-        self.commits.send(self.rounds.round, &[(JOURNAL_STREAM, vec![piece])], Vec::new(), false)?;
+        self.commits.send(self.rounds.round, &[(JOURNAL_STREAM, vec![piece])], &[], false)?;
         self.restart_journal();
         Ok(false)
     }
@@ -183,8 +183,7 @@ impl SafePoint<'_> {
         let is_provisional = self.commits.announce_image(self.admission, self.occasion)?;
         let (result, peak) = (self.commits.take_unsaved_result(), self.commits.peak()?);
         let (regions, mut changes) = self.commits.compare(&save, self.occasion);
-        let shelves = Vec::from_iter(save.shelves.iter().map(|named| (self.commits.shelf_edit(named), named.1)));
-        let shelved_bytes: u64 = shelves.iter().map(|(edit, _)| edit.append_bytes).sum();
+        let shelved_bytes = save.unsaved_shelved_bytes();
         let (handles, kept_layers, new_layers) = self.layers.arena.image(save.omits_layers);
         let counters = Counters {
             round: self.rounds.round,
@@ -205,13 +204,14 @@ impl SafePoint<'_> {
         changes.push((PEAK_STREAM, vec![(0..0, peak.as_bytes())]));
         // The journal is among these.
         let is_unnamed = |stream: &&String| {
-            changes.iter().all(|change| change.0 != *stream) && save.shelves.iter().all(|shelf| shelf.0 != **stream)
+            changes.iter().all(|change| change.0 != *stream)
+                && !self.commits.depot.as_ref().is_some_and(|depot| depot.is_in_use(stream))
         };
         let dropped: Vec<String> =
             self.commits.streams.0.iter().map(|(stream, _)| stream).filter(is_unnamed).cloned().collect();
         changes.extend(dropped.iter().map(|stream| (stream.as_str(), vec![(0..0, &[][..])])));
 
-        self.commits.send(self.rounds.round, &changes, shelves, is_awaited)?;
+        self.commits.send(self.rounds.round, &changes, &save.shelves, is_awaited)?;
         self.commits.image_time = Instant::now();
         let written_bytes: usize = changes.iter().flat_map(|change| &change.1).map(|piece| piece.1.len()).sum();
         let written_bytes = written_bytes + shelved_bytes as usize;
@@ -312,17 +312,10 @@ impl Commits {
             regions.set(stream, stored);
             changes.push((stream.as_str(), pieces));
         }
-        save.shelves.iter().for_each(|(stream, shelf)| regions.set(stream, Some(Stored::of_shelf(shelf))));
         (regions, changes)
     }
 
-    fn send(
-        &mut self,
-        round: u64,
-        changes: &[Change<'_>],
-        mut shelves: Vec<(Edit, &Shelf)>,
-        awaited: bool,
-    ) -> Result<()> {
+    fn send(&mut self, round: u64, changes: &[Change<'_>], shelves: &[&Shelf], awaited: bool) -> Result<()> {
         let (mut edits, mut raw) = (Vec::new(), Vec::new());
         for (stream, pieces) in changes {
             let (old_len, mut len) = (self.streams.length(stream), 0);
@@ -336,7 +329,9 @@ impl Commits {
             }
             self.streams.set(stream, (len > 0).then_some(len));
         }
-        shelves.retain(|(edit, _)| edit.append_bytes > 0 || edit.keep.end != self.streams.length(&edit.stream));
+        // Even an edit that changes nothing is needed, to take in the deposits.
+        let mut shelves: Vec<_> = shelves.iter().filter_map(|shelf| Some((shelf.unsaved()?, shelf))).collect();
+        shelves.retain(|(edit, shelf)| shelf.bytes() > 0 || self.streams.length(&edit.stream) > 0);
         for (edit, shelf) in &shelves {
             self.streams.set(&edit.stream, Some(shelf.bytes()).filter(|&bytes| bytes > 0));
             edits.push(edit.clone());

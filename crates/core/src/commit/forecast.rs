@@ -47,7 +47,7 @@ impl Commits {
             blocks::guess_changed_bytes(old_checksums, old_len, bytes) + bytes.len() / CHECKED_PER_WRITTEN
         };
         let new_layer_bytes = if save.omits_layers { 0 } else { arena.unsaved_bytes() };
-        let shelved_bytes: u64 = save.shelves.iter().map(|shelf| self.shelf_edit(shelf).append_bytes).sum();
+        let shelved_bytes = save.unsaved_shelved_bytes();
         let bytes = new_layer_bytes + shelved_bytes as usize + save.regions.iter().map(cut_bytes).sum::<usize>();
         self.agent.iter().for_each(|agent| agent.post.show_cut_bytes(occasion == Occasion::Cheap, bytes as u64));
         let now = Instant::now();

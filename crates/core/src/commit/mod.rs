@@ -40,6 +40,7 @@ pub use self::spare::Spare;
 pub(crate) use self::spare::all_have_margin;
 use crate::agent::Agent;
 use crate::memory::Budget;
+use crate::shelf::Depot;
 
 const WORLD_STREAM: &str = "world";
 const LAYERS_STREAM: &str = "layers";
@@ -91,6 +92,8 @@ pub struct Commits {
     /// What that order allows its cut, until the ranks have weighed it.
     most_cut_bytes: Option<u64>,
     exposure: Exposure,
+    /// If commits are on.
+    depot: Option<Arc<Depot>>,
     forecasts: Forecasts,
     join_time: Instant,
     /// The length of each stream as of the last cut.
@@ -119,7 +122,9 @@ impl Commits {
         welcome: Option<&Welcome>,
     ) -> Self {
         let resume = welcome.and_then(|welcome| welcome.resume.as_ref());
+        let depot = agent.clone().filter(|_| welcome.is_some_and(|welcome| welcome.commits));
         Self {
+            depot: depot.map(|agent| Arc::new(Depot::new(agent, resume.map_or(0, |resume| resume.safe_point)))),
             rank,
             size,
             budget: budget.clone(),

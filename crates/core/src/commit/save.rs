@@ -9,8 +9,8 @@ use zerocopy::IntoBytes;
 
 use super::Commits;
 use super::contents::Contents;
-use super::shelves::NamedShelf;
 use crate::memory::{Plain, Seal};
+use crate::shelf::Shelf;
 
 /// The solver's state, as named regions. A region that a cut does not name is dropped.
 #[derive(Default)]
@@ -18,7 +18,7 @@ pub struct Save<'a> {
     pub(super) regions: Vec<(String, Region<'a>)>,
     /// By stream, each with the bytes that may have changed under it.
     pub(super) seals: Vec<(String, Seal, Range<usize>)>,
-    pub(super) shelves: Vec<NamedShelf<'a>>,
+    pub(super) shelves: Vec<&'a Shelf>,
     pub(super) omits_layers: bool,
     pub(super) error: Option<postcard::Error>,
 }

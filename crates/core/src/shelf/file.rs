@@ -1,4 +1,4 @@
-//! A shelf's file. It has no name, so it goes with its process however that ends.
+//! A shelf's file, in a job that commits nothing. It has no name, so it goes with its process however that ends.
 //!
 //! Its pages may stay in the kernel's cache only while the rank has room for all of its shelves. Otherwise they leave as
 //! soon as they are written or read, so that no more than a *window* of them takes the machine's memory.
@@ -45,10 +45,6 @@ impl ShelfFile {
 
     pub fn folder(&self) -> &Path {
         &self.folder
-    }
-
-    pub fn is_open(&self) -> bool {
-        self.file.is_some()
     }
 
     /// Whether a write has.

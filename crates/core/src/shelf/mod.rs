@@ -4,23 +4,26 @@
 //! | --- | --- |
 //! | [`Shelf`] | takes the strings, gives each a checksum, and gathers them into *volumes* |
 //! | `stock` | keeps each volume in memory or on the disk |
-//! | `file` | writes and reads the disk, and keeps the page cache small |
+//! | `stream` | is the disk of a job that commits: a stream in the agent's store, which commits share |
+//! | `file` | is that of any other job, and keeps the page cache small |
 //! | [`ShelfReader`] | fetches volumes, and checks each string as it is used |
 
 mod file;
 mod reader;
 mod stock;
+mod stream;
 
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
+use hashferry_control::Edit;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 pub use self::reader::ShelfReader;
 use self::stock::SharedStock;
+pub(crate) use self::stream::{Depot, Stream};
 use crate::limits::{SHELF_PER_VOLUME, VOLUME_BYTES};
-use crate::memory::Seal;
 use crate::{Budget, Buffer, Result};
 
 /// Where a shelf's strings lie if there is a disk. If there is none they stay in memory, and are charged.
@@ -63,7 +66,6 @@ pub struct Shelf {
     index: Arc<Buffer<Sealed>>,
     len: usize,
     stock: Arc<SharedStock>,
-    pub(crate) seal: Seal,
 }
 
 /// The bytes of the first so many strings.
@@ -72,19 +74,24 @@ fn bytes_before(index: &[Sealed], string: usize) -> u64 {
 }
 
 impl Shelf {
-    pub(crate) fn empty(budget: &Budget, disk: Option<Disk>, name: &'static str, shelving: Shelving) -> Self {
+    pub(crate) fn empty(
+        budget: &Budget,
+        disk: Option<Disk>,
+        stream: Option<Stream>,
+        name: &'static str,
+        shelving: Shelving,
+    ) -> Self {
         Self {
             name,
             tail: Buffer::named(budget, name),
             tail_start: 0,
             index: Arc::new(Buffer::named(budget, name)),
             len: 0,
-            stock: SharedStock::new(budget, name, disk, shelving),
-            seal: Seal::new(),
+            stock: SharedStock::new(budget, name, disk, stream, shelving),
         }
     }
 
-    /// Fills an empty shelf. `read` gives its bytes from an offset on.
+    /// Fills an empty shelf whose stream has the strings. `read` gives those that belong in memory, from an offset on.
     pub(crate) fn refill(
         &mut self,
         index: Buffer<Sealed>,
@@ -93,6 +100,10 @@ impl Shelf {
     ) -> Result<()> {
         (self.len, self.index) = (index.len(), Arc::new(index));
         for end in volume_ends {
+            if self.stock.lock().add_unread(end - self.tail_start)? {
+                self.tail_start = *end;
+                continue;
+            }
             self.tail.set_len((end - self.tail_start) as usize)?;
             read(self.tail_start, &mut self.tail)?;
             self.end_volume()?;
@@ -203,13 +214,13 @@ impl Shelf {
         ShelfReader::new(self.index.clone(), self.stock.clone())
     }
 
-    /// How many of its first bytes the last cut holds.
-    pub(crate) fn saved_bytes(&self) -> u64 {
-        self.stock.lock().saved_bytes
+    /// What a cut must add to its stream. There is none unless the job commits.
+    pub(crate) fn unsaved(&self) -> Option<Edit> {
+        self.stock.lock().stream.as_ref().map(|stream| stream.edit(self.bytes() - stream.bytes))
     }
 
     pub(crate) fn mark_saved(&self) {
-        self.stock.lock().saved_bytes = self.bytes();
+        self.stock.lock().stream.iter_mut().for_each(|stream| stream.bytes = self.bytes());
     }
 
     /// Hands on the bytes from the start of some string to the end, a piece at a time. It fails before the last piece of

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use rustix::param::page_size;
 
 use super::file::ShelfFile;
+use super::stream::Stream;
 use super::{Disk, Shelving};
 use crate::memory::{Borrower, Claim};
 use crate::{Budget, Buffer, Error, Result};
@@ -15,6 +16,8 @@ struct Volume {
     /// Among the bytes of all strings.
     bytes: Range<u64>,
     memory: Option<Arc<Buffer<u8>>>,
+    /// Of those in memory.
+    checksum: u32,
     /// Each has its place in the file, at the start of a page, whether it is ever written or not.
     file_offset: u64,
     is_in_file: bool,
@@ -23,6 +26,11 @@ struct Volume {
 impl Volume {
     fn len(&self) -> usize {
         (self.bytes.end - self.bytes.start) as usize
+    }
+
+    /// Its bytes, if they are in memory and as they were.
+    fn sound_bytes(&self) -> Option<&[u8]> {
+        self.memory.as_ref().map(|memory| &memory[..self.len()]).filter(|bytes| crc32fast::hash(bytes) == self.checksum)
     }
 
     /// What it takes in memory, or in the file.
@@ -43,12 +51,15 @@ fn readiness_to_leave(volume: usize) -> u32 {
 
 pub struct Stock {
     pub name: &'static str,
-    /// How many of the shelf's first bytes the last cut holds.
-    pub saved_bytes: u64,
+    /// If the job commits.
+    pub stream: Option<Stream>,
     shelving: Shelving,
     volumes: Vec<Volume>,
     /// The shelf was closed before it had filled a volume. That one is charged like any buffer, and never leaves.
     is_small: bool,
+    has_disk: bool,
+    has_used_disk: bool,
+    /// It stands in for the stream.
     file: Option<ShelfFile>,
     ample_disk_bytes: u64,
     claim: Claim,
@@ -60,17 +71,25 @@ pub struct Stock {
 pub struct SharedStock(Mutex<Stock>);
 
 impl SharedStock {
-    pub fn new(budget: &Budget, name: &'static str, disk: Option<Disk>, shelving: Shelving) -> Arc<Self> {
+    pub fn new(
+        budget: &Budget,
+        name: &'static str,
+        disk: Option<Disk>,
+        stream: Option<Stream>,
+        shelving: Shelving,
+    ) -> Arc<Self> {
         Arc::new_cyclic(|me: &Weak<Self>| {
             Self(Mutex::new(Stock {
                 name,
-                saved_bytes: 0,
+                has_disk: disk.is_some(),
+                has_used_disk: false,
                 shelving,
                 volumes: Vec::new(),
                 is_small: false,
                 ample_disk_bytes: disk.as_ref().map_or(0, |disk| disk.ample_bytes),
                 claim: Claim::new(budget, name, disk.is_some().then(|| me.clone() as Weak<dyn Borrower>)),
-                file: disk.map(|disk| ShelfFile::new(disk.folder, budget)),
+                file: disk.filter(|_| stream.is_none()).map(|disk| ShelfFile::new(disk.folder, budget)),
+                stream,
                 own_account: Budget::unlimited(),
             }))
         })
@@ -128,7 +147,7 @@ impl Stock {
     }
 
     pub fn has_used_disk(&self) -> bool {
-        self.file.as_ref().is_some_and(ShelfFile::is_open)
+        self.has_used_disk
     }
 
     /// Takes the buffer of a shelf that is too small to be worth a file.
@@ -136,8 +155,8 @@ impl Stock {
         let mut bytes = std::mem::replace(tail, Buffer::named(self.claim.budget(), self.name));
         bytes.shrink_to_fit();
         (*tail_start, self.is_small) = (bytes.len() as u64, true);
-        let memory = Some(Arc::new(bytes));
-        self.volumes.push(Volume { bytes: 0..*tail_start, memory, file_offset: 0, is_in_file: false });
+        let (checksum, memory) = (crc32fast::hash(&bytes), Some(Arc::new(bytes)));
+        self.volumes.push(Volume { bytes: 0..*tail_start, memory, checksum, file_offset: 0, is_in_file: false });
     }
 
     fn outgrow_smallness(&mut self) -> Result<()> {
@@ -146,14 +165,31 @@ impl Stock {
         only.memory.iter().try_for_each(|bytes| self.add(&bytes[..only.len()]))
     }
 
-    fn add(&mut self, bytes: &[u8]) -> Result<()> {
+    /// Adds a volume that the stream has, unless it belongs in memory. Returns whether it did.
+    pub fn add_unread(&mut self, len: u64) -> Result<bool> {
+        let is_for_disk = self.has_disk && (self.shelving == Shelving::Disk || !self.budget().can_lend(len));
+        if is_for_disk {
+            let number = self.push(len)?;
+            (self.volumes[number].is_in_file, self.has_used_disk) = (true, true);
+        }
+        Ok(is_for_disk)
+    }
+
+    /// Adds a volume that lies nowhere yet, and returns its number.
+    fn push(&mut self, len: u64) -> Result<usize> {
         let (start, file_offset) = self.volumes.last().map_or((0, 0), |last| (last.bytes.end, last.file_range().end));
-        let volume = Volume { bytes: start..start + bytes.len() as u64, memory: None, file_offset, is_in_file: false };
+        let volume = Volume { bytes: start..start + len, memory: None, checksum: 0, file_offset, is_in_file: false };
         self.claim.resize(volume.file_range().end)?;
-        let (number, paged_bytes) = (self.volumes.len(), volume.paged_bytes());
         self.volumes.push(volume);
-        let prefers_memory =
-            self.shelving == Shelving::MemoryIfRoom || self.budget().shelved_bytes() > self.ample_disk_bytes;
+        Ok(self.volumes.len() - 1)
+    }
+
+    fn add(&mut self, bytes: &[u8]) -> Result<()> {
+        let number = self.push(bytes.len() as u64)?;
+        let paged_bytes = self.volumes[number].paged_bytes();
+        let prefers_memory = self.shelving == Shelving::MemoryIfRoom
+            || self.budget().shelved_bytes() > self.ample_disk_bytes
+            || self.stream.as_ref().is_some_and(Stream::is_slow);
         if prefers_memory
             && !self.budget().can_lend(paged_bytes)
             && let Some(other) = self.next_to_leave()
@@ -173,12 +209,31 @@ impl Stock {
         memory.copy_from_slice(bytes);
         self.claim.add_resident(self.volumes[number].paged_bytes() as i64);
         self.volumes[number].memory = Some(Arc::new(memory));
+        self.volumes[number].checksum = crc32fast::hash(bytes);
         Ok(())
     }
 
-    /// Returns whether the file has the volume now.
+    /// A stream has no gaps, so the volumes before this one go first. They stay in memory, and no cut need write them.
+    fn deposit(&mut self, number: usize, bytes: &[u8]) -> Result<()> {
+        let first = self.stream.as_ref().map_or(number, |stream| self.volumes_of(stream.bytes..stream.bytes).start);
+        let Some(stream) = &mut self.stream else { return Ok(()) };
+        for earlier in &self.volumes[first.min(number)..number] {
+            // Damage that reached a commit would end every later attempt.
+            let sound = earlier.sound_bytes().ok_or_else(|| stream.fail(damage_in_memory(self.name)))?;
+            stream.extend_to(earlier.bytes.end, sound)?;
+        }
+        let volume = &self.volumes[number];
+        if first <= number && volume.memory.is_some() && volume.sound_bytes().is_none() {
+            return Err(stream.fail(damage_in_memory(self.name)));
+        }
+        stream.extend_to(volume.bytes.end, bytes)
+    }
+
+    /// Returns whether the disk has the volume now.
     fn write(&mut self, number: usize, bytes: &[u8]) -> bool {
+        let is_deposited = self.has_disk && self.stream.is_some() && self.deposit(number, bytes).is_ok();
         let volume = &mut self.volumes[number];
+        volume.is_in_file |= is_deposited;
         if let Some(file) = self.file.as_mut().filter(|file| !volume.is_in_file && !file.has_failed()) {
             match file.write(volume.file_offset, bytes) {
                 Ok(()) => volume.is_in_file = true,
@@ -188,11 +243,12 @@ impl Stock {
                 }
             }
         }
+        self.has_used_disk |= volume.is_in_file;
         volume.is_in_file
     }
 
     fn next_to_leave(&self) -> Option<usize> {
-        let takes_more = !self.file.as_ref()?.has_failed();
+        let takes_more = self.has_disk && !self.file.as_ref().is_some_and(ShelfFile::has_failed);
         let can_leave = |volume: &Volume| volume.memory.is_some() && (takes_more || volume.is_in_file);
         let numbers = (0..self.volumes.len()).filter(|&number| !self.is_small && can_leave(&self.volumes[number]));
         numbers.max_by_key(|&number| readiness_to_leave(number))
@@ -211,12 +267,15 @@ impl Stock {
 
     /// Keeps so many of the shelf's first bytes.
     pub fn truncate(&mut self, bytes: u64) {
-        self.saved_bytes = self.saved_bytes.min(bytes);
+        self.stream.iter_mut().for_each(|stream| stream.truncate(bytes));
         if self.volumes.last().is_none_or(|last| last.bytes.end <= bytes) {
             return;
         }
         while let Some(mut last) = self.volumes.pop_if(|last| last.bytes.end > bytes) {
             let old_bytes = last.paged_bytes();
+            if let Some(len) = bytes.checked_sub(last.bytes.start).filter(|len| *len > 0) {
+                last.checksum = last.sound_bytes().map_or(last.checksum, |all| crc32fast::hash(&all[..len as usize]));
+            }
             last.bytes.end = bytes.max(last.bytes.start);
             let (len, freed_bytes) = (last.len(), old_bytes - last.paged_bytes());
             if last.memory.is_some() && !self.is_small {
@@ -244,8 +303,9 @@ impl Stock {
     /// Has the disk start on a volume. Returns how many bytes that takes from it.
     pub fn read_ahead(&self, number: usize) -> u64 {
         let volume = self.volumes.get(number).filter(|volume| volume.memory.is_none());
-        let Some((volume, file)) = volume.zip(self.file.as_ref()) else { return 0 };
-        file.read_ahead(volume.file_range());
+        let Some(volume) = volume else { return 0 };
+        self.stream.iter().for_each(|stream| stream.read_ahead(volume.bytes.clone()));
+        self.file.iter().for_each(|file| file.read_ahead(volume.file_range()));
         volume.paged_bytes()
     }
 
@@ -270,12 +330,13 @@ impl Stock {
         let volume = &self.volumes[self.volumes_of(at..at).start];
         let (start, len) = (at - volume.bytes.start, room.len().min((volume.bytes.end - at) as usize));
         let room = &mut room[..len];
-        match (&volume.memory, &mut self.file) {
-            (Some(memory), _) => room.copy_from_slice(&memory[start as usize..][..len]),
-            (None, Some(file)) => file.read(volume.file_offset + start, room).map_err(|error| {
+        match (&volume.memory, &self.stream, &mut self.file) {
+            (Some(memory), ..) => room.copy_from_slice(&memory[start as usize..][..len]),
+            (None, Some(stream), _) => stream.read(at, room)?,
+            (None, None, Some(file)) => file.read(volume.file_offset + start, room).map_err(|error| {
                 Error::Damaged(format!("cannot read {} from a file in {}: {error}", self.name, file.folder().display()))
             })?,
-            (None, None) => unreachable!("only a volume that a file has leaves memory"),
+            (None, None, None) => unreachable!("only a volume that the disk has leaves memory"),
         }
         Ok(room)
     }
@@ -283,9 +344,11 @@ impl Stock {
     /// The error for a string that starts here, and fails its checksum.
     pub fn damage_at(&self, at: u64) -> Error {
         let is_in_file = self.volumes.get(self.volumes_of(at..at).start).is_some_and(|volume| volume.is_in_file);
-        Error::Damaged(match self.file.as_ref().filter(|_| is_in_file) {
-            Some(file) => format!("a file in {} gave back damaged bytes of {}", file.folder().display(), self.name),
-            None => format!("some bytes of {} were damaged in memory", self.name),
-        })
+        let Some(file) = self.file.as_ref().filter(|_| is_in_file) else { return damage_in_memory(self.name) };
+        Error::Damaged(format!("a file in {} gave back damaged bytes of {}", file.folder().display(), self.name))
     }
+}
+
+fn damage_in_memory(name: &str) -> Error {
+    Error::Damaged(format!("some bytes of {name} were damaged in memory"))
 }

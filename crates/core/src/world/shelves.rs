@@ -6,12 +6,18 @@ use crate::{Result, World};
 impl Shelf {
     /// An empty shelf. Messages and commits know it by its `name`, such as "the plan's blocks".
     pub fn new(world: &World, name: &'static str, shelving: Shelving) -> Self {
-        Self::empty(world.budget(), world.admission.shelf_disk.clone(), name, shelving)
+        Self::empty(
+            world.budget(),
+            world.admission.shelf_disk.clone(),
+            world.commits.new_shelf_stream(),
+            name,
+            shelving,
+        )
     }
 
     /// The shelf of this name that the last commit [holds](Self::save). It is open, whether that one was or not.
     pub fn restore(world: &mut World, name: &'static str, shelving: Shelving) -> Result<Self> {
-        let mut shelf = Self::new(world, name, shelving);
-        world.commits.restore_shelf(&mut shelf).map(|()| shelf)
+        let (budget, disk) = (world.budget().clone(), world.admission.shelf_disk.clone());
+        world.commits.restore_shelf(name, |stream| Self::empty(&budget, disk, stream, name, shelving))
     }
 }

@@ -47,9 +47,18 @@ fn serve(scratch: &Scratch, options: &str) -> (Running, Value) {
     (run, answer)
 }
 
-fn read_bytes(rank: Process) -> u64 {
-    let counts = fs::read_to_string(format!("/proc/{}/io", rank.pid)).unwrap();
-    counts.split_whitespace().nth(1).unwrap().parse().unwrap()
+/// What two ranks and their agent have read from files.
+fn read_bytes(run: &mut Running) -> u64 {
+    let of_one = |process: Process| {
+        let counts = fs::read_to_string(format!("/proc/{}/io", process.pid)).unwrap();
+        counts.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()
+    };
+    run.ranks(0..2).into_iter().chain([run.launcher()]).map(of_one).sum()
+}
+
+fn data_files(folder: PathBuf) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.file_name().unwrap().as_encoded_bytes().starts_with(b"data-")).collect()
 }
 
 fn nameless_files(scratch: &Scratch, rank: Process) -> Vec<PathBuf> {
@@ -64,11 +73,9 @@ fn an_evaluation_reads_the_disk_only_under_the_budget_that_plan_names() {
     let [least, ample] = ["peak_rss_bytes", "ample_budget_bytes"].map(|field| planned(&scratch, "-n 2", field));
     let [all, part, none] = [least, least.midpoint(ample), ample].map(|budget_bytes| {
         let (mut run, answer) = serve(&scratch, &format!("-n 2 --json --memory {budget_bytes}"));
-        let ranks = run.ranks(0..2);
-        let all_read_bytes = || ranks.iter().copied().map(read_bytes).sum::<u64>();
-        let bytes_before = all_read_bytes();
+        let bytes_before = read_bytes(&mut run);
         assert_eq!(ask(&mut run), answer);
-        let bytes = all_read_bytes() - bytes_before;
+        let bytes = read_bytes(&mut run) - bytes_before;
         let result: Value = serde_json::from_str(run.finish().expect(0, &[]).stdout.lines().last().unwrap()).unwrap();
         assert!(result["exact_peak_rss_bytes"]["max"].as_u64().unwrap() <= budget_bytes, "{budget_bytes}: {result}");
         (answer, bytes)
@@ -85,8 +92,9 @@ fn a_folder_in_memory_keeps_all_in_memory_and_plan_says_so() {
     assert!(plan.contains("in memory, since the folder is on no disk"), "{plan}");
     let with_disk_bytes = planned(&scratch, "-n 2", "peak_rss_bytes");
     scratch.run(&format!("solve job.json --count count {options} --memory {with_disk_bytes}")).expect(3, &["not fit"]);
-    let (mut run, _) = serve(&scratch, &tight(&scratch, &options));
-    assert!(read_bytes(run.rank(1)) < 2 << 20);
+    let (mut run, answer) = serve(&scratch, &tight(&scratch, &options));
+    let bytes_before = read_bytes(&mut run);
+    assert!(ask(&mut run) == answer && read_bytes(&mut run) - bytes_before < 64 << 10);
 }
 
 #[test]
@@ -137,6 +145,32 @@ fn a_file_that_is_damaged_or_cut_short_is_named_and_changes_no_bit() {
         assert_eq!(ask(&mut run), answer);
     }
     run.finish().expect(0, &["rank 1", "gave back damaged bytes of the plan's", "cannot read the plan's"]);
+}
+
+#[test]
+fn a_store_that_is_damaged_under_a_shelved_plan_gives_way_to_the_second_copy() {
+    let scratch = scratch();
+    let (mut run, answer) = serve(&scratch, &tight(&scratch, "-n 3 --machines 3 --dir state"));
+    for path in data_files(scratch.path("state/machine-1")) {
+        let Ok(file) = fs::File::options().write(true).open(path) else { continue };
+        (4096..file.metadata().unwrap().len()).step_by(4096).for_each(|at| file.write_all_at(b"xy", at).unwrap());
+    }
+    assert_eq!(ask(&mut run), answer);
+    run.finish().expect(0, &["machine-1/data-", "fails its checksum", "every rank has a whole copy elsewhere"]);
+}
+
+#[test]
+fn commits_share_the_shelves_and_the_record_leaves_the_disk() {
+    let scratch = scratch();
+    let (mut run, _) = serve(&scratch, &tight(&scratch, "-n 2 --dir state"));
+    assert!(run.ranks(0..2).into_iter().all(|rank| nameless_files(&scratch, rank).is_empty()));
+    let (resident, _) = serve(&scratch, "-n 2 --dir resident --commit-interval 1h");
+    for run in [run, resident] {
+        run.finish().expect(0, &[]);
+    }
+    let [shelved_bytes, plan_bytes] = ["state/machine-0", "resident/machine-0"]
+        .map(|folder| data_files(scratch.path(folder)).iter().map(|path| path.metadata().unwrap().len()).sum::<u64>());
+    assert!(plan_bytes > 4 << 20 && 4 * shelved_bytes < 5 * plan_bytes, "{shelved_bytes} and {plan_bytes}");
 }
 
 #[test]

@@ -1,0 +1,112 @@
+//! A shelf's stream in the agent's store. It is both the shelf's disk and its part of every commit, so each byte is
+//! written once.
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
+
+use hashferry_control::{Edit, ToAgent, deposit_allowance};
+
+use crate::agent::Agent;
+use crate::link::Supervisor;
+use crate::{Error, Result};
+
+/// Hands out a rank's streams, and knows which of them shelves still use.
+pub(crate) struct Depot {
+    agent: Arc<Agent>,
+    /// No stream of the last commit was named after that commit's own safe point.
+    resumed_from: u64,
+    names: Mutex<Names>,
+    opened: Instant,
+    /// A forked child shares the socket, and must not speak for the rank.
+    process: u32,
+}
+
+#[derive(Default)]
+struct Names {
+    made: u64,
+    in_use: Vec<String>,
+}
+
+impl Depot {
+    pub fn new(agent: Arc<Agent>, resumed_from: u64) -> Self {
+        Self { agent, resumed_from, names: Mutex::default(), opened: Instant::now(), process: std::process::id() }
+    }
+
+    fn names(&self) -> MutexGuard<'_, Names> {
+        self.names.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Such a stream must outlast a cut that leaves its shelf out.
+    pub fn is_in_use(&self, stream: &str) -> bool {
+        self.names().in_use.iter().any(|name| name == stream)
+    }
+
+    pub fn new_stream(self: &Arc<Self>) -> Stream {
+        self.names().made += 1;
+        let name = format!("shelf {}.{}", self.resumed_from, self.names().made);
+        self.stream(name, 0)
+    }
+
+    /// One that has so many bytes in the last commit.
+    pub fn stream(self: &Arc<Self>, name: String, bytes: u64) -> Stream {
+        self.names().in_use.push(name.clone());
+        Stream { depot: self.clone(), name, bytes }
+    }
+}
+
+pub(crate) struct Stream {
+    depot: Arc<Depot>,
+    pub name: String,
+    /// It has so many of the shelf's first bytes.
+    pub bytes: u64,
+}
+
+impl Stream {
+    pub fn edit(&self, append_bytes: u64) -> Edit {
+        Edit { stream: self.name.clone(), keep: 0..self.bytes, append_bytes }
+    }
+
+    /// Whether the disk is so slow that it should get only what there is no room for.
+    pub fn is_slow(&self) -> bool {
+        self.depot.agent.post.deposit_time() > deposit_allowance(self.depot.opened.elapsed())
+    }
+
+    /// Deposits what it lacks of the bytes that end at `end`. It must have all before them.
+    pub fn extend_to(&mut self, end: u64, bytes: &[u8]) -> Result<()> {
+        let lacking = &bytes[bytes.len() - end.saturating_sub(self.bytes) as usize..];
+        if !lacking.is_empty() {
+            self.depot.agent.tell(&ToAgent::Deposit(self.edit(lacking.len() as u64)), &[lacking])?;
+            self.bytes = end;
+        }
+        Ok(())
+    }
+
+    /// If the disk has damaged them, the agent starts the attempt again.
+    pub fn read(&self, from: u64, into: &mut [u8]) -> Result<()> {
+        self.depot.agent.fetch(&ToAgent::ReadDeposited(self.name.clone(), from..from + into.len() as u64), into)
+    }
+
+    pub fn read_ahead(&self, range: Range<u64>) {
+        self.depot.agent.mention(&ToAgent::ReadAhead(self.name.clone(), range));
+    }
+
+    pub fn truncate(&mut self, bytes: u64) {
+        if bytes < self.bytes && std::process::id() == self.depot.process {
+            self.bytes = bytes;
+            self.depot.agent.mention(&ToAgent::Deposit(self.edit(0)));
+        }
+    }
+
+    /// Ends the attempt.
+    pub fn fail(&self, error: Error) -> Error {
+        self.depot.agent.fail(error)
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        self.truncate(0);
+        self.depot.names().in_use.retain(|name| *name != self.name);
+    }
+}
