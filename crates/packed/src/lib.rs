@@ -4,6 +4,7 @@
 mod avx512;
 pub mod bits;
 pub mod columns;
+pub mod dealt;
 pub mod forest;
 pub mod key;
 pub mod picked;

@@ -7,6 +7,7 @@ mod remembered;
 
 use std::time::Instant;
 
+use hashferry_circuit::is_constant;
 use hashferry_core::engine;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -19,7 +20,7 @@ use hashferry_core::{Error, Result, Save, World};
 use self::errors::{Gauge, Ledger};
 use self::notes::Notes;
 use self::remembered::Remembered;
-use super::build::{Build, OwnTerms, Setting, Threshold, is_constant};
+use super::build::{Build, OwnTerms, Setting, Threshold};
 use super::earlier::Heritage;
 use super::limits::{self, BUILD_WORK, NEGLIGIBLE_IN_BUILD};
 use super::{Algebra, Circuit, CompensatedSum, ErrorMode, Phase, Point, Propagator, log, outgrown};

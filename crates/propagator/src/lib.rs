@@ -12,11 +12,7 @@
 //! | or take one point's value, and retain nothing | `afresh` | |
 
 mod afresh;
-mod algebra;
-mod angle;
 mod build;
-mod circuit;
-mod dealt;
 mod earlier;
 mod errors;
 mod evaluation;
@@ -26,7 +22,6 @@ mod log;
 mod naming;
 mod pace;
 mod plan;
-mod point;
 mod prune;
 mod rebuilt;
 mod record;
@@ -36,36 +31,32 @@ mod retracing;
 mod size;
 mod state;
 mod summaries;
-mod window;
-mod words;
 
 use std::time::Instant;
 
+use hashferry_circuit::window;
+pub use hashferry_circuit::{Algebra, Angle, Circuit, CircuitWriter, Gate, Point};
 use hashferry_core::engine;
+use hashferry_core::engine::require;
+use hashferry_core::{Error, Reservation, Result, World};
+use hashferry_packed::dealt;
 pub use hashferry_packed::rounding::CompensatedSum;
 use serde::{Deserialize, Serialize};
 
 pub use self::afresh::{Propagation, PropagationErrors};
-pub use self::algebra::Algebra;
-pub use self::angle::Angle;
 pub use self::build::OwnTerms;
 use self::build::{Build, Setting, Threshold};
-pub use self::circuit::{Circuit, CircuitWriter, Gate};
 use self::earlier::Names;
 pub use self::errors::{Accuracy, ErrorMode, Errors, LEAST_KEPT, Norms};
 use self::errors::{Estimator, Findings};
 pub use self::limits::{BLOCK_TERMS, MOST_POINTS};
 use self::limits::{BUILD_WORK, PRUNE_WORK};
 use self::pace::Pace;
-pub use self::point::Point;
 use self::prune::Prune;
 use self::replay::Replay;
 pub use self::results::{Evaluation, Evaluations, Gathering};
 use self::retracing::Retracing;
 pub use self::size::Size;
-use hashferry_core::engine::require;
-use hashferry_core::{Error, Reservation, Result, World};
-
 use self::state::{Origin, Phase, Progress, State};
 
 /// The sizes of a build, over all ranks.

@@ -1,25 +1,7 @@
 //! The propagator's bounds. None depends on the budget or the machines, since they all shape the order of arithmetic.
 
-use super::Circuit;
-
-/// A stage's number takes 24 bits, and one stage may have just one gate.
-pub const MOST_GATES: usize = (1 << 24) - 2;
-
-/// A mask is one word.
-pub const STAGE_GATES: usize = 64;
-
-/// A rank decodes a record of a circuit from its start.
-pub const TERMS_PER_RECORD: usize = 256;
-pub const GATES_PER_RECORD: usize = 8;
-
-/// It reads so much of the records at a time, which is all of a stage's unless its strings are long.
-pub const CIRCUIT_READ_BYTES: usize = 32 << 10;
-
-/// The terms that the build takes through a stage together. With their keys, they take about 100 KiB.
-pub const BLOCK_TERMS: usize = 512;
-
-/// An algebra that asks for more gets so many. Longer calls of its rules would gain nothing.
-const MOST_BLOCK_TERMS: usize = 1 << 20;
+use hashferry_circuit::Circuit;
+pub use hashferry_circuit::limits::{BLOCK_TERMS, STAGE_GATES, WHOLE_PARAMETERS, fewer_if_wide};
 
 /// The visits that a small rank's replay takes through a stage together, unless one group has more. They take 100 to 250 KiB.
 pub const BLOCK_VISITS: usize = 2048;
@@ -83,14 +65,6 @@ pub fn block_terms(asked: usize, own_terms: u64, words: usize) -> usize {
 
 /// Two slots of a block are read as one number.
 const MOST_CLASS_LIMIT: u64 = 1 << 24;
-
-/// The counts of terms and visits above are for keys of up to so many words. Of wider keys, as many bytes are taken.
-const NARROW_WORDS: usize = 8;
-
-/// The keys of so many words that stand in for `count` narrow ones, which may be any number that an algebra asks for.
-pub fn fewer_if_wide(count: usize, words: usize) -> usize {
-    (count.min(MOST_BLOCK_TERMS) * NARROW_WORDS / words.max(NARROW_WORDS)).max(1)
-}
 
 /// The visits of a replay's block, on a rank with so many terms in the mean. Each block makes tables that grow with the words,
 /// so it shrinks only for keys four times as wide.
@@ -191,14 +165,8 @@ pub const WINDOW_CACHE_BYTES: u64 = 256 << 10;
 /// whose outputs all wait long, and reading their windows again and again would then take twenty times all other work.
 pub const WINDOW_BYTES_PER_WAIT: u64 = 16;
 
-/// Up to this many parameters, every rank sums all slopes, which takes one reduction. A longer gradient is dealt out.
-pub const WHOLE_PARAMETERS: usize = 8192;
-
 /// The gates whose slopes a rank then sums at a time. Each such band takes a reduction for each band before it.
 pub const BAND_GATES: usize = 4096;
-
-/// The numbers of a point or of the results that are read, held or sent together: 16 KiB.
-pub const DEALT_NUMBERS: usize = 2048;
 
 /// The points of one pass fill a vector.
 pub const MOST_POINTS: usize = 8;

@@ -5,6 +5,7 @@ use hashferry_core::{Result, Save, World};
 use super::dealt::Dealt;
 use super::earlier::Heritage;
 use super::{Evaluations, Point};
+use crate::earlier::restore_dealt;
 
 const ROWS: &str = "dealt results";
 const DIGESTS: &str = "dealt digests";
@@ -31,15 +32,10 @@ pub fn digest<'a>(build: u64, point: impl Into<Point<'a>>) -> u64 {
 impl Log {
     /// From the last commit, at this P or at another.
     pub fn restore(world: &mut World, parameters: usize, heritage: Heritage) -> Result<Self> {
-        let mut entries = Evaluations::new([Dealt::restore(world, ROWS)?, Dealt::restore(world, ERRORS)?], parameters);
+        let mut entries = Evaluations::new([restore_dealt(world, ROWS)?, restore_dealt(world, ERRORS)?], parameters);
         entries.earlier = heritage.evaluations;
-        let mut log = Self {
-            entries,
-            digests: Dealt::restore(world, DIGESTS)?,
-            asked: 0,
-            latest_build: None,
-            first_of_latest: 0,
-        };
+        let mut log =
+            Self { entries, digests: restore_dealt(world, DIGESTS)?, asked: 0, latest_build: None, first_of_latest: 0 };
         log.resize(log.entries.len())?;
         Ok(log)
     }

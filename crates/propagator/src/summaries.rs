@@ -6,6 +6,7 @@ use zerocopy::IntoBytes;
 
 use super::dealt::Dealt;
 use super::{Size, Summary};
+use crate::earlier::restore_dealt;
 
 const REGION: &str = "dealt summaries";
 const SIZES: &str = "dealt sizes of shelved builds";
@@ -22,7 +23,7 @@ pub struct Summaries {
 impl Summaries {
     /// From the last commit, at this P or at another.
     pub fn restore(world: &mut World) -> Result<Self> {
-        let (summaries, sizes) = (Dealt::restore(world, REGION)?, Dealt::restore(world, SIZES)?);
+        let (summaries, sizes) = (restore_dealt(world, REGION)?, restore_dealt(world, SIZES)?);
         Ok(Self { restored: [summaries.len(), sizes.len()], summaries, sizes })
     }
 

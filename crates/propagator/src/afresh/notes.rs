@@ -4,6 +4,7 @@ use hashferry_core::engine::require;
 use hashferry_core::{Result, Save, Saved, World, engine};
 
 use crate::dealt::Dealt;
+use crate::earlier::restore_dealt;
 use crate::{Algebra, Propagator, earlier};
 
 const BYTES: &str = "dealt notes";
@@ -27,7 +28,7 @@ impl Notes {
         let is_inherited = world.inherited_size().is_some() && world.rank() == 0;
         let digest = if is_inherited { read(world.inherited(0)?) } else { read(world.saved()) }?;
         let earlier_circuit = world.broadcast_value(&digest)?;
-        Ok(Self { earlier_circuit, bytes: Dealt::restore(world, BYTES)?, were_written: false })
+        Ok(Self { earlier_circuit, bytes: restore_dealt(world, BYTES)?, were_written: false })
     }
 
     pub fn is_empty(&self) -> bool {

@@ -6,7 +6,7 @@ use hashferry_core::{Result, Save, World};
 
 use super::Propagation;
 use crate::dealt::Dealt;
-use crate::earlier::Heritage;
+use crate::earlier::{Heritage, restore_dealt};
 
 const INDEX: &str = "dealt index of propagations";
 const BYTES: &str = "dealt propagations";
@@ -24,12 +24,7 @@ pub struct Remembered {
 impl Remembered {
     /// From the last commit, at this P or at another.
     pub fn restore(world: &mut World, heritage: Heritage) -> Result<Self> {
-        Ok(Self {
-            index: Dealt::restore(world, INDEX)?,
-            bytes: Dealt::restore(world, BYTES)?,
-            next: 0.into(),
-            heritage,
-        })
+        Ok(Self { index: restore_dealt(world, INDEX)?, bytes: restore_dealt(world, BYTES)?, next: 0.into(), heritage })
     }
 
     pub fn is_empty(&self) -> bool {

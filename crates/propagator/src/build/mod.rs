@@ -84,7 +84,7 @@ use self::reach::{Extent, Reach};
 use self::report::{Keeping, Sink};
 use self::rotations::Rotations;
 use self::row::{Form, VISIT_BITS};
-pub use self::slopes::{is_constant, largest_written};
+pub use self::slopes::largest_written;
 use self::survey::{Survey, Tally};
 use self::sweep::Fate;
 use self::terms::Terms;

@@ -1,5 +1,6 @@
 //! The slope floor: its default, and its part in a build's name.
 
+use hashferry_circuit::is_constant;
 use hashferry_core::Result;
 use hashferry_core::engine::require;
 
@@ -69,11 +70,6 @@ impl<A: Algebra> Propagator<A> {
         self.threshold.slope_floor.given = floor.map(|floor| floor.abs().min(1.0));
         self.name_build()
     }
-}
-
-/// Whether a key is that of the observable's constant, on which no gate acts.
-pub fn is_constant(key: &[u64]) -> bool {
-    key.iter().all(|&word| word == 0)
 }
 
 pub fn largest_written(circuit: &Circuit) -> Result<f64> {

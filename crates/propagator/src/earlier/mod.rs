@@ -10,8 +10,10 @@ mod names;
 mod terms;
 mod work;
 
-use hashferry_core::{Result, Save, World, engine};
+use hashferry_core::{Plain, Result, Save, World, engine};
 use serde::{Deserialize, Serialize};
+
+use crate::dealt::Dealt;
 
 pub use self::names::Names;
 pub use self::terms::{circuit_of_terms, restore_terms};
@@ -70,8 +72,13 @@ pub fn stored_progress(world: &mut World) -> Result<Option<Progress>> {
     }))
 }
 
+/// Reads back a list that is dealt out to the ranks, from a commit of any release.
+pub fn restore_dealt<T: Plain>(world: &mut World, name: &str) -> Result<Dealt<T>> {
+    Dealt::restore(world, name, gathered_region(name))
+}
+
 /// The region in which rank 0 of an earlier release had all of a list that is now dealt out.
-pub fn gathered_region(dealt: &str) -> &str {
+fn gathered_region(dealt: &str) -> &str {
     match dealt {
         "dealt results" => "results",
         "dealt digests" => "digests of results",

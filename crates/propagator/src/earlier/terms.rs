@@ -1,5 +1,6 @@
 //! Reads the terms of a propagation afresh, as earlier releases stored them. Nothing here follows today's layout.
 
+use hashferry_circuit::is_constant;
 use hashferry_core::{Error, Result, Saved, Untyped, World};
 use hashferry_packed::bits::{Five, from_five, low_bits, set_bits};
 use serde::Deserialize;
@@ -9,7 +10,7 @@ use super::Heritage;
 use super::work::FLAG;
 use crate::Circuit;
 use crate::afresh::{POSITION, Position, Run};
-use crate::build::{Build, Cosines, Standing, is_constant};
+use crate::build::{Build, Cosines, Standing};
 
 /// In the five bytes that come with a term's value: it has had the last stage's cosines.
 const SETTLED_BIT: u32 = 39;

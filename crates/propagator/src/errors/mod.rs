@@ -6,33 +6,26 @@
 //! | it lost over a quarter of the squared norm | the `bounds` |
 //! | anything else | a `verdict` on what a `probe` finds at the point |
 
-mod bounds;
 mod findings;
-mod norms;
 mod pass;
-mod probe;
 mod rows;
 mod verdict;
 
 use std::sync::Arc;
 
-use hashferry_core::engine;
+pub use hashferry_circuit::{Norms, finite};
+use hashferry_core::{Result, World, engine};
+use hashferry_probe::Directions;
+pub use hashferry_probe::{Bounds, MOST_LEFT_OUT, per_parameter};
 use serde::{Deserialize, Serialize};
 
-pub use self::bounds::{Bounds, per_parameter};
 pub use self::findings::Findings;
-pub use self::norms::{Norms, finite};
 pub use self::pass::Estimating;
 pub use self::rows::ErrorRows;
-use hashferry_core::{Result, World};
-
 use super::{Algebra, Propagator};
 
 /// A build or a propagation that keeps less of the squared norm has an unknown accuracy.
 pub const LEAST_KEPT: f64 = 0.75;
-
-/// So has a value or a slope if what was lost could change it by this share of the largest that it can be.
-pub const MOST_LEFT_OUT: f64 = 0.75;
 
 /// How far an [`Evaluation`](super::Evaluation) may be from that of the untruncated circuit. All numbers are finite.
 #[derive(Clone, Debug, PartialEq)]
@@ -95,7 +88,7 @@ pub struct Estimator {
     /// There are none while errors are off.
     bounds: Option<Arc<Bounds>>,
     /// Of the circuit of the bounds, once a probe has needed them.
-    directions: Option<probe::Directions>,
+    directions: Option<Directions>,
     pub warns: bool,
     /// The last builds that were warned of.
     told_unknown: Option<u64>,

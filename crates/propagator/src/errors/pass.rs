@@ -3,9 +3,9 @@
 use std::time::Instant;
 
 use hashferry_core::{Result, Save, World, engine};
+use hashferry_probe::{Allowance, Course, Directions, Probe, Sighting};
 use serde::{Deserialize, Serialize};
 
-use super::probe::{Allowance, Course, Directions, Probe, Sighting};
 use super::verdict::{Evidence, Verdict};
 use super::{ErrorMode, ErrorRows, LEAST_KEPT};
 use crate::dealt::most_bytes;
@@ -94,7 +94,10 @@ impl<A: Algebra> Propagator<A> {
             _ if findings.is_exact => None,
             Some(terms) => Some(Allowance::of_terms(terms, words, world.size())),
             None if findings.kept.is_some_and(|kept| kept < LEAST_KEPT) => None,
-            None => Some(Allowance::beside(self.state.progress.summary?, findings.plan_bytes?, words, world.size())),
+            None => {
+                let summary = self.state.progress.summary?;
+                Some(Allowance::beside(summary.terms, summary.pairs, findings.plan_bytes?, words, world.size()))
+            }
         }
     }
 

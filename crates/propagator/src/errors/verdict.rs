@@ -1,8 +1,8 @@
 //! Turns what is known of an evaluation into its errors.
 
 use hashferry_core::{Result, World};
+use hashferry_probe::{Directions, Sighting};
 
-use super::probe::{Directions, Sighting};
 use super::{Accuracy, Bounds, Errors, Findings, MOST_LEFT_OUT};
 use crate::dealt::pieces;
 use crate::{Circuit, Evaluations, Point};

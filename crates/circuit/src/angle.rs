@@ -18,6 +18,7 @@ pub enum Angle {
 
 impl Angle {
     /// θ at a point.
+    #[inline]
     pub fn at(self, point: &[f64]) -> f64 {
         match self {
             Self::Fixed(angle) => angle,

@@ -5,6 +5,7 @@
 
 mod allowance;
 mod beam;
+mod bounds;
 mod directions;
 mod losses;
 mod pace;
@@ -14,21 +15,23 @@ mod table;
 
 use std::ops::Range;
 
+use hashferry_circuit::{Algebra, Angle, Circuit, Norms, Point, is_constant};
+use hashferry_core::{Direction, Reservation, Result, Save, World, owner};
+use hashferry_packed::dealt::Dealt;
+use hashferry_packed::rounding::CompensatedSum;
 use serde::{Deserialize, Serialize};
 
 pub use self::allowance::Allowance;
 use self::allowance::seat;
 use self::beam::{Beam, Gauge};
+pub use self::bounds::{Bounds, per_parameter};
 pub use self::directions::Directions;
 pub use self::losses::Losses;
-use hashferry_core::{Direction, Reservation, Result, Save, World, owner};
-
 use self::pace::Pace;
 use self::sweep::{Batch, Sweep};
-use super::{MOST_LEFT_OUT, Norms, per_parameter};
-use crate::build::is_constant;
-use crate::dealt::Dealt;
-use crate::{Algebra, Angle, Circuit, CompensatedSum, Point};
+
+/// A value or a slope has an unknown accuracy if what was lost could change it by this share of the largest that it can be.
+pub const MOST_LEFT_OUT: f64 = 0.75;
 
 /// Tangents have 24 bits, and their rounding must not ask for terms.
 const LEAST_THRESHOLD: f64 = 1.0 / (1 << 26) as f64;
@@ -46,21 +49,29 @@ const STEP_TERM_GATES: usize = 1 << 25;
 /// What is the same for all steps.
 #[derive(Clone, Copy)]
 pub struct Course<'a> {
+    /// What is propagated.
     pub circuit: &'a Circuit,
+    /// Where it is evaluated.
     pub point: &'a Point<'a>,
+    /// Of its observable.
     pub norms: Norms,
+    /// Those in which coefficients are differentiated.
     pub directions: &'a Directions,
+    /// The cut-off of the build that is being judged.
     pub min_coefficient: f64,
 }
 
 /// What a probe has found, in units of the observable's largest coefficient and without its constant.
 pub struct Sighting {
+    /// The value of the terms that it kept.
     pub value: f64,
+    /// Their slopes.
     pub gradient: Dealt<f64>,
     /// The sum of the sizes of the coefficients that it lost on its way to the value.
     pub left_out: f64,
     /// Those of both ways.
     pub losses: Losses,
+    /// The largest size of any final term's worth.
     pub largest_worth: f64,
     /// That of the key with no bits, if the observable has it.
     pub constant_worth: f64,
@@ -85,6 +96,7 @@ struct Halfway {
     largest_worth: f64,
 }
 
+/// A probe under way, which can be saved between its steps.
 pub struct Probe {
     allowance: Allowance,
     position: Position,
@@ -125,11 +137,13 @@ impl Probe {
         Ok(probe)
     }
 
+    /// Adds it to a cut.
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
         save.value("probe", &(&self.position, self.beam.gauge)).rewrite("probe's gradient", &self.gradient.own);
         self.beam.table.save(save);
     }
 
+    /// Reads back what [`save`](Self::save) stored.
     pub fn restore(world: &mut World, allowance: Allowance, words: usize, parameters: usize) -> Result<Self> {
         let mut probe = Self::new(world, allowance, words, parameters)?;
         (probe.position, probe.beam.gauge) = world.restore_value("probe")?.unwrap_or_default();

@@ -109,12 +109,13 @@ impl CircuitWriter {
         Self { reached: self.reached.clone(), has_gates: true, ..Self::new(self.header.words, self.header.parameters) }
     }
 
-    /// The same for terms that are [renamed](crate::Propagator::pass_renamed), and so may have any bit.
+    /// The same for terms that are renamed, and so may have any bit.
     pub fn renamed_sequel(&self) -> Self {
         Self { reached: vec![u64::MAX; self.header.words], ..self.sequel() }
     }
 
     /// The gates that were added and not left out.
+    #[inline]
     pub fn gate_count(&self) -> usize {
         self.header.gates
     }
@@ -252,21 +253,24 @@ impl Circuit {
     }
 
     /// The words in a key.
+    #[inline]
     pub fn words(&self) -> usize {
         self.header.words
     }
 
     /// The numbers in a point.
+    #[inline]
     pub fn parameters(&self) -> usize {
         self.header.parameters
     }
 
     /// The observable's, as they were written.
-    pub(super) fn term_count(&self) -> usize {
+    pub fn term_count(&self) -> usize {
         self.header.terms
     }
 
     /// The gates that might act on a term.
+    #[inline]
     pub fn gate_count(&self) -> usize {
         self.header.gates
     }
@@ -279,14 +283,14 @@ impl Circuit {
     }
 
     /// Only their angles, which take little room however long their strings are.
-    pub(super) fn angles(&self, range: Range<usize>) -> Result<Vec<Angle>> {
+    pub fn angles(&self, range: Range<usize>) -> Result<Vec<Angle>> {
         let mut angles = Vec::with_capacity(range.len());
         self.each_gate(range, |gate| angles.push(gate.angle))?;
         Ok(angles)
     }
 
     /// Visits some of those gates. Every rank does that for every stage, so it allocates nothing for each.
-    pub(super) fn each_gate(&self, range: Range<usize>, mut visit: impl FnMut(&Gate)) -> Result<()> {
+    pub fn each_gate(&self, range: Range<usize>, mut visit: impl FnMut(&Gate)) -> Result<()> {
         require!(range.end <= self.header.gates, "the circuit has only {} gates", self.header.gates);
         let first = 1 + self.header.terms.div_ceil(TERMS_PER_RECORD);
         let records = first + range.start / GATES_PER_RECORD..first + range.end.div_ceil(GATES_PER_RECORD);
@@ -306,7 +310,7 @@ impl Circuit {
     }
 
     /// Visits the key and the coefficient of each term of the observable.
-    pub(super) fn each_term(&self, mut visit: impl FnMut(&[u64], f64) -> Result<()>) -> Result<()> {
+    pub fn each_term(&self, mut visit: impl FnMut(&[u64], f64) -> Result<()>) -> Result<()> {
         let mut items = self.items(1..1 + self.header.terms.div_ceil(TERMS_PER_RECORD))?;
         let (mut key, mut bits) = (vec![0; self.words()], Vec::new());
         for _ in 0..self.header.terms {
@@ -319,12 +323,13 @@ impl Circuit {
         Ok(())
     }
 
-    pub(super) fn digest(&self) -> u64 {
+    /// Tells this circuit from any other. Commits hold it.
+    pub fn digest(&self) -> u64 {
         self.header.digest
     }
 
     /// A digest of the terms and of the first gates, which a longer circuit that starts with them has too.
-    pub(super) fn digest_up_to(&self, gates: usize) -> Result<u64> {
+    pub fn digest_up_to(&self, gates: usize) -> Result<u64> {
         let mut digest = 0;
         self.each_term(|key, coefficient| {
             digest = xxh3_64_with_seed(key.as_bytes(), xxh3_64_with_seed(coefficient.as_bytes(), digest));
@@ -341,12 +346,12 @@ impl Circuit {
     }
 
     /// A power of two near the observable's largest coefficient.
-    pub(super) fn unit(&self) -> f64 {
+    pub fn unit(&self) -> f64 {
         unit_of(self.header.largest_coefficient)
     }
 
     /// The size of the observable's largest coefficient but for its constant, once terms with one key are added up.
-    pub(super) fn largest_sum(&self) -> Option<f64> {
+    pub fn largest_sum(&self) -> Option<f64> {
         self.largest_sum
     }
 
@@ -355,7 +360,7 @@ impl Circuit {
     }
 
     /// What the circuit holds in this process.
-    pub(super) fn memory_bytes(&self) -> u64 {
+    pub fn memory_bytes(&self) -> u64 {
         if let Source::Memory(bytes) = &self.source { bytes.len() as u64 } else { 0 }
     }
 

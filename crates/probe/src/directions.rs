@@ -4,21 +4,22 @@
 
 use std::f64::consts::{SQRT_2, TAU};
 
+use hashferry_circuit::limits::WHOLE_PARAMETERS;
+use hashferry_circuit::{Angle, Circuit, Gate};
 use hashferry_core::{Buffer, Result, World};
+use hashferry_packed::dealt::pieces;
 use wide::f32x4;
 use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
-use crate::dealt::pieces;
-use crate::errors::Bounds;
-use crate::limits::WHOLE_PARAMETERS;
-use crate::{Angle, Circuit, Gate};
+use crate::Bounds;
 
 pub const DIRECTIONS: usize = 4;
 
 /// The sums by parameter and bit are hashed into so many cells. Two in one cell make errors larger, never smaller.
 const CELLS: usize = 8192;
 
+/// The share that each parameter has in each direction.
 pub struct Directions {
     /// A parameter's depth is the largest sum of the sizes of its scales over gates that share a bit, or any more. Very
     /// many parameters share these.
@@ -46,14 +47,17 @@ impl Directions {
         Ok(Self { depths, parameters })
     }
 
+    /// What they take on each rank.
     pub fn bytes(parameters: usize) -> u64 {
         8 * parameters.min(WHOLE_PARAMETERS) as u64
     }
 
+    /// The largest sum of the sizes of a parameter's scales over gates that share a bit, or any more.
     pub fn depth(&self, parameter: u64) -> f64 {
         self.depths[parameter as usize % WHOLE_PARAMETERS]
     }
 
+    /// Whether there are more parameters than directions.
     pub fn are_shared(&self) -> bool {
         self.parameters > DIRECTIONS
     }
@@ -64,7 +68,7 @@ impl Directions {
     }
 
     /// How fast an angle turns in each direction.
-    pub fn rates(&self, angle: Angle) -> f32x4 {
+    pub(crate) fn rates(&self, angle: Angle) -> f32x4 {
         let Angle::Parameter { index, scale } = angle else { return f32x4::ZERO };
         let rate = if scale == 0.0 { 0.0 } else { (scale / self.depth(index.into())) as f32 };
         let weights = match self.are_shared() {

@@ -25,7 +25,7 @@ pub trait Algebra {
         false
     }
 
-    /// Like [`keep`](Self::keep), for the probe that estimates [errors](super::Errors). If that only truncates, and the
+    /// Like [`keep`](Self::keep), for the probe that estimates errors. If that only truncates, and the
     /// other rules hold for any key, keeping all here gives smaller errors.
     fn keep_in_probe(&mut self, keys: &[u64], is_kept: &mut [bool]) -> Result<()> {
         self.keep(keys, is_kept)

@@ -1,11 +1,11 @@
 //! The largest terms that a rank has room for. It drops the smallest when it is full, and so finds its own threshold.
 
+use hashferry_circuit::limits::STAGE_GATES;
 use hashferry_core::{Budget, Buffer, Result};
 use serde::{Deserialize, Serialize};
 
 use super::losses::Losses;
 use super::table::{Table, rows_of};
-use crate::limits::STAGE_GATES;
 
 /// Squared sizes are counted by their exponents and two more bits.
 const GRADE_SHIFT: u32 = 21;

@@ -9,11 +9,12 @@ use std::sync::Arc;
 
 use hashferry_core::Result;
 use hashferry_core::engine::require;
+use hashferry_packed::dealt::DEALT_NUMBERS;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 use zerocopy::IntoBytes;
 
 use super::Angle;
-use super::limits::{DEALT_NUMBERS, STAGE_GATES, WHOLE_PARAMETERS};
+use super::limits::{STAGE_GATES, WHOLE_PARAMETERS};
 
 /// A number for each parameter: any slice of them, or a place in a file that the ranks of a machine share.
 #[derive(Clone, Debug)]
@@ -59,19 +60,24 @@ impl Point<'_> {
         Ok(Self(Source::File { file, start, len }))
     }
 
-    pub(super) fn len(&self) -> usize {
+    /// How many numbers it has.
+    #[inline]
+    #[expect(clippy::len_without_is_empty, reason = "it is no collection")]
+    pub fn len(&self) -> usize {
         match &self.0 {
             Source::Memory(numbers) => numbers.len(),
             Source::File { len, .. } => *len,
         }
     }
 
-    pub(super) fn in_memory(&self) -> Option<&[f64]> {
+    /// Its numbers, unless they lie in a file.
+    #[inline]
+    pub fn in_memory(&self) -> Option<&[f64]> {
         if let Source::Memory(numbers) = &self.0 { Some(numbers) } else { None }
     }
 
     /// The same point, which borrows nothing.
-    pub(super) fn into_owned(self) -> Point<'static> {
+    pub fn into_owned(self) -> Point<'static> {
         match self.0 {
             Source::Memory(numbers) => numbers.into_owned().into(),
             Source::File { file, start, len } => Point(Source::File { file, start, len }),
@@ -79,27 +85,28 @@ impl Point<'_> {
     }
 
     /// The same point, in memory.
-    pub(super) fn loaded(&self) -> Point<'_> {
+    pub fn loaded(&self) -> Point<'_> {
         self.in_memory().map_or_else(|| self.some(0, self.len()).into_owned().into(), Point::from)
     }
 
     /// What a rank holds for a build at this point. A solver that has it in memory is allowed a few more like it.
-    pub(super) fn room_bytes(&self) -> u64 {
+    pub fn room_bytes(&self) -> u64 {
         48 * self.in_memory().map_or(0, <[f64]>::len) as u64
     }
 
     /// What a pass takes for each point like it: the point if it is short, a reduction's scratch, and the gradient for a
     /// solver that has its points in memory.
-    pub(super) fn pass_bytes(&self) -> u64 {
+    pub fn pass_bytes(&self) -> u64 {
         32 * self.in_memory().map_or(self.len().min(WHOLE_PARAMETERS), <[f64]>::len) as u64
     }
 
-    pub(super) fn is_finite(&self) -> bool {
+    /// Whether all its numbers are.
+    pub fn is_finite(&self) -> bool {
         self.pieces().all(|piece| piece.iter().all(|number| number.is_finite()))
     }
 
     /// A hash of its bytes, wherever they lie.
-    pub(super) fn hash(&self, seed: u64) -> u64 {
+    pub fn hash(&self, seed: u64) -> u64 {
         if self.len() <= DEALT_NUMBERS {
             return xxh3_64_with_seed(self.some(0, self.len()).as_bytes(), seed);
         }
@@ -109,7 +116,7 @@ impl Point<'_> {
     }
 
     /// Gives the θ of each of one stage's angles. Their parameters are mostly neighbours, so it keeps what it reads.
-    pub(super) fn radians(&self) -> impl Fn(Angle) -> f64 {
+    pub fn radians(&self) -> impl Fn(Angle) -> f64 {
         let read = RefCell::new(BTreeMap::new());
         move |angle| match (angle, self.in_memory()) {
             (Angle::Parameter { index, scale }, None) => {

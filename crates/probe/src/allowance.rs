@@ -1,13 +1,12 @@
 //! The memory and the work that a probe may take. Both follow from the job and P, so that errors repeat to the bit.
 
+use hashferry_circuit::limits::WHOLE_PARAMETERS;
 use hashferry_core::{Prediction, World};
+use hashferry_packed::dealt::most_bytes;
 use serde::{Deserialize, Serialize};
 
 use super::directions::Directions;
 use super::table::Table;
-use crate::Summary;
-use crate::dealt::most_bytes;
-use crate::limits::WHOLE_PARAMETERS;
 
 /// Each of up to four ranks may hold this much, which is under a tenth of the least that it takes.
 const FREE_BYTES: u64 = 192 << 10;
@@ -34,9 +33,10 @@ pub fn seat(world: &World, rank: u32) -> u32 {
     world.size() - 1 - rank
 }
 
+/// How large a probe may be.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Allowance {
-    /// The ranks with the first so many [seats](seat) hold terms.
+    /// The ranks with the first so many seats hold terms.
     pub ranks: u32,
     /// The most that each holds between two batches.
     pub rows: usize,
@@ -45,10 +45,10 @@ pub struct Allowance {
 }
 
 impl Allowance {
-    /// The default, beside a build of this size.
-    pub fn beside(summary: Summary, plan_bytes: u64, words: usize, processes: u32) -> Self {
+    /// The default, beside a build of so many terms and pairs.
+    pub fn beside(terms: u64, pairs: u64, plan_bytes: u64, words: usize, processes: u32) -> Self {
         // No build holds less at its end, and it has freed all of that.
-        let build_bytes = 16 * summary.terms + summary.pairs;
+        let build_bytes = 16 * terms + pairs;
         let spare_bytes = build_bytes.saturating_sub(2 * plan_bytes) / 2 + build_bytes.max(plan_bytes) / 16;
         let bytes = spare_bytes.max(FREE_BYTES * FREE_RANKS.min(processes.into()));
         let ranks = (bytes / LEAST_BYTES).min(processes.into());

@@ -2,15 +2,15 @@
 
 use std::ops::Range;
 
+use hashferry_circuit::Circuit;
+use hashferry_circuit::limits::{STAGE_GATES, fewer_if_wide};
+use hashferry_circuit::window::Window;
 use hashferry_core::{Direction, Error, LinearHash, Result, World, owner};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::allowance::{Allowance, seat};
 use super::beam::Beam;
 use super::table::{Row, Table, hash, rows_of};
-use crate::Circuit;
-use crate::limits::{STAGE_GATES, fewer_if_wide};
-use crate::window::Window;
 
 /// The independent shifts of a stretch of narrow keys.
 const MOST_SHIFTS: usize = 256;

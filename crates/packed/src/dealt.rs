@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use hashferry_core::{Buffer, Plain, Prediction, Result, Saved, World, engine};
 
-use super::limits::DEALT_NUMBERS;
+/// The numbers of a point or of the results that are read, held or sent together: 16 KiB.
+pub const DEALT_NUMBERS: usize = 2048;
 
 const PIECE: u64 = DEALT_NUMBERS as u64;
 
@@ -33,6 +34,7 @@ pub fn pieces(Range { start, end }: Range<u64>) -> impl Iterator<Item = Range<u6
         .filter(|piece| !piece.is_empty())
 }
 
+/// An array of which each rank holds every P-th piece.
 pub struct Dealt<T> {
     /// This rank's pieces, back to back.
     pub own: Buffer<T>,
@@ -42,6 +44,7 @@ pub struct Dealt<T> {
 }
 
 impl<T: Plain> Dealt<T> {
+    /// An empty one.
     pub fn new(world: &World) -> Self {
         Self { own: Buffer::new(world.budget()), len: 0, rank: world.rank(), ranks: world.size() }
     }
@@ -51,9 +54,8 @@ impl<T: Plain> Dealt<T> {
         Self { rank: 0, ranks: 1, ..Self::new(world) }
     }
 
-    /// From the last commit, at this P or at another.
-    pub fn restore(world: &mut World, name: &str) -> Result<Self> {
-        let gathered = super::earlier::gathered_region(name);
+    /// From the last commit, at this P or at another. If that lacks `name`, rank 0 may have all of it as `gathered`.
+    pub fn restore(world: &mut World, name: &str, gathered: &str) -> Result<Self> {
         let (mut dealt, mut lens) = (Self::new(world), [0; 2]);
         let old_ranks = match world.inherited_size() {
             Some(_) => world.inherited_ranks(),
@@ -83,6 +85,8 @@ impl<T: Plain> Dealt<T> {
         Ok(dealt)
     }
 
+    /// The elements of all ranks together.
+    #[expect(clippy::len_without_is_empty, reason = "nothing asks")]
     pub fn len(&self) -> u64 {
         self.len
     }

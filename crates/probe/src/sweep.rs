@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use hashferry_circuit::window::{Window, after, before};
+use hashferry_circuit::{Algebra, Angle};
 use hashferry_core::{Direction, Result};
 use hashferry_packed::bits::set_bits;
 use multiversion::multiversion;
@@ -10,8 +12,6 @@ use wide::{f32x4, f64x2};
 use super::Course;
 use super::beam::Beam;
 use super::table::{Row, TANGENT_WEIGHT, hash, rows_of, squares};
-use crate::window::{Window, after, before};
-use crate::{Algebra, Angle};
 
 /// The work of a term that asks and of one that is made, besides that of any term which a gate acts on.
 const ASKING_WORK: u64 = 6;

@@ -1,11 +1,11 @@
 //! The sizes of an observable, and the bounds that follow from them alone.
 
 use hashferry_core::Result;
+use hashferry_packed::rounding::CompensatedSum;
 use serde::{Deserialize, Serialize};
 
-use crate::build::is_constant;
 use crate::limits::STAGE_GATES;
-use crate::{Circuit, CompensatedSum, Point};
+use crate::{Circuit, Point};
 
 /// The sizes of an observable without its constant, once terms with one key are added up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -48,7 +48,14 @@ impl Norms {
     }
 }
 
+/// Whether a key is that of the observable's constant, on which no gate acts.
+#[inline]
+pub fn is_constant(key: &[u64]) -> bool {
+    key.iter().all(|&word| word == 0)
+}
+
 /// Takes infinity and NaN to the largest float.
+#[inline]
 pub fn finite(size: f64) -> f64 {
     size.min(f64::MAX)
 }
@@ -74,7 +81,8 @@ impl Circuit {
         self.each_radians(point, |radians| turning += 1.0 + radians.abs()).map(|()| turning)
     }
 
-    pub(super) fn each_radians(&self, point: &Point<'_>, mut visit: impl FnMut(f64)) -> Result<()> {
+    /// Visits the θ of each gate, in order.
+    pub fn each_radians(&self, point: &Point<'_>, mut visit: impl FnMut(f64)) -> Result<()> {
         (0..self.gate_count()).step_by(STAGE_GATES).try_for_each(|first| {
             let radians = point.radians();
             self.each_gate(first..self.gate_count().min(first + STAGE_GATES), |gate| visit(radians(gate.angle)))

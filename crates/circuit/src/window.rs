@@ -21,12 +21,15 @@ pub const fn after(gate: usize) -> u64 {
     !1 << gate
 }
 
+/// Up to 64 consecutive gates, read into memory.
 #[derive(Default)]
 pub struct Window {
+    /// By gate.
     pub angles: Vec<Angle>,
     /// The words of all shifts, and where each gate's end.
     shift_words: Vec<(usize, u64)>,
     shift_ends: Vec<u32>,
+    /// Which of them act on a key.
     pub tests: Tests,
 }
 
@@ -35,6 +38,7 @@ pub struct Window {
 pub struct Shift<'a>(pub &'a [(usize, u64)]);
 
 impl Shift<'_> {
+    /// Takes a key to its partner.
     #[inline(always)]
     pub fn add_to(self, key: &mut [u64]) {
         self.0.iter().for_each(|&(word, bits)| key[word] ^= bits);
@@ -61,6 +65,7 @@ fn add_bits<T: FromZeros>(list: &mut Vec<(usize, T)>, start: usize, bits: &[u32]
 pub struct Tests(Vec<(usize, [u64; 64])>);
 
 impl Tests {
+    /// Those words and masks.
     #[inline(always)]
     pub fn columns(&self) -> &[(usize, [u64; 64])] {
         &self.0
@@ -84,12 +89,14 @@ impl Tests {
         }
     }
 
+    /// What it holds.
     pub fn memory_bytes(&self) -> u64 {
         (self.0.capacity() * size_of::<(usize, [u64; 64])>()) as u64
     }
 }
 
 impl Window {
+    /// Reads some of a circuit's gates.
     pub fn load(circuit: &Circuit, gates: Range<usize>) -> Result<Self> {
         let (angles, shift_ends) = (Vec::with_capacity(gates.len()), Vec::with_capacity(gates.len()));
         let mut window = Self { angles, shift_ends, ..Self::default() };
@@ -104,6 +111,9 @@ impl Window {
         Ok(window)
     }
 
+    /// How many gates it has.
+    #[inline]
+    #[expect(clippy::len_without_is_empty, reason = "nothing asks")]
     pub fn len(&self) -> usize {
         self.angles.len()
     }
@@ -115,18 +125,21 @@ impl Window {
         self.tests.0.iter_mut().flat_map(|(_, columns)| columns).for_each(|mask| *mask &= u64::MAX >> (64 - gates));
     }
 
+    /// One gate's.
     #[inline(always)]
     pub fn shift(&self, gate: usize) -> Shift<'_> {
         let start = gate.checked_sub(1).map_or(0, |earlier| self.shift_ends[earlier]);
         Shift(&self.shift_words[start as usize..self.shift_ends[gate] as usize])
     }
 
+    /// Every gate's, in order.
     #[inline(always)]
     pub fn shifts(&self) -> impl Iterator<Item = Shift<'_>> {
         (0..self.len()).map(|gate| self.shift(gate))
     }
 
     /// Moves a key by the shifts of some gates.
+    #[inline]
     pub fn walk(&self, key: &mut [u64], path: u64) {
         set_bits(path).for_each(|gate| self.shift(gate).add_to(key));
     }

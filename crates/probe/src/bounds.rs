@@ -2,16 +2,16 @@
 
 use std::ops::Range;
 
+use hashferry_circuit::limits::WHOLE_PARAMETERS;
+use hashferry_circuit::{Algebra, Angle, Circuit, Norms};
 use hashferry_core::{Result, World};
+use hashferry_packed::dealt::Dealt;
 
-use super::Norms;
-use crate::dealt::Dealt;
-use crate::limits::WHOLE_PARAMETERS;
-use crate::{Algebra, Angle, Circuit};
-
+/// The largest errors that a circuit's value and slopes can have.
 pub struct Bounds {
     /// Of the circuit.
     pub digest: u64,
+    /// Of its observable.
     pub norms: Norms,
     /// For each parameter, the sum of the sizes of its gates' scales.
     scales: Dealt<f64>,
@@ -37,10 +37,12 @@ impl Bounds {
         self.scales.read(world, parameters)
     }
 
+    /// How far this value can be from the true one.
     pub fn value_limit(&self, value: f64) -> f64 {
         if self.is_bounded { self.norms.value_limit(value) } else { f64::MAX }
     }
 
+    /// The same for a slope, given its parameter's [`scales`](Self::scales).
     pub fn slope_limit(&self, slope: f64, scales: f64) -> f64 {
         if self.is_bounded { self.norms.slope_limit(slope, scales) } else { f64::MAX }
     }
