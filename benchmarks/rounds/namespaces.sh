@@ -4,7 +4,8 @@
 #   namespaces.sh MACHINES P hashferry run|solve ARGUMENT...
 #   namespaces.sh MACHINES P mpirun PROGRAM ARGUMENT...
 #
-# The machines get equal shares of the first P cores that this script may use. RATE=10gbit limits what each sends.
+# The machines get equal shares of the first P cores that this script may use.
+# RATE=10gbit limits what each sends, and CONGESTION=cubic replaces the host's congestion control.
 set -euo pipefail
 
 # The bridge and the machines' names then vanish with the script, however it ends.
@@ -31,6 +32,9 @@ for ((machine = 0; machine < machines; machine++)); do
     ip -n "$name" address add "$address/24" dev eth0
     ip -n "$name" link set lo up
     ip -n "$name" link set eth0 up
+    if [[ -n ${CONGESTION:-} ]]; then
+        ip -n "$name" route replace 198.18.0.0/24 dev eth0 congctl "$CONGESTION"
+    fi
     if [[ -n ${RATE:-} ]]; then
         tc -n "$name" qdisc add dev eth0 root tbf rate "$RATE" burst 512k latency 50ms
     fi

@@ -30,7 +30,7 @@ pub fn map_private(bytes: usize) -> io::Result<NonNull<u8>> {
 }
 
 /// Part of a file, shared with all who map it.
-pub(crate) fn map_shared(file: BorrowedFd<'_>, offset: u64, bytes: usize) -> io::Result<NonNull<u8>> {
+pub fn map_shared(file: BorrowedFd<'_>, offset: u64, bytes: usize) -> io::Result<NonNull<u8>> {
     map(bytes, libc::MAP_SHARED, file.as_raw_fd(), offset.try_into().map_err(io::Error::other)?)
 }
 

@@ -124,21 +124,14 @@ impl ChunkReader {
     /// Takes from the front of `bytes` up to the end of a chunk, and returns its body if that is now whole. A body that
     /// comes in one portion is not copied.
     pub fn take<'a>(&mut self, bytes: &mut &'a [u8]) -> io::Result<Option<Cow<'a, [u8]>>> {
-        let mut take = |most: usize| bytes.split_off(..most.min(bytes.len())).unwrap_or_default();
         let (body, mut start) = match self.open.take() {
             Some(open) => open,
-            None => {
-                let part = take(SEAL_BYTES - self.seal_bytes);
-                self.seal[self.seal_bytes..][..part.len()].copy_from_slice(part);
-                self.seal_bytes += part.len();
-                if self.seal_bytes < SEAL_BYTES {
-                    return Ok(None);
-                }
-                self.seal_bytes = 0;
-                (self.chain.open(&self.seal)?, Vec::new())
-            }
+            None => match self.take_seal(bytes)? {
+                Some(body) => (body, Vec::new()),
+                None => return Ok(None),
+            },
         };
-        let part = take(body.bytes - start.len());
+        let part = split_off(bytes, body.bytes - start.len());
         if part.len() == body.bytes {
             return body.check([part]).map(|()| Some(part.into()));
         }
@@ -150,6 +143,22 @@ impl ChunkReader {
         }
         body.check([&start[..]]).map(|()| Some(start.into()))
     }
+
+    /// Between chunks, takes only the next seal. Once that is whole, the caller must take the body and check it.
+    pub fn take_seal(&mut self, bytes: &mut &[u8]) -> io::Result<Option<Body>> {
+        let part = split_off(bytes, SEAL_BYTES - self.seal_bytes);
+        self.seal[self.seal_bytes..][..part.len()].copy_from_slice(part);
+        self.seal_bytes += part.len();
+        if self.seal_bytes < SEAL_BYTES {
+            return Ok(None);
+        }
+        self.seal_bytes = 0;
+        self.chain.open(&self.seal).map(Some)
+    }
+}
+
+fn split_off<'a>(bytes: &mut &'a [u8], most: usize) -> &'a [u8] {
+    bytes.split_off(..most.min(bytes.len())).unwrap_or_default()
 }
 
 #[cfg(test)]

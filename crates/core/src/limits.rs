@@ -111,6 +111,10 @@ pub const REDUCING_RADIX: u32 = 8;
 /// packets, and over loopback they would only leave the cache while they wait.
 pub const EARLY_FRAME_BYTES: usize = 24 << 10;
 
+/// A solver that takes this long between the halves of a replay is at work. All passes then travel meanwhile, which
+/// costs their values two more copies.
+pub const LOCAL_WORK_TIME: Duration = Duration::from_millis(1);
+
 /// How long a rank with its own core polls before it sleeps. Waking an idle core takes about 0.2 ms.
 pub const POLL_TIME: Duration = Duration::from_millis(2);
 

@@ -1,8 +1,9 @@
 //! Carries frames between ranks, which hold no sockets.
 //!
 //! A rank has a [`Port`] in its machine's shared memory: a ring to and from its router, and rings to the machine's
-//! other ranks if those are few. A router is a thread that serves some of a machine's ranks, and talks to its
-//! neighbours on a [`Grid`] of routers. It offers two services:
+//! other ranks if those are few. A router is a thread that serves some of a machine's ranks, and talks to the
+//! routers of the same rail on other machines. Large frames stay in the ranks' [`Boxes`], and only their places pass
+//! through the rings. A router offers two services:
 //!
 //! - A *frame* goes from one rank to another, in order, and is handed over when its receiver asks for it.
 //! - In a *spread*, every rank posts segments for any others, and gets those for itself in order of source. It costs
@@ -10,6 +11,9 @@
 //!
 //! What a rank receives does not depend on where ranks run, or on timing.
 
+mod dispatch;
+mod escort;
+mod exit;
 mod grid;
 mod legs;
 mod limits;
@@ -24,8 +28,8 @@ pub mod wire;
 
 pub use grid::{Grid, GridStage};
 pub use legs::Legs;
-pub use limits::{MAX_PAIRED_RANKS, credit_bytes, shared_bytes};
+pub use limits::{LENT_BYTES, MAX_PAIRED_RANKS, MAX_WAITING_LOANS, credit_bytes, shared_bytes};
 pub use machine::{Call, Loss, Routers, Setting};
 pub use placement::Placement;
 pub use polling::Polling;
-pub use shared::{Port, Reasons};
+pub use shared::{Boxes, Port, Reasons, SharedBox, Tally};

@@ -5,19 +5,22 @@ use std::time::Duration;
 /// A machine with more ranks than this has no rings between them, since each takes a page at least.
 pub const MAX_PAIRED_RANKS: usize = 64;
 
-/// A router moves a value in about the time in which this many ranks make one each.
+/// Where ranks share cores: a router moves a value in about the time in which this many ranks make one each.
 pub const RANKS_PER_ROUTER: usize = 4;
 
 /// More routers than this on one machine only add messages: the network or the memory bus is full by then.
-pub const MAX_ROUTERS: usize = 16;
+pub const MAX_ROUTERS: usize = 32;
 
-/// The most ways out of one hop between routers. A further hop doubles the bytes that the network carries.
+/// Up to so many machines are one hop apart. A further hop doubles the bytes that the network carries.
+pub const MAX_UNRELAYED_MACHINES: u32 = 64;
+
+/// The most ways out of one hop between more machines than that.
 pub const ROUTER_RADIX: u32 = 32;
 
 /// The same on the grid for small spreads. With narrower hops, their latencies would outweigh the messages saved.
 pub const NARROW_ROUTER_RADIX: u32 = 8;
 
-/// The most links of a router among up to 3,000, which is what its descriptors are planned for. Near 1,000 it has 138.
+/// The most links of a router among 3,000 machines, which is what its descriptors are planned for. Near 1,000 it has 138.
 pub const MAX_ROUTER_LINKS: u32 = 4 * ROUTER_RADIX + 2 * NARROW_ROUTER_RADIX;
 
 /// A message costs as much as carrying so many bytes. Plain TCP gave 27 KB, but a router also sorts what it relays, and
@@ -45,8 +48,33 @@ pub fn credit_bytes(processes: u32) -> u32 {
     ((64 << 20) / processes).clamp(64 << 10, 2 << 20)
 }
 
-/// A frame travels in pieces of at most this size. A router also reads this much from a socket at once.
+/// A rank's boxes: its six buffers for frames, as many while those are replaced, and a few that a failure has left.
+pub const BOXES: usize = 16;
+
+/// The room for one box in the shared file. It only has to exceed any rank's memory. Tests make it small.
+pub const BOX_BYTES: u64 = if cfg!(test) { 1 << 17 } else { 1 << 40 };
+
+/// A smaller frame is copied through the ring, which costs less than keeping count of a loan. Tests make it tiny.
+pub const LENT_BYTES: usize = if cfg!(test) { 30 } else { 4 << 10 };
+
+/// The lent frames of one rank that may wait for credit, while its router reads on to find its wishes.
+pub const MAX_WAITING_LOANS: usize = 1024;
+
+/// A frame travels in pieces of at most this size.
 pub const PIECE_BYTES: usize = 128 << 10;
+
+/// What a router reads from a socket at once, unless it knows where the bytes belong.
+pub const READ_BYTES: usize = 128 << 10;
+
+/// Copying so many bytes costs about as much as a system call. So a body of this size is read straight to its place,
+/// and such a share of a spread stays in its sender's box. Tests make it tiny.
+pub const BULKY_BYTES: usize = if cfg!(test) { 150 } else { 24 << 10 };
+
+/// What is read beyond such a body, in order to find the head of the next.
+pub const LOOK_AHEAD_BYTES: usize = 1 << 10;
+
+/// What is sealed before it is written. It must still be in the second-level cache by then.
+pub const SEALED_AHEAD_BYTES: usize = if cfg!(test) { 1000 } else { 256 << 10 };
 
 /// A parcel leaves in parts of this size, each of which the kernel passes down as one burst. Tests make them tiny.
 pub const PARCEL_PART_BYTES: usize = if cfg!(test) { 700 } else { 58 << 10 };
@@ -54,9 +82,9 @@ pub const PARCEL_PART_BYTES: usize = if cfg!(test) { 700 } else { 58 << 10 };
 /// A rank's result of a spread is kept in parts of this size, which fit where a parcel's have been.
 pub const RESULT_PART_BYTES: usize = PARCEL_PART_BYTES / 2 - 32;
 
-/// Toward another machine, a record shorter than this is copied to share a seal with others, which costs less than a
-/// seal of its own. Tests make all three tiny.
-pub const BATCHED_RECORD_BYTES: usize = if cfg!(test) { 80 } else { 1000 };
+/// On a socket, a record shorter than this is copied to share a seal with others, which costs less than a seal of its
+/// own. Tests make all three tiny.
+pub const BATCHED_RECORD_BYTES: usize = if cfg!(test) { 40 } else { 2 << 10 };
 
 /// The most that shares a seal. None of it can be used before all has come.
 pub const BATCH_BYTES: usize = if cfg!(test) { 200 } else { 8 << 10 };
@@ -80,6 +108,12 @@ pub const LONGEST_HOLD: Duration = Duration::from_millis(30);
 /// So many bytes for one neighbour fill their packets, and do not wait.
 pub const HELD_BYTES: usize = 256 << 10;
 
+/// A router lingers for about as long as the writes that it hopes to save would take.
+pub const LINGER_PER_WRITE: Duration = Duration::from_micros(15);
+
+/// It lingers no longer than this in any case.
+pub const LONGEST_LINGER: Duration = Duration::from_micros(200);
+
 /// The least wait before a lost packet is sent again. It is two ticks of the slowest kernel clock, which is the
 /// least that every kernel takes.
 pub const RESEND_AFTER: Duration = Duration::from_millis(20);
@@ -90,6 +124,10 @@ pub const IDLE_SOCKET_BYTES: u64 = 4 << 10;
 /// How long a router polls before it sleeps, if every rank has a core. That covers the next exchange of a series of
 /// small ones, and takes little from a rank that computes.
 pub const ROUTER_POLL_TIME: Duration = Duration::from_micros(300);
+
+/// A router that shares a core with its rank polls for so many turns, however long the rank's are. That is about 1 ms
+/// while the rank waits too.
+pub const ESCORT_TURNS: u32 = 256;
 
 /// A yield that takes this long has given the core to a task that computes. Sleeping would have cost less.
 pub const LONG_YIELD: Duration = Duration::from_millis(1);

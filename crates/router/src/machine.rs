@@ -2,18 +2,21 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use rustix::event::{EventfdFlags, eventfd};
 use socket2::Socket;
 
+use crate::exit::Exit;
 use crate::limits::{MAX_ROUTER_LINKS, MAX_ROUTERS, RANKS_PER_ROUTER, credit_bytes};
-use crate::shared::{Bells, Layout, Reasons};
-use crate::switch::Switch;
+use crate::placement::rail_of;
+use crate::shared::{Bells, Layout, Lender, Owner, Reasons};
+use crate::switch::{Record, Switch};
 use crate::thread::Router;
 use crate::{Legs, Placement, socket};
 
@@ -37,13 +40,13 @@ pub struct Setting {
 /// A link that a router of this machine must open to one of another.
 #[derive(Clone, Copy, Debug)]
 pub struct Call {
-    /// The caller's place on this machine.
+    /// The caller's rail.
     pub place: u16,
     /// The caller's number.
     pub router: u32,
     /// The machine to call.
     pub other_machine: u16,
-    /// The place of the router there.
+    /// The rail of the router there.
     pub other_place: u16,
     /// That router's number.
     pub other_router: u32,
@@ -60,38 +63,87 @@ pub struct Loss {
     pub error: io::Error,
 }
 
-/// A link that has been opened, with the router at its other end.
-pub(crate) type NewSocket = (u32, Arc<Socket>);
+/// What a router is handed by another thread, with the number of the router that it is from.
+pub(crate) enum Handed {
+    /// A link that has been opened.
+    Socket(u32, Arc<Socket>),
+    Record(u32, Record),
+}
 
-/// Where one router is reached, and shows how it is doing.
+/// Where one router is reached, and shows how it is doing. Each has its own cache lines.
+#[repr(align(128))]
 pub(crate) struct Desk {
-    pub doorbell: File,
     pub steps: AtomicU64,
     pub awaited: AtomicU32,
     pub is_beat_due: AtomicBool,
     /// The machines from which one of its links has brought nothing lately.
     pub silent: Mutex<Vec<u16>>,
-    new_sockets: Sender<NewSocket>,
+    pub tray: Sender<Handed>,
+    /// Its links that have sockets, each with the router at its other end, ascending. Known once the routers start.
+    exits: OnceLock<Vec<(u32, Exit)>>,
+}
+
+impl Desk {
+    pub fn exit_to(&self, router: u32) -> &Exit {
+        let exits = self.exits.get().expect("the routers have started");
+        &exits[exits.binary_search_by_key(&router, |(other, _)| *other).expect("the grid names only neighbours")].1
+    }
 }
 
 /// What the routers' threads share.
 pub(crate) struct Common {
     pub layout: Layout,
-    pub bells: Bells,
+    pub bells: Arc<Bells>,
+    /// By place.
+    pub doorbells: Vec<Arc<File>>,
+    /// By rail. There is one for each place, though the rails may turn out to be fewer.
     pub desks: Vec<Desk>,
-    /// Each router's share of the cores, if ranks outnumber them and the job has other machines.
+    /// Known once the routers start.
+    rails: OnceLock<usize>,
+    pub is_tcp: bool,
+    /// Each place's share of the cores, if ranks outnumber them and the job has other machines.
     pub shared_cores: Option<usize>,
     pub may_poll: bool,
+    /// Routers poll, and have no cores of their own for that.
+    pub is_tight: bool,
+}
+
+impl Common {
+    /// One before the start.
+    pub fn rails(&self) -> usize {
+        self.rails.get().copied().unwrap_or(1)
+    }
+
+    /// The places that a rail serves. None before the start.
+    pub fn places_of(&self, rail: usize) -> Range<usize> {
+        let first =
+            |rail: usize| self.rails.get().map_or(0, |&rails| (rail.min(rails) * self.layout.places).div_ceil(rails));
+        first(rail)..first(rail + 1)
+    }
+
+    pub fn posts_of(&self, rail: usize) -> Range<usize> {
+        let (places, first) =
+            (self.places_of(rail), |place: usize| (place * self.layout.posts).div_ceil(self.layout.places));
+        first(places.start)..first(places.end)
+    }
+
+    /// Wakes a router, whatever it sleeps for.
+    fn ring(&self, rail: usize) {
+        if let Some(place) = self.places_of(rail).next() {
+            // It fails only if its count is full, and then it has been rung.
+            let _ = rustix::io::write(&self.doorbells[place], &1u64.to_ne_bytes());
+        }
+    }
 }
 
 /// The routers of one machine in one attempt. They stop when this is dropped.
 pub struct Routers {
     common: Arc<Common>,
-    file: File,
-    is_tcp: bool,
-    unstarted: Mutex<Vec<Receiver<NewSocket>>>,
+    file: Arc<File>,
+    unstarted: Mutex<Vec<Receiver<Handed>>>,
     /// Each with the machine at its other end, unless that is this one.
     sockets: Mutex<Vec<(Option<u16>, Arc<Socket>)>>,
+    placement: OnceLock<Arc<Placement>>,
 }
 
 impl Routers {
@@ -106,37 +158,57 @@ impl Routers {
         if !is_alone || layout.paired_ranks().is_empty() {
             let least = (1 + usize::from(!may_pair)).min(ranks.len().max(1));
             let affordable = spare_files / u64::from(2 + processes.min(MAX_ROUTER_LINKS));
-            layout.routers =
-                ranks.len().div_ceil(RANKS_PER_ROUTER).min(cores).min(affordable as usize).clamp(least, MAX_ROUTERS);
+            let wanted = if may_poll { ranks.len() } else { ranks.len().div_ceil(RANKS_PER_ROUTER).min(cores) };
+            layout.places = wanted.min(affordable as usize).clamp(least, MAX_ROUTERS);
+            // Where ranks queue for cores, boxes gain little, and their pages would swell the agent's resident size.
+            if processes > 1 && (may_poll || !may_pair) {
+                layout.add_boxes();
+            }
         }
-        let file = layout.create()?;
-        let (mut desks, mut unstarted) = (Vec::new(), Vec::new());
-        for place in 0..layout.routers {
-            let doorbell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?.into();
-            let first = ranks.get((place * ranks.len()).div_ceil(layout.routers)).copied().unwrap_or(0);
-            let (new_sockets, receiver) = channel();
-            let (steps, is_beat_due, silent) = Default::default();
-            desks.push(Desk { doorbell, steps, awaited: first.into(), is_beat_due, silent, new_sockets });
+        let file = Arc::new(layout.create()?);
+        let (mut doorbells, mut desks, mut unstarted) = (Vec::new(), Vec::new(), Vec::new());
+        for _ in 0..layout.places {
+            doorbells.push(Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?.into()));
+            let (tray, receiver) = channel();
+            let (steps, is_beat_due, silent, exits) = Default::default();
+            desks.push(Desk {
+                steps,
+                awaited: ranks.first().copied().unwrap_or(0).into(),
+                is_beat_due,
+                silent,
+                tray,
+                exits,
+            });
             unstarted.push(receiver);
         }
-        let shared_cores = (is_crowded && !is_alone).then_some((cores / layout.routers).max(1));
+        let shared_cores = (is_crowded && !is_alone).then_some((cores / layout.places).max(1));
+        let (bells, rails) = (Arc::new(layout.bells(&file, 0..ranks.len())?), OnceLock::new());
+        let is_tight = may_poll && cores < ranks.len() + layout.places;
         let common =
-            Arc::new(Common { bells: layout.bells(&file, 0..ranks.len())?, layout, desks, shared_cores, may_poll });
-        Ok(Self { common, file, is_tcp, unstarted: unstarted.into(), sockets: Mutex::default() })
+            Arc::new(Common { layout, bells, doorbells, desks, rails, is_tcp, shared_cores, may_poll, is_tight });
+        Ok(Self { common, file, unstarted: unstarted.into(), sockets: Mutex::default(), placement: OnceLock::new() })
     }
 
     /// What the rank at a post needs to [open](crate::Port::open) its port.
     pub fn files(&self, post: usize) -> [BorrowedFd<'_>; 2] {
-        [self.file.as_fd(), self.desk(post).doorbell.as_fd()]
+        [self.file.as_fd(), self.common.doorbells[self.common.layout.place_of(post)].as_fd()]
     }
 
-    /// The place of the router that serves a post.
+    /// Which router would serve a post, if every machine had as many as this one.
     pub fn place_of(&self, post: usize) -> u16 {
-        self.common.layout.router_of(post) as u16
+        self.common.layout.place_of(post) as u16
     }
 
     fn desk(&self, post: usize) -> &Desk {
-        &self.common.desks[self.common.layout.router_of(post)]
+        let Common { layout, desks, .. } = &*self.common;
+        &desks[rail_of(layout.place_of(post), layout.places, self.common.rails())]
+    }
+
+    fn lender(&self, post: usize) -> Lender {
+        let Common { layout, bells, doorbells, .. } = &*self.common;
+        let place = layout.place_of(post);
+        let owner = Owner { bells: bells.clone(), post, place, doorbell: doorbells[place].clone() };
+        Lender::new(owner, layout.boxes_offset(post).map(|offset| (self.file.clone(), offset)))
     }
 
     /// Starts the threads, and links them to each other. Returns the links that are left for the caller to open.
@@ -152,33 +224,37 @@ impl Routers {
         let (report, mut calls) = (Arc::new(report), Vec::new());
         let own = (0..).zip(&placement.routers).filter(|(_, seat)| seat.machine == machine);
         let unstarted = std::mem::take(&mut *self.unstarted.lock().expect("nobody panics with it locked"));
-        for ((router, seat), new_sockets) in own.zip(unstarted) {
-            let mut switch = Switch::new(placement.clone(), router, credit_bytes(placement.ranks()));
+        self.common.bells.machine_starts().store(placement.machine_starts(), SeqCst);
+        self.placement.get_or_init(|| placement.clone());
+        self.common.rails.get_or_init(|| placement.rails as usize);
+        for ((router, _), desk) in own.clone().zip(&self.common.desks) {
+            let has_socket = |other: &u32| self.common.is_tcp || placement.routers[*other as usize].machine != machine;
+            let others = placement.neighbours(router).into_iter().filter(has_socket);
+            desk.exits.get_or_init(|| others.map(|other| (other, Exit::default())).collect());
+        }
+        for ((router, seat), tray) in own.zip(unstarted) {
+            let lenders = self.common.posts_of(seat.rail.into()).map(|post| self.lender(post)).collect();
+            let mut switch = Switch::new(placement.clone(), router, credit_bytes(placement.ranks()), lenders);
             switch.outlets.legs = legs.take();
             for &other_router in switch.outlets.neighbours.iter().filter(|&&other| other > router) {
-                let (place, other) = (seat.place, placement.routers[other_router as usize]);
-                if other.machine == machine {
-                    let (near, far) = socket::pair(self.is_tcp)?;
+                let other = placement.routers[other_router as usize];
+                let (place, other_place) = (seat.rail, other.rail);
+                if other.machine != machine {
+                    calls.push(Call { place, router, other_machine: other.machine, other_place, other_router });
+                } else if self.common.is_tcp {
+                    let (near, far) = socket::pair()?;
                     self.hand_over(place, other_router, None, near)?;
-                    self.hand_over(other.place, router, None, far)?;
-                } else {
-                    calls.push(Call {
-                        place,
-                        router,
-                        other_machine: other.machine,
-                        other_place: other.place,
-                        other_router,
-                    });
+                    self.hand_over(other_place, router, None, far)?;
                 }
             }
-            let seat = (self.common.clone(), seat.place.into());
-            let router = Router::new(seat, &self.file, switch, new_sockets, report.clone())?;
+            let seat = (self.common.clone(), seat.rail.into());
+            let router = Router::new(seat, &self.file, switch, tray, report.clone())?;
             std::thread::Builder::new().name("router".into()).spawn(|| router.run())?;
         }
         Ok(calls)
     }
 
-    /// Gives the router at a place its link to a router of another machine, at either end of a [`Call`].
+    /// Gives the router of a rail its link to a router of another machine, at either end of a [`Call`].
     pub fn attach(
         &self,
         place: u16,
@@ -195,8 +271,8 @@ impl Routers {
         let socket = Arc::new(socket);
         self.sockets.lock().expect("nobody panics with it locked").push((other_machine, socket.clone()));
         // A router that has ended has said why.
-        let _ = desk.new_sockets.send((other_router, socket));
-        rustix::io::write(&desk.doorbell, &1u64.to_ne_bytes())?;
+        let _ = desk.tray.send(Handed::Socket(other_router, socket));
+        self.common.ring(place.into());
         Ok(())
     }
 
@@ -220,12 +296,20 @@ impl Routers {
     /// though they do the same. Unlike a lack of acknowledgements, that shows behind a proxy too.
     pub fn beat(&self) -> Vec<u16> {
         let mut silent = Vec::new();
-        for desk in &self.common.desks {
+        for (rail, desk) in self.common.desks.iter().enumerate() {
             desk.is_beat_due.store(true, Relaxed);
-            let _ = rustix::io::write(&desk.doorbell, &1u64.to_ne_bytes());
+            self.common.ring(rail);
             silent.extend(desk.silent.lock().expect("nobody panics with it locked").iter());
         }
         silent
+    }
+
+    /// For each link to another machine: that machine, and the bytes for it that the kernel has had no room for.
+    pub fn backlogs(&self) -> impl Iterator<Item = (u16, u64)> {
+        let exits = self.common.desks.iter().filter_map(|desk| desk.exits.get()).flatten();
+        exits.filter_map(|(router, exit)| {
+            Some((self.placement.get()?.routers[*router as usize].machine, exit.backlog_bytes() as u64))
+        })
     }
 
     /// What the kernel holds for the routers' sockets now.
@@ -236,10 +320,10 @@ impl Routers {
 
     /// Ends the threads, and wakes every rank that waits, to find that its router has left.
     pub fn stop(&self) {
-        let Common { layout, bells, desks, .. } = &*self.common;
-        for (place, desk) in desks.iter().enumerate() {
+        let Common { layout, bells, doorbells, .. } = &*self.common;
+        for (place, doorbell) in doorbells.iter().enumerate() {
             bells.router(place).leave();
-            bells.router(place).wake_router(Reasons::ANY, &desk.doorbell);
+            bells.router(place).wake_router(Reasons::ANY, doorbell);
         }
         (0..layout.posts).for_each(|post| bells.rank(post).wake_rank(Reasons::ANY));
     }

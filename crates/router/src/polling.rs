@@ -22,12 +22,19 @@ impl Polling {
 
     /// Yields the core once and returns true, unless the thread has been idle for `most`, or is taking a break.
     pub fn yield_within(&mut self, most: Duration) -> bool {
+        self.yield_beside(most, || Duration::ZERO)
+    }
+
+    /// The same beside a helper that works on this core too, and whose time so far `helper_time` gives.
+    pub fn yield_beside(&mut self, most: Duration, helper_time: impl Fn() -> Duration) -> bool {
         let now = Instant::now();
         let goes_on = now - *self.idle_since.get_or_insert(now) <= most && !self.crowding.forbids_polling(now);
         if goes_on {
             // The core is ours only as far as this job knows.
+            let helped_before = helper_time();
             std::thread::yield_now();
-            self.crowding.note_yield(now, Instant::now());
+            let end = Instant::now();
+            self.crowding.note_yield(now + helper_time().saturating_sub(helped_before).min(end - now), end);
         }
         goes_on
     }

@@ -6,7 +6,7 @@ use std::io;
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::os::fd::AsRawFd;
 
-use socket2::{Domain, Socket, Type};
+use socket2::Socket;
 
 use crate::limits::{IDLE_SOCKET_BYTES, RESEND_AFTER};
 
@@ -14,10 +14,7 @@ use crate::limits::{IDLE_SOCKET_BYTES, RESEND_AFTER};
 const TCP_RTO_MIN_US: c_int = 45;
 
 /// Two connected sockets, for routers of one process.
-pub(crate) fn pair(is_tcp: bool) -> io::Result<(Socket, Socket)> {
-    if !is_tcp {
-        return Socket::pair(Domain::UNIX, Type::STREAM, None);
-    }
+pub(crate) fn pair() -> io::Result<(Socket, Socket)> {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
     let near = TcpStream::connect(listener.local_addr()?)?;
     loop {
@@ -31,8 +28,8 @@ pub(crate) fn pair(is_tcp: bool) -> io::Result<(Socket, Socket)> {
 
 /// Buffer sizes are left to the kernel, which grows them past what a process may ask for.
 pub(crate) fn prepare(socket: &Socket) -> io::Result<()> {
-    // A Unix socket refuses both. A message is often one packet, whose loss only a timer can show.
     let _ = socket.set_tcp_nodelay(true);
+    // A message is often one packet, whose loss only a timer can show.
     let micros = RESEND_AFTER.as_micros() as c_int;
     // SAFETY: the pointer and the length describe `micros`, which the kernel only reads.
     unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, (&raw const micros).cast(), 4) };

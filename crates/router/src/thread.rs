@@ -1,7 +1,7 @@
 //! A router's thread, which joins its switch to rings and sockets.
 
 use std::fs::File;
-use std::io::{self, IoSlice};
+use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -14,73 +14,73 @@ use hashferry_control::seal::Damaged;
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
-use rustix::net::{SendAncillaryBuffer, SendFlags, send, sendmsg};
+use rustix::net::{RecvAncillaryBuffer, RecvFlags, recvmsg};
 use socket2::Socket;
 
 use crate::Polling;
-use crate::limits::{HELD_BYTES, LONGEST_HOLD, PIECE_BYTES, QUIET_HOLD, ROUTER_POLL_TIME, SILENT_BEATS};
-use crate::machine::{Common, Desk, Loss, NewSocket};
+use crate::dispatch::Dispatch;
+use crate::escort::Escort;
+use crate::limits::{HELD_BYTES, LONGEST_HOLD, QUIET_HOLD, READ_BYTES, ROUTER_POLL_TIME, SILENT_BEATS};
+use crate::machine::{Common, Desk, Handed, Loss};
 use crate::shared::{Reasons, Ring};
 use crate::switch::Switch;
 
 const DOORBELL: u64 = u64::MAX;
 
-/// The most slices that one call may write.
-const MOST_SLICES: usize = 1024;
-
 #[derive(Default)]
 struct Link {
+    /// The rail at its other end, if records are handed to it with no socket.
+    rail: Option<usize>,
     /// `None` until it is open, and once it has broken.
     socket: Option<Arc<Socket>>,
     is_readable: bool,
-    is_writable: bool,
     /// Its caller has sent a first beat, to show that it has not given up and called again.
     is_confirmed: bool,
     /// The other end has closed it, and no further edge will come.
     is_ending: bool,
     /// It has brought damaged bytes, and the rest is thrown away. It beats on, so that nobody reports a cut instead.
     is_damaged: bool,
-    /// Its queue is being written, and no longer waits for more.
-    is_flushing: bool,
     /// The beats since anything came.
     silent_beats: u32,
 }
 
 pub(crate) struct Router {
     common: Arc<Common>,
-    place: usize,
+    rail: usize,
     posts: Range<usize>,
     switch: Switch,
     rings: Vec<Ring>,
     links: Vec<Link>,
-    new_sockets: Receiver<NewSocket>,
+    tray: Receiver<Handed>,
     epoll: OwnedFd,
     /// When the first and the last of the frames came that wait for others.
     hold: Option<(Instant, Instant)>,
+    dispatch: Dispatch,
     report: Arc<dyn Fn(Loss) + Send + Sync>,
 }
 
 impl Router {
     pub fn new(
-        (common, place): (Arc<Common>, usize),
+        (common, rail): (Arc<Common>, usize),
         file: &File,
         switch: Switch,
-        new_sockets: Receiver<NewSocket>,
+        tray: Receiver<Handed>,
         report: Arc<dyn Fn(Loss) + Send + Sync>,
     ) -> io::Result<Self> {
-        let first = (0..common.layout.posts).take_while(|&post| common.layout.router_of(post) < place).count();
-        let posts = first..first + switch.outlets.ranks.len();
+        let (posts, outlets) = (common.posts_of(rail), &switch.outlets);
         let rings = posts.clone().map(|post| common.layout.port_ring(file, post, false)).collect::<io::Result<_>>()?;
-        let links = switch.outlets.neighbours.iter().map(|_| Link::default()).collect();
+        let link = |link| Link { rail: outlets.rail_over(link).filter(|_| !common.is_tcp), ..Link::default() };
+        let links = (0..outlets.neighbours.len()).map(link).collect();
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-        // Each write is an edge, so it need never be read.
-        epoll::add(
-            &epoll,
-            &common.desks[place].doorbell,
-            EventData::new_u64(DOORBELL),
-            EventFlags::IN | EventFlags::ET,
-        )?;
-        Ok(Self { common, place, posts, switch, rings, links, new_sockets, epoll, hold: None, report })
+        for doorbell in &common.doorbells[common.places_of(rail)] {
+            // Each write is an edge, so it need never be read.
+            epoll::add(&epoll, doorbell, EventData::new_u64(DOORBELL), EventFlags::IN | EventFlags::ET)?;
+        }
+        let (rails, leaving) =
+            (common.rails(), (0..outlets.neighbours.len()).filter_map(|link| outlets.machine_over(link)));
+        let dispatch = Dispatch::new((rail, outlets.router), rails, rails * leaving.count());
+        common.desks[rail].awaited.store(switch.awaited(), Relaxed);
+        Ok(Self { common, rail, posts, switch, rings, links, tray, epoll, hold: None, dispatch, report })
     }
 
     pub fn run(mut self) {
@@ -91,15 +91,18 @@ impl Router {
 
     fn serve(&mut self) -> io::Result<()> {
         let common = self.common.clone();
-        let (bell, desk) = (common.bells.router(self.place), &common.desks[self.place]);
-        let (mut buffer, mut events) = (Vec::with_capacity(PIECE_BYTES), Vec::with_capacity(self.links.len() + 1));
+        let (places, desk) = (common.places_of(self.rail), &common.desks[self.rail]);
+        let arm = |reasons| places.clone().for_each(|place| common.bells.router(place).arm(reasons));
+        let (mut buffer, mut events) = (Vec::new(), Vec::with_capacity(self.links.len() + places.len()));
         let (mut is_armed, mut polling) = (false, Polling::default());
-        while !bell.has_left() {
-            self.adopt_sockets()?;
+        let tally = common.bells.tally(self.posts.start);
+        let mut escort = (common.is_tight && self.posts.len() == 1).then(Escort::new).flatten();
+        while !common.bells.router(places.start).has_left() {
+            let was_handed = self.empty_tray()?;
             if desk.is_beat_due.load(Relaxed) {
                 self.beat(desk);
             }
-            let has_heard = self.read_links(&mut buffer);
+            let has_heard = self.read_links(&mut buffer) | was_handed;
             let has_read = self.read_ranks()?;
             // The last router of a spread has its own result at once. Its ranks would take the core while others wait.
             let has_hurried = self.switch.outlets.is_urgent && {
@@ -113,21 +116,28 @@ impl Router {
                 desk.steps.fetch_add(1, Relaxed);
                 desk.awaited.store(self.switch.awaited(), Relaxed);
                 polling.restart();
-            } else if !is_armed && common.may_poll && polling.yield_within(ROUTER_POLL_TIME) {
+                escort.iter_mut().for_each(|escort| escort.note_work(tally));
+            } else if self.dispatch.is_lingering()
+                || !is_armed
+                    && common.may_poll
+                    && (escort.as_mut().and_then(|escort| escort.yield_to_rank(tally)))
+                        .unwrap_or_else(|| polling.yield_within(ROUTER_POLL_TIME))
+            {
                 self.poll(&mut events, Some(Duration::ZERO))?;
                 continue;
             } else if !is_armed {
                 let has_output = self.switch.outlets.to_ranks.iter().any(|queue| queue.bytes() > 0);
-                bell.arm(Reasons::DATA | Reasons::ROOM.only_if(has_output) | Reasons::NAP.only_if(patience.is_some()));
+                arm(Reasons::DATA | Reasons::ROOM.only_if(has_output) | Reasons::NAP.only_if(patience.is_some()));
                 is_armed = true;
                 continue;
             }
             let timeout = if has_moved { Some(Duration::ZERO) } else { patience };
-            if !has_moved || !self.links.is_empty() {
+            if !has_moved || self.links.iter().any(|link| link.rail.is_none()) {
                 self.poll(&mut events, timeout)?;
             }
             if std::mem::take(&mut is_armed) {
-                bell.arm(Reasons::NONE);
+                arm(Reasons::NONE);
+                escort.iter_mut().for_each(Escort::note_waking);
             }
         }
         Ok(())
@@ -142,34 +152,50 @@ impl Router {
             if let Some(link) = self.links.get_mut(data.u64() as usize) {
                 link.is_readable |= flags != EventFlags::OUT;
                 link.is_ending |= flags.contains(EventFlags::RDHUP);
-                link.is_writable |= flags.contains(EventFlags::OUT);
+                let neighbour = self.switch.outlets.neighbours[data.u64() as usize];
+                if flags.contains(EventFlags::OUT)
+                    && self.common.desks[self.rail].exit_to(neighbour).backlog_bytes() > 0
+                {
+                    self.dispatch.note_due((self.rail, neighbour));
+                }
             }
         }
         Ok(())
     }
 
-    fn adopt_sockets(&mut self) -> io::Result<()> {
-        while let Ok((neighbour, socket)) = self.new_sockets.try_recv() {
-            if let Ok(link) = self.switch.outlets.neighbours.binary_search(&neighbour)
-                && !self.links[link].is_confirmed
-            {
-                let outlets = &mut self.switch.outlets;
-                let is_caller = outlets.router < neighbour;
-                let is_confirmed = is_caller || outlets.machine_over(link).is_none();
-                if is_caller {
-                    outlets.to_links[link].push_beat();
-                    outlets.is_urgent = true;
+    /// Returns whether it held any record.
+    fn empty_tray(&mut self) -> io::Result<bool> {
+        let mut has_news = false;
+        while let Ok(handed) = self.tray.try_recv() {
+            match handed {
+                Handed::Socket(neighbour, socket) => self.adopt(neighbour, socket)?,
+                Handed::Record(neighbour, record) => {
+                    self.switch.take_record(self.switch.outlets.link_to(neighbour), record)?;
+                    has_news = true;
                 }
-                let flags = EventFlags::IN | EventFlags::OUT | EventFlags::RDHUP | EventFlags::ET;
-                epoll::add(&self.epoll, &socket, EventData::new_u64(link as u64), flags)?;
-                self.links[link] = Link {
-                    socket: Some(socket),
-                    is_readable: true,
-                    is_writable: true,
-                    is_confirmed,
-                    ..Link::default()
-                };
             }
+        }
+        Ok(has_news)
+    }
+
+    fn adopt(&mut self, neighbour: u32, socket: Arc<Socket>) -> io::Result<()> {
+        let outlets = &mut self.switch.outlets;
+        if let Ok(link) = outlets.neighbours.binary_search(&neighbour)
+            && let Link { rail: None, is_confirmed: false, .. } = self.links[link]
+        {
+            let is_caller = outlets.router < neighbour;
+            let is_confirmed = is_caller || outlets.machine_over(link).is_none();
+            let exit = self.common.desks[self.rail].exit_to(neighbour);
+            if is_confirmed {
+                exit.open(socket.clone());
+                self.dispatch.note_due((self.rail, neighbour));
+            }
+            if is_caller {
+                exit.beat();
+            }
+            let flags = EventFlags::IN | EventFlags::OUT | EventFlags::RDHUP | EventFlags::ET;
+            epoll::add(&self.epoll, &socket, EventData::new_u64(link as u64), flags)?;
+            self.links[link] = Link { socket: Some(socket), is_readable: true, is_confirmed, ..Link::default() };
         }
         Ok(())
     }
@@ -181,16 +207,10 @@ impl Router {
         desk.is_beat_due.store(false, Relaxed);
         let (outlets, mut silent) = (&mut self.switch.outlets, Vec::new());
         for (index, link) in self.links.iter_mut().enumerate().filter(|(_, link)| link.is_confirmed) {
-            let Some((socket, machine)) = link.socket.as_ref().zip(outlets.machine_over(index)) else { continue };
+            let Some(machine) = link.socket.as_ref().and(outlets.machine_over(index)) else { continue };
             link.silent_beats = link.silent_beats.saturating_add(1);
             silent.extend((link.silent_beats > SILENT_BEATS).then_some(machine));
-            // Whatever waits to be written will show life as well, and an error shows when the link is read.
-            let outgoing = &mut outlets.to_links[index];
-            if outgoing.bytes() == 0 {
-                outgoing.push_beat();
-                let queue = outgoing.ready();
-                queue.advance(send(socket, queue.front().unwrap_or_default(), SendFlags::NOSIGNAL).unwrap_or(0));
-            }
+            desk.exit_to(outlets.neighbours[index]).beat();
         }
         *desk.silent.lock().expect("nobody panics with it locked") = silent;
     }
@@ -210,18 +230,29 @@ impl Router {
             else {
                 continue;
             };
-            buffer.clear();
-            let outcome = match rustix::io::read(&socket, spare_capacity(buffer)) {
+            if buffer.is_empty() {
+                *buffer = vec![0; READ_BYTES];
+            }
+            let (room, more) =
+                if *is_damaged { (&mut [][..], READ_BYTES) } else { self.switch.from_links[index].room() };
+            let room_bytes = room.len();
+            let read = receive(socket, room, &mut buffer[..more]);
+            let (count, placed) = read.map_or((0, 0), |count| (count, count.min(room_bytes)));
+            let outcome = match read {
                 Ok(0) => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the other end closed it")),
                 Ok(_) if *is_damaged => Ok(false),
-                Ok(_) => self.switch.read_link(index, buffer),
+                Ok(_) => self.switch.read_link(index, placed, &buffer[..count - placed]),
                 Err(Errno::AGAIN) => Ok(false),
                 Err(errno) => Err(errno.into()),
             };
-            *is_confirmed |= !buffer.is_empty();
+            if count > 0 && !std::mem::replace(is_confirmed, true) {
+                let neighbour = self.switch.outlets.neighbours[index];
+                self.common.desks[self.rail].exit_to(neighbour).open(socket.clone());
+                self.dispatch.note_due((self.rail, neighbour));
+            }
             // A short read has emptied the socket, and more would bring a new edge.
-            *is_readable = buffer.len() == buffer.capacity() || (*is_ending && !buffer.is_empty());
-            *silent_beats = if buffer.is_empty() { *silent_beats } else { 0 };
+            *is_readable = count == room_bytes + more || (*is_ending && count > 0);
+            *silent_beats = if count == 0 { *silent_beats } else { 0 };
             match outcome {
                 Ok(has_news) => has_moved |= has_news || *is_readable,
                 Err(error) => {
@@ -239,6 +270,7 @@ impl Router {
         for (port, (ring, post)) in self.rings.iter_mut().zip(self.posts.clone()).enumerate() {
             let bell = self.common.bells.rank(post);
             let (has_left, mut is_read) = (bell.has_left(), false);
+            has_read |= self.switch.resume(port)?;
             // What is there lies in two stretches at most.
             for _ in 0..2 {
                 let count = if ring.available() == 0 { 0 } else { self.switch.read_rank(port, ring.peek())? };
@@ -276,11 +308,9 @@ impl Router {
     /// Decides which links to write. Returns how much longer the others may wait.
     fn release_held(&mut self, has_news: bool) -> Option<Duration> {
         let is_urgent = std::mem::take(&mut self.switch.outlets.is_urgent);
-        let (queues, mut is_any_held) = (&self.switch.outlets.to_links, false);
-        for (link, queue) in self.links.iter_mut().zip(queues) {
-            link.is_flushing = queue.bytes() >= if link.is_flushing || is_urgent { 1 } else { HELD_BYTES };
-            is_any_held |= !link.is_flushing && queue.bytes() > 0;
-        }
+        self.release(if is_urgent { 1 } else { HELD_BYTES });
+        let mut queues = self.links.iter().zip(&self.switch.outlets.to_links);
+        let is_any_held = queues.any(|(link, queue)| link.rail.is_none() && queue.bytes() > 0);
         let patience = if is_any_held && self.do_ranks_queue() {
             let now = Instant::now();
             let (first, last) = self.hold.get_or_insert((now, now));
@@ -291,43 +321,61 @@ impl Router {
         };
         if patience.is_none() {
             self.hold = None;
-            self.links.iter_mut().zip(queues).for_each(|(link, queue)| link.is_flushing = queue.bytes() > 0);
+            self.release(1);
         }
         patience
+    }
+
+    /// Passes the queues that hold so many bytes on to their sockets.
+    fn release(&mut self, least_bytes: usize) {
+        let outlets = &mut self.switch.outlets;
+        for ((link, queue), &neighbour) in self.links.iter().zip(&mut outlets.to_links).zip(&outlets.neighbours) {
+            if queue.bytes() >= least_bytes && link.rail.is_none() {
+                let records = std::iter::from_fn(|| queue.pop());
+                records.for_each(|record| self.dispatch.add(&self.common.desks, (self.rail, neighbour), record));
+            }
+        }
     }
 
     /// Whether ranks that may yet send keep all of this router's cores busy.
     fn do_ranks_queue(&self) -> bool {
         let is_awake = |post: &usize| !self.common.bells.rank(*post).is_armed();
-        self.common.shared_cores.is_some_and(|cores| self.posts.clone().filter(is_awake).nth(cores - 1).is_some())
+        let cores = self.common.shared_cores.map(|cores| cores * self.common.places_of(self.rail).len());
+        cores.is_some_and(|cores| self.posts.clone().filter(is_awake).nth(cores - 1).is_some())
+    }
+
+    /// Gives this machine's other routers their records. Returns whether there were any.
+    fn hand_over(&mut self) -> bool {
+        let (outlets, mut handed) = (&mut self.switch.outlets, 0u64);
+        for (index, link) in self.links.iter().enumerate() {
+            while let Some(rail) = link.rail
+                && let Some(record) = outlets.to_links[index].pop()
+            {
+                // Where ranks queue for cores, frames wait for each other at their rail's router.
+                if self.common.may_poll
+                    && let Some(parallel) = outlets.parallel_link(record.head())
+                {
+                    let next = outlets.neighbours[parallel] - self.rail as u32 + rail as u32;
+                    self.dispatch.add(&self.common.desks, (rail, next), record);
+                    continue;
+                }
+                // A router that has ended has said why.
+                let _ = self.common.desks[rail].tray.send(Handed::Record(outlets.router, record));
+                handed |= 1 << rail;
+            }
+        }
+        if handed != 0 {
+            fence(SeqCst);
+            for rail in (0..self.common.desks.len()).filter(|rail| handed >> rail & 1 == 1) {
+                let place = self.common.places_of(rail).start;
+                self.common.bells.router(place).wake_router(Reasons::DATA, &self.common.doorbells[place]);
+            }
+        }
+        handed != 0
     }
 
     fn write_links(&mut self) -> bool {
-        let mut has_moved = false;
-        for index in 0..self.links.len() {
-            let Link {
-                socket: Some(socket),
-                is_writable: is_writable @ true,
-                is_flushing: true,
-                is_confirmed: true,
-                ..
-            } = &mut self.links[index]
-            else {
-                continue;
-            };
-            let queue = self.switch.outlets.to_links[index].ready();
-            let slices: Vec<_> = queue.slices().take(MOST_SLICES).map(IoSlice::new).collect();
-            match sendmsg(&socket, &slices, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL) {
-                Ok(count) => {
-                    queue.advance(count);
-                    self.links[index].is_flushing = queue.bytes() > 0;
-                    has_moved = true;
-                }
-                Err(Errno::AGAIN) => *is_writable = false,
-                Err(errno) => self.lose(index, errno.into()),
-            }
-        }
-        has_moved
+        self.hand_over() | self.dispatch.flush(&self.common.desks)
     }
 
     fn lose(&mut self, link: usize, error: io::Error) {
@@ -340,4 +388,10 @@ impl Router {
             (self.report)(Loss { rank: outlets.ranks[0], partner: Some(outlets.first_rank_over(link)), error });
         }
     }
+}
+
+/// Fills `room` first, and then `buffer`.
+fn receive(socket: &Socket, room: &mut [u8], buffer: &mut [u8]) -> Result<usize, Errno> {
+    let slices = &mut [IoSliceMut::new(room), IoSliceMut::new(buffer)];
+    recvmsg(socket, slices, &mut RecvAncillaryBuffer::default(), RecvFlags::empty()).map(|message| message.bytes)
 }

@@ -1,11 +1,11 @@
 //! What passes between a rank and its router, and between routers: records, each a [`Head`] and its bytes.
 
-use std::borrow::Cow;
 use std::io;
+use std::ops::Range;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::limits::MOST_RESERVED_BYTES;
+use crate::limits::{BATCHED_RECORD_BYTES, LONE_RECORD_BYTES, MOST_RESERVED_BYTES};
 
 /// The partner of a spread.
 pub const EVERYONE: u32 = u32::MAX;
@@ -13,6 +13,52 @@ pub const EVERYONE: u32 = u32::MAX;
 /// A rank's frame in a spread starts with so many bytes on which all must agree. It gets back another's that differ, if
 /// any do. Then come the length of the rest as a `u64`, the [`Maxima`], and the segments.
 pub const TERMS_BYTES: usize = 32;
+
+/// Every frame starts with its terms, and the length of its payload as a `u64`.
+pub const FRAME_HEADER_BYTES: usize = TERMS_BYTES + 8;
+
+/// Some bytes in one of a rank's [boxes](crate::Boxes).
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Span {
+    /// Counted from the start of its first box.
+    pub start: u64,
+    /// How many they are.
+    pub bytes: u64,
+}
+
+impl Span {
+    /// Some of these bytes.
+    pub fn part(self, range: &Range<usize>) -> Self {
+        assert!(range.end as u64 <= self.bytes);
+        Self { start: self.start + range.start as u64, bytes: range.len() as u64 }
+    }
+}
+
+/// Where a frame's payload lies. The second span is often empty.
+pub type Place = [Span; 2];
+
+/// A frame that stays in its sender's box.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Lent {
+    /// Its start.
+    pub header: [u8; FRAME_HEADER_BYTES],
+    /// The rest.
+    pub place: Place,
+}
+
+/// A frame that a router has put into its receiver's box.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Landed {
+    /// Its start.
+    pub header: [u8; FRAME_HEADER_BYTES],
+    /// Where its payload starts, in the room of a [`Kind::WantWithin`].
+    pub offset: u64,
+    /// How much of the payload is there. What a spread had no room for follows through the ring.
+    pub bytes: u64,
+}
 
 /// Numbers that each rank adds to a spread. It gets back the largest of each.
 pub type Maxima = [u32; 4];
@@ -38,6 +84,16 @@ pub enum Kind {
     LastOfParcel,
     /// Rank `from` has left, after `number` spreads.
     Gone,
+    /// From a rank: a frame for `to` that is [`Lent`] until its [tally](crate::Tally) counts it as returned.
+    Lend,
+    /// The same, and until it has had all frames with these terms, early ones may be kept in this one's place.
+    Give,
+    /// From a rank: a wish, with the [`Place`] for a payload of just that size.
+    WantAt,
+    /// From a rank: a wish, or its next spread, with a [`Span`] of room for a payload of any size.
+    WantWithin,
+    /// To a rank: the frame of wish `number`, or of a spread, has [`Landed`].
+    Landed,
 }
 
 /// The start of a record.
@@ -67,9 +123,37 @@ impl Head {
     /// `None` if the head is damaged.
     pub fn kind(&self) -> Option<Kind> {
         use Kind::*;
-        [Frame, Want, Piece, LastPiece, Spread, Credit, PartOfParcel, LastOfParcel, Gone]
-            .get(self.kind.wrapping_sub(1) as usize)
-            .copied()
+        [
+            Frame,
+            Want,
+            Piece,
+            LastPiece,
+            Spread,
+            Credit,
+            PartOfParcel,
+            LastOfParcel,
+            Gone,
+            Lend,
+            Give,
+            WantAt,
+            WantWithin,
+            Landed,
+        ]
+        .get(self.kind.wrapping_sub(1) as usize)
+        .copied()
+    }
+
+    pub(crate) fn is_parcel(&self) -> bool {
+        matches!(self.kind(), Some(Kind::PartOfParcel | Kind::LastOfParcel))
+    }
+
+    pub(crate) fn is_piece(&self) -> bool {
+        matches!(self.kind(), Some(Kind::Piece | Kind::LastPiece))
+    }
+
+    /// Whether the bytes that follow have a seal to themselves.
+    pub(crate) fn is_lone(&self) -> bool {
+        (BATCHED_RECORD_BYTES as u64..=LONE_RECORD_BYTES as u64).contains(&self.bytes)
     }
 
     /// A record that has this head, and room for its bytes.
@@ -101,41 +185,6 @@ impl HeadReader {
         self.head.as_mut_bytes()[self.read..][..part.len()].copy_from_slice(part);
         self.read = (self.read + part.len()) % HEAD_BYTES;
         (self.read == 0 && !part.is_empty()).then_some(self.head)
-    }
-}
-
-/// Collects whole records from bytes that come in any portions.
-#[derive(Default)]
-pub(crate) struct RecordReader {
-    head: HeadReader,
-    /// With the bytes that it still lacks.
-    open: Option<(Vec<u8>, u64)>,
-}
-
-impl RecordReader {
-    /// Hands over each record that these bytes end. If they are exactly one, they are not copied again.
-    pub fn take_all(
-        &mut self,
-        bytes: Cow<'_, [u8]>,
-        mut each: impl FnMut(Vec<u8>) -> io::Result<()>,
-    ) -> io::Result<()> {
-        let is_one_record = Head::read_from_prefix(&bytes).is_ok_and(|(head, rest)| head.bytes == rest.len() as u64);
-        if is_one_record && self.open.is_none() && self.head.read == 0 {
-            return each(bytes.into_owned());
-        }
-        let mut rest = &*bytes;
-        std::iter::from_fn(|| self.take(&mut rest)).try_for_each(each)
-    }
-
-    pub fn take(&mut self, bytes: &mut &[u8]) -> Option<Vec<u8>> {
-        if self.open.is_none() {
-            self.open = self.head.take(bytes).map(|head| (head.record(), head.bytes));
-        }
-        let (record, missing) = self.open.as_mut()?;
-        let part = take(bytes, *missing as usize);
-        record.extend_from_slice(part);
-        *missing -= part.len() as u64;
-        self.open.take_if(|(_, missing)| *missing == 0).map(|(record, _)| record)
     }
 }
 

@@ -3,6 +3,9 @@
 //! Only the frames that the exchange names are read. One that is early stays in its ring or at the router, which holds
 //! its sender back. An exchange ends only when its frames have left the process, so the solver may then block anywhere
 //! without blocking a partner.
+//!
+//! A second exchange may [follow](Links::follow) before the first is complete. It sends from the same buffer, and
+//! receives into another.
 
 use std::ops::Range;
 
@@ -16,10 +19,31 @@ use crate::memory::Buffer;
 use crate::vector::prefetch_address;
 use crate::{Error, Result};
 
+/// A number of frames each way.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Counts {
+    pub sends: usize,
+    pub receives: usize,
+}
+
+/// The incoming buffers of an exchange, and of one that follows it.
+pub(super) struct Inboxes<'a> {
+    first: &'a mut Buffer<u8>,
+    first_receives: usize,
+    second: Option<&'a mut Buffer<u8>>,
+}
+
+impl Inboxes<'_> {
+    pub fn of(&mut self, receive: usize) -> &mut Buffer<u8> {
+        self.second.as_deref_mut().filter(|_| receive >= self.first_receives).unwrap_or(self.first)
+    }
+}
+
 impl Links {
     /// Starts to describe an exchange.
     pub fn begin(&mut self, label: Label) {
-        (self.label, self.is_started) = (label, false);
+        (self.label, self.routed.is_giving) = (label, false);
+        (self.started, self.due, self.first_wish, self.routed.next) = Default::default();
         self.exchanges += 1;
         self.sends.clear();
         self.receives.clear();
@@ -33,6 +57,16 @@ impl Links {
     /// Adds a piece of the incoming buffer to the frame from `partner`.
     pub fn receive(&mut self, partner: u32, piece: Range<usize>) {
         add_piece(&mut self.receives, &self.port, partner, piece);
+    }
+
+    /// Adds a whole frame, also if `partner` is sent others.
+    pub fn send_frame(&mut self, partner: u32, payload: Range<usize>) {
+        self.sends.push(Transfer::new(&self.port, partner, Some(payload)));
+    }
+
+    /// Expects a whole frame, also if `partner` sends others.
+    pub fn receive_frame(&mut self, partner: u32, payload: Range<usize>) {
+        self.receives.push(Transfer::new(&self.port, partner, Some(payload)));
     }
 
     /// Expects a frame of any size, which is appended to the incoming buffer.
@@ -55,83 +89,134 @@ impl Links {
         frames * HEADER_BYTES + payload_bytes
     }
 
-    /// Frames that leave before their exchange must take less than this. A journal knows an exchange by its frames.
-    pub fn early_bytes(&self) -> usize {
-        let is_journaled = self.journal.is_replaying() || self.journal.recorded().is_some();
-        if is_journaled { 0 } else { credit_bytes(self.size) as usize }
+    /// Frames that leave before their exchange must take less than this.
+    pub fn credit_bytes(&self) -> usize {
+        credit_bytes(self.size) as usize
     }
 
-    /// Describes an exchange of routed frames of the next ones, which then [leave them out](Self::drop_routed_sends).
-    pub fn begin_early(&mut self, label: Label, frames: Vec<(u32, Range<usize>)>) {
-        self.begin(label);
-        self.sends.extend(frames.into_iter().map(|(partner, piece)| Transfer::new(&self.port, partner, Some(piece))));
+    /// Lets the routers keep early frames of this round in the places of those that they have sent, if `outgoing` lies in
+    /// a box. Up to [`MAX_WAITING_LOANS`](hashferry_router::MAX_WAITING_LOANS) frames may then leave early.
+    pub fn give(&mut self, outgoing: &[u8]) {
+        self.routed.is_giving = self.port.boxes().is_some_and(|boxes| boxes.span_from(outgoing.as_ptr()).is_some());
     }
 
-    pub fn drop_routed_sends(&mut self) {
-        self.sends.retain(|transfer| transfer.ring != self.port.router_ring());
+    pub fn is_giving(&self) -> bool {
+        self.routed.is_giving
     }
 
-    /// Sends what can be sent at once.
-    pub fn start(&mut self, outgoing: &[u8]) {
-        if !self.is_replaying() && self.write(outgoing) {
-            self.port.wake_others();
+    /// The frames from here on belong to a second exchange with the same label. The first must have been started.
+    pub fn follow(&mut self) {
+        self.due = Some(self.counts());
+    }
+
+    /// Sends what can be sent at once. Neither buffer may change until the exchange is complete.
+    pub fn start(&mut self, outgoing: &[u8], incoming: &Buffer<u8>) {
+        if !self.is_replaying() {
+            self.plan(outgoing, incoming);
+            if self.write(outgoing) {
+                self.port.wake_others();
+            }
         }
     }
 
     /// Blocks until every frame has left, and every frame has arrived.
     pub fn complete(&mut self, outgoing: &[u8], incoming: &mut Buffer<u8>) -> Result<()> {
-        if self.sends.is_empty() && self.receives.is_empty() {
+        if self.counts() == Counts::default() {
             return Ok(());
         }
         if self.is_replaying() {
             return self.replay(outgoing, incoming);
         }
-        self.messages += self.sends.len() as u64;
-        let mut patience = Patience::default();
+        self.plan(outgoing, incoming);
+        self.run(outgoing, Inboxes { first: incoming, first_receives: self.receives.len(), second: None })?;
+        self.record(outgoing, incoming);
+        Ok(())
+    }
+
+    /// Completes an exchange that has been started, and is in no journal. If another follows, that one is the first from
+    /// then on, and the outgoing buffer is still in use.
+    pub fn complete_first(&mut self, outgoing: &[u8], [first, second]: [&mut Buffer<u8>; 2]) -> Result<()> {
+        let Counts { sends, receives } = self.due();
+        self.run(outgoing, Inboxes { first, first_receives: receives, second: Some(second) })?;
+        self.sends.drain(..sends);
+        self.receives.drain(..receives);
+        (self.started, self.due, self.first_wish) =
+            (self.counts(), None, self.first_wish.wrapping_add(receives as u32));
+        self.routed.forget_first(Counts { sends, receives });
+        Ok(())
+    }
+
+    fn counts(&self) -> Counts {
+        Counts { sends: self.sends.len(), receives: self.receives.len() }
+    }
+
+    /// The frames of the first exchange.
+    pub(super) fn due(&self) -> Counts {
+        self.due.unwrap_or(self.counts())
+    }
+
+    /// Prepares the frames that have been added since the last call.
+    fn plan(&mut self, outgoing: &[u8], incoming: &Buffer<u8>) {
+        let (first, label) = (self.started, self.label.with_marks(self.shared.bits));
+        if first != self.counts() {
+            for transfer in &mut self.sends[first.sends..] {
+                transfer.header =
+                    Header { label, history: self.history, payload_bytes: transfer.payload_bytes() as u64 };
+            }
+            self.plan_routed(first, outgoing, incoming);
+            self.started = self.counts();
+        }
+    }
+
+    fn run(&mut self, outgoing: &[u8], mut inboxes: Inboxes<'_>) -> Result<()> {
+        let (due, mut patience) = (self.due(), Patience::default());
+        self.messages += due.sends as u64;
         self.trace_begin();
         loop {
-            let moved = self.write(outgoing) | self.read(incoming)?;
+            let moved = self.write(outgoing) | self.read(&mut inboxes)?;
             if moved {
                 self.trace_progress();
                 self.port.wake_others();
             }
-            if self.routed.is_idle() && self.sends.iter().chain(&self.receives).all(Transfer::is_done) {
+            let mut frames = self.receives[..due.receives].iter().chain(&self.sends[..due.sends]);
+            if (self.due.is_some() || !(self.routed.is_busy() || self.has_loans())) && frames.all(Transfer::is_done) {
                 break;
             }
             self.wait(&mut patience, moved)?;
         }
         self.end_wait(&mut patience);
-        self.record(outgoing, incoming);
-        if self.tracer.is_some() { self.trace_end() } else { Ok(()) }
+        if self.due.is_none() {
+            self.end_lending();
+        }
+        if self.tracer.is_some() && due != Counts::default() { self.trace_end() } else { Ok(()) }
     }
 
     fn write(&mut self, outgoing: &[u8]) -> bool {
-        if !std::mem::replace(&mut self.is_started, true) {
-            for transfer in &mut self.sends {
-                let payload_bytes = transfer.payload_bytes() as u64;
-                let label = self.label.with_marks(self.shared.bits);
-                transfer.header = Header { label, history: self.history, payload_bytes };
+        // A bit for each ring on which no later frame may move.
+        let (mut moved, mut taken) = (self.write_routed(outgoing), 1u64 << self.port.router_ring());
+        for transfer in &mut self.sends {
+            if taken >> transfer.ring & 1 == 0 && !transfer.is_done() {
+                moved |= transfer.write(&mut self.port, outgoing);
+                taken |= u64::from(!transfer.is_done()) << transfer.ring;
             }
-            self.plan_routed();
-        }
-        let (mut moved, router) = (self.write_routed(outgoing), self.port.router_ring());
-        for transfer in self.sends.iter_mut().filter(|transfer| transfer.ring != router && !transfer.is_done()) {
-            moved |= transfer.write(&mut self.port, outgoing);
         }
         moved
     }
 
-    fn read(&mut self, incoming: &mut Buffer<u8>) -> Result<bool> {
+    fn read(&mut self, inboxes: &mut Inboxes<'_>) -> Result<bool> {
         let router = self.port.router_ring();
         for transfer in self.receives.iter().filter(|transfer| transfer.ring != router && transfer.moved == 0) {
             let bytes = if transfer.sized { transfer.bytes() } else { usize::MAX };
             self.port.prefetch(transfer.ring, bytes, prefetch_address);
         }
-        let mut moved = self.read_routed(incoming)?;
+        let (mut moved, mut taken) = (self.read_routed(inboxes)?, 1u64 << router);
         for index in 0..self.receives.len() {
-            let transfer = &self.receives[index];
-            if transfer.ring != router && !transfer.is_done() && self.port.available(transfer.ring) > 0 {
-                moved |= self.read_frame(index, transfer.partner, usize::MAX, incoming)? > 0;
+            let transfer @ &Transfer { ring, partner, .. } = &self.receives[index];
+            if taken >> ring & 1 == 0 && !transfer.is_done() {
+                if self.port.available(ring) > 0 {
+                    moved |= self.read_frame(index, partner, usize::MAX, inboxes.of(index))? > 0;
+                }
+                taken |= u64::from(!self.receives[index].is_done()) << ring;
             }
         }
         Ok(moved)
@@ -151,21 +236,31 @@ impl Links {
         if !lacked_header || transfer.moved < HEADER_BYTES {
             return Ok(count);
         }
+        self.check_header(index, sender)?;
+        let transfer = &mut self.receives[index];
+        if transfer.sized {
+            return Ok(count);
+        }
+        let bytes = transfer.header.payload_bytes;
+        let start = match self.routed.room_start {
+            Some(start) => start.saturating_add(self.port.tally().claim(bytes, u64::MAX).unwrap_or(u64::MAX) as usize),
+            None => incoming.len(),
+        };
+        transfer.place(start, bytes, incoming)?;
+        // The payload usually came with the header.
+        Ok(count + transfer.read(&mut self.port, incoming, most - count))
+    }
+
+    #[inline]
+    pub(super) fn check_header(&mut self, index: usize, sender: u32) -> Result<()> {
+        let transfer = &self.receives[index];
         let Header { label, history, payload_bytes } = transfer.header;
         let (label, marks) = label.split_marks();
         if label != self.label || (transfer.sized && payload_bytes != transfer.payload_bytes() as u64) {
             let expected_bytes = transfer.payload_bytes();
             return Err(self.out_of_step(sender, label, payload_bytes, expected_bytes));
         }
-        if history != self.history {
-            return Err(self.diverged(sender, marks));
-        }
-        if transfer.sized {
-            return Ok(count);
-        }
-        transfer.place(payload_bytes, incoming)?;
-        // The payload usually came with the header.
-        Ok(count + transfer.read(&mut self.port, incoming, most - count))
+        if history == self.history { Ok(()) } else { Err(self.diverged(sender, marks)) }
     }
 
     #[cold]

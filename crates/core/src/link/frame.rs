@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Range;
 
 use hashferry_router::Port;
-use hashferry_router::wire::TERMS_BYTES;
+use hashferry_router::wire::{Place, Span, TERMS_BYTES};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::Result;
@@ -152,12 +152,17 @@ impl Transfer {
         HEADER_BYTES + self.payload_bytes()
     }
 
-    /// Makes room for the payload at the end of the buffer.
-    pub fn place(&mut self, payload_bytes: u64, incoming: &mut Buffer<u8>) -> Result<()> {
-        let start = incoming.len();
-        incoming.extend_by(payload_bytes as usize)?;
-        (self.pieces, self.sized) = ([start..incoming.len(), incoming.len()..incoming.len()], true);
+    /// Makes room for the payload from `start` on, which may lie beyond the end of the buffer.
+    pub fn place(&mut self, start: usize, payload_bytes: u64, incoming: &mut Buffer<u8>) -> Result<()> {
+        let end = start.saturating_add(payload_bytes as usize);
+        incoming.set_len(end.max(incoming.len()))?;
+        (self.pieces, self.sized) = ([start..end, end..end], true);
         Ok(())
+    }
+
+    /// The payload's place, given that of the exchange's buffer.
+    pub fn place_in(&self, buffer: Span) -> Place {
+        self.pieces.each_ref().map(|piece| buffer.part(piece))
     }
 
     /// Writes what fits, and returns whether that was anything.

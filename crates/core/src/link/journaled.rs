@@ -8,6 +8,10 @@ use crate::memory::Buffer;
 use crate::{Error, Result};
 
 impl Links {
+    pub fn is_journaled(&self) -> bool {
+        self.journal.is_replaying() || self.journal.recorded().is_some()
+    }
+
     pub(super) fn is_replaying(&self) -> bool {
         self.journal.is_replaying() && !self.label.is_collective()
     }
@@ -51,7 +55,7 @@ impl Links {
         for transfer in &mut self.receives {
             self.journal.read(supervisor, word.as_mut_bytes())?;
             if !transfer.sized {
-                transfer.place(word, incoming)?;
+                transfer.place(incoming.len(), word, incoming)?;
             }
             for piece in transfer.pieces.clone() {
                 self.journal.read(supervisor, &mut incoming[piece])?;

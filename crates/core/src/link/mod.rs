@@ -17,6 +17,7 @@ use std::sync::Arc;
 use hashferry_router::{Polling, Port, Routers};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::exchange::Counts;
 use self::failure::Failure;
 pub(crate) use self::failure::all_or_fail;
 pub(crate) use self::frame::{Label, Purpose};
@@ -26,7 +27,7 @@ use self::shared::SharedMarks;
 pub(crate) use self::supervisor::Supervisor;
 use self::trace::Tracer;
 use crate::limits::{FRAME_STATE_BYTES, MAX_LANES, ROUTER_COPIES};
-use crate::memory::{Budget, Reservation};
+use crate::memory::{Budget, Buffer, Reservation};
 use crate::{Error, Result};
 
 /// This rank's side of its exchanges. How the frames travel is the port's business.
@@ -59,8 +60,12 @@ pub(crate) struct Links {
     router_share: Reservation,
     /// What the lists of the exchange with the most frames take. They never shrink.
     frame_state: Reservation,
-    /// The frames have been set on their way.
-    is_started: bool,
+    /// The frames that have been set on their way.
+    started: Counts,
+    /// Those of the first exchange, if another follows it.
+    due: Option<Counts>,
+    /// The number by which the router knows the first receive.
+    first_wish: u32,
     /// Counts progress, so that the supervisor can tell a slow wait from a stuck one.
     steps: u64,
 }
@@ -90,7 +95,9 @@ impl Links {
             port,
             routers: None,
             routed: Routed::default(),
-            is_started: false,
+            started: Counts::default(),
+            due: None,
+            first_wish: 0,
             label: Label::default(),
             history: 0,
             shared: SharedMarks::default(),
@@ -98,6 +105,20 @@ impl Links {
             receives: Vec::new(),
             steps: 0,
         }
+    }
+
+    /// A buffer for frames, which the routers can reach if this machine's ranks have boxes.
+    pub fn frame_buffer(&self, budget: &Budget) -> Buffer<u8> {
+        let buffer = Buffer::named(budget, "a round's frames");
+        match self.port.boxes().and_then(|boxes| boxes.take()) {
+            Some(shared) => buffer.in_box(shared),
+            None => buffer,
+        }
+    }
+
+    /// Routers may still be sending the frames of a round that was given up, so nothing may overwrite them.
+    pub fn check_nothing_is_lent(&self) -> Result<()> {
+        if self.routed.is_lending { self.check_no_round_is_unfinished() } else { Ok(()) }
     }
 
     /// Notes a choice that all ranks must make alike. A rank that differs is refused by its next partner.
@@ -146,7 +167,7 @@ impl Links {
 
     /// Charges for an exchange of so many frames. The floor covers those of a grid.
     pub fn charge_for_frames(&mut self, frames: usize) -> Result<()> {
-        const { assert!(size_of::<frame::Transfer>() + hashferry_router::wire::HEAD_BYTES <= FRAME_STATE_BYTES) };
+        const { assert!(size_of::<frame::Transfer>() <= FRAME_STATE_BYTES) };
         let bytes = (frames.saturating_sub(2 * MAX_LANES) * FRAME_STATE_BYTES) as u64;
         if bytes > self.frame_state.bytes() { self.frame_state.resize(bytes) } else { Ok(()) }
     }
@@ -160,6 +181,11 @@ impl Links {
         if self.own_core {
             core::move_to(self.rank as usize);
         }
+    }
+
+    /// A bit for each rank that runs on another machine than the rank before it. None beyond 64 ranks.
+    pub fn machine_starts(&self) -> u64 {
+        self.port.machine_starts()
     }
 
     /// The rings that lead from this rank.

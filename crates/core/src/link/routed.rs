@@ -1,76 +1,191 @@
-//! The frames of an exchange that share the ring to the router, where each goes behind a head.
+//! The frames of an exchange that go through the router.
+//!
+//! A small frame is copied through the ring, behind a head. A large one that lies in a box is *lent*: the ring carries
+//! only its place. Likewise a wish offers a place in a box, and the router either fills that or uses the ring.
 
-use hashferry_router::wire::{EVERYONE, HEAD_BYTES, Head, Kind};
-use zerocopy::IntoBytes;
+use hashferry_router::LENT_BYTES;
+use hashferry_router::wire::{EVERYONE, HEAD_BYTES, Head, Kind, Landed, Lent, Span};
+use zerocopy::{FromZeros, IntoBytes};
 
 use super::Links;
+use super::exchange::{Counts, Inboxes};
 use crate::memory::Buffer;
 use crate::{Error, Result};
 
+/// Heads are written in groups of about this size.
+const HEADS_BYTES: usize = 1 << 10;
+
 #[derive(Default)]
 pub(super) struct Routed {
-    /// Heads that are yet to be written, from `written` on. All wishes go first, or two senders could block each other.
-    heads: Vec<Head>,
+    /// Heads and places that are yet to be written, from `written` on.
+    heads: Vec<u8>,
     written: usize,
-    /// The sends that remain, last first, by their places in the exchange. The last has had its head queued.
-    sends: Vec<usize>,
+    /// The first of the exchange's frames that have no head yet.
+    pub next: Counts,
+    /// How many routed ones have none.
+    unannounced: Counts,
+    /// The last send that has a head is being copied into the ring.
+    is_copying: bool,
     /// The receives that remain.
     receives: usize,
     /// The record that is being read, with the bytes that it still lacks.
     record: Head,
+    outbox: Option<Span>,
+    /// For this exchange, and the one that follows.
+    inboxes: [Option<Span>; 2],
+    /// Where in the incoming buffer the frames of unknown size start, if the router may place some of them.
+    pub room_start: Option<usize>,
+    /// The frames that have been lent. It wraps around.
+    lent: u32,
+    /// The router may be using a box.
+    pub is_lending: bool,
+    pub is_giving: bool,
 }
 
 impl Routed {
     pub fn is_writing(&self) -> bool {
-        !self.heads.is_empty() || !self.sends.is_empty()
+        !self.heads.is_empty() || self.is_copying || self.unannounced != Counts::default()
+    }
+
+    /// Whether something has yet to pass through the ring.
+    pub fn is_busy(&self) -> bool {
+        self.is_writing() || self.receives > 0
     }
 
     pub fn is_idle(&self) -> bool {
-        !self.is_writing() && self.receives == 0
+        !self.is_busy() && !self.is_lending
+    }
+
+    /// The first of two exchanges, which had these frames, is over.
+    pub fn forget_first(&mut self, Counts { sends, receives }: Counts) {
+        self.next.sends = self.next.sends.saturating_sub(sends);
+        self.next.receives = self.next.receives.saturating_sub(receives);
+        self.inboxes = [self.inboxes[1], None];
+    }
+
+    fn push(&mut self, kind: Kind, [from, to, number]: [u32; 3], body: &[u8]) {
+        self.heads.extend_from_slice(Head::new(kind, from, to, number, body.len()).as_bytes());
+        self.heads.extend_from_slice(body);
     }
 }
 
 impl Links {
-    pub(super) fn plan_routed(&mut self) {
+    /// Takes on the routed ones of the frames from `first` on.
+    pub(super) fn plan_routed(&mut self, first: Counts, outgoing: &[u8], incoming: &Buffer<u8>) {
         let (routed, ring) = (&mut self.routed, self.port.router_ring());
-        for (transfer, number) in self.receives.iter().zip(0..).filter(|(transfer, _)| transfer.ring == ring) {
-            routed.receives += 1;
-            if transfer.partner != EVERYONE {
-                routed.heads.push(Head::new(Kind::Want, transfer.partner, self.rank, number, 0));
-            }
+        let [mut sends, mut receives] = [&self.sends[first.sends..], &self.receives[first.receives..]]
+            .map(|transfers| transfers.iter().filter(move |transfer| transfer.ring == ring));
+        let wishes = receives.clone().count();
+        routed.unannounced.sends += sends.clone().count();
+        (routed.unannounced.receives, routed.receives) =
+            (routed.unannounced.receives + wishes, routed.receives + wishes);
+
+        let Some(boxes) = self.port.boxes() else { return };
+        if sends.any(|send| routed.is_giving || send.payload_bytes() >= LENT_BYTES) {
+            routed.outbox = boxes.span_from(outgoing.as_ptr());
         }
-        routed.sends.extend((0..self.sends.len()).rev().filter(|&index| self.sends[index].ring == ring));
-        self.announce_next_send();
+        // The router may touch only the pages that the budget has paid for.
+        let paid_bytes = incoming.charged_bytes();
+        let has_room = receives.clone().any(|one| !one.sized) && paid_bytes >= (incoming.len() + LENT_BYTES) as u64;
+        let is_offered = has_room || receives.any(|receive| receive.payload_bytes() >= LENT_BYTES);
+        let inbox = is_offered.then(|| boxes.span_from(incoming.as_ptr())).flatten();
+        routed.inboxes[usize::from(self.due.is_some())] =
+            inbox.map(|all| Span { bytes: all.bytes.min(paid_bytes), ..all });
+        if has_room && inbox.is_some() {
+            routed.room_start = Some(incoming.len());
+            self.port.tally().clear_room();
+        }
+        if routed.outbox.or(inbox).is_some() {
+            routed.is_lending = true;
+            boxes.set_lent(true);
+        }
     }
 
-    fn announce_next_send(&mut self) {
-        let next = self.routed.sends.last().map(|&index| &self.sends[index]);
-        self.routed.heads.extend(next.map(|send| Head::new(Kind::Frame, self.rank, send.partner, 0, send.bytes())));
+    /// Whether some lent frame has not come back.
+    pub(super) fn has_loans(&self) -> bool {
+        self.routed.is_lending && self.port.tally().returned() != self.routed.lent
+    }
+
+    /// For when all frames have arrived, and all loans are back.
+    pub(super) fn end_lending(&mut self) {
+        let routed = &mut self.routed;
+        if let Some(boxes) = self.port.boxes().filter(|_| std::mem::take(&mut routed.is_lending)) {
+            (routed.outbox, routed.inboxes, routed.room_start) = Default::default();
+            boxes.set_lent(false);
+        }
     }
 
     pub(super) fn write_routed(&mut self, outgoing: &[u8]) -> bool {
         let mut moved = false;
         while self.routed.is_writing() {
-            let Routed { heads, written, sends, .. } = &mut self.routed;
-            let count = self.port.write(self.port.router_ring(), &[&heads.as_bytes()[*written..]]);
+            let Routed { heads, written, is_copying, next, .. } = &mut self.routed;
+            let count = self.port.write(self.port.router_ring(), &[&heads[*written..]]);
             (*written, moved) = (*written + count, moved | (count > 0));
-            if *written < heads.as_bytes().len() {
+            if *written < heads.len() {
                 break;
             }
             heads.clear();
             *written = 0;
-            let Some(&index) = sends.last() else { break };
-            moved |= self.sends[index].write(&mut self.port, outgoing);
-            if !self.sends[index].is_done() {
-                break;
+            if *is_copying {
+                let send = &mut self.sends[next.sends - 1];
+                moved |= send.write(&mut self.port, outgoing);
+                if !send.is_done() {
+                    break;
+                }
+                *is_copying = false;
             }
-            sends.pop();
-            self.announce_next_send();
+            // Wishes go first, or two senders could block each other.
+            while self.routed.heads.len() < HEADS_BYTES && (self.announce_wish() || self.announce_send()) {}
         }
         moved
     }
 
-    pub(super) fn read_routed(&mut self, incoming: &mut Buffer<u8>) -> Result<bool> {
+    /// Returns false if there is none.
+    fn announce_wish(&mut self) -> bool {
+        let (routed, ring) = (&mut self.routed, self.port.router_ring());
+        if routed.unannounced.receives == 0 {
+            return false;
+        }
+        let index = (routed.next.receives..).find(|&at| self.receives[at].ring == ring).expect("one was counted");
+        (routed.next.receives, routed.unannounced.receives) = (index + 1, routed.unannounced.receives - 1);
+        let receive = &self.receives[index];
+        let names = [receive.partner, self.rank, self.first_wish.wrapping_add(index as u32)];
+        let inbox = routed.inboxes[usize::from(self.due.is_some_and(|due| index >= due.receives))];
+        match (inbox, routed.room_start) {
+            (Some(inbox), _) if receive.payload_bytes() >= LENT_BYTES => {
+                routed.push(Kind::WantAt, names, receive.place_in(inbox).as_bytes());
+            }
+            (Some(inbox), Some(start)) if !receive.sized => {
+                routed.push(Kind::WantWithin, names, inbox.part(&(start..inbox.bytes as usize)).as_bytes());
+            }
+            _ if receive.partner == EVERYONE => {}
+            _ => routed.push(Kind::Want, names, &[]),
+        }
+        true
+    }
+
+    /// Returns whether another head may follow at once.
+    fn announce_send(&mut self) -> bool {
+        let (routed, ring) = (&mut self.routed, self.port.router_ring());
+        if routed.unannounced.sends == 0 {
+            return false;
+        }
+        let index = (routed.next.sends..).find(|&at| self.sends[at].ring == ring).expect("one was counted");
+        (routed.next.sends, routed.unannounced.sends) = (index + 1, routed.unannounced.sends - 1);
+        let send = &mut self.sends[index];
+        if let Some(outbox) = routed.outbox.filter(|_| routed.is_giving || send.payload_bytes() >= LENT_BYTES) {
+            let lent = Lent { header: zerocopy::transmute!(send.header), place: send.place_in(outbox) };
+            let kind = if routed.is_giving { Kind::Give } else { Kind::Lend };
+            routed.push(kind, [self.rank, send.partner, 0], lent.as_bytes());
+            (send.moved, routed.lent) = (send.bytes(), routed.lent.wrapping_add(1));
+        } else {
+            routed.heads.extend(Head::new(Kind::Frame, self.rank, send.partner, 0, send.bytes()).as_bytes());
+            routed.is_copying = true;
+        }
+        !routed.is_copying
+    }
+
+    pub(super) fn read_routed(&mut self, inboxes: &mut Inboxes<'_>) -> Result<bool> {
         let (ring, mut moved) = (self.port.router_ring(), false);
         while self.routed.receives > 0 {
             if self.routed.record.bytes == 0 {
@@ -79,21 +194,42 @@ impl Links {
                 }
                 moved |= self.port.read(ring, &mut [self.routed.record.as_mut_bytes()], HEAD_BYTES) > 0;
             }
-            let Head { from, number, bytes, .. } = self.routed.record;
-            if self.routed.record.kind() == Some(Kind::Gone) {
-                return Err(self.lost(from));
+            let record = self.routed.record;
+            if record.kind() == Some(Kind::Gone) {
+                return Err(self.lost(record.from));
             }
-            if self.receives.get(number as usize).is_none_or(|transfer| transfer.ring != ring || transfer.is_done()) {
-                return Err(Error::Malformed(format!("rank {from} sent more than its frame")));
+            let index = record.number.wrapping_sub(self.first_wish) as usize;
+            if self.receives.get(index).is_none_or(|transfer| transfer.ring != ring || transfer.is_done()) {
+                return Err(Error::Malformed(format!("rank {} sent more than its frame", record.from)));
             }
-            let count = self.read_frame(number as usize, from, bytes as usize, incoming)?;
+            let count = match record.kind() {
+                Some(Kind::Landed) => self.read_landed(index, record.from, inboxes.of(index))?,
+                _ => self.read_frame(index, record.from, record.bytes as usize, inboxes.of(index))?,
+            };
             if count == 0 {
                 break;
             }
             self.routed.record.bytes -= count as u64;
-            self.routed.receives -= usize::from(self.receives[number as usize].is_done());
+            self.routed.receives -= usize::from(self.receives[index].is_done());
             moved = true;
         }
         Ok(moved)
+    }
+
+    /// Reads the word that a frame is in its box, once all of that word is there. Returns how many bytes it has read.
+    fn read_landed(&mut self, index: usize, sender: u32, incoming: &mut Buffer<u8>) -> Result<usize> {
+        let (ring, mut landed) = (self.port.router_ring(), Landed::new_zeroed());
+        if self.port.available(ring) < size_of::<Landed>() {
+            return Ok(0);
+        }
+        let count = self.port.read(ring, &mut [landed.as_mut_bytes()], usize::MAX);
+        self.receives[index].header = zerocopy::transmute!(landed.header);
+        self.check_header(index, sender)?;
+        let transfer = &mut self.receives[index];
+        if let Some(start) = self.routed.room_start.filter(|_| !transfer.sized) {
+            transfer.place(start + landed.offset as usize, transfer.header.payload_bytes, incoming)?;
+        }
+        transfer.moved = landed.header.len() + landed.bytes as usize;
+        Ok(count)
     }
 }

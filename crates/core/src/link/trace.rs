@@ -42,9 +42,10 @@ impl Links {
     }
 
     pub(super) fn trace_progress(&mut self) {
+        let sends = &self.sends[..self.due().sends];
         if let Some(tracer) = &mut self.tracer
             && tracer.posted_micros.is_none()
-            && self.sends.iter().all(Transfer::is_done)
+            && sends.iter().all(Transfer::is_done)
         {
             tracer.posted_micros = Some(now_micros());
         }
@@ -52,10 +53,10 @@ impl Links {
 
     #[cold]
     pub(super) fn trace_end(&mut self) -> Result<()> {
+        let sent_bytes = self.sends[..self.due().sends].iter().map(|send| send.payload_bytes() as u64).sum();
         let (Some(tracer), Some(supervisor)) = (&mut self.tracer, &self.supervisor) else { return Ok(()) };
         tracer.enter(self.label.round);
         let (id, end_micros) = (tracer.next, now_micros());
-        let sent_bytes = self.sends.iter().map(|send| send.payload_bytes() as u64).sum();
         tracer.next.step += u32::from(!self.label.is_reduction_or_broadcast());
         if let Some(earlier) = tracer.batch.last_mut().filter(|earlier| earlier.id == id) {
             (earlier.end_micros, earlier.sent_bytes) = (end_micros, earlier.sent_bytes + sent_bytes);

@@ -47,14 +47,31 @@ impl Links {
         Ok(())
     }
 
+    /// A router that polls on this rank's core would not see its frames until the solver's turn there is over.
+    pub fn let_router_start(&mut self) {
+        if self.own_core && !self.routed.is_idle() {
+            self.yield_core();
+            self.polling.restart();
+        }
+    }
+
+    /// Returns false if it is time to sleep instead.
+    fn yield_core(&mut self) -> bool {
+        let tally = self.port.tally();
+        let goes_on = self.polling.yield_beside(POLL_TIME, || tally.router_time());
+        tally.show_polling(goes_on && self.own_core);
+        goes_on
+    }
+
     #[inline(never)]
     fn yield_or_arm(&mut self, patience: &mut Patience) {
         let takes_turns = self.routed.is_idle() && patience.looks <= CROWDED_YIELDS;
-        if (self.own_core || takes_turns) && self.polling.yield_within(POLL_TIME) {
+        if (self.own_core || takes_turns) && self.yield_core() {
             return;
         }
         let is_writing = self.routed.is_writing() || pending(&self.sends).next().is_some();
-        patience.armed = Reasons::DATA | Reasons::ROOM.only_if(is_writing);
+        let lacks_only_loans = !is_writing && pending(&self.receives).next().is_none();
+        patience.armed = Reasons::DATA | Reasons::ROOM.only_if(is_writing) | Reasons::RETURN.only_if(lacks_only_loans);
         self.port.arm(patience.armed);
     }
 
@@ -98,9 +115,12 @@ impl Links {
     fn show_wait(&self, patience: &mut Patience) {
         let Some(supervisor) = &self.supervisor else { return };
         let first = |transfers| pending(transfers).next().map(|one| one.partner);
-        let wait = match (first(&self.receives), first(&self.sends)) {
+        let wait = match (first(&self.receives[..self.due().receives]), first(&self.sends)) {
             (Some(EVERYONE), _) => Wait::Everyone,
             (Some(partner), _) => Wait::Receive(partner),
+            (None, partner) if self.has_loans() && partner.is_none_or(|partner| self.is_routed(partner)) => {
+                Wait::Send(self.port.tally().last_partner())
+            }
             (None, Some(partner)) => Wait::Send(partner),
             (None, None) => Wait::Busy,
         };

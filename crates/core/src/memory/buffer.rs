@@ -5,6 +5,7 @@ use std::ops::{Deref, DerefMut};
 use std::{fmt, io};
 
 use hashferry_control::address_space_bytes;
+use hashferry_router::SharedBox;
 use rustix::param::page_size;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -64,6 +65,11 @@ impl<T: Plain> Buffer<T> {
             huge: false,
             element: PhantomData,
         }
+    }
+
+    /// Moves a buffer that has no memory yet into a box.
+    pub(crate) fn in_box(self, shared: SharedBox) -> Self {
+        Self { pages: Pages::in_box(shared), ..self }
     }
 
     /// Sets the length without writing. New elements hold zero, or whatever the buffer held there before.

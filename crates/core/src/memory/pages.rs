@@ -1,4 +1,4 @@
-//! Private pages straight from the kernel. They grow without a copy, and leave the resident size when freed,
+//! Pages straight from the kernel. They grow without a copy, and leave the resident size when freed,
 //! neither of which a general allocator promises.
 #![allow(unsafe_code)]
 
@@ -7,15 +7,20 @@ use std::ptr::{self, NonNull};
 use std::slice;
 
 use hashferry_control::mapping::{Advice, advise, map_private, remap, unmap};
+use hashferry_router::SharedBox;
 
 use super::{Plain, peak};
 
 /// No page is smaller, so every mapping is aligned to this.
 const ALIGNMENT: usize = 4096;
 
+const NOWHERE: NonNull<u8> = NonNull::new(ptr::without_provenance_mut(ALIGNMENT)).expect("not null");
+
 pub struct Pages {
     start: NonNull<u8>,
     bytes: usize,
+    /// What maps them, unless they are private.
+    shared: Option<Box<SharedBox>>,
 }
 
 // SAFETY: the mapping is owned like a `Box`'s contents.
@@ -26,27 +31,32 @@ unsafe impl Sync for Pages {}
 impl Pages {
     #[inline]
     pub const fn none() -> Self {
-        Self { start: NonNull::new(ptr::without_provenance_mut(ALIGNMENT)).expect("not null"), bytes: 0 }
+        Self { start: NOWHERE, bytes: 0, shared: None }
     }
 
-    #[inline]
+    /// None so far, and later ones that the routers can reach.
+    pub fn in_box(shared: SharedBox) -> Self {
+        Self { start: NOWHERE, bytes: 0, shared: Some(shared.into()) }
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
     /// Keeps the contents, up to the new size. New pages read as zero.
     pub fn resize(&mut self, bytes: usize) -> io::Result<()> {
-        if bytes == 0 {
+        if bytes == 0 && self.shared.is_none() {
             *self = Self::none();
             return Ok(());
         }
         if bytes < self.bytes {
             peak::before_unmapping();
         }
-        self.start = match self.bytes {
-            0 => map_private(bytes)?,
+        self.start = match (&mut self.shared, self.bytes) {
+            (Some(shared), _) => shared.resize(bytes)?.unwrap_or(NOWHERE),
+            (None, 0) => map_private(bytes)?,
             // SAFETY: this is the whole mapping, and `&mut self` rules out borrows of it.
-            old => unsafe { remap(self.start, old, bytes) }?,
+            (None, old) => unsafe { remap(self.start, old, bytes) }?,
         };
         self.bytes = bytes;
         Ok(())
@@ -56,6 +66,9 @@ impl Pages {
     pub fn discard_from(&mut self, offset: usize) -> io::Result<()> {
         assert!(offset <= self.bytes);
         peak::before_unmapping();
+        if let Some(shared) = &mut self.shared {
+            return shared.free_from(offset);
+        }
         // SAFETY: the range lies in the mapping, and `&mut self` rules out borrows of it.
         unsafe { advise(self.start.add(offset), self.bytes - offset, Advice::Discard) }
     }
@@ -97,6 +110,8 @@ impl Drop for Pages {
     fn drop(&mut self) {
         if self.bytes > 0 {
             peak::before_unmapping();
+        }
+        if self.bytes > 0 && self.shared.is_none() {
             // SAFETY: this is the whole mapping, and no borrow of it outlives `self`.
             unsafe { unmap(self.start, self.bytes) };
         }

@@ -69,6 +69,9 @@ impl Rounds {
         if size_of_val(values) > SMALL_COLLECTIVE_BYTES {
             return self.all_reduce_in_slices(values, combine);
         }
+        if let Some(runs) = self.runs_to_reduce(size_of_val(values)) {
+            return self.all_reduce_at_heads(&runs, values, combine);
+        }
         self.reduce_within(GROUP_RANKS, values, combine)?;
         // The groups' first ranks all work out the rest of the tree, which spares the way back.
         let mut stride = GROUP_RANKS;
@@ -143,7 +146,7 @@ impl Rounds {
     }
 
     /// Sends `bytes` to `targets`, and leaves as many from each of `sources` in the incoming buffer.
-    fn pass_on(&mut self, label: Label, bytes: &[u8], sources: &[u32], targets: &[u32]) -> Result<()> {
+    pub(super) fn pass_on(&mut self, label: Label, bytes: &[u8], sources: &[u32], targets: &[u32]) -> Result<()> {
         self.links.check_no_round_is_unfinished()?;
         self.links.begin(label);
         targets.iter().for_each(|&rank| self.links.send(rank, 0..bytes.len()));

@@ -5,8 +5,8 @@ mod build;
 mod collective;
 mod combine;
 mod crowding;
-mod early;
 mod frames;
+mod heads;
 mod keep;
 mod late;
 mod mover;
@@ -19,6 +19,7 @@ mod shift;
 mod slices;
 mod sort;
 mod spread;
+mod stream;
 mod value;
 
 use std::any::type_name;
@@ -64,12 +65,12 @@ pub(crate) struct Rounds {
 impl Rounds {
     pub fn new(links: Links, budget: &Budget, at_first: impl FnOnce() + Send + Sync + 'static) -> Self {
         Self {
+            mover: Mover::new(budget, &links),
             links,
             budget: budget.clone(),
             round: 0,
             radix: AUTOMATIC_RADIX,
             direct_shifts: DirectShifts::default(),
-            mover: Mover::new(budget),
             build: BuildScratch::new(budget),
             journal_end: 0,
             journal_awaits_engine: false,
@@ -134,7 +135,7 @@ impl Rounds {
         self.links.exchanges += 1;
         self.links.release_router_share();
         self.build = BuildScratch::new(&self.budget);
-        self.mover = Mover::new(&self.budget);
+        self.mover = Mover::new(&self.budget, &self.links);
     }
 
     pub fn all_or_fail<T>(&mut self, what: &'static str, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {

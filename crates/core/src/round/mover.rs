@@ -4,15 +4,18 @@
 
 use std::mem;
 use std::ops::Range;
+use std::time::Instant;
 
 use zerocopy::IntoBytes;
 
 use super::route::{Hop, Lane, Pass};
 use super::segments::{self, FrameWriter, News};
 use super::sort::Lanes;
-use super::{Rounds, Route, Value, ValueKind, early};
+use super::stream::{Position, Stream};
+use super::{Rounds, Route, Value, ValueKind};
 use crate::Result;
 use crate::error::require;
+use crate::limits::LOCAL_WORK_TIME;
 use crate::link::{Label, Links, Purpose};
 use crate::memory::{Budget, Buffer};
 
@@ -66,17 +69,19 @@ pub(crate) struct Mover {
     pub(super) news: News,
     /// Where the frame of each of a hop's spreads lies.
     windows: Vec<Range<usize>>,
-    /// The next passes, whose routed frames have left [early].
-    early_passes: usize,
-    /// The move has started with early frames, in place of those of its first pass.
-    is_first_pass_due: bool,
+    /// The passes with which the move has started, if they are several.
+    stream: Option<Stream>,
+    /// When that was.
+    started: Option<Instant>,
+    /// The solver did local work during the last such move, so it may again.
+    expects_local_work: bool,
 }
 
 type Deliver<'a> = &'a mut dyn FnMut(&mut Mover, &Pass) -> Result<()>;
 
 impl Mover {
-    pub fn new(budget: &Budget) -> Self {
-        let buffer = || Buffer::named(budget, "a round's frames");
+    pub fn new(budget: &Budget, links: &Links) -> Self {
+        let buffer = || links.frame_buffer(budget);
         Self {
             ahead: buffer(),
             behind: buffer(),
@@ -90,8 +95,9 @@ impl Mover {
             is_check: false,
             news: News::default(),
             windows: Vec::new(),
-            early_passes: 0,
-            is_first_pass_due: false,
+            stream: None,
+            started: None,
+            expects_local_work: false,
         }
     }
 
@@ -105,7 +111,7 @@ impl Mover {
         layer: u64,
     ) -> Result<()> {
         (self.kind, self.direction, self.round, self.layer) = (kind, direction, round, layer);
-        (self.is_check, self.news, self.early_passes, self.is_first_pass_due) = (false, News::default(), 0, false);
+        (self.is_check, self.news, self.stream) = (false, News::default(), None);
         if route.passes.len() > 1 {
             // Only these two buffers ever hold a whole large layer, or all six would grow as large in turn.
             self.swap_waiting();
@@ -119,44 +125,58 @@ impl Mover {
         let Some(first) = route.passes.first() else { return Ok(()) };
         if route.passes.len() > 1 {
             self.swap_waiting();
-            if self.begin_early(links, route, 0) {
-                // They may need credit that a late rank holds, so the first pass departs in the second half.
-                links.start(&self.waiting[self.side()]);
-                self.is_first_pass_due = true;
+            self.stream = self.begin_stream(links, route, 0, [0, 0])?;
+            if self.stream.is_some() {
+                links.let_router_start();
+                self.started = Some(Instant::now());
                 return Ok(());
             }
-            self.load(first, &mut [0, 0])?;
+            self.load(first, [0, 0])?;
         }
         if let Some((hop, direction)) = steps(first, self.direction).next() {
             self.depart(links, route.hop(hop), direction, hop == first.hops.start)?;
-            links.start(&self.outgoing);
+            links.start(&self.outgoing, self.landing_buffer(route.hop(hop), direction));
+            links.let_router_start();
         }
         Ok(())
     }
 
     /// Completes the move. After each pass, `deliver` finds its values in `ahead`, and in their [`Lanes`] in `behind`.
     pub fn finish(&mut self, links: &mut Links, route: &Route, deliver: Deliver<'_>) -> Result<()> {
-        let departed = route.passes.first().filter(|_| !self.is_first_pass_due);
-        let mut loaded = departed.map_or([0, 0], |first| [first.sent, first.arrived]);
-        for (number, pass) in route.passes.iter().enumerate() {
-            let has_departed = number == 0 && departed.is_some();
-            if !has_departed {
-                if number == 0 || (self.early_passes == 0 && self.begin_early(links, route, number)) {
-                    let side = self.side();
-                    links.complete(&self.waiting[side][loaded[side] * self.kind.bytes..], &mut self.incoming)?;
+        if let Some(started) = self.started.take() {
+            self.expects_local_work = started.elapsed() >= LOCAL_WORK_TIME;
+        }
+        let (mut number, mut loaded) = (0, [0, 0]);
+        while let Some(pass) = route.passes.get(number) {
+            let has_departed = number == 0;
+            let stream =
+                if has_departed { self.stream.take() } else { self.begin_stream(links, route, number, loaded)? };
+            let end = stream.as_ref().map_or(number + 1, |stream| stream.passes.end);
+            match stream {
+                Some(stream) => self.finish_stream(links, route, stream, deliver)?,
+                None => {
+                    if !has_departed {
+                        self.load(pass, loaded)?;
+                    }
+                    self.finish_pass(links, route, pass, usize::from(has_departed))?;
+                    deliver(self, pass)?;
                 }
-                self.load(pass, &mut loaded)?;
             }
-            for (step, (hop, direction)) in steps(pass, self.direction).enumerate() {
-                let is_at_source = hop == pass.hops.start;
-                if !has_departed || step > 0 {
-                    self.depart(links, route.hop(hop), direction, is_at_source)?;
-                }
-                self.arrive(links, route.hop(hop), direction, is_at_source)?;
-            }
-            deliver(self, pass)?;
+            let add = |[sent, arrived]: [usize; 2], pass: &Pass| [sent + pass.sent, arrived + pass.arrived];
+            (loaded, number) = (route.passes[number..end].iter().fold(loaded, add), end);
         }
         links.leave_round();
+        Ok(())
+    }
+
+    fn finish_pass(&mut self, links: &mut Links, route: &Route, pass: &Pass, departed_steps: usize) -> Result<()> {
+        for (step, (hop, direction)) in steps(pass, self.direction).enumerate() {
+            let is_at_source = hop == pass.hops.start;
+            if step >= departed_steps {
+                self.depart(links, route.hop(hop), direction, is_at_source)?;
+            }
+            self.arrive(links, route.hop(hop), direction, is_at_source)?;
+        }
         Ok(())
     }
 
@@ -165,28 +185,63 @@ impl Mover {
         mem::swap(&mut self.behind, &mut self.waiting[1]);
     }
 
-    /// Which of the waiting values leave first.
-    fn side(&self) -> usize {
-        usize::from(!self.direction.is_forward())
+    /// The values that a stream sends, the buffer from which a pass is delivered, and that for the pass after it.
+    fn stream_buffers(&mut self) -> [&mut Buffer<u8>; 3] {
+        match self.direction {
+            Direction::Forward => [&mut self.waiting[0], &mut self.ahead, &mut self.outgoing],
+            _ => [&mut self.waiting[1], &mut self.behind, &mut self.incoming],
+        }
     }
 
-    /// Returns whether it has begun an exchange of the [early] frames of the passes from `number` on.
-    fn begin_early(&mut self, links: &mut Links, route: &Route, number: usize) -> bool {
-        let passes = (route, &route.passes[number..]);
-        self.early_passes = early::begin(links, (self.label(), self.direction), passes, self.kind.bytes);
-        self.early_passes > 0
+    /// Starts the passes from number `pass` on as a [`Stream`], if they can be one. A journal knows an exchange by its
+    /// frames, so it needs them one pass at a time.
+    fn begin_stream(
+        &mut self,
+        links: &mut Links,
+        route: &Route,
+        pass: usize,
+        loaded: [usize; 2],
+    ) -> Result<Option<Stream>> {
+        let first = Position { pass, offset: loaded[usize::from(!self.direction.is_forward())] * self.kind.bytes };
+        let stream = (!links.is_journaled()).then(|| Stream::new(route, first, self.direction, self.kind));
+        let Some(mut stream) = stream.flatten() else { return Ok(None) };
+        links.begin(self.label());
+        if pass == 0 && self.expects_local_work {
+            links.give(self.stream_buffers()[0]);
+        }
+        let [values, current, next] = self.stream_buffers();
+        [current, next].into_iter().try_for_each(|inbox| stream.post(links, route, values, inbox))?;
+        Ok(Some(stream))
+    }
+
+    fn finish_stream(
+        &mut self,
+        links: &mut Links,
+        route: &Route,
+        mut stream: Stream,
+        deliver: Deliver<'_>,
+    ) -> Result<()> {
+        self.clear_unused_side();
+        for pass in &route.passes[stream.passes.clone()] {
+            let [values, current, next] = self.stream_buffers();
+            links.complete_first(values, [current, next])?;
+            deliver(self, pass)?;
+            let [values, current, next] = self.stream_buffers();
+            mem::swap(current, next);
+            stream.post(links, route, values, next)?;
+        }
+        Ok(())
     }
 
     /// Takes up one of several passes. `loaded` counts the values of those before it, on each side.
-    fn load(&mut self, pass: &Pass, loaded: &mut [usize; 2]) -> Result<()> {
+    fn load(&mut self, pass: &Pass, loaded: [usize; 2]) -> Result<()> {
         let bytes = self.kind.bytes;
         let sides = [(&mut self.ahead, pass.sent), (&mut self.behind, pass.arrived)];
         for (((values, count), waiting), loaded) in sides.into_iter().zip(&self.waiting).zip(loaded) {
             values.clear();
             if !waiting.is_empty() {
-                values.extend_from_slice(&waiting[*loaded * bytes..][..count * bytes])?;
+                values.extend_from_slice(&waiting[loaded * bytes..][..count * bytes])?;
             }
-            *loaded += count;
         }
         Ok(())
     }
@@ -238,11 +293,16 @@ impl Mover {
             self.incoming[incoming_end..][..staying_bytes]
                 .copy_from_slice(&self.outgoing[outgoing_end..][..staying_bytes]);
         }
-        if self.early_passes > 0 {
-            self.early_passes -= 1;
-            links.drop_routed_sends();
-        }
         if hop.way.spreads() > 0 { self.begin_spreads(links, hop, direction) } else { Ok(()) }
+    }
+
+    /// Where the frames of a hop that has departed will arrive.
+    fn landing_buffer(&self, hop: Hop<'_>, direction: Direction) -> &Buffer<u8> {
+        match direction {
+            _ if hop.way.spreads() == 0 => &self.incoming,
+            Direction::Backward => &self.behind,
+            _ => &self.ahead,
+        }
     }
 
     fn label(&self) -> Label {
@@ -271,6 +331,7 @@ impl Mover {
             self.windows.push(frame.finish());
         }
         mem::swap(frames, &mut self.outgoing);
+        frames.clear();
         segments::begin(links, label, self.windows[0].clone());
         Ok(())
     }
@@ -339,13 +400,17 @@ impl Mover {
             self.incoming.truncate(forward_bytes);
             mem::swap(&mut self.ahead, &mut self.incoming);
         }
-        // A swap may have left old values on the side that is not in use.
+        self.clear_unused_side();
+        Ok(())
+    }
+
+    /// A swap may have left old values there.
+    fn clear_unused_side(&mut self) {
         match self.direction {
             Direction::Forward => self.behind.clear(),
             Direction::Backward => self.ahead.clear(),
             Direction::Both => {}
         }
-        Ok(())
     }
 }
 

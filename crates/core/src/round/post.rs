@@ -38,6 +38,7 @@ impl Rounds {
         require!(bytes <= MAX_POST_BYTES, "a post has {bytes} bytes, and may have {MAX_POST_BYTES}; send it in parts");
         // This makes a suspended replay fail, in place of finding its values gone.
         self.links.exchanges += 1;
+        self.links.check_nothing_is_lent()?;
 
         let staying_bytes = std::mem::take(&mut sizes[rank as usize]) as usize;
         let quota = post_quota_bytes(bytes, size);

@@ -25,7 +25,9 @@ impl Reasons {
     pub const ROOM: Self = Self(2);
     /// A rank that falls asleep.
     pub(crate) const NAP: Self = Self(4);
-    pub(crate) const ANY: Self = Self(7);
+    /// A lent frame that comes back.
+    pub const RETURN: Self = Self(8);
+    pub(crate) const ANY: Self = Self(15);
 
     /// These reasons if the condition holds, or else none.
     pub fn only_if(self, condition: bool) -> Self {

@@ -1,29 +1,35 @@
 //! Where everything lies in a machine's shared file: this description and the routers' bells, the ranks' bells, a ring
-//! between each rank and its router, and perhaps one for each pair of ranks. Ranks are numbered by *post* here.
+//! between each rank and its router, perhaps one for each pair of ranks, and perhaps each rank's boxes. Ranks are
+//! numbered by *post* here.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::AtomicU64;
 
-use hashferry_control::{SharedMemory, memory_file};
+use hashferry_control::{SharedMemory, address_space_bytes, memory_file};
 use rustix::param::page_size;
 use rustix::process::{Resource, getrlimit};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
-use super::{Bell, Ring};
-use crate::limits::{LEAST_PORT_BYTES, MAX_PAIRED_RANKS, MAX_ROUTERS, shared_bytes};
+use super::{Bell, Ring, Tally};
+use crate::limits::{BOX_BYTES, BOXES, LEAST_PORT_BYTES, MAX_PAIRED_RANKS, MAX_ROUTERS, shared_bytes};
 
 /// A cache line, so that the bells of all paired ranks share a page.
 const BELL_BYTES: usize = 64;
+const MACHINE_STARTS: usize = 960;
 const ROUTER_BELLS: usize = 1024;
 
-const _: () = assert!(size_of::<Layout>() <= ROUTER_BELLS && ROUTER_BELLS + MAX_ROUTERS * BELL_BYTES <= 4096);
+const _: () = assert!(size_of::<Layout>() <= MACHINE_STARTS && ROUTER_BELLS + MAX_ROUTERS * BELL_BYTES <= 4096);
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub(crate) struct Layout {
     pub posts: usize,
-    pub routers: usize,
+    /// The routers that this machine would like. One serves several places if another machine has fewer.
+    pub places: usize,
+    /// 0 if ranks have no boxes.
+    boxes_offset: u64,
     port_bytes: usize,
     /// 0 if ranks have no rings between them.
     pair_bytes: usize,
@@ -64,11 +70,23 @@ impl Layout {
         let mut paired_ranks = [0; MAX_PAIRED_RANKS];
         paired_ranks.iter_mut().zip(ranks).for_each(|(place, rank)| *place = *rank);
         let port_bytes = whole_pages(total_bytes - pair_bytes * posts.saturating_sub(1)).max(page_size());
-        Self { posts, routers: 1, port_bytes, pair_bytes, paired_ranks }
+        Self { posts, places: 1, boxes_offset: 0, port_bytes, pair_bytes, paired_ranks }
+    }
+
+    /// Gives the ranks boxes, unless a limit counts the addresses or the length of file that they leave unused.
+    pub fn add_boxes(&mut self) {
+        if getrlimit(Resource::Fsize).current.is_none() && address_space_bytes().is_none() {
+            self.boxes_offset = self.file_bytes().next_multiple_of(BOX_BYTES);
+        }
+    }
+
+    /// Where a rank's boxes start, if it has any.
+    pub fn boxes_offset(&self, post: usize) -> Option<u64> {
+        (self.boxes_offset > 0).then(|| self.boxes_offset + (post * BOXES) as u64 * BOX_BYTES)
     }
 
     fn file_bytes(&self) -> u64 {
-        self.pair_offset(0, self.paired_ranks().len()) as u64
+        self.boxes_offset(self.posts).unwrap_or(self.pair_offset(0, self.paired_ranks().len()) as u64)
     }
 
     pub fn create(&self) -> io::Result<File> {
@@ -86,9 +104,9 @@ impl Layout {
         &self.paired_ranks[..if self.pair_bytes > 0 { self.posts } else { 0 }]
     }
 
-    /// The place of the router that serves a post. Each serves a run of them.
-    pub fn router_of(&self, post: usize) -> usize {
-        post * self.routers / self.posts
+    /// Each place has a run of posts.
+    pub fn place_of(&self, post: usize) -> usize {
+        post * self.places / self.posts
     }
 
     fn port_offset(&self, post: usize) -> usize {
@@ -129,6 +147,22 @@ impl Bells {
 
     pub fn rank(&self, post: usize) -> Bell<'_> {
         bell(&self.ranks, (post - self.first_post) * BELL_BYTES)
+    }
+
+    /// See [`Port::machine_starts`](super::Port::machine_starts).
+    pub fn machine_starts(&self) -> &AtomicU64 {
+        self.routers.word(MACHINE_STARTS)
+    }
+
+    pub fn tally(&self, post: usize) -> Tally<'_> {
+        let (memory, offset) = (&self.ranks, (post - self.first_post) * BELL_BYTES);
+        Tally {
+            returned: memory.half_word(offset + 8),
+            last_partner: memory.half_word(offset + 12),
+            claimed_bytes: memory.word(offset + 16),
+            router_nanos: memory.word(offset + 24),
+            core: memory.half_word(offset + 32),
+        }
     }
 }
 

@@ -1,12 +1,18 @@
-//! A machine's shared memory: its layout, its rings, and the bells at which ranks and routers sleep.
+//! A machine's shared memory: its layout, its rings, the ranks' boxes, and the bells at which ranks and routers sleep.
 
 mod bell;
+mod boxes;
 mod layout;
+mod loan;
 mod port;
 mod ring;
+mod tally;
 
 pub(crate) use bell::Bell;
 pub use bell::Reasons;
+pub use boxes::{Boxes, SharedBox};
 pub(crate) use layout::{Bells, Layout};
+pub(crate) use loan::{Lender, Loan, Owner, Receipt, Stretch};
 pub use port::Port;
 pub(crate) use ring::Ring;
+pub use tally::Tally;

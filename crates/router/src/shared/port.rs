@@ -2,21 +2,23 @@
 
 use std::fs::File;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::fence;
 use std::time::Duration;
 
-use super::{Bells, Layout, Reasons, Ring};
+use super::{Bells, Boxes, Layout, Reasons, Ring, Tally};
 
 /// A rank's rings, numbered by the post of the rank at their other end. Its own post leads to its router.
 pub struct Port {
     post: usize,
-    router: usize,
+    place: usize,
     /// Empty if there is only the ring to the router, which is then the first.
     paired_ranks: Vec<u32>,
     rings: Vec<Ring>,
     bells: Bells,
     doorbell: File,
+    boxes: Option<Arc<Boxes>>,
     /// A bit for each ring that has been written, or read, since its other end was last woken.
     written: u64,
     read: u64,
@@ -32,7 +34,25 @@ impl Port {
             if other == post { layout.port_ring(&file, post, true) } else { layout.pair_ring(&file, post, other) }
         };
         let (rings, bells) = (posts.clone().map(ring).collect::<io::Result<_>>()?, layout.bells(&file, posts)?);
-        Ok(Self { post, router: layout.router_of(post), paired_ranks, rings, bells, doorbell, written: 0, read: 0 })
+        let (place, boxes) = (layout.place_of(post), layout.boxes_offset(post).map(|offset| Boxes::new(file, offset)));
+        Ok(Self { post, place, paired_ranks, rings, bells, doorbell, boxes, written: 0, read: 0 })
+    }
+
+    /// This rank's boxes, if the ranks of this machine have any.
+    #[inline]
+    pub fn boxes(&self) -> Option<&Arc<Boxes>> {
+        self.boxes.as_ref()
+    }
+
+    /// What this rank and the routers have counted of its boxes.
+    #[inline]
+    pub fn tally(&self) -> Tally<'_> {
+        self.bells.tally(self.post)
+    }
+
+    /// Once the routers run: a bit for each rank that is on another machine than the rank before. None beyond 64 ranks.
+    pub fn machine_starts(&self) -> u64 {
+        self.bells.machine_starts().load(SeqCst)
     }
 
     /// The number of rings.
@@ -100,7 +120,7 @@ impl Port {
 
     fn wake(&self, ring: usize, reasons: Reasons) {
         if ring == self.router_ring() {
-            self.bells.router(self.router).wake_router(reasons, &self.doorbell);
+            self.bells.router(self.place).wake_router(reasons, &self.doorbell);
         } else {
             self.bells.rank(ring).wake_rank(reasons);
         }
@@ -119,7 +139,7 @@ impl Port {
 
     /// Whether the rank or the router at the other end has left. What it wrote before can still be read.
     pub fn has_left(&self, ring: usize) -> bool {
-        if ring == self.router_ring() { self.bells.router(self.router) } else { self.bells.rank(ring) }.has_left()
+        if ring == self.router_ring() { self.bells.router(self.place) } else { self.bells.rank(ring) }.has_left()
     }
 
     /// Tells whoever needs this rank from now on that it has gone.

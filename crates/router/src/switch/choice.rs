@@ -3,8 +3,8 @@
 //! Few hops carry the fewest bytes, and narrow hops take the fewest messages. Routers must agree on the grid before any
 //! knows the spread's size, so they go by the sizes of the last ones, which all have heard.
 
-use crate::GridStage;
 use crate::limits::{HOP_COST_BYTES, MESSAGE_COST_BYTES};
+use crate::placement::RouterStage;
 
 pub(super) struct Choice {
     /// The radices of each grid's hops.
@@ -15,8 +15,8 @@ pub(super) struct Choice {
 }
 
 impl Choice {
-    pub fn new(grids: &[Vec<GridStage>; 2]) -> Self {
-        let radices = |stages: &Vec<GridStage>| stages.iter().map(|stage| stage.radix).collect();
+    pub fn new(grids: &[Vec<RouterStage>; 2]) -> Self {
+        let radices = |stages: &Vec<RouterStage>| stages.iter().map(RouterStage::radix).collect();
         Self { grids: grids.each_ref().map(radices), expected_bytes: 0 }
     }
 

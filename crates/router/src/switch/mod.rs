@@ -1,25 +1,33 @@
-//! What a router does, without sockets, shared memory or a clock: bytes go in, and bytes come out.
+//! What a router does, without sockets, rings or a clock: bytes go in, and bytes come out.
 
 mod choice;
 mod frames;
+mod incoming;
+mod intake;
+mod landing;
+mod outcome;
 mod outgoing;
 mod queue;
+mod record;
 #[cfg(test)]
 mod simulation;
+mod spare;
 mod spread;
 
-use std::borrow::Cow;
 use std::io;
 use std::sync::Arc;
 
-use hashferry_control::seal::ChunkReader;
 use hashferry_control::trace::LegKind;
 
 use self::frames::Frames;
-use self::outgoing::Outgoing;
+use self::incoming::{Arrival, Incoming};
+use self::intake::Intake;
+pub(crate) use self::outgoing::Outgoing;
 pub(crate) use self::queue::Queue;
+pub(crate) use self::record::Record;
 use self::spread::Spread;
-use crate::wire::{EVERYONE, Head, HeadReader, Kind, RecordReader, malformed, take};
+use crate::shared::Lender;
+use crate::wire::{Head, Kind, malformed};
 use crate::{Legs, Placement};
 
 /// The ways out of a router.
@@ -30,12 +38,14 @@ pub(crate) struct Outlets {
     pub ranks: Vec<u32>,
     /// By link, ascending.
     pub neighbours: Vec<u32>,
+    /// By port.
+    lenders: Vec<Lender>,
     pub to_ranks: Vec<Queue>,
-    pub to_links: Vec<Outgoing>,
+    pub to_links: Vec<Queue>,
     /// The link that leads toward each router.
     next_links: Vec<u16>,
     /// Records for this router itself, which are yet to be looked at.
-    arrived: Vec<Vec<u8>>,
+    arrived: Vec<Record>,
     /// Some record for a link gains nothing by waiting for others.
     pub is_urgent: bool,
     pub legs: Option<Arc<Legs>>,
@@ -68,27 +78,31 @@ impl Outlets {
         (here.machine != there.machine).then_some(there.machine)
     }
 
-    fn link_to(&self, neighbour: u32) -> usize {
+    /// The rail at a link's other end, if that is on this machine.
+    pub fn rail_over(&self, link: usize) -> Option<usize> {
+        self.machine_over(link).is_none().then(|| self.placement.routers[self.neighbours[link] as usize].rail.into())
+    }
+
+    /// For a record that another rail of this machine would pass on to another machine: the link of this rail that
+    /// leads to the same one.
+    pub fn parallel_link(&self, head: Head) -> Option<usize> {
+        let (goal, rails) = (self.router_of(head.to).ok().filter(|_| !head.is_parcel())?, self.placement.rails);
+        let parallel = goal - goal % rails + self.router % rails;
+        (parallel != self.router).then(|| self.next_links[parallel as usize].into())
+    }
+
+    pub fn link_to(&self, neighbour: u32) -> usize {
         self.neighbours.binary_search(&neighbour).expect("the grid names only neighbours")
     }
 
     /// Passes a record on toward a router.
-    fn forward(&mut self, router: u32, record: Vec<u8>) {
+    fn forward(&mut self, router: u32, record: Record) {
         if router == self.router {
             self.arrived.push(record);
         } else {
             self.to_links[usize::from(self.next_links[router as usize])].push(record);
         }
     }
-}
-
-/// How far a rank's stream has been read.
-#[derive(Default)]
-struct Intake {
-    head: HeadReader,
-    /// The frame that is under way, with the bytes that it still lacks.
-    frame: Option<Head>,
-    presence: Presence,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -103,15 +117,18 @@ enum Presence {
 pub(crate) struct Switch {
     pub outlets: Outlets,
     intakes: Vec<Intake>,
-    /// By link. There is none within a machine.
-    chunk_readers: Vec<Option<ChunkReader>>,
-    readers: Vec<RecordReader>,
+    presences: Vec<Presence>,
+    /// By link.
+    pub from_links: Vec<Incoming>,
+    /// Empty between calls.
+    arrivals: Vec<Arrival>,
     frames: Frames,
     spread: Spread,
 }
 
 impl Switch {
-    pub fn new(placement: Arc<Placement>, router: u32, credit_bytes: u32) -> Self {
+    /// `lenders` has one for each of the router's ranks.
+    pub fn new(placement: Arc<Placement>, router: u32, credit_bytes: u32, lenders: Vec<Lender>) -> Self {
         let served = (0..).zip(&placement.router_of).filter(|(_, server)| **server == router);
         let (ranks, neighbours): (Vec<u32>, _) = (served.map(|(rank, _)| rank).collect(), placement.neighbours(router));
         let grids = placement.grids(router);
@@ -120,7 +137,8 @@ impl Switch {
             let next = [goal].into_iter().chain(steps).find(|next| neighbours.binary_search(next).is_ok());
             next.and_then(|next| neighbours.binary_search(&next).ok()).unwrap_or(0) as u16
         };
-        let mut outlets = Outlets {
+        let outlets = Outlets {
+            lenders,
             next_links: (0..placement.routers.len() as u32).map(next_link).collect(),
             to_ranks: defaults(ranks.len()),
             to_links: defaults(neighbours.len()),
@@ -132,69 +150,55 @@ impl Switch {
             ranks,
             neighbours,
         };
-        let mut chunk_readers = defaults(outlets.neighbours.len());
-        for (link, reader) in chunk_readers.iter_mut().enumerate() {
-            if outlets.machine_over(link).is_some() {
-                (outlets.to_links[link], *reader) = (Outgoing::sealed(), Some(ChunkReader::default()));
-            }
-        }
         Self {
-            chunk_readers,
             intakes: defaults(outlets.ranks.len()),
-            readers: defaults(outlets.neighbours.len()),
+            presences: defaults(outlets.ranks.len()),
+            from_links: defaults(outlets.neighbours.len()),
+            arrivals: Vec::new(),
             frames: Frames::new(&outlets, credit_bytes),
             spread: Spread::new(&outlets, grids),
             outlets,
         }
     }
 
-    /// Takes what a rank has written, as far as its credit goes. Returns how many bytes that was.
-    pub fn read_rank(&mut self, port: usize, offered: &[u8]) -> io::Result<usize> {
-        let (mut bytes, Self { outlets, intakes, frames, spread, .. }) = (offered, &mut *self);
-        let intake = &mut intakes[port];
-        while !bytes.is_empty() {
-            let Some(frame) = &mut intake.frame else {
-                let Some(head) = intake.head.take(&mut bytes) else { break };
-                match head.kind() {
-                    Some(Kind::Want) => frames.want(outlets, port, head)?,
-                    Some(Kind::Frame) if head.bytes > 0 => intake.frame = Some(head),
-                    _ => return Err(malformed()),
-                }
-                continue;
-            };
-            let part = &bytes[..bytes.len().min(frame.bytes as usize)];
-            let taken = match frame.to {
-                EVERYONE => spread.post(outlets, port, part, frame.bytes as usize).map(|()| part.len()),
-                to => frames.send(outlets, port, to, part, frame.bytes as usize),
-            }?;
-            if taken == 0 {
-                break;
+    /// Goes on with what a rank has lent or given, as far as credit and room now allow. Returns whether anything moved.
+    pub fn resume(&mut self, port: usize) -> io::Result<bool> {
+        let has_moved = self.send_lent(port)? | self.frames.park(&mut self.outlets, port);
+        self.settle().map(|()| has_moved)
+    }
+
+    /// Takes what has come over a socket: `placed` bytes in the link's [room](Incoming::room), and then `bytes`. Returns
+    /// whether that was more than beats.
+    pub fn read_link(&mut self, link: usize, placed: usize, mut bytes: &[u8]) -> io::Result<bool> {
+        let (mut arrivals, mut has_news) = (std::mem::take(&mut self.arrivals), placed > 0);
+        self.from_links[link].fill(placed, &mut arrivals)?;
+        loop {
+            arrivals.drain(..).try_for_each(|arrival| self.take_arrival(link, arrival))?;
+            if bytes.is_empty() {
+                self.arrivals = arrivals;
+                return Ok(has_news);
             }
-            frame.bytes -= take(&mut bytes, taken).len() as u64;
-            intake.frame.take_if(|frame| frame.bytes == 0);
+            let Self { outlets, from_links, frames, .. } = self;
+            let place_of = |head: Head| frames.place_of(outlets.port_of(head.to).filter(|_| head.is_piece())?, head);
+            has_news |= from_links[link].take(&mut bytes, place_of, &mut arrivals)?;
         }
-        self.settle().map(|()| offered.len() - bytes.len())
     }
 
-    /// Takes what has come over a link. Returns whether that was more than beats.
-    pub fn read_link(&mut self, link: usize, mut bytes: &[u8]) -> io::Result<bool> {
-        let (mut reader, mut has_news) = (std::mem::take(&mut self.readers[link]), false);
-        while !bytes.is_empty() {
-            let sound = match &mut self.chunk_readers[link] {
-                Some(chunks) => chunks.take(&mut bytes)?,
-                None => Some(std::mem::take(&mut bytes).into()),
-            };
-            // On a slow link, a part of a chunk is all that shows that the ranks are not in a deadlock.
-            has_news |= sound.as_ref().is_none_or(|sound| !sound.is_empty());
-            reader.take_all(sound.unwrap_or(Cow::Borrowed(&[])), |record| self.take_record(link, record))?;
+    fn take_arrival(&mut self, link: usize, arrival: Arrival) -> io::Result<()> {
+        match arrival {
+            Arrival::Record(record) => self.take_record(link, record),
+            Arrival::Landed(piece) => {
+                let port = self.outlets.port_of(piece.to).expect("it had a place");
+                self.frames.note_landed(&mut self.outlets, port, piece)?;
+                self.settle()
+            }
         }
-        self.readers[link] = reader;
-        Ok(has_news)
     }
 
-    fn take_record(&mut self, link: usize, record: Vec<u8>) -> io::Result<()> {
-        let head = Head::of(&record);
-        if matches!(head.kind(), Some(Kind::PartOfParcel | Kind::LastOfParcel)) {
+    /// Takes a record from the router at a link's other end.
+    pub fn take_record(&mut self, link: usize, record: Record) -> io::Result<()> {
+        let head = record.head();
+        if head.is_parcel() {
             return self.spread.take_part(&mut self.outlets, link, record);
         }
         self.outlets.forward(self.outlets.router_of(head.to)?, record);
@@ -207,7 +211,7 @@ impl Switch {
         while let Some(count) = self.outlets.to_ranks[port].front().map(&mut write).filter(|&count| count > 0) {
             has_moved = true;
             if let Some(record) = self.outlets.to_ranks[port].advance_front(count) {
-                self.frames.note_taken(&mut self.outlets, Head::of(&record));
+                self.frames.note_taken(&mut self.outlets, &record);
             }
         }
         self.settle().map(|()| has_moved)
@@ -215,8 +219,9 @@ impl Switch {
 
     /// A rank has left. Once its ring is drained, whoever still needs it is told. Returns whether this was news.
     pub fn note_departure(&mut self, port: usize, is_drained: bool) -> io::Result<bool> {
+        let is_drained = is_drained && !self.intakes[port].is_waiting_for_credit();
         let presence = if is_drained { Presence::Gone } else { Presence::Leaving };
-        if std::mem::replace(&mut self.intakes[port].presence, presence) == presence {
+        if std::mem::replace(&mut self.presences[port], presence) == presence {
             return Ok(false);
         }
         self.frames.discard(&mut self.outlets, port);
@@ -224,7 +229,7 @@ impl Switch {
             let (rank, spreads) = (self.outlets.ranks[port], self.spread.posted_by(port));
             for router in 0..self.outlets.placement.routers.len() {
                 let to = self.outlets.placement.routers[router].first_rank;
-                self.outlets.forward(router as u32, Head::new(Kind::Gone, rank, to, spreads, 0).record());
+                self.outlets.forward(router as u32, Head::new(Kind::Gone, rank, to, spreads, 0).into());
             }
         }
         self.settle().map(|()| true)
@@ -238,11 +243,11 @@ impl Switch {
     fn settle(&mut self) -> io::Result<()> {
         while !self.outlets.arrived.is_empty() {
             for record in std::mem::take(&mut self.outlets.arrived) {
-                let (head, outlets) = (Head::of(&record), &mut self.outlets);
+                let (head, outlets) = (record.head(), &mut self.outlets);
                 let port = outlets.port_of(head.to).ok_or_else(malformed)?;
                 match head.kind() {
                     Some(Kind::Piece | Kind::LastPiece) => {
-                        self.frames.receive(outlets, port, record, self.intakes[port].presence != Presence::Here)?
+                        self.frames.receive(outlets, port, record, self.presences[port] != Presence::Here)?
                     }
                     Some(Kind::Credit) => self.frames.repay(port, head)?,
                     Some(Kind::Gone) => {

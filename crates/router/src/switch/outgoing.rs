@@ -1,55 +1,60 @@
-//! What waits to be written to one link. Toward another machine, records go in sealed chunks.
+//! What waits to be written to one socket. Records go in sealed chunks.
+//!
+//! Small records share a chunk. A *lone* one ends that chunk with its head, and its body is the next chunk. The reader
+//! then knows for sure where the body belongs before it has come.
 
 use hashferry_control::seal::{Chain, SEAL_BYTES};
 
-use super::Queue;
-use crate::limits::{BATCH_BYTES, BATCHED_RECORD_BYTES, LONE_RECORD_BYTES};
+use super::{Queue, Record};
+use crate::limits::{BATCH_BYTES, SEALED_AHEAD_BYTES};
+use crate::wire::HEAD_BYTES;
 
 #[derive(Default)]
 pub(crate) struct Outgoing {
-    ready: Queue,
-    /// `None` within a machine.
-    chain: Option<Chain>,
+    pub unsealed: Queue,
+    sealed: Queue,
+    chain: Chain,
     /// Room for a seal, and the small records that will share it.
     batch: Vec<u8>,
 }
 
 impl Outgoing {
-    pub fn sealed() -> Self {
-        Self { chain: Some(Chain::default()), ..Self::default() }
-    }
-
-    pub fn push(&mut self, record: Vec<u8>) {
-        if self.chain.is_none() {
-            self.ready.push(record);
-        } else if (BATCHED_RECORD_BYTES..=LONE_RECORD_BYTES).contains(&record.len()) {
-            // It has just been written, so it is in the cache now.
-            self.push_seal(&record);
-            self.ready.push(record);
-        } else {
-            record.chunks(BATCH_BYTES).for_each(|part| self.add_to_batch(part));
-        }
-    }
-
     /// Adds an empty chunk, which shows that the link works.
     pub fn push_beat(&mut self) {
-        self.push_seal(&[]);
+        self.sealed.push(self.chain.chunk(&[]));
     }
 
     /// What is yet to be written.
     pub fn bytes(&self) -> usize {
-        self.ready.bytes() + self.batch.len()
+        self.unsealed.bytes() + self.sealed.bytes()
     }
 
-    /// All of that, as it goes on the link.
+    /// The start of that, as it goes on a socket. Sealing brings it into the cache, where the kernel then finds it.
     pub fn ready(&mut self) -> &mut Queue {
+        while self.sealed.bytes() < SEALED_AHEAD_BYTES
+            && let Some(record) = self.unsealed.pop()
+        {
+            if record.head().is_lone() {
+                self.seal_alone(record);
+            } else {
+                let parts = record.slices().into_iter().flat_map(|slice| slice.chunks(BATCH_BYTES));
+                parts.for_each(|part| self.add_to_batch(part));
+            }
+        }
         self.close_batch();
-        &mut self.ready
+        &mut self.sealed
     }
 
-    fn push_seal(&mut self, body: &[u8]) {
-        self.close_batch();
-        self.chain.iter_mut().for_each(|chain| self.ready.push(chain.seal([body]).into()));
+    /// The body's seal takes the place of the head's second half, and the batch's last bytes that of the first.
+    fn seal_alone(&mut self, mut record: Record) {
+        self.add_to_batch(&record.front[..HEAD_BYTES]);
+        self.seal_batch();
+        self.batch.extend(self.chain.seal(record.body()));
+        let kept = self.batch.len() - HEAD_BYTES;
+        record.front[..HEAD_BYTES].copy_from_slice(&self.batch[kept..]);
+        self.batch.truncate(kept);
+        self.sealed.push(std::mem::take(&mut self.batch));
+        self.sealed.push(record);
     }
 
     fn add_to_batch(&mut self, bytes: &[u8]) {
@@ -57,16 +62,21 @@ impl Outgoing {
             self.close_batch();
         }
         if self.batch.is_empty() {
-            self.batch.reserve(SEAL_BYTES + BATCHED_RECORD_BYTES);
+            self.batch.reserve(2 * SEAL_BYTES + (bytes.len() + self.unsealed.bytes()).min(BATCH_BYTES / 16));
             self.batch.resize(SEAL_BYTES, 0);
         }
         self.batch.extend_from_slice(bytes);
     }
 
+    fn seal_batch(&mut self) {
+        let (seal, body) = self.batch.split_first_chunk_mut().expect("a batch starts with room for its seal");
+        *seal = self.chain.seal([&*body]);
+    }
+
     fn close_batch(&mut self) {
-        if let Some((chain, (seal, body))) = self.chain.as_mut().zip(self.batch.split_first_chunk_mut()) {
-            *seal = chain.seal([&*body]);
-            self.ready.push(std::mem::take(&mut self.batch));
+        if !self.batch.is_empty() {
+            self.seal_batch();
+            self.sealed.push(std::mem::take(&mut self.batch));
         }
     }
 }

@@ -2,17 +2,21 @@
 
 use std::collections::VecDeque;
 
+use super::Record;
+use crate::wire::take;
+
 #[derive(Default)]
 pub(crate) struct Queue {
-    records: VecDeque<Vec<u8>>,
+    records: VecDeque<Record>,
     /// Of the first record.
     written: usize,
     bytes: usize,
 }
 
 impl Queue {
-    pub fn push(&mut self, record: Vec<u8>) {
-        self.bytes += record.len();
+    pub fn push(&mut self, record: impl Into<Record>) {
+        let record = record.into();
+        self.bytes += record.bytes();
         self.records.push_back(record);
     }
 
@@ -27,13 +31,17 @@ impl Queue {
 
     pub fn slices(&self) -> impl Iterator<Item = &[u8]> {
         let mut written = self.written;
-        self.records.iter().map(move |record| &record[std::mem::take(&mut written)..])
+        let unwritten = self.records.iter().flat_map(Record::slices).map(move |mut slice| {
+            written -= take(&mut slice, written).len();
+            slice
+        });
+        unwritten.filter(|slice| !slice.is_empty())
     }
 
     /// Notes that part of the first record has been written, and returns the record if that ends it.
-    pub fn advance_front(&mut self, count: usize) -> Option<Vec<u8>> {
+    pub fn advance_front(&mut self, count: usize) -> Option<Record> {
         (self.written, self.bytes) = (self.written + count, self.bytes - count);
-        (self.written == self.records[0].len()).then(|| self.pop())?
+        (self.written == self.records[0].bytes()).then(|| self.pop())?
     }
 
     pub fn advance(&mut self, mut count: usize) {
@@ -44,9 +52,9 @@ impl Queue {
     }
 
     /// Takes out the first record, whatever has been written of it.
-    pub fn pop(&mut self) -> Option<Vec<u8>> {
+    pub fn pop(&mut self) -> Option<Record> {
         let record = self.records.pop_front()?;
-        self.bytes -= record.len() - std::mem::take(&mut self.written);
+        self.bytes -= record.bytes() - std::mem::take(&mut self.written);
         Some(record)
     }
 }

@@ -6,7 +6,8 @@
 //! on whole. Nobody ends a spread before all have posted, so a neighbour is at most one spread ahead.
 //!
 //! Parcels and results are cut into parts. A large parcel then leaves while ranks still post, and what has been dealt
-//! out is freed as the rest is, so a router holds little more than one copy of its ranks' traffic.
+//! out is freed as the rest is, so a router holds little more than one copy of its ranks' traffic. A large bundle of a
+//! lent frame is not copied: it stays in its rank's box, as the tail of a part.
 
 use std::collections::VecDeque;
 use std::io;
@@ -15,11 +16,13 @@ use hashferry_control::trace::LegKind;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::choice::Choice;
-use super::{Outlets, defaults};
-use crate::GridStage;
-use crate::limits::{PARCEL_PART_BYTES, RESULT_PART_BYTES};
+use super::outcome::Outcome;
+use super::{Outlets, Record, defaults};
+use crate::limits::{BULKY_BYTES, PARCEL_PART_BYTES};
+use crate::placement::RouterStage;
+use crate::shared::{Loan, Stretch};
 use crate::wire::{
-    HEAD_BYTES, Head, Kind, MAX_NUMBER_BYTES, Maxima, SegmentWriter, Segments, TERMS_BYTES, malformed, put_number,
+    FRAME_HEADER_BYTES, HEAD_BYTES, Head, Kind, MAX_NUMBER_BYTES, Maxima, Segments, TERMS_BYTES, malformed, put_number,
     take_number,
 };
 
@@ -51,29 +54,32 @@ struct Extremes {
 }
 
 const PARCEL_FRONT_BYTES: usize = HEAD_BYTES + size_of::<Extremes>();
-const RESULT_FRONT_BYTES: usize = HEAD_BYTES + size_of::<Preface>();
 
 struct Bundle<'a> {
     source: u32,
     segments: Segments<'a>,
+    /// The loan in which the segments lie, if they do.
+    loan: Option<&'a Loan>,
 }
 
 impl<'a> Bundle<'a> {
     #[inline]
-    fn write(&self, to: &mut Vec<u8>) {
+    fn write_numbers(&self, to: &mut Vec<u8>) {
         for number in [self.source as usize, self.segments.next_rank, self.segments.rest.len()] {
             put_number(number, |byte| to.push(byte));
         }
-        to.extend_from_slice(self.segments.rest);
     }
 
+    /// Reads the bundle that starts at an offset in a part, and moves that on to the next.
     #[inline]
-    fn read(bytes: &mut &'a [u8], ranks: u32) -> Option<Self> {
+    fn read(part: &'a Record, offset: &mut usize, ranks: u32) -> Option<Self> {
+        let bytes = &mut &part.front[*offset..];
         let source = take_number(bytes).filter(|&source| source < ranks as usize)? as u32;
         let (next_rank, length) = (take_number(bytes)?, take_number(bytes)?);
-        let mut segments = Segments::new(bytes.split_off(..length)?, ranks);
-        segments.next_rank = next_rank;
-        Some(Self { source, segments })
+        let loan = part.tail.as_ref().filter(|_| bytes.is_empty());
+        let mut segments = Segments::new(loan.map(|loan| &*loan.bytes).or_else(|| bytes.split_off(..length))?, ranks);
+        (segments.next_rank, *offset) = (next_rank, part.front.len() - bytes.len());
+        Some(Self { source, segments, loan })
     }
 }
 
@@ -87,28 +93,21 @@ struct Post {
     /// The rank from which the next gap counts.
     next_rank: usize,
     is_whole: bool,
+    /// Where the rank would like its result.
+    room: Option<Stretch>,
 }
 
 /// What one neighbour has sent in one hop.
 #[derive(Default)]
 struct Inbound {
     link: usize,
-    parts: VecDeque<Vec<u8>>,
+    parts: VecDeque<Record>,
     whole_parcels: u8,
 }
 
 struct Hop {
-    stage: GridStage,
+    stage: RouterStage,
     inbound: Vec<Inbound>,
-}
-
-/// A rank's result, of which the last part is being written.
-#[derive(Default)]
-struct Outcome {
-    full_parts: Vec<Vec<u8>>,
-    part: Vec<u8>,
-    writer: SegmentWriter,
-    last_source: Option<u32>,
 }
 
 pub(super) struct Spread {
@@ -124,7 +123,7 @@ pub(super) struct Spread {
     /// The open part of each of the next hop's parcels, by digit. The first stays here.
     parts: Vec<Vec<u8>>,
     /// The full parts of that first one.
-    staying: Vec<Vec<u8>>,
+    staying: Vec<Record>,
     extremes: Option<Extremes>,
     /// It wraps around.
     finished: u32,
@@ -133,16 +132,18 @@ pub(super) struct Spread {
 }
 
 impl Spread {
-    pub fn new(outlets: &Outlets, grids: [Vec<GridStage>; 2]) -> Self {
+    pub fn new(outlets: &Outlets, grids: [Vec<RouterStage>; 2]) -> Self {
         let inbound =
-            |stage: GridStage, digit| Inbound { link: outlets.link_to(stage.source(digit)), ..Inbound::default() };
-        let hop =
-            |stage: GridStage| Hop { stage, inbound: (1..stage.radix).map(|digit| inbound(stage, digit)).collect() };
+            |stage: RouterStage, digit| Inbound { link: outlets.link_to(stage.source(digit)), ..Inbound::default() };
+        let hop = |stage: RouterStage| Hop {
+            stage,
+            inbound: (1..stage.radix()).map(|digit| inbound(stage, digit)).collect(),
+        };
         let choice = Choice::new(&grids);
         Self {
             posts: defaults(outlets.ranks.len()),
             posted: 0,
-            parts: defaults(grids.iter().flatten().map(|stage| stage.radix as usize).max().unwrap_or(1)),
+            parts: defaults(grids.iter().flatten().map(|stage| stage.radix() as usize).max().unwrap_or(1)),
             grids: grids.map(|stages| stages.into_iter().map(hop).collect()),
             grid: choice.grid(),
             choice,
@@ -167,14 +168,51 @@ impl Spread {
             let rest = self.take_whole_segments(outlets, port, &partial);
             if rest.len() == partial.len() { partial } else { rest.to_vec() }
         };
-        if let Some(Extremes { router_bytes, .. }) = &mut self.extremes {
-            *router_bytes = router_bytes.saturating_add(bytes.len() as u32);
-        }
-        let post = &mut self.posts[port];
+        self.count(bytes.len());
         if bytes.len() < missing {
-            post.partial = rest;
+            self.posts[port].partial = rest;
             return Ok(());
         }
+        self.end_post(outlets, port, &rest)
+    }
+
+    /// Takes a whole frame whose payload stays in the rank's box.
+    pub fn post_lent(
+        &mut self,
+        outlets: &mut Outlets,
+        port: usize,
+        header: &[u8; FRAME_HEADER_BYTES],
+        payload: &Loan,
+    ) -> io::Result<()> {
+        let (maxima, segments) = Maxima::read_from_prefix(&payload.bytes).map_err(|_| malformed())?;
+        if self.posts[port].is_whole {
+            return Err(malformed());
+        }
+        self.begin_post(outlets, port, *header.first_chunk().expect("it starts with the terms"), maxima);
+        let rest = self.pack_segments(outlets, port, segments, Some(payload));
+        self.count(header.len() + payload.bytes.len());
+        self.end_post(outlets, port, rest)
+    }
+
+    /// Notes where a rank would like the result of the spread that it is about to post.
+    pub fn offer(&mut self, port: usize, room: Stretch) {
+        self.posts[port].room = Some(room);
+    }
+
+    fn begin_post(&mut self, outlets: &Outlets, port: usize, terms: [u8; TERMS_BYTES], maxima: Maxima) {
+        let witness = Witness { terms, rank: outlets.ranks[port] };
+        self.note(Extremes { least: witness, most: witness, maxima, router_bytes: 0 });
+        self.posts[port].terms = Some(terms);
+    }
+
+    fn count(&mut self, posted_bytes: usize) {
+        if let Some(Extremes { router_bytes, .. }) = &mut self.extremes {
+            *router_bytes = router_bytes.saturating_add(posted_bytes as u32);
+        }
+    }
+
+    fn end_post(&mut self, outlets: &mut Outlets, port: usize, rest: &[u8]) -> io::Result<()> {
+        let post = &mut self.posts[port];
         if !rest.is_empty() || post.terms.is_none() {
             return Err(malformed());
         }
@@ -183,15 +221,25 @@ impl Spread {
         self.advance(outlets, outlets.ranks[0])
     }
 
-    /// Cuts a rank's segments into bundles wherever their router changes. Returns the bytes that are left.
+    /// Returns the bytes that are left.
     fn take_whole_segments<'a>(&mut self, outlets: &mut Outlets, port: usize, mut bytes: &'a [u8]) -> &'a [u8] {
-        let source = outlets.ranks[port];
         if self.posts[port].terms.is_none() {
             let Ok((Preface { terms, maxima, .. }, segments)) = Preface::read_from_prefix(bytes) else { return bytes };
-            let witness = Witness { terms, rank: source };
-            self.note(Extremes { least: witness, most: witness, maxima, router_bytes: 0 });
-            (self.posts[port].terms, bytes) = (Some(terms), segments);
+            self.begin_post(outlets, port, terms, maxima);
+            bytes = segments;
         }
+        self.pack_segments(outlets, port, bytes, None)
+    }
+
+    /// Cuts a rank's segments into bundles wherever their router changes. Returns the bytes that are left.
+    fn pack_segments<'a>(
+        &mut self,
+        outlets: &mut Outlets,
+        port: usize,
+        bytes: &'a [u8],
+        loan: Option<&'a Loan>,
+    ) -> &'a [u8] {
+        let source = outlets.ranks[port];
         let mut rest = Segments::new(bytes, outlets.placement.ranks());
         rest.next_rank = self.posts[port].next_rank;
         let mut ahead = rest;
@@ -204,16 +252,16 @@ impl Spread {
                 next = ahead.next();
             }
             segments.rest = &segments.rest[..segments.rest.len() - rest.rest.len()];
-            self.pack(outlets, router, &Bundle { source, segments });
+            self.pack(outlets, router, &Bundle { source, segments, loan });
         }
         self.posts[port].next_rank = rest.next_rank;
         rest.rest
     }
 
-    pub fn take_part(&mut self, outlets: &mut Outlets, link: usize, part: Vec<u8>) -> io::Result<()> {
-        let head = Head::of(&part);
+    pub fn take_part(&mut self, outlets: &mut Outlets, link: usize, part: Record) -> io::Result<()> {
+        let head = part.head();
         let hop = self.grids.get_mut(head.to as usize).and_then(|hops| hops.get_mut(head.number as usize));
-        let hop = hop.filter(|_| part.len() >= PARCEL_FRONT_BYTES);
+        let hop = hop.filter(|_| part.front.len() >= PARCEL_FRONT_BYTES);
         let inbound = hop.and_then(|hop| hop.inbound.iter_mut().find(|inbound| inbound.link == link));
         let inbound = inbound.filter(|inbound| inbound.whole_parcels < 2).ok_or_else(malformed)?;
         inbound.parts.push_back(part);
@@ -236,24 +284,34 @@ impl Spread {
     #[inline]
     fn pack(&mut self, outlets: &mut Outlets, router: u32, bundle: &Bundle<'_>) {
         let digit = self.hops().get(self.sent_hops).map_or(0, |hop| hop.stage.digit(router)) as usize;
+        let loan = bundle.loan.filter(|_| bundle.segments.rest.len() >= BULKY_BYTES);
         let bytes = 3 * MAX_NUMBER_BYTES + bundle.segments.rest.len();
-        if self.parts[digit].len() + bytes > self.parts[digit].capacity() {
+        if loan.is_none() && self.parts[digit].len() + bytes > self.parts[digit].capacity() {
             if !self.parts[digit].is_empty() {
-                self.close_part(outlets, digit, Kind::PartOfParcel);
+                self.close_part(outlets, digit, Kind::PartOfParcel, None);
             }
-            self.parts[digit] = with_front(PARCEL_FRONT_BYTES, PARCEL_PART_BYTES.max(PARCEL_FRONT_BYTES + bytes));
+            self.parts[digit].reserve_exact(PARCEL_PART_BYTES.max(PARCEL_FRONT_BYTES + bytes));
         }
-        bundle.write(&mut self.parts[digit]);
+        let part = &mut self.parts[digit];
+        if part.is_empty() {
+            part.resize(PARCEL_FRONT_BYTES, 0);
+        }
+        bundle.write_numbers(part);
+        match loan {
+            Some(loan) => self.close_part(outlets, digit, Kind::PartOfParcel, Some(loan.part(bundle.segments.rest))),
+            None => part.extend_from_slice(bundle.segments.rest),
+        }
     }
 
-    fn close_part(&mut self, outlets: &mut Outlets, digit: usize, kind: Kind) {
-        let mut part = std::mem::take(&mut self.parts[digit]);
-        part.resize(part.len().max(PARCEL_FRONT_BYTES), 0);
+    fn close_part(&mut self, outlets: &mut Outlets, digit: usize, kind: Kind, tail: Option<Loan>) {
+        let mut part = Record { front: std::mem::take(&mut self.parts[digit]), tail };
+        part.front.resize(part.front.len().max(PARCEL_FRONT_BYTES), 0);
         if digit == 0 {
             return self.staying.push(part);
         }
-        Head::new(kind, 0, self.grid as u32, self.sent_hops as u32, part.len() - HEAD_BYTES).rewrite(&mut part);
-        part[HEAD_BYTES..PARCEL_FRONT_BYTES].copy_from_slice(self.extremes.expect("a rank has posted").as_bytes());
+        Head::new(kind, 0, self.grid as u32, self.sent_hops as u32, part.bytes() - HEAD_BYTES).rewrite(&mut part.front);
+        let extremes = self.extremes.expect("a rank has posted");
+        part.front[HEAD_BYTES..PARCEL_FRONT_BYTES].copy_from_slice(extremes.as_bytes());
         let link = outlets.link_to(self.hops()[self.sent_hops].stage.target(digit as u32));
         outlets.to_links[link].push(part);
         outlets.is_urgent = true;
@@ -274,32 +332,33 @@ impl Spread {
                 self.relay(outlets, held)?;
                 outlets.end_leg(Some(LegKind::Sorting));
             }
-            (1..self.hops()[self.sent_hops].stage.radix)
-                .for_each(|digit| self.close_part(outlets, digit as usize, Kind::LastOfParcel));
+            (1..self.hops()[self.sent_hops].stage.radix())
+                .for_each(|digit| self.close_part(outlets, digit as usize, Kind::LastOfParcel, None));
             self.sent_hops += 1;
         }
         Ok(())
     }
 
     /// The parts that the last hop has left here or has brought.
-    fn collect(&mut self, outlets: &mut Outlets) -> Vec<Vec<u8>> {
-        self.close_part(outlets, 0, Kind::LastOfParcel);
+    fn collect(&mut self, outlets: &mut Outlets) -> Vec<Record> {
+        self.close_part(outlets, 0, Kind::LastOfParcel, None);
         let (mut held, mut heard) = (std::mem::take(&mut self.staying), Vec::new());
         for inbound in self.grids[self.grid][..self.sent_hops].last_mut().into_iter().flat_map(|hop| &mut hop.inbound) {
-            let last = inbound.parts.iter().position(|part| Head::of(part).kind() == Some(Kind::LastOfParcel));
+            let last = inbound.parts.iter().position(|part| part.head().kind() == Some(Kind::LastOfParcel));
             held.extend(inbound.parts.drain(..=last.expect("it has a whole parcel")));
-            heard.push(Extremes::read_from_prefix(&held[held.len() - 1][HEAD_BYTES..]).expect("it was checked").0);
+            heard
+                .push(Extremes::read_from_prefix(&held[held.len() - 1].front[HEAD_BYTES..]).expect("it was checked").0);
             inbound.whole_parcels -= 1;
         }
         heard.into_iter().for_each(|extremes| self.note(extremes));
         held
     }
 
-    fn relay(&mut self, outlets: &mut Outlets, held: Vec<Vec<u8>>) -> io::Result<()> {
+    fn relay(&mut self, outlets: &mut Outlets, held: Vec<Record>) -> io::Result<()> {
         for part in held {
-            let mut bytes = &part[PARCEL_FRONT_BYTES..];
-            while !bytes.is_empty() {
-                let bundle = Bundle::read(&mut bytes, outlets.placement.ranks()).ok_or_else(malformed)?;
+            let mut offset = PARCEL_FRONT_BYTES;
+            while offset < part.front.len() {
+                let bundle = Bundle::read(&part, &mut offset, outlets.placement.ranks()).ok_or_else(malformed)?;
                 let (rank, _) = { bundle.segments }.next().ok_or_else(malformed)?;
                 self.pack(outlets, outlets.placement.router_of[rank as usize], &bundle);
             }
@@ -308,24 +367,27 @@ impl Spread {
     }
 
     /// Deals the segments out to the ranks, in order of source.
-    fn deliver(&mut self, outlets: &mut Outlets, mut held: Vec<Vec<u8>>) -> io::Result<()> {
+    fn deliver(&mut self, outlets: &mut Outlets, mut held: Vec<Record>) -> io::Result<()> {
         let (ranks, mut places, mut unread) = (outlets.placement.ranks(), Vec::new(), vec![0u32; held.len()]);
         for (index, part) in held.iter().enumerate() {
-            let mut bytes = &part[PARCEL_FRONT_BYTES..];
-            while !bytes.is_empty() {
-                let start = part.len() - bytes.len();
-                places.push((Bundle::read(&mut bytes, ranks).ok_or_else(malformed)?.source, index as u32, start));
+            let mut offset = PARCEL_FRONT_BYTES;
+            while offset < part.front.len() {
+                let start = offset;
+                places.push((
+                    Bundle::read(part, &mut offset, ranks).ok_or_else(malformed)?.source,
+                    index as u32,
+                    start,
+                ));
                 unread[index] += 1;
             }
         }
         places.sort_unstable_by_key(|&(source, ..)| source);
-        let share_bytes = held.iter().map(Vec::len).sum::<usize>() / self.posts.len();
-        let part_bytes = RESULT_PART_BYTES.min(RESULT_FRONT_BYTES + 2 * share_bytes);
-        let open = |_| Outcome { part: with_front(RESULT_FRONT_BYTES, part_bytes), ..Outcome::default() };
-        let mut outcomes: Vec<_> = self.posts.iter().map(open).collect();
-        for (source, index, start) in places.into_iter().map(|(source, index, start)| (source, index as usize, start)) {
-            let mut segments =
-                Bundle::read(&mut &held[index][start..], ranks).expect("it has been read before").segments;
+        let share_bytes = held.iter().map(Record::bytes).sum::<usize>() / self.posts.len();
+        let mut outcomes: Vec<_> =
+            self.posts.iter_mut().map(|post| Outcome::new(post.room.take(), share_bytes)).collect();
+        for (source, index, mut start) in places {
+            let index = index as usize;
+            let mut segments = Bundle::read(&held[index], &mut start, ranks).expect("it has been read before").segments;
             for (rank, bytes) in &mut segments {
                 outcomes[outlets.port_of(rank).ok_or_else(malformed)?].add(source, bytes)?;
             }
@@ -334,24 +396,16 @@ impl Spread {
             }
             unread[index] -= 1;
             if unread[index] == 0 {
-                held[index] = Vec::new();
+                held[index] = Vec::new().into();
             }
         }
         let Extremes { least, most, maxima, router_bytes } = self.extremes.take().expect("a rank has posted");
         self.choice.note(router_bytes);
         self.grid = self.choice.grid();
-        for (port, Outcome { full_parts: mut parts, part, .. }) in outcomes.into_iter().enumerate() {
+        for (port, outcome) in outcomes.into_iter().enumerate() {
             let is_least = std::mem::take(&mut self.posts[port]).terms == Some(least.terms);
             let Witness { terms, rank } = if is_least { most } else { least };
-            parts.push(part);
-            let bytes =
-                parts.iter().map(|part| part.len() - HEAD_BYTES).sum::<usize>() - std::mem::offset_of!(Preface, maxima);
-            let preface = Preface { terms, bytes: bytes as u64, maxima };
-            parts[0][HEAD_BYTES..RESULT_FRONT_BYTES].copy_from_slice(preface.as_bytes());
-            for mut part in parts {
-                Head::new(Kind::Spread, rank, outlets.ranks[port], 0, part.len() - HEAD_BYTES).rewrite(&mut part);
-                outlets.to_ranks[port].push(part);
-            }
+            outcome.send([rank, outlets.ranks[port]], terms, maxima, &mut outlets.to_ranks[port]);
         }
         (self.posted, self.sent_hops, self.finished) = (0, 0, self.finished.wrapping_add(1));
         Ok(())
@@ -374,7 +428,7 @@ impl Spread {
         if let Some(departure) = self.departure.filter(|gone| gone.number == self.finished)
             && self.posts[port].is_whole
         {
-            outlets.to_ranks[port].push(departure.record());
+            outlets.to_ranks[port].push(departure);
         }
     }
 
@@ -385,28 +439,4 @@ impl Spread {
         let late = self.hops()[last].inbound.iter().find(|inbound| inbound.whole_parcels == 0);
         late.map_or(outlets.ranks[0], |inbound| outlets.first_rank_over(inbound.link))
     }
-}
-
-impl Outcome {
-    #[inline]
-    fn add(&mut self, source: u32, bytes: &[u8]) -> io::Result<()> {
-        if self.last_source.replace(source) == Some(source) {
-            return Err(malformed());
-        }
-        let most_bytes = 2 * MAX_NUMBER_BYTES + bytes.len();
-        if self.part.len() + most_bytes > self.part.capacity() {
-            let next = with_front(HEAD_BYTES, RESULT_PART_BYTES.max(HEAD_BYTES + most_bytes));
-            self.full_parts.push(std::mem::replace(&mut self.part, next));
-        }
-        self.writer.start(source, bytes.len(), |byte| self.part.push(byte));
-        self.part.extend_from_slice(bytes);
-        Ok(())
-    }
-}
-
-/// A record of this capacity, whose front is filled in last.
-fn with_front(front_bytes: usize, capacity: usize) -> Vec<u8> {
-    let mut record = Vec::with_capacity(capacity);
-    record.resize(front_bytes, 0);
-    record
 }

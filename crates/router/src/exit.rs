@@ -1,0 +1,112 @@
+//! The writing half of a link over a socket, which all routers of a machine may use.
+//!
+//! A router sends its own ranks' frames on any rail. Their bytes are then in its core's cache, and they need not wait for
+//! a core on which another rank computes. Nobody waits for the socket either: whoever is writing takes on what others add.
+
+use std::io::IoSlice;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, fence};
+use std::sync::{Arc, Mutex};
+
+use rustix::io::Errno;
+use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
+use socket2::Socket;
+
+use crate::switch::{Outgoing, Record};
+
+/// The most slices that one call may write.
+const MOST_SLICES: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct Exit {
+    added: Mutex<Vec<Record>>,
+    writer: Mutex<Writer>,
+    /// Somebody has asked for a flush since the last one began.
+    is_due: AtomicBool,
+    /// What has been flushed, and the kernel has not yet taken.
+    backlog_bytes: AtomicUsize,
+    /// The flushes so far, and below bit 32 the routers that linger for the next.
+    turn: AtomicU64,
+}
+
+#[derive(Default)]
+struct Writer {
+    /// `None` until it may be written, and once that has failed.
+    socket: Option<Arc<Socket>>,
+    outgoing: Outgoing,
+}
+
+impl Exit {
+    pub fn open(&self, socket: Arc<Socket>) {
+        self.writer.lock().expect("nobody panics with it locked").socket = Some(socket);
+    }
+
+    pub fn add(&self, record: Record) {
+        self.added.lock().expect("nobody panics with it locked").push(record);
+    }
+
+    /// Counts a router that has added its records and [lingers](crate::dispatch). Returns the turn in which they leave.
+    pub fn join(&self) -> u32 {
+        (self.turn.fetch_add(1, SeqCst) >> 32) as u32
+    }
+
+    /// The routers that linger for a turn, unless that has come.
+    pub fn joined_in(&self, turn: u32) -> Option<usize> {
+        let now = self.turn.load(SeqCst);
+        ((now >> 32) as u32 == turn).then_some(now as u32 as usize)
+    }
+
+    pub fn backlog_bytes(&self) -> usize {
+        self.backlog_bytes.load(SeqCst)
+    }
+
+    /// Shows that the link works, unless what waits to be written will do that.
+    pub fn beat(&self) {
+        let mut writer = self.writer.lock().expect("nobody panics with it locked");
+        if writer.outgoing.bytes() == 0 {
+            writer.outgoing.push_beat();
+        }
+        drop(writer);
+        self.flush();
+    }
+
+    /// Writes what the kernel takes, or leaves that to a router that is at it. Returns whether this call wrote anything.
+    pub fn flush(&self) -> bool {
+        let mut has_moved = false;
+        self.is_due.store(true, Relaxed);
+        loop {
+            // Either this sees the lock free, or its holder sees the wish.
+            fence(SeqCst);
+            let Some(Ok(mut writer)) = self.is_due.load(Relaxed).then(|| self.writer.try_lock()) else {
+                return has_moved;
+            };
+            self.is_due.store(false, SeqCst);
+            self.turn.store((self.turn.load(Relaxed) | u64::from(u32::MAX)).wrapping_add(1), SeqCst);
+            let mut added = self.added.lock().expect("nobody panics with it locked");
+            added.drain(..).for_each(|record| writer.outgoing.unsealed.push(record));
+            drop(added);
+            // The socket's own router may hear of new room before this one has found it full.
+            self.backlog_bytes.store(writer.outgoing.bytes(), SeqCst);
+            has_moved |= writer.write();
+            self.backlog_bytes.store(writer.outgoing.bytes(), SeqCst);
+        }
+    }
+}
+
+impl Writer {
+    fn write(&mut self) -> bool {
+        let mut has_moved = false;
+        while let Some(socket) = self.socket.as_ref().filter(|_| self.outgoing.bytes() > 0) {
+            let queue = self.outgoing.ready();
+            let slices: Vec<_> = queue.slices().take(MOST_SLICES).map(IoSlice::new).collect();
+            match sendmsg(socket, &slices, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL) {
+                Ok(count) => queue.advance(count),
+                Err(Errno::AGAIN) => break,
+                // The router that reads the link then finds it closed, and reports that.
+                Err(_) => drop(self.socket.take().map(|socket| socket.shutdown(std::net::Shutdown::Both))),
+            }
+            has_moved = true;
+        }
+        has_moved
+    }
+}

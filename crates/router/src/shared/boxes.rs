@@ -1,0 +1,130 @@
+//! A rank's boxes: buffers that lie in the shared file, so that routers can send from them and receive into them.
+//!
+//! Each box has a stretch of the file that is far larger than any buffer. Only the pages that are written exist.
+#![allow(unsafe_code)]
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsFd;
+use std::ptr::NonNull;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use hashferry_control::mapping::{Advice, advise, map_shared, remap, unmap};
+use rustix::fs::{FallocateFlags, fallocate};
+
+use crate::limits::{BOX_BYTES, BOXES};
+use crate::wire::Span;
+
+/// All the boxes of one rank.
+pub struct Boxes {
+    file: File,
+    offset: u64,
+    /// A forked child shares the pages, and must not free them.
+    process: u32,
+    is_lent: AtomicBool,
+    /// The addresses of each box that is in use.
+    mapped: Mutex<[Option<Range<usize>>; BOXES]>,
+}
+
+impl Boxes {
+    pub(super) fn new(file: File, offset: u64) -> Arc<Self> {
+        Arc::new(Self { file, offset, process: std::process::id(), is_lent: false.into(), mapped: Mutex::default() })
+    }
+
+    /// An empty box, unless all are in use.
+    pub fn take(self: &Arc<Self>) -> Option<SharedBox> {
+        let mut mapped = self.mapped();
+        let index = mapped.iter().position(Option::is_none)?;
+        mapped[index] = Some(0..0);
+        Some(SharedBox { boxes: self.clone(), index, mapping: None })
+    }
+
+    /// How routers know the bytes from this address to the end of its box's mapping. `None` if it lies in no box.
+    pub fn span_from(&self, start: *const u8) -> Option<Span> {
+        (0..).zip(&*self.mapped()).find_map(|(index, addresses)| {
+            let addresses = addresses.as_ref().filter(|addresses| addresses.contains(&start.addr()))?;
+            let (before, after) = (start.addr() - addresses.start, addresses.end - start.addr());
+            Some(Span { start: index * BOX_BYTES + before as u64, bytes: after as u64 })
+        })
+    }
+
+    /// Says whether routers may be using the boxes. No page is freed meanwhile, or a partner could be sent zeros.
+    pub fn set_lent(&self, is_lent: bool) {
+        self.is_lent.store(is_lent, Relaxed);
+    }
+
+    fn may_free(&self) -> bool {
+        !self.is_lent.load(Relaxed) && self.process == std::process::id()
+    }
+
+    fn mapped(&self) -> MutexGuard<'_, [Option<Range<usize>>; BOXES]> {
+        self.mapped.lock().expect("nobody panics with it locked")
+    }
+}
+
+/// One box, and its mapping.
+pub struct SharedBox {
+    boxes: Arc<Boxes>,
+    index: usize,
+    mapping: Option<(NonNull<u8>, usize)>,
+}
+
+// SAFETY: the mapping is owned like a `Box`'s contents.
+unsafe impl Send for SharedBox {}
+// SAFETY: as above.
+unsafe impl Sync for SharedBox {}
+
+impl SharedBox {
+    /// Maps so many bytes, in whole pages, and returns where they start. Earlier addresses are no longer valid.
+    pub fn resize(&mut self, bytes: usize) -> io::Result<Option<NonNull<u8>>> {
+        if bytes as u64 > BOX_BYTES {
+            return Err(io::ErrorKind::OutOfMemory.into());
+        }
+        self.free_from(bytes)?;
+        let start = match (self.mapping, bytes) {
+            (None, 0) => None,
+            (None, _) => {
+                let start = map_shared(self.boxes.file.as_fd(), self.offset(), bytes)?;
+                // SAFETY: this advice leaves the contents alone. Some systems would give each box a huge page unasked.
+                let _ = unsafe { advise(start, bytes, Advice::NotHuge) };
+                Some(start)
+            }
+            (Some((start, old)), 0) => {
+                // SAFETY: this is the whole mapping, and the caller gives up its addresses.
+                unsafe { unmap(start, old) };
+                None
+            }
+            // SAFETY: as above.
+            (Some((start, old)), _) => Some(unsafe { remap(start, old, bytes) }?),
+        };
+        self.mapping = start.map(|start| (start, bytes));
+        let address = start.map_or(0, |start| start.addr().get());
+        self.boxes.mapped()[self.index] = Some(address..address + bytes);
+        Ok(start)
+    }
+
+    /// Frees the pages from an offset on. Their addresses stay.
+    pub fn free_from(&mut self, offset: usize) -> io::Result<()> {
+        if let Some((_, bytes)) = self.mapping.filter(|&(_, bytes)| offset < bytes && self.boxes.may_free()) {
+            let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            fallocate(&self.boxes.file, hole, self.offset() + offset as u64, (bytes - offset) as u64)?;
+        }
+        Ok(())
+    }
+
+    fn offset(&self) -> u64 {
+        self.boxes.offset + self.index as u64 * BOX_BYTES
+    }
+}
+
+impl Drop for SharedBox {
+    /// A box that routers may still be using is never taken again.
+    fn drop(&mut self) {
+        if self.resize(0).is_ok() && self.boxes.may_free() {
+            self.boxes.mapped()[self.index] = None;
+        }
+    }
+}

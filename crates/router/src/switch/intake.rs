@@ -1,0 +1,158 @@
+//! Reading what a rank writes to its router.
+
+use std::collections::VecDeque;
+use std::io;
+
+use zerocopy::FromBytes;
+
+use super::landing::Offer;
+use super::{Record, Switch};
+use crate::limits::MAX_WAITING_LOANS;
+use crate::shared::Loan;
+use crate::wire::{EVERYONE, FRAME_HEADER_BYTES, HEAD_BYTES, Head, Kind, Lent, Place, Span, malformed, take};
+
+/// How far a rank's stream has been read.
+#[derive(Default)]
+pub(super) struct Intake {
+    /// What has come of a head and its descriptor.
+    start: Vec<u8>,
+    /// The frame that is coming through the ring, with the bytes that it still lacks.
+    frame: Option<Head>,
+    /// Lent frames that wait for credit.
+    lent: VecDeque<LentFrame>,
+}
+
+impl Intake {
+    pub fn is_waiting_for_credit(&self) -> bool {
+        !self.lent.is_empty()
+    }
+
+    /// Returns whether `start` now has so many bytes.
+    fn gather(&mut self, count: usize, bytes: &mut &[u8]) -> bool {
+        self.start.extend_from_slice(take(bytes, count.saturating_sub(self.start.len())));
+        self.start.len() >= count
+    }
+}
+
+struct LentFrame {
+    to: u32,
+    header: [u8; FRAME_HEADER_BYTES],
+    sent_of_header: usize,
+    /// What is yet to be sent.
+    payload: [Loan; 2],
+}
+
+impl Switch {
+    /// Takes what a rank has written, as far as its credit goes. Returns how many bytes that was.
+    pub fn read_rank(&mut self, port: usize, offered: &[u8]) -> io::Result<usize> {
+        let mut bytes = offered;
+        while !bytes.is_empty() && self.intakes[port].lent.len() <= MAX_WAITING_LOANS {
+            let Self { outlets, intakes, frames, spread, .. } = self;
+            let intake = &mut intakes[port];
+            let Some(frame) = &mut intake.frame else {
+                self.read_start(port, &mut bytes)?;
+                continue;
+            };
+            let part = &bytes[..bytes.len().min(frame.bytes as usize)];
+            let copy = |head: Head| Record::copied(head, &part[..head.bytes as usize]);
+            let taken = match frame.to {
+                _ if !intake.lent.is_empty() => Ok(0),
+                EVERYONE => spread.post(outlets, port, part, frame.bytes as usize).map(|()| part.len()),
+                to => frames.send(outlets, (port, to), part.len(), frame.bytes as usize, copy),
+            }?;
+            if taken == 0 {
+                break;
+            }
+            frame.bytes -= take(&mut bytes, taken).len() as u64;
+            intake.frame.take_if(|frame| frame.bytes == 0);
+        }
+        self.settle().map(|()| offered.len() - bytes.len())
+    }
+
+    fn read_start(&mut self, port: usize, bytes: &mut &[u8]) -> io::Result<()> {
+        let Self { outlets, intakes, frames, spread, .. } = self;
+        let intake = &mut intakes[port];
+        if !intake.gather(HEAD_BYTES, bytes) {
+            return Ok(());
+        }
+        let head = Head::of(&intake.start);
+        let kind = head.kind().ok_or_else(malformed)?;
+        let descriptor_bytes = if kind == Kind::Frame { 0 } else { head.bytes };
+        if descriptor_bytes > size_of::<Lent>() as u64 {
+            return Err(malformed());
+        }
+        if !intake.gather(HEAD_BYTES + descriptor_bytes as usize, bytes) {
+            return Ok(());
+        }
+        let lender = &mut outlets.lenders[port];
+        match kind {
+            Kind::Frame if head.bytes > 0 => intake.frame = Some(head),
+            Kind::Lend | Kind::Give => {
+                let lent = descriptor(&intake.start)?;
+                self.lend(port, head, lent)?;
+            }
+            Kind::Want => frames.want(outlets, port, head, None)?,
+            Kind::WantAt => {
+                let [first, second]: Place = descriptor(&intake.start)?;
+                let offer = Offer::At([lender.stretch(first)?, lender.stretch(second)?]);
+                frames.want(outlets, port, head, Some(offer))?;
+            }
+            Kind::WantWithin => match lender.stretch(descriptor::<Span>(&intake.start)?)? {
+                room if head.from == EVERYONE => spread.offer(port, room),
+                room => frames.want(outlets, port, head, Some(Offer::Within(room)))?,
+            },
+            _ => return Err(malformed()),
+        }
+        self.intakes[port].start.clear();
+        Ok(())
+    }
+
+    fn lend(&mut self, port: usize, head: Head, Lent { header, place: [first, second] }: Lent) -> io::Result<()> {
+        let (lender, is_gift) = (&mut self.outlets.lenders[port], head.kind() == Some(Kind::Give));
+        let (stretches, receipt) = ([lender.stretch(first)?, lender.stretch(second)?], lender.receipt(is_gift));
+        for room in stretches.iter().filter(|_| is_gift) {
+            self.frames.spares[port].give(*header.first_chunk().expect("it starts with the terms"), &receipt, room);
+        }
+        let payload = stretches.map(|bytes| Loan { bytes, receipt: Some(receipt.clone()) });
+        match head.to {
+            EVERYONE if second.bytes > 0 => Err(malformed()),
+            EVERYONE => self.spread.post_lent(&mut self.outlets, port, &header, &payload[0]),
+            to => {
+                self.intakes[port].lent.push_back(LentFrame { to, header, sent_of_header: 0, payload });
+                self.send_lent(port).map(drop)
+            }
+        }
+    }
+
+    /// Sends as much of a rank's lent frame as its credit allows. Returns whether that was anything.
+    pub(super) fn send_lent(&mut self, port: usize) -> io::Result<bool> {
+        let (Self { outlets, intakes, frames, .. }, mut has_moved) = (self, false);
+        while let Some(LentFrame { to, header, sent_of_header, payload }) = intakes[port].lent.front_mut() {
+            outlets.lenders[port].tally().note_partner(*to);
+            let header = &header[*sent_of_header..];
+            let missing = header.len() + payload[0].bytes.len() + payload[1].bytes.len();
+            let loan = &mut payload[usize::from(payload[0].bytes.is_empty())];
+            let count = if header.is_empty() {
+                let lend = |head: Head| Record::lent(head, loan.part(&loan.bytes[..head.bytes as usize]));
+                frames
+                    .send(outlets, (port, *to), loan.bytes.len(), missing, lend)
+                    .inspect(|&sent| loan.bytes.skip(sent))
+            } else {
+                let copy = |head: Head| Record::copied(head, &header[..head.bytes as usize]);
+                frames.send(outlets, (port, *to), header.len(), missing, copy).inspect(|sent| *sent_of_header += sent)
+            }?;
+            if count == 0 {
+                break;
+            }
+            if count == missing {
+                intakes[port].lent.pop_front();
+            }
+            has_moved = true;
+        }
+        Ok(has_moved)
+    }
+}
+
+fn descriptor<T: FromBytes>(record: &[u8]) -> io::Result<T> {
+    T::read_from_bytes(&record[HEAD_BYTES..]).map_err(|_| malformed())
+}

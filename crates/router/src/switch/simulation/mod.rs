@@ -1,0 +1,187 @@
+//! Real switches and model ranks, joined by streams that move a random few bytes at a time, with very little credit.
+//!
+//! Every run follows from its seed, which a failure prints.
+
+mod rank;
+mod tests;
+
+use std::sync::Arc;
+
+use fastrand::Rng;
+
+use self::rank::{Exchange, Rank};
+use super::{Outgoing, Queue, Switch};
+use crate::Placement;
+use crate::shared::{Layout, Lender, Owner};
+
+const CREDIT_BYTES: u32 = 196;
+
+struct World {
+    rng: Rng,
+    placement: Arc<Placement>,
+    switches: Vec<Switch>,
+    /// By router and link.
+    sockets: Vec<Vec<Outgoing>>,
+    /// Links within a machine are sockets too.
+    is_tcp: bool,
+    ranks: Vec<Rank>,
+    exchanges: Vec<Exchange>,
+    /// Flips one bit in so many of the portions that move, after which nothing is checked but that no switch panics.
+    damage_one_in: Option<u32>,
+    /// The bits that have passed between machines, and which of them is to be flipped.
+    crossed_bits: usize,
+    flipped_bit: Option<usize>,
+    /// The most that one router has had waiting for its links.
+    most_queued_bytes: usize,
+}
+
+impl World {
+    fn new(seed: u64, spread_one_in: u32) -> Self {
+        println!("seed {seed}");
+        let mut rng = Rng::with_seed(seed);
+        let (ranks, machines, is_dealt) = (rng.u32(2..20), [rng.u16(1..4), rng.u16(1..13)][rng.usize(..2)], rng.bool());
+        let mut seats: Vec<_> = (0..ranks).map(|_| (rng.u16(0..machines), rng.u16(0..4))).collect();
+        let drawn = seats.clone();
+        for (machine, place) in &mut seats {
+            *place = (0..*place).filter(|&lower| drawn.contains(&(*machine, lower))).count() as u16;
+        }
+        if !is_dealt {
+            seats.sort_unstable();
+        }
+        let placement = Arc::new(Placement::new(seats.into_iter()).with_radices([rng.u32(2..20), rng.u32(2..7)]));
+        let exchange = |_| {
+            let is_spread = rng.u32(0..spread_one_in) == 0;
+            Exchange::random(&mut rng, ranks, is_spread)
+        };
+        let exchanges = (0..10).map(exchange).collect();
+        Self::with(rng, placement, exchanges)
+    }
+
+    fn with(mut rng: Rng, placement: Arc<Placement>, exchanges: Vec<Exchange>) -> Self {
+        let (ranks, routers) = (0..placement.ranks(), 0..placement.routers.len() as u32);
+        let lender = lenders(placement.ranks());
+        let switch = |router| {
+            let served = ranks.clone().filter(|&rank| placement.router_of[rank as usize] == router);
+            Switch::new(placement.clone(), router, CREDIT_BYTES, served.map(&lender).collect())
+        };
+        Self {
+            exchanges,
+            switches: routers.clone().map(switch).collect(),
+            sockets: routers.map(|router| super::defaults(placement.neighbours(router).len())).collect(),
+            is_tcp: rng.u8(..4) == 0,
+            ranks: ranks.clone().map(|rank| Rank::new(rank, lender(rank))).collect(),
+            damage_one_in: None,
+            crossed_bits: 0,
+            flipped_bit: None,
+            most_queued_bytes: 0,
+            placement,
+            rng,
+        }
+    }
+
+    /// Runs until nothing can move. In each sweep, a random share of the steps is put off.
+    fn run(&mut self) -> std::io::Result<()> {
+        let mut is_still = false;
+        loop {
+            let (mut has_moved, taken) = (false, if is_still { 1.0 } else { self.rng.f32() });
+            for rank in 0..self.ranks.len() {
+                has_moved |= self.rng.f32() < taken && self.step_rank(rank)?;
+            }
+            for router in 0..self.switches.len() {
+                for link in 0..self.switches[router].outlets.neighbours.len() {
+                    has_moved |= self.rng.f32() < taken && self.step_link(router, link)?;
+                }
+            }
+            if is_still && !has_moved {
+                return Ok(());
+            }
+            is_still = !has_moved;
+        }
+    }
+
+    fn damage(&mut self, bytes: &mut [u8]) {
+        if self.damage_one_in.is_some_and(|one_in| self.rng.u32(0..one_in) == 0) && !bytes.is_empty() {
+            bytes[self.rng.usize(..bytes.len())] ^= 1 << self.rng.u8(0..8);
+        }
+    }
+
+    fn step_link(&mut self, router: usize, link: usize) -> std::io::Result<bool> {
+        let outlets = &mut self.switches[router].outlets;
+        let (sockets, other) = (&mut self.sockets[router], outlets.neighbours[link] as usize);
+        let queued_bytes = outlets.to_links.iter().map(Queue::bytes).chain(sockets.iter().map(Outgoing::bytes)).sum();
+        self.most_queued_bytes = self.most_queued_bytes.max(queued_bytes);
+        if !self.is_tcp && outlets.machine_over(link).is_none() {
+            let Some(record) = outlets.to_links[link].pop() else { return Ok(false) };
+            let back = self.switches[other].outlets.link_to(router as u32);
+            return self.switches[other].take_record(back, record).map(|()| true);
+        }
+        std::iter::from_fn(|| outlets.to_links[link].pop()).for_each(|record| sockets[link].unsealed.push(record));
+        let queue = sockets[link].ready();
+        let mut bytes: Vec<u8> = queue.slices().flatten().take(self.rng.usize(1..600)).copied().collect();
+        queue.advance(bytes.len());
+        if outlets.machine_over(link).is_some() {
+            let bit = self.flipped_bit.and_then(|bit| bit.checked_sub(self.crossed_bits));
+            bit.filter(|bit| bit / 8 < bytes.len()).inspect(|bit| bytes[*bit / 8] ^= 1 << (*bit % 8));
+            self.crossed_bits += 8 * bytes.len();
+        }
+        self.damage(&mut bytes);
+        let back = self.switches[other].outlets.link_to(router as u32);
+        let (room, _) = self.switches[other].from_links[back].room();
+        let placed = room.len().min(bytes.len());
+        room[..placed].copy_from_slice(&bytes[..placed]);
+        self.switches[other].read_link(back, placed, &bytes[placed..]).map(|_| !bytes.is_empty())
+    }
+
+    fn step_rank(&mut self, number: usize) -> std::io::Result<bool> {
+        let (rank, mut has_moved) = (&mut self.ranks[number], false);
+        let is_active = !rank.is_paused && !rank.has_left && rank.mourns.is_none();
+        if let Some(exchange) = self.exchanges.get(rank.begun).filter(|_| is_active && rank.is_between_exchanges()) {
+            rank.begin(exchange, self.placement.ranks(), &mut self.rng);
+            has_moved = true;
+        }
+        if is_active && !rank.is_at_work && !rank.later.is_empty() {
+            rank.unwritten.extend(if self.rng.u8(..30) == 0 { std::mem::take(&mut rank.later) } else { Vec::new() });
+            has_moved = true;
+        }
+        let count = if is_active { rank.unwritten.len().min(200 - rank.ring.len()) } else { 0 };
+        let mut written: Vec<u8> = rank.unwritten.drain(..count).collect();
+        self.damage(&mut written);
+
+        let (rank, switch) = (&mut self.ranks[number], &mut self.switches[self.placement.router_of[number] as usize]);
+        let port = switch.outlets.port_of(number as u32).unwrap();
+        rank.ring.extend(written);
+        has_moved |= switch.resume(port)?;
+        let read = switch.read_rank(port, &rank.ring[..rank.ring.len().min(self.rng.usize(1..250))])?;
+        rank.ring.drain(..read);
+        has_moved |= rank.has_left && switch.note_departure(port, rank.ring.is_empty())?;
+        let mut room = if is_active { self.rng.usize(1..300) } else { 0 };
+        has_moved |= switch.write_rank(port, |bytes| {
+            let bytes = &bytes[..bytes.len().min(room)];
+            room -= bytes.len();
+            match self.damage_one_in {
+                None => rank.hear(bytes),
+                Some(_) if !bytes.is_empty() => rank.stop_waiting(),
+                Some(_) => {}
+            }
+            bytes.len()
+        })?;
+        Ok(has_moved || count > 0 || read > 0)
+    }
+
+    fn has_finished(&self, rank: usize) -> bool {
+        self.ranks[rank].begun == self.exchanges.len() && self.ranks[rank].is_between_exchanges()
+    }
+}
+
+/// Gives a view of any rank's boxes. One file serves all machines here.
+fn lenders(ranks: u32) -> impl Fn(u32) -> Lender {
+    let mut layout = Layout::new(ranks, &Vec::from_iter(0..ranks), false).unwrap();
+    layout.add_boxes();
+    let file = Arc::new(layout.create().unwrap());
+    let bells = Arc::new(layout.bells(&file, 0..ranks as usize).unwrap());
+    move |rank| {
+        // No bell is ever armed, so any file will do as a doorbell.
+        let owner = Owner { bells: bells.clone(), post: rank as usize, place: 0, doorbell: file.clone() };
+        Lender::new(owner, layout.boxes_offset(rank as usize).map(|offset| (file.clone(), offset)))
+    }
+}

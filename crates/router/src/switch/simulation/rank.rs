@@ -1,0 +1,221 @@
+//! A model of a rank, which draws for each frame whether it goes through the ring or stays in a box.
+
+use std::collections::VecDeque;
+
+use fastrand::Rng;
+use zerocopy::{FromBytes, IntoBytes};
+
+use crate::limits::BOX_BYTES;
+use crate::shared::Lender;
+use crate::wire::{
+    EVERYONE, FRAME_HEADER_BYTES, HEAD_BYTES, Head, Kind, Landed, Lent, Place, SegmentWriter, Span, TERMS_BYTES,
+};
+
+const OUTBOX: usize = 0;
+const INBOX: usize = 1;
+/// For frames of unknown size.
+const ROOM: u64 = 2 * BOX_BYTES;
+
+/// One exchange of all ranks: each message's sender, receiver and bytes, in that order.
+pub struct Exchange {
+    pub is_spread: bool,
+    pub messages: Vec<(u32, u32, Vec<u8>)>,
+}
+
+impl Exchange {
+    pub fn random(rng: &mut Rng, ranks: u32, is_spread: bool) -> Self {
+        let (one_in, longest) = (rng.u32(1..2 * ranks + 1), rng.usize(2..400));
+        let passes = if is_spread { 1 } else { rng.u32(1..3) };
+        let mut messages = Vec::new();
+        for (from, to) in (0..passes * ranks).flat_map(|from| (0..ranks).map(move |to| (from % ranks, to))) {
+            if rng.u32(0..one_in) == 0 && from != to {
+                messages.push((from, to, (0..rng.usize(1..longest)).map(|_| rng.u8(..)).collect()));
+            }
+        }
+        Self { is_spread, messages }
+    }
+}
+
+/// How a rank treats its frames.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Habit {
+    Copies,
+    Lends,
+    /// It gives all its frames before it asks for any.
+    Gives,
+    Draws,
+}
+
+/// A frame that a rank waits for.
+struct Due {
+    /// What it still lacks.
+    bytes: Vec<u8>,
+    place: Option<Place>,
+}
+
+pub struct Rank {
+    number: u32,
+    pub boxes: Lender,
+    pub habit: Habit,
+    /// The exchanges that it has begun.
+    pub begun: usize,
+    pub unwritten: VecDeque<u8>,
+    /// What it has written, and its router has not read.
+    pub ring: Vec<u8>,
+    heard: Vec<u8>,
+    due: Vec<Due>,
+    /// Of the outbox and the inbox.
+    used_bytes: [u64; 2],
+    pub lent: u32,
+    /// The wishes of a rank that gives, until it is back from its local work.
+    pub later: Vec<u8>,
+    pub is_at_work: bool,
+    pub is_paused: bool,
+    pub has_left: bool,
+    pub mourns: Option<u32>,
+}
+
+impl Rank {
+    pub fn new(number: u32, boxes: Lender) -> Self {
+        let (unwritten, ring, heard, due, later, mourns) = Default::default();
+        let (begun, used_bytes, lent, is_at_work, is_paused, has_left) = Default::default();
+        let habit = Habit::Draws;
+        Self {
+            number,
+            boxes,
+            habit,
+            begun,
+            unwritten,
+            ring,
+            heard,
+            due,
+            used_bytes,
+            lent,
+            later,
+            is_at_work,
+            is_paused,
+            has_left,
+            mourns,
+        }
+    }
+
+    pub fn is_between_exchanges(&self) -> bool {
+        let has_all = self.due.iter().all(|due| due.bytes.is_empty());
+        self.unwritten.is_empty() && has_all && self.boxes.tally().returned() == self.lent
+    }
+
+    /// It overwrites its outbox at once, so a loan that came back too early shows as a wrong byte.
+    pub fn begin(&mut self, exchange: &Exchange, ranks: u32, rng: &mut Rng) {
+        let (rank, terms) = (self.number, [self.begun as u8; TERMS_BYTES]);
+        let sent = exchange.messages.iter().filter(|message| message.0 == rank).map(|(_, to, bytes)| (*to, bytes));
+        let due = exchange.messages.iter().filter(|message| message.1 == rank).map(|(from, _, bytes)| (*from, bytes));
+        let frame = |(partner, payload): (u32, &Vec<u8>)| {
+            (partner, [&terms, (payload.len() as u64).as_bytes(), payload].concat())
+        };
+        let (sent, due): (Vec<_>, Vec<_>) = match exchange.is_spread {
+            true => {
+                (vec![frame((EVERYONE, &segments(rank, sent)))], vec![frame((EVERYONE, &segments(ranks - 1, due)))])
+            }
+            false => (sent.map(frame).collect(), due.map(frame).collect()),
+        };
+        self.bytes_at(Span { start: 0, bytes: self.used_bytes[OUTBOX] }).bytes_mut().fill(0xEE);
+        (self.begun, self.used_bytes, self.due) = (self.begun + 1, [0, 0], Vec::new());
+        self.boxes.tally().clear_room();
+
+        let gives =
+            !exchange.is_spread && (self.habit == Habit::Gives || self.habit == Habit::Draws && rng.u8(..4) == 0);
+        let (room, mut wishes, mut sends) = (Span { start: ROOM, bytes: rng.u64(..1500) }, Vec::new(), Vec::new());
+        due.into_iter().for_each(|(from, frame)| wishes.extend(self.wish(from, frame, room, rng)));
+        sent.into_iter().for_each(|(to, frame)| sends.extend(self.send(to, &frame, gives, rng)));
+        if gives {
+            self.later = std::mem::take(&mut wishes);
+        }
+        self.unwritten = [wishes, sends].concat().into();
+    }
+
+    fn uses_box(&self, rng: &mut Rng) -> bool {
+        if self.habit == Habit::Draws { rng.u8(..3) > 0 } else { self.habit != Habit::Copies }
+    }
+
+    fn wish(&mut self, from: u32, frame: Vec<u8>, room: Span, rng: &mut Rng) -> Vec<u8> {
+        let is_offered = self.uses_box(rng);
+        let is_sized = is_offered && from != EVERYONE && rng.bool();
+        let place = is_sized.then(|| self.take_place(INBOX, frame.len() - FRAME_HEADER_BYTES, rng));
+        let (rank, number) = (self.number, self.due.len() as u32);
+        self.due.push(Due { bytes: frame, place });
+        let record = |kind, body: &[u8]| [Head::new(kind, from, rank, number, body.len()).as_bytes(), body].concat();
+        match place {
+            Some(place) => record(Kind::WantAt, place.as_bytes()),
+            None if is_offered => record(Kind::WantWithin, room.as_bytes()),
+            None if from == EVERYONE => Vec::new(),
+            None => record(Kind::Want, &[]),
+        }
+    }
+
+    fn send(&mut self, to: u32, frame: &[u8], gives: bool, rng: &mut Rng) -> Vec<u8> {
+        let rank = self.number;
+        let record = |kind, body: &[u8]| [Head::new(kind, rank, to, 0, body.len()).as_bytes(), body].concat();
+        if !gives && !self.uses_box(rng) {
+            return record(Kind::Frame, frame);
+        }
+        let (&header, payload) = frame.split_first_chunk().unwrap();
+        let mut place = self.take_place(OUTBOX, payload.len(), rng);
+        if to == EVERYONE {
+            (place[0].bytes, place[1].bytes) = (payload.len() as u64, 0);
+        }
+        let (first, second) = payload.split_at(place[0].bytes as usize);
+        self.bytes_at(place[0]).bytes_mut().copy_from_slice(first);
+        self.bytes_at(place[1]).bytes_mut().copy_from_slice(second);
+        self.lent += 1;
+        record(if gives { Kind::Give } else { Kind::Lend }, Lent { header, place }.as_bytes())
+    }
+
+    /// Two spans with a gap between them.
+    fn take_place(&mut self, index: usize, bytes: usize, rng: &mut Rng) -> Place {
+        let (start, bytes) = (index as u64 * BOX_BYTES + self.used_bytes[index], bytes as u64);
+        let first = if rng.bool() { bytes } else { rng.u64(..=bytes) };
+        self.used_bytes[index] += bytes + 3;
+        [Span { start, bytes: first }, Span { start: start + first + 3, bytes: bytes - first }]
+    }
+
+    fn bytes_at(&mut self, span: Span) -> crate::shared::Stretch {
+        self.boxes.stretch(span).unwrap()
+    }
+
+    /// Compares each byte that it is given, or is told of, with what was sent.
+    pub fn hear(&mut self, bytes: &[u8]) {
+        self.heard.extend(bytes);
+        while let Some((head, _)) =
+            Head::read_from_prefix(&self.heard).ok().filter(|(head, rest)| head.bytes <= rest.len() as u64)
+        {
+            let mut got: Vec<u8> = self.heard.drain(..HEAD_BYTES + head.bytes as usize).skip(HEAD_BYTES).collect();
+            if head.kind() == Some(Kind::Gone) {
+                self.mourns = Some(head.from);
+                continue;
+            }
+            if head.kind() == Some(Kind::Landed) {
+                let Landed { header, offset, bytes } = Landed::read_from_bytes(&got).unwrap();
+                let spans =
+                    self.due[head.number as usize].place.map_or(vec![Span { start: ROOM + offset, bytes }], Vec::from);
+                got = header.to_vec();
+                spans.into_iter().for_each(|span| got.extend(&*self.bytes_at(span)));
+            }
+            let due: Vec<u8> = self.due[head.number as usize].bytes.drain(..got.len()).collect();
+            assert_eq!(due, got);
+        }
+    }
+
+    /// After damage, anything will do for all that it waits for.
+    pub fn stop_waiting(&mut self) {
+        self.due.clear();
+    }
+}
+
+fn segments<'a>(maximum: u32, segments: impl Iterator<Item = (u32, &'a Vec<u8>)>) -> Vec<u8> {
+    let (mut body, mut writer) = ([0, maximum, 0, 0].as_bytes().to_vec(), SegmentWriter::default());
+    for (rank, bytes) in segments {
+        writer.start(rank, bytes.len(), |byte| body.push(byte));
+        body.extend(bytes);
+    }
+    body
+}
