@@ -11,7 +11,7 @@ use hashferry_control::{Budgets, MAX_PROCESSES, Sizing, ToAgent, Welcome};
 use hashferry_router::shared_bytes;
 
 use crate::agent::Agent;
-use crate::limits::{BUDGET_PER_NEAR_PEAK, PROCESS_SPREAD_BYTES};
+use crate::bounds::{BUDGET_PER_NEAR_PEAK, PROCESS_SPREAD_BYTES};
 use crate::memory::{Budget, Charges, Prediction, Reservation, Sizes, address_bytes, library_bytes, process_bytes};
 use crate::round::Rounds;
 use crate::shelf::Disk;

@@ -1,4 +1,4 @@
-//! The core of `hashferry`: one rank's memory, links, rounds, layers, commits and declared state.
+//! The core of `hashferry`: a rank's [`World`], which adds commits and declared state to `hashferry-rounds`.
 //!
 //! Depend on `hashferry`, which exports all of this together with the engines. Those are built on [`World`] and on the
 //! [`engine`] module alone.
@@ -6,27 +6,18 @@
 mod admission;
 mod adopt;
 mod agent;
+mod bounds;
 mod commit;
 mod drafts;
 pub mod engine;
-mod error;
-mod hops;
 mod join;
-mod layer;
-mod limits;
-mod link;
 pub mod local;
-mod memory;
-mod owner;
 mod printing;
-mod round;
 mod serving;
 mod shelf;
 mod signals;
 mod state;
-mod table;
 mod timelines;
-mod vector;
 mod world;
 
 #[doc(hidden)]
@@ -35,18 +26,19 @@ pub use commit::{Save, Saved, Untyped};
 pub use drafts::Drafts;
 pub use error::{Error, Result};
 pub use hashferry_control::{Listing, Settings, Stats};
+pub use hashferry_rounds::Table;
+pub use hashferry_rounds::{LinearHash, first_hash, mixing_hash, owner};
+use hashferry_rounds::{error, hops, layer, limits, link, memory, round, vector};
 pub use join::{Invitation, run};
 pub use layer::{Ends, Entries, Home, Layer, OpenLayer, Replay, Suspended};
 pub use memory::{Budget, Buffer, Plain, Prediction, Reservation, ShelfNeed, Sizes, Traffic};
-pub use owner::{LinearHash, first_hash, mixing_hash, owner};
 #[doc(hidden)]
 pub use printing::print_line_by_line;
-pub use round::{Arrivals, Combine, Direction, Post, Records, RoundKind, Route, Value};
+pub use round::{Arrivals, Combine, Direction, Post, Records, RoundKind, Route, Summand, Value};
 pub use serving::{Letter, SharedRequests};
 pub use state::{
-    Cells, Column, Declared, Digest, Keys, Kind, LoopEnd, Outcome, Part, Replicated, Single, Source, Summand, Variable,
+    Cells, Column, Declared, Digest, Keys, Kind, LoopEnd, Outcome, Part, Replicated, Single, Source, Variable,
     digest_of_bytes,
 };
-pub use table::Table;
 pub use vector::prefetch;
 pub use world::World;

@@ -10,7 +10,7 @@ use hashferry_control::{ToAgent, ToRank};
 use serde::Serialize;
 
 use crate::agent::RequestFile;
-use crate::limits::{PART_BYTES, REQUEST_ROOM_PARTS};
+use crate::bounds::{PART_BYTES, REQUEST_ROOM_PARTS};
 use crate::round::Rounds;
 use crate::{Error, Result, World};
 

@@ -4,7 +4,7 @@ use hashferry_control::{ToAgent, ToRank};
 
 use crate::Result;
 use crate::agent::Agent;
-use crate::limits::PART_BYTES;
+use crate::bounds::PART_BYTES;
 use crate::round::Rounds;
 
 /// All ranks must call it. It does nothing unless the job is traced.

@@ -1,11 +1,12 @@
-//! The core's modules lie in layers, and none may name one above it. Within a crate the compiler does not see to that.
+//! The modules of `hashferry-rounds` and of the core lie in layers, and none may name one above it.
+//! Within a crate the compiler does not see to that.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 /// From the bottom up. The modules of one layer may use each other.
 const LAYERS: [&[&str]; 11] = [
-    &["error", "hops", "limits", "owner", "printing", "signals", "vector"],
+    &["bounds", "error", "hops", "limits", "owner", "printing", "signals", "vector"],
     &["memory"],
     &["table"],
     &["link"],
@@ -51,11 +52,16 @@ fn names_from_root(code: &str) -> impl Iterator<Item = &str> {
 
 #[test]
 fn no_module_names_one_above_it() {
-    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
+    for source in ["../rounds/src", "src"] {
+        check(&Path::new(env!("CARGO_MANIFEST_DIR")).join(source));
+    }
+}
+
+fn check(source: &Path) {
     let root = code_of(&source.join("lib.rs"));
     let exports: Vec<Vec<&str>> = root.split("pub use").skip(1).map(|export| words(export).collect()).collect();
-    for file in files_in(&source).into_iter().filter(|file| !file.ends_with("lib.rs") && !file.ends_with("tests.rs")) {
-        let module = words(file.strip_prefix(&source).unwrap().to_str().unwrap()).next().unwrap();
+    for file in files_in(source).into_iter().filter(|file| !file.ends_with("lib.rs") && !file.ends_with("tests.rs")) {
+        let module = words(file.strip_prefix(source).unwrap().to_str().unwrap()).next().unwrap();
         let own = layer_of(module).unwrap_or_else(|| panic!("`{module}` has no place among the layers"));
         for name in names_from_root(&code_of(&file)) {
             let home = exports.iter().find(|export| export.contains(&name)).map_or(name, |export| export[0]);

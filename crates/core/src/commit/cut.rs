@@ -13,12 +13,11 @@ use super::save::Region;
 use super::{Commits, LAYERS_STREAM, PEAK_STREAM, RESULT_STREAM, Save, WORLD_STREAM, region_name};
 use crate::admission::Admission;
 use crate::agent::{Agent, JOURNAL_STREAM};
+use crate::bounds::{CHECKED_PER_WRITTEN, JOURNAL_PER_IMAGE, JOURNAL_TIME, RESIDENT_CHECK, UNSETTLING_IMAGE_BYTES};
 use crate::error::require;
 use crate::hops::Routing;
 use crate::layer::Layers;
-use crate::limits::{
-    CHECKED_PER_WRITTEN, JOURNAL_CHUNK_BYTES, JOURNAL_PER_IMAGE, JOURNAL_TIME, RESIDENT_CHECK, UNSETTLING_IMAGE_BYTES,
-};
+use crate::limits::JOURNAL_CHUNK_BYTES;
 use crate::link::{Label, Supervisor};
 use crate::round::Rounds;
 use crate::shelf::Shelf;

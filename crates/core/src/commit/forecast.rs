@@ -6,8 +6,8 @@ use super::cut::Occasion;
 use super::save::Region;
 use super::{Commits, Save, blocks};
 use crate::Result;
+use crate::bounds::{CHECKED_PER_WRITTEN, FORECAST_INTERVAL, RUN_PER_FORECAST};
 use crate::layer::Arena;
-use crate::limits::{CHECKED_PER_WRITTEN, FORECAST_INTERVAL, RUN_PER_FORECAST};
 use crate::round::Rounds;
 
 /// When the next forecast is due, for ordinary safe points and for cheap ones.

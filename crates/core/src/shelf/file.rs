@@ -19,7 +19,7 @@ use rustix::param::page_size;
 use rustix::process::{Resource, getrlimit};
 
 use crate::Budget;
-use crate::limits::{ROOM_PER_SHELF_WINDOW, SHELF_WINDOW_BYTES};
+use crate::bounds::{ROOM_PER_SHELF_WINDOW, SHELF_WINDOW_BYTES};
 
 /// What may be on its way to the disk or from it, for one shelf.
 pub fn window_bytes(budget: &Budget) -> u64 {

@@ -23,7 +23,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 pub use self::reader::ShelfReader;
 use self::stock::SharedStock;
 pub(crate) use self::stream::{Depot, Stream};
-use crate::limits::{SHELF_PER_VOLUME, VOLUME_BYTES};
+use crate::bounds::{SHELF_PER_VOLUME, VOLUME_BYTES};
 use crate::{Budget, Buffer, Result};
 
 /// Where a shelf's strings lie if there is a disk. If there is none they stay in memory, and are charged.

@@ -7,8 +7,8 @@ use zerocopy::IntoBytes;
 
 use super::moving::{Shape, Share, read_old_ranks};
 use super::{Declared, Part};
+use crate::bounds::MOVED_ONE_IN;
 use crate::error::require;
-use crate::limits::MOVED_ONE_IN;
 use crate::memory::{Buffer, Plain};
 use crate::{Budget, Combine, Records, Result, Route, Save, Saved, World};
 

@@ -32,7 +32,7 @@ use self::place::Place;
 use self::rebuild::Rebuilds;
 pub(crate) use self::section::finish_steps;
 pub use self::steps::{Digest, LoopEnd, Outcome, Single, digest_of_bytes, steps_after_check};
-pub use self::variable::{Kind, Replicated, Summand, Variable};
+pub use self::variable::{Kind, Replicated, Variable};
 use crate::Layer;
 
 /// The region that holds a [`Bookmark`](place::Bookmark).

@@ -6,8 +6,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::bounds::{MOVED_BYTES, MOVED_ONE_IN};
 use crate::error::require;
-use crate::limits::{MOVED_BYTES, MOVED_ONE_IN};
 use crate::memory::Buffer;
 use crate::{Combine, Error, Records, Result, Route, Saved, World, owner};
 

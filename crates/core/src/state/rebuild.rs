@@ -9,8 +9,8 @@ use zerocopy::IntoBytes;
 
 use super::part::{AnyPart, Parts};
 use super::{State, cannot_move, read_old_ranks};
+use crate::bounds::MOVED_BYTES;
 use crate::layer::{Arena, Handles};
-use crate::limits::MOVED_BYTES;
 use crate::round::Rounds;
 use crate::{Layer, Result, Save, Saved, Untyped, World};
 

@@ -13,7 +13,7 @@ use super::moving::{agreed, serialised};
 use super::{Declared, Part, cannot_move, read_old_ranks};
 use crate::error::require;
 use crate::memory::{Buffer, Plain};
-use crate::{Budget, Error, Result, Save, Saved, Value, World};
+use crate::{Budget, Error, Result, Save, Saved, Summand, Value, World};
 
 /// What a variable means across the ranks, and so what a resize does with it.
 pub enum Kind<T> {
@@ -45,37 +45,6 @@ impl<T> Kind<T> {
             Self::Shared { digest } | Self::SharedSparsely { digest } => Some(digest(value)),
             Self::Sum { .. } | Self::Own => None,
         }
-    }
-}
-
-/// What a [`Variable::sum`] can hold.
-pub trait Summand {
-    /// Adds `other` to this.
-    fn add_share(&mut self, other: &Self);
-
-    /// Makes it a zero of the same shape.
-    fn clear_share(&mut self);
-}
-
-impl<V: Value> Summand for V {
-    fn add_share(&mut self, other: &Self) {
-        self.combine(*other);
-    }
-
-    fn clear_share(&mut self) {
-        self.zero();
-    }
-}
-
-/// Element by element. A shorter vector counts as filled up with zeros.
-impl<S: Summand + Clone> Summand for Vec<S> {
-    fn add_share(&mut self, other: &Self) {
-        self.iter_mut().zip(other).for_each(|(mine, theirs)| mine.add_share(theirs));
-        self.extend_from_slice(other.get(self.len()..).unwrap_or_default());
-    }
-
-    fn clear_share(&mut self) {
-        self.iter_mut().for_each(S::clear_share);
     }
 }
 

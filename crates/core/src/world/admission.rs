@@ -10,7 +10,7 @@ impl World {
         self.admission.as_launched(need)
     }
 
-    /// Predicts the worst process's peak, and fails with [`Error::Budget`] if that does not fit the budget, or if the
+    /// Predicts the worst process's peak, and fails with [`Error::Budget`](crate::Error::Budget) if that does not fit the budget, or if the
     /// machine cannot hold all of its ranks.
     ///
     /// Call it before the first round. It sends nothing. The user is warned of a solver that does not.

@@ -3,7 +3,7 @@
 use crate::engine::drop_layers;
 use crate::error::require;
 use crate::layer::Notes;
-use crate::{Direction, Ends, Entries, Layer, OpenLayer, Replay, Result, Route, Suspended, Value, World};
+use crate::{Direction, Ends, Entries, Layer, OpenLayer, Replay, Result, Route, Value, World};
 
 impl World {
     /// Keeps a route, with the slots at its two ends. All ranks must call it, but it sends nothing.
@@ -80,12 +80,5 @@ impl World {
         require!(width > 0, "a value needs a width of at least 1");
         self.layers.arena.check_has(layer).inspect_err(|_| self.state.note_look())?;
         self.layers.prepare_replay(&mut self.rounds, layer, direction, width)
-    }
-}
-
-impl<V> Suspended<V> {
-    /// Takes the replay up again, on the world that began it and has done nothing since.
-    pub fn resume(self, world: &mut World) -> Result<Replay<'_, V>> {
-        self.take_up(&mut world.layers, &mut world.rounds)
     }
 }

@@ -159,6 +159,16 @@ impl World {
     }
 }
 
+impl hashferry_rounds::Rank for World {
+    fn as_rounds(&self) -> &Rounds {
+        &self.rounds
+    }
+
+    fn as_parts(&mut self) -> (&mut Rounds, &mut Layers) {
+        (&mut self.rounds, &mut self.layers)
+    }
+}
+
 impl Drop for World {
     /// A solver that gives up after a refusal ends the job with exit status 3, not as a crash to be restarted.
     /// A panic is a crash, whatever was refused before it.

@@ -19,7 +19,7 @@ pub fn pack_layer(
 
 /// Whether this rank has anything to do when a route is replayed.
 pub fn has_part_in(route: &Route) -> bool {
-    !route.passes.is_empty()
+    route.has_passes()
 }
 
 /// Says what all of this rank's [packed](pack_layer) layers hold now.

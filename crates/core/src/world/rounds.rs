@@ -2,7 +2,6 @@
 
 use crate::error::require;
 use crate::limits::MAX_RADIX;
-use crate::round::PostedRoute;
 use crate::{Arrivals, Buffer, Combine, Post, Records, Result, RoundKind, Route, Value, World};
 
 impl World {
@@ -125,14 +124,40 @@ impl World {
     }
 }
 
-impl PostedRoute {
-    /// An empty route, whose first pass is the next post.
-    pub fn new(world: &World) -> Self {
-        Self::after(&world.rounds)
-    }
+#[cfg(test)]
+mod tests {
+    use crate::limits::DIRECT_SHIFTS;
+    use crate::{Direction, Ends, Records, first_hash, local, owner};
 
-    /// Ends a pass. `most` is the largest [`vote`](Self::vote) of any rank.
-    pub fn end_pass(&mut self, world: &mut World, most: u32) -> Result<()> {
-        self.close_pass(&mut world.rounds, most)
+    #[test]
+    fn shifts_past_the_cap_are_relayed_and_replay_both_ways() {
+        for (size, radix) in [(1, 16), (8, 2), (16, 4), (7, 16), (12, 3), (13, 2)] {
+            let arrived = local::run(size, |world| {
+                world.set_radix(radix)?;
+                // No shift of so small a job has these leading bits, so none gets a direct link.
+                assert!(
+                    (1 << 20..).take(DIRECT_SHIFTS).all(|bits| world.rounds.direct_shifts.admit(bits << 1, 1 << 31))
+                );
+                let (rank, mut total) = (world.rank(), 0);
+                for shift in (0..12u32).map(|round| round.wrapping_mul(0x9E37_79B9)) {
+                    let own = first_hash(rank, size)..first_hash(rank + 1, size);
+                    let sent: Vec<u32> = own.step_by(1 << 24).take(10).map(|hash| hash as u32 ^ shift).collect();
+                    let mut keys = Vec::<u32>::new();
+                    let route = world.shift_round(shift, Records::fixed(&sent, &sent, 1), |new| {
+                        keys.extend(new.elements::<u32>());
+                        Ok(())
+                    })?;
+                    assert!(keys.iter().all(|&key| owner(key, size) == rank));
+                    let layer = world.retain(&route, Ends::new(&sent), Ends::new(&keys))?;
+                    let replay = world.begin(layer, Direction::Both, |ends, out| out.copy_from_slice(ends.slots))?;
+                    replay.finish(|ends, values: &[u32]| {
+                        assert_eq!(ends.slots, values);
+                        total += values.len();
+                    })?;
+                }
+                Ok(total)
+            });
+            assert_eq!(arrived.unwrap().iter().sum::<usize>(), 2 * 12 * 10 * size as usize, "P = {size}");
+        }
     }
 }

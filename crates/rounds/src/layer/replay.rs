@@ -1,0 +1,259 @@
+//! Replaying a layer: gather at one end, move, and scatter at the other.
+
+use std::marker::PhantomData;
+use std::ops::Range;
+
+use zerocopy::IntoBytes;
+
+use super::cursor::{Blocks, Cursor};
+use super::list::EndList;
+use super::noted::Visitor;
+use super::{Arena, Entries, Layer, Layers, record};
+use crate::error::require;
+use crate::limits::BLOCK;
+use crate::memory::{Budget, Reservation};
+use crate::round::{Direction, Rounds, Route, Value, ValueKind};
+use crate::{Rank, Result};
+
+/// The layer that is being replayed, unpacked as far as it needs to be.
+pub(crate) struct ReplayScratch {
+    route: Route,
+    notes: Vec<Vec<u32>>,
+    notes_charge: Reservation,
+    /// For the sources and the targets.
+    blocks: [Blocks; 2],
+    /// The narrowest value that any layer has carried, which is the fair size to weigh metadata against.
+    pub least_value_bytes: Option<usize>,
+}
+
+impl ReplayScratch {
+    pub fn new(rank: u32, budget: &Budget) -> Self {
+        Self {
+            route: Route::new(rank, budget),
+            notes: Vec::new(),
+            notes_charge: budget.empty("a wave's held writes"),
+            blocks: [Blocks::default(), Blocks::default()],
+            least_value_bytes: None,
+        }
+    }
+}
+
+/// A replay whose values have been gathered and are on their way. Do local work, then call [`finish`](Self::finish).
+#[must_use = "partners wait until the replay is finished"]
+pub struct Replay<'w, V> {
+    layers: &'w mut Layers,
+    rounds: &'w mut Rounds,
+    /// The layer's bytes, unless they are in the arena.
+    packed: Option<&'w [u8]>,
+    unfinished: Unfinished,
+    value: PhantomData<V>,
+}
+
+/// A replay that has let go of its world, for callers that cannot hold a borrow between begin and finish.
+#[must_use = "partners wait until the replay is finished"]
+pub struct Suspended<V> {
+    unfinished: Unfinished,
+    /// Where the world stood, since any other exchange takes over the replay's buffers.
+    position: (u64, u64),
+    value: PhantomData<V>,
+}
+
+impl<V> Suspended<V> {
+    /// Takes the replay up again, on the world that began it and has done nothing since.
+    pub fn resume(self, world: &mut impl Rank) -> Result<Replay<'_, V>> {
+        let (rounds, layers) = world.as_parts();
+        require!(
+            self.position == (rounds.round, rounds.links.exchanges),
+            "the world was used before its replay was finished"
+        );
+        Ok(Replay { layers, rounds, packed: None, unfinished: self.unfinished, value: PhantomData })
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Unfinished {
+    layer: Layer,
+    lists: [EndList; 3],
+    width: usize,
+    /// The position of the first target.
+    targets_from: usize,
+}
+
+impl Layers {
+    /// Unpacks a layer's route and notes.
+    pub fn prepare_replay<'w, V: Value>(
+        &'w mut self,
+        rounds: &'w mut Rounds,
+        layer: Layer,
+        direction: Direction,
+        width: usize,
+    ) -> Result<Replay<'w, V>> {
+        self.arena.go_to(layer);
+        self.prepare_replay_of(rounds, (layer, None), direction, width)
+    }
+
+    /// The same for a layer that may come with its bytes.
+    pub fn prepare_replay_of<'w, V: Value>(
+        &'w mut self,
+        rounds: &'w mut Rounds,
+        (layer, packed): (Layer, Option<&'w [u8]>),
+        direction: Direction,
+        width: usize,
+    ) -> Result<Replay<'w, V>> {
+        let unfinished = self.unpack(rounds, (layer, packed), direction, ValueKind::of::<V>(width), width)?;
+        rounds.expect_same_type::<V>();
+        Ok(Replay { layers: self, rounds, packed, unfinished, value: PhantomData })
+    }
+
+    fn unpack(
+        &mut self,
+        rounds: &mut Rounds,
+        (layer, packed): (Layer, Option<&[u8]>),
+        direction: Direction,
+        kind: ValueKind,
+        width: usize,
+    ) -> Result<Unfinished> {
+        let (round, size) = (rounds.next_round()?, rounds.size());
+        let ReplayScratch { route, notes, notes_charge, least_value_bytes, .. } = &mut self.replay;
+        let lists = record::read(record_of(&self.arena, layer, packed)?, size, route, notes)?;
+        let notes_bytes = notes.iter().map(|list| (size_of::<u32>() * list.capacity()) as u64).sum();
+        if notes_bytes != notes_charge.bytes() {
+            notes_charge.resize(notes_bytes)?;
+        }
+        *least_value_bytes = Some(kind.bytes.min(least_value_bytes.unwrap_or(usize::MAX)));
+        rounds.mover.prepare(route, direction, kind, round, layer.0)?;
+        Ok(Unfinished {
+            layer,
+            lists,
+            width,
+            targets_from: if direction == Direction::Both { route.sent() } else { 0 },
+        })
+    }
+}
+
+fn record_of<'a>(arena: &'a Arena, layer: Layer, packed: Option<&'a [u8]>) -> Result<&'a [u8]> {
+    packed.map_or_else(|| arena.record(layer), Ok)
+}
+
+impl<V: Value> Replay<'_, V> {
+    /// Waits for the values, and hands them to `scatter` with the entries at the receiving end, in a fixed order.
+    pub fn finish(mut self, mut scatter: impl FnMut(Entries<'_>, &[V])) -> Result<()> {
+        self.scatter(&mut |entries, values, _| scatter(entries, values))
+    }
+
+    /// Ends the borrow of the world.
+    pub fn suspend(self) -> Suspended<V> {
+        let position = (self.rounds.round, self.rounds.links.exchanges);
+        Suspended { unfinished: self.unfinished, position, value: PhantomData }
+    }
+
+    /// Starts the replay of a layer without notes.
+    #[doc(hidden)]
+    pub fn begin(self, mut gather: impl FnMut(Entries<'_>, &mut [V])) -> Result<Self> {
+        super::check_is_no_wave(self.unfinished.layer, self.notes())?;
+        self.gather_in_order(false, &mut |entries, values, _| gather(entries, values))
+    }
+
+    pub(crate) fn notes(&self) -> &[Vec<u32>] {
+        &self.layers.replay.notes
+    }
+
+    pub(crate) fn targets(&self) -> usize {
+        self.unfinished.lists[1].remaining
+    }
+
+    /// The extra list, from its entry `first` on.
+    pub(crate) fn extra_slots<'a>(&'a self, first: usize, blocks: &'a mut Blocks) -> Result<Cursor<'a>> {
+        let (record, list) = (self.layers.arena.record(self.unfinished.layer)?, self.unfinished.lists[2]);
+        let rest = list.blocks(record).nth(first / BLOCK).unwrap_or_default();
+        let mut cursor = Cursor::new(record, rest, 0, blocks);
+        cursor.take(first % BLOCK, |_, _| {});
+        Ok(cursor)
+    }
+
+    /// Sets the values on their way. It takes the targets from the last run to the first if `is_reversed`.
+    pub(crate) fn gather_in_order(self, is_reversed: bool, gather: Visitor<'_, V>) -> Result<Self> {
+        let Unfinished { layer, lists: [sources, targets, _], width, targets_from } = self.unfinished;
+        let (Layers { arena, replay, .. }, Rounds { mover, links, .. }) = (&mut *self.layers, &mut *self.rounds);
+        let ReplayScratch { route, notes, blocks: [blocks, _], .. } = replay;
+        if route.passes.is_empty() {
+            links.leave_round();
+            return Ok(self);
+        }
+        let (record, bytes) = (record_of(arena, layer, self.packed)?, width * size_of::<V>());
+        if !mover.ahead.is_empty() {
+            let (mut cursor, mut rest) = (Cursor::new(record, sources, 0, blocks), mover.ahead.view_mut::<V>());
+            for pass in &route.passes {
+                let room = rest.split_off_mut(..pass.sent * width).expect("sized for the route");
+                let Some(mut lanes) = route.source_lanes(pass, bytes) else {
+                    cursor.take(pass.sent, |entries, run| gather(entries, &mut room[widen(run, width)], notes));
+                    continue;
+                };
+                // Each run is dealt while it is in the first-level cache.
+                mover.outgoing.set_len(BLOCK.min(pass.sent) * bytes)?;
+                cursor.take(pass.sent, |entries, run| {
+                    let values = &mut mover.outgoing.view_mut::<V>()[..run.len() * width];
+                    gather(entries, values, notes);
+                    lanes.deal(values.as_bytes(), room.as_mut_bytes());
+                });
+            }
+        }
+        if !mover.behind.is_empty() {
+            let (mut cursor, values) = (Cursor::new(record, targets, 0, blocks), mover.behind.view_mut::<V>());
+            let mut gather_part = |part: EndList, first: usize| {
+                (cursor.list, cursor.position) = (part, targets_from + first);
+                let room = &mut values[first * width..];
+                cursor.take(part.remaining, |entries, run| gather(entries, &mut room[widen(run, width)], notes));
+            };
+            if is_reversed {
+                let blocks: Vec<_> = targets.blocks(record).collect();
+                for (index, mut block) in blocks.into_iter().enumerate().rev() {
+                    block.remaining = block.remaining.min(BLOCK);
+                    gather_part(block, index * BLOCK);
+                }
+            } else {
+                gather_part(targets, 0);
+            }
+        }
+        mover.start(links, route)?;
+        Ok(self)
+    }
+
+    pub(crate) fn scatter(&mut self, scatter: Visitor<'_, V>) -> Result<()> {
+        let Unfinished { layer, lists: [sources, targets, _], width, targets_from } = self.unfinished;
+        let (Layers { arena, replay, .. }, Rounds { mover, links, .. }) = (&mut *self.layers, &mut *self.rounds);
+        let ReplayScratch { route, notes, blocks: [source_blocks, target_blocks], .. } = replay;
+        if route.passes.is_empty() {
+            return Ok(());
+        }
+        let (record, bytes) = (record_of(arena, layer, self.packed)?, width * size_of::<V>());
+        let mut sources = Cursor::new(record, sources, 0, source_blocks);
+        let mut targets = Cursor::new(record, targets, targets_from, target_blocks);
+        mover.finish(links, route, &mut |mover, pass| {
+            let mut hand_out = |cursor: &mut Cursor<'_>, values: &mut [V]| {
+                cursor
+                    .take(values.len() / width, |entries, run| scatter(entries, &mut values[widen(run, width)], notes));
+            };
+            match (!mover.behind.is_empty()).then(|| route.source_lanes(pass, bytes)).flatten() {
+                None => hand_out(&mut sources, mover.behind.view_mut()),
+                Some(mut lanes) => {
+                    let end = sources.position + pass.sent;
+                    while sources.position < end {
+                        let count = (end - sources.position).min(BLOCK - sources.position % BLOCK);
+                        mover.outgoing.set_len(count * bytes)?;
+                        lanes.collect(&mut mover.outgoing, &mover.behind);
+                        hand_out(&mut sources, mover.outgoing.view_mut());
+                    }
+                }
+            }
+            hand_out(&mut targets, mover.ahead.view_mut());
+            Ok(())
+        })
+    }
+}
+
+/// The elements of a run of values.
+#[inline(always)]
+fn widen(run: Range<usize>, width: usize) -> Range<usize> {
+    run.start * width..run.end * width
+}

@@ -1,0 +1,54 @@
+//! Work that leaves the ranks out of step if it is half done. After that the world sends and commits nothing.
+
+use std::panic::{self, AssertUnwindSafe};
+
+use super::Links;
+use crate::{Error, Result};
+
+/// The first piece of such work that failed.
+pub(crate) struct Failure {
+    what: &'static str,
+    cause: String,
+    is_for_memory: bool,
+}
+
+impl Failure {
+    /// What every later call returns. A budget that was too small still ends the job with its own status.
+    #[cold]
+    pub fn error(&self) -> Error {
+        let Self { what, cause, is_for_memory } = self;
+        match is_for_memory {
+            true => Error::Budget(cause.clone()),
+            false => Error::Usage(format!("{what} has failed, so the solver cannot go on: {cause}")),
+        }
+    }
+}
+
+/// Runs `work` on whatever holds the `links`. It must succeed for those to go on, so check arguments before it.
+pub fn all_or_fail<H, T>(
+    holder: &mut H,
+    links: impl Fn(&mut H) -> &mut Links,
+    what: &'static str,
+    work: impl FnOnce(&mut H) -> Result<T>,
+) -> Result<T> {
+    links(holder).check_nothing_has_failed()?;
+    let outcome = panic::catch_unwind(AssertUnwindSafe(|| work(holder)));
+    match &outcome {
+        Ok(Ok(_)) => {}
+        Ok(Err(error)) => links(holder).note_failure(what, Some(error)),
+        Err(_) => links(holder).note_failure(what, None),
+    }
+    outcome.unwrap_or_else(|cause| panic::resume_unwind(cause))
+}
+
+impl Links {
+    /// Work without an error has panicked.
+    #[cold]
+    fn note_failure(&mut self, what: &'static str, error: Option<&Error>) {
+        self.failure.get_or_insert_with(|| Failure {
+            what,
+            cause: error.map_or_else(|| "it panicked".to_owned(), Error::to_string),
+            is_for_memory: matches!(error, Some(Error::Budget(_))),
+        });
+    }
+}
