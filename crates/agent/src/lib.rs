@@ -49,6 +49,7 @@ pub use net::{is_own, resolve_all};
 pub use recap::RecapSource;
 pub use room::{Room, shelf_folder};
 pub use system::{
-    OWN_PROGRAM, blame, default_parent_dir, free_memory_bytes, mappable_bytes, prepare_for_limits, stop_signals,
+    OWN_PROGRAM, blame, default_parent_dir, free_memory_bytes, mappable_bytes, prepare_for_limits, return_freed_memory,
+    stop_signals,
 };
 pub use trace::check_trace_file;

@@ -39,11 +39,24 @@ pub struct Mode {
 
 /// What every rank of a job is given.
 pub fn payload(job: &Job, mode: Mode) -> Vec<u8> {
-    let (kind, payload) = match job {
+    let (kind, own) = match job {
         Job::Synthetic(job) => (SYNTHETIC, synthetic::payload(job)),
         Job::Pauli(job) => (PAULI, pauli::payload(job, mode)),
     };
-    [&[kind][..], &mode.need_bytes.unwrap_or(0).to_le_bytes(), &payload].concat()
+    [&[kind][..], &need_of(mode), &own].concat()
+}
+
+/// Makes a [`payload`] into that of the same job in another mode.
+pub fn set_mode(payload: &mut [u8], mode: Mode) {
+    let (header, own) = payload.split_at_mut(PAYLOAD_HEADER_BYTES as usize);
+    header[1..].copy_from_slice(&need_of(mode));
+    if header[0] == PAULI {
+        pauli::set_mode(own, mode);
+    }
+}
+
+fn need_of(mode: Mode) -> [u8; 8] {
+    mode.need_bytes.unwrap_or(0).to_le_bytes()
 }
 
 /// A rank's program, in a world that was given a [`payload`].

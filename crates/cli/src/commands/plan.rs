@@ -1,14 +1,13 @@
 //! `hashferry plan`.
 
 use bytesize::ByteSize;
-use hashferry_workloads::Job;
 use serde::Serialize;
 
 use crate::args::Plan;
 use crate::cluster::Cluster;
 use crate::display::{Table, json, print};
 use crate::error::Result;
-use crate::fit::{Certainty, Fit, SavedCount, Setting, count_and_judge};
+use crate::fit::{Certainty, Fit, PackedJob, SavedCount, Setting, count_and_judge};
 use crate::input;
 
 #[derive(Serialize)]
@@ -38,8 +37,11 @@ struct Part<'a> {
 pub fn plan(Plan { job, count, options }: &Plan) -> Result<()> {
     let job = input::job(job, None)?;
     let cluster = Cluster::new(options)?;
+    let (saved, fingerprint) = (SavedCount::new(&job, count.as_deref(), options), job.fingerprint());
+    let job = PackedJob::new(job);
+    let evaluations = job.evaluations;
     let setting = Setting::new(&job, options, &cluster).beside_old_commit(options);
-    let fit = count_and_judge(&job, &setting, &SavedCount::new(&job, count.as_deref(), options), options)?;
+    let fit = count_and_judge((job, fingerprint), &setting, &saved, options)?;
     let prediction = &fit.prediction;
     if options.json {
         print(json(&Planned {
@@ -59,23 +61,23 @@ pub fn plan(Plan { job, count, options }: &Plan) -> Result<()> {
             losses_survived: fit.losses_survived,
         }))?;
     } else {
-        print(table(&fit, &setting, options.processes, cluster.machines(), &job))?;
+        print(table(&fit, &setting, options.processes, cluster.machines(), evaluations))?;
     }
     fit.verdict()
 }
 
-fn table(fit: &Fit, setting: &Setting, processes: u32, machines: u32, job: &Job) -> Table {
+fn table(fit: &Fit, setting: &Setting, processes: u32, machines: u32, evaluations: u64) -> Table {
     let (mut table, bound) = (Table::default(), fit.bound());
     table.row("processes", processes);
     table.row("peak memory", format_args!("{bound}{} in the worst process", ByteSize(fit.prediction.peak_bytes())));
     for (name, bytes) in &fit.prediction.parts {
         table.row(format_args!("  {name}"), ByteSize(*bytes));
     }
-    if matches!(job, Job::Pauli(job) if job.points().count() >= 4) {
+    if fit.certainty != Certainty::Formula && evaluations >= 4 {
         table.row("  if there is room", "up to 3/4 of the budget, for points that share a pass");
     }
     table.row("budget", ByteSize(fit.budget_bytes));
-    if matches!(job, Job::Pauli(_)) && fit.certainty != Certainty::LowerBound {
+    if matches!(fit.certainty, Certainty::Count | Certainty::Estimate) {
         table.row("stages lie", where_stages_lie(fit, setting));
     }
     table.row("smallest P for it", fit.smallest_processes_text(""));

@@ -79,7 +79,11 @@ impl Server {
         if path == Path::new("-") {
             spawn("driver", stop_when_driver_dies).map_err(cannot_start)?;
         }
-        let (reader, job, recap) = (server.clone(), job.clone(), launch.recap.clone());
+        let (reader, mut job, recap) = (server.clone(), job.clone(), launch.recap.clone());
+        if job.additions.method != Method::Afresh {
+            // Points are checked against the gates alone.
+            job.observable = Vec::new();
+        }
         let source = Source { file, path: path.clone(), timeout: launch.timeout };
         let read = move || {
             if let Err(error) = reader.serve(source, job, &sender, &answers, &recap) {

@@ -13,7 +13,7 @@ use crate::args::Solve;
 use crate::cluster::Cluster;
 use crate::display::{Report, Results, Seconds, Table, Usage, is_unread, print, print_json, say};
 use crate::error::{Error, ErrorKind, Result, failed};
-use crate::fit::{Admission, SavedCount, Setting};
+use crate::fit::{Admission, PackedJob, SavedCount, Setting};
 use crate::launch::{self, Launcher};
 use crate::{RANK_ROLE, input};
 
@@ -47,9 +47,12 @@ pub fn solve(arguments: &Solve) -> Result<()> {
     };
     let watch = DiskWatch::over_folder(&launcher.launch);
     let saved = SavedCount::new(&job, arguments.count.as_deref(), options);
-    let setting = Setting::new(&job, options, &cluster);
     drop(watch);
     let (server, requests) = Server::start(arguments, &job, &cluster, &launcher)?.unzip();
+    let job = PackedJob::new(job);
+    let watch = DiskWatch::over_folder(&launcher.launch);
+    let setting = Setting::new(&job, options, &cluster);
+    drop(watch);
     let mut admission = Admission::begin(job, mode, setting, saved, &mut launcher.launch)?;
 
     let mut loading = None;

@@ -9,6 +9,7 @@ use bytesize::ByteSize;
 use hashferry::Prediction;
 use hashferry_control::MAX_PROCESSES;
 use hashferry_workloads::{Count, Sizer};
+pub use launcher::PackedJob;
 use rustix::process::{Resource, getrlimit};
 pub use saved::{SavedCount, program_key};
 use serde::Serialize;

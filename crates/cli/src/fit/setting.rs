@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use bytesize::ByteSize;
 use hashferry::Prediction;
 use hashferry_agent::{Reckoning, Room, Status};
-use hashferry_workloads::{Count, Job, Sizer};
+use hashferry_workloads::{Count, Sizer};
 
-use super::launcher::launcher_bytes;
+use super::PackedJob;
 use crate::args::Options;
 use crate::cluster::Cluster;
 use crate::limits;
@@ -41,7 +41,7 @@ pub struct Setting {
 }
 
 impl Setting {
-    pub fn new(job: &Job, options: &Options, cluster: &Cluster<'_>) -> Self {
+    pub fn new(job: &PackedJob, options: &Options, cluster: &Cluster<'_>) -> Self {
         let (commits, hosts, machines) = (&options.commits, cluster.hosts(), cluster.machines());
         let (copies, disks) = if commits.no_commit {
             (0, hosts)
@@ -59,7 +59,7 @@ impl Setting {
             Some((folder, free_bytes.saturating_add(stored.map_or(0, |status| status.disk_bytes))))
         };
         let room = Room::measure(machines / hosts, copies, commits.dir.as_deref());
-        let launcher_bytes = launcher_bytes(job, machines / hosts, machines);
+        let launcher_bytes = job.launcher_bytes(machines / hosts, machines);
         let has_shelf_disk = hashferry_agent::shelf_folder(commits.dir.as_deref()).is_some();
         Self {
             launcher_bytes,

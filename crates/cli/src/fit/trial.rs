@@ -4,9 +4,9 @@ use std::num::NonZero;
 
 use bytesize::ByteSize;
 use hashferry_agent::{Event, Launch, Pace, Placement, State};
-use hashferry_workloads::{Count, Job, Mode, Sizer};
+use hashferry_workloads::{Count, Mode, Sizer};
 
-use super::{Fit, SavedCount, Setting};
+use super::{Fit, PackedJob, SavedCount, Setting};
 use crate::args::Options;
 use crate::display::Monitor;
 use crate::error::{Error, ErrorKind, Result, budget};
@@ -24,9 +24,9 @@ pub struct Admission {
 
 impl Admission {
     /// Refuses a job that is known not to fit, and otherwise gives the launch its budget and its payload.
-    pub fn begin(job: Job, mode: Mode, setting: Setting, saved: SavedCount, launch: &mut Launch) -> Result<Self> {
-        let (sizer, count) = (Sizer::new(&job), saved.load()?);
-        let fit = Fit::new(&sizer, count.as_ref(), &setting);
+    pub fn begin(job: PackedJob, mode: Mode, setting: Setting, saved: SavedCount, launch: &mut Launch) -> Result<Self> {
+        let (sizer, count) = (&job.sizer, saved.load()?);
+        let fit = Fit::new(sizer, count.as_ref(), &setting);
         // A job that is already built grows no more, and if it does not fit this launch, its ranks say so.
         let dir = launch.dir.as_deref().filter(|_| launch.pace != Pace::Never);
         let _watch = hashferry_agent::DiskWatch::over(dir, launch.timeout);
@@ -36,18 +36,19 @@ impl Admission {
         // Whether several hosts have the room is for their leader to say.
         let is_pooled = setting.hosts > 1;
         let fits =
-            if is_pooled { Fit::new(&sizer, count.as_ref(), &setting.with_endless_room()).fits() } else { fit.fits() };
+            if is_pooled { Fit::new(sizer, count.as_ref(), &setting.with_endless_room()).fits() } else { fit.fits() };
         if !is_finished && fits == Some(false) {
             fit.verdict().inspect_err(|error| hashferry_agent::tell_refusal(launch, mode.serve, error))?;
         }
         let need_bytes = (fits == Some(true)).then(|| fit.prediction.peak_bytes());
         let mode = Mode { need_bytes, ..mode };
         launch.reckoning = is_pooled.then(|| {
-            let least = Fit::new(&sizer, count.as_ref().filter(|_| need_bytes.is_some()), &setting).prediction;
+            let least = Fit::new(sizer, count.as_ref().filter(|_| need_bytes.is_some()), &setting).prediction;
             setting.reckoning((!is_finished).then_some(&least))
         });
         launch.memory_bytes = if is_pooled { setting.allowed_bytes() } else { Some(setting.budget_bytes()) };
-        launch.payload = hashferry_workloads::payload(&job, mode);
+        let sizer;
+        (sizer, launch.payload) = job.into_sizer(mode);
         count.iter().for_each(|count| saved.save_in_named_file(count));
         Ok(Self { sizer, setting, saved, count, is_on_trial: fit.fits().is_none() })
     }
@@ -79,15 +80,20 @@ impl Admission {
 }
 
 /// The verdict of `plan`. Unless a saved count settles it, the job is built on ranks of this host and nothing is stored.
-pub fn count_and_judge(job: &Job, setting: &Setting, saved: &SavedCount, options: &Options) -> Result<Fit> {
-    let (sizer, mut count) = (Sizer::new(job), saved.load()?);
+pub fn count_and_judge(
+    (job, fingerprint): (PackedJob, [u8; 32]),
+    setting: &Setting,
+    saved: &SavedCount,
+    options: &Options,
+) -> Result<Fit> {
+    let ((sizer, payload), mut count) = (job.into_sizer(Mode { only_counts: true, ..Mode::default() }), saved.load()?);
     // Ranks that far outnumber this host's cores are slow, so a job for many hosts is counted on fewer.
     let is_own_count = setting.hosts == 1 || options.processes <= limits::EXACT_COUNT_PROCESSES;
     let few = 1 << std::thread::available_parallelism().map_or(1, NonZero::get).ilog2();
     // Without a count, even a job that is sure not to fit has no figure.
     let is_settled = count.is_some() && (!is_own_count || Fit::new(&sizer, count.as_ref(), setting).fits().is_some());
     if sizer.wants_count() && !is_settled {
-        match count_on(if is_own_count { options.processes } else { few }, job, setting, options)? {
+        match count_on(if is_own_count { options.processes } else { few }, (payload, fingerprint), setting, options)? {
             Trial::Counted(found) => count = Some(found),
             Trial::Outgrown { .. } if count.is_some() && setting.hosts > 1 => {}
             Trial::Outgrown { process_bytes, how } => {
@@ -116,13 +122,18 @@ enum Trial {
 }
 
 /// Builds the job on so many ranks, in no more memory than its own would have together.
-fn count_on(ranks: u32, job: &Job, setting: &Setting, options: &Options) -> Result<Trial> {
+fn count_on(
+    ranks: u32,
+    (payload, fingerprint): (Vec<u8>, [u8; 32]),
+    setting: &Setting,
+    options: &Options,
+) -> Result<Trial> {
     let processes = options.processes;
     let job_bytes = setting.budget_bytes().saturating_mul(processes.into());
     let count_bytes = job_bytes.min(hashferry_agent::Room::measure(1, 0, None).ranks_bytes);
     let rank_bytes = (count_bytes / u64::from(ranks)).min(hashferry_agent::mappable_bytes().unwrap_or(u64::MAX));
     let launch = Launch {
-        payload: hashferry_workloads::payload(job, Mode { only_counts: true, ..Mode::default() }),
+        payload,
         memory_bytes: Some(rank_bytes),
         pace: Pace::Never,
         placement: match options.cluster.machines.filter(|_| ranks == processes) {
@@ -132,7 +143,7 @@ fn count_on(ranks: u32, job: &Job, setting: &Setting, options: &Options) -> Resu
             None => Placement::OneMachine,
         },
         tcp_only: options.cluster.tcp,
-        ..Launch::new(launch::own_command(RANK_ROLE), ranks, job.fingerprint())
+        ..Launch::new(launch::own_command(RANK_ROLE), ranks, fingerprint)
     };
     let (mut monitor, mut count) = (Monitor::new(0, true), None);
     let ended = hashferry_agent::run(launch, None, |event| match event {

@@ -75,6 +75,14 @@ pub fn payload(job: &PauliJob, mode: Mode) -> Vec<u8> {
     bytes
 }
 
+/// Changes the mode of a [`payload`].
+pub fn set_mode(payload: &mut [u8], mode: Mode) {
+    let room = &mut payload[..HEADER_BYTES];
+    let header = Header { mode, ..postcard::from_bytes(room).expect("a payload starts with its header") };
+    room.fill(0);
+    postcard::to_slice(&header, room).expect("a few numbers fit");
+}
+
 fn decode<T: DeserializeOwned>(file: &File, start: u64, length: usize) -> Result<T> {
     let mut bytes = vec![0; length];
     file.read_exact_at(&mut bytes, start)?;

@@ -28,7 +28,7 @@ use hashferry::{Result, World};
 
 use self::afresh::Reader;
 use self::circuit::Payload;
-pub use self::circuit::payload;
+pub use self::circuit::{payload, set_mode};
 pub use self::serving::Asker;
 pub use self::session::*;
 pub use self::sizing::{COUNT_FORMAT, Count, Sizer};

@@ -136,3 +136,21 @@ fn a_machine_that_plan_accepts_has_room_for_the_launchers_copies_of_the_answer()
         assert!(mebibytes < 256, "plan asks for far more than the job takes");
     }
 }
+
+#[test]
+fn the_launcher_does_not_keep_a_large_observable_as_it_has_read_it() {
+    let [small_bytes, large_bytes] = [1, 200_000].map(|terms| {
+        let string = |term| format!("X{} Y{} Z{}", term % 60, 60 + term / 60 % 60, 120 + term / 3600);
+        let observable = Vec::from_iter((0..terms).map(|term| json!({"pauli": string(term), "coefficient": 1})));
+        let scratch = Scratch::new();
+        scratch.write(
+            "job.json",
+            json!({"kind": "pauli", "qubits": 180, "observable": observable, "gates": []}).to_string(),
+        );
+        let mut run = scratch.start("solve job.json -n 2 --points -");
+        run.next_json();
+        let status = std::fs::read_to_string(format!("/proc/{}/status", run.launcher().pid)).unwrap();
+        status.split_once("RssAnon:").unwrap().1.split_whitespace().next().unwrap().parse::<u64>().unwrap() << 10
+    });
+    assert!(large_bytes < small_bytes + (8 << 20), "{large_bytes} against {small_bytes}");
+}
