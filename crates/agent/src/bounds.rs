@@ -92,6 +92,9 @@ pub const MAX_EXPLAINED_MACHINES: usize = 3;
 /// How many motionless ranks are looked up in /proc at a beat, at some 10 µs each.
 pub const MAX_PROCESS_CHECKS: usize = 2048;
 
+/// The leader of an idle job reads its links so many times a beat. It then hears of a death 50 ms late at most.
+pub const NAPS_PER_BEAT: u32 = 8;
+
 /// How often an agent looks whether its ranks wait and its disk works. It is out of step with a CPU quota's 100 ms.
 pub const GAUGE_INTERVAL: Duration = Duration::from_millis(87);
 

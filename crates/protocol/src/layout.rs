@@ -12,6 +12,7 @@ use crate::bounds::FULL_MESH_MACHINES;
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
     /// Each rank's machine.
+    #[serde(with = "crate::runs")]
     pub machine_of: Vec<u16>,
     /// In order.
     pub members: Vec<u16>,

@@ -18,6 +18,7 @@
 //! the real store in a seeded simulation, which must catch the bugs that `mutation.rs` plants.
 #![allow(missing_docs, reason = "only the agent uses this crate, so a member whose name says all has no comment")]
 
+mod abridging;
 mod action;
 mod agreement;
 mod blame;
@@ -48,6 +49,7 @@ mod placement_tests;
 mod price;
 mod recovery;
 mod report;
+mod runs;
 #[cfg(test)]
 mod simulation;
 mod slowness;
@@ -59,6 +61,7 @@ mod strides;
 mod tests;
 mod waiver;
 
+pub use abridging::LastPhase;
 pub use action::{Action, CrewOrder};
 pub use agreement::{ListCopy, ListTail, Offer};
 pub use blame::JOINING_ADVICE;

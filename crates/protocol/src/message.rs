@@ -39,6 +39,8 @@ pub enum Gossip {
     /// Asks for an echo, to time the link. It has the sender's time.
     Ping(Duration),
     Echo(Duration),
+    /// A directive without its phase, which is that of the last one on the same link. See [`LastPhase`](crate::LastPhase).
+    Abridged(Arc<Directive>),
 }
 
 /// How a launch ends.
@@ -183,7 +185,7 @@ pub enum Phase {
     Adopt(Arc<Adoption>),
     /// Fetch what is missing. This gives a machine that has it for each rank of the commit, and then for each of the
     /// provisional one, if that is whole.
-    Prepare(Arc<Vec<u16>>),
+    Prepare(#[serde(with = "crate::runs")] Arc<Vec<u16>>),
     /// Every member has stored the fence, so the folders that had no vote get one. It is left out if there are none.
     Enrol,
     Welcome {
@@ -191,7 +193,7 @@ pub enum Phase {
         has_committed: bool,
     },
     /// Every rank's port.
-    Start(Arc<Vec<u16>>),
+    Start(#[serde(with = "crate::runs")] Arc<Vec<u16>>),
     Run,
     Finish,
     End(Arc<Verdict>),

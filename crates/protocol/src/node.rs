@@ -91,7 +91,6 @@ impl Node {
     }
 
     /// Whether it leads, and lets reports with no news wait for its next beat.
-    #[cfg(test)]
     pub fn is_resting(&self) -> bool {
         self.leader.as_ref().is_some_and(|leader| leader.membership.is_quiet)
     }
@@ -232,7 +231,7 @@ impl Node {
         // Last words can come after the news of a death. Words long after it show that the news was wrong.
         let is_mourned = |agent: Ident| self.gone.get(&agent).is_some_and(|since| now - *since <= self.config.lull());
         match gossip {
-            Gossip::Beat | Gossip::Refusal(_) | Gossip::Echo(_) => {}
+            Gossip::Beat | Gossip::Refusal(_) | Gossip::Echo(_) | Gossip::Abridged(_) => {}
             Gossip::Ping(time) => self.actions.push(Action::Send(from, Gossip::Echo(time))),
             Gossip::Coming => self.await_long_message(from, now),
             Gossip::Directive(directive)

@@ -18,7 +18,7 @@ use super::disk_thread::DiskThread;
 use super::fixtures::Fixtures;
 use super::input::Input;
 use super::status_writer::StatusWriter;
-use crate::bounds::{FAREWELL, MAX_EXPLAINED_MACHINES, disk_patience};
+use crate::bounds::{FAREWELL, MAX_EXPLAINED_MACHINES, NAPS_PER_BEAT, disk_patience};
 use crate::drain::DrainListener;
 use crate::launcher_messages::{FromLauncher, ToLauncher};
 use crate::mailbox::EventQueue;
@@ -105,10 +105,14 @@ impl<'a> Agent<'a> {
                 .map(|mesh| mesh.next_tending)
                 .chain(glimpse)
                 .fold(self.node.next_beat(), Duration::min);
-            let ready = self.queue.wait(Some(due.saturating_sub(self.born.elapsed())));
+            let time_left = || due.saturating_sub(self.born.elapsed());
+            // Waking is most of what a report costs, so the leader of an idle job lets them gather.
+            let nap = self.node.is_resting().then(|| time_left().min(self.config.beat() / NAPS_PER_BEAT));
+            let mut first = nap.filter(|_| self.mesh.is_some()).and_then(|nap| self.queue.mail.recv_timeout(nap).ok());
+            let ready = self.queue.wait(Some(if first.is_some() { Duration::ZERO } else { time_left() }));
             let now = self.born.elapsed();
             ready.into_iter().for_each(|token| self.serve_socket(token, now));
-            while let Ok(input) = self.queue.mail.try_recv() {
+            while let Some(input) = first.take().or_else(|| self.queue.mail.try_recv().ok()) {
                 self.take(input, now);
             }
         };

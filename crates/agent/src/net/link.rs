@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hashferry_control::seal::{Chain, ChunkReader};
 use hashferry_control::wire;
-use hashferry_protocol::{Gossip, Ident};
+use hashferry_protocol::{Gossip, Ident, LastPhase};
 use hashferry_store::BLOCK_BYTES;
 use mio::net::TcpStream;
 use socket2::SockRef;
@@ -36,7 +36,7 @@ impl Topic {
         match gossip {
             Gossip::Beat => Self::Beat,
             Gossip::Coming => Self::Coming,
-            Gossip::Directive(_) => Self::Directive,
+            Gossip::Directive(_) | Gossip::Abridged(_) => Self::Directive,
             Gossip::Report(report) => Self::Report(report.from.machine),
             Gossip::Gone(agent) => Self::Gone(agent.machine),
             Gossip::Refusal(_) => Self::Refusal,
@@ -70,6 +70,8 @@ pub struct Link {
     chunks: ChunkReader,
     frames: Frames,
     chain: Chain,
+    sent_phase: LastPhase,
+    heard_phase: LastPhase,
     waiting: VecDeque<(Topic, Arc<[u8]>)>,
     sending: VecDeque<u8>,
     /// A frame that goes into that a chunk at a time, since many links may share a large one, and how far it has gone.
@@ -90,6 +92,8 @@ impl Link {
             chunks: ChunkReader::default(),
             frames: Frames::default(),
             chain: Chain::default(),
+            sent_phase: LastPhase::default(),
+            heard_phase: LastPhase::default(),
             waiting: VecDeque::new(),
             sending: VecDeque::new(),
             current: None,
@@ -106,6 +110,12 @@ impl Link {
     /// Whether the other side has said within the timeout that a long message is on its way to it.
     pub fn is_awaited(&self, now: Duration, timeout: Duration) -> bool {
         self.awaits_long_message.is_some_and(|then| now - then <= timeout)
+    }
+
+    /// A shorter message that says the same on this link, if there is one.
+    pub fn abridge(&mut self, gossip: &Gossip) -> Option<Gossip> {
+        // One that still waits is about to be replaced, and may be the one with the phase.
+        self.sent_phase.abridge(gossip).filter(|_| self.waiting.iter().all(|(topic, _)| *topic != Topic::Directive))
     }
 
     pub fn queue(&mut self, topic: Topic, frame: Arc<[u8]>) {
@@ -176,6 +186,7 @@ impl Link {
                 self.awaits_long_message = Some(now);
             }
             let is_long = self.frames.partial_bytes() > LONG_MESSAGE_BYTES;
+            let whole = whole.map(|gossip| self.heard_phase.restore(gossip));
             deliver(whole.unwrap_or(if is_long { Gossip::Coming } else { Gossip::Beat }));
         }
         Ok(())

@@ -348,6 +348,7 @@ impl Mesh {
     /// Queues a message for [`Mesh::flush`], or drops it if there is no link.
     pub fn send(&mut self, machine: u16, gossip: Gossip) {
         let Some(token) = self.peers.get(&machine).and_then(|peer| peer.link) else { return };
+        let gossip = self.links.get_mut(&token).and_then(|link| link.abridge(&gossip)).unwrap_or(gossip);
         let is_same = |(last, _): &(Gossip, _)| matches!((last, &gossip), (Gossip::Directive(last), Gossip::Directive(new)) if Arc::ptr_eq(last, new));
         let frame =
             self.last_encoded.take().filter(is_same).map_or_else(|| wire::encode(&gossip).into(), |(_, frame)| frame);
