@@ -12,9 +12,13 @@ every core in every rank. All this came from reading the code against what sites
 | --- | --- | --- |
 | Move everything to the interface, heartbeats too | one network, so blame is simple | Hosts must still meet by name, since nothing else gives the addresses. Two networks remain in any case |
 | Report the addresses to the leader, which sends all with the layout | no further call | The layout grows by a list for each host, and the protocol learns of sockets |
-| **List them in every greeting** | No message or state of the protocol changes. They are proved by the secret | One call by name to each host that is not a neighbour, once. A greeting grows from 112 to 280 bytes |
+| List them in every greeting | No message or state of the protocol changes | A greeting grows from 112 to 280 bytes for every job, and has room for only 8 |
+| **Call by name and ask** | the same, and a job without the option sends what it always did | one more call to each host, once |
 
-Only the third was built. After a failed call the caller asks again by name, since an agent that has started afresh may listen elsewhere, and tries the next interface. So a dead interface among two costs one
+The third was built first, in the belief that a greeting's size mattered to nobody. Six tests of damaged bytes failed: their proxy reads greetings, and they tell a handshake from data by its size, as the independent check does.
+The fourth leaves those tests as they were, and is shorter.
+
+After a failed call the caller asks again by name, since an agent that has started afresh may listen elsewhere, and tries the next interface. So a dead interface among two costs one
 call for each link. A dead only one is named by the rule that already names a host which is heard but cannot be called.
 
 Links are dealt out by the router that they lead to. Two interfaces on one subnet would need `SO_BINDTODEVICE`, which kernels before 5.7 keep for root, so the manual asks for a subnet or a rule for each.

@@ -160,9 +160,6 @@ pub fn traced_exchanges(machines: usize) -> usize {
 /// A spread of two hops has as many legs: each hop, and the sorting after it.
 pub const LEGS_PER_EXCHANGE: usize = 4;
 
-/// The interfaces of a host that carry a job's traffic. Every greeting has room for their addresses.
-pub const MAX_INTERFACES: usize = 8;
-
 /// Deposits travel so many bytes at a time. Less would vanish into the socket's buffer, and seem to cost nothing.
 pub const DEPOSIT_BATCH_BYTES: u64 = 16 << 20;
 

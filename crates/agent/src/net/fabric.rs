@@ -1,23 +1,27 @@
 //! The interfaces that the user has chosen for routers and copies. Agents still meet by their hosts' names.
 //!
-//! An agent listens on each, and every greeting lists those addresses. So one call by name finds them out.
+//! An agent listens on each, and tells those addresses to any other that calls it by name and asks.
 
 use std::collections::HashMap;
-use std::io;
-use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::io::{self, Write};
+use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 use std::sync::Mutex;
+use std::time::Duration;
 
+use hashferry_control::seal::Chain;
+use hashferry_control::wire;
+
+use super::flow::Inflow;
 use super::listen::listen_at;
 use super::waits::locked;
-use crate::bounds::MAX_INTERFACES;
 use crate::system::{Interface, interfaces};
 
 /// Where an agent listens on its chosen interfaces, in the user's order.
-pub type Doors = [Option<SocketAddr>; MAX_INTERFACES];
+type Doors = Vec<SocketAddr>;
 
 #[derive(Default)]
 pub struct Fabric {
-    pub doors: Doors,
+    doors: Doors,
     heard: Mutex<HashMap<u16, Doors>>,
 }
 
@@ -29,28 +33,34 @@ impl Fabric {
             listeners.iter().flat_map(TcpListener::local_addr).find(|address| address.ip() == ip)
         };
         let new = listen_at(&ips.iter().copied().filter(|ip| at(open, *ip).is_none()).collect::<Vec<_>>(), port)?;
-        let doors = std::array::from_fn(|place| ips.get(place).and_then(|&ip| at(open, ip).or(at(&new, ip))));
+        let doors = ips.iter().filter_map(|&ip| at(open, ip).or(at(&new, ip))).collect();
         Ok((Self { doors, ..Self::default() }, new))
     }
 
     pub fn is_chosen(&self) -> bool {
-        self.doors[0].is_some()
+        !self.doors.is_empty()
     }
 
     pub fn knows(&self, machine: u16) -> bool {
         locked(&self.heard).contains_key(&machine)
     }
 
-    pub fn note(&self, machine: u16, doors: Doors) {
-        if self.is_chosen() {
-            locked(&self.heard).insert(machine, doors);
-        }
+    /// The answer is far smaller than a new socket's buffer, so this never has to wait.
+    pub fn tell(&self, caller: &mut impl Write) -> io::Result<()> {
+        caller.write_all(&Chain::default().chunk(&wire::encode(&self.doors)))
+    }
+
+    pub fn hear(&self, machine: u16, answer: TcpStream, timeout: Duration) -> io::Result<()> {
+        answer.set_read_timeout(Some(timeout))?;
+        let doors = wire::receive(Inflow::new(answer))?;
+        locked(&self.heard).insert(machine, doors);
+        Ok(())
     }
 
     /// The two ends of a link. Links take the interfaces in turn, and join those at the same place in both lists.
     pub fn ends(&self, machine: u16, turn: usize) -> Option<(IpAddr, SocketAddr)> {
-        let theirs = *locked(&self.heard).get(&machine)?;
-        let mut pairs = self.doors.iter().flatten().map(SocketAddr::ip).zip(theirs.into_iter().flatten());
+        let theirs = locked(&self.heard).get(&machine)?.clone();
+        let mut pairs = self.doors.iter().map(SocketAddr::ip).zip(theirs);
         pairs.nth(turn.checked_rem(pairs.clone().count())?)
     }
 }
@@ -63,13 +73,14 @@ pub fn choose_interfaces(names: &[String]) -> io::Result<Vec<Interface>> {
 fn choose(names: &[String], all: &[Interface]) -> Result<Vec<Interface>, String> {
     let distinct = names.iter().enumerate().filter(|(place, name)| !names[..*place].contains(name));
     let chosen: Vec<_> = distinct.filter_map(|(_, name)| all.iter().find(|own| own.name == *name).cloned()).collect();
-    match chosen.len() {
-        0 => {
-            Err(format!("no interface named {} is up with an address; this host has {}", names.join(" or "), list(all)))
-        }
-        1..=MAX_INTERFACES => Ok(chosen),
-        count => Err(format!("a host can use at most {MAX_INTERFACES} interfaces, not {count}")),
+    if chosen.is_empty() {
+        return Err(format!(
+            "no interface named {} is up with an address; this host has {}",
+            names.join(" or "),
+            list(all)
+        ));
     }
+    Ok(chosen)
 }
 
 /// What the log says of the network. `named_ip` is the address of this host's name.

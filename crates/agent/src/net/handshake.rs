@@ -19,16 +19,14 @@ use socket2::{Domain, Socket, Type};
 
 use super::damage::DamageLog;
 use super::directory::Directory;
-use super::fabric::{Doors, Fabric};
+use super::fabric::Fabric;
 use super::failed_calls::FailedCalls;
 use super::own_addresses::source_for;
 use super::waits::Waits;
-use crate::bounds::{CONNECT_PATIENCE, MAX_INTERFACES};
+use crate::bounds::CONNECT_PATIENCE;
 
 const NONCE_BYTES: usize = 16;
-const GREETING_BYTES: usize = 112 + MAX_INTERFACES * DOOR_BYTES;
-/// An IPv6 address, its port, and two tags.
-const DOOR_BYTES: usize = 21;
+const GREETING_BYTES: usize = 112;
 const SIGNED_GREETING_BYTES: usize = GREETING_BYTES + 32;
 
 /// Each piece starts with this. Bytes with neither it nor a sound seal are another program's.
@@ -43,7 +41,6 @@ pub struct Greeting {
     pub from: Ident,
     /// Where it listens, which its name may not say.
     pub address: SocketAddr,
-    pub doors: Doors,
     /// A digest of the job and of the settings on which all machines must agree.
     pub terms: [u8; 32],
     pub purpose: Purpose,
@@ -64,7 +61,7 @@ pub enum Purpose {
     },
     /// To say why this host will not join. It is no agent, and must not pass for a new life of one.
     Refusal,
-    /// Only to hear the other side's greeting.
+    /// To ask where the other side listens on its chosen interfaces.
     Doors,
 }
 
@@ -141,7 +138,7 @@ impl Endpoint {
         let turn = purpose.turn(machine).filter(|_| self.fabric.is_chosen());
         // After a failure, the agent may have other doors.
         if turn.is_some() && (failures > 0 || !self.fabric.knows(machine)) {
-            by_name(Purpose::Doors)?;
+            self.fabric.hear(machine, by_name(Purpose::Doors)?, timeout).map_err(|error| (named, error))?;
         }
         let Some((own_ip, door)) = turn.and_then(|turn| self.fabric.ends(machine, turn + failures)) else {
             return by_name(purpose);
@@ -278,22 +275,15 @@ impl Handshake {
         let is_proved = endpoint.secret.verify(&[&side, &reader, &self.own_nonce, &other_nonce, greeting], proof);
         let greeting = is_proved.then(|| postcard::from_bytes::<Greeting>(greeting).ok()).flatten();
         let is_expected = |greeting: &Greeting| self.dialled.is_none_or(|machine| machine == greeting.from.machine);
-        let greeting = greeting.filter(is_expected).ok_or(io::ErrorKind::PermissionDenied)?;
-        if greeting.terms == endpoint.terms && greeting.purpose != Purpose::Refusal {
-            endpoint.fabric.note(greeting.from.machine, greeting.doors);
-        }
-        Ok(greeting)
+        Ok(greeting.filter(is_expected).ok_or(io::ErrorKind::PermissionDenied)?)
     }
 
     /// The proof covers which side makes it and for whom, so it cannot be reflected or passed on.
     fn sign(&self, endpoint: &Endpoint, reader: u16, other_nonce: Nonce) -> Vec<u8> {
         let (mut greeting, &Endpoint { me: from, address, terms, .. }) = ([0; GREETING_BYTES], endpoint);
         let address = SocketAddr::new(self.own_ip.unwrap_or(address.ip()), address.port());
-        postcard::to_slice(
-            &Greeting { from, address, doors: endpoint.fabric.doors, terms, purpose: self.purpose },
-            &mut greeting,
-        )
-        .expect("any greeting fits");
+        postcard::to_slice(&Greeting { from, address, terms, purpose: self.purpose }, &mut greeting)
+            .expect("any greeting fits");
         let signed =
             [&[u8::from(self.dialled.is_some())], &reader.to_le_bytes()[..], &other_nonce, &self.own_nonce, &greeting];
         [&greeting[..], &endpoint.secret.prove(&signed)].concat()
@@ -309,11 +299,9 @@ mod tests {
     fn endpoint(machine: u16, secret: &[u8]) -> Endpoint {
         let me = Ident { machine, life: u64::MAX };
         let (address, directory) = (([u16::MAX; 8], u16::MAX).into(), Directory::new(&[], None));
-        let mut fabric = Fabric::default();
-        fabric.doors.fill(Some(address));
         Endpoint {
             me,
-            fabric,
+            fabric: Fabric::default(),
             terms: [0xff; 32],
             secret: Secret::from_text(secret),
             address,

@@ -25,7 +25,7 @@ pub enum Arrival {
     /// This agent's port refuses connections, or another agent has taken its place.
     Gone(Ident),
     /// A connection for copies.
-    Bulk(Box<Greeting>, TcpStream),
+    Bulk(Greeting, TcpStream),
     /// A machine that knows the secret, but runs another job.
     Mismatch(u16),
     /// A message from this machine was damaged, and its link has been closed.
@@ -323,11 +323,13 @@ impl Mesh {
         } else if greeting.purpose == Purpose::Refusal {
             link.standing = Standing::Refusing(machine);
             self.links.insert(token, link);
+        } else if greeting.purpose == Purpose::Doors {
+            self.endpoint.fabric.tell(&mut link.stream)?;
         } else if greeting.purpose != Purpose::Gossip {
             self.registry.deregister(&mut link.stream)?;
             let stream = TcpStream::from(link.stream);
             stream.set_nonblocking(false)?;
-            self.arrivals.push(Arrival::Bulk(greeting.into(), stream));
+            self.arrivals.push(Arrival::Bulk(greeting, stream));
         } else {
             let peer = self.peers.entry(machine).or_default();
             if let Some(old) = peer.life.replace(life).filter(|old| *old != life) {
@@ -443,12 +445,8 @@ mod tests {
         let mut mesh = Mesh::new(Arc::new(config), endpoint, &[listener], registry, 0).unwrap();
         let handshake = Handshake::dial(PEER.machine, Purpose::Gossip);
         mesh.add(Link::new(mio::net::TcpStream::from_std(near), handshake, None, Duration::ZERO)).unwrap();
-        mesh.admit(
-            mesh.last_token,
-            Greeting { from: PEER, address, doors: Default::default(), terms, purpose: Purpose::Gossip },
-            Duration::ZERO,
-        )
-        .unwrap();
+        mesh.admit(mesh.last_token, Greeting { from: PEER, address, terms, purpose: Purpose::Gossip }, Duration::ZERO)
+            .unwrap();
         mesh.send(PEER.machine, Gossip::Gone(PEER));
         (mesh, far)
     }

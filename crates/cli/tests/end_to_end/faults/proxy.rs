@@ -99,7 +99,7 @@ impl Proxy {
         caller.set_nodelay(true).and(agent.set_nodelay(true))?;
         caller.write_all(&read_chunk(agent)?)?;
         let greeting = read_chunk(caller)?;
-        let (calling, .., link): (u16, u64, SocketAddr, [Option<SocketAddr>; 8], [u8; 32], u8) =
+        let (calling, .., link): (u16, u64, SocketAddr, [u8; 32], u8) =
             postcard::from_bytes(&greeting[GREETING_OFFSET..]).unwrap();
         let ends = [calling, called];
         agent.write_all(&self.damage(greeting, link, ends, &[Place::Handshake]))?;
