@@ -67,12 +67,6 @@ pub struct Order {
     pub most_bytes: Option<u64>,
 }
 
-/// The [time](Post::deposit_time) that deposits may take in an attempt of this age. Past it, ranks deposit only what
-/// they have no room for. It is half of what saving may cost, with a little in advance.
-pub fn deposit_allowance(age: Duration) -> Duration {
-    Duration::from_millis(500) + age / 20
-}
-
 /// What a rank is blocked on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Wait {

@@ -7,6 +7,7 @@
 mod address_space;
 mod adopt;
 mod board;
+mod deposits;
 mod exposure;
 mod identity;
 mod limit;
@@ -21,7 +22,8 @@ pub mod wire;
 
 pub use address_space::address_space_bytes;
 pub use adopt::{Adoption, AgentAddress, Settings};
-pub use board::{Board, Forecast, Order, Post, Reading, Wait, deposit_allowance};
+pub use board::{Board, Forecast, Order, Post, Reading, Wait};
+pub use deposits::{Caching, SAVING_AHEAD_AGE, deposit_allowance};
 pub use exposure::{Exposure, MAX_EXPOSURE};
 pub use identity::{Code, CodeKind, Listing, Stamp, path_from};
 pub use limit::limit_behind;

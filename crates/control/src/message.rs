@@ -10,8 +10,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Code;
 use crate::trace::Exchange;
+use crate::{Caching, Code};
 
 /// The id of a request, and its bytes with those of a few that follow it, whose ids count up. An id is never used twice
 /// in one state folder.
@@ -85,9 +85,9 @@ pub enum ToAgent {
     Loaded(Vec<Code>),
     /// Shortens a stream and appends to it, between two cuts. The bytes follow raw. No commit holds the change until a
     /// cut edits that stream, which it must do with one edit that keeps the stream's start.
-    Deposit(Edit),
+    Deposit(Edit, Caching),
     /// These bytes of a stream, as all cuts and deposits so far have left it. Answered by `Data`.
-    ReadDeposited(String, Range<u64>),
+    ReadDeposited(String, Range<u64>, Caching),
     /// The rank will soon ask for them.
     ReadAhead(String, Range<u64>),
 }

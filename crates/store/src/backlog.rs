@@ -8,7 +8,7 @@ use crate::parcel::{Kind, Parcel};
 #[derive(Default)]
 pub struct Backlog {
     parcels: VecDeque<Parcel>,
-    /// How many of them a cut waits for, itself included.
+    /// How many of them are to go at once: all up to the last that is no deposit.
     urgent: usize,
     /// The bytes of the others.
     early_bytes: u64,
@@ -17,9 +17,10 @@ pub struct Backlog {
 impl Backlog {
     /// A deposit that only shortens its stream spares the ones that it undoes their journey.
     pub fn push(&mut self, parcel: Parcel) {
-        if let (Kind::Deposit, [edit], []) = (parcel.kind, &parcel.cut.edits[..], &parcel.appended[..]) {
+        if let (Kind::Deposit(_), [edit], []) = (parcel.kind, &parcel.cut.edits[..], &parcel.appended[..]) {
             let is_undone = |other: &Parcel| {
-                (other.kind, other.rank) == (Kind::Deposit, parcel.rank)
+                matches!(other.kind, Kind::Deposit(_))
+                    && other.rank == parcel.rank
                     && other.cut.edits.iter().all(|own| own.stream == edit.stream && own.keep.end >= edit.keep.end)
             };
             let early = self.parcels.split_off(self.urgent);
@@ -27,7 +28,7 @@ impl Backlog {
             self.early_bytes = self.parcels.range(self.urgent..).map(Parcel::bytes).sum();
         }
         self.early_bytes += parcel.bytes();
-        if parcel.kind == Kind::Cut {
+        if !matches!(parcel.kind, Kind::Deposit(_)) {
             (self.urgent, self.early_bytes) = (self.parcels.len() + 1, 0);
         }
         self.parcels.push_back(parcel);

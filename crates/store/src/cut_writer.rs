@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use hashferry_control::{Cut, Edit};
+use hashferry_control::{Caching, Cut, Edit};
 
 use crate::bounds::{ALIGNED_EDIT_BYTES, BLOCK_BYTES};
 use crate::lanes::Lane;
@@ -42,14 +42,14 @@ impl CutWriter {
         Self::of_kind(Kind::Cut, store, rank, cut)
     }
 
-    pub fn of_deposit(store: Arc<Store>, rank: u32, edit: Edit) -> Self {
-        Self::of_kind(Kind::Deposit, store, rank, without_point(vec![edit]))
+    pub fn of_deposit(store: Arc<Store>, rank: u32, edit: Edit, caching: Caching) -> Self {
+        Self::of_kind(Kind::Deposit(caching), store, rank, without_point(vec![edit]))
     }
 
     pub(crate) fn of_kind(kind: Kind, store: Arc<Store>, rank: u32, cut: Cut) -> Self {
         let missing_bytes = cut.edits.iter().fold(0, |sum: u64, edit| sum.saturating_add(edit.append_bytes));
         let lanes = match kind {
-            Kind::Deposit => cut.edits.iter().map(|edit| store.lane_of_deposit(rank, edit)).collect(),
+            Kind::Deposit(caching) => cut.edits.iter().map(|edit| store.lane_of_deposit(rank, edit, caching)).collect(),
             Kind::Cut | Kind::Whole => store.lanes_of(rank, &cut, missing_bytes),
         };
         Self {

@@ -3,11 +3,10 @@
 //! Data is kept apart by how long it is likely to live, so that most segments die whole. Freeing part of one takes a
 //! copy of the rest, for which a disk of the size that `plan` asks for has no room.
 
-use hashferry_control::{Cut, Edit};
+use hashferry_control::{Caching, Cut, Edit};
 
 use super::live::{State, Store};
 use crate::bounds::{MAX_IO_THREADS, STRIPE_BYTES, TIDY_SLACK_BYTES};
-use crate::segment::Caching;
 
 /// A new stream has files of its own if it is at least one part in so many of its cut.
 const MOST_NEW_STREAMS: u64 = 8;
@@ -29,23 +28,23 @@ pub(super) enum Lane {
         name_hash: u32,
         doublings: u32,
         stripe: u32,
+        caching: Caching,
     },
     Moved,
 }
 
 impl Lane {
-    /// A rank deposits bytes in order to free memory.
     pub fn caching(self) -> Caching {
-        if matches!(self, Self::Deposited { .. }) { Caching::UntilSynced } else { Caching::LeftToKernel }
+        if let Self::Deposited { caching, .. } = self { caching } else { Caching::Allowed }
     }
 }
 
 impl Store {
-    pub(crate) fn lane_of_deposit(&self, rank: u32, Edit { stream, keep, .. }: &Edit) -> Lane {
+    pub(crate) fn lane_of_deposit(&self, rank: u32, Edit { stream, keep, .. }: &Edit, caching: Caching) -> Lane {
         let all_bytes = keep.end.saturating_mul(self.state().parts.len() as u64);
         let doublings = (all_bytes / FIRST_DEPOSIT_FILE_BYTES + 1).ilog2();
         let stripe = rank % (doublings + 1).min(DEPOSIT_STRIPES);
-        Lane::Deposited { name_hash: crc32fast::hash(stream.as_bytes()), doublings, stripe }
+        Lane::Deposited { name_hash: crc32fast::hash(stream.as_bytes()), doublings, stripe, caching }
     }
 
     /// The lane of each edit of a cut that begins to arrive.

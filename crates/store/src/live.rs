@@ -183,7 +183,7 @@ impl Store {
             return Err(io::Error::new(io::ErrorKind::ConnectionAborted, "a cut of an older attempt"));
         }
         match parcel.kind {
-            Kind::Deposit => return state.add_deposit(parcel).map(|()| false),
+            Kind::Deposit(_) => return state.add_deposit(parcel).map(|()| false),
             Kind::Whole => return state.add_late_copy(parcel).map(|()| false),
             Kind::Cut => state.fold_deposits(&mut parcel)?,
         }

@@ -1,6 +1,6 @@
 //! A cut on its way to another machine. A second copy and a catch-up travel alike: the latter is a cut from nothing.
 
-use hashferry_control::{Cut, Edit};
+use hashferry_control::{Caching, Cut, Edit};
 use serde::{Deserialize, Serialize};
 
 use super::segment::{self, Extent, Streams};
@@ -10,7 +10,7 @@ use super::segment::{self, Extent, Streams};
 pub enum Kind {
     Cut,
     /// One edit, made ahead of the cut that will hold it.
-    Deposit,
+    Deposit(Caching),
     /// All of a rank's state at the commit that the attempt started from.
     Whole,
 }

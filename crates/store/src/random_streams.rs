@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use hashferry_control::Edit;
+use hashferry_control::{Caching, Edit};
 
 use crate::{CutWriter, Extent, Parcel, Store};
 
@@ -68,7 +68,7 @@ impl Shelves {
         let stream = format!("shelf {}", rng.u8(..2));
         let bytes = self.0.entry(stream.clone()).or_insert_with(|| content.get(&stream).cloned().unwrap_or_default());
         let (edit, new) = shorten_and_extend(stream, bytes, rng, most_bytes);
-        let mut writer = CutWriter::of_deposit(store.clone(), rank, edit);
+        let mut writer = CutWriter::of_deposit(store.clone(), rank, edit, Caching::Avoided);
         writer.write(&new).map(|()| writer.finish())
     }
 

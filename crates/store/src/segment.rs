@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use hashferry_control::{Cut, Edit};
+use hashferry_control::{Caching, Cut, Edit};
 use rustix::fs::Advice;
 use serde::{Deserialize, Serialize};
 
@@ -34,13 +34,6 @@ impl SegmentId {
     }
 }
 
-/// How long a segment's bytes stay in the page cache.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Caching {
-    LeftToKernel,
-    UntilSynced,
-}
-
 /// A file of blocks from many ranks. Bytes once written never change. It is deleted when no extent refers to it.
 pub struct Segment {
     pub id: SegmentId,
@@ -65,7 +58,7 @@ impl Segment {
     /// Whoever wrote the file, such as `cp`, may never have synced it.
     pub fn open(folder: &Folder, id: SegmentId) -> io::Result<Self> {
         let file = folder.open(&id.name(), false)?;
-        Ok(Self { id, end: file.bytes()?.into(), file, unsynced: true.into(), caching: Caching::LeftToKernel })
+        Ok(Self { id, end: file.bytes()?.into(), file, unsynced: true.into(), caching: Caching::Allowed })
     }
 
     pub fn bytes(&self) -> u64 {
@@ -89,7 +82,7 @@ impl Segment {
     pub fn sync(&self) -> io::Result<()> {
         if self.unsynced.swap(false, SeqCst) {
             self.file.sync()?;
-            if self.caching == Caching::UntilSynced {
+            if self.caching == Caching::Avoided {
                 self.file.advise(0..self.bytes(), Advice::DontNeed);
             }
         }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use hashferry_control::{Cut, Edit};
+use hashferry_control::{Caching, Cut, Edit};
 
 use super::format::{Chain, Label};
 use super::*;
@@ -272,7 +272,7 @@ fn deposits_are_written_once_and_give_their_disk_back_when_no_commit_needs_them(
     let mut edit = |safe_point, kept_bytes, append_bytes| {
         for rank in 0..RANKS {
             let edits = vec![Edit { stream: "shelf".into(), keep: 0..kept_bytes, append_bytes }];
-            let kind = if safe_point == 0 { Kind::Deposit } else { Kind::Cut };
+            let kind = if safe_point == 0 { Kind::Deposit(Caching::Allowed) } else { Kind::Cut };
             let cut = Cut { safe_point, round: 0, edits, awaited: false, obeyed: 0 };
             let mut writer = CutWriter::of_kind(kind, store.clone(), rank, cut);
             let parcel = writer.write(&vec![1; append_bytes as usize]).map(|()| writer.finish()).unwrap();
@@ -305,8 +305,11 @@ fn deposits_and_cuts_of_any_shape_are_refused_or_leave_streams_of_their_length()
             };
             let edits: Vec<_> = (0..1 + safe_point % 3 / 2).map(edit).collect();
             let cut = Cut { safe_point, round: 0, edits: edits.clone(), awaited: false, obeyed: 0 };
-            let bytes = [hashferry_control::wire::encode(&(0u32, cut, [0u8, 1, 1, 1, 3][rng.usize(..5)])), vec![1; 16]]
-                .concat();
+            let bytes = [
+                hashferry_control::wire::encode(&(0u32, cut, [0u8, 1, 1, 1, 3][rng.usize(..5)], Caching::Allowed)),
+                vec![1; 16],
+            ]
+            .concat();
             let parcel = Parcel::receive(&mut &bytes[..], &store, &mut Vec::new());
             if parcel.and_then(|parcel| store.add_cut(store.epoch, parcel)).is_err() {
                 break;

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::sync::{Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
+use hashferry_control::SAVING_AHEAD_AGE;
 use hashferry_store::{Backlog, Kind, Parcel};
 
 use super::waits::locked;
@@ -22,9 +23,12 @@ struct State {
     is_closed: bool,
 }
 
-/// What commits have had to wait for.
 #[derive(Clone, Copy, Default)]
 pub struct Totals {
+    /// What has been sent ahead of any cut, and how long that took.
+    pub early_bytes: u64,
+    pub early_time: Duration,
+    /// How long all the rest took.
     pub time: Duration,
     /// Those of the deposits that had not left when their cut came.
     pub late_bytes: u64,
@@ -65,7 +69,7 @@ impl Shipper {
 
     /// Sends until it is closed.
     pub fn run(&self, mut to: impl Write) -> io::Result<()> {
-        let (mut buffer, mut rested) = (Vec::new(), Instant::now());
+        let (mut buffer, mut rested) = (Vec::new(), Instant::now() + SAVING_AHEAD_AGE);
         while self.await_work(rested) {
             let (mut early_bytes, mut early_time) = (0, Duration::ZERO);
             let is_batch = !locked(&self.state).backlog.is_urgent();
@@ -75,12 +79,15 @@ impl Shipper {
                 if is_urgent {
                     let totals = &mut locked(&self.state).totals;
                     totals.time += began.elapsed();
-                    totals.late_bytes += if parcel.kind == Kind::Deposit { parcel.bytes() } else { 0 };
+                    totals.late_bytes += if parcel.kind == Kind::Cut { 0 } else { parcel.bytes() };
                 } else {
                     (early_bytes, early_time) = (early_bytes + parcel.bytes(), early_time + began.elapsed());
                 }
             }
             to.flush()?;
+            let totals = &mut locked(&self.state).totals;
+            (totals.early_bytes, totals.early_time) =
+                (totals.early_bytes + early_bytes, totals.early_time + early_time);
             rested = rested.max(Instant::now() + REST_PER_DEPOSIT_BATCH * early_time);
         }
         Ok(())

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use hashferry_control::{Cut, PROTOCOL_VERSION, ToAgent, ToRank, Welcome, wire};
+use hashferry_control::{Caching, Cut, PROTOCOL_VERSION, ToAgent, ToRank, Welcome, wire};
 use hashferry_store::{BLOCK_BYTES, CutWriter, Extent, Kind, Store, extend_annex, misuse};
 use mio::net::UnixStream;
 
@@ -51,8 +51,7 @@ enum Outgoing {
     Message(Arc<[u8]>, usize),
     /// Read from the disk only when the socket has room.
     Stored(Extent),
-    /// The same, and it then leaves the page cache.
-    Deposited(Extent),
+    Deposited(Extent, Caching),
 }
 
 pub struct Session {
@@ -192,7 +191,7 @@ impl Session {
         let bytes = match next {
             Outgoing::Message(message, sent) => &message[*sent..],
             Outgoing::Stored(extent) => extent.read(buffer)?,
-            Outgoing::Deposited(extent) => self.shared.time_deposit(|| extent.read(buffer))?,
+            Outgoing::Deposited(extent, _) => self.shared.time_deposit(|| extent.read(buffer))?,
         };
         let count = match self.socket.write(bytes) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
@@ -200,12 +199,14 @@ impl Session {
         };
         match (count == bytes.len(), next) {
             (true, _) => {
-                if let Some(Outgoing::Deposited(extent)) = self.outgoing.pop_front() {
+                if let Some(Outgoing::Deposited(extent, Caching::Avoided)) = self.outgoing.pop_front() {
                     extent.uncache();
                 }
             }
             (false, Outgoing::Message(_, sent)) => *sent += count,
-            (false, Outgoing::Stored(extent) | Outgoing::Deposited(extent)) => extent.block.used.start += count as u32,
+            (false, Outgoing::Stored(extent) | Outgoing::Deposited(extent, _)) => {
+                extent.block.used.start += count as u32
+            }
         }
         Ok(!self.outgoing.is_empty())
     }
@@ -234,7 +235,7 @@ impl Session {
             if let Some((writer, _)) = &mut self.cut {
                 let piece = bytes.split_off(..writer.missing_bytes().min(bytes.len() as u64) as usize);
                 match (writer.kind(), piece.unwrap_or_default()) {
-                    (Kind::Deposit, piece) => self.shared.time_deposit(|| writer.write(piece))?,
+                    (Kind::Deposit(_), piece) => self.shared.time_deposit(|| writer.write(piece))?,
                     (_, piece) => writer.write(piece)?,
                 }
             } else {
@@ -301,16 +302,16 @@ impl Session {
                 self.outgoing.extend(extents.into_iter().map(Outgoing::Stored));
                 return Ok(());
             }
-            (ToAgent::Deposit(edit), Some(terms)) => {
-                self.cut = Some((CutWriter::of_deposit(terms.store.clone(), rank, edit), Instant::now()));
+            (ToAgent::Deposit(edit, caching), Some(terms)) => {
+                self.cut = Some((CutWriter::of_deposit(terms.store.clone(), rank, edit, caching), Instant::now()));
                 return Ok(());
             }
-            (ToAgent::ReadDeposited(stream, range), Some(terms)) => {
+            (ToAgent::ReadDeposited(stream, range, caching), Some(terms)) => {
                 let extents = terms.store.locate_deposited(rank, &stream, range.clone());
                 let extents =
                     extents.ok_or_else(|| misuse(format!("rank {rank} has no bytes {range:?} in {stream:?}")))?;
                 self.say(&ToRank::Data);
-                self.outgoing.extend(extents.into_iter().map(Outgoing::Deposited));
+                self.outgoing.extend(extents.into_iter().map(|extent| Outgoing::Deposited(extent, caching)));
                 return Ok(());
             }
             (ToAgent::ReadAhead(stream, range), Some(terms)) => {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
+use hashferry_control::Caching;
 use rustix::param::page_size;
 
 use super::file::ShelfFile;
@@ -187,9 +188,12 @@ impl Stock {
     fn add(&mut self, bytes: &[u8]) -> Result<()> {
         let number = self.push(bytes.len() as u64)?;
         let paged_bytes = self.volumes[number].paged_bytes();
-        let prefers_memory = self.shelving == Shelving::MemoryIfRoom
-            || self.budget().shelved_bytes() > self.ample_disk_bytes
-            || self.stream.as_ref().is_some_and(Stream::is_slow);
+        let spares_disk =
+            self.budget().shelved_bytes() > self.ample_disk_bytes || self.stream.as_ref().is_some_and(Stream::is_slow);
+        if !spares_disk && self.has_disk && self.stream.as_ref().is_some_and(Stream::saves_ahead) {
+            self.deposit(number, bytes)?;
+        }
+        let prefers_memory = self.shelving == Shelving::MemoryIfRoom || spares_disk;
         if prefers_memory
             && !self.budget().can_lend(paged_bytes)
             && let Some(other) = self.next_to_leave()
@@ -213,20 +217,25 @@ impl Stock {
         Ok(())
     }
 
+    fn caching(&self) -> Caching {
+        if self.budget().has_room_for_shelves() { Caching::Allowed } else { Caching::Avoided }
+    }
+
     /// A stream has no gaps, so the volumes before this one go first. They stay in memory, and no cut need write them.
     fn deposit(&mut self, number: usize, bytes: &[u8]) -> Result<()> {
         let first = self.stream.as_ref().map_or(number, |stream| self.volumes_of(stream.bytes..stream.bytes).start);
+        let caching = self.caching();
         let Some(stream) = &mut self.stream else { return Ok(()) };
         for earlier in &self.volumes[first.min(number)..number] {
             // Damage that reached a commit would end every later attempt.
             let sound = earlier.sound_bytes().ok_or_else(|| stream.fail(damage_in_memory(self.name)))?;
-            stream.extend_to(earlier.bytes.end, sound)?;
+            stream.extend_to(earlier.bytes.end, sound, caching)?;
         }
         let volume = &self.volumes[number];
         if first <= number && volume.memory.is_some() && volume.sound_bytes().is_none() {
             return Err(stream.fail(damage_in_memory(self.name)));
         }
-        stream.extend_to(volume.bytes.end, bytes)
+        stream.extend_to(volume.bytes.end, bytes, caching)
     }
 
     /// Returns whether the disk has the volume now.
@@ -329,10 +338,10 @@ impl Stock {
     pub fn copy_some<'a>(&mut self, at: u64, room: &'a mut [u8]) -> Result<&'a [u8]> {
         let volume = &self.volumes[self.volumes_of(at..at).start];
         let (start, len) = (at - volume.bytes.start, room.len().min((volume.bytes.end - at) as usize));
-        let room = &mut room[..len];
+        let (room, caching) = (&mut room[..len], self.caching());
         match (&volume.memory, &self.stream, &mut self.file) {
             (Some(memory), ..) => room.copy_from_slice(&memory[start as usize..][..len]),
-            (None, Some(stream), _) => stream.read(at, room)?,
+            (None, Some(stream), _) => stream.read(at, room, caching)?,
             (None, None, Some(file)) => file.read(volume.file_offset + start, room).map_err(|error| {
                 Error::Damaged(format!("cannot read {} from a file in {}: {error}", self.name, file.folder().display()))
             })?,

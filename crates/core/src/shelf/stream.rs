@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
-use hashferry_control::{Edit, ToAgent, deposit_allowance};
+use hashferry_control::{Caching, Edit, SAVING_AHEAD_AGE, ToAgent, deposit_allowance};
 
 use crate::agent::Agent;
 use crate::link::Supervisor;
@@ -72,19 +72,26 @@ impl Stream {
         self.depot.agent.post.deposit_time() > deposit_allowance(self.depot.opened.elapsed())
     }
 
+    /// Whether it should also get the bytes that stay in memory.
+    pub fn saves_ahead(&self) -> bool {
+        self.depot.opened.elapsed().saturating_sub(self.depot.agent.post.idle_time()) >= SAVING_AHEAD_AGE
+    }
+
     /// Deposits what it lacks of the bytes that end at `end`. It must have all before them.
-    pub fn extend_to(&mut self, end: u64, bytes: &[u8]) -> Result<()> {
+    pub fn extend_to(&mut self, end: u64, bytes: &[u8], caching: Caching) -> Result<()> {
         let lacking = &bytes[bytes.len() - end.saturating_sub(self.bytes) as usize..];
         if !lacking.is_empty() {
-            self.depot.agent.tell(&ToAgent::Deposit(self.edit(lacking.len() as u64)), &[lacking])?;
+            self.depot.agent.tell(&ToAgent::Deposit(self.edit(lacking.len() as u64), caching), &[lacking])?;
             self.bytes = end;
         }
         Ok(())
     }
 
     /// If the disk has damaged them, the agent starts the attempt again.
-    pub fn read(&self, from: u64, into: &mut [u8]) -> Result<()> {
-        self.depot.agent.fetch(&ToAgent::ReadDeposited(self.name.clone(), from..from + into.len() as u64), into)
+    pub fn read(&self, from: u64, into: &mut [u8], caching: Caching) -> Result<()> {
+        self.depot
+            .agent
+            .fetch(&ToAgent::ReadDeposited(self.name.clone(), from..from + into.len() as u64, caching), into)
     }
 
     pub fn read_ahead(&self, range: Range<u64>) {
@@ -94,7 +101,7 @@ impl Stream {
     pub fn truncate(&mut self, bytes: u64) {
         if bytes < self.bytes && std::process::id() == self.depot.process {
             self.bytes = bytes;
-            self.depot.agent.mention(&ToAgent::Deposit(self.edit(0)));
+            self.depot.agent.mention(&ToAgent::Deposit(self.edit(0), Caching::Allowed));
         }
     }
 
