@@ -352,6 +352,8 @@ pub struct CrewView {
     pub forecast: Forecast,
     /// The deposits whose second copies a cut would have to wait for.
     pub unsent_bytes: u64,
+    /// The bytes of those that have gone ahead of their cuts, and the running time that this has cost.
+    pub sent_ahead: (u64, Duration),
     /// How long deposits have held up the ranks.
     pub deposit_time: Duration,
     /// The bytes a second that its disk takes from one thread. It is measured once [`Self::needs_write_speed`].

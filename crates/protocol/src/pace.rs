@@ -474,6 +474,10 @@ impl Pacer {
             self.note_commit(commits, crews, now);
         }
         self.prices.write_speed = crews.iter().filter_map(|crew| crew.write_speed).min();
+        let dearest = crews.iter().filter(|crew| !crew.sent_ahead.1.is_zero()).max_by_key(|crew| crew.sent_ahead.1);
+        if let Some(CrewView { sent_ahead: (bytes, cost), deposit_time, .. }) = dearest {
+            self.prices.note_deposits(*bytes, *cost + *deposit_time);
+        }
         // A cut that has been ordered is paid for, however the state grows meanwhile.
         let is_ordered = commits.order.any_from != u64::MAX && commits.order.any_from > committed;
         let is_ordered = is_ordered && !is_declined(commits.order, crews);

@@ -54,6 +54,13 @@ impl Prices {
         }
     }
 
+    /// Deposits take the same way as cuts. They go on while cuts are put off, and so can correct a cost that is too high.
+    pub fn note_deposits(&mut self, bytes: u64, cost: Duration) {
+        if let Some((known_bytes, known)) = self.large.as_mut().filter(|(known_bytes, _)| bytes >= *known_bytes) {
+            known.cost = known.cost.min(cost.mul_f64(*known_bytes as f64 / bytes as f64));
+        }
+    }
+
     /// Whether any cut has shown what a byte takes.
     pub fn is_measured(&self) -> bool {
         self.large.is_some()
@@ -108,6 +115,17 @@ mod tests {
         prices.note(2_000_000, price(300, 300));
         prices.note(50_000_000, price(45, 100));
         assert_eq!(prices.of(100_000_000), price(300, 600));
+    }
+
+    #[test]
+    fn deposits_lower_a_price_once_they_outweigh_its_cut() {
+        let mut prices = Prices::default();
+        prices.note(20_000_000, price(1000, 1200));
+        let costs = [(10_000_000, 100), (40_000_000, 4000), (80_000_000, 2000)].map(|(bytes, millis)| {
+            prices.note_deposits(bytes, Duration::from_millis(millis));
+            prices.of(100_000_000).cost.as_millis()
+        });
+        assert_eq!(costs, [5000, 5000, 2500]);
     }
 
     #[test]
