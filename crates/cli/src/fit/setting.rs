@@ -40,6 +40,12 @@ pub struct Setting {
     old_bytes: u64,
 }
 
+/// Commits share the shelves' bytes, and the record is gone before an evaluation is cut. But its files may last until the
+/// plan is whole, and that takes under half of the commits' room.
+fn with_shelves(commits_bytes: u64, shelved_bytes: u64) -> u64 {
+    commits_bytes.max(shelved_bytes.saturating_add(commits_bytes / 2))
+}
+
 impl Setting {
     pub fn new(job: &PackedJob, options: &Options, cluster: &Cluster<'_>) -> Self {
         let (commits, hosts, machines) = (&options.commits, cluster.hosts(), cluster.machines());
@@ -94,7 +100,7 @@ impl Setting {
         let most_ranks_kept = || {
             let (_, free_bytes) = self.disk.as_ref().filter(|_| self.disks > 1 && self.copies > 0)?;
             let commits_bytes = least?.disk_bytes.saturating_mul(limits::COMMITS_ON_DISK);
-            let all_bytes = commits_bytes.saturating_add(self.shelved_bytes(least?));
+            let all_bytes = with_shelves(commits_bytes, self.shelved_bytes(least?));
             (u128::from(*free_bytes) * u128::from(self.processes)).checked_div(all_bytes.into())?.try_into().ok()
         };
         Reckoning {
@@ -179,7 +185,7 @@ impl Setting {
             if self.has_journal { limits::LEAST_JOURNALLED_FOLDER_BYTES } else { limits::LEAST_FOLDER_BYTES };
         let ranks = if self.disks == 1 { self.processes.into() } else { self.ranks_here(self.processes) };
         let shelved_bytes = self.shelved_bytes(need).div_ceil(self.processes.into()) * ranks * self.copies.max(1);
-        self.commits_bytes(need).max(folders * least_bytes).saturating_add(self.old_bytes + shelved_bytes)
+        with_shelves(self.commits_bytes(need), shelved_bytes).max(folders * least_bytes).saturating_add(self.old_bytes)
     }
 
     /// What all shelves must be able to put on a disk, for each copy.

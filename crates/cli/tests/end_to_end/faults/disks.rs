@@ -106,9 +106,9 @@ fn a_wide_observable_asks_for_the_disk_of_its_first_safe_point_beside_the_plan()
 fn a_job_asks_for_the_disk_of_every_cut_that_it_cannot_leave_out() {
     let scratch = scratch();
     let Some(mounts) = Namespace::new(&scratch) else { return };
-    // Of its 2^16 terms, one reaches the value. So its plan is next to nothing beside its build.
-    let kicks: Vec<_> = (0..16).map(|qubit| json!({"pauli": format!("X{qubit}"), "parameter": 0})).collect();
-    let all_z: Vec<_> = (0..16).map(|qubit| format!("Z{qubit}")).collect();
+    // Of its 2^17 terms, one reaches the value. So its plan is next to nothing beside its build.
+    let kicks: Vec<_> = (0..17).map(|qubit| json!({"pauli": format!("X{qubit}"), "parameter": 0})).collect();
+    let all_z: Vec<_> = (0..17).map(|qubit| format!("Z{qubit}")).collect();
     let observable = json!([{"pauli": all_z.join(" "), "coefficient": 1.0}]);
     let job = json!({"kind": "pauli", "qubits": 16, "observable": observable, "gates": kicks, "parameters": [0.4]});
     scratch.write("job.json", job.to_string());
