@@ -34,7 +34,7 @@ pub use crate::shelf::{Shelf, ShelfReader, Shelving};
 pub use crate::state::{cannot_move, read_old_ranks, steps_after_check};
 pub use crate::vector::bounds;
 pub use crate::world::packed_layers::{has_part_in, pack_layer, replay_packed_layer, show_packed_layers};
-use crate::{Direction, Ends, Layer, Plain, Result, Route, Save, Saved, Value, World};
+use crate::{Direction, Ends, Layer, Plain, Post, Result, Route, Save, Saved, Value, World};
 
 /// The room that this rank has, and the verdict on the job's size.
 pub fn admission(world: &World) -> &Admission {
@@ -59,6 +59,12 @@ pub fn commits_mut(world: &mut World) -> &mut Commits {
 /// Makes the next cut an image, since the rounds since the last one could not be repeated from a journal.
 pub fn abandon_journal(world: &mut World) {
     world.rounds.links.journal.abandon();
+}
+
+/// Like [`post`](World::post), where most bytes stay within runs of so many ranks. Their lanes then take no more exchanges than even
+/// ones do, and a rank may be sent up to four posts' worth more at once.
+pub fn post_nearby<'a>(world: &'a mut World, sizes: &mut [u32], has_more: bool, ranks: u32) -> Result<Post<'a>> {
+    world.rounds.post(sizes, has_more, ranks)
 }
 
 /// Frees the memory of posts that none has used since the last call.

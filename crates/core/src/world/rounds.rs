@@ -86,7 +86,7 @@ impl World {
     /// # }).unwrap();
     /// ```
     pub fn post(&mut self, sizes: &mut [u32], has_more: bool) -> Result<Post<'_>> {
-        self.rounds.post(sizes, has_more)
+        self.rounds.post(sizes, has_more, self.size())
     }
 
     /// The rounds since the job began or was last resized. Replays count; reductions and broadcasts do not.

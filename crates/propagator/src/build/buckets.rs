@@ -57,7 +57,7 @@ impl Head {
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Fields {
     rest_bits: u32,
-    pub tail_bits: u32,
+    tail_bits: u32,
     filing_bits: u32,
 }
 
@@ -257,7 +257,7 @@ impl Buckets<'_> {
 
     /// A slot's term, and its other bucket.
     #[inline(always)]
-    pub fn get(&self, bucket: u32, slot: usize) -> Seeker {
+    fn get(&self, bucket: u32, slot: usize) -> Seeker {
         let (shape, bit) = (self.shape, self.shape.bit(bucket, slot));
         let other =
             shape.other(Choice { bucket, tag: u16::from_le_bytes(read(self.bytes, shape.tag_at(bucket, slot))) });
@@ -267,6 +267,23 @@ impl Buckets<'_> {
         let middle = (print >> rest_bits) as u64 & low_bits(shape.middle_bits);
         let hash = (first << shape.middle_bits | middle) << TAG_BITS | u64::from(other.tag & !SECOND);
         (Delivered { hash, rest: print as u64 & low_bits(rest_bits), filing: shape.filing(self.bytes, bit) }, other)
+    }
+
+    /// Those of a bucket's terms that have a filing, as a table with these fields takes them.
+    #[inline(always)]
+    pub fn filed_terms<'t>(
+        &self,
+        bucket: u32,
+        fields: Fields,
+        terms: &'t mut [Delivered; MOST_SLOTS],
+    ) -> &'t [Delivered] {
+        let mut count = 0;
+        for slot in 0..self.head(bucket).len() {
+            let (term, _) = self.get(bucket, slot);
+            terms[count] = Delivered { rest: term.rest << (fields.tail_bits - self.shape.fields.tail_bits), ..term };
+            count += usize::from(term.filing != Filing::NONE);
+        }
+        &terms[..count]
     }
 
     /// Adds a term that the table lacks. If its first bucket is full, it joins the seekers instead.

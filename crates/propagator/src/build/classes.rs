@@ -13,12 +13,13 @@ use hashferry_packed::span::reduced_basis;
 use hashferry_packed::wide::Draw;
 
 use super::by_byte::Unions;
+use super::homes::Homes;
 use super::mapper::Columns;
 use super::rotations::Rotations;
 use crate::limits::{BATCH, STAGE_GATES};
 
 /// The maps of a key in a sweep: the gates that acted on it in the last stage, and those that act in this one; a hash
-/// that is 0 on this stage's shifts; and how much of each shift is in the key.
+/// that is 0 on this stage's shifts, below any [`mark`]; and how much of each shift is in the key.
 pub const LAST_MASK: usize = 0;
 pub const MASK: usize = 1;
 pub const COSET: usize = 2;
@@ -32,6 +33,12 @@ const GOLDEN_TURN: u32 = 0x9E37_79B9;
 #[inline(always)]
 pub fn bucket(class: u32, buckets: usize) -> usize {
     owner(class.wrapping_mul(GOLDEN_TURN), buckets as u32) as usize
+}
+
+/// That of a key's home.
+#[inline(always)]
+pub fn mark(coset: u64) -> u8 {
+    (coset >> u32::BITS) as u8
 }
 
 /// For each gate, the earlier ones that it is linked to.
@@ -61,11 +68,25 @@ pub struct Classes {
     pub largest_set: usize,
     /// What all hashes are moved on by. Without it, the class of the key 0 would be rank 0's in every stage.
     turn: u32,
+    /// While zeros have any.
+    pub homes: Option<Homes>,
+    /// Whether a class goes to its home, if it has one.
+    pub go_home: bool,
+    /// It has none if one of these gates acts on it.
+    leading_away: u64,
 }
 
 impl Classes {
     pub fn new(budget: &Budget) -> Result<Self> {
-        Ok(Self { free: Unions::new(budget)?, has_sets: false, largest_set: 0, turn: 0 })
+        Ok(Self {
+            free: Unions::new(budget)?,
+            has_sets: false,
+            largest_set: 0,
+            turn: 0,
+            homes: None,
+            go_home: false,
+            leading_away: 0,
+        })
     }
 
     /// Sets the maps for cosets and coordinates, given that for masks. `stage` is the stage's number.
@@ -91,7 +112,10 @@ impl Classes {
         self.free.set(sets[..rotations.window.len()].iter().map(free));
         self.has_sets = self.largest_set < pairing().count();
         self.turn = (stage as u32).wrapping_mul(GOLDEN_TURN);
-        Ok(())
+        let Some(homes) = &self.homes else { return Ok(()) };
+        self.leading_away =
+            pairing().filter(|&(_, shift)| !homes.are_blind_to(shift)).fold(0, |all, (gate, _)| all | sets[gate]);
+        maps.add(COSET, homes.marks().map(|(bit, mark)| (bit, u64::from(mark) << u32::BITS)))
     }
 
     /// Sets the hash of each row's class, whose lowest bit is 0.
@@ -114,6 +138,11 @@ impl Classes {
         for (class, &coset) in classes.iter_mut().zip(&images.0[COSET]) {
             let hash = spread(*class ^ coset as u32);
             *class = (hash ^ hash >> 15).wrapping_add(self.turn) & !1;
+        }
+        let Some(homes) = self.homes.as_ref().filter(|_| self.go_home) else { return };
+        for ((class, &coset), mask) in classes.iter_mut().zip(&images.0[COSET]).zip(&images.0[MASK]) {
+            let replaced = if mask & self.leading_away == 0 { !(u32::MAX >> homes.bits) } else { 0 };
+            *class ^= (*class ^ u32::from(mark(coset)) << (u32::BITS - u8::BITS)) & replaced;
         }
     }
 }

@@ -113,7 +113,7 @@ impl Exchange {
     ) -> Result<bool> {
         measure(self, cargo, &cargo.mail.unsent.notices[notices.clone()]);
         let is_lean = is_lean(world.size());
-        let mut post = world.post(&mut self.cursors, has_more)?;
+        let mut post = engine::post_nearby(world, &mut self.cursors, has_more, cargo.packing.ranks_of_a_home())?;
         let awaited = cargo.mail.asked.len();
         write_mail(self, cargo.mail, cargo.packing, notices.clone(), post.frame())?;
         write_rows(self, cargo.terms, cargo.dealing, post.frame());

@@ -1,6 +1,6 @@
 //! What stands for a key where the key itself is not kept: 96 or 112 bits that are linear in it.
 //!
-//! They are the key's own first 96 bits, plus a random word for each later bit. So short keys never collide, and any two
+//! They are the key's own first 88 bits, plus a random word for each later bit. So short keys never collide, and any two
 //! others do with a chance of 2^-96 or 2^-112. A block, which has few terms, goes by 96.
 //!
 //! The words are drawn from the circuit's digest. Under one fixed map, the keys that collide would be the same in every job.
@@ -10,6 +10,11 @@ use hashferry_packed::bits::mix;
 use hashferry_packed::key::{Images, KeyMaps, xor};
 use hashferry_packed::wide::Draw;
 use serde::{Deserialize, Serialize};
+
+use super::homes::Homes;
+
+/// The bits of the high part that a key has too. The first of the others may be its [home](super::homes).
+const OWN_HIGH_BITS: u32 = 24;
 
 /// The bits that a wide fingerprint has beyond a narrow one. They are never all 0.
 pub type Tail = u16;
@@ -60,11 +65,17 @@ pub struct Fingerprint {
 
 impl Fingerprint {
     /// Sets their two maps.
-    pub fn set_maps(maps: &mut KeyMaps, words: usize, seed: u64) -> Result<()> {
-        for (map, first, width) in [(LOW, 0, u64::BITS), (HIGH, u64::BITS, u32::BITS)] {
+    pub fn set_maps(maps: &mut KeyMaps, words: usize, seed: u64, homes: Option<&Homes>) -> Result<()> {
+        for (map, first, width) in [(LOW, 0, u64::BITS), (HIGH, u64::BITS, OWN_HIGH_BITS)] {
             let draw = Draw { seed: mix(seed ^ u64::from(first)), origin: 0, shift: 0, width: u64::BITS };
-            maps.draw(map, draw, u64::BITS + u32::BITS)?;
+            maps.draw(map, draw, u64::BITS + OWN_HIGH_BITS)?;
             maps.add(map, (first..(first + width).min(64 * words as u32)).map(|bit| (bit, 1 << (bit - first))))?;
+        }
+        let Some(homes) = homes else { return Ok(()) };
+        for (bit, mark) in homes.marks() {
+            let drawn = Self::of(maps.of_words(&[(bit as usize / 64, 1 << (bit % 64))])).high;
+            let change = (drawn ^ u32::from(mark) << OWN_HIGH_BITS) & !(u32::MAX >> homes.bits);
+            maps.add(HIGH, [(bit, change.into())])?;
         }
         Ok(())
     }
@@ -141,7 +152,7 @@ mod tests {
     #[test]
     fn a_build_with_many_terms_tells_apart_two_with_one_narrow_fingerprint() {
         let mut maps = KeyMaps::new(&Budget::unlimited(), 2).unwrap();
-        Fingerprint::set_maps(&mut maps, 2, flips().unwrap().digest()).unwrap();
+        Fingerprint::set_maps(&mut maps, 2, flips().unwrap().digest(), None).unwrap();
         let images = maps.of_words(&[(1, 1 << (LAST_BIT - 64))]);
         let unseen = u128::from(images[LOW]) | u128::from(images[HIGH] as u32) << 64 | 1 << LAST_BIT;
         let mut keys = vec![FIRST];
@@ -168,7 +179,7 @@ mod tests {
     #[test]
     fn sparse_keys_differ_in_their_fingerprints_and_spread_evenly() {
         let mut maps = KeyMaps::new(&Budget::unlimited(), 5).unwrap();
-        Fingerprint::set_maps(&mut maps, 5, 0).unwrap();
+        Fingerprint::set_maps(&mut maps, 5, 0, None).unwrap();
         let keys = (0..320)
             .flat_map(|first| (0..first).map(move |second| [first, second].map(|bit| (bit / 64, 1 << (bit % 64)))));
         let prints = Vec::from_iter(keys.map(|words| Fingerprint::of(maps.of_words(&words))));

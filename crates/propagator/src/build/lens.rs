@@ -5,7 +5,7 @@ use hashferry_packed::bits::set_bits;
 use hashferry_packed::key::KeyMaps;
 
 use super::by_byte::Cosines;
-use super::classes::{Classes, LAST_MASK, MASK};
+use super::classes::{COSET, Classes, LAST_MASK, MASK, mark};
 use super::first_order::FirstOrder;
 use super::leaks::LeakShares;
 use super::listed::Batch;
@@ -51,6 +51,12 @@ pub struct Seen {
 impl Seen {
     pub const EMPTY: Self =
         Self { images: Columns::EMPTY, classes: [0; BATCH], factors: [[0.0]; BATCH], lost: [0.0; BATCH] };
+
+    /// That of a row's [home](super::homes), or 0 if there are none.
+    #[inline(always)]
+    pub fn mark(&self, entry: usize) -> usize {
+        mark(self.images.0[COSET][entry]).into()
+    }
 
     /// For each row, the next stage's gates that act on it and can pair it.
     #[inline(always)]

@@ -8,8 +8,12 @@ use hashferry_packed::bits::{Five, to_five};
 
 use super::exchange::malformed;
 use super::fingerprint::{Tail, Width};
+use super::homes::Loads;
 use super::notice::{Delivered, Notice, Packing};
 use super::zeros::{LOOKUPS, Zeros};
+
+/// A survey looks at one notice in so many.
+const SAMPLED_ONE_IN: usize = 32;
 
 pub struct Unsent {
     pub width: Width,
@@ -19,6 +23,27 @@ pub struct Unsent {
 }
 
 impl Unsent {
+    fn new(budget: &Budget, width: Width) -> Self {
+        Self { width, notices: Buffer::new(budget), tails: Buffer::new(budget) }
+    }
+
+    pub fn take(&mut self, budget: &Budget) -> Self {
+        std::mem::replace(self, Self::new(budget, self.width))
+    }
+
+    pub fn push(&mut self, (notice, tail): (Notice, Tail)) -> Result<()> {
+        let (notices, tails) = self.extend_by(1)?;
+        notices.fill(notice);
+        tails.fill(tail);
+        Ok(())
+    }
+
+    pub fn sample(&self, loads: &mut Loads) {
+        for some in self.notices.chunks(SAMPLED_ONE_IN) {
+            loads.notices[usize::from(some[0].mark())] += some.len() as u32;
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.notices.len()
     }
@@ -65,7 +90,7 @@ impl Inbox {
 
 impl Mail {
     pub fn new(budget: &Budget, width: Width) -> Self {
-        let unsent = Unsent { width, notices: Buffer::new(budget), tails: Buffer::new(budget) };
+        let unsent = Unsent::new(budget, width);
         let (asked, owed) = (Buffer::new(budget), Buffer::new(budget));
         Self { unsent, asked, owed, askers: Buffer::new(budget), zeros: Zeros::new(budget), inbox: Inbox::new() }
     }

@@ -36,6 +36,7 @@ mod first_order;
 mod gates;
 #[cfg_attr(not(target_arch = "x86_64"), path = "no_gfni.rs")]
 mod gfni;
+mod homes;
 mod index;
 mod leaks;
 mod lens;
@@ -68,12 +69,14 @@ use hashferry_core::engine::require;
 use hashferry_core::{Result, Save, World};
 use hashferry_packed::key::KeyMaps;
 use serde::{Deserialize, Serialize};
+use zerocopy::FromZeros;
 
 use self::arrivals::Arrivals;
 use self::asking::Asking;
 use self::exchange::{Cargo, Exchange};
 use self::fingerprint::{Fingerprint, Width};
 use self::gates::Gates;
+use self::homes::{Homes, Loads, Lodging};
 use self::lens::Lens;
 pub use self::live::{Cosines, OwnTerms, Standing};
 use self::losses::Losses;
@@ -105,6 +108,7 @@ pub struct Position {
     owes_cosines: bool,
     /// Whether terms that are 0 are filed. Once they are, they always are.
     files_zeros: bool,
+    lodging: Lodging,
     pairs: u64,
     largest_visit: u64,
     /// Of the next stage, or of a longer one.
@@ -112,8 +116,15 @@ pub struct Position {
 }
 
 impl Position {
-    const START: Self =
-        Self { reach: Reach::FULL, owes_cosines: false, files_zeros: false, pairs: 0, largest_visit: 0, survey: None };
+    const START: Self = Self {
+        reach: Reach::FULL,
+        owes_cosines: false,
+        files_zeros: false,
+        lodging: Lodging::Anywhere,
+        pairs: 0,
+        largest_visit: 0,
+        survey: None,
+    };
 }
 
 /// What is the same for all stages.
@@ -280,12 +291,7 @@ impl Build {
     pub fn step(&mut self, world: &mut World, setting: Setting<'_>, algebra: &mut dyn Algebra) -> Result<()> {
         let setting = self.complete(setting);
         let (first, stages, words) = (self.gates_done(), self.stages(), self.terms.words);
-        // Only a build that files no terms can go on with another circuit.
-        let seed = setting.circuit.digest();
-        if self.scratch.seed.replace(seed) != Some(seed) {
-            Fingerprint::set_maps(&mut self.scratch.block_maps, words, seed)?;
-            self.scratch.block_mapper.forget();
-        }
+        self.draw_fingerprints(world, setting)?;
         if !(std::mem::take(&mut self.scratch.has_looked_ahead) && self.scratch.lens.is_within(self.position.reach)) {
             let (last, next) = (self.owed(setting)?, setting.rotations_from(first)?);
             self.scratch.lens.move_to(&last, next, self.position.reach, stages, setting.threshold)?;
@@ -298,7 +304,11 @@ impl Build {
             Some(survey) => survey,
             None => self.tally(world, setting, Tally::new())?.survey(words, &self.scratch.lens, world.size(), stages),
         };
+        if self.change_filing(world, setting, &survey)? {
+            return Ok(());
+        }
         let Scratch { filter, lens, exchange, .. } = &mut self.scratch;
+        lens.classes.go_home = survey.room.for_rows;
         filter.gather(world, &survey, &self.terms, lens, &mut exchange.sweep.listed)?;
         // The classes of one gate are its pairs, so that always goes through.
         if survey.has_flood && extent.gates > 1 && !self.scratch.filter.calls_none() {
@@ -312,7 +322,7 @@ impl Build {
         };
         self.move_terms(world, setting, &survey, algebra)?;
         // No notice is unsent now.
-        self.mail.unsent.width = self.mail.unsent.width.max(Width::needed(survey.terms - survey.rows, words));
+        self.widen_fingerprints(world, survey.terms - survey.rows);
         let (own, losses) = self.run_blocks(world, setting, bounds, algebra)?;
 
         // One reduction brings the verdict and surveys the next stage, so that is taken to be as long as it could be.
@@ -329,6 +339,47 @@ impl Build {
         }
         self.free_scratch(world, bounds);
         Ok(())
+    }
+
+    /// Only a build that files no terms can go on with another circuit.
+    fn draw_fingerprints(&mut self, world: &World, setting: Setting<'_>) -> Result<()> {
+        let (seed, lodging, scratch) = (setting.circuit.digest(), self.position.lodging, &mut self.scratch);
+        if scratch.seed.replace(seed) != Some(seed) {
+            let homes = if lodging == Lodging::Anywhere { None } else { Homes::find(setting, world.size())? };
+            Fingerprint::set_maps(&mut scratch.block_maps, self.terms.words, seed, homes.as_ref())?;
+            scratch.block_mapper.forget();
+            scratch.lens.classes.homes = homes.filter(|_| lodging == Lodging::AtHome);
+        }
+        Ok(())
+    }
+
+    fn widen_fingerprints(&mut self, world: &World, filed: u64) {
+        // Homes that are uneven may tell no two keys apart.
+        let lost_bits =
+            if self.position.lodging == Lodging::MovedOut { Lodging::MovedOut.home_bits(world.size()) } else { 0 };
+        self.mail.unsent.width = self.mail.unsent.width.max(Width::needed(filed << lost_bits, self.terms.words));
+    }
+
+    /// Begins to file zeros, or gives up their homes. Returns whether it did, since the stage then takes another survey.
+    fn change_filing(&mut self, world: &mut World, setting: Setting<'_>, survey: &Survey) -> Result<bool> {
+        if !self.position.files_zeros && setting.is_recorded && FILED_ONE_IN * survey.zeros > survey.rows {
+            return self.begin_filing(world, setting).map(|()| true);
+        }
+        if self.position.lodging != Lodging::AtHome || survey.room.for_zeros {
+            return Ok(false);
+        }
+        if survey.has_mail || survey.terms > survey.rows {
+            self.move_out(world, survey.terms)?;
+        } else {
+            self.position.lodging = Lodging::Anywhere;
+        }
+        self.scratch.seed = None;
+        Ok(true)
+    }
+
+    fn packing(&self, world: &World) -> Packing {
+        Packing::new(world.size(), self.position.largest_visit, self.mail.unsent.width)
+            .with_lodging(self.position.lodging)
     }
 
     /// Frees the memory that the last few stages have not used, and on many ranks that of this stage too.
@@ -363,8 +414,14 @@ impl Build {
         let visits = self.record.visits() + own.visits * u64::from(setting.is_recorded);
         (own.filed, own.largest_visit) = (self.mail.zeros.len() as u64, Ids::of(world).own(visits));
         let (keeping, Scratch { lens, exchange, .. }) = (self.keeping(setting), &mut self.scratch);
-        own.sample(&self.terms, lens, &mut exchange.sweep.listed, keeping == Keeping::Rows)?;
-        let all = own.add_up(world)?;
+        let mut loads = Loads { most_filed: own.filed, ..Loads::new_zeroed() };
+        own.sample(&self.terms, lens, &mut exchange.sweep.listed, keeping == Keeping::Rows, &mut loads)?;
+        let all = if self.position.lodging == Lodging::AtHome {
+            self.mail.unsent.sample(&mut loads);
+            own.add_up_with(world, loads)?
+        } else {
+            own.add_up(world)?
+        };
         let is_numbered = all.largest_visit >> VISIT_BITS == 0 && all.largest_visit / u64::from(world.size()) < 1 << 32;
         require!(is_numbered, "a build has at most 2^{VISIT_BITS} visits, and 2^32 on one process");
         self.position.largest_visit = all.largest_visit;
@@ -387,7 +444,7 @@ impl Build {
         survey: &Survey,
         algebra: &mut dyn Algebra,
     ) -> Result<()> {
-        self.position.files_zeros |= setting.is_recorded && FILED_ONE_IN * survey.zeros > survey.rows;
+        let packing = self.packing(world);
         let (keeping, Scratch { lens, block_maps, block_mapper, filter, exchange, arrivals, .. }) =
             (self.keeping(setting), &mut self.scratch);
         let (asking, is_alone) = (filter.if_gathered(), !survey.has_mail && filter.calls_none());
@@ -402,7 +459,6 @@ impl Build {
         if is_alone {
             exchange.sweep.finish_alone(&mut self.terms, &mut rules, &mut self.mail.unsent)?;
         } else {
-            let packing = Packing::new(world.size(), self.position.largest_visit, self.mail.unsent.width);
             let mut cargo = Cargo {
                 terms: &mut self.terms,
                 mail: &mut self.mail,
@@ -483,11 +539,11 @@ impl Build {
         algebra: &mut dyn Algebra,
         mut matters: impl FnMut(u64) -> Result<()>,
     ) -> Result<(Record, [u64; 2])> {
+        let packing = self.packing(world);
         let Self { position, mut terms, mut mail, mut record, scratch, .. } = self;
         let Scratch { mut exchange, mut arrivals, .. } = { scratch };
         arrivals.start(0, false)?;
         if let Some(survey) = position.survey.filter(|survey| survey.has_mail) {
-            let packing = Packing::new(world.size(), position.largest_visit, mail.unsent.width);
             let mut cargo = Cargo {
                 terms: &mut terms,
                 mail: &mut mail,

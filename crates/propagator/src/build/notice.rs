@@ -2,10 +2,11 @@
 
 use std::hint::select_unpredictable;
 
-use hashferry_packed::bits::{Five, from_five, load, low_bits, to_five, width_of};
+use hashferry_packed::bits::{Five, from_five, load, low_bits, mix, to_five, width_of};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::fingerprint::{Fingerprint, Tail, Width};
+use super::homes::Lodging;
 
 /// A fingerprint but for its tail, and what is to be done about its term.
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
@@ -65,6 +66,11 @@ impl Notice {
         self.errand[0] & 1 != 0
     }
 
+    /// Its first bits are the term's home, while zeros have any.
+    pub fn mark(&self) -> u8 {
+        self.high.to_be_bytes()[0]
+    }
+
     #[inline(always)]
     fn files(&self) -> bool {
         from_five(self.errand) > 1
@@ -85,6 +91,9 @@ pub struct Packing {
     pub visit_bytes: usize,
     head_bytes: usize,
     errand_bytes: usize,
+    lodging: Lodging,
+    /// The bits of the high part that are mixed with the hash.
+    mixed: u32,
 }
 
 impl Packing {
@@ -92,7 +101,28 @@ impl Packing {
         let (rest_bits, visit_bits) = (u32::BITS - processes.ilog2(), width_of(largest_visit | 1));
         let [visit_bytes, head_bytes, errand_bytes] =
             [visit_bits, 1 + rest_bits + width.tail_bits(), visit_bits + 2].map(|bits| bits.div_ceil(8) as usize);
-        Self { processes: processes.into(), width, rest_bits, visit_bits, visit_bytes, head_bytes, errand_bytes }
+        Self {
+            processes: processes.into(),
+            width,
+            rest_bits,
+            visit_bits,
+            visit_bytes,
+            head_bytes,
+            errand_bytes,
+            lodging: Lodging::Anywhere,
+            mixed: u32::MAX,
+        }
+    }
+
+    pub fn with_lodging(self, lodging: Lodging) -> Self {
+        let kept_bits = if lodging == Lodging::AtHome { lodging.home_bits(self.processes as u32) } else { 0 };
+        Self { lodging, mixed: u32::MAX >> kept_bits, ..self }
+    }
+
+    /// The most ranks in a row that share a home, or all if there are none.
+    pub fn ranks_of_a_home(self) -> u32 {
+        let share = self.processes * (u64::from(self.mixed) + 1);
+        (share >> 32) as u32 + 2 * u32::from(share as u32 != 0)
     }
 
     /// Those of one that files.
@@ -113,7 +143,7 @@ impl Packing {
     /// The owner, above 32 bits that tell its fingerprints apart. Those are P apart, so the lowest are not needed.
     #[inline(always)]
     fn place(self, notice: &Notice) -> u64 {
-        u64::from(notice.high ^ notice.hash as u32) * self.processes
+        u64::from(notice.high ^ notice.hash as u32 & self.mixed) * self.processes
     }
 
     #[inline(always)]
@@ -126,10 +156,20 @@ impl Packing {
     pub fn write(self, notice: &Notice, tail: Tail, bytes: &mut [u8]) {
         let rest = u64::from(self.place(notice) as u32 >> (u32::BITS - self.rest_bits));
         let head = (rest << self.width.tail_bits() | u64::from(tail)) << 1 | u64::from(notice.files());
+        // Terms move out in the order of their old hashes, and must fill the new table evenly.
+        let hash = if self.lodging == Lodging::MovedOut { mix(notice.hash) } else { notice.hash };
         // Each word covers what the one before has spoilt.
-        for (at, word) in [(0, head), (self.head_bytes, from_five(notice.errand)), (bytes.len() - 8, notice.hash)] {
+        for (at, word) in [(0, head), (self.head_bytes, from_five(notice.errand)), (bytes.len() - 8, hash)] {
             bytes[at..][..8].copy_from_slice(&word.to_le_bytes());
         }
+    }
+
+    /// The notice that would file a term again, which this rank holds. Terms must not have moved out.
+    pub fn notice_of(self, rank: u32, term: Delivered) -> (Notice, Tail) {
+        let place = u64::from(rank) << 32 | term.rest >> self.width.tail_bits() << (u32::BITS - self.rest_bits);
+        let high = place.div_ceil(self.processes) as u32 ^ term.hash as u32 & self.mixed;
+        let tail = term.rest & low_bits(self.width.tail_bits());
+        (Notice { hash: term.hash, high, errand: to_five(term.filing.0 << 1) }, tail as Tail)
     }
 
     /// Takes a notice off the front of a lane, and says whether it asks.

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::dealing::{Dealing, PARTS, part};
+use super::homes::{Loads, Room};
 use super::lens::{Lens, Numbers, Seen};
 use super::listed::{Front, Listed};
 use super::terms::Terms;
@@ -34,6 +35,8 @@ pub struct Tally {
     /// Of these two, the largest is taken.
     pub largest_class: u64,
     pub largest_visit: u64,
+    /// The fields of a [`Room`], once all ranks' [`Loads`] are known.
+    room: [u32; 2],
 }
 
 /// What all ranks know before a stage.
@@ -53,6 +56,7 @@ pub struct Survey {
     /// Of the stage that was surveyed. A shorter one has other classes.
     pub gates: usize,
     pub dealing: Option<Dealing>,
+    pub room: Room,
 }
 
 impl Survey {
@@ -68,7 +72,14 @@ impl Tally {
     }
 
     /// Terms that are 0 travel only while they have rows.
-    pub fn sample(&mut self, terms: &Terms, lens: &mut Lens, listed: &mut Listed, zeros_travel: bool) -> Result<()> {
+    pub fn sample(
+        &mut self,
+        terms: &Terms,
+        lens: &mut Lens,
+        listed: &mut Listed,
+        zeros_travel: bool,
+        loads: &mut Loads,
+    ) -> Result<()> {
         let (stride, mut seen) = ((terms.len() / SAMPLED_ROWS).clamp(1, MOST_STRIDE), Seen::EMPTY);
         (self.rows, self.unseen_rows) = (terms.len() as u64, u64::from(stride > 1));
         let (weight, has_first_orders, mut passed) = (stride as u64, terms.has_first_orders(), 0usize);
@@ -96,6 +107,8 @@ impl Tally {
                     self.acted += weight * u64::from(is_acted);
                     self.askers += weight * u64::from(lens.asks(numbers, mask, has_first_orders));
                     self.acted_by_part[part(seen.classes[entry])] += weight as u32 * u32::from(is_acted);
+                    loads.rows[seen.mark(entry)] += weight as u32 * u32::from(is_acted);
+                    loads.notices[seen.mark(entry)] += weight as u32 * u32::from(is_zero);
                 }
             }
         }
@@ -105,7 +118,24 @@ impl Tally {
     /// All ranks must call it.
     pub fn add_up(self, world: &mut World) -> Result<Self> {
         let mut all = [self];
-        world.all_reduce(&mut all, |a, b| Self {
+        world.all_reduce(&mut all, |a, b| Self::sum(&a, &b)).map(|()| all[0])
+    }
+
+    /// The same while zeros have homes. Other builds are spared the longer reduction.
+    pub fn add_up_with(self, world: &mut World, loads: Loads) -> Result<Self> {
+        #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+        #[repr(C)]
+        struct Both(Tally, Loads);
+
+        let mut all = [Both(self, loads)];
+        world.all_reduce(&mut all, |a, b| Both(Self::sum(&a.0, &b.0), a.1.and(&b.1)))?;
+        let [Both(all, loads)] = all;
+        let room = loads.room([all.rows, all.filed], world.size());
+        Ok(Self { room: [room.for_rows, room.for_zeros].map(u32::from), ..all })
+    }
+
+    fn sum(a: &Self, b: &Self) -> Self {
+        Self {
             visits: a.visits + b.visits,
             pairs: a.pairs + b.pairs,
             notices: a.notices + b.notices,
@@ -119,8 +149,8 @@ impl Tally {
             acted_by_part: std::array::from_fn(|part| a.acted_by_part[part].saturating_add(b.acted_by_part[part])),
             largest_class: a.largest_class.max(b.largest_class),
             largest_visit: a.largest_visit.max(b.largest_visit),
-        })?;
-        Ok(all[0])
+            room: [0; 2],
+        }
     }
 
     /// Of the stage with this number, which the lens was at.
@@ -139,6 +169,7 @@ impl Tally {
             has_flood,
             gates: lens.extent().gates,
             dealing: Dealing::of(&self.acted_by_part, processes, stage),
+            room: Room { for_rows: self.room[0] != 0, for_zeros: self.room[1] != 0 },
         }
     }
 

@@ -97,6 +97,21 @@ impl Zeros {
         self.make_room_for(left_over).map(|()| earlier)
     }
 
+    /// Takes out the terms of its last bucket. After that it is good only for more of this.
+    pub fn pop_bucket(&mut self, packing: Packing, mut take: impl FnMut(Delivered) -> Result<()>) -> Result<()> {
+        let bucket = (self.bytes.len() / self.shape.bucket_bytes - 1) as u32;
+        let (table, mut terms) =
+            (Buckets { shape: &self.shape, bytes: &mut self.bytes }, [Delivered::default(); MOST_SLOTS]);
+        let terms = table.filed_terms(bucket, Fields::of(packing), &mut terms);
+        self.filed -= terms.len();
+        self.bytes.truncate(self.shape.bytes_of(bucket));
+        terms.iter().try_for_each(|&term| take(term))
+    }
+
+    pub fn free_spare(&mut self) {
+        self.bytes.shrink_to_fit();
+    }
+
     /// Only hashes that are far from even leave any.
     fn make_room_for(&mut self, left_over: Vec<Delivered>) -> Result<()> {
         if left_over.is_empty() {
@@ -195,16 +210,11 @@ fn rehash(old: &Shape, shape: &Shape, bytes: &mut [u8], waiting: &mut Vec<Delive
     for bucket in (0..old.buckets).rev() {
         prefetch_before(old, table.bytes, bucket);
         prefetch_before(shape, table.bytes, bucket * (shape.buckets / old.buckets));
-        let (from, mut count) = (Buckets { shape: old, bytes: table.bytes }, 0);
-        for slot in 0..from.head(bucket).len() {
-            (terms[count], _) = from.get(bucket, slot);
-            terms[count].rest <<= shape.fields.tail_bits - old.fields.tail_bits;
-            count += usize::from(terms[count].filing != Filing::NONE);
-        }
+        let terms = Buckets { shape: old, bytes: table.bytes }.filed_terms(bucket, shape.fields, &mut terms);
         let freed = old.start(bucket).div_ceil(shape.bucket_bytes) as u32..floor;
         floor = freed.start;
         freed.for_each(|bucket| table.clear(bucket));
-        for term in &terms[..count] {
+        for term in terms {
             if shape.first(term.hash).bucket < floor { waiting.push(*term) } else { table.add(term, &mut seekers) }
         }
         if seekers.len() >= LOOKUPS {

@@ -25,8 +25,8 @@ pub struct Post<'a> {
 }
 
 impl Rounds {
-    /// Starts a round in which this rank has `sizes[r]` bytes for each rank `r`.
-    pub fn post(&mut self, sizes: &mut [u32], has_more: bool) -> Result<Post<'_>> {
+    /// Starts a round in which this rank has `sizes[r]` bytes for each rank `r`. Most may be for the `nearby` ranks around it.
+    pub fn post(&mut self, sizes: &mut [u32], has_more: bool, nearby: u32) -> Result<Post<'_>> {
         let (rank, size) = (self.rank(), self.size());
         require!(
             sizes.len() == size as usize,
@@ -42,9 +42,10 @@ impl Rounds {
         self.links.check_nothing_is_lent()?;
 
         let staying_bytes = std::mem::take(&mut sizes[rank as usize]) as usize;
-        let quota = post_quota_bytes(bytes, size);
+        let [near, far] = [nearby.clamp(1, size), size].map(|ranks| post_quota_bytes(bytes, ranks));
+        let quota = |owner: u32| if owner.abs_diff(rank) < nearby { near } else { far };
         let all = (0..).zip(&*sizes).map(|(rank, &bytes)| Lane::new(rank, bytes as usize));
-        let late: Vec<Lane> = all.filter(|lane| lane.count > quota).collect();
+        let late: Vec<Lane> = all.filter(|lane| lane.count > quota(lane.rank)).collect();
         let news = News {
             has_more_passes: has_more.into(),
             has_late_lanes: (!late.is_empty()).into(),
@@ -56,7 +57,7 @@ impl Rounds {
         let mut writer = FrameWriter::new(outgoing, news, lanes, bytes + lanes + MAX_NUMBER_BYTES * late.len())?;
         for (owner, entry) in (0..).zip(&mut *sizes).filter(|(_, bytes)| **bytes > 0) {
             let bytes = *entry as usize;
-            let (announced, sent) = if bytes > quota { (bytes, 0) } else { (0, bytes) };
+            let (announced, sent) = if bytes > quota(owner) { (bytes, 0) } else { (0, bytes) };
             *entry = writer.reserve(owner, &[announced], sent) as u32;
         }
         let frame_bytes = writer.finish().end;
