@@ -59,6 +59,25 @@ that left a chance of 9e-8 at 10^11 terms, and it was turned down.
 A block's cell has room for 96 bits, and the new table pays for the eight more. With at most about 10^8 terms filed before tails begin, the chance is 10^8 N / 2^96: 1.3e-10 at 10^11 terms. That is what a job of 2^28 terms had before,
 but more than the 1e-12 that the second start gave. It is a bound: a term takes its tail from its next notice, and early terms are met most often. Every job under 2^28 terms is 256 times safer than it was.
 
+## What a cut writes
+
+On 32 one-core machines with 1.16 billion terms, each byte a term in a cut takes half a second, and each cut rewrote the table. From the trace, with cuts at even shares of the notices, in bytes a term:
+
+| each cut writes | 1 cut | 3 cuts | 7 cuts |
+| --- | --: | --: | --: |
+| the old table, whole | 16 | 44 | 99 |
+| the new one, whole | 13 | 36 | 83 |
+| all notices since the last | 38 | 58 | 67 |
+| the entries that have changed, at 15 bytes | 14 | 26 | 43 |
+| all filings, with every fingerprint logged as it comes | 15 | 21 | 34 |
+| **the table at first, and then all filings, with new fingerprints logged** | 13 | 21 | 34 |
+
+We had guessed that few entries change between cuts. But a quarter of the build changes two in three. What never changes is the fingerprint, which is two thirds of an entry.
+A log from the start would cost a job with no cut in its build 11 bytes a term, so it begins at the first cut. To save no slot numbers, a restart repeats the log's insertions and steps of growth, and so gets the same slots. For that,
+a term that comes back to life now keeps its slot.
+
+A cut could only take arrays that lie in memory, and a separate array of filings would add a cache miss to every lookup. So a region can now be *streamed*: it is made only when a cut falls.
+
 ## A class's share
 
 At ten billion terms, one in 32,768 is 305,000 terms, and a block takes about 200 bytes for each. That is as much as a whole rank of 4,096 holds. A class is now also held to one in 64 of a rank's terms, which changes nothing up to P = 512.

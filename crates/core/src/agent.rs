@@ -67,7 +67,7 @@ impl Alarm {
 }
 
 /// Takes the next bytes of a message.
-pub(crate) type Writer<'a> = &'a mut dyn FnMut(&[u8]) -> Result<()>;
+pub type Writer<'a> = &'a mut dyn FnMut(&[u8]) -> Result<()>;
 
 struct Line {
     socket: UnixStream,

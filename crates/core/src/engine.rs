@@ -20,6 +20,7 @@ use std::ops::Range;
 pub use hashferry_router::wire::{number_bytes, put_number, take_number};
 
 pub use crate::admission::Admission;
+pub use crate::agent::Writer;
 pub use crate::commit::{Commits, ORIGIN_REGION, Spare};
 #[doc(inline)]
 pub use crate::error::require;

@@ -7,12 +7,13 @@ use zerocopy::IntoBytes;
 
 use super::blocks::{self, Piece};
 use super::by_stream::ByStream;
+use super::contents::Contents;
 use super::image::{Counters, Stored, WorldImage};
 use super::rehearsal::DescribePlace;
-use super::save::Region;
+use super::save::{Producer, Region};
 use super::{Commits, LAYERS_STREAM, PEAK_STREAM, RESULT_STREAM, Save, WORLD_STREAM, region_name};
 use crate::admission::Admission;
-use crate::agent::{Agent, JOURNAL_STREAM};
+use crate::agent::{Agent, JOURNAL_STREAM, Writer};
 use crate::bounds::{CHECKED_PER_WRITTEN, JOURNAL_PER_IMAGE, JOURNAL_TIME, RESIDENT_CHECK, UNSETTLING_IMAGE_BYTES};
 use crate::error::require;
 use crate::hops::Routing;
@@ -20,7 +21,6 @@ use crate::layer::Layers;
 use crate::limits::JOURNAL_CHUNK_BYTES;
 use crate::link::{Label, Supervisor};
 use crate::round::Rounds;
-use crate::shelf::Shelf;
 use crate::{Error, Result};
 
 /// A stream, and the pieces that it now consists of.
@@ -173,7 +173,7 @@ impl SafePoint<'_> {
         }
         let journal = &self.rounds.links.journal;
         let piece = (0..self.commits.streams.length(JOURNAL_STREAM), journal.recorded().unwrap_or_default());
-        self.commits.send(self.rounds.round, &[(JOURNAL_STREAM, vec![piece])], &[], false)?;
+        self.commits.send(self.rounds.round, &[(JOURNAL_STREAM, vec![piece])], &Save::default(), false)?;
         self.restart_journal();
         Ok(false)
     }
@@ -210,7 +210,7 @@ impl SafePoint<'_> {
             self.commits.streams.0.iter().map(|(stream, _)| stream).filter(is_unnamed).cloned().collect();
         changes.extend(dropped.iter().map(|stream| (stream.as_str(), vec![(0..0, &[][..])])));
 
-        self.commits.send(self.rounds.round, &changes, &save.shelves, is_awaited)?;
+        self.commits.send(self.rounds.round, &changes, &save, is_awaited)?;
         self.commits.image_time = Instant::now();
         let written_bytes: usize = changes.iter().flat_map(|change| &change.1).map(|piece| piece.1.len()).sum();
         let written_bytes = written_bytes + shelved_bytes as usize;
@@ -277,6 +277,11 @@ impl Commits {
         }
         for (index, (stream, region)) in save.regions.iter().enumerate() {
             let name = region_name(stream);
+            let is_stored = self.regions.get(stream).is_some();
+            require!(
+                is_stored || !matches!(region, Region::Unchanged),
+                "the last cut did not have the region {name:?}"
+            );
             require!(save.regions[..index].iter().all(|one| one.0 != *stream), "the region {name:?} is saved twice");
             require!(
                 !matches!(region, Region::Kept) || self.regions.get(stream).is_some_and(|stored| stored.is_settled),
@@ -296,7 +301,20 @@ impl Commits {
         for (stream, region) in &save.regions {
             let (before, old_len) = (self.regions.get(stream), self.streams.length(stream));
             let (stored, pieces) = match region {
-                Region::Kept => (before.cloned(), vec![(0..old_len, &[][..])]),
+                Region::Streamed(..) => {
+                    let contents = Contents::array_of::<u8>();
+                    (
+                        Some(Stored {
+                            contents,
+                            checksums: Vec::new(),
+                            is_settled: false,
+                            was_read: false,
+                            seal: None,
+                        }),
+                        Vec::new(),
+                    )
+                }
+                Region::Kept | Region::Unchanged => (before.cloned(), vec![(0..old_len, &[][..])]),
                 Region::Given(contents, bytes) => {
                     let old_checksums = before.map_or(&[][..], |stored| &stored.checksums);
                     let (seal, touched) = save.seal_of(stream);
@@ -314,7 +332,7 @@ impl Commits {
         (regions, changes)
     }
 
-    fn send(&mut self, round: u64, changes: &[Change<'_>], shelves: &[&Shelf], awaited: bool) -> Result<()> {
+    fn send(&mut self, round: u64, changes: &[Change<'_>], save: &Save<'_>, awaited: bool) -> Result<()> {
         let (mut edits, mut raw) = (Vec::new(), Vec::new());
         for (stream, pieces) in changes {
             let (old_len, mut len) = (self.streams.length(stream), 0);
@@ -328,8 +346,15 @@ impl Commits {
             }
             self.streams.set(stream, (len > 0).then_some(len));
         }
+        let mut producers = Vec::new();
+        for (stream, region) in &save.regions {
+            let Region::Streamed(len, produce) = region else { continue };
+            self.streams.set(stream, Some(*len as u64).filter(|&len| len > 0));
+            edits.push(Edit { stream: stream.clone(), keep: 0..0, append_bytes: *len as u64 });
+            producers.push((*len, produce));
+        }
         // Even an edit that changes nothing is needed, to take in the deposits.
-        let mut shelves: Vec<_> = shelves.iter().filter_map(|shelf| Some((shelf.unsaved()?, shelf))).collect();
+        let mut shelves: Vec<_> = save.shelves.iter().filter_map(|shelf| Some((shelf.unsaved()?, shelf))).collect();
         shelves.retain(|(edit, shelf)| shelf.bytes() > 0 || self.streams.length(&edit.stream) > 0);
         for (edit, shelf) in &shelves {
             self.streams.set(&edit.stream, Some(shelf.bytes()).filter(|&bytes| bytes > 0));
@@ -340,7 +365,10 @@ impl Commits {
         self.agent().tell_at_length(
             &ToAgent::Cut(Cut { safe_point: self.safe_point, round, edits, awaited, obeyed: self.obeyed_order }),
             &raw,
-            &mut |write| shelves.iter().try_for_each(|(edit, shelf)| shelf.copy_from(edit.keep.end, write)),
+            &mut |write| {
+                producers.iter().try_for_each(|&(len, produce)| write_exactly(len, produce, write))?;
+                shelves.iter().try_for_each(|(edit, shelf)| shelf.copy_from(edit.keep.end, write))
+            },
         )?;
         if awaited {
             self.agent().expect(&ToRank::Committed)?;
@@ -349,6 +377,18 @@ impl Commits {
         self.rest();
         Ok(())
     }
+}
+
+/// A wrong length would shift all regions that follow.
+fn write_exactly(len: usize, produce: &Producer<'_>, write: Writer<'_>) -> Result<()> {
+    let mut written = 0;
+    produce(&mut |piece| {
+        written += piece.len();
+        require!(written <= len, "a streamed region has more than its {len} bytes");
+        write(piece)
+    })?;
+    require!(written == len, "a streamed region has {written} of its {len} bytes");
+    Ok(())
 }
 
 #[test]

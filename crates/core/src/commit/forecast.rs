@@ -37,6 +37,9 @@ impl Commits {
     /// `began` is when the solver was asked for its regions, which may take it long. Returns the bytes.
     pub(super) fn forecast(&mut self, save: &Save<'_>, arena: &Arena, occasion: Occasion, began: Instant) -> u64 {
         let cut_bytes = |(stream, region): &(String, Region<'_>)| {
+            if let Region::Streamed(len, _) = region {
+                return *len;
+            }
             let (Region::Given(_, bytes), stored) = (region, self.regions.get(stream)) else { return 0 };
             let (seal, touched) = save.seal_of(stream);
             if touched.is_empty() && stored.is_some_and(|stored| stored.holds(seal)) {

@@ -9,6 +9,8 @@ use zerocopy::IntoBytes;
 
 use super::Commits;
 use super::contents::Contents;
+use crate::Result;
+use crate::agent::Writer;
 use crate::memory::{Plain, Seal};
 use crate::shelf::Shelf;
 
@@ -26,7 +28,12 @@ pub struct Save<'a> {
 pub(super) enum Region<'a> {
     Given(Contents, Cow<'a, [u8]>),
     Kept,
+    Unchanged,
+    /// Its length, and what writes it.
+    Streamed(usize, Producer<'a>),
 }
+
+pub(super) type Producer<'a> = Box<dyn Fn(Writer<'_>) -> Result<()> + Send + Sync + 'a>;
 
 impl<'a> Save<'a> {
     /// An array, with the type of its elements. It may have changed anywhere, grown or shrunk: a cut compares the
@@ -51,6 +58,21 @@ impl<'a> Save<'a> {
     /// since has kept it. Any other would hold what it did wherever the last cut fell, and is refused.
     pub fn keep(&mut self, name: &str) -> &mut Self {
         self.add(name, Region::Kept)
+    }
+
+    /// So many bytes that need not lie in memory. `produce` hands them on in pieces, and is called only if a cut falls here.
+    pub fn streamed(
+        &mut self,
+        name: &str,
+        len: usize,
+        produce: impl Fn(Writer<'_>) -> Result<()> + Send + Sync + 'a,
+    ) -> &mut Self {
+        self.add(name, Region::Streamed(len, Box::new(produce)))
+    }
+
+    /// Like [`keep`](Self::keep), for an engine that has learnt from a [`streamed`](Self::streamed) region where the cut fell.
+    pub fn unchanged(&mut self, name: &str) -> &mut Self {
+        self.add(name, Region::Unchanged)
     }
 
     /// Leaves the layers out of this commit, though they stay in memory. A job that resumes from it has none.
@@ -94,12 +116,17 @@ impl<'a> Save<'a> {
     pub(crate) fn digests(&self) -> impl Iterator<Item = (&str, u64)> {
         self.regions.iter().filter_map(|(stream, region)| match region {
             Region::Given(_, bytes) => Some((stream.as_str(), xxh3_64(bytes))),
-            Region::Kept => None,
+            _ => None,
         })
     }
 
     pub(super) fn given_bytes(&self) -> usize {
-        self.regions.iter().map(|(_, region)| if let Region::Given(_, bytes) = region { bytes.len() } else { 0 }).sum()
+        let len = |(_, region): &(_, Region<'_>)| match region {
+            Region::Given(_, bytes) => bytes.len(),
+            Region::Streamed(len, _) => *len,
+            Region::Kept | Region::Unchanged => 0,
+        };
+        self.regions.iter().map(len).sum()
     }
 
     fn add(&mut self, name: &str, region: Region<'a>) -> &mut Self {

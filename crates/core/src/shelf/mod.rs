@@ -135,6 +135,16 @@ impl Shelf {
         bytes_before(&self.index, self.len)
     }
 
+    /// Without one, all strings stay in memory.
+    pub fn has_disk(&self) -> bool {
+        self.stock.lock().has_disk
+    }
+
+    /// What a shelf of so many bytes gathers in memory before it writes.
+    pub fn volume_bytes(shelf_bytes: u64) -> u64 {
+        (shelf_bytes / SHELF_PER_VOLUME).clamp(*VOLUME_BYTES.start(), *VOLUME_BYTES.end())
+    }
+
     /// Whether reading all of it would take nothing from the disk.
     pub fn is_resident(&self) -> bool {
         self.stock.lock().is_resident()
@@ -167,8 +177,7 @@ impl Shelf {
         index.truncate(self.len);
         index.push(Sealed { end: self.tail_start + self.tail.len() as u64, checksum })?;
         self.len += 1;
-        let volume_bytes = (self.tail_start / SHELF_PER_VOLUME).clamp(*VOLUME_BYTES.start(), *VOLUME_BYTES.end());
-        if self.tail.len() as u64 >= volume_bytes { self.end_volume() } else { Ok(()) }
+        if self.tail.len() as u64 >= Self::volume_bytes(self.tail_start) { self.end_volume() } else { Ok(()) }
     }
 
     /// Ends the open string if it has at least so many bytes.

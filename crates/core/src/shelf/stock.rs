@@ -58,7 +58,7 @@ pub struct Stock {
     volumes: Vec<Volume>,
     /// The shelf was closed before it had filled a volume. That one is charged like any buffer, and never leaves.
     is_small: bool,
-    has_disk: bool,
+    pub has_disk: bool,
     has_used_disk: bool,
     /// It stands in for the stream.
     file: Option<ShelfFile>,

@@ -58,10 +58,15 @@ impl Head {
 pub struct Fields {
     rest_bits: u32,
     tail_bits: u32,
-    filing_bits: u32,
+    pub filing_bits: u32,
 }
 
 impl Fields {
+    /// Those of a hash and a rest.
+    pub fn print_bytes(self) -> usize {
+        (u64::BITS + self.rest_bits + self.tail_bits).div_ceil(8) as usize
+    }
+
     pub fn of(packing: Packing) -> Self {
         // Each change rewrites all bodies.
         let filing_bits = (packing.visit_bits + 1).next_multiple_of(4);
@@ -249,6 +254,11 @@ impl Buckets<'_> {
         Some(Filing(stored as u64 >> start & low_bits(filing_bits)))
     }
 
+    pub fn set_filing(&mut self, bit: usize, filing: Filing) {
+        let change = (self.shape.filing(self.bytes, bit).0 ^ filing.0) << (bit % 8);
+        self.write(bit / 8, (self.word(bit) as u64 ^ change).to_le_bytes());
+    }
+
     /// Like [`exchange`](Self::exchange), for whichever slot of a bucket has the term.
     #[cold]
     pub fn exchange_in(mut self, choice: Choice, term: &Delivered) -> Option<Filing> {
@@ -269,21 +279,15 @@ impl Buckets<'_> {
         (Delivered { hash, rest: print as u64 & low_bits(rest_bits), filing: shape.filing(self.bytes, bit) }, other)
     }
 
-    /// Those of a bucket's terms that have a filing, as a table with these fields takes them.
+    /// A bucket's terms, as a table with these fields takes them.
     #[inline(always)]
-    pub fn filed_terms<'t>(
-        &self,
-        bucket: u32,
-        fields: Fields,
-        terms: &'t mut [Delivered; MOST_SLOTS],
-    ) -> &'t [Delivered] {
-        let mut count = 0;
-        for slot in 0..self.head(bucket).len() {
-            let (term, _) = self.get(bucket, slot);
-            terms[count] = Delivered { rest: term.rest << (fields.tail_bits - self.shape.fields.tail_bits), ..term };
-            count += usize::from(term.filing != Filing::NONE);
+    pub fn terms<'t>(&self, bucket: u32, fields: Fields, room: &'t mut [Delivered; MOST_SLOTS]) -> &'t [Delivered] {
+        let terms = &mut room[..self.head(bucket).len()];
+        for (slot, term) in terms.iter_mut().enumerate() {
+            (*term, _) = self.get(bucket, slot);
+            term.rest <<= fields.tail_bits - self.shape.fields.tail_bits;
         }
-        &terms[..count]
+        terms
     }
 
     /// Adds a term that the table lacks. If its first bucket is full, it joins the seekers instead.

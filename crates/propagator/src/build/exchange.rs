@@ -97,7 +97,7 @@ impl Exchange {
                     self.answers.discard();
                     cargo.mail.free_spare();
                 }
-                return Ok(());
+                return cargo.mail.zeros.seal();
             }
         }
     }
@@ -273,7 +273,7 @@ mod tests {
         let (budget, world) = (Budget::unlimited(), hashferry_core::local::worlds(1, Default::default())?.remove(0));
         let (terms, arrivals) = (&mut Terms::new(&budget, words, Form::VISIT), &mut Arrivals::new(&budget));
         let (mail, links, packing) =
-            (&mut Mail::new(&budget, Width::Wide), &mut Links::new(&world), Packing::new(3, 1 << 20, Width::Wide));
+            (&mut Mail::new(&world, Width::Wide)?, &mut Links::new(&world), Packing::new(3, 1 << 20, Width::Wide));
         arrivals.start(10_000, true)?;
         let mut answers = Awaited { ends: &[answer_bytes as u32], bytes: &mut vec![0; answer_bytes], arrived_bytes: 0 };
         read_lane(&mut Cargo { terms, mail, links, arrivals, packing, dealing: None }, &mut answers, 0, lane)?;

@@ -157,7 +157,7 @@ impl Build {
         let (mail, links, arrivals) = (&mut self.mail, &mut self.record.links, &mut self.scratch.arrivals);
         // The last stage's questions must find their terms, so they wait.
         let (waiting, mut old) =
-            (mail.unsent.take(world.budget()), std::mem::replace(&mut mail.zeros, Zeros::new(world.budget())));
+            (mail.unsent.take(world.budget()), std::mem::replace(&mut mail.zeros, Zeros::new(world)?));
         arrivals.start(0, false)?;
         let mut cargo = Cargo { terms: &mut self.terms, mail, links, arrivals, packing, dealing: None };
         let mut most_left = [1];

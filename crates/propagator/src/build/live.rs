@@ -77,7 +77,7 @@ impl Build {
             world,
             position,
             Terms::new(budget, words, row::Form::BARE),
-            Mail::new(budget, Width::Narrow),
+            Mail::new(world, Width::Narrow)?,
             record,
         )?;
         (build.has_heavy_term, build.losses.squares) = (standing.has_heavy_term, standing.lost_squares);

@@ -89,10 +89,11 @@ impl Inbox {
 }
 
 impl Mail {
-    pub fn new(budget: &Budget, width: Width) -> Self {
+    pub fn new(world: &World, width: Width) -> Result<Self> {
+        let budget = world.budget();
         let unsent = Unsent::new(budget, width);
         let (asked, owed) = (Buffer::new(budget), Buffer::new(budget));
-        Self { unsent, asked, owed, askers: Buffer::new(budget), zeros: Zeros::new(budget), inbox: Inbox::new() }
+        Ok(Self { unsent, asked, owed, askers: Buffer::new(budget), zeros: Zeros::new(world)?, inbox: Inbox::new() })
     }
 
     pub fn restore(world: &mut World) -> Result<Self> {

@@ -220,7 +220,7 @@ impl Build {
         seeds::sow(world, setting, &mut terms, &mut record)?;
         Ok(Self {
             has_heavy_term,
-            ..Self::new(world, Position::START, terms, Mail::new(world.budget(), Width::Narrow), record)?
+            ..Self::new(world, Position::START, terms, Mail::new(world, Width::Narrow)?, record)?
         })
     }
 

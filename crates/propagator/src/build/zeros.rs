@@ -3,9 +3,12 @@
 //! It is a hash table of [`Buckets`] that grows in place and in small steps. Most only give each bucket more slots, which reads no term.
 //! See `journal/table-of-zeros.md`.
 
-use hashferry_core::{Budget, Buffer, Result, Save, World, prefetch};
+mod saving;
+
+use hashferry_core::{Buffer, Result, World, prefetch};
 use multiversion::multiversion;
 
+use self::saving::History;
 use super::buckets::{Buckets, Choice, Fields, MOST_SLOTS, Shape};
 use super::notice::{Delivered, Filing, Packing};
 
@@ -28,6 +31,7 @@ pub struct Zeros {
     /// Some slots have no filing, since their terms have come back to life.
     taken: usize,
     bytes: Buffer<u8>,
+    history: History,
 }
 
 /// Some of a batch's notices, by their numbers.
@@ -52,17 +56,14 @@ impl List {
 }
 
 impl Zeros {
-    pub fn new(budget: &Budget) -> Self {
-        Self { shape: Shape::default(), filed: 0, taken: 0, bytes: Buffer::new(budget) }
-    }
-
-    pub fn restore(world: &mut World) -> Result<Self> {
-        let (shape, filed, taken): (Shape, usize, usize) = world.restore_value("shape of zeros")?.unwrap_or_default();
-        Ok(Self { shape, filed, taken, bytes: world.restore("buckets of zeros")? })
-    }
-
-    pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        save.value("shape of zeros", &(self.shape, self.filed, self.taken)).rewrite("buckets of zeros", &self.bytes);
+    pub fn new(world: &World) -> Result<Self> {
+        Ok(Self {
+            shape: Shape::default(),
+            filed: 0,
+            taken: 0,
+            bytes: Buffer::new(world.budget()),
+            history: History::new(world)?,
+        })
     }
 
     pub fn len(&self) -> usize {
@@ -86,15 +87,29 @@ impl Zeros {
     ) -> Result<[Filing; LOOKUPS]> {
         if 100 * (self.taken + count) > FULL_PERCENT * self.shape.all_slots() {
             let slots = (100 * (self.taken + count)).div_ceil(GROWN_PERCENT);
-            self.reshape(Fields::of(packing), slots.max(FEW_SLOTS.min(2 * slots)), Vec::new())?;
+            self.grow(Fields::of(packing), slots.max(FEW_SLOTS.min(2 * slots)))?;
         } else if Fields::of(packing) != self.shape.fields {
-            self.reshape(Fields::of(packing), 0, Vec::new())?;
+            self.grow(Fields::of(packing), 0)?;
         }
-        let (mut earlier, mut left_over) = ([Filing::NONE; LOOKUPS], Vec::new());
-        self.taken += apply(&self.shape, &mut self.bytes, (notices, count), &mut earlier, &mut left_over);
+        let mut earlier = [Filing::NONE; LOOKUPS];
+        let new = look_up(&self.shape, &mut self.bytes, (notices, count), &mut earlier);
         self.filed += notices[..count].iter().filter(|notice| notice.filing != Filing::NONE).count();
         self.filed -= earlier.iter().filter(|&&filing| filing != Filing::NONE).count();
-        self.make_room_for(left_over).map(|()| earlier)
+        let terms = Vec::from_iter(new.iter().map(|number| notices[number]));
+        self.taken += new.len;
+        self.add(&terms).map(|()| earlier)
+    }
+
+    /// The table must lack them.
+    fn add(&mut self, terms: &[Delivered]) -> Result<()> {
+        let left_over = add(&self.shape, &mut self.bytes, terms);
+        self.make_room_for(left_over)?;
+        self.history.note_terms(self.shape.fields, terms)
+    }
+
+    fn grow(&mut self, fields: Fields, slots: usize) -> Result<()> {
+        self.reshape(fields, slots, Vec::new())?;
+        self.history.note_growth(fields, slots, self.bytes.len())
     }
 
     /// Takes out the terms of its last bucket. After that it is good only for more of this.
@@ -102,10 +117,13 @@ impl Zeros {
         let bucket = (self.bytes.len() / self.shape.bucket_bytes - 1) as u32;
         let (table, mut terms) =
             (Buckets { shape: &self.shape, bytes: &mut self.bytes }, [Delivered::default(); MOST_SLOTS]);
-        let terms = table.filed_terms(bucket, Fields::of(packing), &mut terms);
-        self.filed -= terms.len();
+        let terms = table.terms(bucket, Fields::of(packing), &mut terms);
         self.bytes.truncate(self.shape.bytes_of(bucket));
-        terms.iter().try_for_each(|&term| take(term))
+        terms
+            .iter()
+            .filter(|term| term.filing != Filing::NONE)
+            .inspect(|_| self.filed -= 1)
+            .try_for_each(|&term| take(term))
     }
 
     pub fn free_spare(&mut self) {
@@ -131,20 +149,18 @@ impl Zeros {
             return Ok(());
         }
         rehash(&old, &shape, &mut self.bytes, &mut waiting);
-        self.taken = self.filed;
         self.make_room_for(waiting)
     }
 }
 
-/// Returns how many terms were new.
+/// Changes the filings of the terms that the table has. Returns the notices that file others.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn apply(
+fn look_up(
     shape: &Shape,
     bytes: &mut [u8],
     batch: (&[Delivered; LOOKUPS], usize),
     earlier: &mut [Filing; LOOKUPS],
-    left_over: &mut Vec<Delivered>,
-) -> usize {
+) -> List {
     let ((notices, count), mut table) = (batch, Buckets { shape, bytes });
     let (mut choices, mut bits) = ([Choice::default(); LOOKUPS], [0; LOOKUPS]);
     choices.iter_mut().zip(&notices[..count]).for_each(|(choice, notice)| *choice = shape.first(notice.hash));
@@ -179,12 +195,19 @@ fn apply(
             new.push_if(!goes_on & (notices[number].filing != Filing::NONE), number);
         }
     }
-    let mut seekers = Vec::with_capacity(new.len);
-    for number in new.iter() {
-        table.add(&notices[number], &mut seekers);
+    new
+}
+
+/// Returns those that have found no slot.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn add(shape: &Shape, bytes: &mut [u8], terms: &[Delivered]) -> Vec<Delivered> {
+    let (mut table, mut seekers, mut left_over) =
+        (Buckets { shape, bytes }, Vec::with_capacity(terms.len()), Vec::new());
+    for term in terms {
+        table.add(term, &mut seekers);
     }
-    table.seat(&mut seekers, 0, left_over);
-    new.len
+    table.seat(&mut seekers, 0, &mut left_over);
+    left_over
 }
 
 #[inline(always)]
@@ -201,7 +224,7 @@ fn widen([old, new]: [&Shape; 2], bytes: &mut [u8]) {
     }
 }
 
-/// From the last old bucket to the first, each term moves up to its new place, or is dropped if it has no filing. One that needs a
+/// From the last old bucket to the first, each term moves up to its new place. One that needs a
 /// bucket whose memory is still in use waits for the end.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn rehash(old: &Shape, shape: &Shape, bytes: &mut [u8], waiting: &mut Vec<Delivered>) {
@@ -210,7 +233,7 @@ fn rehash(old: &Shape, shape: &Shape, bytes: &mut [u8], waiting: &mut Vec<Delive
     for bucket in (0..old.buckets).rev() {
         prefetch_before(old, table.bytes, bucket);
         prefetch_before(shape, table.bytes, bucket * (shape.buckets / old.buckets));
-        let terms = Buckets { shape: old, bytes: table.bytes }.filed_terms(bucket, shape.fields, &mut terms);
+        let terms = Buckets { shape: old, bytes: table.bytes }.terms(bucket, shape.fields, &mut terms);
         let freed = old.start(bucket).div_ceil(shape.bucket_bytes) as u32..floor;
         floor = freed.start;
         freed.for_each(|bucket| table.clear(bucket));
@@ -230,12 +253,18 @@ fn rehash(old: &Shape, shape: &Shape, bytes: &mut [u8], waiting: &mut Vec<Delive
 mod tests {
     use std::collections::{BTreeMap, BTreeSet};
 
+    use hashferry_core::{Budget, local};
     use hashferry_packed::bits::mix;
 
     use super::super::fingerprint::Width;
     use super::*;
 
-    fn apply_all(zeros: &mut Zeros, packing: Packing, notices: &[Delivered]) -> Vec<Filing> {
+    /// With the budget that it charges.
+    fn empty() -> (Zeros, Budget) {
+        local::run(1, |world| Ok((Zeros::new(world)?, world.budget().clone()))).unwrap().remove(0)
+    }
+
+    pub fn apply_all(zeros: &mut Zeros, packing: Packing, notices: &[Delivered]) -> Vec<Filing> {
         let mut earlier = Vec::new();
         for some in notices.chunks(LOOKUPS) {
             let batch = std::array::from_fn(|at| some[at % some.len()]);
@@ -248,7 +277,7 @@ mod tests {
     #[test]
     fn each_notice_gets_the_filing_before_it_as_the_table_grows_and_widens() {
         for (crowd, processes, first_wide) in [(0, 1, 200), (u64::MAX, 5, 0), (0, 65_535, 70), (u64::MAX, 1, 70)] {
-            let (mut zeros, mut expected) = (Zeros::new(&Budget::unlimited()), BTreeMap::new());
+            let (mut zeros, mut expected) = (empty().0, BTreeMap::new());
             for stage in 0..150u64 {
                 let (largest_visit, width) =
                     (2 << (stage / 5), if stage < first_wide { Width::Narrow } else { Width::Wide });
@@ -293,7 +322,7 @@ mod tests {
     #[test]
     fn a_term_without_a_tail_takes_that_of_its_next_notice() {
         let (mut zeros, [narrow, wide]) =
-            (Zeros::new(&Budget::unlimited()), [Width::Narrow, Width::Wide].map(|width| Packing::new(1, 9, width)));
+            (empty().0, [Width::Narrow, Width::Wide].map(|width| Packing::new(1, 9, width)));
         let steps = [(narrow, 0), (wide, 7), (wide, 8), (wide, 7), (wide, 8)].into_iter().zip(1..);
         let earlier = steps.map(|((packing, tail), visit)| {
             let notice =
@@ -306,10 +335,10 @@ mod tests {
     /// These are a rank's sizes for 91 million terms on 512 processes.
     #[test]
     fn a_filed_term_never_takes_fifteen_bytes() {
-        let (budget, packing) = (Budget::unlimited(), Packing::new(512, 1 << 29, Width::Narrow));
+        let ((mut zeros, budget), packing) = (empty(), Packing::new(512, 1 << 29, Width::Narrow));
         let notices =
             Vec::from_iter((1..=178_000).map(|term| Delivered { hash: mix(term), rest: 0, filing: Filing(term) }));
-        apply_all(&mut Zeros::new(&budget), packing, &notices);
+        apply_all(&mut zeros, packing, &notices);
         assert!(budget.peak_bytes() < 15 * notices.len() as u64, "{}", budget.peak_bytes());
     }
 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
+use hashferry_control::{REHEARSAL_STOP, env};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -182,4 +183,28 @@ fn a_disk_that_takes_no_more_stops_the_job_only_if_memory_is_short_too() {
     };
     assert_eq!(result_bits(&run("-n 2 --no-commit").json()), result_bits(&scratch.json("solve job.json -n 2")));
     run(&tight(&scratch, "-n 2 --no-commit")).expect(75, &["cannot write the", "ulimit -f", "no room for it either"]);
+}
+
+/// Each launch stops at its twelfth safe point. All but the first of its cuts have only filings, and a log of new zeros.
+#[test]
+fn a_build_goes_on_from_cuts_that_lack_the_fingerprints_of_older_zeros() {
+    const REGION: &[u8] = b"filings of zeros";
+    let (scratch, mut stops_with_a_log) = (Scratch::new(), 0);
+    scratch.write("named.json", scratch.run("example ising-1m").stdout);
+    scratch.vary("named.json", "job.json", json!({"errors": false}));
+    let result: Value = loop {
+        let mut command = scratch.command("solve job.json -n 3 --dir state --commit-every 1 --json");
+        let every = if stops_with_a_log < 2 { 12 } else { 0 };
+        command.env(env::REHEARSAL, format!("{every} {}", scratch.path("").display()));
+        let ended = Running::start(&mut command).finish();
+        if fs::remove_file(scratch.path(REHEARSAL_STOP)).is_err() {
+            break ended.expect(0, &[]).stdout.parse().unwrap();
+        }
+        let index = fs::read(scratch.path("state/machine-0/index")).unwrap();
+        stops_with_a_log += usize::from(index.windows(REGION.len()).any(|name| name == REGION));
+    };
+    assert_eq!(
+        (stops_with_a_log, result_bits(&result)),
+        (2, result_bits(&scratch.json("solve job.json -n 3 --no-commit")))
+    );
 }
