@@ -110,7 +110,7 @@ fn a_job_asks_for_the_disk_of_every_cut_that_it_cannot_leave_out() {
     let kicks: Vec<_> = (0..17).map(|qubit| json!({"pauli": format!("X{qubit}"), "parameter": 0})).collect();
     let all_z: Vec<_> = (0..17).map(|qubit| format!("Z{qubit}")).collect();
     let observable = json!([{"pauli": all_z.join(" "), "coefficient": 1.0}]);
-    let job = json!({"kind": "pauli", "qubits": 16, "observable": observable, "gates": kicks, "parameters": [0.4]});
+    let job = json!({"kind": "pauli", "qubits": 17, "observable": observable, "gates": kicks, "parameters": [0.4]});
     scratch.write("job.json", job.to_string());
     scratch.vary("job.json", "checked.json", json!({"check": true}));
     scratch.vary("job.json", "afresh.json", json!({"gradient": false}));
