@@ -38,7 +38,7 @@ import hashferry, numpy
 
 known = json.load(open(sys.argv[1]))["ising-200k"]
 
-def check(name, terms, value, gradient):
+def check(name, terms, value, gradient, **_errors):
     first = known["evaluations"][0]
     assert terms == known["terms"] and abs(value - first["value"]) < 1e-12, (name, terms, value)
     assert numpy.allclose(gradient, first["gradient"], rtol=0, atol=1e-10), (name, gradient)
