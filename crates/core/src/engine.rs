@@ -10,6 +10,7 @@
 //! | send bytes in [posts](World::post), and have values follow them | [`PostedRoute`], [`put_number`], [`age_posts`], [`trim_posts`], [`hand`] |
 //! | keep lists of its own in a layer | [`retain_with_notes`], [`prepare_replay`], [`incomplete_layers`], [`drop_layers`] |
 //! | own the job's safe points | [`commits`], [`commits_mut`], [`ORIGIN_REGION`], [`save_work`], [`is_too_dear_to_save`], [`saved_for_first`] |
+//! | keep its bulk on disk when memory is short | [`Shelf`], [`Charges`], [`pack_layer`], [`replay_packed_layer`] |
 //! | save less | [`Seal`] for arrays that no longer change, [`Spare`] for work that a restart can do without |
 //! | steer the journal of `--commit-every` | [`take_up_journal`], [`abandon_journal`], [`discard_journal`] |
 //! | go to another P | [`read_old_ranks`], [`cannot_move`], [`spares_old_commit`], [`report_old_commit_stays`] |
