@@ -31,6 +31,9 @@ order's number on its board. The reduction is a barrier, so an order names a siz
 
 Each cause has a case in `pace_tests.rs`.
 
+Both seeds then passed, but one with 6.0 s where 6.2 were allowed. Its two ranks had cut one after the other, so the mean rank's time was half of what the job lost. A cut now costs at least the time
+in which its bytes were written.
+
 ## Left
 
 A disk that takes gigabytes into the page cache and only then throttles its writers fools both the timed writes and the early cut. The first cut that passes that limit costs more than its price, once.

@@ -1,5 +1,6 @@
 //! Every bound of the protocol, with its reason.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// Up to this many machines all link to each other. More use about 2 log2(M) links each.
@@ -160,3 +161,10 @@ pub const REPEATED_SAFE_POINTS: u64 = 4;
 /// How many entries of their lists all hosts together offer the leader at once, which is under 1 MB. Each offers a few.
 pub const OFFERED_ENTRIES: usize = 16_384;
 pub const LEAST_OFFERED_ENTRIES: usize = 16;
+
+/// What a cut may cost beyond its price and the credit before the ranks decline it, as far as the margin has that left.
+/// With less than the least, a state that grows at all could be declined again and again.
+pub const UNFORESEEN_COST: RangeInclusive<Duration> = Duration::from_millis(300)..=Duration::from_millis(1200);
+
+/// No step is expected to make a state larger than so many times the memory that the ranks had before it.
+pub const STATE_GROWTH: u64 = 8;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::bounds::{DOUBTFUL_COST, FIRST_WAIT, LOSS_TARGET, RUN_PER_STALL};
+use crate::bounds::{DOUBTFUL_COST, FIRST_WAIT, LOSS_TARGET, RUN_PER_STALL, UNFORESEEN_COST};
 
 pub struct Credit {
     /// For any cut. One interval's worth is given in advance, since a cut also serves the interval after it.
@@ -60,8 +60,11 @@ impl Credit {
         self.margin.balance = self.margin.balance.saturating_sub(time);
     }
 
-    pub fn balance(&self) -> Duration {
-        self.earned.balance
+    /// The most that a cut which was ordered at this cost may turn out to have.
+    pub fn most_for(&self, cost: Duration) -> Duration {
+        let foreseen = cost.max(self.earned.balance);
+        let spare = self.margin.balance.saturating_sub(foreseen.min(DOUBTFUL_COST));
+        foreseen + spare.clamp(*UNFORESEEN_COST.start(), *UNFORESEEN_COST.end())
     }
 
     pub fn covers(&self, cost: Duration) -> bool {

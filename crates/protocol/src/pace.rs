@@ -13,17 +13,10 @@ use super::waiver::Waiver;
 use crate::bounds::{
     ASSUMED_BYTES_PER_SECOND, CUTS_PER_FAILURE, DOUBTFUL_COST, FIRST_CUT_AFTER_FAILURE, LEAST_EARLY_INTERVAL,
     LONG_STEP, LOSS_TARGET, PROGRESS_SETTLING, RUN_PER_EARLY_STALL, RUN_PER_STALL, RUN_PER_TRIFLING_STALL,
-    SAMPLE_CUT_BYTES, SHORT_LIFE, STEP_GROWTH, WAIVER_DUE, beat,
+    SAMPLE_CUT_BYTES, SHORT_LIFE, STATE_GROWTH, STEP_GROWTH, WAIVER_DUE, beat,
 };
 use crate::mutation::Mutation;
 use crate::{Pace, Progress};
-
-/// What a cut may cost beyond its price and the credit, before the ranks decline it. With the dearest cut that the margin
-/// pays for, that makes up the 3 s which an attempt is allowed beyond its tenth.
-const UNFORESEEN_COST: Duration = Duration::from_millis(1200);
-
-/// No step is expected to make a state larger than so many times the memory that the ranks had before it.
-const STATE_GROWTH: u64 = 8;
 
 pub struct Pacer {
     pace: Pace,
@@ -280,11 +273,11 @@ impl Pacer {
         self.is_hurried(now) && (self.fruitless > 0 || self.committed == 0) && !is_too_dear
     }
 
-    /// The size past which the ranks are to decline a cut that is ordered now.
-    fn most_bytes(&self, is_any_due: bool, crews: &[&CrewView], now: Duration) -> u64 {
+    /// The cost past which the ranks are to decline a cut that is ordered now.
+    fn most_cost(&self, is_any_due: bool, crews: &[&CrewView], now: Duration) -> Duration {
         let slight_cost = self.cheap_price(forecast(crews)).cost.min((now - self.safe_since) / RUN_PER_EARLY_STALL);
         let accepted_cost = if is_any_due { self.price.cost } else { slight_cost };
-        self.prices.most_bytes(accepted_cost.max(self.credit.balance()) + UNFORESEEN_COST)
+        self.credit.most_for(accepted_cost)
     }
 
     /// Whether it is time for a cut at any safe point, and whether for one at a cheap safe point.
@@ -367,12 +360,13 @@ impl Pacer {
 
         let is_worth_any_cost = self.pace != Pace::Timed || (self.is_due_after_failure(now) && !self.minds_cost);
         let is_forced = is_urgent || is_awaited || goal.is_some() || is_worth_any_cost;
-        let most_bytes = if is_forced { u64::MAX } else { self.most_bytes(is_any_due, crews, now) };
+        let (prices, most_cost) = (self.prices, self.most_cost(is_any_due, crews, now));
+        let most_bytes = || if is_forced { u64::MAX } else { prices.most_bytes(most_cost) };
 
         let (is_obeyed, order) = (is_order_done(commits, crews), &mut commits.order);
         let can_order = (wants_cheap || goal.is_some()) && is_obeyed;
         let can_escalate = wants_any && (order.any_from == u64::MAX || (order.is_far_off && !is_obeyed));
-        let can_allow_more = !is_obeyed && order.most_bytes.is_some_and(|bytes| bytes < most_bytes / 3 * 2);
+        let can_allow_more = !is_obeyed && order.most_bytes.is_some_and(|bytes| bytes < most_bytes() / 3 * 2);
         if commits.turn.is_multiple_of(2) {
             commits.turn += u64::from(can_order || can_escalate || (can_allow_more && !self.is_cutting()));
         } else if crews.iter().all(|crew| crew.held.0 == commits.turn) {
@@ -390,12 +384,12 @@ impl Pacer {
                     },
                     None => {
                         // Where no cut could be too dear, the ranks are spared their meeting.
-                        let most_bytes = Some(most_bytes).filter(|bytes| bytes / STATE_GROWTH < fullest_bytes(crews));
+                        let most_bytes = Some(most_bytes()).filter(|bytes| bytes / STATE_GROWTH < fullest_bytes(crews));
                         Order { number, cheap_from: next, any_from: u64::MAX, most_bytes, ..Order::default() }
                     }
                 };
             }
-            order.most_bytes = order.most_bytes.map(|bytes| bytes.max(most_bytes));
+            order.most_bytes = order.most_bytes.map(|bytes| bytes.max(most_bytes()));
             if wants_any {
                 (order.cheap_from, order.any_from) = (order.cheap_from.min(next), order.any_from.min(next));
                 order.is_far_off = false;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bounds::{
     ASSUMED_BYTES_PER_SECOND, DOUBTFUL_COST, LARGE_CUT_BYTES, LEAST_SHARE_PARTS, MOST_EXTRAPOLATION, SAMPLE_CUT_BYTES,
+    STATE_GROWTH,
 };
 use crate::message::CrewView;
 
@@ -30,10 +31,11 @@ pub struct Prices {
 }
 
 impl CrewView {
-    /// Whether its next cut is so large that its price depends on a speed which nobody has measured.
+    /// Whether its next cut may be so large that its price depends on a speed which nobody has measured.
     pub fn needs_write_speed(&self) -> bool {
         let bytes = self.forecast.any_cut_bytes.max(self.forecast.cheap_cut_bytes);
-        self.write_speed.is_none() && !self.is_measuring_write_speed && bytes >= Some(SAMPLE_CUT_BYTES)
+        let may_be_large = bytes >= Some(SAMPLE_CUT_BYTES) || self.private_bytes >= STATE_GROWTH * SAMPLE_CUT_BYTES;
+        may_be_large && self.write_speed.is_none() && !self.is_measuring_write_speed
     }
 }
 

@@ -47,5 +47,6 @@ pub const SIBLINGS_READ: usize = 4;
 /// A read that fails is tried again after each of these. A file server's hiccup is over by then.
 pub const READ_RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(450)];
 
-/// So many blocks are written to learn a disk's speed. That takes the page cache half a millisecond.
-pub const TIMED_BLOCKS: usize = 7;
+/// So many writes show a disk's speed, and take the page cache under a millisecond. A cut often comes in pieces of this size.
+pub const TIMED_WRITES: usize = 7;
+pub const TIMED_WRITE_BYTES: usize = 64 << 10;

@@ -70,6 +70,7 @@ impl Crew {
             requests: hashferry_control::memory_file("hashferry-requests", 0)?,
             last_cut: 0.into(),
             stall_nanos: 0.into(),
+            writing_nanos: 0.into(),
             cut_bytes: 0.into(),
             io_threads: ranks.len().min(most_io_threads).max(1) as u64,
             ranks,
@@ -214,9 +215,10 @@ impl Crew {
         self.shared.last_cut.load(Relaxed)
     }
 
-    /// How long the mean rank has spent handing over cuts.
+    /// How long the mean rank has spent handing over cuts. Ranks that cut in turn also wait for each other's writes.
     pub fn stall(&self) -> Duration {
-        Duration::from_nanos(self.shared.stall_nanos.load(Relaxed) / self.shared.ranks.len().max(1) as u64)
+        let mean_nanos = self.shared.stall_nanos.load(Relaxed) / self.shared.ranks.len().max(1) as u64;
+        Duration::from_nanos(mean_nanos.max(self.shared.writing_nanos.load(Relaxed) / self.io_threads()))
     }
 
     /// See [`Post::show_building`](hashferry_control::Post::show_building). The ranks keep in step, so one speaks for all.

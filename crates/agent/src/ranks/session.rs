@@ -236,7 +236,7 @@ impl Session {
                 let piece = bytes.split_off(..writer.missing_bytes().min(bytes.len() as u64) as usize);
                 match (writer.kind(), piece.unwrap_or_default()) {
                     (Kind::Deposit(_), piece) => self.shared.time_deposit(|| writer.write(piece))?,
-                    (_, piece) => writer.write(piece)?,
+                    (_, piece) => self.shared.time_cut(|| writer.write(piece))?,
                 }
             } else {
                 let most_bytes = if self.post.is_some() { wire::MAX_MESSAGE_BYTES } else { MAX_HELLO_BYTES };

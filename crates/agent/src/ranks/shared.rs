@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::process::ExitStatus;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -63,6 +64,8 @@ pub struct Shared {
     pub requests: File,
     pub last_cut: AtomicU64,
     pub stall_nanos: AtomicU64,
+    /// What the threads have spent in writing cuts.
+    pub writing_nanos: AtomicU64,
     pub cut_bytes: AtomicU64,
     /// The most that drain cuts at once, and at least 1.
     pub io_threads: u64,
@@ -79,6 +82,13 @@ impl Shared {
     pub fn time_deposit<T>(&self, work: impl FnOnce() -> T) -> T {
         let (began, outcome) = (Instant::now(), work());
         self.board.add_deposit_time(began.elapsed() / self.io_threads as u32);
+        outcome
+    }
+
+    /// Writes a part of a cut.
+    pub fn time_cut<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (began, outcome) = (Instant::now(), work());
+        self.writing_nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
         outcome
     }
 

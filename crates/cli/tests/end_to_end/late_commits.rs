@@ -65,6 +65,19 @@ fn no_answer_of_a_replay_comes_before_a_sync_that_began_after_its_point() {
     run.finish().expect(0, &[]);
 }
 
+/// The cut is ordered during the long round, when the state is still a few bytes. It would take 10 s to write.
+#[test]
+fn ranks_decline_a_cut_that_has_become_dear_since_it_was_ordered() {
+    let scratch = Scratch::new();
+    let trace = "strace -D -f --seccomp-bpf -o /dev/null -e trace=pwrite64 -e inject=pwrite64:delay_enter=10ms";
+    if !scratch.program("sh").args(["-c", &format!("{trace} true")]).output().unwrap().status.success() {
+        return hashferry_testing::skip("slow writes, which need strace");
+    }
+    let words = format!("run -n 2 --json -- {} 50 swelling", example("plodding"));
+    let finished = Running::start(&mut scratch.command_after(&format!("set -- {trace} \"$@\""), &words)).finish();
+    assert!(finished.json()["disk_bytes_written"].as_u64().unwrap() < 1 << 20);
+}
+
 /// The job takes 11 s, which is past the bound of the default pace.
 #[test]
 fn a_chosen_interval_replaces_the_bound() {

@@ -1,7 +1,7 @@
 //! A solver that takes at least 10 ms a round, so that its rounds bound its running time from below.
 //!
 //! Rank 0 keeps the file `round` up to date. With the argument `lopsided`, it alone has safe points. A number
-//! stands for fewer rounds.
+//! stands for fewer rounds. With `swelling` after that, its last round is long and leaves a large state.
 
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ const ROUNDS: u64 = 1100;
 fn main() -> std::process::ExitCode {
     let is_lopsided = std::env::args().nth(1).is_some_and(|argument| argument == "lopsided");
     let rounds = std::env::args().nth(1).and_then(|argument| argument.parse().ok()).unwrap_or(ROUNDS);
+    let swelling = vec![1u8; if std::env::args().any(|argument| argument == "swelling") { 64 << 20 } else { 0 }];
     hashferry::run("plodding", |world| {
         let (done, mut sum) = world.restore_value("state")?.unwrap_or((0, 0u64));
         for round in done + 1..=rounds {
@@ -30,6 +31,10 @@ fn main() -> std::process::ExitCode {
             if world.rank() == 0 || !is_lopsided {
                 world.safe_point(|save| _ = save.value("state", &(round, sum)))?;
             }
+        }
+        if !swelling.is_empty() {
+            std::thread::sleep(Duration::from_secs(3));
+            world.safe_point(|save| _ = save.value("state", &(rounds, sum)).rewrite("swelling", &swelling))?;
         }
         if world.rank() == 0 {
             println!("the sum is {sum}");
