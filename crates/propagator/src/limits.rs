@@ -53,14 +53,17 @@ pub fn is_lean(processes: u32) -> bool {
     processes > 64
 }
 
-/// What a rank with so many terms sends in a pass. It holds that about three times over.
-pub fn pass_bytes(own_terms: u64) -> usize {
-    (4 * own_terms).clamp(128 << 10, 1 << 20) as usize
+/// What a rank sends in a pass of a build with so many terms. It holds that about three times over. On many ranks a pass
+/// takes long, and its memory is freed before the blocks run.
+pub fn pass_bytes(terms: u64, processes: u32) -> usize {
+    let own_terms = terms / u64::from(processes);
+    let most_bytes = if is_lean(processes) { u64::MAX } else { (own_terms / 2).max(256 << 10) };
+    (4 * own_terms).min(most_bytes).clamp(128 << 10, 1 << 20) as usize
 }
 
 /// The terms that a block should come to, if the algebra asks for so many, on a rank with so many of its own.
 pub fn block_terms(asked: usize, own_terms: u64, words: usize) -> usize {
-    fewer_if_wide(asked.max((own_terms as usize / 256).min(2 * BLOCK_TERMS)), words)
+    fewer_if_wide(asked.max((own_terms as usize / 256).min(4 * BLOCK_TERMS)), words)
 }
 
 /// Two slots of a block are read as one number.
@@ -80,6 +83,13 @@ const TERMS_PER_BLOCK_VISIT: u64 = 128;
 pub fn class_limit(terms: u64, processes: u32, words: usize) -> u64 {
     let share = CLASS_SHARE.max(CLASS_SHARE_OF_A_RANK * u64::from(processes));
     (terms / share).clamp(fewer_if_wide(LEAST_CLASS_LIMIT as usize, words).max(16) as u64, MOST_CLASS_LIMIT)
+}
+
+/// A class that outgrows that limit shortens the next stage, but its own is given up only past this size. Its block then
+/// takes a few bytes for each of a rank's terms.
+pub fn class_room(terms: u64, processes: u32, words: usize) -> u64 {
+    (fewer_if_wide((terms / u64::from(processes) / 32) as usize, words) as u64)
+        .max(class_limit(terms, processes, words))
 }
 
 /// The pairs of a block, for each term that it may have. A class of a few qubits has 32, and on many ranks those would be most of

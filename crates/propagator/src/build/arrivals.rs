@@ -97,7 +97,8 @@ impl Arrivals {
         let (head_bytes, mut bytes) = (form.head_bytes(), &mut terms.sheets.bytes[..]);
         while !lane.is_empty() {
             let length = head_bytes + key::length(lane.get(head_bytes..).ok_or_else(malformed)?, words);
-            let number = usize::from(u16::from_le_bytes(read(lane, 0)) >> 1) & piles.len().wrapping_sub(1);
+            // A tag's lowest bits may have chosen its rank.
+            let number = usize::from(u16::from_le_bytes(read(lane, 1)) >> 1) & piles.len().wrapping_sub(1);
             let (pile, rest) = piles.get_mut(number).zip(lane.get(length..)).ok_or_else(malformed)?;
             if !pile.has_room(length) {
                 *pile = terms.sheets.add_sheet(*pile, form)?;

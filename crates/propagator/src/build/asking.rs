@@ -8,7 +8,7 @@ use super::listed::{Listed, Picked};
 use super::row::Form;
 use super::survey::Survey;
 use super::terms::Terms;
-use crate::limits::BATCH;
+use crate::limits::{BATCH, pass_bytes};
 
 /// A filter of this size costs a reduction nothing.
 const FREE_BYTES: u64 = 2 << 10;
@@ -52,7 +52,10 @@ impl Asking {
         if survey.may_pair {
             lens.prepare(terms)?;
             add_own(self, terms, lens, listed)?;
-            world.all_reduce(&mut self.0, |a, b| a | b)?;
+            // A reduction holds its words twice.
+            for words in self.0.chunks_mut(pass_bytes(survey.terms, world.size()) / size_of::<u32>()) {
+                world.all_reduce(words, |a, b| a | b)?;
+            }
         }
         Ok(())
     }
@@ -64,6 +67,11 @@ impl Asking {
     /// Whether it was gathered, and no term of any rank asks.
     pub fn calls_none(&self) -> bool {
         self.if_gathered().is_some() && self.0.iter().all(|&word| word == 0)
+    }
+
+    /// For other use, once the rows have moved.
+    pub fn memory(&mut self) -> &mut Buffer<u32> {
+        &mut self.0
     }
 
     pub fn discard(&mut self) {

@@ -19,7 +19,7 @@ use super::index::{Index, Search};
 use super::losses::{Losses, loss};
 use super::mapper::{Columns, Mapper};
 use super::row;
-use super::scan::{LANES, Scan};
+use super::scan::{LANES, Scan, Sums};
 use super::terms::Terms;
 use crate::Algebra;
 use crate::limits::BATCH;
@@ -151,7 +151,13 @@ impl Block {
         let (sin, cos) = last.map_or((0.0, 1.0), |gate| gates.rotations.turns[gate]);
         let (sines, least) = (next.map(|gate| gates.sines[gate]).unwrap_or_default(), gates.threshold.bar());
         let (sine, bar) = sines.for_values(least);
-        let scan = Scan { scaling: bit(last), cos, per_unit: gates.threshold.per_unit, asking: bit(next), sine, bar };
+        let sums = match gates.threshold {
+            threshold if threshold.counts_leaks => Sums::Both,
+            threshold if threshold.is_afresh => Sums::Squares,
+            _ => Sums::None,
+        };
+        let scan =
+            Scan { scaling: bit(last), cos, sums, per_unit: gates.threshold.per_unit, asking: bit(next), sine, bar };
         let whole = terms.next_multiple_of(LANES);
         self.values.extend_from_slice(&[0.0; LANES])?;
         self.masks.extend_from_slice(&[0; LANES])?;
@@ -166,7 +172,7 @@ impl Block {
                 *first_order = first_order.times(if mask & scan.scaling == 0 { 1.0 } else { cos });
                 *handed = sines.most_handed(*value, *first_order);
             }
-            (count, _) = Scan { scaling: 0, sine: 1.0, ..scan }.run(&mut self.handed, masks, askers);
+            (count, _) = Scan { scaling: 0, sums: Sums::None, sine: 1.0, ..scan }.run(&mut self.handed, masks, askers);
         }
         self.values.truncate(terms);
         self.masks.truncate(terms);

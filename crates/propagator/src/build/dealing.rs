@@ -1,4 +1,4 @@
-//! Which rank takes a class. A hash decides, unless classes are so few and large that it would give one rank several.
+//! Which rank takes a class. A hash decides, unless classes are so large that it would load ranks unevenly.
 
 use hashferry_core::owner;
 use serde::{Deserialize, Serialize};
@@ -12,8 +12,8 @@ const MOST_RANKS: u32 = 64;
 /// A stage with fewer terms takes less time than the reduction that dealing them may cost.
 const LEAST_TERMS: u64 = 16 << 10;
 
-/// Parts are dealt out once one has more than one in so many of a rank's terms.
-const LUMP_ONE_IN: u64 = 4;
+/// Parts are dealt out once a hash would give a rank's terms a standard deviation of this share of them.
+const MOST_SPREAD: f64 = 0.03;
 
 #[inline(always)]
 pub fn part(class: u32) -> usize {
@@ -26,10 +26,13 @@ pub struct Dealing([[u8; 32]; PARTS / 32]);
 
 impl Dealing {
     /// Gives each part, largest first, to the rank with the fewest terms so far. Ranks take turns at being first.
-    pub fn of(terms: &[u32; PARTS], processes: u32, stage: usize) -> Option<Self> {
-        let (all, largest) = (terms.iter().map(|&terms| u64::from(terms)).sum::<u64>(), *terms.iter().max()?);
-        let is_lumpy = all >= LEAST_TERMS && LUMP_ONE_IN * u64::from(processes) * u64::from(largest) > all;
-        if !is_lumpy || !(2..=MOST_RANKS).contains(&processes) {
+    pub fn of(terms: &[u32; PARTS], stride: usize, processes: u32, stage: usize) -> Option<Self> {
+        let all = terms.iter().map(|&terms| u64::from(terms)).sum::<u64>();
+        // The square of the share by which a hash would make ranks differ, from how the parts do.
+        let spread = terms.iter().map(|&own| (f64::from(own) / all as f64 - 1.0 / PARTS as f64).powi(2)).sum::<f64>();
+        // A sample of one row in so many adds some of its own, which no dealing evens out.
+        let is_uneven = (spread - 2.0 * stride as f64 / all as f64) * f64::from(processes) > MOST_SPREAD.powi(2);
+        if all < LEAST_TERMS || !is_uneven || !(2..=MOST_RANKS).contains(&processes) {
             return None;
         }
         let (mut parts, mut ranks) = (std::array::from_fn::<_, PARTS, _>(|part| part), [[0; 32]; PARTS / 32]);
@@ -60,9 +63,9 @@ mod tests {
     #[test]
     fn few_large_classes_are_dealt_evenly_and_many_small_ones_are_hashed() {
         let terms = std::array::from_fn(|part| if part % 11 == 0 { 3000 } else { 0 });
-        let (dealing, mut loads) = (Dealing::of(&terms, 12, 5), [0; 12]);
+        let (dealing, mut loads) = (Dealing::of(&terms, 1, 12, 5), [0; 12]);
         (0..PARTS).for_each(|part| loads[rank_of(2 * part as u32, dealing.as_ref(), 12)] += terms[part]);
         assert_eq!(loads, [6000; 12]);
-        assert!(Dealing::of(&[3000; PARTS], 12, 5).is_none());
+        assert!(Dealing::of(&[3000; PARTS], 1, 12, 5).is_none());
     }
 }

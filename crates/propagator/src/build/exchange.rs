@@ -216,13 +216,12 @@ fn write_mail(
 
 vectorized! {
     fn write_rows(exchange: &mut Exchange, terms: &mut Terms, dealing: Option<&Dealing>, frame: &mut [u8]) {
-        let (cursors, gfni) = (&mut exchange.cursors[..], terms.gfni);
+        let cursors = &mut exchange.cursors[..];
         exchange.sweep.see_off(terms, #[inline(always)] |class, row| {
             let cursor = &mut cursors[rank_of(class, dealing, cursors.len())];
             let start = std::mem::replace(cursor, *cursor + row.len() as u32) as usize;
             prefetch(frame, start + 128);
-            let to = &mut frame[start..start + row.len()];
-            if let Some(gfni) = gfni { gfni.copy(row, to) } else { row::copy(row, to) }
+            row::copy(row, &mut frame[start..start + row.len()]);
         });
     }
 }

@@ -18,8 +18,6 @@ pub struct FirstOrder {
 }
 
 impl FirstOrder {
-    pub const BYTES: usize = size_of::<Self>();
-
     /// What a gate adds for each unit of coefficient that it pairs, which is 0 unless it is small.
     pub fn of_gate(angle: Angle, sin: f64, floor: f64) -> Self {
         match angle {
@@ -34,9 +32,10 @@ impl FirstOrder {
         }
     }
 
+    /// Whether the sum alone decides all that it will. A path only shrinks, so one that is under the bar never asks.
     #[inline(always)]
-    pub fn read(bytes: &[u8]) -> Self {
-        Self::read_from_prefix(bytes).expect("the row has one").0
+    pub fn needs_only_sum(self, bar: f64) -> bool {
+        (self.largest <= bar) & (self.sum != 0.0)
     }
 
     #[inline(always)]

@@ -12,7 +12,6 @@ use hashferry_packed::unaligned::{read, write};
 use zerocopy::{IntoBytes, transmute};
 
 use super::mapper::{ByteMatrices, Columns};
-use super::row;
 
 /// The keys that are mapped together, in so many vectors. A matrix is then loaded once for all.
 const VECTORS: usize = 8;
@@ -55,23 +54,6 @@ impl Gfni {
     pub fn pack(self, key: &[u64], packed: &mut [u8]) -> usize {
         // SAFETY: the processor has the features.
         unsafe { pack(key, packed) }
-    }
-
-    /// Like [`row::copy`].
-    #[inline(always)]
-    pub fn copy(self, from: &[u8], to: &mut [u8]) {
-        if from.len() > 32 || from.len() != to.len() {
-            return row::copy(from, to);
-        }
-        // SAFETY: the processor has the features, and only bytes within both slices are touched.
-        unsafe {
-            let bytes = _bzhi_u32(!0, from.len() as u32);
-            _mm256_mask_storeu_epi8(
-                to.as_mut_ptr().cast(),
-                bytes,
-                _mm256_maskz_loadu_epi8(bytes, from.as_ptr().cast()),
-            );
-        }
     }
 
     /// Like [`key::unpack`].

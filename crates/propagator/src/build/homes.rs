@@ -153,7 +153,7 @@ impl Build {
     pub(super) fn move_out(&mut self, world: &mut World, terms: u64) -> Result<()> {
         let at_home = self.packing(world);
         self.position.lodging = Lodging::MovedOut;
-        let (packing, pass_bytes) = (self.packing(world), limits::pass_bytes(terms / u64::from(world.size())));
+        let (packing, pass_bytes) = (self.packing(world), limits::pass_bytes(terms, world.size()));
         let (mail, links, arrivals) = (&mut self.mail, &mut self.record.links, &mut self.scratch.arrivals);
         // The last stage's questions must find their terms, so they wait.
         let (waiting, mut old) =

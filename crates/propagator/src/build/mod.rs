@@ -95,7 +95,7 @@ pub use self::threshold::Threshold;
 use self::undo::UndoLog;
 use self::work::{Bounds, Work};
 use super::Point;
-use super::limits::{self, AGING_STAGES, FILED_ONE_IN, STAGE_GATES, class_limit, fewer_if_wide};
+use super::limits::{self, AGING_STAGES, FILED_ONE_IN, STAGE_GATES, fewer_if_wide};
 use super::record::{Ids, Record};
 use super::window::Window;
 use super::{Algebra, Circuit};
@@ -176,6 +176,7 @@ struct Scratch {
     /// That of the fingerprints which those give.
     seed: Option<u64>,
     block_mapper: Mapper,
+    /// From a stage's blocks to its verdict, it has the filter's memory.
     undo_log: UndoLog,
     filter: Asking,
     exchange: Exchange,
@@ -202,7 +203,7 @@ impl Build {
                 block_maps,
                 seed: None,
                 block_mapper: Mapper::new(budget, words),
-                undo_log: UndoLog::new(budget),
+                undo_log: UndoLog::new(world),
                 filter: Asking::new(budget),
                 exchange,
                 arrivals,
@@ -312,27 +313,24 @@ impl Build {
         filter.gather(world, &survey, &self.terms, lens, &mut exchange.sweep.listed)?;
         // The classes of one gate are its pairs, so that always goes through.
         if survey.has_flood && extent.gates > 1 && !self.scratch.filter.calls_none() {
-            self.position.reach.shorten(extent);
+            self.position.reach.shorten(extent, &self.scratch.lens.next);
             return Ok(());
         }
-        let bounds = Bounds {
-            class_terms: class_limit(survey.terms, world.size(), words),
-            block_terms: limits::block_terms(algebra.block_terms(), survey.terms / u64::from(world.size()), words),
-            pairs_per_term: limits::pairs_per_term(world.size()),
-        };
+        let bounds = Bounds::new(survey.terms, world.size(), setting, algebra);
         self.move_terms(world, setting, &survey, algebra)?;
         // No notice is unsent now.
         self.widen_fingerprints(world, survey.terms - survey.rows);
+        self.scratch.undo_log.trade(self.scratch.filter.memory());
         let (own, losses) = self.run_blocks(world, setting, bounds, algebra)?;
 
         // One reduction brings the verdict and surveys the next stage, so that is taken to be as long as it could be.
-        let (lens, reach) = (&mut self.scratch.lens, self.position.reach.at_best(extent));
+        let (lens, reach) = (&mut self.scratch.lens, self.position.reach.at_best(extent, bounds));
         let last = std::mem::take(&mut lens.next);
         lens.move_to(&last, setting.rotations_from(first + extent.gates)?, reach, stages + 1, setting.threshold)?;
         let all = self.tally(world, setting, own)?;
         if all.largest_class > bounds.class_terms {
-            self.position.reach.shorten(extent);
-            self.undo();
+            self.position.reach.shorten(extent, &last);
+            self.undo()?;
         } else {
             self.losses += losses;
             self.confirm(world, setting, extent, [&own, &all], bounds)?;
@@ -385,10 +383,9 @@ impl Build {
     /// Frees the memory that the last few stages have not used, and on many ranks that of this stage too.
     fn free_scratch(&mut self, world: &mut World, bounds: Bounds) {
         self.terms.close_gaps();
-        self.scratch.undo_log.clear();
+        self.scratch.undo_log.trade(self.scratch.filter.memory());
         if limits::is_lean(world.size()) {
             self.terms.sheets.bytes.trim();
-            self.scratch.undo_log.discard();
             self.scratch.filter.discard();
             self.scratch.arrivals.discard();
             if self.scratch.work.is_swollen(bounds) {
@@ -400,7 +397,6 @@ impl Build {
         }
         engine::age_posts(world);
         self.terms.sheets.bytes.age();
-        self.scratch.undo_log.age();
         self.mail.age();
         self.scratch.filter.age();
         self.scratch.exchange.age();
@@ -467,7 +463,7 @@ impl Build {
                 packing,
                 dealing: survey.dealing.as_ref(),
             };
-            let pass_bytes = limits::pass_bytes(survey.terms / u64::from(world.size()));
+            let pass_bytes = limits::pass_bytes(survey.terms, world.size());
             exchange.run(world, &mut cargo, Some(&mut rules), pass_bytes)?;
         }
         self.losses += std::mem::take(&mut exchange.sweep.losses);
@@ -494,7 +490,11 @@ impl Build {
             let mut sink =
                 Sink { terms, undo_log, record, notices, ids: Ids::of(world), keeping, visits: 0, pairs: 0, losses };
             // A stage of one gate cannot be shortened, so it has no limit.
-            let bounds = if gates.sines.len() == 1 { Bounds { class_terms: u64::MAX / 2, ..bounds } } else { bounds };
+            let bounds = if gates.sines.len() == 1 {
+                Bounds { class_terms: u64::MAX / 2, pairs: usize::MAX, ..bounds }
+            } else {
+                bounds
+            };
             own.largest_class =
                 work.run((arrivals, &mut exchange.sweep.listed, block_mapper), &gates, algebra, bounds, &mut sink)?;
             (own.visits, own.pairs, losses) = (sink.visits, sink.pairs, sink.losses);
@@ -503,11 +503,11 @@ impl Build {
     }
 
     /// Takes back all that a stage's blocks have done.
-    fn undo(&mut self) {
+    fn undo(&mut self) -> Result<()> {
         self.terms.drop_made();
         self.mail.unsent.clear();
         self.record.give_up_stage();
-        self.scratch.undo_log.undo(&mut self.terms);
+        self.scratch.undo_log.undo(&mut self.terms)
     }
 
     fn confirm(
@@ -520,7 +520,7 @@ impl Build {
     ) -> Result<()> {
         let (first, next, gates, position) = (self.gates_done(), self.stages() + 1, extent.gates, &mut self.position);
         if all.pairs > 0 {
-            position.reach.adapt(extent, all.largest_class, bounds.class_terms);
+            position.reach.adapt(extent, all.largest_class, bounds);
         }
         (position.owes_cosines, position.pairs) = (true, position.pairs + all.pairs);
         position.survey = (first + gates < setting.end || setting.is_recorded)
@@ -554,7 +554,7 @@ impl Build {
             };
             // The second run brings the answers to the first one's last pass.
             for _ in 0..2 {
-                exchange.run(world, &mut cargo, None, limits::pass_bytes(survey.terms / u64::from(world.size())))?;
+                exchange.run(world, &mut cargo, None, limits::pass_bytes(survey.terms, world.size()))?;
             }
         }
         drop((exchange, arrivals));

@@ -24,10 +24,6 @@ impl Gfni {
         match self {}
     }
 
-    pub fn copy(self, _: &[u8], _: &mut [u8]) {
-        match self {}
-    }
-
     pub fn unpack(self, _: &[u8], _: &mut [u64]) {
         match self {}
     }

@@ -3,14 +3,15 @@
 //! | bytes | part | which rows have it |
 //! | --: | --- | --- |
 //! | 3 | a tag: the low bits of its class's hash, and a flag | those that are on their way, or have just arrived |
-//! | 16 | its first order | in a build that has any: all but those that have stayed, with one of 0 |
+//! | 8 | its first order's sum | in a build that has any: all, unless a row has stayed and its first order is 0 |
+//! | 8 | its first order's largest path | the same, unless a row has stayed and that path can never ask |
 //! | 5 | its latest visit | those of a recorded build |
 //! | 8 | its value | all |
 //! | | its packed key | all |
 
 use hashferry_packed::bits::SLACK;
 use hashferry_packed::unaligned::{read, write};
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 
 use super::first_order::FirstOrder;
 
@@ -30,13 +31,15 @@ pub struct Form(u16);
 impl Form {
     pub const BARE: Self = Self(0);
     pub const TAG: Self = Self(1);
-    pub const FIRST_ORDER: Self = Self(2);
+    pub const FIRST_ORDER: Self = Self(Self::SUM_OF_PATHS.0 | Self::LARGEST_PATH.0);
+    pub const SUM_OF_PATHS: Self = Self(2);
+    pub const LARGEST_PATH: Self = Self(32);
     pub const VISIT: Self = Self(4);
     /// It takes no bytes. The values are those after the last stage, where others are still due that stage's cosines.
     pub const SETTLED: Self = Self(8);
     /// Nor does this. No value is large enough to ask, at any sine that a sweep has met.
     pub const QUIET: Self = Self(16);
-    pub const ALL: Self = Self(31);
+    pub const ALL: Self = Self(63);
 
     #[inline(always)]
     pub fn with(self, part: Self) -> Self {
@@ -48,6 +51,7 @@ impl Form {
         Self(self.0 & !part.0)
     }
 
+    /// Or any piece of it.
     #[inline(always)]
     pub fn has(self, part: Self) -> bool {
         self.0 & part.0 != 0
@@ -57,7 +61,11 @@ impl Form {
     #[inline(always)]
     pub fn head_bytes(self) -> usize {
         let of = |part, bytes| usize::from(self.has(part)) * bytes;
-        of(Self::TAG, TAG_BYTES) + of(Self::FIRST_ORDER, FirstOrder::BYTES) + of(Self::VISIT, VISIT_BYTES) + VALUE_BYTES
+        of(Self::TAG, TAG_BYTES)
+            + of(Self::SUM_OF_PATHS, 8)
+            + of(Self::LARGEST_PATH, 8)
+            + of(Self::VISIT, VISIT_BYTES)
+            + VALUE_BYTES
     }
 }
 
@@ -83,12 +91,19 @@ pub fn set_visit(bytes: &mut [u8], place: usize, visit: u64) {
 
 #[inline(always)]
 pub fn first_order(bytes: &[u8], place: usize, form: Form) -> FirstOrder {
-    FirstOrder::read(&bytes[place - form.without(Form::TAG).head_bytes()..])
+    let start = place - form.without(Form::TAG).head_bytes();
+    let largest = if form.has(Form::LARGEST_PATH) { read(bytes, start + 8) } else { [0; 8] };
+    transmute!([read(bytes, start), largest])
 }
 
 #[inline(always)]
 pub fn set_first_order(bytes: &mut [u8], place: usize, form: Form, first_order: FirstOrder) {
-    bytes[place - form.without(Form::TAG).head_bytes()..][..FirstOrder::BYTES].copy_from_slice(first_order.as_bytes());
+    let (start, [sum, largest]): (_, [[u8; 8]; 2]) =
+        (place - form.without(Form::TAG).head_bytes(), transmute!(first_order));
+    write(bytes, start, sum);
+    if form.has(Form::LARGEST_PATH) {
+        write(bytes, start + 8, largest);
+    }
 }
 
 /// Copies so many bytes and up to [`SLACK`] more. Most rows then take one move.
@@ -106,16 +121,16 @@ pub fn copy_within(bytes: &mut [u8], from: usize, to: usize, length: usize) {
 #[inline(always)]
 pub fn copy(from: &[u8], to: &mut [u8]) {
     #[inline(always)]
-    fn by_fours<const N: usize>(from: &[u8], to: &mut [u8]) {
+    fn by_threes<const N: usize>(from: &[u8], to: &mut [u8]) {
         let last = from.len() - N;
-        for start in [0, N.min(last), (2 * N).min(last), last] {
+        for start in [0, last / 2, last] {
             write::<N>(to, start, read(from, start));
         }
     }
     assert_eq!(from.len(), to.len());
     match from.len() {
-        8..=32 => by_fours::<8>(from, to),
-        33..=128 => by_fours::<32>(from, to),
+        16..=48 => by_threes::<16>(from, to),
+        8..16 => by_threes::<8>(from, to),
         _ => to.copy_from_slice(from),
     }
 }

@@ -7,11 +7,20 @@ use super::losses::Losses;
 /// Terms are taken so many at a time, and their losses are added up in as many sums.
 pub const LANES: usize = 8;
 
+/// The losses that are wanted. The others may be left at 0.
+#[derive(Clone, Copy)]
+pub enum Sums {
+    None,
+    Squares,
+    Both,
+}
+
 #[derive(Clone, Copy)]
 pub struct Scan {
     /// The bit of the first gate in a mask, or 0 if there is none, and its cosine.
     pub scaling: u64,
     pub cos: f64,
+    pub sums: Sums,
     /// What takes a value to the unit of the losses.
     pub per_unit: f64,
     /// Likewise the bit of the second. A term asks if its size times the sine exceeds the bar.
@@ -27,24 +36,39 @@ impl Scan {
     /// Returns the number of askers, and the losses if the first gate had left nothing. All slices have whole lanes.
     #[inline(always)]
     pub fn run(&self, values: &mut [f64], masks: &[u64], askers: &mut [u32]) -> (usize, Losses) {
-        let (count, [squares, leaks]) = self.run_at_best(values.as_chunks_mut().0, masks.as_chunks().0, askers);
+        let (values, masks) = (values.as_chunks_mut().0, masks.as_chunks().0);
+        let (count, [squares, leaks]) = match self.sums {
+            Sums::None => return (self.run_at_best::<0>(values, masks, askers).0, Losses::default()),
+            Sums::Squares => self.run_at_best::<1>(values, masks, askers),
+            Sums::Both => self.run_at_best::<2>(values, masks, askers),
+        };
         let sum = |[a, b, c, d, e, f, g, h]: [f64; LANES]| ((a + e) + (c + g)) + ((b + f) + (d + h));
         (count, Losses { squares: sum(squares), leaks: sum(leaks) })
     }
 
     #[inline(always)]
-    fn run_at_best(&self, values: &mut [[f64; LANES]], masks: &[[u64; LANES]], askers: &mut [u32]) -> Found {
+    fn run_at_best<const SUMS: usize>(
+        &self,
+        values: &mut [[f64; LANES]],
+        masks: &[[u64; LANES]],
+        askers: &mut [u32],
+    ) -> Found {
         #[cfg(target_arch = "x86_64")]
-        if let Some(found) =
-            x86::by_eights(self, values, masks, askers).or_else(|| x86::by_fours(self, values, masks, askers))
+        if let Some(found) = x86::by_eights::<SUMS>(self, values, masks, askers)
+            .or_else(|| x86::by_fours::<SUMS>(self, values, masks, askers))
         {
             return found;
         }
-        self.run_portably(values, masks, askers)
+        self.run_portably::<SUMS>(values, masks, askers)
     }
 
     #[inline(never)]
-    fn run_portably(&self, values: &mut [[f64; LANES]], masks: &[[u64; LANES]], askers: &mut [u32]) -> Found {
+    fn run_portably<const SUMS: usize>(
+        &self,
+        values: &mut [[f64; LANES]],
+        masks: &[[u64; LANES]],
+        askers: &mut [u32],
+    ) -> Found {
         let (mut count, [mut squares, mut sizes]) = (0, [[0.0; LANES]; 2]);
         for (term, (value, &mask)) in values.as_flattened_mut().iter_mut().zip(masks.as_flattened()).enumerate() {
             let [per_unit, factor] = [[0.0, 1.0], [self.per_unit, self.cos]][usize::from(mask & self.scaling != 0)];
@@ -63,13 +87,14 @@ impl Scan {
 mod x86 {
     use std::arch::x86_64::*;
 
-    use zerocopy::transmute;
+    use hashferry_packed::unaligned::write;
+    use zerocopy::{IntoBytes, transmute};
 
     use super::super::listed::SET_BITS;
     use super::{Found, LANES, Scan};
 
     #[inline(always)]
-    pub fn by_eights(
+    pub fn by_eights<const SUMS: usize>(
         scan: &Scan,
         values: &mut [[f64; LANES]],
         masks: &[[u64; LANES]],
@@ -77,11 +102,11 @@ mod x86 {
     ) -> Option<Found> {
         let is_able = is_x86_feature_detected!("avx512vl") && is_x86_feature_detected!("popcnt");
         // SAFETY: the processor has the features.
-        is_able.then(|| unsafe { avx512(*scan, values, masks, askers) })
+        is_able.then(|| unsafe { avx512::<SUMS>(*scan, values, masks, askers) })
     }
 
     #[inline(always)]
-    pub fn by_fours(
+    pub fn by_fours<const SUMS: usize>(
         scan: &Scan,
         values: &mut [[f64; LANES]],
         masks: &[[u64; LANES]],
@@ -89,33 +114,48 @@ mod x86 {
     ) -> Option<Found> {
         let is_able = is_x86_feature_detected!("avx2") && is_x86_feature_detected!("popcnt");
         // SAFETY: the processor has the features.
-        is_able.then(|| unsafe { avx2(*scan, values, masks, askers) })
+        is_able.then(|| unsafe { avx2::<SUMS>(*scan, values, masks, askers) })
     }
 
     #[target_feature(enable = "avx512vl,popcnt")]
-    fn avx512(scan: Scan, values: &mut [[f64; LANES]], masks: &[[u64; LANES]], askers: &mut [u32]) -> Found {
+    fn avx512<const SUMS: usize>(
+        scan: Scan,
+        values: &mut [[f64; LANES]],
+        masks: &[[u64; LANES]],
+        askers: &mut [u32],
+    ) -> Found {
         let (scaling, asking) = (_mm512_set1_epi64(scan.scaling as i64), _mm512_set1_epi64(scan.asking as i64));
         let (mut squares, mut sizes, mut count) = (_mm512_setzero_pd(), _mm512_setzero_pd(), 0);
         let mut terms = _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7);
         for (values, &masks) in values.iter_mut().zip(masks) {
             let (old, masks) = (transmute!(*values), transmute!(masks));
             let are_scaled = _mm512_test_epi64_mask(masks, scaling);
-            let size = _mm512_maskz_mul_pd(are_scaled, _mm512_abs_pd(old), _mm512_set1_pd(scan.per_unit));
-            (squares, sizes) = (_mm512_add_pd(squares, _mm512_mul_pd(size, size)), _mm512_add_pd(sizes, size));
+            let size = _mm512_maskz_mul_pd(are_scaled, old, _mm512_set1_pd(scan.per_unit));
+            if SUMS > 0 {
+                squares = _mm512_add_pd(squares, _mm512_mul_pd(size, size));
+            }
+            if SUMS > 1 {
+                sizes = _mm512_add_pd(sizes, _mm512_abs_pd(size));
+            }
             let new = _mm512_mask_mul_pd(old, are_scaled, old, _mm512_set1_pd(scan.cos));
             *values = transmute!(new);
             let (handed, bar) =
                 (_mm512_mul_pd(_mm512_abs_pd(new), _mm512_set1_pd(scan.sine)), _mm512_set1_pd(scan.bar));
             let ask = _mm512_mask_cmp_pd_mask::<_CMP_GT_OQ>(_mm512_test_epi64_mask(masks, asking), handed, bar);
-            let listed: [u32; LANES] = transmute!(_mm256_maskz_compress_epi32(ask, terms));
-            askers[count..][..LANES].copy_from_slice(&listed);
+            let listed: [u8; 32] = transmute!(_mm256_maskz_compress_epi32(ask, terms));
+            write(askers.as_mut_bytes(), 4 * count, listed);
             (count, terms) = (count + ask.count_ones() as usize, _mm256_add_epi32(terms, _mm256_set1_epi32(8)));
         }
         (count, transmute!([squares, sizes]))
     }
 
     #[target_feature(enable = "avx2,popcnt")]
-    fn avx2(scan: Scan, values: &mut [[f64; LANES]], masks: &[[u64; LANES]], askers: &mut [u32]) -> Found {
+    fn avx2<const SUMS: usize>(
+        scan: Scan,
+        values: &mut [[f64; LANES]],
+        masks: &[[u64; LANES]],
+        askers: &mut [u32],
+    ) -> Found {
         let lack = |masks: __m256i, bit: u64| {
             let own = _mm256_and_si256(masks, _mm256_set1_epi64x(bit as i64));
             _mm256_castsi256_pd(_mm256_cmpeq_epi64(own, _mm256_setzero_si256()))
@@ -129,8 +169,12 @@ mod x86 {
             for half in 0..2 {
                 let (old, stay) = (halves[half], lack(masks[half], scan.scaling));
                 let size = _mm256_andnot_pd(stay, size_times(old, scan.per_unit));
-                squares[half] = _mm256_add_pd(squares[half], _mm256_mul_pd(size, size));
-                sizes[half] = _mm256_add_pd(sizes[half], size);
+                if SUMS > 0 {
+                    squares[half] = _mm256_add_pd(squares[half], _mm256_mul_pd(size, size));
+                }
+                if SUMS > 1 {
+                    sizes[half] = _mm256_add_pd(sizes[half], size);
+                }
                 halves[half] = _mm256_blendv_pd(_mm256_mul_pd(old, _mm256_set1_pd(scan.cos)), old, stay);
                 let are_large =
                     _mm256_cmp_pd::<_CMP_GT_OQ>(size_times(halves[half], scan.sine), _mm256_set1_pd(scan.bar));
@@ -138,8 +182,8 @@ mod x86 {
             }
             *values = transmute!(halves);
             let lanes = _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(SET_BITS[usize::from(ask as u8)] as i64));
-            let listed: [u32; LANES] = transmute!(_mm256_add_epi32(lanes, _mm256_set1_epi32((LANES * number) as i32)));
-            askers[count..][..LANES].copy_from_slice(&listed);
+            let listed: [u8; 32] = transmute!(_mm256_add_epi32(lanes, _mm256_set1_epi32((LANES * number) as i32)));
+            write(askers.as_mut_bytes(), 4 * count, listed);
             count += ask.count_ones() as usize;
         }
         (count, transmute!([squares, sizes]))
@@ -152,15 +196,22 @@ mod x86 {
             let drawn =
                 |salt: u64| Vec::from_iter((0..seed * LANES as u64).map(|term| mix(seed << 32 | term << 1 | salt)));
             let (values, masks) = (Vec::from_iter(drawn(0).iter().map(|&bits| bits as i64 as f64 / 1e19)), drawn(1));
-            let scan =
-                Scan { scaling: 1 << seed, cos: -0.7, per_unit: 0.3, asking: 1 << (seed + 14), sine: 0.4, bar: 0.1 };
+            let scan = Scan {
+                scaling: 1 << seed,
+                cos: -0.7,
+                sums: super::Sums::Both,
+                per_unit: 0.3,
+                asking: 1 << (seed + 14),
+                sine: 0.4,
+                bar: 0.1,
+            };
             let run = |version: u8| {
                 let (mut values, mut askers) = (values.clone(), vec![0; values.len()]);
                 let (own, masks) = (values.as_chunks_mut().0, masks.as_chunks().0);
                 let (count, sums) = match version {
-                    0 => scan.run_portably(own, masks, &mut askers),
-                    1 => by_fours(&scan, own, masks, &mut askers)?,
-                    _ => by_eights(&scan, own, masks, &mut askers)?,
+                    0 => scan.run_portably::<2>(own, masks, &mut askers),
+                    1 => by_fours::<2>(&scan, own, masks, &mut askers)?,
+                    _ => by_eights::<2>(&scan, own, masks, &mut askers)?,
                 };
                 Some((values, askers[..count].to_vec(), sums))
             };

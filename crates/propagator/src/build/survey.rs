@@ -9,11 +9,15 @@ use super::homes::{Loads, Room};
 use super::lens::{Lens, Numbers, Seen};
 use super::listed::{Front, Listed};
 use super::terms::Terms;
-use crate::limits::{BATCH, FLOOD_CLASSES, class_limit};
+use crate::limits::{BATCH, FLOOD_CLASSES, class_limit, class_room};
 
 /// A rank looks at about so many rows, but at no fewer than one in the most below.
 const SAMPLED_ROWS: usize = 256;
 const MOST_STRIDE: usize = 64;
+
+fn stride(own_rows: usize) -> usize {
+    (own_rows / SAMPLED_ROWS).clamp(1, MOST_STRIDE)
+}
 
 /// What ranks add up.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
@@ -80,7 +84,7 @@ impl Tally {
         zeros_travel: bool,
         loads: &mut Loads,
     ) -> Result<()> {
-        let (stride, mut seen) = ((terms.len() / SAMPLED_ROWS).clamp(1, MOST_STRIDE), Seen::EMPTY);
+        let (stride, mut seen) = (stride(terms.len()), Seen::EMPTY);
         (self.rows, self.unseen_rows) = (terms.len() as u64, u64::from(stride > 1));
         let (weight, has_first_orders, mut passed) = (stride as u64, terms.has_first_orders(), 0usize);
         // Rows have no order, so a sheet's share is taken from its front, where they are found at once.
@@ -157,7 +161,8 @@ impl Tally {
     pub fn survey(&self, words: usize, lens: &Lens, processes: u32, stage: usize) -> Survey {
         let Self { rows, zeros, acted, askers, .. } = *self;
         let (terms, may_pair) = (rows + self.filed, askers + self.unseen_rows > 0);
-        let has_flood = self.has_flood(class_limit(terms, processes, words) as f64);
+        let (limit, room) = (class_limit(terms, processes, words), class_room(terms, processes, words));
+        let has_flood = self.has_flood((limit as f64).max(room as f64 / FLOOD_CLASSES));
         Survey {
             terms,
             rows,
@@ -168,7 +173,7 @@ impl Tally {
             has_mail: self.notices + self.answers > 0,
             has_flood,
             gates: lens.extent().gates,
-            dealing: Dealing::of(&self.acted_by_part, processes, stage),
+            dealing: Dealing::of(&self.acted_by_part, stride((rows / u64::from(processes)) as usize), processes, stage),
             room: Room { for_rows: self.room[0] != 0, for_zeros: self.room[1] != 0 },
         }
     }

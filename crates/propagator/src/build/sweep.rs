@@ -78,7 +78,7 @@ impl Sweep {
         Self {
             sheets: 0..0,
             listed: Listed::new(budget),
-            staying: Staying::EMPTY,
+            staying: [Pile::EMPTY; 4],
             leaving: Pile::EMPTY,
             departures: Buffer::new(budget),
             leaving_bytes: 0,
@@ -89,7 +89,7 @@ impl Sweep {
 
     pub fn start(&mut self, terms: &mut Terms, lens: &mut Lens) -> Result<()> {
         terms.close_gaps();
-        (self.sheets, self.staying) = (0..terms.sheets.labels.len(), Staying::EMPTY);
+        (self.sheets, self.staying) = (0..terms.sheets.labels.len(), [Pile::EMPTY; 4]);
         terms.largest_sine = terms.largest_sine.max(lens.sines.for_values(0.0).0);
         lens.prepare(terms)
     }
@@ -143,35 +143,30 @@ impl Sweep {
         sweep_listed(self, terms, rules, seen, notices)?;
         read[..count].iter().rev().for_each(|&sheet| terms.sheets.free(sheet));
         if self.is_done() {
-            let Staying { quiet, plain, raised } = self.staying;
-            [quiet, plain, raised].into_iter().for_each(|pile| terms.sheets.label_top(pile));
+            self.staying.into_iter().for_each(|pile| terms.sheets.label_top(pile));
         }
         Ok(())
     }
 }
 
-/// The rows that stay: those that are too small to ask, the others with no first order, and those with one.
-struct Staying {
-    quiet: Pile,
-    plain: Pile,
-    raised: Pile,
-}
-
-impl Staying {
-    const EMPTY: Self = Self { quiet: Pile::EMPTY, plain: Pile::EMPTY, raised: Pile::EMPTY };
-}
+/// The piles of the rows that stay. Each has a form of its own.
+type Staying = [Pile; 4];
 
 vectorized! {
-    /// Keeps the rows that are not flagged.
+    /// Keeps the rows that are not flagged, each in the shortest form that will do.
     fn keep<'a>(staying: &mut Staying, terms: &mut Terms, batch: &Batch<'a>, goes: &[bool; BATCH], bar: f64) -> Result<()> {
-        let (form, sine, mut numbers) = (terms.form(), terms.largest_sine, [0; BATCH]);
-        let (numbers, plain) = (&mut numbers[..batch.values.len()], form.without(Form::FIRST_ORDER));
-        let piles = [(&mut staying.quiet, plain.with(Form::QUIET)), (&mut staying.plain, plain), (&mut staying.raised, form)];
-        numbers.iter_mut().zip(&*batch.values).for_each(|(pile, value)| *pile = u8::from(value.abs() * sine > bar));
-        numbers.iter_mut().zip(&*batch.first_orders).for_each(|(pile, own)| *pile = if own.size() == 0.0 { *pile } else { 2 });
-        numbers.iter_mut().zip(goes).for_each(|(pile, &goes)| *pile |= u8::from(goes) << 2);
-        for ((pile, form), number) in piles.into_iter().zip(0..2 + u8::from(terms.has_first_orders())) {
-            terms.copy(batch, &Picked::new(numbers.iter().map(|&own| own == number)), &[0; BATCH], pile, form)?;
+        let (whole, sine, piles) = (terms.form(), terms.largest_sine, &mut [0; BATCH][..batch.values.len()]);
+        let (plain, summed) = (whole.without(Form::FIRST_ORDER), whole.without(Form::LARGEST_PATH));
+        let forms = [plain.with(Form::QUIET), plain, summed.with(Form::QUIET), whole];
+        piles.iter_mut().zip(&*batch.values).for_each(|(pile, value)| *pile = u8::from(value.abs() * sine > bar));
+        for (pile, own) in piles.iter_mut().zip(&*batch.first_orders) {
+            let is_whole = (own.size() * sine > bar) | !own.needs_only_sum(bar);
+            *pile |= u8::from(own.size() != 0.0) * (2 + u8::from(is_whole));
+        }
+        piles.iter_mut().zip(goes).for_each(|(pile, &goes)| *pile |= u8::from(goes) << 2);
+        for number in 0..if terms.has_first_orders() { 4 } else { 2 } {
+            let picked = Picked::new(piles.iter().map(|&pile| pile == number as u8));
+            terms.copy(batch, &picked, &[0; BATCH], &mut staying[number], forms[number])?;
         }
         Ok(())
     }

@@ -28,7 +28,7 @@ pub struct Terms {
     due: Pile,
     /// The largest that a sweep has met.
     pub largest_sine: f64,
-    pub gfni: Option<Gfni>,
+    gfni: Option<Gfni>,
     budget: Budget,
 }
 
@@ -353,8 +353,8 @@ mod tests {
             (has_first_orders, uses_vectors) in any::<(bool, bool)>(),
             drawn in vec((any::<u64>(), 0..64u32), 0..3000),
         ) {
-            let budget = Budget::unlimited();
-            let (mut terms, mut expected) = (Terms::new(&budget, words, Form::VISIT), BTreeMap::new());
+            let world = hashferry_core::local::worlds(1, Default::default()).unwrap().remove(0);
+            let (mut terms, mut expected) = (Terms::new(world.budget(), words, Form::VISIT), BTreeMap::new());
             terms.gfni = terms.gfni.filter(|_| uses_vectors);
             for (&(bits, shift), visit) in drawn.iter().zip(1..) {
                 let key = Vec::from_iter((0..words as u32).map(|word| (bits >> shift).rotate_left(8 * word)));
@@ -371,17 +371,17 @@ mod tests {
             }
             prop_assert_eq!(&contents(&terms), &expected);
 
-            let (mut log, mut places) = (UndoLog::new(&budget), Vec::new());
+            let (mut log, mut places) = (UndoLog::new(&world), Vec::new());
             terms.each_batch(9, |value| value % 3.0 == 0.0, |_, own| { places.extend(own); Ok(()) }).unwrap();
             places.sort_by_key(|place: &usize| place % 5);
             places.chunks(100).for_each(|places| log.note(&mut terms, places.iter().copied()).unwrap());
-            let other = Numbers { value: -1.0, first_order: FirstOrder::read(&[0x3F; 16]) };
+            let other = Numbers { value: -1.0, first_order: zerocopy::transmute!([0.5f64; 2]) };
             for &place in &places {
                 other.write(&mut terms.sheets.bytes, place, terms.form, 0);
                 terms.push(&vec![7; words], 1.0, 0).unwrap();
             }
             terms.drop_made();
-            log.undo(&mut terms);
+            log.undo(&mut terms).unwrap();
             terms.close_gaps();
             prop_assert!(terms.sheets.labels.iter().all(|label| label.rows > 0));
             prop_assert_eq!(contents(&terms), expected);

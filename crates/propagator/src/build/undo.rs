@@ -1,6 +1,7 @@
 //! What a stage's blocks have overwritten in the rows that arrived, until its verdict.
 
-use hashferry_core::{Budget, Buffer, Result};
+use hashferry_core::engine::{Shelf, Shelving};
+use hashferry_core::{Buffer, Result, World};
 use hashferry_packed::bits::SLACK;
 use hashferry_packed::unaligned::{read, write};
 
@@ -10,28 +11,38 @@ use super::terms::Terms;
 /// In place of a distance that two bytes cannot hold. The place itself follows.
 const FAR: i16 = i16::MIN;
 
+/// The log moves to its shelf whenever it has a byte for each of the rank's rows, and at least so many.
+const LEAST_SHELVED_BYTES: usize = if cfg!(test) { 1 << 10 } else { 256 << 10 };
+
 pub struct UndoLog {
     /// For each row: its distance from the one before, and its old head without the tag.
     bytes: Buffer<u8>,
     last_place: usize,
+    /// Where each call's rows end there.
+    ends: Vec<usize>,
+    /// The rows before those. They are seldom read, so a tight budget can send them to the disk.
+    earlier: Shelf,
 }
 
 impl UndoLog {
-    pub fn new(budget: &Budget) -> Self {
-        Self { bytes: Buffer::new(budget), last_place: 0 }
+    pub fn new(world: &World) -> Self {
+        Self {
+            bytes: Buffer::new(world.budget()),
+            last_place: 0,
+            ends: Vec::new(),
+            earlier: Shelf::new(world, "undo log", Shelving::MemoryIfRoom),
+        }
     }
 
-    pub fn clear(&mut self) {
-        self.bytes.clear();
+    /// Empties the log and a buffer, and gives each the other's memory.
+    pub fn trade(&mut self, other: &mut Buffer<u32>) {
+        self.bytes.trade(other);
         self.last_place = 0;
-    }
-
-    pub fn discard(&mut self) {
-        self.bytes.discard();
-    }
-
-    pub fn age(&mut self) {
-        self.bytes.age();
+        self.ends.clear();
+        if !self.earlier.is_empty() {
+            self.earlier.truncate(0);
+            self.earlier.open().release();
+        }
     }
 
     /// Notes the heads of some rows, each of which may be noted once in a stage, and marks them as settled.
@@ -52,19 +63,40 @@ impl UndoLog {
         }
         self.last_place = last_place;
         self.bytes.truncate(start + end);
+        self.ends.push(start + end);
+        if self.bytes.len() < terms.len().max(LEAST_SHELVED_BYTES) { Ok(()) } else { self.shelve() }
+    }
+
+    fn shelve(&mut self) -> Result<()> {
+        let mut start = 0;
+        for end in self.ends.drain(..) {
+            self.earlier.open().extend_from_slice(&self.bytes[std::mem::replace(&mut start, end)..end])?;
+            self.earlier.seal_from(1)?;
+        }
+        self.bytes.clear();
         Ok(())
     }
 
     /// Gives those rows their heads back. They stay marked, which does no harm, since no cosines are then due.
-    pub fn undo(&self, terms: &mut Terms) {
-        let (head_bytes, mut log, mut place) = (terms.form().head_bytes(), &self.bytes[..], 0usize);
-        while let Some((&distance, rest)) = log.split_first_chunk() {
-            (place, log) = match i16::from_le_bytes(distance) {
-                FAR => (u64::from_le_bytes(read(rest, 0)) as usize, &rest[8..]),
-                distance => (place.wrapping_add_signed(distance.into()), rest),
-            };
-            terms.sheets.bytes[place - head_bytes..place].copy_from_slice(&log[..head_bytes]);
-            log = &log[head_bytes..];
+    pub fn undo(&mut self, terms: &mut Terms) -> Result<()> {
+        let (head_bytes, mut place) = (terms.form().head_bytes(), 0usize);
+        let mut apply = |log: &mut &[u8]| {
+            while let Some((&distance, rest)) = log.split_first_chunk() {
+                (place, *log) = match i16::from_le_bytes(distance) {
+                    FAR => (u64::from_le_bytes(read(rest, 0)) as usize, &rest[8..]),
+                    distance => (place.wrapping_add_signed(distance.into()), rest),
+                };
+                terms.sheets.bytes[place - head_bytes..place].copy_from_slice(&log[..head_bytes]);
+                *log = &log[head_bytes..];
+            }
+        };
+        if !self.earlier.is_empty() {
+            self.earlier.close()?;
+            let mut reader = self.earlier.reader()?;
+            reader.start(0..self.earlier.len(), 0..0);
+            while reader.take(&mut apply)?.is_some() {}
         }
+        apply(&mut &self.bytes[..]);
+        Ok(())
     }
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use hashferry_core::{Budget, Buffer, Result};
 
+use super::Setting;
 use super::arrivals::{Arrival, Arrivals};
 use super::block::{Block, Room};
 use super::classes::bucket;
@@ -13,6 +14,7 @@ use super::mapper::Mapper;
 use super::reach::HALVINGS;
 use super::report::{Reporter, Sink};
 use crate::Algebra;
+use crate::limits::{block_terms, class_limit, class_room, is_lean, pairs_per_term};
 
 /// A block's classes are counted in so many buckets, which shows without sorting that most of them are small.
 const COUNTERS: usize = 256;
@@ -20,10 +22,30 @@ const COUNTERS: usize = 256;
 /// What a stage is held to.
 #[derive(Clone, Copy)]
 pub struct Bounds {
-    /// The terms of a class, and those that a block should come to.
+    /// The most terms of a class, those that the largest should stay under, and those that a block should come to.
     pub class_terms: u64,
+    pub aimed_terms: u64,
     pub block_terms: usize,
-    pub pairs_per_term: usize,
+    /// The most pairs of a block.
+    pub pairs: usize,
+}
+
+impl Bounds {
+    /// For a build that has so many terms.
+    pub fn new(terms: u64, processes: u32, setting: Setting<'_>, algebra: &dyn Algebra) -> Self {
+        let words = setting.circuit.words();
+        let (class_terms, aimed_terms) = (class_room(terms, processes, words), class_limit(terms, processes, words));
+        let block_terms = block_terms(algebra.block_terms(), terms / u64::from(processes), words);
+        let pairs =
+            ((aimed_terms as usize).max(2 * block_terms) * pairs_per_term(processes)).max(2 * class_terms as usize);
+        if setting.is_recorded {
+            return Self { class_terms, aimed_terms, block_terms, pairs };
+        }
+        // Afresh no pair is kept, and a stage costs no round of a replay. So a few ranks may as well have two classes each.
+        let even_terms = if processes == 1 || is_lean(processes) { u64::MAX } else { terms / u64::from(processes) / 2 };
+        let aimed_terms = even_terms.clamp((aimed_terms / 2).max(1 << HALVINGS), aimed_terms);
+        Self { class_terms, aimed_terms, block_terms, pairs: usize::MAX }
+    }
 }
 
 pub struct Work {
@@ -48,7 +70,6 @@ impl Work {
         sink: &mut Sink<'_>,
     ) -> Result<u64> {
         let most_terms = (bounds.class_terms as usize).max(2 * bounds.block_terms);
-        let most_pairs = most_terms.saturating_mul(bounds.pairs_per_term);
         // The terms that blocks have taken and those that they grew to, from a first guess of four for one.
         let (mut taken, mut grown) = (1, 4);
         let (mut parts, mut largest) = (Vec::new(), 0);
@@ -65,7 +86,7 @@ impl Work {
                 }
             };
             let own = &mut arrivals.taken[places.clone()];
-            let room = Room { expected_terms: own.len() * grown / taken, most_terms, most_pairs };
+            let room = Room { expected_terms: own.len() * grown / taken, most_terms, most_pairs: bounds.pairs };
             if !self.block.run((sink.terms, own, mapper), gates, algebra, room)? {
                 match halve(own, places) {
                     Some([first, second]) => parts.extend([second, first]),
@@ -75,7 +96,7 @@ impl Work {
             }
             self.reporter.report(&mut self.block, gates, algebra, sink)?;
             (taken, grown) = (taken + own.len(), grown + self.block.terms());
-            largest = largest.max(self.largest_class(largest.max(bounds.class_terms >> HALVINGS))?);
+            largest = largest.max(self.largest_class(largest.max(bounds.aimed_terms >> HALVINGS))?);
         }
         Ok(largest)
     }
