@@ -257,11 +257,11 @@ fn a_step_that_outgrows_the_budget_loses_nothing_and_goes_on_with_more() {
     let scratch = Scratch::new();
     let turn = |qubit| json!({"pauli": format!("X{qubit}"), "angle": 0.7});
     let observable =
-        json!([{"pauli": (0..20).map(|qubit| format!("Z{qubit} ")).collect::<String>(), "coefficient": 1}]);
-    let job = json!({"kind": "pauli", "qubits": 20, "gradient": false, "gates": [], "observable": observable});
+        json!([{"pauli": (0..21).map(|qubit| format!("Z{qubit} ")).collect::<String>(), "coefficient": 1}]);
+    let job = json!({"kind": "pauli", "qubits": 21, "gradient": false, "gates": [], "observable": observable});
     scratch.write("job.json", job.to_string());
     // Each gate doubles the terms.
-    let steps = [0..6, 6..12, 12..20].map(|qubits| json!({"grow": Vec::from_iter(qubits.map(turn))}).to_string());
+    let steps = [0..6, 6..12, 12..21].map(|qubits| json!({"grow": Vec::from_iter(qubits.map(turn))}).to_string());
     let stopped = lines_of(
         &serve(&scratch, &steps, "solve job.json -n 3 --dir state --memory 10MiB --points")
             .expect(1, &["larger --memory"]),
@@ -269,7 +269,7 @@ fn a_step_that_outgrows_the_budget_loses_nothing_and_goes_on_with_more() {
     assert_eq!(stopped[3]["out_of_memory"], true);
     let (ready, replies, _) = served(&scratch, &steps, SERVE);
     assert_eq!((&ready["grown_steps"], &replies[..2]), (&json!(2), &stopped[1..3]));
-    assert_eq!((&replies, &replies[2]["terms"]), (&unharmed(&scratch, &steps), &json!(1 << 20)));
+    assert_eq!((&replies, &replies[2]["terms"]), (&unharmed(&scratch, &steps), &json!(1 << 21)));
 }
 
 #[test]

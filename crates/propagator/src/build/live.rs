@@ -90,9 +90,13 @@ impl Build {
 
     /// Applies the last stage's cosines, which the next stage would have done.
     pub fn settle(&mut self, setting: Setting<'_>, algebra: &mut dyn Algebra) -> Result<OwnTerms<'_>> {
+        self.scratch.has_looked_ahead = false;
+        // A sweep changes the order of the rows, and so the last bits of later sums. Reading them again must not.
+        if !self.position.owes_cosines {
+            return Ok(OwnTerms(&self.terms));
+        }
         let setting = self.complete(setting);
         let last = self.owed(setting)?;
-        self.scratch.has_looked_ahead = false;
         let (lens, sweep) = (&mut self.scratch.lens, &mut self.scratch.exchange.sweep);
         lens.move_to(&last, Rotations::default(), Reach::FULL, 0, setting.threshold)?;
         sweep.start(&mut self.terms, lens)?;
