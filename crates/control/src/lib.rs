@@ -27,7 +27,9 @@ pub use deposits::{Caching, SAVING_AHEAD_AGE, deposit_allowance};
 pub use exposure::{Exposure, MAX_EXPOSURE};
 pub use identity::{Code, CodeKind, Listing, Stamp, path_from};
 pub use limit::limit_behind;
-pub use message::{Budgets, Cut, Edit, Failure, Requests, Resume, Sizing, Stats, ToAgent, ToRank, Welcome};
+pub use message::{
+    Budgets, Cut, Edit, Failure, Piece, Places, Requests, Resume, Sizing, Stats, ToAgent, ToRank, Welcome,
+};
 pub use secret::{Secret, random_bytes};
 pub use shared::{SharedMemory, memory_file};
 pub use streams::{Blocking, make_durable, write_whole};

@@ -88,8 +88,8 @@ pub enum ToAgent {
     Deposit(Edit, Caching),
     /// These bytes of a stream, as all cuts and deposits so far have left it. Answered by `Data`.
     ReadDeposited(String, Range<u64>, Caching),
-    /// The rank will soon ask for them.
-    ReadAhead(String, Range<u64>),
+    /// Asks for the [`ToRank::Places`] of so many of such a stream's first bytes.
+    Locate(String, u64),
 }
 
 /// What is known of a job's size.
@@ -147,6 +147,8 @@ pub enum ToRank {
     Committed,
     /// The bytes that were asked for follow raw. The agent has verified their checksums.
     Data,
+    /// The answer to [`ToAgent::Locate`].
+    Places(Places),
     /// The id of the oldest request, and its length with those of a few that follow it, or `None` when no more will
     /// come. Their bytes lie back to back in the machine's file of requests, until the rank asks again.
     Request(Option<(u64, Vec<u64>)>),
@@ -299,4 +301,24 @@ pub struct Stats {
     pub socket_bytes: u64,
     /// Rounds over the job's life.
     pub rounds: u64,
+}
+
+/// Where a stream's bytes lie for now. The store may move them at any time, and delete those files.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Places {
+    /// The bytes of each file's absolute path.
+    pub paths: Vec<Vec<u8>>,
+    /// In the stream's order.
+    pub pieces: Vec<Piece>,
+}
+
+/// Some bytes of a stream that follow each other in a file.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Piece {
+    /// The number of its path.
+    pub file: u32,
+    /// Where it starts there.
+    pub offset: u64,
+    /// Its length.
+    pub bytes: u32,
 }

@@ -262,6 +262,11 @@ impl RecordReader {
         self.answers.start(&record.links, [self.stage.questions, before.questions]);
     }
 
+    /// Call after a stage's last block.
+    pub fn rest(&mut self) {
+        self.blocks.rest();
+    }
+
     /// The next block. It sets `earlier` to its visits' links or, in stage 0, to the bits of their coefficients.
     #[inline(always)]
     pub fn next(&mut self, record: &Record, earlier: &mut Buffer<u64>) -> Result<Option<RecordedBlock<'_>>> {

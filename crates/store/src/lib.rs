@@ -72,7 +72,7 @@ pub use provisional::{Provisional, number_beside};
 pub use real_disk::{NoDisk, RealDisk};
 pub use recap::Recap;
 pub use record::{Commit, Epoch, Record};
-pub use segment::Extent;
+pub use segment::{Extent, places};
 pub use stall_detector::StallDetector;
 pub use tenure::{Adoption, Seat};
 pub use write_speed::measure_write_speed;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use hashferry_control::{Caching, Cut, Edit};
+use hashferry_control::{Caching, Cut, Edit, Piece, Places};
 use rustix::fs::Advice;
 use serde::{Deserialize, Serialize};
 
@@ -111,12 +111,6 @@ impl Extent {
         self.block.used.len() as u64
     }
 
-    /// Has the disk begin to read it.
-    pub fn read_ahead(&self) {
-        let Block { offset, bytes, .. } = self.block;
-        self.segment.file.advise(offset..offset + u64::from(bytes), Advice::WillNeed);
-    }
-
     /// Takes it out of the page cache.
     pub fn uncache(&self) {
         let Block { offset, bytes, .. } = self.block;
@@ -144,6 +138,24 @@ pub fn length(extents: &[Extent]) -> u64 {
 
 pub fn lengths(streams: &Streams) -> BTreeMap<String, u64> {
     streams.iter().map(|(name, extents)| (name.clone(), length(extents))).collect()
+}
+
+/// For a rank that reads some extents itself.
+pub fn places(extents: &[Extent]) -> Places {
+    let (mut places, mut numbers) = (Places::default(), BTreeMap::new());
+    for Extent { segment, block } in extents {
+        let file = *numbers.entry(segment.id).or_insert_with(|| {
+            let path = std::path::absolute(&segment.file.path).unwrap_or_default();
+            places.paths.push(path.into_os_string().into_encoded_bytes());
+            places.paths.len() as u32 - 1
+        });
+        places.pieces.push(Piece {
+            file,
+            offset: block.offset + u64::from(block.used.start),
+            bytes: block.used.len() as u32,
+        });
+    }
+    places
 }
 
 /// The extents that hold a range of a stream.

@@ -314,8 +314,9 @@ impl Session {
                 self.outgoing.extend(extents.into_iter().map(|extent| Outgoing::Deposited(extent, caching)));
                 return Ok(());
             }
-            (ToAgent::ReadAhead(stream, range), Some(terms)) => {
-                terms.store.locate_deposited(rank, &stream, range).iter().flatten().for_each(Extent::read_ahead);
+            (ToAgent::Locate(stream, bytes), Some(terms)) => {
+                let extents = terms.store.locate_deposited(rank, &stream, 0..bytes).unwrap_or_default();
+                self.say(&ToRank::Places(hashferry_store::places(&extents)));
                 return Ok(());
             }
             (ToAgent::NextRequest, _) => {

@@ -112,11 +112,7 @@ impl ShelfFile {
 
     /// Returns without waiting for the disk.
     pub fn read_ahead(&self, range: Range<u64>) {
-        /// The kernel cuts longer advice short, at this size on a disk with default settings.
-        const ADVICE_BYTES: u64 = 128 << 10;
-        for (start, file) in range.clone().step_by(ADVICE_BYTES as usize).zip(self.file.iter().cycle()) {
-            advise(file, start..range.end.min(start + ADVICE_BYTES), Advice::WillNeed);
-        }
+        self.file.iter().for_each(|file| read_ahead(file, range.clone()));
     }
 
     pub fn truncate(&mut self, bytes: u64) {
@@ -131,8 +127,16 @@ fn pages(offset: u64, bytes: usize) -> Range<u64> {
     offset / page_bytes * page_bytes..(offset + bytes as u64).next_multiple_of(page_bytes)
 }
 
+pub fn read_ahead(file: &File, range: Range<u64>) {
+    /// The kernel cuts longer advice short, at this size on a disk with default settings.
+    const ADVICE_BYTES: u64 = 128 << 10;
+    for start in range.clone().step_by(ADVICE_BYTES as usize) {
+        advise(file, start..range.end.min(start + ADVICE_BYTES), Advice::WillNeed);
+    }
+}
+
 /// An empty range stands for the whole file. Advice that is refused changes no result.
-fn advise(file: &File, range: Range<u64>, advice: Advice) {
+pub fn advise(file: &File, range: Range<u64>, advice: Advice) {
     let _ = fadvise(file, range.start, NonZero::new(range.end - range.start), advice);
 }
 

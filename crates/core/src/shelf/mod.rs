@@ -5,11 +5,13 @@
 //! | [`Shelf`] | takes the strings, gives each a checksum, and gathers them into *volumes* |
 //! | `stock` | keeps each volume in memory or on the disk |
 //! | `stream` | is the disk of a job that commits: a stream in the agent's store, which commits share |
+//! | `shortcut` | reads such a stream without the agent |
 //! | `file` | is that of any other job, and keeps the page cache small |
 //! | [`ShelfReader`] | fetches volumes, and checks each string as it is used |
 
 mod file;
 mod reader;
+mod shortcut;
 mod stock;
 mod stream;
 
@@ -71,6 +73,11 @@ pub struct Shelf {
 /// The bytes of the first so many strings.
 fn bytes_before(index: &[Sealed], string: usize) -> u64 {
     string.checked_sub(1).map_or(0, |last| index[last].end)
+}
+
+/// Whether a long string has made a volume so large that its room is not worth keeping for the next.
+fn is_swollen(volume: &Range<u64>) -> bool {
+    volume.end - volume.start > 3 * Shelf::volume_bytes(volume.start)
 }
 
 impl Shelf {
@@ -188,8 +195,13 @@ impl Shelf {
 
     fn end_volume(&mut self) -> Result<()> {
         self.stock.add(&self.tail)?;
-        self.tail_start += self.tail.len() as u64;
-        self.tail.clear();
+        let bytes = self.tail_start..self.tail_start + self.tail.len() as u64;
+        self.tail_start = bytes.end;
+        if is_swollen(&bytes) {
+            self.tail.discard()
+        } else {
+            self.tail.clear()
+        }
         Ok(())
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use super::file::window_bytes;
 use super::stock::{Fetched, SharedStock, Stock};
-use super::{Sealed, span};
+use super::{Sealed, is_swollen, span};
 use crate::{Buffer, Result};
 
 /// Reads the strings of a [`Shelf`](super::Shelf), and checks each against its checksum whenever it comes to it.
@@ -42,7 +42,7 @@ impl ShelfReader {
     pub fn start(&mut self, strings: Range<usize>, next: Range<usize>) {
         (self.runs, self.unread) = ([strings, next], 0..0);
         let stock = self.stock.clone();
-        self.read_ahead(&stock.lock());
+        self.read_ahead(&mut stock.lock());
     }
 
     /// [Starts](Self::start) on a run, and takes the whole of its first string.
@@ -76,6 +76,16 @@ impl ShelfReader {
         &bytes_of(&self.volume.0, &self.room)[self.unread.end - bytes..self.unread.end]
     }
 
+    /// Between runs, returns the pages of a volume far larger than usual.
+    pub fn rest(&mut self) {
+        if is_swollen(&self.volume.1) {
+            let bytes = self.room.len();
+            (self.volume, self.unread) = ((Fetched::Copied, 0..0), 0..0);
+            self.room.rest();
+            self.room.set_len(bytes).expect("it has kept its charge");
+        }
+    }
+
     fn open_next(&mut self) -> Result<()> {
         let string = self.runs[0].start;
         let Range { start, end } = span(&self.index, &(string..string + 1));
@@ -84,7 +94,7 @@ impl ShelfReader {
             let stock = self.stock.clone();
             let mut stock = stock.lock();
             self.volume = stock.fetch(start, &mut self.room)?;
-            self.read_ahead(&stock);
+            self.read_ahead(&mut stock);
         }
         let within = |at: u64| if start == end { 0 } else { at.wrapping_sub(self.volume.1.start) as usize };
         let unread = within(start)..within(end);
@@ -99,12 +109,12 @@ impl ShelfReader {
     }
 
     /// Keeps a window of the coming volumes on order.
-    fn read_ahead(&mut self, stock: &Stock) {
+    fn read_ahead(&mut self, stock: &mut Stock) {
         if !stock.has_used_disk() {
             return;
         }
         let at_hand = stock.volumes_of(self.volume.1.clone());
-        let coming = self.runs.iter().flat_map(|run| stock.volumes_of(span(&self.index, run)));
+        let coming = self.runs.each_ref().map(|run| stock.volumes_of(span(&self.index, run))).into_iter().flatten();
         let (mut left_bytes, earlier) = (window_bytes(stock.budget()), std::mem::take(&mut self.ordered));
         for number in coming.filter(|number| !at_hand.contains(number)).take(MOST_ORDERS) {
             let known = earlier.iter().find(|order| order.0 == number).copied();

@@ -310,10 +310,10 @@ impl Stock {
     }
 
     /// Has the disk start on a volume. Returns how many bytes that takes from it.
-    pub fn read_ahead(&self, number: usize) -> u64 {
+    pub fn read_ahead(&mut self, number: usize) -> u64 {
         let volume = self.volumes.get(number).filter(|volume| volume.memory.is_none());
         let Some(volume) = volume else { return 0 };
-        self.stream.iter().for_each(|stream| stream.read_ahead(volume.bytes.clone()));
+        self.stream.iter_mut().for_each(|stream| stream.read_ahead(volume.bytes.clone()));
         self.file.iter().for_each(|file| file.read_ahead(volume.file_range()));
         volume.paged_bytes()
     }
@@ -339,7 +339,7 @@ impl Stock {
         let volume = &self.volumes[self.volumes_of(at..at).start];
         let (start, len) = (at - volume.bytes.start, room.len().min((volume.bytes.end - at) as usize));
         let (room, caching) = (&mut room[..len], self.caching());
-        match (&volume.memory, &self.stream, &mut self.file) {
+        match (&volume.memory, &mut self.stream, &mut self.file) {
             (Some(memory), ..) => room.copy_from_slice(&memory[start as usize..][..len]),
             (None, Some(stream), _) => stream.read(at, room, caching)?,
             (None, None, Some(file)) => file.read(volume.file_offset + start, room).map_err(|error| {
@@ -352,9 +352,20 @@ impl Stock {
 
     /// The error for a string that starts here, and fails its checksum.
     pub fn damage_at(&self, at: u64) -> Error {
-        let is_in_file = self.volumes.get(self.volumes_of(at..at).start).is_some_and(|volume| volume.is_in_file);
-        let Some(file) = self.file.as_ref().filter(|_| is_in_file) else { return damage_in_memory(self.name) };
-        Error::Damaged(format!("a file in {} gave back damaged bytes of {}", file.folder().display(), self.name))
+        let on_disk = self.volumes.get(self.volumes_of(at..at).start).filter(|volume| volume.is_in_file);
+        match (on_disk, &self.stream, &self.file) {
+            // Whether the store's copy is damaged is for the agent to find.
+            (Some(volume), Some(stream), _) => {
+                stream.read_verified(volume.bytes.start, &mut vec![0; volume.len()]).err()
+            }
+            (Some(_), None, Some(file)) => Some(Error::Damaged(format!(
+                "a file in {} gave back damaged bytes of {}",
+                file.folder().display(),
+                self.name
+            ))),
+            _ => None,
+        }
+        .unwrap_or_else(|| damage_in_memory(self.name))
     }
 }
 

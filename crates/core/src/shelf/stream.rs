@@ -5,8 +5,10 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
-use hashferry_control::{Caching, Edit, SAVING_AHEAD_AGE, ToAgent, deposit_allowance};
+use hashferry_control::{Caching, Edit, SAVING_AHEAD_AGE, ToAgent, ToRank, deposit_allowance};
+use rustix::fs::Advice;
 
+use super::shortcut::Shortcut;
 use crate::agent::Agent;
 use crate::link::Supervisor;
 use crate::{Error, Result};
@@ -51,7 +53,7 @@ impl Depot {
     /// One that has so many bytes in the last commit.
     pub fn stream(self: &Arc<Self>, name: String, bytes: u64) -> Stream {
         self.names().in_use.push(name.clone());
-        Stream { depot: self.clone(), name, bytes }
+        Stream { depot: self.clone(), name, bytes, shortcut: Some(Shortcut::default()) }
     }
 }
 
@@ -60,6 +62,7 @@ pub(crate) struct Stream {
     pub name: String,
     /// It has so many of the shelf's first bytes.
     pub bytes: u64,
+    shortcut: Option<Shortcut>,
 }
 
 impl Stream {
@@ -87,20 +90,42 @@ impl Stream {
         Ok(())
     }
 
-    /// If the disk has damaged them, the agent starts the attempt again.
-    pub fn read(&self, from: u64, into: &mut [u8], caching: Caching) -> Result<()> {
-        self.depot
-            .agent
-            .fetch(&ToAgent::ReadDeposited(self.name.clone(), from..from + into.len() as u64, caching), into)
+    pub fn read(&mut self, from: u64, into: &mut [u8], caching: Caching) -> Result<()> {
+        let advice = (caching == Caching::Avoided).then_some(Advice::DontNeed);
+        match self.by_shortcut(from + into.len() as u64, |shortcut| shortcut.read(from, into, advice)) {
+            Some(()) => Ok(()),
+            None => self.read_verified(from, into),
+        }
     }
 
-    pub fn read_ahead(&self, range: Range<u64>) {
-        self.depot.agent.mention(&ToAgent::ReadAhead(self.name.clone(), range));
+    /// If the disk has damaged them, the agent starts the attempt again.
+    pub fn read_verified(&self, from: u64, into: &mut [u8]) -> Result<()> {
+        let question = ToAgent::ReadDeposited(self.name.clone(), from..from + into.len() as u64, Caching::Avoided);
+        self.depot.agent.fetch(&question, into)
+    }
+
+    pub fn read_ahead(&mut self, range: Range<u64>) {
+        self.by_shortcut(range.end, |shortcut| shortcut.read_ahead(range.clone()));
+    }
+
+    /// If the places that it knows will not do, it asks for new ones. If those fail too, as for a rank that cannot see the
+    /// folder, it asks no more.
+    fn by_shortcut(&mut self, end: u64, mut read: impl FnMut(&mut Shortcut) -> Option<()>) -> Option<()> {
+        let known = self.shortcut.as_mut()?;
+        if end <= known.bytes() && read(known).is_some() {
+            return Some(());
+        }
+        self.shortcut = None;
+        self.depot.agent.tell(&ToAgent::Locate(self.name.clone(), self.bytes), &[]).ok()?;
+        let places = self.depot.agent.answer(|answer| if let ToRank::Places(all) = answer { Some(all) } else { None });
+        let mut shortcut = Shortcut::new(places.ok()?);
+        read(&mut shortcut).map(|()| self.shortcut = Some(shortcut))
     }
 
     pub fn truncate(&mut self, bytes: u64) {
         if bytes < self.bytes && std::process::id() == self.depot.process {
             self.bytes = bytes;
+            self.shortcut.iter_mut().for_each(|shortcut| shortcut.truncate(bytes));
             self.depot.agent.mention(&ToAgent::Deposit(self.edit(0), Caching::Allowed));
         }
     }

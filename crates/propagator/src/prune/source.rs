@@ -34,6 +34,9 @@ impl Selection<'_> {
             self.selector.pack(keys, users, context, parcels)?;
         }
         parcels.has_more = !self.users.is_empty();
+        if !parcels.has_more {
+            self.reader.rest();
+        }
         Ok(())
     }
 }
