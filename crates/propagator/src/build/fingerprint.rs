@@ -1,13 +1,13 @@
-//! What stands for a key where the key itself is not kept: 96 or 112 bits that are linear in it.
+//! What stands for a key where the key itself is not kept: 96 bits that are linear in it, and in large builds a [`Tail`].
 //!
-//! They are the key's own first 88 bits, plus a random word for each later bit. So short keys never collide, and any two
+//! The 96 are the key's own first 88 bits, plus a random word for each later bit. So short keys never collide, and any two
 //! others do with a chance of 2^-96 or 2^-112. A block, which has few terms, goes by 96.
 //!
 //! The words are drawn from the circuit's digest. Under one fixed map, the keys that collide would be the same in every job.
 
 use hashferry_core::Result;
 use hashferry_packed::bits::mix;
-use hashferry_packed::key::{Images, KeyMaps, xor};
+use hashferry_packed::key::{Images, KeyMaps};
 use hashferry_packed::wide::Draw;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,9 @@ use super::homes::Homes;
 
 /// The bits of the high part that a key has too. The first of the others may be its [home](super::homes).
 const OWN_HIGH_BITS: u32 = 24;
+
+/// 2^64 over the golden ratio.
+const GOLDEN: u64 = 0x9E37_79B9_7F4A_7C15;
 
 /// The bits that a wide fingerprint has beyond a narrow one. They are never all 0.
 pub type Tail = u16;
@@ -42,14 +45,11 @@ impl Width {
     }
 }
 
+/// It need not be linear, since blocks do without it.
 #[inline(always)]
-pub fn tail(images: Images) -> Tail {
-    ((images[HIGH] >> u32::BITS) as Tail).max(1)
-}
-
-#[inline(always)]
-pub fn tail_of_key(maps: &KeyMaps, key: &[u64]) -> Tail {
-    tail(key.iter().copied().enumerate().map(|word| maps.of_words(&[word])).fold(Images::default(), xor))
+pub fn tail(key: &[u64]) -> Tail {
+    let hash = key.iter().zip(1u64..).fold(0, |hash, (&word, place)| hash ^ mix(word ^ place.wrapping_mul(GOLDEN)));
+    (hash as Tail).max(1)
 }
 
 /// The maps of a key in a block: the gates that act on it, and the two parts of its fingerprint.
@@ -67,7 +67,7 @@ impl Fingerprint {
     /// Sets their two maps.
     pub fn set_maps(maps: &mut KeyMaps, words: usize, seed: u64, homes: Option<&Homes>) -> Result<()> {
         for (map, first, width) in [(LOW, 0, u64::BITS), (HIGH, u64::BITS, OWN_HIGH_BITS)] {
-            let draw = Draw { seed: mix(seed ^ u64::from(first)), origin: 0, shift: 0, width: u64::BITS };
+            let draw = Draw { seed: mix(seed ^ u64::from(first)), origin: 0, shift: 0, width: width.max(u32::BITS) };
             maps.draw(map, draw, u64::BITS + OWN_HIGH_BITS)?;
             maps.add(map, (first..(first + width).min(64 * words as u32)).map(|bit| (bit, 1 << (bit - first))))?;
         }
@@ -88,7 +88,7 @@ impl Fingerprint {
     /// Each of its bits depends on all of the fingerprint. With the high part, it stands for the low one.
     #[inline(always)]
     pub fn hash(self) -> u64 {
-        mix(self.low ^ u64::from(self.high).wrapping_mul(0x9E37_79B9_7F4A_7C15))
+        mix(self.low ^ u64::from(self.high).wrapping_mul(GOLDEN))
     }
 }
 

@@ -6,7 +6,7 @@ use hashferry_core::{Budget, Buffer, Result};
 use hashferry_packed::forest::Forest;
 
 use super::block::{Block, NONE};
-use super::fingerprint::tail_of_key;
+use super::fingerprint::tail;
 use super::gates::Gates;
 use super::lens::Numbers;
 use super::losses::Losses;
@@ -164,9 +164,8 @@ vectorized! {
             algebra.worth(&keys[first * words..], worths)?;
         }
         let ((notices, tails), worths) = (sink.notices.extend_by(made.len())?, &worths[..]);
-        // The index has no room for a tail.
-        for (tail, &term) in tails.iter_mut().zip(made) {
-            *tail = tail_of_key(gates.maps, &keys[term as usize * words..][..words]);
+        for (own, &term) in tails.iter_mut().zip(made) {
+            *own = tail(&keys[term as usize * words..][..words]);
         }
         for (notice, &term) in notices.iter_mut().zip(made) {
             let filing = Filing::new(id(term), worths[term as usize - first] != 0.0);

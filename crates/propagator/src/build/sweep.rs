@@ -206,7 +206,7 @@ vectorized! {
                 let images = columns.of(entry);
                 let filing = Filing::new(row::visit(&terms.sheets.bytes, places[entry]), worths[entry] != 0.0);
                 *notice = Notice::new(Fingerprint::of(images), false, filing);
-                tails.get_mut(entry).into_iter().for_each(|own| *own = tail(images));
+                tails.get_mut(entry).into_iter().for_each(|own| *own = tail(&keys[entry * terms.words..][..terms.words]));
             }
         }
         Ok(())
