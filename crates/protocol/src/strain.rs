@@ -12,11 +12,11 @@ use crate::bounds::{HARMLESS_DISK_SHARE, HARMLESS_LOSS, HARMLESS_ROUND_TRIP, SLO
 pub struct Strain {
     /// None of its ranks was computing.
     pub waiting: f32,
-    /// The longest that one rank ran or queued for a core.
+    /// The longest that one rank, or one thread of the agent, ran or queued for a core.
     pub longest_runnable: f32,
-    /// The longest that one rank ran.
+    /// The longest that one of them ran.
     pub longest_run: f32,
-    /// The same two, summed over the ranks and the agent.
+    /// The same two, summed over all of them.
     pub total_runnable: f32,
     pub total_run: f32,
     /// A call on the state folder was under way.

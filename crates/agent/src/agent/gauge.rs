@@ -15,7 +15,8 @@ struct Counts {
     time: Duration,
     /// Of an even sample of the ranks.
     ranks: Vec<Option<CpuTime>>,
-    agent_run: Duration,
+    /// Of this process, routers included.
+    threads: BTreeMap<u32, CpuTime>,
     worked_and_stolen_ticks: [u64; 2],
     /// To each partner.
     sent_and_resent: BTreeMap<u16, [u32; 2]>,
@@ -57,13 +58,13 @@ impl Gauge {
         self.glimpses.push_back(Glimpse { time: now, is_waiting, is_disk_busy });
         // It queues behind whatever the ranks are waiting for, and not for a core.
         if let Some(&partner) = self.partners.front().filter(|_| is_waiting) {
-            mesh.send(partner, Gossip::Ping(now));
+            mesh.send(partner, Gossip::Ping(less_queueing(now)));
             self.partners.rotate_left(1);
         }
     }
 
     pub fn note_echo(&mut self, sent: Duration, now: Duration) {
-        self.round_trips.push_back((now, now.saturating_sub(sent)));
+        self.round_trips.push_back((now, less_queueing(now).saturating_sub(sent)));
     }
 
     /// Call it at each beat at which the ranks run, with the time for which the attempt has waited for requests.
@@ -83,7 +84,7 @@ impl Gauge {
                 .step_by(posts.div_ceil(MAX_GAUGED_RANKS).max(1))
                 .map(|post| crew.cpu_time(post))
                 .collect(),
-            agent_run: system::own_run_time(),
+            threads: system::own_cpu_times().collect(),
             worked_and_stolen_ticks: system::worked_and_stolen_ticks(),
             sent_and_resent: self.partners.iter().map(|partner| (*partner, mesh.sent_and_resent(*partner))).collect(),
         });
@@ -112,15 +113,22 @@ impl Gauge {
     }
 }
 
+/// A clock that stands still while the agent waits for a core, so that a busy machine does not seem to have a slow link.
+fn less_queueing(now: Duration) -> Duration {
+    (now + Duration::from_secs(u32::MAX.into())).saturating_sub(system::own_queued_time())
+}
+
 fn cpu_strain(first: &Counts, last: &Counts, posts: usize) -> Strain {
     let span = (last.time - first.time).max(GAUGE_INTERVAL);
     let share = |first: Duration, last: Duration| last.saturating_sub(first).div_duration_f32(span);
     let [worked, stolen] =
         [0, 1].map(|kind| last.worked_and_stolen_ticks[kind].saturating_sub(first.worked_and_stolen_ticks[kind]));
     let stretch = 1.0 + stolen as f32 / worked.max(1) as f32;
-    let (agent_run, weight) = (share(first.agent_run, last.agent_run), posts as f32 / last.ranks.len().max(1) as f32);
-    let mut strain = Strain { total_run: agent_run, total_runnable: agent_run * stretch, ..Strain::default() };
-    for (first, last) in first.ranks.iter().zip(&last.ranks).filter_map(|(first, last)| first.zip(*last)) {
+    let weight = posts as f32 / last.ranks.len().max(1) as f32;
+    let ranks = first.ranks.iter().zip(&last.ranks).filter_map(|(first, last)| Some(((*first)?, (*last)?, weight)));
+    let threads = last.threads.iter().filter_map(|(thread, last)| Some((*first.threads.get(thread)?, *last, 1.0)));
+    let mut strain = Strain::default();
+    for (first, last, weight) in ranks.chain(threads) {
         let run = share(first.run, last.run);
         let runnable = run * stretch + share(first.queued, last.queued);
         (strain.longest_run, strain.longest_runnable) =

@@ -4,8 +4,6 @@ use std::fs::File;
 use std::io::Read;
 use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
-
 #[derive(Clone, Copy)]
 pub struct CpuTime {
     pub run: Duration,
@@ -28,9 +26,18 @@ pub fn cpu_time(pid: u32, thread: u32) -> Option<CpuTime> {
     Some(CpuTime { run, queued })
 }
 
-/// That of all threads of this process.
-pub fn own_run_time() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+/// That of each thread of this process, by its id.
+pub fn own_cpu_times() -> impl Iterator<Item = (u32, CpuTime)> {
+    let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    threads.filter_map(|thread| {
+        let thread = thread.file_name().to_str()?.parse().ok()?;
+        Some((thread, cpu_time(std::process::id(), thread)?))
+    })
+}
+
+/// How long this thread has queued for a core.
+pub fn own_queued_time() -> Duration {
+    first_numbers("/proc/thread-self/schedstat").map_or(Duration::ZERO, |[_, nanos]| Duration::from_nanos(nanos))
 }
 
 /// The ticks in which this host's cores have worked, and those in which a hypervisor has kept them from it.

@@ -22,7 +22,7 @@ use std::process::ExitStatus;
 
 pub use cgroup::is_frozen;
 pub use cores::{Cores, Cpus, while_bound};
-pub use cpu_time::{CpuTime, cpu_time, own_run_time, worked_and_stolen_ticks};
+pub use cpu_time::{CpuTime, cpu_time, own_cpu_times, own_queued_time, worked_and_stolen_ticks};
 pub use file_call::{FileCall, file_call};
 pub use file_times::{clean_pages, is_layered};
 pub use heap::{keep_freed_memory, return_freed_memory};
