@@ -40,7 +40,7 @@ STREAMS = ("reader", "queue", "peaks", "grown", "carried", "one_folder", "own_fo
 FLIPS = ("flipped", "few_flips", "named_flips")
 # With the statement that their answers are judged under.
 FLEETS = dict.fromkeys((*FLIPS, "bad_link"), 55) | {"neighbours": 57, "two_of_five": 57, "racks": 58}
-FLEETS |= {"spares": 59, "left_out": 60, "drained": 64}
+FLEETS |= {"spares": 59, "left_out": 60, "drained": 64, "slow_hosts": 65, "lost_pair": 66}
 GROWN = ("both_ends", "grown_bars")
 FORGERIES: dict[str, list[tuple[int, Forgery]]] = {}
 
@@ -758,6 +758,11 @@ def lost_ranks_shared_out(record: Record) -> None:
 @forges(64, "drained")
 def reader_drained(record: Record) -> None:
     of_kind(record.events, "drain")[0]["status"] = 0
+
+
+@forges(65, "slow_hosts")
+def wrong_cause_named(record: Record) -> None:
+    reword(record, "slow disk", "slow link")
 
 
 def truth_beyond_the_error_of(*fields: str) -> Forgery:

@@ -386,6 +386,8 @@ def steps_back(events: list[Event]) -> Iterator[str]:
         launch = event.get("launch")
         if event["kind"] in ("resize", "loss", "afresh"):
             highest = before_fault = 0
+        if event["kind"] == "loss":
+            floors.clear()
         if event["kind"] in ("fault", "launch"):
             before_fault = highest
         if event["kind"] == "launch" or logged([event], RESTART) or logged([event], BEGUN):

@@ -14,7 +14,7 @@ from tampering import SYNCS, tampering
 from trial import PATIENCE_S
 
 # None of these may be needed, or be said to have happened.
-LOSSES = ["--accept-loss", "undone", r"\] started$"]
+LOSSES = ["builds again", "--accept-loss", "undone", r"\] started$"]
 
 
 def shape(draw: Random, fewest: int = 12) -> Shape:

@@ -24,6 +24,7 @@ import refusals
 import resizing
 import shapes
 import streams
+import unwell
 from case import Case
 from connections import established
 from faults import competing, filtering, suspended
@@ -381,6 +382,8 @@ SCENARIOS = {
     "drained": (neighbours.shape, neighbours.drained),
     "spares": (neighbours.shape, neighbours.spares),
     "left_out": (lambda draw: neighbours.shape(draw, fewest=5), neighbours.left_out),
+    "slow_hosts": (unwell.shape, unwell.slow_hosts),
+    "lost_pair": (neighbours.shape, unwell.lost_pair),
 }
 
 

@@ -1,0 +1,81 @@
+"""Hosts that turn slow under a stream of points, and a pair that is lost with both copies of its ranks."""
+
+import contextlib
+import dataclasses
+import os
+import subprocess
+from collections.abc import Iterator
+from random import Random
+
+import neighbours
+from case import Case
+from faults import filtering
+from fleet import Fleet
+from launch import Launch, Process
+from record import address
+from shapes import LONG_TIMEOUT_S, Shape
+from tampering import SYNCS, tampering
+
+
+def shape(draw: Random) -> Shape:
+    return dataclasses.replace(neighbours.shape(draw, fewest=7), timeout_s=LONG_TIMEOUT_S)
+
+
+@contextlib.contextmanager
+def crowding(launch: Launch) -> Iterator[None]:
+    """Puts a host on one core, beside many busy programs."""
+    core = str(max(os.sched_getaffinity(0)))
+    for pid in launch.launcher.pid, *(rank.pid for rank in launch.ranks()):
+        subprocess.run(["taskset", "-acp", core, str(pid)], check=True, stdout=subprocess.DEVNULL)
+    with contextlib.ExitStack() as stack:
+        for _ in range(40):
+            loop = stack.enter_context(subprocess.Popen(["taskset", "-c", core, "sh", "-c", "while :; do :; done"]))
+            stack.callback(loop.kill)
+        yield
+
+
+def slowing(cause: str, machine: int, launch: Launch) -> contextlib.AbstractContextManager[None]:
+    if cause == "packet loss":
+        ends = (f"ip {end} {address(machine)}" for end in ("saddr", "daddr"))
+        return filtering("".join(f"{end} numgen random mod 100 < 20 drop\n" for end in ends))
+    if cause == "slow disk":
+        return tampering([Process(launch.launcher.pid, machine, None)], SYNCS, "delay_enter=1s")
+    return crowding(launch)
+
+
+def slow_hosts(case: Case) -> None:
+    """Three hosts of seven turn slow, each in its own way and one after the other."""
+    causes = case.random.sample(["short of CPU", "packet loss", "slow disk"], 3)
+    with Fleet(case, 65, [None] * 7) as fleet:
+        neighbours.refill(fleet)
+        for cause, victim in zip(causes, case.random.sample(fleet.machines[1:], 3), strict=True):
+            host, launch, name = address(victim), fleet.launches[victim], f"host {victim}: {cause}"
+            says = [rf"on {host} is slow .*{cause}", rf"{host} is left out"]
+            never = [rf"on (?!{host} )\S+ is slow", *neighbours.LOSSES]
+            case.recorder.add("fault", name=name)
+            with case.recorder.expecting(65, name, says, never), slowing(cause, victim, launch):
+                await_log(fleet, f"{host} is left out")
+                fleet.await_answers()
+        fleet.finish()
+
+
+def await_log(fleet: Fleet, words: str) -> None:
+    events = fleet.since_now()
+    fleet.wait(f"the words '{words}'", lambda: any(words in event.get("line", "") for event in events()))
+
+
+def lost_pair(case: Case) -> None:
+    """Two hosts that keep each other's copies stay away. Later they return, with their folders or without."""
+    count, never = case.random.randint(5, 8), [*neighbours.LOSSES[1:], "two histories"]
+    with Fleet(case, 66, [None] * count) as fleet:
+        neighbours.refill(fleet)
+        for is_wiped in case.random.sample([False, True], 2):
+            first = case.random.randrange(1, count // 2)
+            pair = [first, first + count // 2]
+            with case.recorder.expecting(66, f"lose hosts {pair}", ["builds again"], never):
+                fleet.kill(f"kill hosts {pair}", pair)
+                case.recorder.add("loss")
+                fleet.wipe(pair * is_wiped)
+                fleet.settle()
+                neighbours.refill(fleet)
+        fleet.finish()
