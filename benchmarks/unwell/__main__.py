@@ -1,0 +1,153 @@
+"""Times a stream of answers while hosts are slow, drained or lost. Run it in a network namespace of its own:
+
+unshare -rn python3 benchmarks/unwell target/release/hashferry cpu:3 link:3 loss:3 disk:3
+
+A case is FAULT:HOST, or several such joined by +. Each gets a new job.
+"""
+
+import argparse
+import random
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from service import Service, address
+
+
+@contextmanager
+def shell(do: str, undo: str) -> Iterator[None]:
+    subprocess.run(do, shell=True, check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(undo, shell=True, check=True)
+
+
+def hog(service: Service, host: int, loops: int, stack: ExitStack) -> None:
+    for _ in range(loops):
+        loop = stack.enter_context(subprocess.Popen([*service.pin(host), "sh", "-c", "while :; do :; done"]))
+        stack.callback(loop.kill)
+
+
+def drop(host: int, percent: int, stack: ExitStack) -> None:
+    table = f"ip lossy{host}"
+    rules = f"add table {table}; add chain {table} in {{ type filter hook input priority 0; }};"
+    for end in "saddr", "daddr":
+        rules += f"add rule {table} in ip {end} {address(host)} numgen random mod 100 <= {percent - 1} drop;"
+    stack.enter_context(shell(f"nft '{rules}'", f"nft delete table {table}"))
+
+
+def strike(service: Service, fault: str, host: int, stack: ExitStack) -> None:
+    """The stack undoes it."""
+    match fault:
+        case "cpu" | "neighbour":
+            hog(service, host, 9 * service.ranks_per_host if fault == "cpu" else 1, stack)
+        case "link":
+            shape = "tc qdisc add dev lo root handle 1: htb"
+            shape += " && tc class add dev lo parent 1: classid 1:1 htb rate 100mbit quantum 1500"
+            shape += f" && tc filter add dev lo parent 1: protocol ip u32 match ip src {address(host)} flowid 1:1"
+            stack.enter_context(shell(shape, "tc qdisc del dev lo root"))
+        case "loss" | "drips":
+            drop(host, 20 if fault == "loss" else 5, stack)
+        case "disk":
+            threads = Path(f"/proc/{service.launchers[host].pid}/task").iterdir()
+            disk = next(thread.name for thread in threads if (thread / "comm").read_text() == "disk\n")
+            delay = "-e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_enter=333333"
+            tracer = stack.enter_context(subprocess.Popen(f"strace -qq -o /dev/null {delay} -p {disk}".split()))
+            stack.callback(tracer.terminate)
+        case "drain":
+            subprocess.run([service.binary, "drain", "--dir", service.state(host)], check=True)
+        case "destroy":
+            drop(host, 100, stack)
+            service.destroy(host)
+        case _:
+            raise SystemExit(f"there is no fault {fault}")
+
+
+def suffer(service: Service, case: str, seconds: float) -> str:
+    faults = [(fault, int(host)) for fault, host in (part.split(":") for part in case.split("+"))]
+    with ExitStack() as stack:
+        for fault, host in faults:
+            strike(service, fault, host, stack)
+        first = service.rate(10)
+        time.sleep(seconds - 10)
+        report = f"at first {first:.2f}, after {seconds:.0f} s {service.rate(10):.2f}; status: {service.culprit()}"
+    if sick := [host for _, host in faults if host and service.launchers[host].poll() is None]:
+        for host in sick:
+            service.destroy(host)
+        service.wait_for_answers(3)
+        report += f"; without those hosts {service.rate(10):.2f}"
+    return report
+
+
+def make_noise(service: Service, seconds: float) -> str:
+    """Bursts that last 4 s on average, on one host after another or on all at once."""
+    end, bursts = time.monotonic() + seconds, 0
+    while time.monotonic() < end:
+        with ExitStack() as stack:
+            for host in random.choice([range(service.hosts), [random.randrange(service.hosts)]]):
+                strike(service, random.choice(["cpu", "neighbour", "disk", "drips"]), host, stack)
+            time.sleep(random.expovariate(1 / 4))
+        time.sleep(random.expovariate(1 / 6))
+        bursts += 1
+    return f"{bursts} bursts"
+
+
+def rest(service: Service) -> str:
+    service.asks.clear()
+    time.sleep(10)
+    threads = list(Path(f"/proc/{service.launchers[0].pid}/task").glob("*/schedstat"))
+    before = sum(int(thread.read_text().split()[0]) for thread in threads)
+    time.sleep(10)
+    after = sum(int(thread.read_text().split()[0]) for thread in threads)
+    return f"the idle leader takes {(after - before) / 1e10:.1%} of a core"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("binary", type=Path)
+    parser.add_argument(
+        "cases", nargs="+", help="with cpu, neighbour, link, loss, drips, disk, drain or destroy; or noise, or idle"
+    )
+    parser.add_argument("--example", default="ising-10m")
+    parser.add_argument("--hosts", type=int, default=4)
+    parser.add_argument("--processes", type=int, default=12)
+    parser.add_argument("--seconds", type=float, default=40)
+    parser.add_argument("--options", default="", help="for hashferry solve")
+    args = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    if socket.if_nameindex() != [(1, "lo")]:
+        parser.error("this changes the loopback, so run it in a network namespace of its own")
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    for case in args.cases:
+        with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:
+            service = Service(
+                args.binary.resolve(), Path(folder), args.example, args.hosts, args.processes, args.options
+            )
+            for host in range(args.hosts):
+                stack.callback(service.destroy, host)
+            service.wait_for_answers(3)
+            calm, since = service.rate(5), time.monotonic()
+            match case:
+                case "noise":
+                    report = make_noise(service, args.seconds)
+                case "idle":
+                    report = rest(service)
+                case _:
+                    report = suffer(service, case, args.seconds)
+            print(f"{case}: {calm:.2f} answers a second when calm, {report}")
+            pause = service.gaps(since)[-1]
+            print(f"    longest pause {pause:.1f} s; {service.wrong} of {len(service.answers)} answers wrong")
+            for when, line in service.log:
+                if when > since:
+                    print(f"    {when - since:5.1f} s: {line}")
+            sys.stdout.flush()
+
+
+main()
