@@ -83,7 +83,7 @@ impl Leader {
                 && named.iter().all(|culprit| culprit.machine != machine)
             {
                 let detail = format!(
-                    "its machine {}. That costs the job {:.0}% of its time",
+                    "its machine {}. That costs the job about {:.0}% of its time",
                     delay.describe(),
                     100.0 * delay.share
                 );
