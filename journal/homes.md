@@ -51,7 +51,19 @@ A post sends at once only lanes of up to twice an even share, and lanes within a
 | there, processor seconds | 265 | 290 | |
 | P = 16 on one machine: build, s | 12.0, 11.6, 12.5 | 11.8, 12.1, 12.3 | |
 
-The first two columns also place the plan's groups, which that commit did not. At P = 32, 62% of notices stayed in their rank, where we had reckoned 77%. The rest are of stages that
-have the end of one layer and the start of the next, whose gates are linked. The fullest home had 0.4% more zeros than the mean, and 2% on `ising-10m`.
+The first two columns also place the plan's groups, which that commit did not. The fullest home had 0.4% more zeros than the mean, and 2% on `ising-10m`.
 
-Ending a stage where quarter turns begin would keep about 14 more bytes a term at home. It was not built, since it adds stages to every evaluation.
+Those runs let a home have an eighth more rows than the mean. Counters in rank 0 at P = 512 then gave, for the stages alone:
+
+| a stage's classes go home | notices that stay there | bytes a term on the wire, of 150 posted |
+| --- | --: | --: |
+| unless one home has an eighth too many rows | 56% | 94 |
+| always | 68% | 82 |
+
+So the limit for rows is now a quarter. At P = 32 that covered all large stages but one. We had reckoned that 77% of notices would stay. The rest are of stages that have the end of one layer and the start of the next, whose gates are linked.
+Only a tenth of the rows stay, since most go to or come from a stage of other gates.
+
+**The aim was a build 1.5 times as fast on a slow network, and it is missed.** With the loopback device held to 4 Gbit/s for all 32 machines, `f36c6a16` took 43.0 and 44.3 s, and `30f970d` 44.7 and 44.5. They sent 162 and 188 bytes
+a term. The pruning, with its placing of groups, now sends about 62 where it sent about 40, and the job has 220 rounds for 157.
+
+Ending a stage where quarter turns begin would keep about 8 more bytes a term at home. It was not built, since it adds stages to every evaluation.

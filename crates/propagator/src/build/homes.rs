@@ -31,7 +31,9 @@ const MOST_WORDS: usize = 16;
 const LARGEST_COSINE: f64 = 1e-12;
 
 /// A rank may get one part in so many more than the mean, or so many more terms if that is more.
-const EXCESS_ONE_IN: u64 = 8;
+/// Rows are uneven for one stage only.
+const EXCESS_ZEROS_ONE_IN: u64 = 8;
+const EXCESS_ROWS_ONE_IN: u64 = 4;
 const SLIGHT_EXCESS_OF_ZEROS: u64 = if cfg!(test) { 64 } else { 4096 };
 const SLIGHT_EXCESS_OF_ROWS: u64 = SLIGHT_EXCESS_OF_ZEROS / 4;
 
@@ -130,11 +132,11 @@ impl Loads {
                 loads.chunks(MOST_HOMES / homes).map(|marks| marks.iter().map(|&load| u64::from(load)).sum::<u64>());
             by_home.clone().max().unwrap_or(0) * homes as u64 - by_home.sum::<u64>()
         };
-        let is_slight = |excess: u64, all: u64, least: u64| excess <= (all / EXCESS_ONE_IN).max(least * processes);
+        let is_slight = |excess: u64, share: u64, least: u64| excess <= share.max(least * processes);
         let of_zeros = excess(&self.notices).max(self.most_filed * processes - filed);
         Room {
-            for_rows: is_slight(excess(&self.rows), rows, SLIGHT_EXCESS_OF_ROWS),
-            for_zeros: is_slight(of_zeros, rows + filed, SLIGHT_EXCESS_OF_ZEROS),
+            for_rows: is_slight(excess(&self.rows), rows / EXCESS_ROWS_ONE_IN, SLIGHT_EXCESS_OF_ROWS),
+            for_zeros: is_slight(of_zeros, (rows + filed) / EXCESS_ZEROS_ONE_IN, SLIGHT_EXCESS_OF_ZEROS),
         }
     }
 }
