@@ -11,9 +11,9 @@ use super::steps::Steps;
 use super::strides::Strides;
 use super::waiver::Waiver;
 use crate::bounds::{
-    ASSUMED_BYTES_PER_SECOND, CUTS_PER_FAILURE, DOUBTFUL_COST, FIRST_CUT_AFTER_FAILURE, LEAST_EARLY_INTERVAL,
-    LONG_STEP, LOSS_TARGET, PROGRESS_SETTLING, RUN_PER_EARLY_STALL, RUN_PER_STALL, RUN_PER_TRIFLING_STALL,
-    SAMPLE_CUT_BYTES, SHORT_LIFE, STATE_GROWTH, STEP_GROWTH, WAIVER_DUE, beat,
+    ASSUMED_BYTES_PER_SECOND, CUTS_PER_FAILURE, DOUBTFUL_COST, FIRST_CUT_AFTER_FAILURE, FIRST_WAIT,
+    LEAST_EARLY_INTERVAL, LONG_STEP, LOSS_TARGET, PROGRESS_SETTLING, RUN_PER_EARLY_STALL, RUN_PER_STALL,
+    RUN_PER_TRIFLING_STALL, SAMPLE_CUT_BYTES, SHORT_LIFE, STATE_GROWTH, STEP_GROWTH, WAIVER_DUE, beat,
 };
 use crate::mutation::Mutation;
 use crate::{Pace, Progress};
@@ -484,7 +484,9 @@ impl Pacer {
         let is_held_up = self.is_paid_for(crews, now).is_some_and(|is_paid| !is_paid || lacks_disk(crews));
         self.was_put_off |= is_held_up && !self.is_cutting() && now - self.safe_since >= LOSS_TARGET / 4;
         self.has_foreseen_waiver |= self.foresees_waiver(is_ordered && !commits.order.is_far_off, now);
-        commits.is_dear = self.cheap_price(forecast(crews)).cost > LOSS_TARGET.max(now - self.began) / RUN_PER_STALL;
+        let tenth = (now - self.began) / RUN_PER_STALL;
+        let left = tenth.saturating_sub(cost.saturating_sub(FIRST_WAIT)).max(LOSS_TARGET / RUN_PER_STALL);
+        commits.is_dear = self.cheap_price(forecast(crews)).cost > left;
         commits.is_waived = self.waiver.is_given || self.has_foreseen_waiver || matches!(self.pace, Pace::Interval(_));
         if let Some(new) = crews.iter().filter_map(|crew| crew.progress).reduce(Progress::merge) {
             self.progress = match self.progress.filter(|[first, _]| first.0.work_total == new.work_total) {

@@ -188,12 +188,12 @@ impl Stock {
     fn add(&mut self, bytes: &[u8]) -> Result<()> {
         let number = self.push(bytes.len() as u64)?;
         let paged_bytes = self.volumes[number].paged_bytes();
-        let spares_disk =
-            self.budget().shelved_bytes() > self.ample_disk_bytes || self.stream.as_ref().is_some_and(Stream::is_slow);
-        if !spares_disk && self.has_disk && self.stream.as_ref().is_some_and(Stream::saves_ahead) {
+        let saves_ahead = self.stream.as_ref().is_some_and(Stream::saves_ahead);
+        let is_for_disk = (self.shelving == Shelving::Disk || saves_ahead) && self.catch_up(number)?;
+        if is_for_disk {
             self.deposit(number, bytes)?;
         }
-        let prefers_memory = self.shelving == Shelving::MemoryIfRoom || spares_disk;
+        let prefers_memory = self.shelving == Shelving::MemoryIfRoom || !is_for_disk;
         if prefers_memory
             && !self.budget().can_lend(paged_bytes)
             && let Some(other) = self.next_to_leave()
@@ -203,6 +203,26 @@ impl Stock {
         }
         let stays = (prefers_memory && self.budget().can_lend(paged_bytes)) || !self.write(number, bytes);
         if stays { self.keep(number, bytes) } else { Ok(()) }
+    }
+
+    /// Deposits the volumes before this one, for as long as the disk has room and time to spare. Returns whether it has
+    /// those for this one too.
+    fn catch_up(&mut self, number: usize) -> Result<bool> {
+        if !self.has_disk || self.budget().shelved_bytes() > self.ample_disk_bytes {
+            return Ok(false);
+        }
+        while let Some(stream) = &self.stream {
+            let next = self.volumes_of(stream.bytes..stream.bytes).start;
+            if stream.is_slow() || next >= number {
+                return Ok(next >= number && !stream.is_slow());
+            }
+            let memory = self.volumes[next].memory.clone().expect("only a volume that the disk has leaves memory");
+            self.deposit(next, &memory[..self.volumes[next].len()])?;
+            if self.shelving == Shelving::Disk {
+                self.evict(next);
+            }
+        }
+        Ok(true)
     }
 
     /// Puts a copy of a volume's bytes in memory.
