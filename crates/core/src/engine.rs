@@ -25,17 +25,19 @@ pub use crate::agent::Writer;
 pub use crate::commit::{Commits, ORIGIN_REGION, Spare};
 #[doc(inline)]
 pub use crate::error::require;
-pub use crate::layer::LayerSizes;
 pub use crate::layer::{
     Blocks, Cursor, Incomplete, IncompleteLayers, NotedReplay, Notes, SharedIncomplete, consecutive,
 };
+pub use crate::layer::{LayerSizes, OpposedLayers};
 pub use crate::limits::{BLOCK, GROUP_RANKS, HUGE_FROM_START_BYTES};
 pub use crate::memory::{Charges, Seal};
 pub use crate::round::PostedRoute;
 pub use crate::shelf::{Shelf, ShelfReader, Shelving};
 pub use crate::state::{cannot_move, read_old_ranks, steps_after_check};
 pub use crate::vector::bounds;
-pub use crate::world::packed_layers::{has_part_in, pack_layer, replay_packed_layer, show_packed_layers};
+pub use crate::world::packed_layers::{
+    has_part_in, pack_layer, replay_opposed_layers, replay_packed_layer, show_packed_layers,
+};
 use crate::{Direction, Ends, Layer, Plain, Post, Result, Route, Save, Saved, Value, World};
 
 /// The room that this rank has, and the verdict on the job's size.

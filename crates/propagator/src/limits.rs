@@ -157,6 +157,13 @@ pub fn strengths(processes: u32) -> usize {
     (4096 / processes as usize).clamp(1, 8)
 }
 
+/// On more ranks than a zone, a replay runs from both ends at once, in half the rounds, if that takes no rank more memory than
+/// this. Only small ranks come under it, and their time is the latency of their rounds. Their layers also fit one pass together.
+pub const MOST_MEETING_BYTES: usize = 256 << 10;
+
+/// With fewer rounds each way, it would gain nothing.
+pub const LEAST_SHARED_ROUNDS: usize = 4;
+
 /// A rank whose record has fewer visits left than this frees its blocks' scratch after a stage whose plan has more bytes than
 /// that. Beside a larger record the scratch does not count, and taking it again costs page faults.
 pub const FEW_VISITS: u64 = 1 << 18;

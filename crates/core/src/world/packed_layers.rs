@@ -1,6 +1,6 @@
 //! Layers whose bytes an engine keeps itself, as on a shelf.
 
-use crate::layer::{self, LayerSizes};
+use crate::layer::{self, LayerSizes, OpposedLayers};
 use crate::{Buffer, Direction, Ends, Entries, Layer, Result, Route, Value, World};
 
 /// Like [`World::retain`], but appends the layer to `bytes`, and leaves it to the caller to save. All ranks must call it.
@@ -37,4 +37,18 @@ pub fn replay_packed_layer<V: Value>(
 ) -> Result<()> {
     let replay = world.layers.prepare_replay_of::<V>(&mut world.rounds, (Layer(label), Some(bytes)), direction, 1)?;
     replay.begin(gather)?.finish(scatter)
+}
+
+/// Replays one [packed](pack_layer) layer forward and another backward, in a single round. Either may have no bytes.
+///
+/// All of their entries must go straight to other ranks, and fit one pass together. `gather` and `scatter` are told which layer
+/// the entries are of, and see those of each end in their usual order.
+pub fn replay_opposed_layers<V: Value>(
+    world: &mut World,
+    scratch: &mut OpposedLayers,
+    layers_and_label: ([&[u8]; 2], u64),
+    gather: &mut dyn FnMut(Direction, Entries<'_>, &mut [V]),
+    scatter: &mut dyn FnMut(Direction, Entries<'_>, &[V]),
+) -> Result<()> {
+    scratch.replay((&mut world.layers, &mut world.rounds), layers_and_label, gather, scatter)
 }

@@ -16,6 +16,7 @@
 
 pub mod block;
 pub mod counts;
+mod halves;
 pub mod masks;
 pub mod outline;
 mod reader;
@@ -30,22 +31,34 @@ use hashferry_packed::rounding::unit_of;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+pub use self::halves::Halves;
 pub use self::reader::{Contents, PlanReader};
 use self::stages::Round;
 pub use self::stages::{PlannedStage, Stages};
+use crate::limits::ZONE_RANKS;
 
 const BLOCKS: &str = "the plan's blocks";
 const ROUTES: &str = "the plan's routes";
 
-/// What a stage hands on from one rank, beside the outputs that stay there.
+/// Where a stage's outputs go from one rank.
 #[derive(Clone, Copy, Debug, Default, PartialEq, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct Outputs {
     /// Those that are for the value, and those that go to other ranks.
     pub valued: u32,
     pub leaving: u32,
-    /// The last stage that uses any output, also one that stays.
+    /// Those that stay in the rank, and those that come to it from others.
+    pub staying: u32,
+    pub arriving: u32,
+    /// The last stage that uses any of the rank's own.
     pub furthest: u32,
+}
+
+impl Outputs {
+    /// Those that go into no slot here.
+    pub fn handed_on(self) -> usize {
+        self.valued as usize + self.leaving as usize
+    }
 }
 
 pub struct Plan {
@@ -57,6 +70,8 @@ pub struct Plan {
     pub worths: Buffer<f64>,
     /// A power of two near the largest worth on any rank, once the plan is finished.
     pub worth_unit: f64,
+    /// Once it is finished, a plan has these if its replays run from both ends at once.
+    pub halves: Option<Halves>,
     /// The inputs of stage 0.
     pub seeds: Buffer<f64>,
     /// Of all that is on no shelf, once the plan is finished.
@@ -73,6 +88,7 @@ impl Plan {
             route_sizes: LayerSizes::default(),
             worths: Buffer::new(budget),
             worth_unit: 1.0,
+            halves: None,
             seeds: Buffer::new(budget),
             checksum: 0,
         }
@@ -87,11 +103,12 @@ impl Plan {
             route_sizes: world.restore_value("sizes of planned routes")?.unwrap_or_default(),
             worths: world.restore("planned worths")?,
             worth_unit: 1.0,
+            halves: None,
             seeds: world.restore("planned seeds")?,
             checksum: 0,
         };
         engine::show_packed_layers(world, plan.route_sizes);
-        plan.find_worth_unit(world).map(|()| plan)
+        plan.settle(world).map(|()| plan)
     }
 
     /// The same, for a plan that was finished.
@@ -117,11 +134,16 @@ impl Plan {
         if self.find_checksum() == self.checksum { Ok(()) } else { Err(damage()) }
     }
 
-    /// All ranks must call it.
-    pub fn find_worth_unit(&mut self, world: &mut World) -> Result<()> {
-        let mut largest = [self.worths.iter().fold(0.0, |largest, worth| worth.abs().max(largest))];
+    /// If it has all of its stages, finds what the ranks must agree on. All ranks must call it.
+    pub fn settle(&mut self, world: &mut World) -> Result<()> {
+        if self.stages.rows().last().is_none_or(|row| row.end_gate > 0) {
+            return Ok(());
+        }
+        let halves = Halves::of(&self.stages).filter(|halves| world.size() > ZONE_RANKS && halves.is_cheap());
+        let mut largest =
+            [self.worths.iter().fold(0.0, |largest, worth| worth.abs().max(largest)), halves.is_none().into()];
         world.all_reduce(&mut largest, f64::max)?;
-        self.worth_unit = unit_of(largest[0]);
+        (self.worth_unit, self.halves) = (unit_of(largest[0]), halves.filter(|_| largest[1] == 0.0));
         Ok(())
     }
 
@@ -189,6 +211,7 @@ impl Plan {
             Some((route, _)) if engine::has_part_in(route) => Round::Own,
             Some(_) => Round::AmongOthers,
         };
+        stage.outputs.arriving = route.as_ref().map_or(0, |(route, _)| route.arrived() as u32);
         let has_row = self.stages.push(stage, round)?;
         if has_row {
             self.routes.seal()?;

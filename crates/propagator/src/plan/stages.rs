@@ -38,6 +38,10 @@ impl PlannedStage {
         self.first_string < self.end_string
     }
 
+    pub fn has_row(&self) -> bool {
+        self.row().is_some()
+    }
+
     pub(super) fn strings(&self) -> Range<usize> {
         self.first_string as usize..self.end_string as usize
     }
@@ -83,6 +87,10 @@ impl Stages {
     /// All that it holds.
     pub fn bytes(&self) -> [&[u8]; 2] {
         [self.outline.bytes(), self.rows.as_bytes()]
+    }
+
+    pub(super) fn rows(&self) -> &[PlannedStage] {
+        &self.rows
     }
 
     /// Of all stages.

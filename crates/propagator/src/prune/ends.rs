@@ -35,6 +35,7 @@ impl Ends<'_> {
         let Self { outputs, exits, valued_keys, .. } = self;
         let (Context { stage, last, ids }, visits, words) = (self.context, &draft.visits[..], draft.words);
         block.set_slots(|visit| visits[order[visit] as usize].user.input(ids).1)?;
+        outputs.staying += block.slots.len() as u32;
         for span in block.spans() {
             let (first, leaving) = (*self.inputs, &order[span.leaving]);
             *self.inputs += span.fed.len() as u64;

@@ -141,13 +141,15 @@ impl Prune {
 
     /// With the most entries that this rank has in one of its rounds.
     pub fn into_plan(self) -> Result<(Plan, u64)> {
-        Ok((self.plan.finish()?, self.position.largest_round))
+        // A round of both passes holds its values and its lanes once more.
+        let shared_round = self.plan.halves.map_or(0, |halves| 3 * halves.largest_round as u64 / 2);
+        Ok((self.plan.finish()?, self.position.largest_round.max(shared_round)))
     }
 
     /// Prunes the last stage that is left.
     pub fn step(&mut self, world: &mut World, circuit: &Circuit, algebra: &mut dyn Algebra) -> Result<()> {
         self.plan_stage(world, circuit, algebra)?;
-        if self.is_done() { self.plan.find_worth_unit(world) } else { Ok(()) }
+        self.plan.settle(world)
     }
 
     fn plan_stage(&mut self, world: &mut World, circuit: &Circuit, algebra: &mut dyn Algebra) -> Result<()> {

@@ -4,13 +4,14 @@
 //! output, and then rotates. The backward pass does that again from the stage's inputs, which are all that the forward
 //! pass leaves.
 
-use hashferry_core::{Budget, Buffer, Result};
+use hashferry_core::{Budget, Buffer, Direction, Result};
 use hashferry_packed::tables::Lanes;
 use multiversion::multiversion;
 
 use super::rotate::{self, ByEnd, Pairs};
 use super::slopes::Slopes;
 use super::two::{rounded, times};
+use super::users::Users;
 use crate::limits::SWOLLEN_FLOW_BYTES;
 use crate::plan::Contents;
 use crate::plan::block::Block;
@@ -63,22 +64,33 @@ impl Scratch {
     }
 }
 
+/// What a pass does at a stage.
+pub struct Work<'a, const L: usize> {
+    /// The forward pass sets the outputs, and the backward one puts the inputs' adjoints in their slots.
+    pub direction: Direction,
+    /// The second pass to come by also adds these.
+    pub slopes: Option<Slopes<'a, L>>,
+}
+
+impl<const L: usize> Work<'_, L> {
+    fn needs_values(&self) -> bool {
+        self.direction == Direction::Forward || self.slopes.is_some()
+    }
+
+    pub fn needs_adjoints(&self) -> bool {
+        self.direction == Direction::Backward || self.slopes.is_some()
+    }
+}
+
 /// A stage at `L` points.
 pub struct Stage<'a, const L: usize> {
     pub contents: Contents<'a>,
     /// The slots from the stage's first on.
     pub inputs: &'a mut [Lanes<L>],
-    /// Those of the later stages.
-    pub later: &'a mut [Lanes<L>],
-    /// Those for the value, and those that leave the rank.
-    pub outputs: [&'a mut [Lanes<L>]; 2],
-    /// The stage that stands for the value.
-    pub last: usize,
-    /// There is one on the way back.
-    pub gradient: Option<Slopes<'a, L>>,
+    pub users: Users<'a, L>,
+    pub work: Work<'a, L>,
 }
 
-/// Sets the outputs from the inputs or, given the adjoints of the outputs, replaces the inputs with theirs.
 #[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq+bmi1+bmi2+popcnt", "x86_64+avx2+bmi1+bmi2+popcnt"))]
 pub fn run<'a, const L: usize, F: Factors<L>>(
     scratch: &mut Scratch,
@@ -86,7 +98,7 @@ pub fn run<'a, const L: usize, F: Factors<L>>(
     turns: &Turns,
     factors: &mut F,
 ) -> Result<()> {
-    let Stage { mut contents, mut inputs, later, mut outputs, last, mut gradient } = stage;
+    let Stage { mut contents, mut inputs, mut users, mut work } = stage;
     while let Some(packed) = contents.blocks.next()? {
         scratch.block.unpack(&packed)?;
         scratch.make_room(L)?;
@@ -94,39 +106,39 @@ pub fn run<'a, const L: usize, F: Factors<L>>(
         let (block, sent) = (&scratch.block, scratch.block.waiting_past(0).visits);
         let (numbers, flows) = (scratch.numbers.as_chunks_mut::<L>().0, scratch.flows.as_chunks_mut::<L>().0);
         let own = inputs.split_off_mut(..block.spans().map(|span| span.fed.len()).sum()).expect("each has a slot");
-        numbers.fill([0.0; L]);
-        block.spans().for_each(|span| numbers[span.fed].copy_from_slice(&own[span.inputs]));
-        rotate::forward(Pairs { block, turns, factors: factors.of_ends(block) }, numbers, flows, later);
-        let Some(gradient) = &mut gradient else {
+        let pairs = || Pairs { block, turns, factors: factors.of_ends(block) };
+        if work.needs_values() {
+            numbers.fill([0.0; L]);
+            block.spans().for_each(|span| numbers[span.fed].copy_from_slice(&own[span.inputs]));
+            rotate::forward(pairs(), numbers, flows, users.later);
+        }
+        let adjoints = &mut flows[block.ends.len()..][..sent];
+        if work.needs_adjoints() {
+            users.fetch(block, adjoints);
+        }
+        if work.direction == Direction::Forward {
             for (value, factor) in numbers[..sent].iter_mut().zip(factors.of_outputs(block)) {
                 *value = rounded(times(*value, factor));
             }
-            for span in block.spans().take_while(|span| span.stage > 0) {
-                let outputs = outputs[usize::from(span.stage < last)].split_off_mut(..span.leaving.len());
-                outputs.expect("the outputs were counted").copy_from_slice(&numbers[span.leaving]);
-                block.slots[span.slots]
-                    .iter()
-                    .zip(&numbers[span.staying])
-                    .for_each(|(&slot, &value)| later[slot as usize] = value);
-            }
-            continue;
-        };
-        let adjoints = &mut flows[block.ends.len()..];
-        for span in block.spans().take_while(|span| span.stage > 0) {
-            let outputs = outputs[usize::from(span.stage < last)].split_off_mut(..span.leaving.len());
-            adjoints[span.leaving].copy_from_slice(outputs.expect("the outputs were counted"));
-            block.slots[span.slots]
-                .iter()
-                .zip(&mut adjoints[span.staying])
-                .for_each(|(&slot, adjoint)| *adjoint = later[slot as usize]);
+            users.deliver(block, numbers)?;
         }
-        for ((number, flow), factor) in numbers[..sent].iter_mut().zip(adjoints).zip(factors.of_outputs(block)) {
-            (*flow, *number) = (times(rounded(times(*number, factor)), *flow), rounded(times(*flow, factor)));
+        users.leave(block);
+        if !work.needs_adjoints() {
+            continue;
+        }
+        // Without values the flows mean nothing, and are not used.
+        for ((number, flow), factor) in numbers.iter_mut().zip(adjoints).zip(factors.of_outputs(block)) {
+            let value = if work.direction == Direction::Forward { *number } else { rounded(times(*number, factor)) };
+            (*flow, *number) = (times(value, *flow), rounded(times(*flow, factor)));
         }
         numbers[sent..].fill([0.0; L]);
-        rotate::backward(Pairs { block, turns, factors: factors.of_ends(block) }, numbers, flows, Some(gradient));
-        factors.add_slopes(block, &flows[..block.ends.len() + sent], gradient)?;
-        block.spans().for_each(|span| own[span.inputs].copy_from_slice(&numbers[span.fed]));
+        rotate::backward(pairs(), numbers, flows, work.slopes.as_mut());
+        if let Some(slopes) = &mut work.slopes {
+            factors.add_slopes(block, &flows[..block.ends.len() + sent], slopes)?;
+        }
+        if work.direction == Direction::Backward {
+            block.spans().for_each(|span| own[span.inputs].copy_from_slice(&numbers[span.fed]));
+        }
     }
     Ok(())
 }

@@ -1,44 +1,47 @@
 //! An evaluation at up to eight points: forward through the stages to the value, and backward to the gradient.
 //!
 //! A stage's outputs go straight to the slots of the inputs that they become, and stay there for the backward pass,
-//! which replaces them with their adjoints. So between stages, the inputs and the sums are the whole state.
+//! which replaces them with their adjoints. So between stages, the inputs and the sums are the whole state, unless
+//! the two passes run at once and [meet](meeting) in the middle.
 
 mod block;
 mod counted;
+mod crossing;
 mod keyed;
+mod meeting;
 mod rotate;
 mod saving;
 mod slopes;
+mod stepping;
 mod summing;
 mod two;
+mod users;
 
 use std::ops::Range;
 
-use hashferry_core::engine::{self, Seal};
+use hashferry_core::engine::Seal;
 use hashferry_core::{Buffer, Direction, Result, World};
-use hashferry_packed::rounding::add_compensated;
-use hashferry_packed::tables::Lanes;
 use serde::{Deserialize, Serialize};
 
-use self::block::{Scratch, Stage};
+use self::block::Scratch;
 use self::counted::Counted;
 use self::keyed::Keyed;
+use self::meeting::Meeting;
 pub use self::saving::saved_lanes;
-use self::slopes::Slopes;
 use super::dealt;
 use super::errors::per_parameter;
 use super::limits::{BAND_GATES, MOST_DISTINCT_ANGLES, STAGE_GATES, WHOLE_PARAMETERS};
 use super::plan::counts::DistinctAngles;
 use super::plan::turns::Course;
-use super::plan::{Outputs, Plan, PlanReader, PlannedStage};
+use super::plan::{Plan, PlanReader, PlannedStage};
 use super::results::SECONDS;
 use super::{Circuit, Evaluations, Point};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Position {
     lanes: usize,
-    /// One for each stage forward, and then one for each backward.
-    steps_done: usize,
+    /// By the forward pass, and by the backward one.
+    stages_done: [usize; 2],
 }
 
 /// How the cosines are found.
@@ -69,9 +72,11 @@ pub struct Replay {
     /// Adjoints are in this unit, which is the plan's.
     worth_unit: f64,
     slopes: usize,
-    /// Those of one stage, or their adjoints.
+    /// Those of one stage of each pass, or their adjoints.
     outputs: Buffer<f64>,
-    reader: PlanReader,
+    meeting: Option<Box<Meeting>>,
+    /// Passes that meet have one each, and else they share one.
+    readers: Vec<PlanReader>,
     scratch: Scratch,
     scaling: Scaling,
     /// What each further point of a pass takes, and the most points that a pass has had.
@@ -102,7 +107,7 @@ impl Replay {
             }
             let stages @ [PlannedStage { outputs, .. }, _] = plan.stage_and_next(number, Direction::Forward);
             let Some(mut contents) = reader.open(stages)? else { continue };
-            most_outputs = most_outputs.max((outputs.valued + outputs.leaving) as usize);
+            most_outputs = most_outputs.max(outputs.handed_on());
             match &mut scaling {
                 Scaling::Counted(counted) => counted.make_room(contents.table)?,
                 Scaling::Keyed(keyed) => {
@@ -138,6 +143,12 @@ impl Replay {
             Scaling::Counted(counted) => counted.lane_bytes(),
             Scaling::Keyed(keyed) => keyed.lane_bytes(),
         };
+        // Bands are added up in the order of the backward pass.
+        let halves = plan.halves.filter(|_| !is_long || matches!(scaling, Scaling::Counted(_)));
+        let meeting = halves.map(|halves| Meeting::new(world, halves).map(Box::new)).transpose()?;
+        let [meeting_bytes, other_meeting_bytes] = meeting.as_ref().map_or([0; 2], |meeting| meeting.bytes());
+        let readers = Vec::from_iter([reader].into_iter().chain(halves.map(|_| PlanReader::new(plan)).transpose()?));
+        let most_outputs = most_outputs * readers.len();
         // Rounds hold an output a few times over on its way.
         let numbers = plan.inputs() + 4 * most_outputs + 2 * slopes + held_results;
         Ok(Self {
@@ -154,14 +165,17 @@ impl Replay {
             worth_unit: plan.worth_unit,
             slopes,
             outputs: Buffer::zeroed(budget, most_outputs)?,
-            lane_bytes: 8 * numbers as u64 + scratch.lane_bytes() + scaling_bytes + 4096,
-            reader,
+            meeting,
+            lane_bytes: 8 * numbers as u64 + meeting_bytes + scratch.lane_bytes() + scaling_bytes + 4096,
+            readers,
             scratch,
             scaling,
             widest: 1,
             row_bytes: 8 * held_results as u64,
             restored_bytes: 0,
-            saved_bytes: 8 * (plan.inputs() + 2 * (1 + slopes) + far_flows + held_results) as u64,
+            saved_bytes: 8 * (plan.inputs() + 2 * (1 + slopes) + far_flows + held_results) as u64
+                + meeting_bytes
+                + other_meeting_bytes,
         })
     }
 
@@ -192,7 +206,7 @@ impl Replay {
 
     /// The points and the steps done of the evaluation that is under way.
     pub fn progress(&self) -> Option<(usize, usize)> {
-        self.position.map(|position| (position.lanes, position.steps_done))
+        self.position.map(|position| (position.lanes, position.stages_done.iter().sum()))
     }
 
     /// Whether the evaluation that is under way is at these points. If so, it takes them up.
@@ -211,7 +225,7 @@ impl Replay {
         self.inputs.set_len(plan.inputs() * lanes)?;
         let seeded = self.inputs[plan.stage(0).first_input as usize * lanes..].chunks_exact_mut(lanes);
         seeded.zip(plan.seeds.iter()).for_each(|(input, seed)| input.fill(seed / circuit.unit()));
-        self.begin(Position { lanes, steps_done: 0 })?;
+        self.begin(Position { lanes, stages_done: [0; 2] })?;
         self.digests = points.iter().map(|point| point.hash(0)).collect();
         self.take_points(points);
         Ok(())
@@ -225,6 +239,7 @@ impl Replay {
             numbers.clear();
             numbers.resize((1 + self.slopes) * position.lanes, 0.0)?;
         }
+        self.meeting.iter_mut().for_each(|meeting| meeting.clear());
         self.results.resize(0)?;
         self.results.resize(position.lanes)?;
         if let Scaling::Keyed(keyed) = &mut self.scaling {
@@ -240,7 +255,7 @@ impl Replay {
         }
     }
 
-    /// Runs one stage one way, or one sweep. Returns whether anything is left.
+    /// Runs up to one stage of each pass, or one sweep. Returns whether anything is left.
     pub fn step(&mut self, world: &mut World, circuit: &Circuit, plan: &Plan, points: &[Point<'_>]) -> Result<bool> {
         let course = Course { circuit, stages: &plan.stages, last: plan.stages.len(), points };
         match points.len() {
@@ -260,106 +275,4 @@ impl Replay {
         (0..points).for_each(|point| self.results.add(point, SECONDS, seconds));
         Ok(())
     }
-
-    fn step_with<const L: usize>(&mut self, world: &mut World, plan: &Plan, course: Course<'_>) -> Result<bool> {
-        let (mut steps_done, last) = (self.position.expect("an evaluation is under way").steps_done, course.last);
-        if self.unswept.is_empty() {
-            let (number, is_forward) =
-                if steps_done < last { (steps_done, true) } else { (2 * last - 1 - steps_done, false) };
-            let band = self.band(plan, number);
-            self.run_stage::<L>(world, plan, course, (number, is_forward), &band)?;
-            if !is_forward && number == band.start {
-                self.leave_band::<L>(world, plan, course.circuit, band)?;
-            }
-            steps_done += 1;
-        } else {
-            self.sweep::<L>(world, plan, course, self.band(plan, 2 * last - steps_done))?;
-        }
-        self.position = Some(Position { lanes: L, steps_done });
-        Ok(steps_done < 2 * last || !self.unswept.is_empty())
-    }
-
-    fn run_stage<const L: usize>(
-        &mut self,
-        world: &mut World,
-        plan: &Plan,
-        course: Course<'_>,
-        (number, is_forward): (usize, bool),
-        band: &Range<usize>,
-    ) -> Result<()> {
-        let Self { inputs, touched, sums, lost, outputs, reader, scratch, scaling, is_long, .. } = self;
-        let direction = if is_forward { Direction::Forward } else { Direction::Backward };
-        let stages @ [planned, _] = plan.stage_and_next(number, direction);
-        let Outputs { valued, leaving, .. } = planned.outputs;
-        outputs.set_len((valued + leaving) as usize * L)?;
-        // On the way back, a stage writes only its own slots.
-        let (first, end) =
-            (if is_forward { 0 } else { planned.first_input as usize * L }, plan.inputs_through(planned) * L);
-        if is_forward || planned.has_blocks() {
-            *touched =
-                if Range::is_empty(touched) { first..end } else { touched.start.min(first)..touched.end.max(end) };
-        }
-        let (inputs, outputs) = (inputs[..end].as_chunks_mut::<L>().0, outputs.as_chunks_mut::<L>().0);
-        let per_unit = plan.worth_unit.recip();
-        let worths =
-            plan.worths[planned.first_worth as usize..][..valued as usize].iter().map(|worth| worth * per_unit);
-        let [(value, sums), (value_lost, lost)] =
-            [sums, lost].map(|numbers| numbers.as_chunks_mut::<L>().0.split_first_mut().expect("there is a value"));
-
-        if !is_forward {
-            outputs.iter_mut().zip(worths.clone()).for_each(|(adjoint, worth)| *adjoint = [worth; L]);
-            reader.expect(stages);
-            cross(world, reader, stages, direction, outputs, inputs)?;
-        }
-        if let Some(contents) = reader.open(stages)? {
-            let first = match scaling {
-                Scaling::Counted(_) => 0,
-                Scaling::Keyed(_) => plan.stage(band.start).gates().start,
-            };
-            let gradient = (!is_forward).then_some(Slopes { sums, lost, first_gate: is_long.then_some(first) });
-            let (later, inputs) = inputs.split_at_mut(planned.first_input as usize);
-            let outputs = outputs.split_at_mut(valued as usize).into();
-            let stage = Stage { contents, last: course.last, inputs, later, outputs, gradient };
-            match scaling {
-                Scaling::Counted(counted) => counted.run(scratch, stage, course.points)?,
-                Scaling::Keyed(keyed) => keyed.run(scratch, stage, course, (number, band.end))?,
-            }
-        }
-        if is_forward {
-            for (&output, worth) in outputs.iter().zip(worths) {
-                add_compensated(value, value_lost, output.map(|output| worth * output));
-            }
-            cross(world, reader, stages, direction, outputs, inputs)?;
-        }
-        Ok(())
-    }
-}
-
-/// Copies the outputs that leave a rank to their inputs, or the other way.
-fn cross<const L: usize>(
-    world: &mut World,
-    reader: &mut PlanReader,
-    stages @ [stage, _]: [PlannedStage; 2],
-    direction: Direction,
-    outputs: &mut [Lanes<L>],
-    inputs: &mut [Lanes<L>],
-) -> Result<()> {
-    if !stage.has_round() {
-        return Ok(());
-    }
-    let (from, to) = if direction == Direction::Forward { (outputs, inputs) } else { (inputs, outputs) };
-    engine::replay_packed_layer(
-        world,
-        (reader.route(stages)?, u64::from(stage.end_gate) + 1),
-        direction,
-        // Outputs lie in the order of their entries.
-        |entries, values| match entries.consecutive() {
-            Some(slots) => values.copy_from_slice(&from[slots]),
-            None => entries.read(1, from, values),
-        },
-        |entries, values| match entries.consecutive() {
-            Some(slots) => to[slots].copy_from_slice(values),
-            None => entries.write(values, to),
-        },
-    )
 }

@@ -1,7 +1,9 @@
 //! What a commit holds of an evaluation that it cuts.
 
+use std::ops::Range;
+
 use hashferry_core::engine::Seal;
-use hashferry_core::{Buffer, Result, Save, World, engine};
+use hashferry_core::{Buffer, Plain, Result, Save, World, engine};
 
 use super::{Position, Replay, Scaling};
 
@@ -14,12 +16,22 @@ pub fn saved_lanes(world: &mut World) -> Result<Option<usize>> {
 }
 
 /// Reads a region into the room that a buffer has.
-fn refill(world: &mut World, name: &str, buffer: &mut Buffer<f64>) -> Result<()> {
-    buffer.set_len(world.saved().len::<f64>(name)? as usize)?;
+pub fn refill<T: Plain>(world: &mut World, name: &str, buffer: &mut Buffer<T>) -> Result<()> {
+    buffer.set_len(world.saved().len::<T>(name)? as usize)?;
     world.restore_into(name, 0, buffer)
 }
 
 impl Replay {
+    /// Notes that some of the inputs may change. Passes that meet have few, and write all over them.
+    pub(super) fn touch(&mut self, inputs: Range<usize>) {
+        self.touched = match &self.touched {
+            _ if self.meeting.is_some() => 0..self.inputs.len(),
+            _ if inputs.is_empty() => return,
+            touched if touched.is_empty() => inputs,
+            touched => touched.start.min(inputs.start)..touched.end.max(inputs.end),
+        };
+    }
+
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
         let Some(position) = &self.position else { return };
         save.value("stage replay", position)
@@ -27,6 +39,7 @@ impl Replay {
             .sealed(INPUTS, &self.inputs, self.seal, self.touched.clone())
             .rewrite("stage sums", &self.sums)
             .rewrite("rounding of stage sums", &self.lost);
+        self.meeting.iter().for_each(|meeting| meeting.save(save));
         if let (Scaling::Keyed(keyed), true) = (&self.scaling, self.is_long) {
             save.value("unswept stages", &self.unswept)
                 .rewrite("far flows", keyed.far_flows())
@@ -60,6 +73,7 @@ impl Replay {
         engine::commits_mut(world).seal_restored(INPUTS, *self.seal.insert(Seal::new()));
         refill(world, "stage sums", &mut self.sums)?;
         refill(world, "rounding of stage sums", &mut self.lost)?;
+        self.meeting.iter_mut().try_for_each(|meeting| meeting.restore(world))?;
         if let (Scaling::Keyed(keyed), true) = (&mut self.scaling, self.is_long) {
             self.unswept = world.restore_value("unswept stages")?.unwrap_or_default();
             refill(world, "far flows", keyed.far_flows_mut())?;

@@ -54,7 +54,9 @@ impl Replay {
         let [sums, lost] = [&mut self.sums, &mut self.lost].map(|numbers| &mut numbers.as_chunks_mut::<L>().0[1..]);
         let mut gradient = Slopes { sums, lost, first_gate };
         for stage in left.clone().rev() {
-            let Some(contents) = self.reader.open(plan.stage_and_next(stage, Direction::Backward))? else { continue };
+            let Some(contents) = self.readers[0].open(plan.stage_and_next(stage, Direction::Backward))? else {
+                continue;
+            };
             let sweep = Sweep { course, contents, stage, band_end: left.end, later_band: later_band.clone() };
             first_flow = keyed::sweep(keyed, &mut self.scratch.block, sweep, first_flow, &mut gradient)?;
         }

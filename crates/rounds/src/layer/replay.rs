@@ -21,7 +21,7 @@ pub(crate) struct ReplayScratch {
     notes: Vec<Vec<u32>>,
     notes_charge: Reservation,
     /// For the sources and the targets.
-    blocks: [Blocks; 2],
+    pub(super) blocks: [Blocks; 2],
     /// The narrowest value that any layer has carried, which is the fair size to weigh metadata against.
     pub least_value_bytes: Option<usize>,
 }
@@ -35,6 +35,10 @@ impl ReplayScratch {
             blocks: [Blocks::default(), Blocks::default()],
             least_value_bytes: None,
         }
+    }
+
+    pub(super) fn note_kind(&mut self, kind: ValueKind) {
+        self.least_value_bytes = Some(kind.bytes.min(self.least_value_bytes.unwrap_or(usize::MAX)));
     }
 }
 
@@ -114,13 +118,13 @@ impl Layers {
         width: usize,
     ) -> Result<Unfinished> {
         let (round, size) = (rounds.next_round()?, rounds.size());
-        let ReplayScratch { route, notes, notes_charge, least_value_bytes, .. } = &mut self.replay;
+        self.replay.note_kind(kind);
+        let ReplayScratch { route, notes, notes_charge, .. } = &mut self.replay;
         let lists = record::read(record_of(&self.arena, layer, packed)?, size, route, notes)?;
         let notes_bytes = notes.iter().map(|list| (size_of::<u32>() * list.capacity()) as u64).sum();
         if notes_bytes != notes_charge.bytes() {
             notes_charge.resize(notes_bytes)?;
         }
-        *least_value_bytes = Some(kind.bytes.min(least_value_bytes.unwrap_or(usize::MAX)));
         rounds.mover.prepare(route, direction, kind, round, layer.0)?;
         Ok(Unfinished {
             layer,

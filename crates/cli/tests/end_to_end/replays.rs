@@ -1,0 +1,50 @@
+//! What an evaluation sends: few of its values leave their ranks, and on small ranks its two passes share their rounds.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::support::{Scratch, assert_close, rehearse, result_bits};
+
+/// Writes `job.json`, with so many points after that of the build.
+fn write_ising(scratch: &Scratch, points: usize) -> Value {
+    let mut job = scratch.run("example ising-200k").json();
+    job["evaluate_at"] = (0..points).map(|point| json!([0.7, 1.4 - 0.01 * point as f64])).collect();
+    job["errors"] = false.into();
+    scratch.write("job.json", job.to_string());
+    job
+}
+
+#[test]
+fn most_values_stay_in_their_ranks_and_a_stage_takes_one_round_for_both_passes() {
+    let scratch = Scratch::new();
+    let solve = |points, processes: u64| {
+        (write_ising(&scratch, points), scratch.json(&format!("solve job.json -n {processes} --no-commit")))
+    };
+    let (job, alone) = solve(1, 1);
+    for processes in [19, 70] {
+        let [(_, shorter), (_, result)] = [0, 1].map(|points| solve(points, processes));
+        assert_close(&job, &alone, &result);
+        // About 50 stages have a round.
+        let rounds = result["rounds"].as_u64().unwrap() - shorter["rounds"].as_u64().unwrap();
+        assert!(rounds < 60, "{rounds} at P = {processes}");
+        // Groups that stayed where they were recorded would come to 20 MB.
+        let bytes = processes * result["traffic_bytes"]["median"].as_u64().unwrap();
+        assert!(bytes < 8_000_000, "{bytes} at P = {processes}");
+    }
+}
+
+#[test]
+fn passes_that_meet_keep_their_bits_through_cuts_in_both_halves() {
+    let scratch = Scratch::new();
+    write_ising(&scratch, 3);
+    scratch.json("plan job.json -n 7 --count count");
+    let rehearse = |folder, every| rehearse(&scratch, "-n 7 --count count", folder, every);
+    let whole = rehearse("whole", 0).unwrap();
+    let trace = fs::read_to_string(scratch.path("whole-traces/0")).unwrap();
+    let first_in_pass = trace.lines().position(|line| line.contains("straddling numbers")).unwrap();
+    assert!(rehearse("cut", first_in_pass + 1).is_none());
+    let (cuts, resumed) = (0..40).find_map(|cuts| Some((cuts, rehearse("cut", 7)?))).unwrap();
+    assert!(cuts >= 6, "{cuts}");
+    assert_eq!(result_bits(&resumed), result_bits(&whole));
+}

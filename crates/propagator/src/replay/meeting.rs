@@ -1,0 +1,111 @@
+//! What a replay holds beside its slots, if it runs from both ends at once.
+//!
+//! Adjoints do not depend on values. So the backward pass can start with the forward one and share its rounds, which halves
+//! them. Each stage is still run twice, and finds its slopes when the second pass comes by.
+//!
+//! | half | first | then |
+//! | --- | --- | --- |
+//! | earlier | values, which stay in the slots | slopes and adjoints |
+//! | later | adjoints, which stay in the slots | slopes and values |
+
+use hashferry_core::engine::OpposedLayers;
+use hashferry_core::{Buffer, Result, Save, World};
+use hashferry_packed::tables::Lanes;
+
+use super::saving::refill;
+use crate::plan::Halves;
+
+/// Both passes come to a slot that the earlier half fills for the later one before they meet. Its value waits here until
+/// then, and its adjoint from then on.
+pub struct Straddling {
+    /// The first stage of the later half.
+    pub middle: usize,
+    slots: Buffer<u32>,
+    numbers: Buffer<f64>,
+    /// Where those of each stage's blocks start, and those of each round.
+    starts: Buffer<u32>,
+    /// The next adjoint to be taken.
+    next: usize,
+}
+
+impl Straddling {
+    /// Starts on the values of some blocks or of a round.
+    pub fn push_start(&mut self) -> Result<()> {
+        self.starts.push(self.slots.len() as u32)
+    }
+
+    pub fn hold<const L: usize>(&mut self, slots: &[u32], values: &[Lanes<L>]) -> Result<()> {
+        self.slots.extend_from_slice(slots)?;
+        self.numbers.extend_from_slice(values.as_flattened())
+    }
+
+    /// For when the passes meet.
+    pub fn swap<const L: usize>(&mut self, inputs: &mut [Lanes<L>]) {
+        for (&slot, number) in self.slots.iter().zip(self.numbers.as_chunks_mut().0) {
+            std::mem::swap(&mut inputs[slot as usize], number);
+        }
+        self.slots.clear();
+    }
+
+    /// Goes back to the last start, to take the adjoints in the order in which the values came.
+    pub fn pop_start(&mut self) {
+        let last = self.starts.len() - 1;
+        self.next = self.starts[last] as usize;
+        self.starts.truncate(last);
+    }
+
+    pub fn take<const L: usize>(&mut self, count: usize) -> &[Lanes<L>] {
+        self.next += count;
+        &self.numbers.as_chunks().0[self.next - count..self.next]
+    }
+}
+
+pub struct Meeting {
+    pub halves: Halves,
+    pub straddling: Straddling,
+    /// Those of the later half's outputs that leave the rank, with the earliest stage's on top.
+    pub adjoints: Buffer<f64>,
+    pub layers: OpposedLayers,
+}
+
+impl Meeting {
+    /// Reserves what one point takes.
+    pub fn new(world: &World, halves: Halves) -> Result<Self> {
+        let budget = world.budget();
+        let straddling = Straddling {
+            middle: halves.middle,
+            slots: Buffer::zeroed(budget, halves.straddling)?,
+            numbers: Buffer::zeroed(budget, halves.straddling)?,
+            starts: Buffer::zeroed(budget, 2 * halves.earlier_rows)?,
+            next: 0,
+        };
+        let (adjoints, layers) = (Buffer::zeroed(budget, halves.leaving)?, OpposedLayers::new(world.rank(), budget));
+        Ok(Self { halves, straddling, adjoints, layers })
+    }
+
+    /// What it holds for each point, and what beside that.
+    pub fn bytes(&self) -> [u64; 2] {
+        let Halves { straddling, leaving, earlier_rows, .. } = self.halves;
+        [8 * (straddling + leaving) as u64, 4 * (straddling + 2 * earlier_rows) as u64]
+    }
+
+    pub fn clear(&mut self) {
+        let Straddling { slots, numbers, starts, .. } = &mut self.straddling;
+        [slots, starts].into_iter().for_each(Buffer::clear);
+        [numbers, &mut self.adjoints].into_iter().for_each(Buffer::clear);
+    }
+
+    pub fn save<'a>(&'a self, save: &mut Save<'a>) {
+        save.rewrite("straddling slots", &self.straddling.slots)
+            .rewrite("straddling numbers", &self.straddling.numbers)
+            .rewrite("straddling starts", &self.straddling.starts)
+            .rewrite("early adjoints", &self.adjoints);
+    }
+
+    pub fn restore(&mut self, world: &mut World) -> Result<()> {
+        refill(world, "straddling slots", &mut self.straddling.slots)?;
+        refill(world, "straddling numbers", &mut self.straddling.numbers)?;
+        refill(world, "straddling starts", &mut self.straddling.starts)?;
+        refill(world, "early adjoints", &mut self.adjoints)
+    }
+}
