@@ -38,8 +38,8 @@ fn most_values_stay_in_their_ranks_and_a_stage_takes_one_round_for_both_passes()
 fn passes_that_meet_keep_their_bits_through_cuts_in_both_halves() {
     let scratch = Scratch::new();
     write_ising(&scratch, 3);
-    scratch.json("plan job.json -n 7 --count count");
-    let rehearse = |folder, every| rehearse(&scratch, "-n 7 --count count", folder, every);
+    scratch.json("plan job.json -n 19 --count count");
+    let rehearse = |folder, every| rehearse(&scratch, "-n 19 --count count", folder, every);
     let whole = rehearse("whole", 0).unwrap();
     let trace = fs::read_to_string(scratch.path("whole-traces/0")).unwrap();
     let first_in_pass = trace.lines().position(|line| line.contains("straddling numbers")).unwrap();

@@ -6,7 +6,7 @@ use super::arrange::Arranger;
 use super::draft::Draft;
 use super::exchange::Exits;
 use super::parcel::Context;
-use super::requests::{Requests, User};
+use super::requests::Requests;
 use crate::Algebra;
 use crate::limits::fewer_if_wide;
 use crate::plan::Outputs;
@@ -42,9 +42,7 @@ impl Ends<'_> {
             let earlier = order[span.fed].iter().map(|&visit| visits[visit as usize].earlier);
             match stage {
                 0 => earlier.map(f64::from_bits).try_for_each(|seed| self.seeds.push(seed))?,
-                _ => self.requests.extend(
-                    earlier.enumerate().map(|(place, earlier)| (earlier, User::new(stage, first + place as u64, ids))),
-                )?,
+                _ => self.requests.ask_for_inputs(first as u32, earlier)?,
             }
             outputs.furthest = outputs.furthest.max(span.stage as u32);
             if span.stage == last {

@@ -1,12 +1,13 @@
 //! The one round of a stage. It takes requests to earlier visits, and tells later inputs where their values come from.
 //!
-//! A lane has the number of its slots, the slot of each output that it will carry in a replay, and then its requests.
+//! A lane has the numbers of its slots and of the stage's own requests, the slot of each output that it will carry in a replay,
+//! those requests, and then the others.
 
-use hashferry_core::engine::PostedRoute;
+use hashferry_core::engine::{PostedRoute, number_bytes, put_number, take_number};
 use hashferry_core::{Budget, Buffer, Error, Result, Route, World};
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::requests::{Request, Requests};
+use super::requests::{OwnRequest, Request, Requests, User};
 use super::waiting::Waiting;
 
 /// The outputs of a stage that other ranks need.
@@ -30,44 +31,46 @@ impl Exits {
 /// the slots at its end. All ranks must call it.
 pub fn run(
     world: &mut World,
+    stage: usize,
     (exits, targets): (&Exits, &mut Buffer<u32>),
     (requests, waiting): (&mut Requests, &mut Waiting),
 ) -> Result<Route> {
-    let (mut route, mut cursors, rank) = (PostedRoute::new(world), vec![0u32; world.size() as usize], world.rank());
+    let (mut route, mut cursors) = (PostedRoute::new(world), vec![0u32; world.size() as usize]);
     targets.clear();
     for pass in 0.. {
         let (owners, slots) = (share(&exits.ranks, pass), share(&exits.slots, pass));
-        let (asked, questions) = (share(&requests.ranks, pass), share(&requests.requests, pass));
+        let (Requests { ids, own, others }, first) = (&*requests, pass * PostedRoute::PASS_ENTRIES);
+        // The others follow the stage's own requests.
+        let [start, end] = [first, first + PostedRoute::PASS_ENTRIES].map(|end| end.min(requests.len()));
+        let own_count = own.ranks.len();
+        let (some, rest) =
+            (start.min(own_count)..end.min(own_count), start.saturating_sub(own_count)..end.saturating_sub(own_count));
         route.start_pass(owners);
         let vote = route.vote();
-        cursors.fill(0);
-        asked.iter().for_each(|&rank| cursors[rank as usize] += size_of::<Request>() as u32);
-        route.lanes().for_each(|(rank, count)| cursors[rank] += 4 * count as u32);
-        let ranks: Vec<u32> = (0..).zip(&cursors).filter(|(_, bytes)| **bytes > 0).map(|(rank, _)| rank).collect();
-        ranks.iter().for_each(|&rank| cursors[rank as usize] += 4);
+        let heads = size_lanes(&route, [&own.ranks[some.clone()], &others.ranks[rest.clone()]], &mut cursors);
 
-        let has_more = exits.ranks.len().max(requests.len()) > (pass + 1) * PostedRoute::PASS_ENTRIES;
+        let has_more = exits.ranks.len().max(requests.len()) > first + PostedRoute::PASS_ENTRIES;
         let mut post = world.post(&mut cursors, has_more)?;
         let frame = post.frame();
-        deal(frame, &mut cursors, ranks.into_iter().zip(std::iter::repeat(0u32)));
-        for (rank, count) in route.lanes() {
-            frame[cursors[rank] as usize - 4..][..4].copy_from_slice((count as u32).as_bytes());
-        }
-        deal(frame, &mut cursors, owners.iter().copied().zip(slots.iter().copied()));
-        deal(frame, &mut cursors, asked.iter().copied().zip(questions.iter().copied()));
-
-        let (first, staying) = (targets.len(), route.staying());
-        targets.extend_by(staying)?;
-        let (has_more, most) = post.send_with_most(vote, |source, lane| {
-            let (slots, requests) =
-                read(lane).ok_or_else(|| Error::Malformed(format!("rank {source} sent a malformed lane")))?;
-            if source == rank {
-                targets[first..][..staying].as_mut_bytes().copy_from_slice(slots);
-            } else {
-                route.arrive(source, slots.len() / 4);
-                targets.extend_by(slots.len() / 4)?.as_mut_bytes().copy_from_slice(slots);
+        for (rank, counts) in heads {
+            for count in counts {
+                put_number(count as usize, |byte| deal(frame, &mut cursors, &[rank], &[byte]));
             }
-            waiting.add(requests)
+        }
+        deal(frame, &mut cursors, owners, slots);
+        deal(frame, &mut cursors, &own.ranks[some.clone()], &own.requests[some]);
+        deal(frame, &mut cursors, &others.ranks[rest.clone()], &others.requests[rest]);
+
+        let (has_more, most) = post.send_with_most(vote, |source, lane| {
+            let (slots, own, others) =
+                read(lane).ok_or_else(|| Error::Malformed(format!("rank {source} sent a malformed lane")))?;
+            route.arrive(source, slots.len() / 4);
+            targets.extend_by(slots.len() / 4)?.as_mut_bytes().copy_from_slice(slots);
+            waiting.add(own, |OwnRequest { visit, slot }| Request {
+                visit,
+                user: User::on(source, stage, slot.into(), *ids),
+            })?;
+            waiting.add(others, |request| request)
         })?;
         route.end_pass(world, most)?;
         if !has_more {
@@ -78,6 +81,30 @@ pub fn run(
     Ok(route.finish())
 }
 
+/// Sets the bytes of each rank's lane, given the ranks of the stage's own requests and of the others. Returns the rank and the
+/// two numbers of each lane that is not empty.
+fn size_lanes(route: &PostedRoute, [own, others]: [&[u32]; 2], sizes: &mut [u32]) -> Vec<(u32, [u32; 2])> {
+    // Until the numbers are known, a size is twice the own requests, plus 1 if the lane has anything else.
+    sizes.fill(0);
+    route
+        .lanes()
+        .map(|(rank, _)| rank)
+        .chain(others.iter().map(|&rank| rank as usize))
+        .for_each(|rank| sizes[rank] = 1);
+    own.iter().for_each(|&rank| sizes[rank as usize] += 2);
+    let mut heads = Vec::with_capacity(sizes.iter().filter(|&&size| size > 0).count());
+    heads.extend((0..).zip(&*sizes).filter(|(_, size)| **size > 0).map(|(rank, size)| (rank, [0, size / 2])));
+    sizes.fill(0);
+    route.lanes().for_each(|(rank, slots)| sizes[rank] = slots as u32);
+    for (rank, [slots, own]) in &mut heads {
+        *slots = sizes[*rank as usize];
+        let bytes = |count: u32, each: usize| (number_bytes(count as usize) + count as usize * each) as u32;
+        sizes[*rank as usize] = bytes(*slots, size_of::<u32>()) + bytes(*own, size_of::<OwnRequest>());
+    }
+    others.iter().for_each(|&rank| sizes[rank as usize] += size_of::<Request>() as u32);
+    heads
+}
+
 /// What goes in one pass.
 fn share<T>(all: &[T], pass: usize) -> &[T] {
     all.chunks(PostedRoute::PASS_ENTRIES).nth(pass).unwrap_or_default()
@@ -85,8 +112,8 @@ fn share<T>(all: &[T], pass: usize) -> &[T] {
 
 /// Writes each item at the cursor of its rank.
 #[inline(always)]
-fn deal<T: hashferry_core::Plain>(frame: &mut [u8], cursors: &mut [u32], items: impl Iterator<Item = (u32, T)>) {
-    for (rank, item) in items {
+fn deal<T: hashferry_core::Plain>(frame: &mut [u8], cursors: &mut [u32], ranks: &[u32], items: &[T]) {
+    for (&rank, item) in ranks.iter().zip(items) {
         let at = cursors[rank as usize] as usize;
         cursors[rank as usize] += size_of::<T>() as u32;
         frame[at..at + size_of::<T>()].copy_from_slice(item.as_bytes());
@@ -94,10 +121,11 @@ fn deal<T: hashferry_core::Plain>(frame: &mut [u8], cursors: &mut [u32], items: 
 }
 
 /// The bytes of a lane's slots, and its requests.
-fn read(lane: &[u8]) -> Option<(&[u8], &[Request])> {
-    let (count, rest) = u32::read_from_prefix(lane).ok()?;
-    let (slots, requests) = rest.split_at_checked(4 * count as usize)?;
-    Some((slots, <[Request]>::ref_from_bytes(requests).ok()?))
+fn read(mut lane: &[u8]) -> Option<(&[u8], &[OwnRequest], &[Request])> {
+    let (slots, own) = (take_number(&mut lane)?, take_number(&mut lane)?);
+    let (slots, requests) = lane.split_at_checked(slots.checked_mul(4)?)?;
+    let (own, others) = <[OwnRequest]>::ref_from_prefix_with_elems(requests, own).ok()?;
+    Some((slots, own, <[Request]>::ref_from_bytes(others).ok()?))
 }
 
 #[cfg(test)]
@@ -108,10 +136,10 @@ proptest::proptest! {
     })]
 
     #[test]
-    fn a_lane_is_refused_or_used_up(count in 0..12u32, rest in proptest::collection::vec(0..=255u8, 0..60)) {
-        let is_whole = rest.len().checked_sub(4 * count as usize).is_some_and(|left| left % size_of::<Request>() == 0);
-        let lane = [count.as_bytes(), &rest].concat();
-        let parts = read(&lane).map(|(slots, requests)| [slots, requests.as_bytes()].concat());
-        assert_eq!(parts, is_whole.then_some(rest));
+    fn a_lane_is_refused_or_used_up(slots in 0..8u8, own in 0..4u8, rest in proptest::collection::vec(0..=255u8, 0..80)) {
+        let is_whole = rest.len().checked_sub((4 * slots + 8 * own).into()).is_some_and(|left| left % size_of::<Request>() == 0);
+        let join = |lane: &[u8]| read(lane).map(|(slots, own, others)| [slots, own.as_bytes(), others.as_bytes()].concat());
+        assert!(join(&rest).is_none_or(|parts| rest.ends_with(&parts)));
+        assert_eq!(join(&[&[slots, own], &rest[..]].concat()), is_whole.then_some(rest));
     }
 }

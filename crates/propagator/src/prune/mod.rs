@@ -85,7 +85,7 @@ impl Prune {
         let (record, counts) = build.finish(world, words, algebra, |visit| requests.push(visit, value))?;
         let mut waiting = Waiting::new(world.budget(), record.visits())?;
         let (exits, mut targets) = (Exits::new(world.budget()), Buffer::new(world.budget()));
-        exchange::run(world, (&exits, &mut targets), (&mut requests, &mut waiting))?;
+        exchange::run(world, record.stages.len(), (&exits, &mut targets), (&mut requests, &mut waiting))?;
         let position =
             Position { terms: counts[0], inputs: 0, dealt_bytes: 0, is_all_gathered: true, largest_round: 0 };
         Ok((Self::new(world, words, position, record, Plan::new(world), waiting)?, counts))
@@ -172,7 +172,8 @@ impl Prune {
             self.compiler.release_scratch(world.budget());
         }
         let (exits, waits) = ((&self.compiler.exits, &mut self.targets), (&mut self.requests, &mut self.waiting));
-        let route = kept.has_requests.then(|| exchange::run(world, exits, waits)).transpose()?;
+        let route =
+            kept.has_requests.then(|| exchange::run(world, self.record.stages.len(), exits, waits)).transpose()?;
         // The outputs that leave follow those for the value.
         let sources = &mut self.compiler.exits.slots;
         sources.iter_mut().zip(stage.outputs.valued..).for_each(|(source, output)| *source = output);

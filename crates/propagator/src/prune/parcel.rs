@@ -3,7 +3,7 @@
 //! | part | bits |
 //! | --- | --- |
 //! | head | its visits and pairs, the widths of its links, waits and slots, and the rank that it wishes for |
-//! | each visit | its link, if it has one; its user's wait and slot, if it has one; that user's rank, if it is another |
+//! | each visit | whether it has a link, a user, and one on another rank than that; then its link, and the user's slot, wait and rank |
 //! | each pair | its gate and its ends; a path, if neither end has been in a pair yet |
 //! | key | packed, from the next byte on |
 //!
@@ -24,6 +24,9 @@ use crate::record::Ids;
 
 const GATE_BITS: u32 = STAGE_GATES.ilog2();
 const WIDTH_BITS: u32 = 6;
+
+/// The most that is written or read at once. A user takes more only in a circuit of over 65,536 stages.
+const WORD_BITS: u32 = 56;
 
 /// The widest link, wait and slot.
 const MOST_WIDTHS: [u32; 3] = [48, 24, 32];
@@ -78,7 +81,11 @@ pub fn pack(
         [if stage == 0 { 0 } else { all[0] }, all[1], all[2]].map(width_of);
     let (counts, rank_bits) = ([group.visits.len(), group.pairs.len()].map(|count| count as u64), rank_bits(ids));
     let (count_bits, end_bits) = (width_of(counts[0] | counts[1]), width_of(counts[0] - 1));
-    let path_gates = group.visits.iter().map(|&visit| paths[visit as usize].count_ones() as usize).sum::<usize>();
+    // Room is charged, so that of a large group is counted closely.
+    let path_gates = match group.visits.len() {
+        few @ ..64 => few * STAGE_GATES,
+        _ => group.visits.iter().map(|&visit| paths[visit as usize].count_ones() as usize).sum(),
+    };
     let most_bits = 128 + 160 * group.visits.len() + (7 + 2 * end_bits as usize) * group.pairs.len() + 7 * path_gates;
     bits::append(
         bytes,
@@ -91,13 +98,17 @@ pub fn pack(
             writer.put(head, 3 * WIDTH_BITS + rank_bits);
             for (&visit, place) in group.visits.iter().zip(0..) {
                 let ([link, wait, slot], user) = (fields(visit), users[visit as usize]);
-                let (has_user, rank) = (user != User::NOBODY, user.input(ids).0);
-                match stage {
-                    0 => [link & low_bits(32), link >> 32].into_iter().for_each(|half| writer.put(half, 32)),
-                    _ => writer.put_optional(link != 0, link, link_bits),
+                let other = u64::from(select_unpredictable(user == User::NOBODY, 0, user.input(ids).0 ^ wished));
+                let flags = [link != 0, user != User::NOBODY, other != 0].map(u32::from);
+                let [link_bits, user_bits] = bits_present(flags, [link_bits, wait_bits + slot_bits, rank_bits]);
+                writer.put(
+                    (link & low_bits(link_bits)) << 3 | u64::from(flags[0] | flags[1] << 1 | flags[2] << 2),
+                    3 + link_bits,
+                );
+                put_long(writer, (other << wait_bits | wait) << slot_bits | slot, user_bits);
+                if stage == 0 {
+                    put_long(writer, link, u64::BITS);
                 }
-                writer.put_optional(has_user, wait << slot_bits | slot, wait_bits + slot_bits);
-                writer.put_optional(has_user & (rank != wished), rank.into(), rank_bits);
                 places[visit as usize] = 2 * place;
             }
             for &number in group.pairs {
@@ -113,6 +124,30 @@ pub fn pack(
         },
     )?;
     append_key(group.key, bytes)
+}
+
+/// Those of a visit's link and of its user, given its three flags and the widths that they stand for.
+#[inline(always)]
+fn bits_present(flags: [u32; 3], widths: [u32; 3]) -> [u32; 2] {
+    [flags[0] * widths[0], flags[1] * widths[1] + flags[2] * widths[2]]
+}
+
+#[inline(always)]
+fn put_long(writer: &mut Writer<'_>, number: u64, width: u32) {
+    if width <= WORD_BITS {
+        return writer.put(number, width);
+    }
+    writer.put(number & low_bits(WORD_BITS), WORD_BITS);
+    writer.put(number >> WORD_BITS, width - WORD_BITS);
+}
+
+#[inline(always)]
+fn take_long(reader: &mut Reader<'_>, width: u32) -> u64 {
+    if width <= WORD_BITS {
+        reader.take(width)
+    } else {
+        reader.take(WORD_BITS) | reader.take(width - WORD_BITS) << WORD_BITS
+    }
 }
 
 #[inline(always)]
@@ -171,12 +206,15 @@ fn take_visits(reader: &mut Reader<'_>, context: Context, key: u32, visits: &mut
     let [link_bits, wait_bits, slot_bits] = MOST_WIDTHS.map(|most| most.min(reader.take(WIDTH_BITS) as u32));
     let (wished, mut is_sound) = (reader.take(rank_bits(ids)), true);
     for visit in visits {
-        let earlier =
-            if stage == 0 { reader.take(32) | reader.take(32) << 32 } else { reader.take_optional(link_bits).1 };
-        let (has_user, input) = reader.take_optional(wait_bits + slot_bits);
-        let (is_other, rank) = reader.take_optional(rank_bits(ids));
-        let (rank, user_stage) =
-            (select_unpredictable(is_other, rank, wished) as u32, stage + 1 + (input >> slot_bits) as usize);
+        let word = reader.peek();
+        let flags = [0, 1, 2].map(|flag| (word >> flag & 1) as u32);
+        let [link_bits, user_bits] = bits_present(flags, [link_bits, wait_bits + slot_bits, rank_bits(ids)]);
+        reader.skip(3 + link_bits as usize);
+        let (has_user, input) = (flags[1] != 0, take_long(reader, user_bits));
+        let earlier = if stage == 0 { take_long(reader, u64::BITS) } else { word >> 3 & low_bits(link_bits) };
+        let (wait, rank) =
+            (input >> slot_bits & low_bits(wait_bits), (input >> slot_bits >> wait_bits ^ wished) as u32);
+        let user_stage = stage + 1 + wait as usize;
         is_sound &= (rank < ids.size) & (user_stage <= last);
         let user = User::on(rank, user_stage, input & low_bits(slot_bits), ids);
         *visit = KeptVisit { earlier, user: select_unpredictable(has_user, user, User::NOBODY), path: 0, key };

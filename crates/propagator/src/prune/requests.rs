@@ -53,39 +53,64 @@ pub struct Request {
     pub user: User,
 }
 
+/// A request of an input of the stage at hand, on the rank that sends it.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C, packed)]
+pub struct OwnRequest {
+    pub visit: u32,
+    pub slot: u32,
+}
+
+/// Requests, each with the rank that it goes to.
+pub struct Addressed<T> {
+    pub ranks: Buffer<u32>,
+    pub requests: Buffer<T>,
+}
+
 /// Requests that are yet to be sent.
 pub struct Requests {
-    ids: Ids,
-    /// For each, the rank that it goes to.
-    pub ranks: Buffer<u32>,
-    pub requests: Buffer<Request>,
+    pub ids: Ids,
+    pub own: Addressed<OwnRequest>,
+    /// Those of the value, and those that visits with no kept pair hand on.
+    pub others: Addressed<Request>,
 }
 
 impl Requests {
     pub fn new(world: &World) -> Self {
-        Self { ids: Ids::of(world), ranks: Buffer::new(world.budget()), requests: Buffer::new(world.budget()) }
+        let budget = world.budget();
+        Self {
+            ids: Ids::of(world),
+            own: Addressed { ranks: Buffer::new(budget), requests: Buffer::new(budget) },
+            others: Addressed { ranks: Buffer::new(budget), requests: Buffer::new(budget) },
+        }
     }
 
     pub fn push(&mut self, visit_id: u64, user: User) -> Result<()> {
-        self.extend([(visit_id, user)].into_iter())
+        let (rank, visit) = self.ids.split(visit_id);
+        self.others.ranks.push(rank)?;
+        self.others.requests.push(Request { visit: visit as u32, user })
     }
 
+    /// Asks some visits, by their ids, for the inputs from a slot on.
     #[inline(always)]
-    pub fn extend(&mut self, new: impl ExactSizeIterator<Item = (u64, User)>) -> Result<()> {
-        let (ranks, requests, ids) = (self.ranks.extend_by(new.len())?, self.requests.extend_by(new.len())?, self.ids);
-        for ((visit_id, user), (to, request)) in new.zip(ranks.iter_mut().zip(requests)) {
+    pub fn ask_for_inputs(&mut self, first_slot: u32, visit_ids: impl ExactSizeIterator<Item = u64>) -> Result<()> {
+        let (Addressed { ranks, requests }, ids) = (&mut self.own, self.ids);
+        let (ranks, requests) = (ranks.extend_by(visit_ids.len())?, requests.extend_by(visit_ids.len())?);
+        for ((visit_id, slot), (to, request)) in visit_ids.zip(first_slot..).zip(ranks.iter_mut().zip(requests)) {
             let (rank, visit) = ids.split(visit_id);
-            (*to, *request) = (rank, Request { visit: visit as u32, user });
+            (*to, *request) = (rank, OwnRequest { visit: visit as u32, slot });
         }
         Ok(())
     }
 
     pub fn len(&self) -> usize {
-        self.ranks.len()
+        self.own.ranks.len() + self.others.ranks.len()
     }
 
     pub fn clear(&mut self) {
-        self.ranks.clear();
-        self.requests.clear();
+        self.own.ranks.clear();
+        self.own.requests.clear();
+        self.others.ranks.clear();
+        self.others.requests.clear();
     }
 }

@@ -69,12 +69,13 @@ impl Waiting {
             .rewrite("chunks of requests", &self.nexts);
     }
 
-    pub fn add(&mut self, mut requests: &[Request]) -> Result<()> {
+    pub fn add<T: Copy>(&mut self, mut requests: &[T], read: impl Fn(T) -> Request) -> Result<()> {
         let bits = self.shape.visits_bits;
         loop {
             let (pool, tops) = (&mut self.pool[..], &mut self.tops[..]);
             let (nexts, free) = (&mut self.nexts[..], &mut self.shape.free);
             while let [request, rest @ ..] = requests {
+                let request = read(*request);
                 let Some(top) = tops.get_mut((request.visit >> bits) as usize) else {
                     return Err(Error::Malformed("a request names no visit".into()));
                 };
@@ -119,7 +120,7 @@ impl Waiting {
                 (self.shape.free, top) = (((chunk + 1) * CHUNK) as u32, next);
             }
         }
-        self.add(&earlier)
+        self.add(&earlier, |request| request)
     }
 }
 
@@ -147,7 +148,7 @@ proptest::proptest! {
                     requests.push(Request { visit: visit as u32, user: expected[visit] });
                 }
             }
-            waiting.add(&requests).unwrap();
+            waiting.add(&requests, |request| request).unwrap();
             waiting.take(left - visits..left, &mut users).unwrap();
             left -= visits;
             assert!(users[..] == expected[left..][..visits]);
