@@ -73,6 +73,13 @@ impl<'a> Column<'a> {
         Self { len, width, words: words.as_chunks().0 }
     }
 
+    /// Up to `len` numbers from `first` on, which must be a multiple of 256.
+    #[inline(always)]
+    pub fn part(self, first: usize, len: usize) -> Self {
+        assert!(first.is_multiple_of(LANES * ROUND_ROWS));
+        Self { len: len.min(self.len - first), words: &self.words[word_count(first, self.width)..], ..self }
+    }
+
     /// Makes a buffer large enough to unpack into.
     #[inline(always)]
     pub fn make_room(self, numbers: &mut Buffer<u32>) -> Result<()> {
@@ -145,7 +152,12 @@ mod tests {
             }
             let mut rest = &bytes[..];
             for (column, _) in columns {
-                Column::take(&mut rest).unpack(&mut numbers).unwrap();
+                let packed = Column::take(&mut rest);
+                for (part, first) in column.chunks(256).zip((0..).step_by(256)) {
+                    packed.part(first, 256).unpack(&mut numbers).unwrap();
+                    prop_assert_eq!(&numbers[..], part);
+                }
+                packed.unpack(&mut numbers).unwrap();
                 prop_assert_eq!(&numbers[..], column);
             }
             prop_assert!(rest.is_empty());

@@ -13,6 +13,12 @@ pub const STRING_BYTES: usize = 4 << 10;
 /// The answers of one string, which take up to 40 KiB.
 pub const ANSWERS_PER_RUN: usize = 8192;
 
+/// The pairs that a replay unpacks at a time, of a block with counts that has so many. A class of a few qubits has ten for each
+/// visit, and all of them unpacked would double what its rank holds.
+pub fn stretch_pairs(pairs: usize) -> usize {
+    if pairs > 8 * BLOCK_VISITS { BLOCK_VISITS } else { pairs }
+}
+
 /// On many ranks, flows of more bytes a point are much of a rank's peak. They are given up between evaluations, when errors
 /// and results need memory.
 pub const SWOLLEN_FLOW_BYTES: u64 = 256 << 10;

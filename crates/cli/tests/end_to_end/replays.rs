@@ -48,3 +48,22 @@ fn passes_that_meet_keep_their_bits_through_cuts_in_both_halves() {
     assert!(cuts >= 6, "{cuts}");
     assert_eq!(result_bits(&resumed), result_bits(&whole));
 }
+
+#[test]
+fn a_class_whose_pairs_are_unpacked_in_stretches_has_the_right_slopes() {
+    let letter = |number: usize| ['X', 'Y', 'Z'][number % 3];
+    let gate = |n: usize| {
+        let string = format!("{}{} {}{}", letter(n / 2), n % 6, letter(n / 7), (n + 1 + n % 5) % 6);
+        json!({"pauli": string, "parameter": n / 5 % 2})
+    };
+    let job = json!({
+        "kind": "pauli", "qubits": 6, "observable": [{"pauli": "Z0", "coefficient": 1}],
+        "gates": Vec::from_iter((0..400).map(gate)), "parameters": [0.3, 0.7],
+    });
+    let scratch = Scratch::new();
+    scratch.write("job.json", job.to_string());
+    let right = scratch.json("reference job.json");
+    for processes in [1, 17] {
+        assert_close(&job, &right, &scratch.json(&format!("solve job.json -n {processes} --no-commit")));
+    }
+}

@@ -119,12 +119,33 @@ impl Block {
         for (numbers, column) in self.columns().into_iter().zip(packed.columns) {
             column.unpack(numbers)?;
         }
+        self.cut_runs(packed);
         let mut slots = &mut self.slots[..];
         for part in Part::all(&self.parts) {
             let own = slots.split_off_mut(..part.staying as usize).expect("each has a slot");
             own.iter_mut().for_each(|slot| *slot += part.page * PAGE_SLOTS);
         }
         Ok(())
+    }
+
+    /// Unpacks just the pairs of a [stretch](PackedBlock::stretch), in place of those of another.
+    #[inline(never)]
+    pub fn unpack_pairs(&mut self, stretch: &PackedBlock<'_>) -> Result<()> {
+        let [_, runs, ends, entries, ..] = stretch.columns;
+        runs.unpack(&mut self.runs)?;
+        ends.unpack(&mut self.ends)?;
+        self.cut_runs(stretch);
+        entries.unpack(&mut self.scaling[0])
+    }
+
+    #[inline(always)]
+    fn cut_runs(&mut self, stretch: &PackedBlock<'_>) {
+        let pairs = self.pairs().len() as u32;
+        self.runs
+            .as_chunks_mut()
+            .0
+            .iter_mut()
+            .for_each(|[_, end]| *end = end.saturating_sub(stretch.first_pair as u32).min(pairs));
     }
 
     /// Gives each column its length, or a little more, and unpacks only the parts.
@@ -204,8 +225,10 @@ impl Block {
     }
 }
 
+#[derive(Clone, Copy)]
 pub struct PackedBlock<'a> {
     columns: [Column<'a>; COLUMNS],
+    first_pair: usize,
     /// The bytes from the keys of its roots on.
     pub keys: &'a [u8],
 }
@@ -217,6 +240,20 @@ impl<'a> PackedBlock<'a> {
         let columns = [(); COLUMNS].map(|()| Column::take(bytes));
         let (&key_bytes, keys) = bytes.split_first_chunk().expect("a block has the length of its keys");
         *bytes = &keys[u64::from_ne_bytes(key_bytes) as usize..];
-        Self { columns, keys }
+        Self { columns, first_pair: 0, keys }
+    }
+
+    #[inline(always)]
+    pub fn pairs(&self) -> usize {
+        self.columns[2].len / 2
+    }
+
+    /// The block with only some of its pairs. Unless those are all, it must have counts.
+    #[inline(always)]
+    pub fn stretch(mut self, pairs: Range<usize>) -> Self {
+        if pairs.len() < self.pairs() {
+            self.columns[2..4].iter_mut().for_each(|column| *column = column.part(2 * pairs.start, 2 * pairs.len()));
+        }
+        Self { first_pair: pairs.start, ..self }
     }
 }

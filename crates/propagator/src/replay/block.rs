@@ -19,6 +19,9 @@ use crate::plan::turns::Turns;
 
 /// The products of cosines in one stage's blocks.
 pub trait Factors<const L: usize> {
+    /// How many of a block's pairs are unpacked at a time. The other calls are for that stretch of them.
+    fn stretch_pairs(pairs: usize) -> usize;
+
     /// Moves on to a block. `keys` are those that it was packed with.
     fn find(&mut self, block: &Block, keys: &[u8]) -> Result<()>;
 
@@ -28,7 +31,7 @@ pub trait Factors<const L: usize> {
     /// Those of the outputs, from each one's last pair until it is next used.
     fn of_outputs<'a>(&'a self, block: &'a Block) -> impl Iterator<Item = Lanes<L>>;
 
-    /// Adds the slopes of the cosines, given the flow of each end and then of each output.
+    /// Adds the slopes of the cosines, given the flow of each end and then, in the last stretch, of each output.
     fn add_slopes(&mut self, block: &Block, flows: &[Lanes<L>], gradient: &mut Slopes<'_, L>) -> Result<()>;
 }
 
@@ -46,9 +49,9 @@ impl Scratch {
     }
 
     #[inline(always)]
-    pub fn make_room(&mut self, lanes: usize) -> Result<()> {
+    pub fn make_room(&mut self, pairs: usize, lanes: usize) -> Result<()> {
         self.numbers.set_len(self.block.visits() * lanes)?;
-        self.flows.set_len((self.block.ends.len() + self.block.visits()) * lanes)
+        self.flows.set_len((2 * pairs + self.block.visits()) * lanes)
     }
 
     /// Returns the pages of a block far larger than usual, which only a large class makes.
@@ -100,19 +103,27 @@ pub fn run<'a, const L: usize, F: Factors<L>>(
 ) -> Result<()> {
     let Stage { mut contents, mut inputs, mut users, mut work } = stage;
     while let Some(packed) = contents.blocks.next()? {
-        scratch.block.unpack(&packed)?;
-        scratch.make_room(L)?;
+        let (pairs, stretch_pairs) = (packed.pairs(), F::stretch_pairs(packed.pairs()));
+        let stretches =
+            (0..pairs.max(1)).step_by(stretch_pairs.max(1)).map(|first| first..pairs.min(first + stretch_pairs));
+        scratch.block.unpack(&packed.stretch(0..stretch_pairs))?;
+        scratch.make_room(pairs, L)?;
         factors.find(&scratch.block, packed.keys)?;
-        let (block, sent) = (&scratch.block, scratch.block.waiting_past(0).visits);
+        let (sent, block) = (scratch.block.waiting_past(0).visits, &mut scratch.block);
         let (numbers, flows) = (scratch.numbers.as_chunks_mut::<L>().0, scratch.flows.as_chunks_mut::<L>().0);
         let own = inputs.split_off_mut(..block.spans().map(|span| span.fed.len()).sum()).expect("each has a slot");
-        let pairs = || Pairs { block, turns, factors: factors.of_ends(block) };
         if work.needs_values() {
             numbers.fill([0.0; L]);
             block.spans().for_each(|span| numbers[span.fed].copy_from_slice(&own[span.inputs]));
-            rotate::forward(pairs(), numbers, flows, users.later);
+            for stretch in stretches.clone() {
+                if stretch.start > 0 {
+                    block.unpack_pairs(&packed.stretch(stretch.clone()))?;
+                }
+                let pairs = Pairs { block, turns, factors: factors.of_ends(block) };
+                rotate::forward(pairs, numbers, &mut flows[2 * stretch.start..], users.later);
+            }
         }
-        let adjoints = &mut flows[block.ends.len()..][..sent];
+        let adjoints = &mut flows[2 * pairs..][..sent];
         if work.needs_adjoints() {
             users.fetch(block, adjoints);
         }
@@ -132,9 +143,20 @@ pub fn run<'a, const L: usize, F: Factors<L>>(
             (*flow, *number) = (times(value, *flow), rounded(times(*flow, factor)));
         }
         numbers[sent..].fill([0.0; L]);
-        rotate::backward(pairs(), numbers, flows, work.slopes.as_mut());
-        if let Some(slopes) = &mut work.slopes {
-            factors.add_slopes(block, &flows[..block.ends.len() + sent], slopes)?;
+        for stretch in stretches.rev() {
+            if stretch.end < pairs || (stretch.start > 0 && !work.needs_values()) {
+                block.unpack_pairs(&packed.stretch(stretch.clone()))?;
+            }
+            let flows = &mut flows[2 * stretch.start..2 * stretch.end + if stretch.end == pairs { sent } else { 0 }];
+            rotate::backward(
+                Pairs { block, turns, factors: factors.of_ends(block) },
+                numbers,
+                flows,
+                work.slopes.as_mut(),
+            );
+            if let Some(slopes) = &mut work.slopes {
+                factors.add_slopes(block, flows, slopes)?;
+            }
         }
         if work.direction == Direction::Backward {
             block.spans().for_each(|span| own[span.inputs].copy_from_slice(&numbers[span.fed]));

@@ -10,7 +10,7 @@ use super::block::{self, Factors, Scratch, Stage};
 use super::rotate::ByEnd;
 use super::slopes::Slopes;
 use super::two::{Two, rounded, times};
-use crate::limits::MOST_DISTINCT_ANGLES;
+use crate::limits::{MOST_DISTINCT_ANGLES, stretch_pairs};
 use crate::plan::block::Block;
 use crate::plan::turns::Turns;
 use crate::window::Tests;
@@ -94,6 +94,10 @@ struct Loaded<'a> {
 }
 
 impl<const L: usize> Factors<L> for Loaded<'_> {
+    fn stretch_pairs(pairs: usize) -> usize {
+        stretch_pairs(pairs)
+    }
+
     #[inline(always)]
     fn find(&mut self, _: &Block, _: &[u8]) -> Result<()> {
         Ok(())

@@ -142,6 +142,11 @@ struct Loaded<'a, const L: usize, F> {
 }
 
 impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L, F> {
+    /// A block's tree needs them all.
+    fn stretch_pairs(pairs: usize) -> usize {
+        pairs
+    }
+
     #[inline(always)]
     fn find(&mut self, block: &Block, keys: &[u8]) -> Result<()> {
         self.arrays.make_room(block, L)?;

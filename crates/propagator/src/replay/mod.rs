@@ -30,7 +30,7 @@ use self::meeting::Meeting;
 pub use self::saving::saved_lanes;
 use super::dealt;
 use super::errors::per_parameter;
-use super::limits::{BAND_GATES, MOST_DISTINCT_ANGLES, STAGE_GATES, WHOLE_PARAMETERS};
+use super::limits::{BAND_GATES, MOST_DISTINCT_ANGLES, STAGE_GATES, WHOLE_PARAMETERS, stretch_pairs};
 use super::plan::counts::DistinctAngles;
 use super::plan::turns::Course;
 use super::plan::{Plan, PlanReader, PlannedStage};
@@ -116,8 +116,10 @@ impl Replay {
                 }
             }
             while let Some(packed) = contents.blocks.next()? {
-                scratch.block.make_room(&packed)?;
-                scratch.make_room(1)?;
+                let stretch_pairs =
+                    if let Scaling::Counted(_) = scaling { stretch_pairs(packed.pairs()) } else { packed.pairs() };
+                scratch.block.make_room(&packed.stretch(0..stretch_pairs))?;
+                scratch.make_room(packed.pairs(), 1)?;
                 if let Scaling::Keyed(keyed) = &mut scaling {
                     keyed.make_room(&scratch.block)?;
                     band_flows += scratch.block.waiting_past(band_end).visits;
