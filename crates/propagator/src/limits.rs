@@ -6,6 +6,9 @@ pub use hashferry_circuit::limits::{BLOCK_TERMS, STAGE_GATES, WHOLE_PARAMETERS, 
 /// The visits that a small rank's replay takes through a stage together, unless one group has more. They take 100 to 250 KiB.
 pub const BLOCK_VISITS: usize = 2048;
 
+/// For each visit that it may have, a block of several groups may have so many pairs.
+pub const BLOCK_PAIRS_PER_VISIT: usize = 4;
+
 /// A string of a shelf ends with the block that takes it to this size. The next one is then in the cache when its checksum is
 /// verified, since unpacking fetches that far ahead.
 pub const STRING_BYTES: usize = 4 << 10;

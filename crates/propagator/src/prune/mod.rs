@@ -166,7 +166,6 @@ impl Prune {
         // A rank with little memory frees the scratch of its blocks before the round takes its own, and then that.
         let is_freed = stage_bytes > LARGE_STAGE_BYTES && self.record.visits() < FEW_VISITS;
         if is_freed {
-            self.selector = Selector::new(world.budget());
             self.parcels = Parcels::new(world.budget(), circuit.words());
             self.users.release();
             self.compiler.release_scratch(world.budget());
@@ -199,6 +198,7 @@ impl Prune {
         let (window, large_visits) =
             (&Window::load(circuit, recorded.gates())?, large_block_visits(recorded.first_visit));
         waiting.take(recorded.first_visit as usize..(recorded.first_visit + recorded.visits) as usize, users)?;
+        let is_small_rank = recorded.first_visit < FEW_VISITS;
         selector.large_visits = large_visits;
         reader.start(record);
         let (mut selection, inputs) = (Selection { record, reader, users, selector }, &mut position.inputs);
@@ -217,6 +217,9 @@ impl Prune {
                 context,
                 target.requests,
             )?;
+            if is_small_rank && !parcels.has_more && parcels.held_bytes() as u64 > LARGE_STAGE_BYTES {
+                *selection.selector = Selector::new(world.budget());
+            }
             // Once a stage has been too large to gather, the earlier ones are seldom empty, and asking costs a round.
             if position.is_all_gathered {
                 let turn_bytes = turn_bytes(position.terms, world.size());
@@ -231,7 +234,7 @@ impl Prune {
             if !position.is_all_gathered {
                 parcels.place(world)?;
             }
-            if recorded.first_visit < FEW_VISITS && !parcels.has_more {
+            if is_small_rank && !parcels.has_more {
                 engine::trim_posts(world);
             }
             compiler.add(&mut parcels.bytes, &mut target)?;

@@ -19,7 +19,7 @@ use multiversion::multiversion;
 
 use super::draft::{Draft, KeptVisit};
 use super::requests::{User, rank_bits};
-use crate::limits::STAGE_GATES;
+use crate::limits::{BLOCK_PAIRS_PER_VISIT, STAGE_GATES};
 use crate::record::Ids;
 
 const GATE_BITS: u32 = STAGE_GATES.ilog2();
@@ -183,7 +183,8 @@ pub fn unpack(parcels: &[u8], context: Context, most_visits: usize, draft: &mut 
         let count_bits = (reader.take(WIDTH_BITS) as u32).min(32);
         let [visits, pairs] = [(); 2].map(|()| reader.take(count_bits) as usize);
         check(visits > 0 && 3 * visits + 6 * pairs <= 8 * bytes.len())?;
-        if !draft.visits.is_empty() && draft.visits.len() + visits > most_visits {
+        let size = (draft.visits.len() + visits).max((draft.pairs.len() + pairs) / BLOCK_PAIRS_PER_VISIT);
+        if !draft.visits.is_empty() && size > most_visits {
             break;
         }
         let (first, key) = (draft.visits.len() as u32, draft.key_starts.len() as u32);
