@@ -129,7 +129,19 @@ impl Block {
 
     /// About the terms that it has memory for.
     pub fn capacity(&self) -> usize {
-        (self.sleeping_masks.charged_bytes() + self.masks.charged_bytes()) as usize / size_of::<u64>()
+        self.arrivals.charged_bytes() as usize / size_of::<Arrival>()
+            + self.made.charged_bytes() as usize / size_of::<u32>()
+    }
+
+    /// Keeps only what the record takes: the pairs, the terms of their visits, and the keys.
+    pub fn free_all_but_pairs(&mut self) {
+        [&mut self.woken, &mut self.classes, &mut self.visits, &mut self.all_askers]
+            .into_iter()
+            .for_each(Buffer::release);
+        [&mut self.sleeping_masks, &mut self.masks].into_iter().for_each(Buffer::release);
+        self.index.release();
+        self.values.release();
+        self.first_orders.release();
     }
 
     pub fn age(&mut self) {

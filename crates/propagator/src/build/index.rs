@@ -54,6 +54,11 @@ impl Index {
         self.slots.age();
     }
 
+    pub fn release(&mut self) {
+        self.entries.release();
+        self.slots.release();
+    }
+
     pub fn clear(&mut self) {
         self.entries.clear();
         self.slots.clear();

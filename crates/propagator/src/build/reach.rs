@@ -149,7 +149,7 @@ mod tests {
         reach.adapt(
             reach.most,
             4096,
-            Bounds { class_terms: 5120, aimed_terms: 5120, block_terms: 512, pairs: usize::MAX },
+            Bounds { class_terms: 5120, aimed_terms: 5120, block_terms: 512, pairs: usize::MAX, is_lean: false },
         );
         assert_eq!(reach.length(&first(38), &maps), 37);
         let is_down_to_one = (0..20).any(|_| {

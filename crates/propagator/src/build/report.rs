@@ -29,6 +29,13 @@ pub enum Keeping {
     Files,
 }
 
+/// What becomes of the memory that a block no longer needs, before its pairs are packed, which takes as much again.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Spare {
+    Kept,
+    Freed,
+}
+
 /// Where a stage's blocks go.
 pub struct Sink<'a> {
     pub terms: &'a mut Terms,
@@ -64,8 +71,9 @@ impl Reporter {
         gates: &Gates<'_>,
         algebra: &mut dyn Algebra,
         sink: &mut Sink<'_>,
+        spare: Spare,
     ) -> Result<()> {
-        if block.pair_count == 0 { Ok(()) } else { report(self, block, gates, algebra, sink) }
+        if block.pair_count == 0 { Ok(()) } else { report(self, block, gates, algebra, sink, spare) }
     }
 
     pub fn age(&mut self) {
@@ -182,6 +190,7 @@ vectorized! {
         gates: &Gates<'a>,
         algebra: &mut dyn Algebra,
         sink: &mut Sink<'b>,
+        spare: Spare,
     ) -> Result<()> {
         let threshold = gates.threshold;
         block.values.iter_mut().for_each(|value| *value = threshold.rounded(*value));
@@ -197,6 +206,10 @@ vectorized! {
         }
         if sink.keeping == Keeping::Files {
             give_notice(&mut reporter.worths, block, gates, algebra, sink)?;
+        }
+        if spare == Spare::Freed {
+            block.free_all_but_pairs();
+            reporter.listed.release();
         }
         let (visits, keys, words) = (&block.visited[..], &block.keys[..], block.words);
         let key_of = |visit: usize| &keys[visits[visit] as usize * words..][..words];

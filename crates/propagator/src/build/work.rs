@@ -12,7 +12,7 @@ use super::gates::Gates;
 use super::listed::Listed;
 use super::mapper::Mapper;
 use super::reach::HALVINGS;
-use super::report::{Reporter, Sink};
+use super::report::{Reporter, Sink, Spare};
 use crate::Algebra;
 use crate::limits::{block_terms, class_limit, class_room, is_lean, pairs_per_term};
 
@@ -28,23 +28,25 @@ pub struct Bounds {
     pub block_terms: usize,
     /// The most pairs of a block.
     pub pairs: usize,
+    /// See [`is_lean`].
+    pub is_lean: bool,
 }
 
 impl Bounds {
     /// For a build that has so many terms.
     pub fn new(terms: u64, processes: u32, setting: Setting<'_>, algebra: &dyn Algebra) -> Self {
-        let words = setting.circuit.words();
+        let (words, is_lean) = (setting.circuit.words(), is_lean(processes));
         let (class_terms, aimed_terms) = (class_room(terms, processes, words), class_limit(terms, processes, words));
         let block_terms = block_terms(algebra.block_terms(), terms / u64::from(processes), words);
         let pairs =
             ((aimed_terms as usize).max(2 * block_terms) * pairs_per_term(processes)).max(2 * class_terms as usize);
         if setting.is_recorded {
-            return Self { class_terms, aimed_terms, block_terms, pairs };
+            return Self { class_terms, aimed_terms, block_terms, pairs, is_lean };
         }
         // Afresh no pair is kept, and a stage costs no round of a replay. So a few ranks may as well have two classes each.
-        let even_terms = if processes == 1 || is_lean(processes) { u64::MAX } else { terms / u64::from(processes) / 2 };
+        let even_terms = if processes == 1 || is_lean { u64::MAX } else { terms / u64::from(processes) / 2 };
         let aimed_terms = even_terms.clamp((aimed_terms / 2).max(1 << HALVINGS), aimed_terms);
-        Self { class_terms, aimed_terms, block_terms, pairs: usize::MAX }
+        Self { class_terms, aimed_terms, block_terms, pairs: usize::MAX, is_lean }
     }
 }
 
@@ -94,9 +96,10 @@ impl Work {
                 }
                 continue;
             }
-            self.reporter.report(&mut self.block, gates, algebra, sink)?;
             (taken, grown) = (taken + own.len(), grown + self.block.terms());
             largest = largest.max(self.largest_class(largest.max(bounds.aimed_terms >> HALVINGS))?);
+            let spare = if bounds.is_lean && self.is_swollen(bounds) { Spare::Freed } else { Spare::Kept };
+            self.reporter.report(&mut self.block, gates, algebra, sink, spare)?;
         }
         Ok(largest)
     }
