@@ -28,7 +28,7 @@ pub mod wire;
 
 pub use grid::{Grid, GridStage};
 pub use legs::Legs;
-pub use limits::{LENT_BYTES, MAX_PAIRED_RANKS, MAX_WAITING_LOANS, credit_bytes, shared_bytes};
+pub use limits::{LENT_BYTES, MAX_PAIRED_RANKS, MAX_WAITING_LOANS, SHEAF_BYTES, credit_bytes, shared_bytes};
 pub use machine::{Call, Loss, Routers, Setting};
 pub use placement::Placement;
 pub use polling::Polling;

@@ -60,6 +60,10 @@ pub const LENT_BYTES: usize = if cfg!(test) { 30 } else { 4 << 10 };
 /// The lent frames of one rank that may wait for credit, while its router reads on to find its wishes.
 pub const MAX_WAITING_LOANS: usize = 1024;
 
+/// The most that the lanes of a sheaf take of their sender's credit. It travels whole, so a sender with less than
+/// this left is repaid at once. That must be rare even with the least credit. Tests make it tiny.
+pub const SHEAF_BYTES: usize = if cfg!(test) { 180 } else { 16 << 10 };
+
 /// A frame travels in pieces of at most this size.
 pub const PIECE_BYTES: usize = 128 << 10;
 

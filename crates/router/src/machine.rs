@@ -281,9 +281,9 @@ impl Routers {
         self.desk(post).steps.load(Relaxed)
     }
 
-    /// For a rank that waits in a spread: a rank that is one step nearer to what holds it up.
+    /// For a rank that waits in a spread or for a sheaf: a rank that is one step nearer to what holds it up.
     pub fn awaited(&self, post: usize) -> u32 {
-        self.desk(post).awaited.load(Relaxed)
+        self.common.bells.tally(post).awaited().unwrap_or(self.desk(post).awaited.load(Relaxed))
     }
 
     /// The machines to which the kernel keeps sending the same data, for want of an acknowledgement.

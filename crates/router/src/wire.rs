@@ -3,9 +3,9 @@
 use std::io;
 use std::ops::Range;
 
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::limits::{BATCHED_RECORD_BYTES, LONE_RECORD_BYTES, MOST_RESERVED_BYTES};
+use crate::limits::{BATCHED_RECORD_BYTES, LONE_RECORD_BYTES, MOST_RESERVED_BYTES, SHEAF_BYTES};
 
 /// The partner of a spread.
 pub const EVERYONE: u32 = u32::MAX;
@@ -16,6 +16,67 @@ pub const TERMS_BYTES: usize = 32;
 
 /// Every frame starts with its terms, and the length of its payload as a `u64`.
 pub const FRAME_HEADER_BYTES: usize = TERMS_BYTES + 8;
+
+pub(crate) type Terms = [u8; TERMS_BYTES];
+
+pub(crate) fn frame_header(terms: &Terms, payload_bytes: usize) -> [u8; FRAME_HEADER_BYTES] {
+    let mut header = [0; FRAME_HEADER_BYTES];
+    header[..TERMS_BYTES].copy_from_slice(terms);
+    header[TERMS_BYTES..].copy_from_slice((payload_bytes as u64).as_bytes());
+    header
+}
+
+/// One of the small frames of a sheaf.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C, packed)]
+pub struct SheafLane {
+    /// The rank at its other end.
+    pub rank: u32,
+    /// Of its payload.
+    pub bytes: u16,
+}
+
+/// The body of a [`Kind::Sheaf`] or a [`Kind::WantSheaf`].
+#[derive(Clone, Copy)]
+pub(crate) struct Sheaf<'a> {
+    pub terms: &'a Terms,
+    pub lanes: &'a [SheafLane],
+    pub payloads: &'a [u8],
+}
+
+impl<'a> Sheaf<'a> {
+    pub fn read(record: &'a [u8]) -> io::Result<Self> {
+        let (terms, rest) = record[HEAD_BYTES..].split_first_chunk().ok_or_else(malformed)?;
+        let (count, rest) = u16::read_from_prefix(rest).map_err(|_| malformed())?;
+        let (lanes, payloads) =
+            <[SheafLane]>::ref_from_prefix_with_elems(rest, count.into()).map_err(|_| malformed())?;
+        let bytes: usize = lanes.iter().map(|lane| usize::from(lane.bytes)).sum();
+        let is_whole = payloads.len() == if Head::of(record).kind() == Some(Kind::Sheaf) { bytes } else { 0 };
+        let is_sound = is_whole && (1..=SHEAF_BYTES).contains(&(lanes.len() * FRAME_HEADER_BYTES + bytes));
+        is_sound.then_some(Self { terms, lanes, payloads }).ok_or_else(malformed)
+    }
+
+    /// What its frames take of their sender's credit.
+    pub fn credit_bytes(&self) -> usize {
+        self.lanes.len() * FRAME_HEADER_BYTES + self.payloads.len()
+    }
+
+    /// Splits off the first lanes.
+    pub fn take(&mut self, count: usize) -> Self {
+        let lanes = self.lanes.split_off(..count).expect("it has as many");
+        let payloads = take(&mut self.payloads, lanes.iter().map(|lane| usize::from(lane.bytes)).sum());
+        Self { terms: self.terms, lanes, payloads }
+    }
+
+    pub fn record(&self, from: u32) -> Vec<u8> {
+        let count = self.lanes.len() as u16;
+        let parts = [self.terms, count.as_bytes(), self.lanes.as_bytes(), self.payloads];
+        let bytes = parts.iter().map(|part| part.len()).sum();
+        let mut record = Head::new(Kind::Sheaf, from, self.lanes[0].rank, 0, bytes).record();
+        parts.iter().for_each(|part| record.extend_from_slice(part));
+        record
+    }
+}
 
 /// Some bytes in one of a rank's [boxes](crate::Boxes).
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
@@ -74,7 +135,7 @@ pub enum Kind {
     Piece,
     /// The part that ends a frame.
     LastPiece,
-    /// To a rank: part of its frame of a spread. `from` is the rank whose terms it starts with.
+    /// To a rank: part of its frame of a spread or a sheaf. `from` is the rank whose terms it starts with.
     Spread,
     /// Between routers: the ranks of router `from` have taken `number` bytes of what rank `to` has sent them.
     Credit,
@@ -94,6 +155,11 @@ pub enum Kind {
     WantWithin,
     /// To a rank: the frame of wish `number`, or of a spread, has [`Landed`].
     Landed,
+    /// From a rank, and between routers: small frames of `from`. It has their terms, their number as a `u16`, a
+    /// [`SheafLane`] for each, and then their payloads.
+    Sheaf,
+    /// From a rank: a wish for the next frames of several ranks, given as a sheaf with no payloads. It gets them as one.
+    WantSheaf,
 }
 
 /// The start of a record.
@@ -138,6 +204,8 @@ impl Head {
             WantAt,
             WantWithin,
             Landed,
+            Sheaf,
+            WantSheaf,
         ]
         .get(self.kind.wrapping_sub(1) as usize)
         .copied()

@@ -9,11 +9,12 @@
 
 use std::ops::Range;
 
+use hashferry_router::wire::SheafLane;
 use hashferry_router::{Port, credit_bytes};
 
 use super::frame::{HEADER_BYTES, Header, Transfer};
 use super::wait::Patience;
-use super::{Label, Links};
+use super::{Label, Links, sheaves};
 use crate::limits::MAX_LANES;
 use crate::memory::Buffer;
 use crate::vector::prefetch_address;
@@ -43,7 +44,7 @@ impl Links {
     /// Starts to describe an exchange.
     pub fn begin(&mut self, label: Label) {
         (self.label, self.routed.is_giving) = (label, false);
-        (self.started, self.due, self.first_wish, self.routed.next) = Default::default();
+        (self.started, self.due, self.first_wish, self.routed.next, self.sheaf_lanes) = Default::default();
         self.exchanges += 1;
         self.sends.clear();
         self.receives.clear();
@@ -51,12 +52,12 @@ impl Links {
 
     /// Adds a piece of the outgoing buffer to the frame for `partner`.
     pub fn send(&mut self, partner: u32, piece: Range<usize>) {
-        add_piece(&mut self.sends, &self.port, partner, piece);
+        add_piece(&mut self.sends, &mut self.sheaf_lanes, &self.port, partner, piece);
     }
 
     /// Adds a piece of the incoming buffer to the frame from `partner`.
     pub fn receive(&mut self, partner: u32, piece: Range<usize>) {
-        add_piece(&mut self.receives, &self.port, partner, piece);
+        add_piece(&mut self.receives, &mut self.sheaf_lanes, &self.port, partner, piece);
     }
 
     /// Adds a whole frame, also if `partner` is sent others.
@@ -305,7 +306,16 @@ impl Links {
 }
 
 /// Only a frame that goes both ways has two pieces, and those have few partners.
-fn add_piece(transfers: &mut Vec<Transfer>, port: &Port, partner: u32, piece: Range<usize>) {
+fn add_piece(
+    transfers: &mut Vec<Transfer>,
+    lanes: &mut Option<Vec<SheafLane>>,
+    port: &Port,
+    partner: u32,
+    piece: Range<usize>,
+) {
+    if let Some(lanes) = lanes {
+        return sheaves::bind(transfers, lanes, port, partner, piece);
+    }
     match transfers.iter_mut().take(MAX_LANES).find(|transfer| transfer.partner == partner) {
         Some(transfer) => transfer.pieces[1] = piece,
         None => transfers.push(Transfer::new(port, partner, Some(piece))),

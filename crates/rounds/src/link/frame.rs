@@ -130,6 +130,8 @@ pub(super) struct Transfer {
     /// Bytes moved, the header's included.
     pub moved: usize,
     pub ring: usize,
+    /// Of a [sheaf](super::sheaves), which stands for several frames.
+    pub lanes: Range<u32>,
 }
 
 impl Transfer {
@@ -137,7 +139,7 @@ impl Transfer {
         let sized = piece.is_some();
         let piece = piece.unwrap_or_default();
         let pieces = [piece.clone(), piece.end..piece.end];
-        Self { partner, header: Header::default(), pieces, sized, moved: 0, ring: port.ring_to(partner) }
+        Self { partner, header: Header::default(), pieces, sized, moved: 0, ring: port.ring_to(partner), lanes: 0..0 }
     }
 
     pub fn payload_bytes(&self) -> usize {

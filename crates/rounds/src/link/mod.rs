@@ -8,12 +8,14 @@ mod journal;
 mod journaled;
 mod routed;
 mod shared;
+mod sheaves;
 mod supervisor;
 mod trace;
 mod wait;
 
 use std::sync::Arc;
 
+use hashferry_router::wire::SheafLane;
 use hashferry_router::{Polling, Port, Routers};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -60,6 +62,8 @@ pub struct Links {
     shared: SharedMarks,
     sends: Vec<frame::Transfer>,
     receives: Vec<frame::Transfer>,
+    /// `None` unless small frames are being [bound](sheaves).
+    sheaf_lanes: Option<Vec<SheafLane>>,
     routed: Routed,
     /// What this rank's largest spread takes in its router and in the kernel.
     router_share: Reservation,
@@ -100,6 +104,7 @@ impl Links {
             failure: None,
             port,
             routers: None,
+            sheaf_lanes: None,
             routed: Routed::default(),
             started: Counts::default(),
             due: None,

@@ -4,11 +4,12 @@
 //! only its place. Likewise a wish offers a place in a box, and the router either fills that or uses the ring.
 
 use hashferry_router::LENT_BYTES;
-use hashferry_router::wire::{EVERYONE, HEAD_BYTES, Head, Kind, Landed, Lent, Span};
+use hashferry_router::wire::{EVERYONE, HEAD_BYTES, Head, Kind, Landed, Lent, SheafLane, Span, TERMS_BYTES};
 use zerocopy::{FromZeros, IntoBytes};
 
 use super::Links;
 use super::exchange::{Counts, Inboxes};
+use super::frame::{Header, Transfer};
 use crate::memory::Buffer;
 use crate::{Error, Result};
 
@@ -66,6 +67,11 @@ impl Routed {
     fn push(&mut self, kind: Kind, [from, to, number]: [u32; 3], body: &[u8]) {
         self.heads.extend_from_slice(Head::new(kind, from, to, number, body.len()).as_bytes());
         self.heads.extend_from_slice(body);
+    }
+
+    fn push_sheaf(&mut self, kind: Kind, names: [u32; 3], (header, lanes): (Header, &[SheafLane]), payloads: &[u8]) {
+        let (terms, count) = (&header.as_bytes()[..TERMS_BYTES], lanes.len() as u16);
+        self.push(kind, names, &[terms, count.as_bytes(), lanes.as_bytes(), payloads].concat());
     }
 }
 
@@ -135,7 +141,7 @@ impl Links {
                 *is_copying = false;
             }
             // Wishes go first, or two senders could block each other.
-            while self.routed.heads.len() < HEADS_BYTES && (self.announce_wish() || self.announce_send()) {}
+            while self.routed.heads.len() < HEADS_BYTES && (self.announce_wish() || self.announce_send(outgoing)) {}
         }
         moved
     }
@@ -152,6 +158,11 @@ impl Links {
         let names = [receive.partner, self.rank, self.first_wish.wrapping_add(index as u32)];
         let inbox = routed.inboxes[usize::from(self.due.is_some_and(|due| index >= due.receives))];
         match (inbox, routed.room_start) {
+            _ if !receive.lanes.is_empty() => {
+                let header =
+                    Header { label: self.label.with_marks(self.shared.bits), history: self.history, payload_bytes: 0 };
+                routed.push_sheaf(Kind::WantSheaf, names, (header, lanes_of(receive, &self.sheaf_lanes)), &[]);
+            }
             (Some(inbox), _) if receive.payload_bytes() >= LENT_BYTES => {
                 routed.push(Kind::WantAt, names, receive.place_in(inbox).as_bytes());
             }
@@ -165,7 +176,7 @@ impl Links {
     }
 
     /// Returns whether another head may follow at once.
-    fn announce_send(&mut self) -> bool {
+    fn announce_send(&mut self, outgoing: &[u8]) -> bool {
         let (routed, ring) = (&mut self.routed, self.port.router_ring());
         if routed.unannounced.sends == 0 {
             return false;
@@ -173,7 +184,11 @@ impl Links {
         let index = (routed.next.sends..).find(|&at| self.sends[at].ring == ring).expect("one was counted");
         (routed.next.sends, routed.unannounced.sends) = (index + 1, routed.unannounced.sends - 1);
         let send = &mut self.sends[index];
-        if let Some(outbox) = routed.outbox.filter(|_| routed.is_giving || send.payload_bytes() >= LENT_BYTES) {
+        if !send.lanes.is_empty() {
+            let sheaf = (send.header, lanes_of(send, &self.sheaf_lanes));
+            routed.push_sheaf(Kind::Sheaf, [self.rank, send.partner, 0], sheaf, &outgoing[send.pieces[0].clone()]);
+            send.moved = send.bytes();
+        } else if let Some(outbox) = routed.outbox.filter(|_| routed.is_giving || send.payload_bytes() >= LENT_BYTES) {
             let lent = Lent { header: zerocopy::transmute!(send.header), place: send.place_in(outbox) };
             let kind = if routed.is_giving { Kind::Give } else { Kind::Lend };
             routed.push(kind, [self.rank, send.partner, 0], lent.as_bytes());
@@ -232,4 +247,8 @@ impl Links {
         transfer.moved = landed.header.len() + landed.bytes as usize;
         Ok(count)
     }
+}
+
+fn lanes_of<'a>(sheaf: &Transfer, all: &'a Option<Vec<SheafLane>>) -> &'a [SheafLane] {
+    &all.as_deref().unwrap_or_default()[sheaf.lanes.start as usize..sheaf.lanes.end as usize]
 }

@@ -114,13 +114,13 @@ impl Links {
 
     fn show_wait(&self, patience: &mut Patience) {
         let Some(supervisor) = &self.supervisor else { return };
-        let first = |transfers| pending(transfers).next().map(|one| one.partner);
+        let first =
+            |transfers| pending(transfers).next().map(|one| if one.lanes.is_empty() { one.partner } else { EVERYONE });
         let wait = match (first(&self.receives[..self.due().receives]), first(&self.sends)) {
             (Some(EVERYONE), _) => Wait::Everyone,
             (Some(partner), _) => Wait::Receive(partner),
-            (None, partner) if self.has_loans() && partner.is_none_or(|partner| self.is_routed(partner)) => {
-                Wait::Send(self.port.tally().last_partner())
-            }
+            // Only the router knows whose credit holds up the frames that it has taken.
+            (None, _) if self.has_loans() || self.routed.is_writing() => Wait::Send(self.port.tally().last_partner()),
             (None, Some(partner)) => Wait::Send(partner),
             (None, None) => Wait::Busy,
         };

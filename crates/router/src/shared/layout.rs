@@ -155,14 +155,7 @@ impl Bells {
     }
 
     pub fn tally(&self, post: usize) -> Tally<'_> {
-        let (memory, offset) = (&self.ranks, (post - self.first_post) * BELL_BYTES);
-        Tally {
-            returned: memory.half_word(offset + 8),
-            last_partner: memory.half_word(offset + 12),
-            claimed_bytes: memory.word(offset + 16),
-            router_nanos: memory.word(offset + 24),
-            core: memory.half_word(offset + 32),
-        }
+        Tally { memory: &self.ranks, offset: (post - self.first_post) * BELL_BYTES }
     }
 }
 

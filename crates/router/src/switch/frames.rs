@@ -5,92 +5,23 @@
 //! That cannot deadlock, since ranks ask for an exchange's frames before they send, and all go through the same order.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use super::landing::{Landing, Offer};
+use super::landing::Offer;
+use super::mail::{Mail, Way, Wish};
+use super::sheaves::SmallFrame;
 use super::spare::Spare;
 use super::{Outlets, Record, defaults};
-use crate::limits::PIECE_BYTES;
+use crate::limits::{PIECE_BYTES, SHEAF_BYTES};
 use crate::shared::Stretch;
-use crate::wire::{FRAME_HEADER_BYTES, Head, Kind, malformed};
+use crate::wire::{Head, Kind, Sheaf, malformed, take};
 
 /// What one rank has sent to this router's, and has not been credited for.
 #[derive(Clone, Copy, Default)]
 struct Debt {
     waiting_bytes: u32,
     taken_bytes: u32,
-}
-
-/// What stands between two ranks. Wishes and pieces never wait together.
-#[derive(Default)]
-struct Mail {
-    wishes: VecDeque<Wish>,
-    pieces: VecDeque<Record>,
-}
-
-struct Wish {
-    number: u32,
-    way: Way,
-}
-
-/// How a frame reaches its rank.
-enum Way {
-    Ring,
-    /// Its first piece will tell.
-    Offered(Box<Offer>),
-    Landing(Box<Landing>),
-}
-
-impl Wish {
-    /// Passes a piece on to the rank. Returns whether it has left the router.
-    fn grant(&mut self, outlets: &mut Outlets, port: usize, mut piece: Record) -> io::Result<bool> {
-        let [mut front, tail] = piece.body();
-        self.way = match std::mem::replace(&mut self.way, Way::Ring) {
-            Way::Offered(offer) => match Landing::begin(*offer, front, outlets.lenders[port].tally()) {
-                Some(landing) => {
-                    front = &front[FRAME_HEADER_BYTES..];
-                    Way::Landing(landing.into())
-                }
-                None => Way::Ring,
-            },
-            way => way,
-        };
-        if let Way::Landing(landing) = &mut self.way {
-            return landing.copy(front).and_then(|()| landing.copy(tail)).map(|()| true);
-        }
-        let mut head = piece.head();
-        head.number = self.number;
-        head.rewrite(&mut piece.front);
-        piece.return_loan();
-        outlets.to_ranks[port].push(piece);
-        Ok(false)
-    }
-}
-
-impl Mail {
-    /// Ends the wish if this piece has ended its frame.
-    fn note_piece(&mut self, outlets: &mut Outlets, port: usize, head: Head) -> io::Result<()> {
-        if head.kind() == Some(Kind::LastPiece)
-            && let Some(Wish { number, way: Way::Landing(landing) }) = self.wishes.pop_front()
-        {
-            outlets.to_ranks[port].push(landing.finish(head, number)?);
-        }
-        Ok(())
-    }
-
-    /// Passes a piece on if it is wanted, and else keeps it. Returns the bytes that are now to be credited for.
-    fn take(&mut self, outlets: &mut Outlets, port: usize, mut piece: Record) -> io::Result<u32> {
-        let (head, is_parked) = (piece.head(), piece.is_parked());
-        let Some(wish) = self.wishes.front_mut() else {
-            piece.return_loan();
-            self.pieces.push_back(piece);
-            return Ok(0);
-        };
-        let has_left = wish.grant(outlets, port, piece)?;
-        self.note_piece(outlets, port, head)?;
-        Ok(if has_left && !is_parked { head.bytes as u32 } else { 0 })
-    }
 }
 
 pub(super) struct Frames {
@@ -103,6 +34,8 @@ pub(super) struct Frames {
     mail: Vec<BTreeMap<u32, Mail>>,
     /// By port.
     pub spares: Vec<Spare>,
+    /// By port.
+    has_left: Vec<bool>,
     gone: BTreeSet<u32>,
 }
 
@@ -114,6 +47,7 @@ impl Frames {
             debts: defaults(outlets.placement.router_of.len()),
             mail: defaults(outlets.ranks.len()),
             spares: defaults(outlets.ranks.len()),
+            has_left: defaults(outlets.ranks.len()),
             gone: BTreeSet::new(),
         }
     }
@@ -128,6 +62,7 @@ impl Frames {
         piece: impl FnOnce(Head) -> Record,
     ) -> io::Result<usize> {
         let router = outlets.router_of(to)?;
+        outlets.lenders[port].tally().note_partner(to);
         let spent_bytes = &mut self.spent_bytes[port][router as usize];
         let count = most.min(PIECE_BYTES).min((self.credit_bytes - *spent_bytes) as usize);
         if count > 0 {
@@ -138,6 +73,21 @@ impl Frames {
         Ok(count)
     }
 
+    /// Sends the first lanes of a sheaf, as far as they go to one router, if the credit allows. Returns how many.
+    pub fn send_lanes(&mut self, outlets: &mut Outlets, port: usize, sheaf: &mut Sheaf<'_>) -> io::Result<usize> {
+        let (router, mut rest) = (outlets.router_of(sheaf.lanes[0].rank)?, *sheaf);
+        outlets.lenders[port].tally().note_partner(sheaf.lanes[0].rank);
+        let routers = sheaf.lanes.iter().map(|lane| outlets.placement.router_of.get(lane.rank as usize));
+        let part = rest.take(routers.take_while(|other| *other == Some(&router)).count());
+        let spent_bytes = &mut self.spent_bytes[port][router as usize];
+        if part.credit_bytes() > (self.credit_bytes - *spent_bytes) as usize {
+            return Ok(0);
+        }
+        (*spent_bytes, *sheaf) = (*spent_bytes + part.credit_bytes() as u32, rest);
+        outlets.forward(router, part.record(outlets.ranks[port]).into());
+        Ok(part.lanes.len())
+    }
+
     pub fn repay(&mut self, port: usize, credit: Head) -> io::Result<()> {
         let spent_bytes = self.spent_bytes[port].get_mut(credit.from as usize).ok_or_else(malformed)?;
         *spent_bytes = spent_bytes.checked_sub(credit.number).ok_or_else(malformed)?;
@@ -146,39 +96,103 @@ impl Frames {
 
     pub fn want(&mut self, outlets: &mut Outlets, port: usize, wish: Head, offer: Option<Offer>) -> io::Result<()> {
         outlets.router_of(wish.from)?;
-        let (mail, mut taken_bytes) = (self.mail[port].entry(wish.from).or_default(), 0);
+        self.move_to_mail(outlets, port, wish.from);
         let way = offer.map_or(Way::Ring, |offer| Way::Offered(offer.into()));
-        mail.wishes.push_back(Wish { number: wish.number, way });
+        self.add_wish(outlets, port, wish.from, Wish { number: wish.number, way })
+    }
+
+    pub fn want_sheaf(&mut self, outlets: &mut Outlets, port: usize, wish: Head, sheaf: Sheaf<'_>) -> io::Result<()> {
+        let senders = sheaf.lanes.iter().map(|lane| lane.rank);
+        outlets.router_of(senders.clone().max().unwrap_or(0))?;
+        let (tally, to_rank, mut taken) = (outlets.lenders[port].tally(), &mut outlets.to_ranks[port], Vec::new());
+        outlets.sheaves[port].want(wish, sheaf.terms, sheaf.lanes, tally)?;
+        outlets.sheaves[port].sift(|sheaves, frame| {
+            let slot = sheaves.slot_of(frame.from).inspect(|&slot| sheaves.fill(slot, frame, to_rank, tally));
+            slot.inspect(|_| taken.push((frame.from, frame.bytes()))).is_some()
+        });
+        taken.into_iter().for_each(|(sender, bytes)| self.give_credit(outlets, sender, bytes));
+        for from in senders {
+            if (self.mail[port].contains_key(&from) || self.gone.contains(&from))
+                && outlets.sheaves[port].slot_of(from).is_some()
+            {
+                self.add_wish(outlets, port, from, Wish::of_sheaf())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// What stands between two ranks is all in their mail, or all among the receiver's sheaves. That keeps it in order.
+    fn move_to_mail(&mut self, outlets: &mut Outlets, port: usize, from: u32) {
+        let (sheaves, to) = (&mut outlets.sheaves[port], outlets.ranks[port]);
+        if sheaves.slot_of(from).is_some() {
+            self.mail[port]
+                .entry(from)
+                .or_insert_with(|| Mail { wishes: [Wish::of_sheaf()].into(), ..Mail::default() });
+        } else if sheaves.keeps_any_of(from) {
+            let pieces = &mut self.mail[port].entry(from).or_default().pieces;
+            sheaves.sift(|_, frame| (frame.from == from).then(|| pieces.push_back(frame.to_piece(to))).is_some());
+        }
+    }
+
+    fn add_wish(&mut self, outlets: &mut Outlets, port: usize, from: u32, wish: Wish) -> io::Result<()> {
+        let (mail, mut taken_bytes) = (self.mail[port].entry(from).or_default(), 0);
+        mail.wishes.push_back(wish);
         while !mail.wishes.is_empty()
             && let Some(piece) = mail.pieces.pop_front()
         {
             taken_bytes += mail.take(outlets, port, piece)?;
         }
-        self.tidy(outlets, port, wish.from);
-        self.give_credit(outlets, wish.from, taken_bytes);
+        self.tidy(outlets, port, from);
+        self.give_credit(outlets, from, taken_bytes);
         Ok(())
     }
 
-    fn note_debt(&mut self, piece: Head) -> io::Result<()> {
-        let debt = self.debts.get_mut(piece.from as usize).ok_or_else(malformed)?;
-        if piece.bytes > u64::from(self.credit_bytes - debt.waiting_bytes - debt.taken_bytes) {
+    fn note_debt(&mut self, sender: u32, bytes: u64) -> io::Result<()> {
+        let debt = self.debts.get_mut(sender as usize).ok_or_else(malformed)?;
+        if bytes > u64::from(self.credit_bytes - debt.waiting_bytes - debt.taken_bytes) {
             return Err(malformed());
         }
-        debt.waiting_bytes += piece.bytes as u32;
+        debt.waiting_bytes += bytes as u32;
         Ok(())
     }
 
-    pub fn receive(&mut self, outlets: &mut Outlets, port: usize, piece: Record, has_left: bool) -> io::Result<()> {
-        let head = piece.head();
-        self.note_debt(head)?;
-        let mut taken_bytes = head.bytes as u32;
-        if !has_left {
-            taken_bytes = self.mail[port].entry(head.from).or_default().take(outlets, port, piece)?;
-            self.spares[port].has_news = true;
-            self.tidy(outlets, port, head.from);
-        }
-        self.give_credit(outlets, head.from, taken_bytes);
+    pub fn receive(&mut self, outlets: &mut Outlets, port: usize, piece: Record) -> io::Result<()> {
+        let Head { from, bytes, .. } = piece.head();
+        self.note_debt(from, bytes)?;
+        let taken_bytes = if self.has_left[port] { bytes as u32 } else { self.post(outlets, port, piece)? };
+        self.give_credit(outlets, from, taken_bytes);
         Ok(())
+    }
+
+    pub fn receive_sheaf(&mut self, outlets: &mut Outlets, from: u32, mut sheaf: Sheaf<'_>) -> io::Result<()> {
+        self.note_debt(from, sheaf.credit_bytes() as u64)?;
+        let mut taken_bytes = 0;
+        for lane in sheaf.lanes {
+            let frame = SmallFrame { from, terms: sheaf.terms, payload: take(&mut sheaf.payloads, lane.bytes.into()) };
+            let port = outlets.port_of(lane.rank).ok_or_else(malformed)?;
+            if self.has_left[port] {
+                taken_bytes += frame.bytes();
+            } else if self.mail[port].contains_key(&from) {
+                taken_bytes += self.post(outlets, port, frame.to_piece(lane.rank))?;
+            } else if let Some(slot) = outlets.sheaves[port].slot_of(from) {
+                outlets.sheaves[port].fill(slot, frame, &mut outlets.to_ranks[port], outlets.lenders[port].tally());
+                taken_bytes += frame.bytes();
+            } else {
+                outlets.sheaves[port].keep(frame);
+            }
+        }
+        self.give_credit(outlets, from, taken_bytes);
+        Ok(())
+    }
+
+    /// Puts a piece in its mail. Returns the bytes that are now to be credited for.
+    fn post(&mut self, outlets: &mut Outlets, port: usize, piece: Record) -> io::Result<u32> {
+        let from = piece.head().from;
+        self.move_to_mail(outlets, port, from);
+        self.spares[port].has_news = true;
+        let taken_bytes = self.mail[port].entry(from).or_default().take(outlets, port, piece)?;
+        self.tidy(outlets, port, from);
+        Ok(taken_bytes)
     }
 
     /// Where in its receiver's box a piece belongs, if that is known.
@@ -189,7 +203,7 @@ impl Frames {
 
     /// Like [`receive`](Self::receive), for a piece that is in [its place](Self::place_of).
     pub fn note_landed(&mut self, outlets: &mut Outlets, port: usize, piece: Head) -> io::Result<()> {
-        self.note_debt(piece)?;
+        self.note_debt(piece.from, piece.bytes)?;
         // The wish is gone if its rank has left meanwhile.
         if let Some(mail) = self.mail[port].get_mut(&piece.from) {
             let Some(Wish { way: Way::Landing(landing), .. }) = mail.wishes.front_mut() else {
@@ -236,11 +250,11 @@ impl Frames {
         }
     }
 
-    /// Notes that so many bytes no longer wait. Credit goes back in large portions, unless the sender has none left.
+    /// Notes that so many bytes no longer wait. Credit goes back in large portions, unless the sender may be waiting for it.
     fn give_credit(&mut self, outlets: &mut Outlets, sender: u32, bytes: u32) {
         let Debt { waiting_bytes, taken_bytes } = &mut self.debts[sender as usize];
         (*waiting_bytes, *taken_bytes) = (*waiting_bytes - bytes, *taken_bytes + bytes);
-        let is_spent = *waiting_bytes + *taken_bytes == self.credit_bytes;
+        let is_spent = *waiting_bytes + *taken_bytes + SHEAF_BYTES as u32 > self.credit_bytes;
         if *taken_bytes >= self.credit_bytes / 2 || (is_spent && *taken_bytes > 0) {
             let credit = Head::new(Kind::Credit, outlets.router, sender, std::mem::take(taken_bytes), 0);
             outlets.is_urgent |= is_spent;
@@ -250,6 +264,11 @@ impl Frames {
 
     /// Drops all that waits for a rank that has left.
     pub fn discard(&mut self, outlets: &mut Outlets, port: usize) {
+        self.has_left[port] = true;
+        std::mem::take(&mut outlets.sheaves[port]).sift(|_, frame| {
+            self.give_credit(outlets, frame.from, frame.bytes());
+            true
+        });
         let mail = std::mem::take(&mut self.mail[port]).into_values().flat_map(|mail| mail.pieces);
         let queued: Vec<_> = std::iter::from_fn(|| outlets.to_ranks[port].pop()).collect();
         mail.chain(queued).for_each(|record| self.note_taken(outlets, &record));
@@ -258,6 +277,9 @@ impl Frames {
     /// All that a rank will ever send here has arrived.
     pub fn mourn(&mut self, outlets: &mut Outlets, rank: u32) {
         self.gone.insert(rank);
-        (0..self.mail.len()).for_each(|port| self.tidy(outlets, port, rank));
+        for port in 0..self.mail.len() {
+            self.move_to_mail(outlets, port, rank);
+            self.tidy(outlets, port, rank);
+        }
     }
 }

@@ -7,9 +7,9 @@ use zerocopy::FromBytes;
 
 use super::landing::Offer;
 use super::{Record, Switch};
-use crate::limits::MAX_WAITING_LOANS;
+use crate::limits::{MAX_WAITING_LOANS, SHEAF_BYTES};
 use crate::shared::Loan;
-use crate::wire::{EVERYONE, FRAME_HEADER_BYTES, HEAD_BYTES, Head, Kind, Lent, Place, Span, malformed, take};
+use crate::wire::{EVERYONE, FRAME_HEADER_BYTES, HEAD_BYTES, Head, Kind, Lent, Place, Sheaf, Span, malformed, take};
 
 /// How far a rank's stream has been read.
 #[derive(Default)]
@@ -18,13 +18,15 @@ pub(super) struct Intake {
     start: Vec<u8>,
     /// The frame that is coming through the ring, with the bytes that it still lacks.
     frame: Option<Head>,
+    /// If that is a whole sheaf, which waits for credit: its lanes that have left.
+    sent_lanes: Option<usize>,
     /// Lent frames that wait for credit.
     lent: VecDeque<LentFrame>,
 }
 
 impl Intake {
     pub fn is_waiting_for_credit(&self) -> bool {
-        !self.lent.is_empty()
+        !self.lent.is_empty() || self.sent_lanes.is_some()
     }
 
     /// Returns whether `start` now has so many bytes.
@@ -46,7 +48,10 @@ impl Switch {
     /// Takes what a rank has written, as far as its credit goes. Returns how many bytes that was.
     pub fn read_rank(&mut self, port: usize, offered: &[u8]) -> io::Result<usize> {
         let mut bytes = offered;
-        while !bytes.is_empty() && self.intakes[port].lent.len() <= MAX_WAITING_LOANS {
+        while !bytes.is_empty()
+            && self.intakes[port].lent.len() <= MAX_WAITING_LOANS
+            && self.intakes[port].sent_lanes.is_none()
+        {
             let Self { outlets, intakes, frames, spread, .. } = self;
             let intake = &mut intakes[port];
             let Some(frame) = &mut intake.frame else {
@@ -78,7 +83,7 @@ impl Switch {
         let head = Head::of(&intake.start);
         let kind = head.kind().ok_or_else(malformed)?;
         let descriptor_bytes = if kind == Kind::Frame { 0 } else { head.bytes };
-        if descriptor_bytes > size_of::<Lent>() as u64 {
+        if descriptor_bytes > SHEAF_BYTES as u64 {
             return Err(malformed());
         }
         if !intake.gather(HEAD_BYTES + descriptor_bytes as usize, bytes) {
@@ -101,6 +106,11 @@ impl Switch {
                 room if head.from == EVERYONE => spread.offer(port, room),
                 room => frames.want(outlets, port, head, Some(Offer::Within(room)))?,
             },
+            Kind::WantSheaf => frames.want_sheaf(outlets, port, head, Sheaf::read(&intake.start)?)?,
+            Kind::Sheaf => {
+                intake.sent_lanes = Some(0);
+                return self.send_sheaf(port).map(drop);
+            }
             _ => return Err(malformed()),
         }
         self.intakes[port].start.clear();
@@ -124,11 +134,28 @@ impl Switch {
         }
     }
 
+    /// Sends as much of a rank's sheaf as its credit allows, once its lent frames have left. Returns whether that was anything.
+    pub(super) fn send_sheaf(&mut self, port: usize) -> io::Result<bool> {
+        let intake = &mut self.intakes[port];
+        let Some(sent_before) = intake.sent_lanes.filter(|_| intake.lent.is_empty()) else { return Ok(false) };
+        let (mut rest, mut sent) = (Sheaf::read(&intake.start)?, sent_before);
+        rest.take(sent);
+        while !rest.lanes.is_empty() {
+            let count = self.frames.send_lanes(&mut self.outlets, port, &mut rest)?;
+            if count == 0 {
+                intake.sent_lanes = Some(sent);
+                return Ok(sent > sent_before);
+            }
+            sent += count;
+        }
+        (intake.start, intake.sent_lanes) = Default::default();
+        Ok(true)
+    }
+
     /// Sends as much of a rank's lent frame as its credit allows. Returns whether that was anything.
     pub(super) fn send_lent(&mut self, port: usize) -> io::Result<bool> {
         let (Self { outlets, intakes, frames, .. }, mut has_moved) = (self, false);
         while let Some(LentFrame { to, header, sent_of_header, payload }) = intakes[port].lent.front_mut() {
-            outlets.lenders[port].tally().note_partner(*to);
             let header = &header[*sent_of_header..];
             let missing = header.len() + payload[0].bytes.len() + payload[1].bytes.len();
             let loan = &mut payload[usize::from(payload[0].bytes.is_empty())];

@@ -5,10 +5,12 @@ mod frames;
 mod incoming;
 mod intake;
 mod landing;
+mod mail;
 mod outcome;
 mod outgoing;
 mod queue;
 mod record;
+mod sheaves;
 #[cfg(test)]
 mod simulation;
 mod spare;
@@ -25,9 +27,10 @@ use self::intake::Intake;
 pub(crate) use self::outgoing::Outgoing;
 pub(crate) use self::queue::Queue;
 pub(crate) use self::record::Record;
+use self::sheaves::Sheaves;
 use self::spread::Spread;
 use crate::shared::Lender;
-use crate::wire::{Head, Kind, malformed};
+use crate::wire::{Head, Kind, Sheaf, malformed};
 use crate::{Legs, Placement};
 
 /// The ways out of a router.
@@ -40,6 +43,7 @@ pub(crate) struct Outlets {
     pub neighbours: Vec<u32>,
     /// By port.
     lenders: Vec<Lender>,
+    sheaves: Vec<Sheaves>,
     pub to_ranks: Vec<Queue>,
     pub to_links: Vec<Queue>,
     /// The link that leads toward each router.
@@ -139,6 +143,7 @@ impl Switch {
         };
         let outlets = Outlets {
             lenders,
+            sheaves: defaults(ranks.len()),
             next_links: (0..placement.routers.len() as u32).map(next_link).collect(),
             to_ranks: defaults(ranks.len()),
             to_links: defaults(neighbours.len()),
@@ -161,9 +166,9 @@ impl Switch {
         }
     }
 
-    /// Goes on with what a rank has lent or given, as far as credit and room now allow. Returns whether anything moved.
+    /// Goes on with what a rank has handed over, as far as credit and room now allow. Returns whether anything moved.
     pub fn resume(&mut self, port: usize) -> io::Result<bool> {
-        let has_moved = self.send_lent(port)? | self.frames.park(&mut self.outlets, port);
+        let has_moved = self.send_lent(port)? | self.send_sheaf(port)? | self.frames.park(&mut self.outlets, port);
         self.settle().map(|()| has_moved)
     }
 
@@ -246,9 +251,8 @@ impl Switch {
                 let (head, outlets) = (record.head(), &mut self.outlets);
                 let port = outlets.port_of(head.to).ok_or_else(malformed)?;
                 match head.kind() {
-                    Some(Kind::Piece | Kind::LastPiece) => {
-                        self.frames.receive(outlets, port, record, self.presences[port] != Presence::Here)?
-                    }
+                    Some(Kind::Piece | Kind::LastPiece) => self.frames.receive(outlets, port, record)?,
+                    Some(Kind::Sheaf) => self.frames.receive_sheaf(outlets, head.from, Sheaf::read(&record.front)?)?,
                     Some(Kind::Credit) => self.frames.repay(port, head)?,
                     Some(Kind::Gone) => {
                         self.frames.mourn(outlets, head.from);

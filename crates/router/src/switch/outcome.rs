@@ -8,7 +8,7 @@ use super::{Queue, Record};
 use crate::limits::RESULT_PART_BYTES;
 use crate::shared::Stretch;
 use crate::wire::{
-    FRAME_HEADER_BYTES, HEAD_BYTES, Head, Kind, Landed, MAX_NUMBER_BYTES, Maxima, SegmentWriter, TERMS_BYTES, malformed,
+    HEAD_BYTES, Head, Kind, Landed, MAX_NUMBER_BYTES, Maxima, SegmentWriter, Terms, frame_header, malformed,
 };
 
 pub(super) struct Outcome {
@@ -61,11 +61,9 @@ impl Outcome {
     }
 
     /// The frame starts with the terms of rank `from`.
-    pub fn send(self, [from, to]: [u32; 2], terms: [u8; TERMS_BYTES], maxima: Maxima, queue: &mut Queue) {
+    pub fn send(self, [from, to]: [u32; 2], terms: Terms, maxima: Maxima, queue: &mut Queue) {
         let bytes = self.front_bytes + self.parts.iter().map(|part| part.len() - HEAD_BYTES).sum::<usize>();
-        let mut header = [0; FRAME_HEADER_BYTES];
-        header[..TERMS_BYTES].copy_from_slice(&terms);
-        header[TERMS_BYTES..].copy_from_slice((bytes as u64).as_bytes());
+        let header = frame_header(&terms, bytes);
         let record = |kind, body: &[u8]| Record::copied(Head::new(kind, from, to, 0, body.len()), body);
         if let Some(mut room) = self.room {
             room.bytes_mut()[..size_of::<Maxima>()].copy_from_slice(maxima.as_bytes());

@@ -9,19 +9,19 @@ use std::sync::{Arc, Weak};
 
 use super::Record;
 use crate::shared::{Loan, Receipt, Stretch};
-use crate::wire::{Head, Kind, TERMS_BYTES, take};
+use crate::wire::{Head, Kind, Terms, take};
 
 #[derive(Default)]
 pub(super) struct Spare {
     /// Those of the replay. Its frames will all be asked for before the rank uses the room again.
-    terms: [u8; TERMS_BYTES],
+    terms: Terms,
     gifts: VecDeque<(Weak<Receipt>, Stretch)>,
     /// Pieces may have come since the last were parked.
     pub has_news: bool,
 }
 
 impl Spare {
-    pub fn give(&mut self, terms: [u8; TERMS_BYTES], receipt: &Arc<Receipt>, room: &Stretch) {
+    pub fn give(&mut self, terms: Terms, receipt: &Arc<Receipt>, room: &Stretch) {
         if std::mem::replace(&mut self.terms, terms) != terms {
             self.gifts.clear();
         }

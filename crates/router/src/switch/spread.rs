@@ -22,7 +22,7 @@ use crate::limits::{BULKY_BYTES, PARCEL_PART_BYTES};
 use crate::placement::RouterStage;
 use crate::shared::{Loan, Stretch};
 use crate::wire::{
-    FRAME_HEADER_BYTES, HEAD_BYTES, Head, Kind, MAX_NUMBER_BYTES, Maxima, Segments, TERMS_BYTES, malformed, put_number,
+    FRAME_HEADER_BYTES, HEAD_BYTES, Head, Kind, MAX_NUMBER_BYTES, Maxima, Segments, Terms, malformed, put_number,
     take_number,
 };
 
@@ -30,7 +30,7 @@ use crate::wire::{
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 struct Preface {
-    terms: [u8; TERMS_BYTES],
+    terms: Terms,
     bytes: u64,
     maxima: Maxima,
 }
@@ -38,7 +38,7 @@ struct Preface {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 struct Witness {
-    terms: [u8; TERMS_BYTES],
+    terms: Terms,
     rank: u32,
 }
 
@@ -87,7 +87,7 @@ impl<'a> Bundle<'a> {
 #[derive(Default)]
 struct Post {
     /// Once that much has come.
-    terms: Option<[u8; TERMS_BYTES]>,
+    terms: Option<Terms>,
     /// The bytes of a preface or a segment that is not yet whole.
     partial: Vec<u8>,
     /// The rank from which the next gap counts.
@@ -199,7 +199,7 @@ impl Spread {
         self.posts[port].room = Some(room);
     }
 
-    fn begin_post(&mut self, outlets: &Outlets, port: usize, terms: [u8; TERMS_BYTES], maxima: Maxima) {
+    fn begin_post(&mut self, outlets: &Outlets, port: usize, terms: Terms, maxima: Maxima) {
         let witness = Witness { terms, rank: outlets.ranks[port] };
         self.note(Extremes { least: witness, most: witness, maxima, router_bytes: 0 });
         self.posts[port].terms = Some(terms);

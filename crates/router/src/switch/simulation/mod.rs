@@ -14,7 +14,7 @@ use super::{Outgoing, Queue, Switch};
 use crate::Placement;
 use crate::shared::{Layout, Lender, Owner};
 
-const CREDIT_BYTES: u32 = 196;
+const CREDIT_BYTES: u32 = 400;
 
 struct World {
     rng: Rng,

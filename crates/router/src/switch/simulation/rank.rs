@@ -1,14 +1,15 @@
-//! A model of a rank, which draws for each frame whether it goes through the ring or stays in a box.
+//! A model of a rank, which draws for each frame whether it goes through the ring, in a sheaf, or stays in a box.
 
 use std::collections::VecDeque;
 
 use fastrand::Rng;
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::limits::BOX_BYTES;
+use crate::limits::{BOX_BYTES, SHEAF_BYTES};
 use crate::shared::Lender;
 use crate::wire::{
-    EVERYONE, FRAME_HEADER_BYTES, HEAD_BYTES, Head, Kind, Landed, Lent, Place, SegmentWriter, Span, TERMS_BYTES,
+    EVERYONE, FRAME_HEADER_BYTES, HEAD_BYTES, Head, Kind, Landed, Lent, Place, SegmentWriter, SheafLane, Span,
+    TERMS_BYTES, frame_header,
 };
 
 const OUTBOX: usize = 0;
@@ -24,7 +25,7 @@ pub struct Exchange {
 
 impl Exchange {
     pub fn random(rng: &mut Rng, ranks: u32, is_spread: bool) -> Self {
-        let (one_in, longest) = (rng.u32(1..2 * ranks + 1), rng.usize(2..400));
+        let (one_in, longest) = (rng.u32(1..2 * ranks + 1), [rng.usize(2..30), rng.usize(2..400)][rng.usize(..2)]);
         let passes = if is_spread { 1 } else { rng.u32(1..3) };
         let mut messages = Vec::new();
         for (from, to) in (0..passes * ranks).flat_map(|from| (0..ranks).map(move |to| (from % ranks, to))) {
@@ -125,12 +126,44 @@ impl Rank {
         let gives =
             !exchange.is_spread && (self.habit == Habit::Gives || self.habit == Habit::Draws && rng.u8(..4) == 0);
         let (room, mut wishes, mut sends) = (Span { start: ROOM, bytes: rng.u64(..1500) }, Vec::new(), Vec::new());
-        due.into_iter().for_each(|(from, frame)| wishes.extend(self.wish(from, frame, room, rng)));
-        sent.into_iter().for_each(|(to, frame)| sends.extend(self.send(to, &frame, gives, rng)));
+        let may_bind = self.habit == Habit::Draws && !exchange.is_spread && !gives;
+        let (mut due, mut sent) = (&due[..], &sent[..]);
+        let may_bind_wishes = may_bind && due.is_sorted_by(|one, next| one.0 < next.0);
+        while let Some((from, frame)) = due.first() {
+            if let Some((sheaf, lanes)) = self.sheaf(Kind::WantSheaf, due).filter(|_| may_bind_wishes && rng.bool()) {
+                let payloads = due.split_off(..lanes).unwrap().iter().map(|(_, frame)| &frame[FRAME_HEADER_BYTES..]);
+                let payloads = payloads.collect::<Vec<_>>().concat();
+                self.due
+                    .push(Due { bytes: [&frame_header(&terms, payloads.len()), &payloads[..]].concat(), place: None });
+                wishes.extend(sheaf);
+            } else {
+                wishes.extend(self.wish(*from, frame.clone(), room, rng));
+                due = &due[1..];
+            }
+        }
+        while let Some((to, frame)) = sent.first() {
+            let sheaf = self.sheaf(Kind::Sheaf, sent).filter(|_| may_bind && rng.bool());
+            let (bytes, frames) = sheaf.unwrap_or_else(|| (self.send(*to, frame, gives, rng), 1));
+            sends.extend(bytes);
+            sent = &sent[frames..];
+        }
         if gives {
             self.later = std::mem::take(&mut wishes);
         }
         self.unwritten = [wishes, sends].concat().into();
+    }
+
+    /// A record for as many of these frames as fit one sheaf, and their number.
+    fn sheaf(&self, kind: Kind, frames: &[(u32, Vec<u8>)]) -> Option<(Vec<u8>, usize)> {
+        let fits = |count: &usize| frames[..*count].iter().map(|(_, frame)| frame.len()).sum::<usize>() <= SHEAF_BYTES;
+        let frames = &frames[..(1..=frames.len()).take_while(fits).last()?];
+        let mut body = [&frames[0].1[..TERMS_BYTES], (frames.len() as u16).as_bytes()].concat();
+        for (rank, frame) in frames {
+            body.extend(SheafLane { rank: *rank, bytes: (frame.len() - FRAME_HEADER_BYTES) as u16 }.as_bytes());
+        }
+        frames.iter().filter(|_| kind == Kind::Sheaf).for_each(|(_, frame)| body.extend(&frame[FRAME_HEADER_BYTES..]));
+        let head = Head::new(kind, self.number, self.number, self.due.len() as u32, body.len());
+        Some(([head.as_bytes(), &body].concat(), frames.len()))
     }
 
     fn uses_box(&self, rng: &mut Rng) -> bool {

@@ -133,7 +133,7 @@ fn nonsense_from_a_router_or_a_rank_is_refused_without_a_panic() {
         let is_from_rank = switch.outlets.neighbours.is_empty() || rng.bool();
         let outcome = (0..20).try_for_each(|_| {
             let bytes = [0, 16, 32, 72, rng.usize(..600)][rng.usize(..5)];
-            let names = [rng.u32(..16), rng.u32(..6).wrapping_sub(1), rng.u32(..6).wrapping_sub(1), rng.u32(..3)];
+            let names = [rng.u32(..18), rng.u32(..6).wrapping_sub(1), rng.u32(..6).wrapping_sub(1), rng.u32(..3)];
             let head = [names.as_bytes(), (bytes as u64).as_bytes()].concat();
             let body: Vec<u8> =
                 std::iter::repeat_with(|| edgy_number(rng).to_ne_bytes()).flatten().take(bytes).collect();
