@@ -268,6 +268,9 @@ impl Routers {
     fn hand_over(&self, place: u16, other_router: u32, other_machine: Option<u16>, socket: Socket) -> io::Result<()> {
         let desk = self.common.desks.get(usize::from(place)).ok_or(io::ErrorKind::InvalidData)?;
         socket::prepare(&socket)?;
+        if self.common.may_poll {
+            socket::avoid_pacing(&socket);
+        }
         let socket = Arc::new(socket);
         self.sockets.lock().expect("nobody panics with it locked").push((other_machine, socket.clone()));
         // A router that has ended has said why.

@@ -36,6 +36,15 @@ pub(crate) fn prepare(socket: &Socket) -> io::Result<()> {
     socket.set_nonblocking(true)
 }
 
+/// BBR spaces packets out at the rate that it has seen so far. A link that is idle between short bursts shows it far less
+/// than the network can do, so each burst is held back. Any other choice of the system's stays.
+pub(crate) fn avoid_pacing(socket: &Socket) {
+    if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+        // Every user may choose Reno.
+        let _ = socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno"));
+    }
+}
+
 /// Whether the kernel has sent the same data again, and still has no acknowledgement.
 pub(crate) fn is_resending(socket: &Socket) -> bool {
     // `tcp_info` starts with the bytes `state`, `ca_state` and `retransmits`.

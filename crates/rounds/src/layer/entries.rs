@@ -50,7 +50,9 @@ impl<'a> Entries<'a> {
     #[inline]
     pub fn read<V: Value>(&self, width: usize, values: &[V], sent: &mut [V]) {
         self.check_width(width, sent.len());
-        if width == 1 {
+        if let Some(slots) = self.streak(width) {
+            sent.copy_from_slice(&values[slots]);
+        } else if width == 1 {
             self.each_fetching(values, sent.iter_mut(), |values, slot, sent| *sent = values[slot]);
         } else {
             self.prefetch(width, values);
@@ -77,7 +79,9 @@ impl<'a> Entries<'a> {
     #[inline]
     pub fn add<V: Value>(&self, width: usize, arrived: &[V], values: &mut [V]) {
         self.check_width(width, arrived.len());
-        if width == 1 {
+        if let Some(slots) = self.streak(width) {
+            values[slots].iter_mut().zip(arrived).for_each(|(sum, &part)| sum.combine(part));
+        } else if width == 1 {
             self.each_fetching(values, arrived.iter(), |values, slot, &value| values[slot].combine(value));
         } else {
             self.prefetch(width, values);
@@ -100,6 +104,13 @@ impl<'a> Entries<'a> {
             self.catch_up(width, values);
             prefetch_slots(self.next, width, values);
         }
+    }
+
+    /// The elements of this run, if its slots are consecutive and the next run's carry on. The hardware then fetches ahead.
+    #[inline]
+    fn streak(&self, width: usize) -> Option<Range<usize>> {
+        let carries_on = self.next.last()?.wrapping_sub(*self.slots.first()?) < 2 * BLOCK as u32;
+        carries_on.then(|| self.consecutive())?.map(|slots| slots.start * width..slots.end * width)
     }
 
     #[inline]

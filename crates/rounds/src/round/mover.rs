@@ -8,14 +8,14 @@ use std::time::Instant;
 
 use zerocopy::IntoBytes;
 
-use super::route::{Hop, Lane, Pass};
+use super::route::{Hop, Lane, Pass, Way};
 use super::segments::{self, FrameWriter, News};
 use super::sort::Lanes;
 use super::stream::{Position, Stream};
 use super::{Rounds, Route, Value, ValueKind};
 use crate::Result;
 use crate::error::require;
-use crate::limits::LOCAL_WORK_TIME;
+use crate::limits::{LOCAL_WORK_TIME, MAX_LANES};
 use crate::link::{Label, Links, Purpose};
 use crate::memory::{Budget, Buffer};
 
@@ -262,6 +262,9 @@ impl Mover {
         links.begin(self.label());
         let (outbound, inbound) = if hop.way.spreads() > 0 { Default::default() } else { (hop.outbound, hop.inbound) };
         links.charge_for_frames(outbound.len() + inbound.len())?;
+        if hop.way == Way::Pairwise && direction != Direction::Both && outbound.len() + inbound.len() > MAX_LANES {
+            links.bind_small_frames();
+        }
         let (mut outgoing_end, mut incoming_end) = (0, 0);
         if direction.is_forward() {
             if in_lanes || hop.is_in_order() {
