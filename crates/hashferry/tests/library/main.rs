@@ -15,5 +15,6 @@ mod rounds;
 mod spreads;
 mod steps;
 mod table;
+mod transport;
 mod wave_misuse;
 mod waves;

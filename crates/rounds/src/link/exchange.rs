@@ -171,7 +171,7 @@ impl Links {
 
     fn run(&mut self, outgoing: &[u8], mut inboxes: Inboxes<'_>) -> Result<()> {
         let (due, mut patience) = (self.due(), Patience::default());
-        self.messages += due.sends as u64;
+        self.messages += self.sends[..due.sends].iter().map(|send| send.lanes.len().max(1) as u64).sum::<u64>();
         self.trace_begin();
         loop {
             let moved = self.write(outgoing) | self.read(&mut inboxes)?;

@@ -26,6 +26,7 @@ mod solvers;
 mod spreads;
 mod stalls;
 mod stuck_stops;
+mod transfers;
 mod votes;
 
 use std::fs;

@@ -26,8 +26,8 @@ fn prepare(pattern: &str, evaluations: u32) -> (Scratch, String) {
 fn bits_do_not_depend_on_the_grid_of_routers() {
     for pattern in ["uniform", "zipf"] {
         let (scratch, bits) = prepare(pattern, 1);
-        // Past 32 machines, routers relay.
-        for placement in ["--tcp", "--machines 3", "--machines 35"] {
+        // Past 8 machines routers relay small spreads, and past 64 all.
+        for placement in ["--tcp", "--machines 3", "--machines 35", "--machines 66"] {
             assert_eq!(
                 result_bits(&scratch.run(&format!("{SOLVE} --no-commit {placement}")).json()),
                 bits,
