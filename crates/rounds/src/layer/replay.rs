@@ -196,6 +196,9 @@ impl<V: Value> Replay<'_, V> {
                 // Each run is dealt while it is in the first-level cache.
                 mover.outgoing.set_len(BLOCK.min(pass.sent) * bytes)?;
                 cursor.take(pass.sent, |entries, run| {
+                    if let Some(place) = lanes.skip_if_in_one_lane(run.len()) {
+                        return gather(entries, &mut room[widen(place, width)], notes);
+                    }
                     let values = &mut mover.outgoing.view_mut::<V>()[..run.len() * width];
                     gather(entries, values, notes);
                     lanes.deal(values.as_bytes(), room.as_mut_bytes());

@@ -1,5 +1,7 @@
 //! Dealing entries into lanes by their digits, and collecting them again. Order within a lane is kept.
 
+use std::ops::Range;
+
 use wide::u8x16;
 
 use super::route::Hop;
@@ -63,6 +65,20 @@ impl<'a> Lanes<'a> {
             return for_size!(self.bytes, scatter_sized)(values, self.bytes, places, lanes);
         }
         deal(values, self.bytes, self.next_digits(values), self.merged, &mut self.cursors, lanes);
+    }
+
+    /// If the next entries all take one lane, passes over them, and returns their places for the caller to fill.
+    #[inline]
+    pub fn skip_if_in_one_lane(&mut self, count: usize) -> Option<Range<usize>> {
+        let (run, rest) = self.digits.split_at_checked(count)?;
+        let &digit = run.first().filter(|&first| Some(first) == run.last())?;
+        if run.iter().fold(0, |differences, other| differences | other ^ digit) != 0 {
+            return None;
+        }
+        let cursor = &mut self.cursors[usize::from(digit) % MAX_LANES];
+        let start = *cursor / self.bytes;
+        (*cursor, self.digits) = (*cursor + count * self.bytes, rest);
+        Some(start..start + count)
     }
 
     /// Undoes [`deal`](Self::deal). A merged entry gets its twin's value, so their own lane is not read.
