@@ -21,7 +21,7 @@ pub enum Transport {
     /// As on one machine: by rings in shared memory, or through routers if the ranks are many.
     #[default]
     Rings,
-    /// Through routers that talk over Unix sockets.
+    /// Through routers that hand frames to each other, as those of one machine do.
     Sockets,
     /// Through routers that talk TCP on loopback.
     Tcp,

@@ -279,9 +279,9 @@ impl Routers {
         Ok(())
     }
 
-    /// For a rank that waits: a count that changes whenever its router moves any bytes.
-    pub fn steps(&self, post: usize) -> u64 {
-        self.desk(post).steps.load(Relaxed)
+    /// For a rank that waits: a count that changes whenever a router moves any bytes. Its frames may leave by any rail.
+    pub fn steps(&self) -> u64 {
+        self.common.desks.iter().map(|desk| desk.steps.load(Relaxed)).fold(0, u64::wrapping_add)
     }
 
     /// For a rank that waits in a spread or for a sheaf: a rank that is one step nearer to what holds it up.

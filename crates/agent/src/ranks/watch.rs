@@ -130,7 +130,7 @@ impl Crew {
 /// What a rank shows, and what its router knows of that wait: whether bytes still move, and whom a spread awaits.
 fn read(shared: &Shared, post: usize) -> Reading {
     let reading = shared.board.read(post as u32);
-    let steps = reading.steps.wrapping_add(shared.routers.steps(post));
+    let steps = reading.steps.wrapping_add(shared.routers.steps());
     match reading.wait {
         Wait::Everyone => Reading { steps, wait: Wait::Receive(shared.routers.awaited(post)), ..reading },
         Wait::Receive(_) | Wait::Send(_) => Reading { steps, ..reading },

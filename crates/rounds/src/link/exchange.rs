@@ -185,6 +185,7 @@ impl Links {
             }
             self.wait(&mut patience, moved)?;
         }
+        self.let_router_start();
         self.end_wait(&mut patience);
         if self.due.is_none() {
             self.end_lending();

@@ -49,7 +49,7 @@ impl Links {
 
     /// A router that polls on this rank's core would not see its frames until the solver's turn there is over.
     pub fn let_router_start(&mut self) {
-        if self.own_core && !self.routed.is_idle() {
+        if self.own_core && self.port.is_unread(self.port.router_ring()) {
             self.yield_core();
             self.polling.restart();
         }

@@ -91,6 +91,12 @@ impl Port {
         count
     }
 
+    /// Whether the other end has yet to read some of what this rank has written.
+    #[inline]
+    pub fn is_unread(&self, ring: usize) -> bool {
+        self.rings[ring].is_unread()
+    }
+
     /// The bytes that a read would find.
     #[inline]
     pub fn available(&self, ring: usize) -> usize {

@@ -58,6 +58,11 @@ impl Ring {
     }
 
     #[inline]
+    pub fn is_unread(&self) -> bool {
+        self.written != self.seen_taken && self.written != self.memory.word(self.theirs + TAKEN).load(Acquire)
+    }
+
+    #[inline]
     pub fn available(&self) -> usize {
         (self.memory.word(self.theirs + WRITTEN).load(Acquire).wrapping_sub(self.taken) as usize).min(self.capacity)
     }
