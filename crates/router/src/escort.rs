@@ -34,8 +34,9 @@ impl Escort {
         self.since = Instant::now();
     }
 
-    /// Gives the rank a turn, and returns whether to poll on. `None` if the rank does not poll.
-    pub fn yield_to_rank(&mut self, tally: Tally<'_>) -> Option<bool> {
+    /// Gives the rank a turn, and returns whether to poll on. It polls only while the rank does, which knows
+    /// when other programs want the core.
+    pub fn yield_to_rank(&mut self, tally: Tally<'_>) -> bool {
         let core = tally.polling_core().filter(|&core| core < CpuSet::MAX_CPU);
         if std::mem::replace(&mut self.core, core) != core {
             let mut only = CpuSet::new();
@@ -43,11 +44,11 @@ impl Escort {
             // If the kernel refuses, only speed is lost.
             let _ = sched_setaffinity(None, if core.is_some() { &only } else { &self.allowed });
         }
-        let goes_on = core.map(|_| self.idle_turns < ESCORT_TURNS)?;
+        let goes_on = core.is_some() && self.idle_turns < ESCORT_TURNS;
         if goes_on {
             std::thread::yield_now();
             (self.idle_turns, self.since) = (self.idle_turns + 1, Instant::now());
         }
-        Some(goes_on)
+        goes_on
     }
 }

@@ -117,12 +117,7 @@ impl Router {
                 desk.awaited.store(self.switch.awaited(), Relaxed);
                 polling.restart();
                 escort.iter_mut().for_each(|escort| escort.note_work(tally));
-            } else if self.dispatch.is_lingering()
-                || !is_armed
-                    && common.may_poll
-                    && (escort.as_mut().and_then(|escort| escort.yield_to_rank(tally)))
-                        .unwrap_or_else(|| polling.yield_within(ROUTER_POLL_TIME))
-            {
+            } else if self.dispatch.is_lingering() || (!is_armed && self.polls_on(&mut escort, &mut polling)) {
                 self.poll(&mut events, Some(Duration::ZERO))?;
                 continue;
             } else if !is_armed {
@@ -141,6 +136,14 @@ impl Router {
             }
         }
         Ok(())
+    }
+
+    /// Yields the core once, unless it is time to sleep.
+    fn polls_on(&self, escort: &mut Option<Escort>, polling: &mut Polling) -> bool {
+        match escort {
+            Some(escort) => escort.yield_to_rank(self.common.bells.tally(self.posts.start)),
+            None => self.common.may_poll && polling.yield_within(ROUTER_POLL_TIME),
+        }
     }
 
     fn poll(&mut self, events: &mut Vec<epoll::Event>, timeout: Option<Duration>) -> io::Result<()> {
