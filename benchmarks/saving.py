@@ -2,7 +2,7 @@
 """Measures how well a large `pauli` job is saved. Start it on every host, with HASHFERRY_SECRET set.
 
 The job is built without commits, and then with them. It then answers points until the last host falls silent for good.
-The first host prints a line of JSON: what commits cost, the most that a crash could have lost, and what the lost host cost.
+The first host prints a line of JSON: what commits cost, the most that a crash could lose, and what the fault cost.
 """
 
 from __future__ import annotations
@@ -57,7 +57,8 @@ def follow_rounds(state: Path, stream: Stream) -> list[Mark]:
     marks = []
     while not stream.times and stream.run.launcher.poll() is None:
         with suppress(FileNotFoundError):
-            marks.append((time.monotonic(), json.loads((state / "machine-0/status.json").read_text())["status"]["progress"]["round"]))
+            status = json.loads((state / "machine-0/status.json").read_text())["status"]
+            marks.append((time.monotonic(), status["progress"]["round"]))
         time.sleep(0.25)
     return marks
 
@@ -76,7 +77,7 @@ def lead(run: Run, state: Path, calm_seconds: float) -> dict[str, object]:
     time.sleep(max(0, stream.times[0] + calm_seconds + 1 - time.monotonic()))
     stream.await_answers(2)
     stream.is_open = False
-    lines = [(when, line or "") for when, line in list(run.lines.queue)]
+    lines: list[tuple[float, str]] = [(when, line or "") for when, line in list(run.lines.queue)]
 
     def first(pattern: str) -> float:
         return next(when for when, line in lines if re.search(pattern, line))

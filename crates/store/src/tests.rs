@@ -289,6 +289,8 @@ fn deposits_are_written_once_and_give_their_disk_back_when_no_commit_needs_them(
     };
     assert_eq!([edit(0, 0, BYTES), edit(0, 0, 0)], [[1, 1], [0, 0]]);
     assert_eq!([edit(0, 0, BYTES), edit(1, BYTES, 0), edit(0, 0, 0), edit(2, 0, 0)], [[1, 1], [1, 0], [1, 0], [0, 0]]);
+    // The last bytes to go are too few to count as garbage.
+    assert_eq!([edit(0, 0, BYTES), edit(3, 10, 0), edit(4, 0, 0)], [[1, 1], [1, 0], [0, 0]]);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use super::garbage;
 use super::index::{Entry, IndexWriter};
 use super::lanes::Lane;
 use super::live::Store;
-use super::segment::{self, Extent, SegmentId};
+use super::segment::{self, Extent, Segment, SegmentId};
 use crate::bounds::{BLOCK_BYTES, MIN_MERGE_EXTENTS, SMALL_EXTENT_BYTES, TIDY_SLACK_BYTES, TINY_EXTENT_BYTES};
 
 /// Each attempt begins files of its own, and each file takes a descriptor. Past so many, the small ones are merged.
@@ -17,6 +17,11 @@ const SPARE_SEGMENTS: usize = 48;
 /// Shedding frees files in so many steps, so that few lie beside their copies at once.
 const SHEDDING_STEPS: usize = 4;
 
+/// Whether it is a file of deposits to which only its lane and the list of segments refer.
+fn is_spent(lane: &Lane, segment: &Arc<Segment>) -> bool {
+    matches!(lane, Lane::Deposited { .. }) && Arc::strong_count(segment) == 2
+}
+
 impl Store {
     /// Whether enough has piled up to pay for a new snapshot.
     pub(super) fn is_untidy(&self, index: &IndexWriter) -> bool {
@@ -24,7 +29,11 @@ impl Store {
         let least_bytes = TIDY_SLACK_BYTES.max(index.snapshot_bytes);
         // Until the attempt's first commit, the files that it began with must stay.
         let is_crowded = state.origin.is_empty() && state.segments.len() > state.tidy_segments + SPARE_SEGMENTS;
+        // Earlier tidy-ups have passed over their garbage, and forgotten it.
+        let spent_bytes =
+            state.lanes.iter().filter(|(lane, segment)| is_spent(lane, segment)).map(|lane| lane.1.bytes());
         is_crowded
+            || spent_bytes.sum::<u64>() > least_bytes.max(state.live_bytes / 8)
             || state.dead_bytes > least_bytes.max(state.live_bytes / 4)
             || index.bytes() - index.snapshot_bytes > least_bytes
     }
@@ -37,8 +46,8 @@ impl Store {
         // A segment can die only once its lane has left it. Small ones stay, or their number would have no bound.
         let least_bytes = TIDY_SLACK_BYTES.max(state.live_bytes / 32);
         state.lanes.retain(|lane, segment| match lane {
-            // What is left of it will soon go too, and is not worth a copy. The lane and the list of segments refer to it.
-            Lane::Deposited { .. } => Arc::strong_count(segment) > 2,
+            // What is left of it will soon go too, and is not worth a copy.
+            Lane::Deposited { .. } => !is_spent(lane, segment),
             _ => segment.bytes() < least_bytes,
         });
         Ok(())
