@@ -71,6 +71,11 @@ pub fn post_nearby<'a>(world: &'a mut World, sizes: &mut [u32], has_more: bool, 
     world.rounds.post(sizes, has_more, ranks)
 }
 
+/// Like [`post`](World::post), in one exchange however uneven the lanes are. The caller must know that no rank is flooded.
+pub fn post_at_once<'a>(world: &'a mut World, sizes: &mut [u32], has_more: bool) -> Result<Post<'a>> {
+    world.rounds.post_within(sizes, has_more, &|_| usize::MAX)
+}
+
 /// Frees the memory of posts that none has used since the last call.
 pub fn age_posts(world: &mut World) {
     world.rounds.age_posts();

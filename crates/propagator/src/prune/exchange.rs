@@ -3,7 +3,7 @@
 //! A lane has the numbers of its slots and of the stage's own requests, the slot of each output that it will carry in a replay,
 //! those requests, and then the others.
 
-use hashferry_core::engine::{PostedRoute, number_bytes, put_number, take_number};
+use hashferry_core::engine::{PostedRoute, number_bytes, post_at_once, put_number, take_number};
 use hashferry_core::{Budget, Buffer, Error, Result, Route, World};
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -50,7 +50,8 @@ pub fn run(
         let heads = size_lanes(&route, [&own.ranks[some.clone()], &others.ranks[rest.clone()]], &mut cursors);
 
         let has_more = exits.ranks.len().max(requests.len()) > first + PostedRoute::PASS_ENTRIES;
-        let mut post = world.post(&mut cursors, has_more)?;
+        // A rank is sent no more than a request for each of its visits, and a slot for each of its inputs.
+        let mut post = post_at_once(world, &mut cursors, has_more)?;
         let frame = post.frame();
         for (rank, counts) in heads {
             for count in counts {

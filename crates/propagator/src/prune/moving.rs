@@ -1,6 +1,6 @@
 //! One pass of a stage's kept groups, from the ranks that recorded them to those that will replay them.
 
-use hashferry_core::{Budget, Buffer, Result, World};
+use hashferry_core::{Budget, Buffer, Result, World, engine};
 use hashferry_packed::bits::mix;
 use hashferry_packed::forest::Pair;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -109,7 +109,8 @@ impl Parcels {
     fn send(&mut self, world: &mut World) -> Result<()> {
         let mut cursors = vec![0; world.size() as usize];
         self.labels.iter().for_each(|label| cursors[label.wish.rank as usize] += label.bytes);
-        let mut post = world.post(&mut cursors, self.has_more)?;
+        // The placement has shared them out evenly, or they are few.
+        let mut post = engine::post_at_once(world, &mut cursors, self.has_more)?;
         let (frame, mut rest) = (post.frame(), &self.bytes[..]);
         for label in self.labels.iter() {
             let (cursor, parcel);

@@ -28,6 +28,14 @@ impl Rounds {
     /// Starts a round in which this rank has `sizes[r]` bytes for each rank `r`. Most may be for the `nearby` ranks around it.
     pub fn post(&mut self, sizes: &mut [u32], has_more: bool, nearby: u32) -> Result<Post<'_>> {
         let (rank, size) = (self.rank(), self.size());
+        let bytes = sizes.iter().map(|&lane_bytes| lane_bytes as usize).sum();
+        let [near, far] = [nearby.clamp(1, size), size].map(|ranks| post_quota_bytes(bytes, ranks));
+        self.post_within(sizes, has_more, &|owner| if owner.abs_diff(rank) < nearby { near } else { far })
+    }
+
+    /// The same, given the most that may leave at once for each rank. A longer lane waits until that rank admits it.
+    pub fn post_within(&mut self, sizes: &mut [u32], has_more: bool, quota: &dyn Fn(u32) -> usize) -> Result<Post<'_>> {
+        let (rank, size) = (self.rank(), self.size());
         require!(
             sizes.len() == size as usize,
             "a post has {} sizes, but needs one for each of {size} ranks",
@@ -42,10 +50,8 @@ impl Rounds {
         self.links.check_nothing_is_lent()?;
 
         let staying_bytes = std::mem::take(&mut sizes[rank as usize]) as usize;
-        let [near, far] = [nearby.clamp(1, size), size].map(|ranks| post_quota_bytes(bytes, ranks));
-        let quota = |owner: u32| if owner.abs_diff(rank) < nearby { near } else { far };
         let all = (0..).zip(&*sizes).map(|(rank, &bytes)| Lane::new(rank, bytes as usize));
-        let late: Vec<Lane> = all.filter(|lane| lane.count > quota(lane.rank)).collect();
+        let late: Vec<Lane> = all.filter(|lane| lane.count > 0 && lane.count > quota(lane.rank)).collect();
         let news = News {
             has_more_passes: has_more.into(),
             has_late_lanes: (!late.is_empty()).into(),
