@@ -47,9 +47,10 @@ pub struct Allowance {
 impl Allowance {
     /// The default, beside a build of so many terms and pairs.
     pub fn beside(terms: u64, pairs: u64, plan_bytes: u64, words: usize, processes: u32) -> Self {
-        // No build holds less at its end, and it has freed all of that.
+        // No build holds much less at its end, and it has freed all of that. But its pairs may have lain on a disk.
         let build_bytes = 16 * terms + pairs;
-        let spare_bytes = build_bytes.saturating_sub(2 * plan_bytes) / 2 + build_bytes.max(plan_bytes) / 16;
+        let spare_bytes =
+            build_bytes.min(32 * terms).saturating_sub(2 * plan_bytes) / 2 + build_bytes.max(plan_bytes) / 16;
         let bytes = spare_bytes.max(FREE_BYTES * FREE_RANKS.min(processes.into()));
         let ranks = (bytes / LEAST_BYTES).min(processes.into());
         let rows = (bytes / ranks / Table::row_bytes(words)).clamp(LEAST_ROWS, MOST_ROWS) as usize;
@@ -75,18 +76,22 @@ impl Allowance {
 
     /// The most that a rank takes.
     pub fn bytes(self, words: usize, parameters: usize, processes: u32) -> u64 {
-        // Early and late lanes each have a frame that leaves and one that arrives. No stretch deals a rank four shares.
-        let posts = if self.ranks > 1 { 2 * self.ranks.min(5) as usize } else { 0 };
-        let posts_bytes = posts * self.post_rows(words) * Table::sent_bytes(words) + 16 * processes as usize;
         let slopes_bytes =
             most_bytes::<f64>(parameters as u64, if parameters > WHOLE_PARAMETERS { processes } else { 1 });
         let table_bytes = (self.rows + self.batch() + 64) as u64 * Table::row_bytes(words);
         table_bytes
             + slopes_bytes
-            + Directions::bytes(parameters)
             + self.scratch_bytes(words)
-            + posts_bytes as u64
+            + self.lasting_bytes(words, parameters, processes)
             + Prediction::page_ends_bytes(12)
+    }
+
+    /// The part of that which may stay charged after the probe: its directions, and the frames of its posts.
+    pub fn lasting_bytes(self, words: usize, parameters: usize, processes: u32) -> u64 {
+        // Early and late lanes each have a frame that leaves and one that arrives. No stretch deals a rank four shares.
+        let posts = if self.ranks > 1 { 2 * self.ranks.min(5) as usize } else { 0 };
+        let posts_bytes = posts * self.post_rows(words) * Table::sent_bytes(words) + 16 * processes as usize;
+        Directions::bytes(parameters) + posts_bytes as u64
     }
 
     /// The part of that which is in no buffer.

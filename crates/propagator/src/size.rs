@@ -132,9 +132,14 @@ impl<A: Algebra> Propagator<A> {
     /// Like [`measure`](Self::measure), for whatever has been built and [propagated](Self::propagate) so far.
     pub fn measure_so_far(&mut self, world: &mut World) -> Result<Size> {
         let (admission, progress) = (engine::admission(world), self.state.progress);
-        let cut_pass_bytes = if let Phase::Ready(_, replay) = &self.state.phase { replay.restored_bytes } else { 0 };
+        let (cut_pass_bytes, lent_bytes) = match &self.state.phase {
+            Phase::Ready(_, replay) => (replay.restored_bytes, replay.lent_bytes),
+            _ => (0, 0),
+        };
         let cut_probe_bytes = self.state.estimating.as_ref().map_or(0, Estimating::restored_bytes);
-        let used = admission.charges().map(|bytes| bytes - admission.floor_bytes() - cut_pass_bytes - cut_probe_bytes);
+        let used = admission
+            .charges()
+            .map(|bytes| bytes + lent_bytes - admission.floor_bytes() - cut_pass_bytes - cut_probe_bytes);
         let error_bytes = self.error_bytes(world, 1);
         let evaluation = used.map(|bytes| bytes + progress.round_bytes + error_bytes);
         // After a resize, the build is made beside the results of all propagations so far.
@@ -145,9 +150,12 @@ impl<A: Algebra> Propagator<A> {
             false => evaluation.max(peak.map(|bytes| bytes.saturating_sub(admission.floor_bytes()))),
         };
         // Results that were kept are the solver's to allow for, like those to come.
-        let [with_disk, without_disk, resident] =
-            [own.with_disk_bytes, own.without_disk_bytes, evaluation.without_disk_bytes]
-                .map(|bytes| bytes.saturating_sub(self.state.log.charged_bytes()));
+        let [with_disk, without_disk, resident] = [
+            own.with_disk_bytes,
+            own.without_disk_bytes,
+            evaluation.without_disk_bytes + world.budget().withheld_bytes(),
+        ]
+        .map(|bytes| bytes.saturating_sub(self.state.log.charged_bytes()));
         // A disk holds two commits. Two cuts within an evaluation share the plan, beside which they hold most of what
         // is in use. The first may have gone into the plan's files, which are copied only once they are half garbage. Cuts
         // within a propagation afresh are the largest since the build.

@@ -42,10 +42,11 @@ impl Estimating {
     /// `None` unless the last commit was cut in a probe, and every rank has room for that.
     pub fn restore(world: &mut World, replay: &mut Replay, [words, parameters]: [usize; 2]) -> Result<Option<Self>> {
         let Some(position) = world.saved().optional_value::<Position>(REGION)? else { return Ok(None) };
+        let probe_bytes = position.allowance.map_or(0, |one| one.bytes(words, parameters, world.size()));
+        replay.lend_inputs(probe_bytes);
         let used_bytes = world.budget().used_bytes();
         let rows_bytes = (2 * position.points as u64).saturating_sub(1) * row_bytes(parameters, world.size());
-        let need_bytes = rows_bytes + position.allowance.map_or(0, |one| one.bytes(words, parameters, world.size()));
-        let mut fits = [u8::from(used_bytes + need_bytes <= world.budget().limit_bytes())];
+        let mut fits = [u8::from(used_bytes + rows_bytes + probe_bytes <= world.budget().limit_bytes())];
         world.all_reduce(&mut fits, u8::min)?;
         let (Some(allowance), [1]) = (position.allowance, fits) else {
             engine::discard_journal(world);
@@ -71,14 +72,21 @@ fn digest(points: &[Point<'_>]) -> u64 {
 }
 
 impl<A: Algebra> Propagator<A> {
-    /// The most that a rank takes for the errors of a pass of so many points.
+    /// The most that a rank takes for the errors of a pass of so many points, beyond what that pass takes.
     pub(crate) fn error_bytes(&self, world: &World, points: usize) -> u64 {
-        if self.estimator.mode == ErrorMode::Off || !self.is_built() {
+        let Phase::Ready(_, replay) = &self.state.phase else { return 0 };
+        if self.estimator.mode == ErrorMode::Off {
             return 0;
         }
-        let (words, parameters) = (self.circuit.words(), self.circuit.parameters());
-        let probe_bytes = self.allowance(world).map_or(0, |one| one.bytes(words, parameters, world.size()));
-        points as u64 * row_bytes(parameters, world.size()) + probe_bytes
+        let lasting_bytes = self
+            .allowance(world)
+            .map_or(0, |one| one.lasting_bytes(self.circuit.words(), self.circuit.parameters(), world.size()));
+        points as u64 * row_bytes(self.circuit.parameters(), world.size())
+            + replay.unlent_bytes(self.probe_bytes(world)).max(lasting_bytes)
+    }
+
+    fn probe_bytes(&self, world: &World) -> u64 {
+        self.allowance(world).map_or(0, |one| one.bytes(self.circuit.words(), self.circuit.parameters(), world.size()))
     }
 
     /// The most that a cut holds of this rank's part of a probe.
@@ -125,6 +133,8 @@ impl<A: Algebra> Propagator<A> {
         }
         let allowance = self.allowance(world);
         if allowance.is_some() {
+            let probe_bytes = self.probe_bytes(world);
+            self.ready_mut().2.lend_inputs(probe_bytes);
             self.find_directions(world)?;
         }
         self.ready_mut().2.results_mut().errors.resize(points.len())?;

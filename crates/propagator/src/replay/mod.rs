@@ -8,6 +8,7 @@ mod block;
 mod counted;
 mod crossing;
 mod keyed;
+mod lending;
 mod meeting;
 mod rotate;
 mod saving;
@@ -61,6 +62,9 @@ pub struct Replay {
     /// Whether the gradient is dealt out.
     is_long: bool,
     inputs: Buffer<f64>,
+    /// What those take for one point, and what they have given up for a probe.
+    input_bytes: u64,
+    pub lent_bytes: u64,
     /// In a pass that was restored: the seal of its inputs, and those that a stage could write since. A job that is hit often
     /// cuts after a few stages, and would spend much of each attempt on reading them all.
     seal: Option<Seal>,
@@ -160,6 +164,8 @@ impl Replay {
             results,
             is_long,
             inputs: Buffer::zeroed(budget, plan.inputs())?,
+            input_bytes: 8 * plan.inputs() as u64,
+            lent_bytes: 0,
             seal: None,
             touched: 0..0,
             sums: Buffer::zeroed(budget, 1 + slopes)?,
@@ -183,7 +189,7 @@ impl Replay {
 
     /// What a pass of so many points takes, beyond what is charged, with their entries in the log.
     pub fn more_bytes(&self, lanes: usize) -> u64 {
-        lanes.saturating_sub(self.widest) as u64 * self.lane_bytes + lanes as u64 * self.row_bytes
+        lanes.saturating_sub(self.widest) as u64 * self.lane_bytes + lanes as u64 * self.row_bytes + self.lent_bytes
     }
 
     /// Between evaluations of so many points.
@@ -225,6 +231,7 @@ impl Replay {
         plan.verify()?;
         let lanes = points.len();
         self.inputs.set_len(plan.inputs() * lanes)?;
+        self.lent_bytes = 0;
         let seeded = self.inputs[plan.stage(0).first_input as usize * lanes..].chunks_exact_mut(lanes);
         seeded.zip(plan.seeds.iter()).for_each(|(input, seed)| input.fill(seed / circuit.unit()));
         self.begin(Position { lanes, stages_done: [0; 2] })?;

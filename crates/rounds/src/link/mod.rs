@@ -174,7 +174,9 @@ impl Links {
 
     /// Charges for a frame of a spread, if it is the largest since the charge was last released.
     pub fn charge_router_for(&mut self, frame_bytes: usize) -> Result<()> {
-        self.router_share.resize(self.router_share.bytes().max((ROUTER_COPIES * frame_bytes) as u64))
+        let bytes = self.router_share.bytes().max((ROUTER_COPIES * frame_bytes) as u64);
+        self.router_share.budget().note_held_elsewhere(bytes);
+        self.router_share.resize(bytes)
     }
 
     /// Charges for an exchange of so many frames. The floor covers those of a grid.
@@ -186,6 +188,7 @@ impl Links {
 
     pub(crate) fn release_router_share(&mut self) {
         self.router_share.lower_to(0);
+        self.router_share.budget().note_held_elsewhere(0);
     }
 
     /// For when the supervisor has woken all ranks.

@@ -29,6 +29,9 @@ pub(super) struct Shelved {
     most_bytes: AtomicU64,
     /// The most that the process was seen to hold beyond what is charged and borrowed.
     unreserved_bytes: AtomicU64,
+    /// What is charged for memory that the rank's router holds, and the most that ever was.
+    elsewhere_bytes: AtomicU64,
+    most_elsewhere_bytes: AtomicU64,
     peak_without_bytes: AtomicU64,
     peak_with_bytes: AtomicU64,
     borrowers: Mutex<Vec<Weak<dyn Borrower>>>,
@@ -116,7 +119,17 @@ impl Budget {
         let room_bytes = self.room_bytes();
         let uncharged_bytes = self.shelved().unreserved_bytes.load(Relaxed).max(UNCHARGED_BYTES);
         let sure_bytes = (room_bytes - room_bytes / UNCHARGED_PARTS).saturating_sub(uncharged_bytes);
-        sure_bytes - sure_bytes.saturating_sub(self.peak_bytes()) / UNLENT_PARTS
+        (sure_bytes - sure_bytes.saturating_sub(self.peak_bytes()) / UNLENT_PARTS).saturating_sub(self.withheld_bytes())
+    }
+
+    pub(crate) fn note_held_elsewhere(&self, bytes: u64) {
+        self.shelved().elsewhere_bytes.store(bytes, Relaxed);
+        self.shelved().most_elsewhere_bytes.fetch_max(bytes, Relaxed);
+    }
+
+    /// What is no longer charged and still cannot be borrowed, since a router keeps the memory that it has once needed.
+    pub fn withheld_bytes(&self) -> u64 {
+        self.shelved().most_elsewhere_bytes.load(Relaxed).saturating_sub(self.shelved().elsewhere_bytes.load(Relaxed))
     }
 
     pub(super) fn held_bytes(&self) -> u64 {

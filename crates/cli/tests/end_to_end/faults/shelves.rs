@@ -208,3 +208,16 @@ fn a_build_goes_on_from_cuts_that_lack_the_fingerprints_of_older_zeros() {
         (2, result_bits(&scratch.json("solve job.json -n 3 --no-commit")))
     );
 }
+
+#[test]
+fn a_probe_takes_the_room_of_the_inputs() {
+    let scratch = scratch();
+    let vary = |changes| scratch.vary("job.json", "job.json", changes);
+    vary(json!({"min_coefficient": 1e-9, "evaluate_at": [[0.7, 0.5], [0.5, 0.3]], "errors": false}));
+    let bare_bytes = planned(&scratch, "-n 1", "peak_rss_bytes");
+    vary(json!({"errors": true, "error_terms": 20_000}));
+    assert!(planned(&scratch, "-n 1", "peak_rss_bytes") < bare_bytes + (256 << 10));
+    let [least, ample] =
+        [tight(&scratch, "-n 1"), "-n 1".into()].map(|options| scratch.json(&format!("solve job.json {options}")));
+    assert_eq!(result_bits(&least), result_bits(&ample));
+}
