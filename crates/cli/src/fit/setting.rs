@@ -205,6 +205,7 @@ impl Setting {
     pub(super) fn disk_shortage(&self, need: &Prediction) -> Option<String> {
         let (folder, free_bytes) = self.disk.as_ref().filter(|(_, free_bytes)| self.disk_bytes(need) > *free_bytes)?;
         let (need, folder, free) = (ByteSize(self.disk_bytes(need)), folder.display(), ByteSize(*free_bytes));
-        Some(format!("too little disk: commits need {need} in {folder}, which has {free} free; choose another --dir"))
+        let what = if self.copies > 0 { "commits" } else { "the stages" };
+        Some(format!("too little disk: {what} need {need} in {folder}, which has {free} free; choose another --dir"))
     }
 }

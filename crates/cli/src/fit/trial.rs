@@ -136,6 +136,8 @@ fn count_on(
         payload,
         memory_bytes: Some(rank_bytes),
         pace: Pace::Never,
+        // Only shelves go there.
+        dir: options.commits.dir.clone().filter(|_| setting.has_shelf_disk),
         placement: match options.cluster.machines.filter(|_| ranks == processes) {
             Some(_) => {
                 Placement::Machines { count: setting.workers as u16, agent_command: launch::own_command(AGENT_ROLE) }

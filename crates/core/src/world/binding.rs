@@ -44,6 +44,7 @@ impl World {
     #[doc(hidden)]
     pub fn report_failure(&mut self, error: Error) -> Error {
         self.is_finished = true;
-        self.rounds.links.fail(error)
+        let cause = self.rounds.links.failure_of_storage();
+        self.rounds.links.fail(cause.unwrap_or(error))
     }
 }

@@ -9,17 +9,27 @@ use crate::{Error, Result};
 pub(crate) struct Failure {
     what: &'static str,
     cause: String,
-    is_for_memory: bool,
+    lack: Option<Lack>,
+}
+
+/// Causes that are no mistake of the solver's.
+#[derive(Clone, Copy, PartialEq)]
+enum Lack {
+    Memory,
+    Disk,
+    SoundBytes,
 }
 
 impl Failure {
-    /// What every later call returns. A budget that was too small still ends the job with its own status.
+    /// What every later call returns. A [`Lack`] still ends the attempt in its own way.
     #[cold]
     pub fn error(&self) -> Error {
-        let Self { what, cause, is_for_memory } = self;
-        match is_for_memory {
-            true => Error::Budget(cause.clone()),
-            false => Error::Usage(format!("{what} has failed, so the solver cannot go on: {cause}")),
+        let Self { what, cause, lack } = self;
+        match lack {
+            Some(Lack::Memory) => Error::Budget(cause.clone()),
+            Some(Lack::Disk) => Error::Storage(cause.clone()),
+            Some(Lack::SoundBytes) => Error::Damaged(cause.clone()),
+            None => Error::Usage(format!("{what} has failed, so the solver cannot go on: {cause}")),
         }
     }
 }
@@ -42,13 +52,24 @@ pub fn all_or_fail<H, T>(
 }
 
 impl Links {
+    /// The first failure, if a disk or damage caused it. A program in another language hands back only the text of that.
+    pub fn failure_of_storage(&self) -> Option<Error> {
+        let failure = self.failure.as_ref()?;
+        matches!(failure.lack?, Lack::Disk | Lack::SoundBytes).then(|| failure.error())
+    }
+
     /// Work without an error has panicked.
     #[cold]
     fn note_failure(&mut self, what: &'static str, error: Option<&Error>) {
         self.failure.get_or_insert_with(|| Failure {
             what,
             cause: error.map_or_else(|| "it panicked".to_owned(), Error::to_string),
-            is_for_memory: matches!(error, Some(Error::Budget(_))),
+            lack: match error {
+                Some(Error::Budget(_)) => Some(Lack::Memory),
+                Some(Error::Storage(_)) => Some(Lack::Disk),
+                Some(Error::Damaged(_)) => Some(Lack::SoundBytes),
+                _ => None,
+            },
         });
     }
 }

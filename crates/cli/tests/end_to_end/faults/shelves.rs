@@ -4,10 +4,12 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
+use hashferry::Error;
 use hashferry_control::{REHEARSAL_STOP, env};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use super::solvers::solver;
 use super::{processes_on, signal_all};
 use crate::support::{Process, Running, Scratch, folder_in_memory, result_bits};
 
@@ -220,4 +222,18 @@ fn a_probe_takes_the_room_of_the_inputs() {
     let [least, ample] =
         [tight(&scratch, "-n 1"), "-n 1".into()].map(|options| scratch.json(&format!("solve job.json {options}")));
     assert_eq!(result_bits(&least), result_bits(&ample));
+}
+
+/// Bindings hand back an error as text.
+#[test]
+fn damage_restarts_a_solver_that_reports_it_as_its_own_error() {
+    let program = solver("shelves::damage_restarts_a_solver_that_reports_it_as_its_own_error", |world| {
+        if world.is_resumed() {
+            return Ok(());
+        }
+        world.commit(|_| {})?;
+        hashferry::engine::all_or_fail(world, "a read", |_| Err(Error::Damaged("a bit has flipped".into())))
+            .map_err(|error| Error::Solver(error.to_string()))
+    });
+    Scratch::new().run(&format!("run -n 1 {program}")).expect(0, &["restart 1", "a bit has flipped"]);
 }
