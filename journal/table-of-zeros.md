@@ -78,6 +78,12 @@ a term that comes back to life now keeps its slot.
 
 A cut could only take arrays that lie in memory, and a separate array of filings would add a cache miss to every lookup. So a region can now be *streamed*: it is made only when a cut falls.
 
+## Notices that wait
+
+No notice may leave before its stage's verdict. At P = 16 the largest stage of `ising-91m` held 26 MiB of them beside a table of 70, and that was the job's peak. A rank now keeps one for every eight
+filed terms, and puts the rest on a shelf that takes memory only if the budget has room. Passes end where they did, so no bit changes. `plan` then asked for 22.3 bytes a term, for 25.8, of which a smaller undo log gave up to one.
+Its time was not measured alone. In one run each, with other changes between them, the build took 12.6 s for 11.2.
+
 ## A class's share
 
 At ten billion terms, one in 32,768 is 305,000 terms, and a block takes about 200 bytes for each. That is as much as a whole rank of 4,096 holds. A class is now also held to one in 64 of a rank's terms, which changes nothing up to P = 512.

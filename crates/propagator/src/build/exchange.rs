@@ -74,8 +74,10 @@ impl Exchange {
         pass_bytes: usize,
     ) -> Result<()> {
         let notice_bytes = cargo.packing.most_bytes();
+        let most_notices = pass_bytes / notice_bytes + BATCH;
         let (mut seen, mut sent) = (Seen::EMPTY, 0);
         loop {
+            sent = cargo.mail.unsent.refill(sent, most_notices)?;
             let mut is_swept = true;
             if let Some(rules) = &mut sweeping {
                 let unsent = &mut cargo.mail.unsent;
@@ -86,7 +88,7 @@ impl Exchange {
                 }
                 is_swept = self.sweep.is_done();
             }
-            let end = cargo.mail.unsent.len().min(sent + pass_bytes / notice_bytes + BATCH);
+            let end = cargo.mail.unsent.len().min(sent + most_notices);
             let has_more = !is_swept || end < cargo.mail.unsent.len();
             let goes_on = self.pass(world, cargo, sent..end, has_more)?;
             sent = if cargo.mail.unsent.is_empty() { 0 } else { end };

@@ -10,21 +10,28 @@ use super::exchange::malformed;
 use super::fingerprint::{Tail, Width};
 use super::homes::Loads;
 use super::notice::{Delivered, Notice, Packing};
+use super::overflow::Overflow;
 use super::zeros::{LOOKUPS, Zeros};
 
 /// A survey looks at one notice in so many.
 const SAMPLED_ONE_IN: usize = 32;
+
+/// A rank keeps one unsent notice in memory for so many filed terms, and at least two passes' worth.
+const FILED_PER_KEPT: usize = 8;
+const LEAST_KEPT: usize = 1 << 17;
 
 pub struct Unsent {
     pub width: Width,
     pub notices: Buffer<Notice>,
     /// One for each notice, or none if fingerprints are narrow.
     pub tails: Buffer<Tail>,
+    /// Those that come after them.
+    overflow: Option<Overflow>,
 }
 
 impl Unsent {
     fn new(budget: &Budget, width: Width) -> Self {
-        Self { width, notices: Buffer::new(budget), tails: Buffer::new(budget) }
+        Self { width, notices: Buffer::new(budget), tails: Buffer::new(budget), overflow: None }
     }
 
     pub fn take(&mut self, budget: &Budget) -> Self {
@@ -39,11 +46,35 @@ impl Unsent {
     }
 
     pub fn sample(&self, loads: &mut Loads) {
+        let all = self.len() + self.overflow.as_ref().map_or(0, |overflow| overflow.len);
         for some in self.notices.chunks(SAMPLED_ONE_IN) {
-            loads.notices[usize::from(some[0].mark())] += some.len() as u32;
+            loads.notices[usize::from(some[0].mark())] += (some.len() * all / self.len()) as u32;
         }
     }
 
+    /// After a block has added its own.
+    pub fn shelve_excess(&mut self) -> Result<()> {
+        self.overflow.iter_mut().try_for_each(|overflow| overflow.take_from(&mut self.notices, &mut self.tails))
+    }
+
+    /// Takes back shelved ones until more than `wanted` follow the first `sent`. It may drop those, and returns how many are left of them.
+    pub fn refill(&mut self, sent: usize, wanted: usize) -> Result<usize> {
+        let Some(overflow) = self.overflow.as_mut().filter(|_| self.notices.len() - sent <= wanted) else {
+            return Ok(sent);
+        };
+        let (left, sent_tails) = (self.notices.len() - sent, sent.min(self.tails.len()));
+        self.notices.copy_within(sent.., 0);
+        self.tails.copy_within(sent_tails.., 0);
+        self.notices.truncate(left);
+        self.tails.truncate(left);
+        while overflow.len > 0 && self.notices.len() <= wanted {
+            overflow.give_back(&mut self.notices, &mut self.tails)?;
+        }
+        self.overflow.take_if(|overflow| overflow.len == 0);
+        Ok(0)
+    }
+
+    /// Those in memory. There are some if any is shelved.
     pub fn len(&self) -> usize {
         self.notices.len()
     }
@@ -55,6 +86,7 @@ impl Unsent {
     pub fn clear(&mut self) {
         self.notices.clear();
         self.tails.clear();
+        self.overflow = None;
     }
 
     #[inline(always)]
@@ -100,7 +132,12 @@ impl Mail {
         let width = world.saved().optional_value("width of fingerprints")?.unwrap_or_default();
         let tails = if width == Width::Wide { world.restore("unsent tails")? } else { Buffer::new(world.budget()) };
         Ok(Self {
-            unsent: Unsent { width, notices: world.restore("unsent notices")?, tails },
+            unsent: Unsent {
+                width,
+                notices: world.restore("unsent notices")?,
+                tails,
+                overflow: Overflow::restore(world)?,
+            },
             asked: world.restore("asked ranks")?,
             owed: world.restore("owed answers")?,
             askers: world.restore("asking ranks")?,
@@ -116,7 +153,17 @@ impl Mail {
             .rewrite("asked ranks", &self.asked)
             .rewrite("owed answers", &self.owed)
             .rewrite("asking ranks", &self.askers);
+        self.unsent.overflow.iter().for_each(|overflow| overflow.save(save));
         self.zeros.save(save);
+    }
+
+    /// Comes before the blocks of a stage that files.
+    pub fn await_blocks(&mut self, world: &World) {
+        self.unsent.overflow = Some(Overflow::new(world, LEAST_KEPT.max(self.zeros.len() / FILED_PER_KEPT)));
+    }
+
+    pub fn end_blocks(&mut self) -> Result<()> {
+        self.unsent.overflow.iter_mut().try_for_each(Overflow::seal)
     }
 
     pub fn free_spare(&mut self) {

@@ -46,6 +46,7 @@ mod losses;
 mod mail;
 mod mapper;
 mod notice;
+mod overflow;
 mod planes;
 mod reach;
 mod report;
@@ -320,8 +321,12 @@ impl Build {
         self.move_terms(world, setting, &survey, algebra)?;
         // No notice is unsent now.
         self.widen_fingerprints(world, survey.terms - survey.rows);
+        if self.position.files_zeros {
+            self.mail.await_blocks(world);
+        }
         self.scratch.undo_log.trade(self.scratch.filter.memory());
         let (own, losses) = self.run_blocks(world, setting, bounds, algebra)?;
+        self.mail.end_blocks()?;
 
         // One reduction brings the verdict and surveys the next stage, so that is taken to be as long as it could be.
         let (lens, reach) = (&mut self.scratch.lens, self.position.reach.at_best(extent, bounds));

@@ -179,7 +179,7 @@ vectorized! {
             let filing = Filing::new(id(term), worths[term as usize - first] != 0.0);
             *notice = Notice::new(print(term as usize), true, Filing(select_unpredictable(is_zero(term), filing.0, 0)));
         }
-        Ok(())
+        sink.notices.shelve_excess()
     }
 }
 
