@@ -1,7 +1,5 @@
 //! A network that drops what two ranks send each other, while their agents notice nothing.
 
-use std::time::Duration;
-
 use rustix::process::Signal;
 
 use super::namespace::Namespace;
@@ -29,7 +27,13 @@ fn logs_after_dropping(hook: &str) -> Option<String> {
     // A packet that is under way would be sent again.
     let paused = if hook == "output" { vec![hosts[0].rank(0), hosts[1].rank(1)] } else { Vec::new() };
     signal_all(&paused, Signal::STOP);
-    std::thread::sleep(Duration::from_millis(300) * paused.len() as u32);
+    let is_all_acknowledged = || {
+        network.run(&format!("ss -Htn state established sport = :{port} or dport = :{port} > ends"));
+        let ends = std::fs::read_to_string(scratch.path("ends")).unwrap();
+        ends.lines().all(|end| end.split_whitespace().take(2).all(|queued_bytes| queued_bytes == "0"))
+    };
+    // A router may still hold a frame at the first look.
+    hosts[0].wait_for("an idle link", |_| (paused.is_empty() || (0..3).all(|_| is_all_acknowledged())).then_some(()));
     let rule = format!("tcp sport {port} drop; tcp dport {port} drop;");
     network.run(&format!("nft 'table ip hole {{ chain hole {{ type filter hook {hook} priority 0; {rule} }}; }}'"));
     signal_all(&paused, Signal::CONT);

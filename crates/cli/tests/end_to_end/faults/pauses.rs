@@ -41,9 +41,9 @@ fn a_short_pause_of_the_leading_machine_is_waited_out() {
 
 #[test]
 fn a_long_pause_or_a_death_is_blamed_on_that_rank_and_the_job_resumes() {
-    for (signal, fault) in [(Signal::STOP, "stopped"), (Signal::KILL, "dead")] {
+    for (signal, timeout, fault) in [(Signal::STOP, TIMEOUT, "stopped"), (Signal::KILL, "", "dead")] {
         let scratch = scratch();
-        let mut run = scratch.start(&format!("{LOAD} --machines 4 {TIMEOUT}"));
+        let mut run = scratch.start(&format!("{LOAD} --machines 4 {timeout}"));
         strike(&mut run, signal);
         let finished = run.finish();
         Log(&finished.stderr).assert_blames_only(&format!("rank 5 on machine-2 is {fault}"));
@@ -52,10 +52,9 @@ fn a_long_pause_or_a_death_is_blamed_on_that_rank_and_the_job_resumes() {
 }
 
 #[test]
-fn no_relay_is_blamed_for_a_pause_behind_it() {
-    // Past 16 processes, an open round takes more than one hop.
-    let (scratch, solve) = (scratch(), "solve relayed.json -n 27 --json");
-    scratch.vary("scatter.json", "relayed.json", serde_json::json!({"terms": 5000, "evaluations": 12}));
+fn nobody_else_is_blamed_for_a_pause_that_all_ranks_wait_for() {
+    let (scratch, solve) = (scratch(), "solve dense.json -n 27 --json");
+    scratch.vary("scatter.json", "dense.json", serde_json::json!({"terms": 5000, "evaluations": 12}));
     let bits = result_bits(&scratch.run(&format!("{solve} --no-commit")).json());
     let command = format!("{solve} --machines 3 --commit-every 1 --dir state --max-restarts 0 {TIMEOUT}");
     let mut run = scratch.start(&command);
