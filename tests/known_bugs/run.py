@@ -10,11 +10,22 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from harness import BEHAVES, SHOWS
+
 HERE = Path(__file__).resolve().parent
-SHOWS, BEHAVES = 1, 0
 LIMIT_S = 300
-# These depend neither on timing nor on the machine, so each must show its bug.
-STEADY = {}
+ISOLATED = ["unshare", "--map-root-user", "--net", "--mount"]
+ISOLATED += ["sh", "-c", 'PATH=$PATH:/usr/sbin:/sbin ip link set lo up && exec "$@"', "sh"]
+# These depend on timing, so they may pass. Every other script must show its bug.
+RACES = {
+    "a_fault_turns_a_refusal_into_acceptance",
+    "a_job_that_is_hit_often_crawls",
+    "a_job_that_is_hit_often_gives_up",
+    "fewer_hosts_fill_a_tight_disk",
+    "growth_after_a_take_over_fills_a_disk",
+    "prediction_refuses_a_job_that_would_fit",
+    "stops_within_a_build_fill_the_disk",
+}
 # These take over half a minute, or a gigabyte of memory.
 SLOW = {
     "a_job_that_is_hit_often_crawls",
@@ -27,8 +38,9 @@ SLOW = {
 
 def run(script, binary, is_control):
     """Returns the exit status, the seconds and the output."""
-    command = ["timeout", "--kill-after=10", str(LIMIT_S), sys.executable, script, binary, *["--control"] * is_control]
-    variables = os.environ | {"PYTHON": sys.executable, "SOURCE": str(HERE.parents[1]), "PYTHONDONTWRITEBYTECODE": "1"}
+    command = ["timeout", "--kill-after=10", str(LIMIT_S), *ISOLATED, sys.executable, script, binary]
+    command += ["--control"] * is_control
+    variables = os.environ | {"PYTHONPATH": str(HERE), "PYTHONDONTWRITEBYTECODE": "1", "OPENBLAS_NUM_THREADS": "1"}
     began = time.monotonic()
     # A pipe would keep this waiting for any process that the script has left behind.
     with tempfile.TemporaryFile("w+", errors="replace") as output:
@@ -43,8 +55,9 @@ def judge(script, status, is_control):
         return ("passes", False) if status == BEHAVES else ("FAILS", True)
     if status == SHOWS:
         return "fails, as expected", False
-    outcome = "did not show" if status == BEHAVES else "could not be set up"
-    return (outcome.upper(), True) if script.stem in STEADY else (outcome, False)
+    if status != BEHAVES:
+        return "COULD NOT BE SET UP", True
+    return ("did not show", False) if script.stem in RACES else ("DID NOT SHOW", True)
 
 
 def main():
@@ -54,7 +67,7 @@ def main():
     parser.add_argument("--control", action="store_true", help="leave the triggers out")
     parser.add_argument("--quick", action="store_true", help="leave the slow scripts out")
     options = parser.parse_args()
-    scripts = sorted(path for path in HERE.glob("*/*.py") if path.name != "common.py")
+    scripts = sorted(HERE.glob("*/*.py"))
     scripts = [path for path in scripts if not options.words or any(word in str(path) for word in options.words)]
     scripts = [path for path in scripts if not (options.quick and path.stem in SLOW)]
     # A background shell hands these on as ignored.
@@ -67,7 +80,7 @@ def main():
         for script, (status, seconds, output) in zip(scripts, outcomes, strict=True):
             verdict, is_failure = judge(script, status, options.control)
             print(f"{script.relative_to(HERE)}: {verdict} ({seconds:.0f} s)", flush=True)
-            if is_failure or status not in (SHOWS, BEHAVES):
+            if is_failure or options.words:
                 print(output[-2000:])
             failures += is_failure
     return int(failures > 0)

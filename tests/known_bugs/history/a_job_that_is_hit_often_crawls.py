@@ -3,11 +3,14 @@
 Most of each goes to the restore, so it takes 11 to 37. The control kills nothing. $SHARE sets the 0.2.
 """
 
-import os
+import harness
+from hounding import hound
 
-from common import CONTROL, hound, verdict
 
-status, kills, rounds, log = hound(None if CONTROL else float(os.environ.get("SHARE", 0.2)), 90)
-verdict(
-    kills > 20, "one evaluation within 20 kills", f"status {status} after {kills} kills; attempts began at {rounds}"
-)
+def check(case):
+    print("expected: one evaluation within 20 kills")
+    kills, _ = hound(case, 0.2, 90)
+    return kills <= 20
+
+
+harness.main(check)

@@ -4,14 +4,14 @@ Ten attempts in a row get nowhere, and the job gives up with 75. The control kil
 With 0.6 it shows only where new pages are slow to get.
 """
 
-import os
+import harness
+from hounding import hound
 
-from common import CONTROL, hound, verdict
 
-status, kills, rounds, log = hound(None if CONTROL else float(os.environ.get("SHARE", 0.08)), 100)
-print(log[-400:])
-verdict(
-    "giving up" in log,
-    "the job gets further, however often it is hit",
-    f"status {status} after {kills} kills; attempts began at {rounds}",
-)
+def check(case):
+    print("expected: the job gets further, however often it is hit")
+    _, log = hound(case, 0.08, 100)
+    return "giving up" not in log
+
+
+harness.main(check)

@@ -3,7 +3,7 @@
 import os
 import signal
 
-import common
+import harness
 
 
 def check(case):
@@ -20,4 +20,4 @@ def check(case):
     return launch.status == planned
 
 
-common.main(check)
+harness.main(check)

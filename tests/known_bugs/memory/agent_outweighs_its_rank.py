@@ -7,19 +7,19 @@ import contextlib
 import itertools
 import time
 
-import common
-from common import MIB, size
+import harness
+from harness import MIB, size
 
 
 def peaks(case, processes):
     machines = 1 if case.is_control else processes
     launch, seen = case.start("solve", "job.json", "-n", processes, "--machines", machines, "--json"), 0
-    end = time.time() + 35
+    end = time.time() + 90
     while launch.status is None and time.time() < end:
         ranks = set(launch.ranks().values())
         for pid in set(launch.descendants()) - ranks:
             with contextlib.suppress(OSError):
-                seen = max(seen, common.status_bytes(pid, "VmHWM"))
+                seen = max(seen, harness.status_bytes(pid, "VmHWM"))
         time.sleep(0.1)
     result = launch.wait(1).result
     agent = max(seen, result["agent_peak_rss_bytes"]) * machines // processes
@@ -40,4 +40,4 @@ def check(case):
     return all(more <= max(4 * MIB, 0.9 * fewer) for fewer, more in itertools.pairwise(agents))
 
 
-common.main(check)
+harness.main(check)

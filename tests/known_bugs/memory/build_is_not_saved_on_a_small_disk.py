@@ -1,13 +1,13 @@
 """On a small disk a build is not saved, and a crash after 14 s loses all of it.
 
-The disk has 100 MiB free. The control's has 2 GiB. Needs root, for the loop device.
+The disk has 100 MiB free. The control's has 2 GiB.
 """
 
 import json
 import random
 import time
 
-import common
+import harness
 
 
 def check(case):
@@ -19,20 +19,20 @@ def check(case):
     case.write(
         "job.json", {"kind": "pauli", "qubits": 4, "observable": [{"pauli": "Z0", "coefficient": 1}], "gates": gates}
     )
-    folder = case.disk("disk", (2048 if case.is_control else 100) * common.MIB) + "/state"
+    folder = case.disk("disk", (2048 if case.is_control else 100) * harness.MIB) + "/state"
     launch = case.start("solve", "job.json", "-n", 2, "--dir", folder)
     launch.wait_for("started")
     time.sleep(14)
     if launch.status is not None or "committed round" in launch.log:
-        raise common.CannotSetUp("the build was over too soon")
+        raise harness.CannotSetUp("the build was over too soon")
     launch.kill()
     status = json.loads(case.run("status", "--dir", folder, "--json").output)
     print("expected: after 14 s of building, some of it is saved")
     print(
         f"got: round {status['round']} was reached and round {status['committed_round']} saved, "
-        f"in {common.size(status['disk_bytes'])}\n{launch.tail()}"
+        f"in {harness.size(status['disk_bytes'])}\n{launch.tail()}"
     )
     return status["committed_round"] > 0
 
 
-common.main(check)
+harness.main(check)

@@ -3,8 +3,8 @@
 The control has a few heavy layers.
 """
 
-import common
-from common import size
+import harness
+from harness import size
 
 
 def check(case):
@@ -19,4 +19,4 @@ def check(case):
     return done.status == 0
 
 
-common.main(check)
+harness.main(check)

@@ -6,8 +6,8 @@ It has nine tenths of its need. The control gives it the count that `plan` made.
 import re
 import time
 
-import common
-from common import size
+import harness
+from harness import size
 
 
 def check(case):
@@ -23,4 +23,4 @@ def check(case):
     return done.status == 3 and bool(re.search(r"--memory \d+", done.log))
 
 
-common.main(check)
+harness.main(check)

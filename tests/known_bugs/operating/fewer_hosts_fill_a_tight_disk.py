@@ -1,41 +1,35 @@
 """A job on shared storage has the disk that `plan` asks for. It is stopped within an evaluation on eight hosts, and
 launched on two, and so on. The ranks' copies fill the disk.
 
-The control keeps its hosts. Needs root, for tmpfs.
+The control keeps its hosts.
 """
 
-import atexit
-import json
-import os
-import signal
-import subprocess
 import time
 
-from common import IS_CONTROL, Process, cannot_set_up, end_all, example, path, start_hosts, verdict, write_job
-
-JOB = write_job({**example("ising-200k"), "evaluate_at": [[0.7 + step / 1000, 1.4] for step in range(3000)]})
-plan = Process(["plan", JOB, "-n", 8, "--json", "--machines", 8, "--shared-storage", "--dir", "unused"])
-plan.end(200)
-os.mkdir(path("state"))
-size = json.loads(plan.output[-1])["disk_bytes"]
-if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size},mode=700", "small", path("state")]).returncode:
-    cannot_set_up("tmpfs cannot be mounted")
-atexit.register(subprocess.run, ["umount", "-l", path("state")])
+import harness
 
 
-def fills_disk(hosts):
-    launchers = start_hosts(list(range(hosts)), ["solve", JOB, "-n", 8, "--shared-storage"], folder=path("state"))
-    while launchers[0].is_running() and not launchers[0].said("committed round"):
+def fills_disk(case, hosts):
+    command = ["solve", "job.json", "-n", 8, "--shared-storage", "--dir", "state"]
+    launches = [case.start_host(host, hosts, *command) for host in range(hosts)]
+    while launches[0].status is None and "committed round" not in launches[0].log:
         time.sleep(0.1)
     time.sleep(1)
-    launchers[0].signal(signal.SIGTERM)
-    end_all(launchers)
-    return any(launcher.said("No space left") for launcher in launchers)
+    launches[0].process.terminate()
+    return "No space left" in "".join(launch.wait().log for launch in launches)
 
 
-if fills_disk(8):
-    cannot_set_up("the first launch filled the disk")
-# It depends on where in an evaluation the last cut falls.
-is_full = any(fills_disk(8 if IS_CONTROL else hosts) for hosts in [2, 8] * 4)
-print(f"expected: the job goes on\ngot:      {'a full disk' if is_full else 'that'}")
-verdict(is_full)
+def check(case):
+    points = [[0.7 + step / 1000, 1.4] for step in range(3000)]
+    case.write("job.json", {**case.example("ising-200k"), "evaluate_at": points})
+    plan = case.plan("job.json", "-n", 8, "--machines", 8, "--shared-storage", "--dir", "unused")
+    case.disk("state", plan["disk_bytes"])
+    if fills_disk(case, 8):
+        raise harness.CannotSetUp("the first launch filled the disk")
+    # It depends on where in an evaluation the last cut falls.
+    is_full = any(fills_disk(case, 8 if case.is_control else hosts) for hosts in [2, 8] * 4)
+    print(f"expected: the job goes on\ngot:      {'a full disk' if is_full else 'that'}")
+    return not is_full
+
+
+harness.main(check)

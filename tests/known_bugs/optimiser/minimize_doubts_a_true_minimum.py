@@ -2,13 +2,14 @@
 from its own point, so `is_converged` is false, with a warning. The control has 4 qubits.
 """
 
-from common import IS_CONTROL, run
+import harness
+
+import hashferry
 
 
-def case():
-    import hashferry
-
-    side = 2 if IS_CONTROL else 4
+def check(case):
+    harness.use_in_package(case)
+    side = 2 if case.is_control else 4
     sites = range(side * side)
     bonds = [(site, site + 1) for site in sites if (site + 1) % side] + [(site, site + side) for site in sites[:-side]]
     observable = [{"pauli": f"Z{a} Z{b}", "coefficient": -1} for a, b in bonds]
@@ -18,7 +19,7 @@ def case():
     fields = {"kind": "pauli", "qubits": len(sites), "observable": observable, "gates": gates, "min_coefficient": 1e-4}
     best = hashferry.minimize({**fields, "parameters": [0.0] * len(groups)}, 1)
     print(f"{best.value:.6f} after {best.builds} builds; is_converged is {best.is_converged}")
-    return not best.is_converged
+    return best.is_converged
 
 
-run(case, needs_package=True)
+harness.main(check)
