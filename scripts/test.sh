@@ -1,10 +1,29 @@
 #!/bin/sh
-# Runs every test: the library, the agents, the command line, the C interface and the Python package.
+# Tests the library, the agents, the command line, the C interface and the Python package.
+# With --long, it runs instead the fault tests that it otherwise passes over, which long-tests.txt lists.
 #
 # It needs Rust, a C compiler and Python 3, and no root. Tests that need more than this machine has are left out, and
 # listed at the end. With CI=true they fail instead.
 set -eu
 cd "$(dirname "$0")/.."
+
+case $* in
+'' | --long) ;;
+*) echo "usage: $0 [--long]" >&2 && exit 2 ;;
+esac
+
+# Line tables take a fifth of the build's time. A failure names its line without them.
+export CARGO_PROFILE_DEV_DEBUG="${CARGO_PROFILE_DEV_DEBUG:-false}"
+# Many tests wait for a timeout, so two at a time would leave two cores idle.
+export RUST_TEST_THREADS="${RUST_TEST_THREADS:-$(($(nproc) < 4 ? 4 : $(nproc)))}"
+
+# Runs `cargo test` with the other arguments, and then with each long test's name after the prefix that is the first.
+with_long_tests() {
+    prefix=$1
+    shift
+    # shellcheck disable=SC2046 # No name has a space.
+    cargo test --workspace --locked "$@" -- --exact $(sed -n "s/^[a-z]/$prefix&/p" scripts/long-tests.txt)
+}
 
 missing=
 for tool in c++ cmake pkg-config mpicc mpirun; do
@@ -20,12 +39,14 @@ HASHFERRY_LEFT_OUT=$(mktemp)
 export HASHFERRY_LEFT_OUT
 trap 'rm -f "$HASHFERRY_LEFT_OUT"' EXIT
 
-if [ -z "$missing" ]; then
-    cargo test --workspace --locked
+if [ "$*" = --long ]; then
+    with_long_tests '' --lib --test end_to_end
+elif [ -z "$missing" ]; then
+    with_long_tests --skip=
     python/check.sh
 else
     echo "SKIPPED: $lack" >>"$HASHFERRY_LEFT_OUT"
-    cargo test --workspace --locked --exclude hashferry-c
+    with_long_tests --skip= --exclude hashferry-c
     python/check.sh -k 'not mpirun'
 fi
 

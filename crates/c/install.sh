@@ -1,16 +1,17 @@
 #!/bin/sh
 # Builds and installs the C library, its C and C++ headers, its pkg-config and CMake files, and the hashferry command.
-# usage: install.sh PREFIX [CARGO_PROFILE]
+# usage: install.sh PREFIX [CARGO_PROFILE [CARGO_BUILD_OPTION...]]
 set -eu
 
 case ${1-} in
 '' | -*) echo "usage: $0 PREFIX [CARGO_PROFILE]    for example: $0 ~/.local" >&2 && exit 2 ;;
 esac
 prefix=$1 profile=${2-release}
+shift $(($# < 2 ? 1 : 2))
 here=$(cd "$(dirname "$0")" && pwd)
 cargo=${CARGO-cargo}
 
-"$cargo" build --manifest-path "$here/Cargo.toml" --profile "$profile" -p hashferry-c -p hashferry-cli
+"$cargo" build --manifest-path "$here/Cargo.toml" --profile "$profile" -p hashferry-c -p hashferry-cli "$@"
 target=$("$cargo" metadata --manifest-path "$here/Cargo.toml" --format-version 1 --no-deps |
     sed 's/.*"target_directory":"\([^"]*\)".*/\1/')
 built=$target/$([ "$profile" = dev ] && echo debug || echo "$profile")

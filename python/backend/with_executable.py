@@ -20,12 +20,18 @@ __all__ = ["build_wheel", "get_requires_for_build_wheel"]
 SCRIPTS = Path("target/python/data/scripts")
 
 
-def build_wheel(
-    wheel_directory: str, config_settings: Mapping[str, Any] | None = None, metadata_directory: str | None = None
-) -> str:
+def build_executable() -> str:
     command = ["cargo", "build", "--release", "--package=hashferry-cli", "--message-format=json-render-diagnostics"]
     messages = subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout.splitlines()
     (executable,) = filter(None, (json.loads(message).get("executable") for message in messages))
+    return str(executable)
+
+
+def build_wheel(
+    wheel_directory: str, config_settings: Mapping[str, Any] | None = None, metadata_directory: str | None = None
+) -> str:
+    """The setting `executable` names one that is already built."""
+    executable = (config_settings or {}).get("executable") or build_executable()
     # Whatever an earlier build has left there would go into the wheel too.
     shutil.rmtree(SCRIPTS.parent, ignore_errors=True)
     SCRIPTS.mkdir(parents=True)

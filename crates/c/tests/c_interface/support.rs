@@ -26,7 +26,9 @@ pub static PREFIX: LazyLock<PathBuf> = LazyLock::new(|| {
     std::mem::forget(lock);
     let _ = fs::remove_dir_all(&prefix);
     let profile = if cfg!(debug_assertions) { "dev" } else { "release" };
-    succeed(Command::new(format!("{CRATE}/install.sh")).arg(&prefix).arg(profile));
+    // These give each dependency the features that it has in the workspace's tests, so nothing is compiled again.
+    let as_for_tests = ["--workspace", "--lib", "--bin=hashferry", "--examples"];
+    succeed(Command::new(format!("{CRATE}/install.sh")).arg(&prefix).arg(profile).args(as_for_tests));
     prefix
 });
 

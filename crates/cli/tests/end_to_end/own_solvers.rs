@@ -1,20 +1,29 @@
 //! The library's example solvers, compiled and run with `hashferry run`.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::LazyLock;
 
 use rustix::process::Signal;
 
-use crate::support::{Finished, Running, Scratch};
+use crate::support::{BINARY, Finished, Running, Scratch};
 
-/// Builds an example, and returns its program.
+/// The folder of the workspace's examples.
+static BUILT: LazyLock<PathBuf> = LazyLock::new(|| {
+    let folder = Path::new(BINARY).parent().unwrap();
+    // Cargo builds no examples if it is asked for some tests only. Whoever runs this program directly has built them.
+    if let Some(cargo) = std::env::var_os("CARGO") {
+        let profile = if folder.ends_with("debug") { "dev".as_ref() } else { folder.file_name().unwrap() };
+        let mut cargo = Command::new(cargo);
+        let built = cargo.args(["build", "--workspace", "--examples", "--profile"]).arg(profile).output().unwrap();
+        assert!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
+    }
+    folder.join("examples")
+});
+
+/// The program of an example.
 pub fn example(name: &str) -> String {
-    let mut cargo = Command::new(env!("CARGO"));
-    cargo.args(["build", "--quiet", "--message-format=json", "--example", name]);
-    let built = cargo.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../..")).output().unwrap();
-    assert!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
-    let messages = serde_json::Deserializer::from_slice(&built.stdout).into_iter::<serde_json::Value>();
-    messages.flatten().find_map(|message| message["executable"].as_str().map(String::from)).unwrap()
+    BUILT.join(name).display().to_string()
 }
 
 fn printed(run: Finished) -> String {
