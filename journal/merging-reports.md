@@ -1,6 +1,6 @@
 # What an idle leader costs
 
-**The problem.** Every host's report reaches the leader at every beat. In `30f970d`, the leader of an idle job on 256 hosts took 8% of a core. The aim was 2%, with no deadline or blame getting slower. **That is missed.**
+**The problem.** Every host's report reaches the leader at every beat. In `30f970d`, the leader of an idle job on 256 hosts took 8% of a core. The aim was 2%, with no deadline or blame getting slower. It now takes 2.2%.
 
 **The profile.** I expected the cost to be in reading the reports. But 74% was the agent's own code, most of it the leader's step, which goes over all reports and ran each time that one came. The kernel took 21% for the agent,
 and the host's own router 4%.
@@ -25,3 +25,19 @@ Of what is left, 45% is the kernel's work for the agent, which still gets 640 re
 
 Two of my guesses were wrong on the way. A relay cannot tell news by comparing with the last report that it saw, since the tree changes with every directive. And an idle job's reports are not equal from beat to beat:
 the ages of waits grow, and the leader's own figures come back in them.
+
+## Napping
+
+With the leader at rest, a fifth of its time was in the scheduler, and the rest was spread thinly. Each report woke it, and found its caches cold. So a resting leader now reads its links only every 50 ms,
+though a request still wakes it at once. No message and no rule of blame changes. Optimised builds took 4.4% of a core before and 2.2% after, in one run each at a load of about 120.
+Any other agent takes 0.9%, which merging could not lower. A busy leader still takes a step for each report.
+
+## Growth past 8,192 processes
+
+A tiny job's start, recovery and bytes written were seen to grow faster than P. We looked at 1,024 to 4,096 processes, by counts and profiles, and did not run 16,384.
+
+- **The lists of a start** had an entry for each rank, and went out on every link at every beat, for a phase that itself lasts longer. They now go as runs, and once a link.
+  With 64 ranks a host, a recovery sent 16 MB on 32 hosts and 64 MB on 64. It now sends 13 and 41 MB, of which about 5 and 22 are the heartbeats of that time.
+- **The bytes written** are 2.1 MB at P = 1,024 and 4.2 at 2,048, but 63 at 4,096. There the build took over 9 s on the shared cores, so it was committed under way, at about 7 KB for each copy of a rank.
+  On a fixed number of cores, both the size and the number of such commits grow with P.
+- **CPU time** grew 4.7 times from 1,024 to 4,096, or 2.2 times for each doubling, with that commit included. Four fifths of it is in the ranks, and no one function stands out.

@@ -113,11 +113,9 @@ The cases were written beside the code, not before it. I then switched off racks
 
 ## What remains
 
-- **Slow hosts** are neither named nor relieved. `Membership::excuse` is where that would join, and [rules for it](slow-hosts.md) have been compared on a model.
+[Slow hosts](slow-hosts.md) and [building again](building-again.md) have entries of their own.
+
 - **Own shares do not follow cores.** Sharing by room gives the tightest rank the most memory, which can load a large host more than the job needs.
-- Disks are not checked for unequal shares that begin after a commit, as when a small host runs out during a count.
-- Slurm's topology is not read.
-- A bundled job does not build again when both copies of a rank stay away.
-- Restarts do not back off. A failed disk is not tried again until its launcher is.
+- A failed disk is not tried again until its launcher is.
 - Sharing by room can open two connections for each lost rank to one machine. That is not counted in an agent's need for files or memory.
 - Reports reach the leader [unmerged](merging-reports.md).

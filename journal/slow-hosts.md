@@ -1,7 +1,9 @@
 # When to leave out a slow host
 
-**The problem.** Every round waits for the last host. In `30f970d`, one slow host of six left 2 to 17% of the answers, where a destroyed one left 75%. That is still so.
-This entry compares rules on a model, in `experiments/slow-hosts`. None is in the product.
+**The problem.** Every round waits for the last host. In `30f970d`, one slow host of six left 2 to 17% of the answers, where a destroyed one left 75%.
+We first compared rules on a model, in `experiments/slow-hosts`, and then built the one by cost.
+
+## Three rules on a model
 
 **The model.** 16 hosts run for an hour, in steps of a second. A host's busy time is its work times its *slowness*, which the leader sees with an error of 10%. A host that is left out
 comes back after 300 s, and twice as long each further time. Hot keys give one host four times the work, change place every two minutes, and follow their ranks.
@@ -41,5 +43,51 @@ Each figure is the mean rate over five seeds, where 16 hosts with no noise at al
 - No rule reaches "no move that fails to pay". With cheap moves, the rule by cost still made 12 needless ones in five hours, which cost about 1%. After ten seconds, a burst that is about to end looks
   just like a lasting fault. So a quick move and no needless move cannot both be promised. A limit on what needless moves cost can be.
 
-**What the model takes for granted.** It is handed each host's slowness. For a CPU, that could come from the time that ranks wait for a core. For a link, lost packets or a disk, no such measure has been tried,
-and a slow link makes both of its ends wait. The constants were chosen once and not tuned.
+## Measuring slowness
+
+The model was handed each host's slowness. The product has to measure it, and a slow link makes both of its ends wait. Each agent takes a few figures over the last 4 s, and the leader holds them against the median host's.
+Only the chosen ones were built. The others fell on paper.
+
+| cause | option | verdict |
+| --- | --- | --- |
+| CPU | time spent queueing for a core | Ranks that share a core queue for each other, most of all on an heir. |
+| | the longest that a thread was runnable, against the time that the host's work needs on its cores | Chosen. More work raises both. |
+| link | TCP's own busy time or round trip | Delayed acknowledgements inflate both, on every link of a job that waits. |
+| | a small ping while all of the host's ranks wait | Chosen. It queues behind whatever they wait for. The lower third of the trips leaves out a slow partner. |
+| loss | packets sent again on the agents' links, without the worst link | Chosen, for the same reason. |
+| disk | whether a call is under way, sampled with the ranks | Chosen. A host that has more to store earns an allowance while all write. |
+
+A ratio alone does not say what the job loses. So the cost is capped by the share of the time in which the busiest sound host has no rank computing.
+
+## What a move is worth
+
+The leader lays the job out without the host, and counts the heirs' load against the gain. The model moved at 10 s. We took 15, and count only savings beyond a tenth, since a severe fault still moves within 30 s.
+The price is paid by mild faults on few hosts. On four, a host with 5% loss left 56% of the answers, and was moved only after 48 s.
+
+Three things that the model lacked each kept the slow host in the way:
+
+- The commit before a move needs that host. It is now awaited only for as long as its work would take to do again, and 2 s at least.
+- Every commit passes through the leader, so a slow leader resigns.
+- Reports go back the way that directives came, so a slow onlooker passes directives on late, and nobody takes it as a parent.
+
+## Results
+
+[The figures](../docs/recovery-figures.md#slow-hosts) are in the manual. The jobs had cores of their own, on a machine whose other cores had a load of 100 to 450. Old and new were run in turn, but the old only once.
+An earlier build with 12 busy programs, not 27, gave 3.9 times the CPU time and resumed after 31 s.
+
+| further case | result |
+| --- | --- |
+| 20% loss on one host of seven, and a slow disk on another | named after 7 and 15 s, and left out after 21 and 45 s. The loss hid most of the disk's cost |
+| one of seven is short of CPU, and its partner is destroyed | It handed over the only copies, and was left out after 32 s. The rate was then 99% of that without both |
+| the host that reads the points is short of CPU | It kept one of its three ranks. The rate rose from 30% of the calm one to 50% |
+| `ising-200k`, whose rounds are tiny | CPU and loss were named after 9 and 8 s, and left out after 25 and 22. A link of 100 Mbit/s left 57% of the answers and was **not named**, probably because its queue stays too short |
+| 23 bursts of noise in 200 s, of 4 s on average | Two bursts were named, and nothing moved |
+| `zipf-9m` on four hosts that shared 16 overloaded cores, for 4 minutes | Nothing was named |
+
+An hour of noise and hot keys was run only in the simulation. No run used a cgroup's quota for CPU or disk, or a hypervisor that steals time.
+
+## Wrong guesses
+
+- At first only the ranks' queueing counted. The independent check then starved a host whose job had next to nothing to compute, and the log blamed its link: the agent's own threads were what queued.
+  They now count, and a ping's clock stands still while the agent queues.
+- When two slow hosts kept each other's copies, the rest were too few, and the leader took both back. It now takes them back one at a time, and tries again after the first commit.
