@@ -15,7 +15,7 @@ fn cpus(pid: Option<Pid>) -> BTreeSet<usize> {
 }
 
 fn cpus_of(run: &mut Running, rank: u32) -> BTreeSet<usize> {
-    cpus(Pid::from_raw(run.rank(rank).pid as i32))
+    cpus(Pid::from_raw(run.rank(rank).pid))
 }
 
 #[test]
