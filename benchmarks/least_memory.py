@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Finds the least memory in which each job gives a gradient, under a cgroup's limit that counts the page cache.
 
-The limit covers the launcher, the agent and all ranks, with default commits and errors. A job that is refused, killed or
-restarted does not fit. At the least limit, the script also reports the most that the job had on the disk, and what its
+The limit covers the launcher, the agent and all ranks, with default commits and errors. A job that is refused, killed
+or restarted does not fit. At the least limit, the script also reports the most that the job had on disk, and what its
 last evaluation read from there. All three are in bytes a term. It exits with 1 if two limits give different bits.
 """
 
@@ -125,7 +125,9 @@ def job_file(name: str, seed: int, folder: str) -> str:
     rng, path = random.Random(f"{seed} {name}"), Path(folder, "job.json")
     if name not in shapes.SHAPES | heavy_shapes.SHAPES:
         return name
-    path.write_text(json.dumps(shapes.SHAPES[name](rng, True) if name in shapes.SHAPES else heavy_shapes.SHAPES[name](rng)))
+    path.write_text(
+        json.dumps(shapes.SHAPES[name](rng, True) if name in shapes.SHAPES else heavy_shapes.SHAPES[name](rng))
+    )
     return str(path)
 
 
