@@ -120,15 +120,16 @@ def search(command: list[str], limit: str, first_bytes: int, precision: float) -
             return runs
 
 
-def job_file(name: str, seed: int, folder: str) -> str:
-    """Any name but a shape's is passed on as it is."""
-    rng, path = random.Random(f"{seed} {name}"), Path(folder, "job.json")
-    if name not in shapes.SHAPES | heavy_shapes.SHAPES:
-        return name
-    path.write_text(
-        json.dumps(shapes.SHAPES[name](rng, True) if name in shapes.SHAPES else heavy_shapes.SHAPES[name](rng))
-    )
-    return str(path)
+def job_text(name: str, seed: int, hashferry: str) -> str:
+    """Of a shape, a file or a named job."""
+    rng = random.Random(f"{seed} {name}")
+    if name in shapes.SHAPES:
+        return json.dumps(shapes.SHAPES[name](rng, True))
+    if name in heavy_shapes.SHAPES:
+        return json.dumps(heavy_shapes.SHAPES[name](rng))
+    if Path(name).is_file():
+        return Path(name).read_text()
+    return subprocess.check_output([hashferry, "example", name], text=True)
 
 
 def main() -> None:
@@ -143,7 +144,9 @@ def main() -> None:
     print(f"seed {args.seed}\njob               terms   memory  disk  read  build s  evaluation s")
     for name in args.jobs:
         with tempfile.TemporaryDirectory() as folder:
-            job = [job_file(name, args.seed, folder), "-n", str(args.n)]
+            path = Path(folder, "job.json")
+            path.write_text(job_text(name, args.seed, args.hashferry))
+            job = [str(path), "-n", str(args.n)]
             plan = subprocess.run([args.hashferry, "plan", *job, "--json"], capture_output=True, check=True)
             first_bytes = round(1.05 * args.n * json.loads(plan.stdout)["peak_rss_bytes"]) + (24 << 20)
             runs = search([args.hashferry, "solve", *job], args.limit, first_bytes, args.precision)

@@ -283,6 +283,7 @@ impl<A: Algebra> Propagator<A> {
     /// Like [`finish`](Self::finish), for a solver that has yet to read what was [recorded](Self::recorded) or
     /// [remembered](Self::remembered).
     pub fn commit_results(&mut self, world: &mut World) -> Result<()> {
+        world.budget().shed_finished_code();
         if world.folder_is_kept() {
             if !engine::is_too_dear_to_save(world, self.built_at)? {
                 return world.commit(|save| self.state.save(save));

@@ -20,7 +20,7 @@ const BUFFERS: u64 = 96;
 const RESUME_PARTS: u64 = 64;
 
 /// What a propagator may run beyond the code of a bare rank, in a build with no link-time optimisation.
-const CODE_BYTES: u64 = 320 << 10;
+const CODE_BYTES: u64 = 576 << 10;
 
 /// What a visit or a pair takes while its block is at work.
 const BLOCK_ITEM_BYTES: u64 = 64;

@@ -19,7 +19,7 @@ pub struct PackedJob {
     payload: Vec<u8>,
     pub(super) sizer: Sizer,
     pub evaluations: u64,
-    /// Of each.
+    /// Of each, with their errors.
     numbers: usize,
 }
 
@@ -33,6 +33,8 @@ impl PackedJob {
             }
             Job::Pauli(job) => (job.points().count() as u64, job.parameters.len()),
         };
+        let has_errors = matches!(&job, Job::Pauli(job) if job.additions.errors.are_wanted);
+        let numbers = if has_errors { 2 * numbers } else { numbers };
         let (payload, sizer) = (hashferry_workloads::payload(&job, Mode::default()), Sizer::new(&job));
         drop(job);
         hashferry_agent::return_freed_memory();
