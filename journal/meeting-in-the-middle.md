@@ -1,0 +1,44 @@
+# Half the rounds: the two passes meet in the middle
+
+## The problem
+
+At P = 4,096 a rank of `ising-91m` has about a thousand values in a round, and an evaluation's 4.7 s are the latency of its 116 rounds. The aim was 70.
+
+## Options
+
+| option | rounds | why not |
+| --- | --: | --- |
+| recut the stages at any gate, up to 128 | 54, counted | The joined groups lie on different ranks. Finding them takes many rounds of the pruning for each stage, and masks take two words |
+| carry slopes forward with the values | 58 | It suits only two or three parameters, and takes half as many bytes again |
+| run both passes at once | 58 | chosen; the others were judged on paper |
+
+Adjoints follow a linear recurrence of their own, which needs no values. Only slopes need both. So the backward pass starts from the last stage while the forward
+one starts from the first, and each round carries one stage's values and another's adjoints. After they have met, each finds what the other left, and adds
+the slopes. It works for any circuit, with the same bytes and the same three sweeps over each pair.
+
+The two routes are joined when they are replayed, so the plan is the same either way.
+
+## What it holds
+
+Both passes write to a slot that the earlier half fills for the later one, so its value waits in a list, at 12 bytes. The later half also keeps the adjoints of
+its outputs that leave the rank, at 8. A second array of slots would have been simpler, and about twice as large.
+
+Memory comes before speed, so passes meet only if that takes no rank over 256 KiB. At P = 512, `ising-10m` takes 128 KiB, and the hub would take 285. A rank
+of the first has about the share that one of `ising-91m` has at 4,096. Gradients by bands never meet, since bands are added up in the order of the backward pass.
+
+## What it gains
+
+`ising-10m` at P = 512 with `--machines 32`, on one host under a load of 550, in one run of three evaluations each:
+
+| | CPU seconds an evaluation | worst rank, MiB |
+| --- | --: | --: |
+| `4ad27e01` | 7.5 | 3.2 |
+| with placement | 7.1 | 3.3 |
+| and passes that meet | 5.3 | 3.4 |
+
+A test holds `ising-200k` under 60 rounds at P = 19 and 70. `ising-91m` has 59 stages, and **was not run at 4,096**.
+
+## Wrong guesses
+
+- **That half the rounds would be half the CPU time.** A joined round has the lanes of both, and routers pay for each lane.
+- **That one reader of the plan would do.** With the plan on disk, the passes took turns to evict each other's volume. Each now has its own.
