@@ -92,6 +92,19 @@ Direct sockets still win by 10 to 40%. Every exchange here takes two switches of
 `ising-91m` without errors, at P = 16, built in 11.4 to 12.7 s on one machine and 14.9 to 17.8 on four, and evaluated in 0.45 to 0.51 and 0.53 to 0.67. The medians' ratios are 1.31 and 1.20, against
 targets of 1.1 and 1.2. One run of the earlier code gave 1.31 and 2.0, but its propagator also sent more. In a profile of a smaller build, TCP alone was 12% of the ranks' own time, and the routers in all 24%.
 
+## Many ranks on one core
+
+Machines of one core with 16 ranks each, as namespaces. Cells have the range of three or four runs in turn, before and then now.
+
+| job | build, s | evaluation, s | agent, MiB |
+| --- | --- | --- | --- |
+| `uniform-9m`, P = 128 | 1.44 to 1.64; 1.44 to 1.68 | 0.91 to 1.09; 0.95 to 1.08 | 21.0 to 21.2; 20.7 to 21.1 |
+| `zipf-9m`, P = 128 | 2.51 to 2.76; 2.70 to 2.94 | 0.94 to 1.11; 1.09 to 1.24 | 20.9 to 22.3; 20.8 to 21.5 |
+| `zipf-9m`, P = 64 | 3.45 to 3.61; 3.48 to 3.63 | 1.39 to 1.57; 1.32 to 1.55 | 21.2 to 21.9; 21.5 to 22.1 |
+
+The worst rank was up to 0.1 MiB larger, in a binary that had gained other code too. Profiles of the second row showed the same CPU time in all, with a tenth of the routers' in the allocator.
+Reusing their queues changed the third row by less than its spread.
+
 ## Local work during a replay
 
 Two passes in flight hide 1 MiB of a layer. An inbox for the whole layer would double a replay's memory. But the outbox empties as the frames leave, so early frames can wait there.

@@ -64,6 +64,11 @@ pub const MAX_WAITING_LOANS: usize = 1024;
 /// this left is repaid at once. That must be rare even with the least credit. Tests make it tiny.
 pub const SHEAF_BYTES: usize = if cfg!(test) { 180 } else { 16 << 10 };
 
+/// A router keeps the queues of so many pairs of ranks for the next pairs, if they have room for no more than so many
+/// pieces. That covers an exchange among 16 ranks, and takes about 100 KiB.
+pub const USED_MAIL: usize = 256;
+pub const USED_MAIL_PIECES: usize = 4;
+
 /// A frame travels in pieces of at most this size.
 pub const PIECE_BYTES: usize = 128 << 10;
 

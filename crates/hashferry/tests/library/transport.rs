@@ -38,7 +38,7 @@ fn many_uneven_passes_arrive_whole_whether_or_not_ranks_work_between_the_halves(
             let (rank, owner) = (u64::from(world.rank()), |drawn: u64| (drawn % 6).saturating_sub(2) as u32);
             let layer = numbered_layer(world, (0..rank * 400_000).map(|index| owner(draw([rank, index / 300, 0]))))?;
             for salt in 0..12 {
-                let works = draw([rank, salt / 3, 1]) % 3 > 0;
+                let works = !draw([rank, salt / 3, 1]).is_multiple_of(3);
                 let direction = [Direction::Forward, Direction::Backward][salt as usize % 2];
                 replay(world, layer, direction, salt, || {
                     std::thread::sleep(Duration::from_millis(20 * u64::from(works)))

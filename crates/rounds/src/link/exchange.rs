@@ -194,6 +194,9 @@ impl Links {
     }
 
     fn write(&mut self, outgoing: &[u8]) -> bool {
+        if self.port.ring_count() == 1 {
+            return self.write_routed(outgoing);
+        }
         // A bit for each ring on which no later frame may move.
         let (mut moved, mut taken) = (self.write_routed(outgoing), 1u64 << self.port.router_ring());
         for transfer in &mut self.sends {
@@ -206,6 +209,9 @@ impl Links {
     }
 
     fn read(&mut self, inboxes: &mut Inboxes<'_>) -> Result<bool> {
+        if self.port.ring_count() == 1 {
+            return self.read_routed(inboxes);
+        }
         let router = self.port.router_ring();
         for transfer in self.receives.iter().filter(|transfer| transfer.ring != router && transfer.moved == 0) {
             let bytes = if transfer.sized { transfer.bytes() } else { usize::MAX };

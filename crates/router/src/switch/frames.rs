@@ -13,7 +13,7 @@ use super::mail::{Mail, Way, Wish};
 use super::sheaves::SmallFrame;
 use super::spare::Spare;
 use super::{Outlets, Record, defaults};
-use crate::limits::{PIECE_BYTES, SHEAF_BYTES};
+use crate::limits::{PIECE_BYTES, SHEAF_BYTES, USED_MAIL, USED_MAIL_PIECES};
 use crate::shared::Stretch;
 use crate::wire::{Head, Kind, Sheaf, malformed, take};
 
@@ -32,6 +32,8 @@ pub(super) struct Frames {
     debts: Vec<Debt>,
     /// By port and sender.
     mail: Vec<BTreeMap<u32, Mail>>,
+    /// Empty ones, whose queues have their memory already.
+    used_mail: Vec<Mail>,
     /// By port.
     pub spares: Vec<Spare>,
     /// By port.
@@ -46,6 +48,7 @@ impl Frames {
             spent_bytes: vec![vec![0; outlets.placement.routers.len()]; outlets.ranks.len()],
             debts: defaults(outlets.placement.router_of.len()),
             mail: defaults(outlets.ranks.len()),
+            used_mail: Vec::new(),
             spares: defaults(outlets.ranks.len()),
             has_left: defaults(outlets.ranks.len()),
             gone: BTreeSet::new(),
@@ -129,13 +132,17 @@ impl Frames {
                 .entry(from)
                 .or_insert_with(|| Mail { wishes: [Wish::of_sheaf()].into(), ..Mail::default() });
         } else if sheaves.keeps_any_of(from) {
-            let pieces = &mut self.mail[port].entry(from).or_default().pieces;
+            let pieces = &mut self.open_mail(port, from).pieces;
             sheaves.sift(|_, frame| (frame.from == from).then(|| pieces.push_back(frame.to_piece(to))).is_some());
         }
     }
 
+    fn open_mail(&mut self, port: usize, from: u32) -> &mut Mail {
+        self.mail[port].entry(from).or_insert_with(|| self.used_mail.pop().unwrap_or_default())
+    }
+
     fn add_wish(&mut self, outlets: &mut Outlets, port: usize, from: u32, wish: Wish) -> io::Result<()> {
-        let (mail, mut taken_bytes) = (self.mail[port].entry(from).or_default(), 0);
+        let (mail, mut taken_bytes) = (self.open_mail(port, from), 0);
         mail.wishes.push_back(wish);
         while !mail.wishes.is_empty()
             && let Some(piece) = mail.pieces.pop_front()
@@ -190,7 +197,7 @@ impl Frames {
         let from = piece.head().from;
         self.move_to_mail(outlets, port, from);
         self.spares[port].has_news = true;
-        let taken_bytes = self.mail[port].entry(from).or_default().take(outlets, port, piece)?;
+        let taken_bytes = self.open_mail(port, from).take(outlets, port, piece)?;
         self.tidy(outlets, port, from);
         Ok(taken_bytes)
     }
@@ -238,7 +245,10 @@ impl Frames {
             outlets.to_ranks[port].push(Head::new(Kind::Gone, from, outlets.ranks[port], 0, 0));
         }
         if mail.get().wishes.is_empty() && mail.get().pieces.is_empty() {
-            mail.remove();
+            let mail = mail.remove();
+            if self.used_mail.len() < USED_MAIL && mail.pieces.capacity() <= USED_MAIL_PIECES {
+                self.used_mail.push(mail);
+            }
         }
     }
 

@@ -45,7 +45,9 @@ impl Queue {
     }
 
     pub fn advance(&mut self, mut count: usize) {
-        while let Some(part) = self.front().map(|front| front.len().min(count)).filter(|&part| part > 0) {
+        while let Some(part) =
+            self.records.front().map(|first| count.min(first.bytes() - self.written)).filter(|&part| part > 0)
+        {
             self.advance_front(part);
             count -= part;
         }
