@@ -43,12 +43,15 @@ impl<J: Join<Entry: Plain>> ByByte<J> {
 
     #[inline(always)]
     fn join_by_bytes(&self, masks: &[u64], joined: &mut [J::Entry]) {
-        for (tables, first) in self.tables().as_chunks::<4>().0.iter().zip((0..self.gates).step_by(32)) {
-            for (joined, &mask) in joined.iter_mut().zip(masks) {
-                let entries =
-                    tables.iter().zip((mask >> first).to_le_bytes()).map(|(table, byte)| table[usize::from(byte)]);
-                *joined = entries.fold(*joined, J::join);
-            }
+        let (tables, all) = (self.tables(), joined.iter_mut().zip(masks));
+        let up_to = |bytes: usize, mask: u64| {
+            let entry = |place: usize| tables[place][usize::from(mask.to_le_bytes()[place])];
+            (1..bytes).map(entry).fold(entry(0), J::join)
+        };
+        match self.gates {
+            ..=16 => all.for_each(|(joined, &mask)| *joined = up_to(2, mask)),
+            17..=32 => all.for_each(|(joined, &mask)| *joined = up_to(4, mask)),
+            _ => all.for_each(|(joined, &mask)| *joined = up_to(8, mask)),
         }
     }
 

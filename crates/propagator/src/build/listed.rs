@@ -168,7 +168,11 @@ vectorized! {
         for fronts in fronts.chunks(ABREAST) {
             let rows = ..fronts.iter().map(|front| front.rows).sum();
             let own = places.split_off_mut(rows).zip(values.split_off_mut(rows)).expect("they add up");
-            if terms.words <= 8 { walk::<true>(terms, fronts, own.0, own.1) } else { walk::<false>(terms, fronts, own.0, own.1) }
+            match terms.words {
+                ..=8 => walk::<8>(terms, fronts, own.0, own.1),
+                9..=16 => walk::<16>(terms, fronts, own.0, own.1),
+                _ => walk::<{ usize::MAX }>(terms, fronts, own.0, own.1),
+            }
         }
 
         let mut places = &listed.places[first..];
@@ -196,17 +200,19 @@ vectorized! {
     }
 }
 
-/// A narrow key has at most eight words, so one word tells its length.
+/// The length of a key of up to 8 or 16 words takes no loop.
 #[multiversion::multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn walk<const IS_NARROW: bool>(terms: &Terms, fronts: &[Front], places: &mut [usize], values: &mut [f64]) {
+fn walk<const MOST_WORDS: usize>(terms: &Terms, fronts: &[Front], places: &mut [usize], values: &mut [f64]) {
     let (sheets, words) = (&terms.sheets, terms.words);
     let (bytes, values, own_bytes) = (&sheets.bytes[..], &mut values[..places.len()], key::present(&[!0; 8], 0, words));
     let mut read_row = |entry: usize, place: usize| {
         let around: [u8; 16] = read(bytes, place.wrapping_sub(VALUE_BYTES));
         (places[entry], values[entry]) = (place, f64::from_le_bytes(read(&around, 0)));
-        match IS_NARROW {
-            true => (u64::from_le_bytes(read(&around, VALUE_BYTES)) & own_bytes).count_ones() as usize,
-            false => key::length(&bytes[place..], words) - words,
+        let first = (u64::from_le_bytes(read(&around, VALUE_BYTES)) & own_bytes).count_ones() as usize;
+        match MOST_WORDS {
+            8 => first,
+            16 => first + (u64::from_le_bytes(read(bytes, place + 8)) << (128 - 8 * words)).count_ones() as usize,
+            _ => key::length(&bytes[place..], words) - words,
         }
     };
     let ([mut nexts, mut steps, mut firsts, mut rows], mut count) = ([[0; ABREAST]; 4], 0);

@@ -3,6 +3,7 @@
 
 use hashferry_core::{Budget, Buffer, Result};
 use hashferry_packed::key::{self, KeyMaps};
+use hashferry_packed::unaligned::read;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::asking::Asking;
@@ -149,6 +150,20 @@ impl Sweep {
     }
 }
 
+/// Flags the rows whose keys have a byte that some gate tests.
+#[inline(never)]
+fn find_tested(bytes: &[u8], places: &[usize], tested_bytes: &[u64], flags: &mut [bool]) {
+    let rows = flags.iter_mut().zip(places);
+    match *tested_bytes {
+        [only] => rows.for_each(|(flag, &place)| *flag = u64::from_le_bytes(read(bytes, place)) & only != 0),
+        [low, high] => {
+            let both = u128::from(high) << 64 | u128::from(low);
+            rows.for_each(|(flag, &place)| *flag = u128::from_le_bytes(read(bytes, place)) & both != 0);
+        }
+        _ => rows.for_each(|(flag, &place)| *flag = key::has_any_byte(&bytes[place..], tested_bytes)),
+    }
+}
+
 /// The piles of the rows that stay. Each has a form of its own.
 type Staying = [Pile; 4];
 
@@ -231,9 +246,8 @@ vectorized! {
             let mut kept = 0;
             for rows in listed.batches(0) {
                 let (batch, bytes, mut is_busy) = (listed.batch(rows.clone()), &terms.sheets.bytes[..], [false; BATCH]);
-                for ((is_busy, &place), value) in is_busy.iter_mut().zip(batch.places).zip(&*batch.values) {
-                    *is_busy = key::has_any_byte(&bytes[place..], &rules.lens.tested_bytes) | (value.abs() < least_kept);
-                }
+                find_tested(bytes, batch.places, &rules.lens.tested_bytes, &mut is_busy);
+                is_busy.iter_mut().zip(&*batch.values).for_each(|(is_busy, value)| *is_busy |= value.abs() < least_kept);
                 keep(staying, terms, &batch, &is_busy, rules.lens.threshold.bar())?;
                 kept = listed.move_down(rows.start, &Picked::new(is_busy[..rows.len()].iter().copied()), kept);
             }
