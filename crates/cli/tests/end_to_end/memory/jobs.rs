@@ -53,7 +53,7 @@ impl Random {
 
     /// Five qubits under thousands of gates, so that each stage is one class. A plan has counts or keys by chance.
     pub fn deep_and_narrow(&mut self) -> Value {
-        let gates = self.between(9000, 12_000);
+        let gates = self.between(42_000, 48_000);
         let mut job = self.circuit(5, 4, gates, 0.0, 0.0);
         let parameters = self.pick(&[2, 30]);
         self.share_out_parameters(&mut job, parameters, [200, 900]);
@@ -62,7 +62,7 @@ impl Random {
 
     /// A few thousand terms whose keys have a factor on each of over a thousand qubits. Most gates only scale them.
     pub fn wide_keys(&mut self) -> Value {
-        let (qubits, turned) = (self.between(1200, 2400), 11);
+        let (qubits, turned) = (self.between(1200, 2400), 14);
         let run = |run: u64| (0..64).map(move |gate| (if gate == 0 { run } else { gate } % turned, gate == 0));
         let gates = (0..self.between(24, 32)).flat_map(run).chain((0..turned).map(|qubit| (qubit, true)));
         let gate = |(qubit, turns)| match turns {
