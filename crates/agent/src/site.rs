@@ -179,10 +179,10 @@ impl Site {
     }
 
     /// The share of their speed that the ranks may lose while second copies travel. With no core to spare, those take
-    /// two thirds of a machine's only one, or else half of one rank's, and that rank holds up all.
+    /// all of a machine's only one, or else half of one rank's, and that rank holds up all.
     pub fn loss_to_copying(&self, layout: &Layout) -> f64 {
         let is_full = layout.ranks_of(self.machine).len() >= self.own_cores();
-        f64::from(is_full) * if self.own_cores() == 1 { 2.0 / 3.0 } else { 0.5 }
+        f64::from(is_full) / self.own_cores().min(2) as f64
     }
 
     /// The most threads that may drain this machine's ranks.
