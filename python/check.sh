@@ -7,6 +7,8 @@ python3 -m venv target/python/venv
 PATH=$PWD/target/python/venv/bin:$PATH
 # With the examples, each dependency has the features that it has in the Rust tests, so this is their build.
 cargo build --quiet --locked --workspace --bin hashferry --examples
+# Only the modules that the tests import are compiled, and each only once.
+unset PYTHONDONTWRITEBYTECODE
 pip install --quiet --disable-pip-version-check --no-compile --config-settings build-args=--profile=dev \
     --config-settings "executable=${CARGO_TARGET_DIR:-target}/debug/hashferry" '.[test]'
 

@@ -5,6 +5,8 @@ import pytest
 
 # Every rank would otherwise start a thread for each core when it imports numpy.
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
+# monoprop's threads spin while they wait for each other, which takes minutes on a busy machine.
+os.environ["monoprop_NUM_THREADS"] = "1"  # noqa: SIM112
 
 Report = pytest.TestReport | pytest.CollectReport
 
