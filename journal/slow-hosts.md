@@ -79,7 +79,7 @@ An earlier build with 12 busy programs, not 27, gave 3.9 times the CPU time and 
 | --- | --- |
 | 20% loss on one host of seven, and a slow disk on another | named after 7 and 15 s, and left out after 21 and 45 s. The loss hid most of the disk's cost |
 | one of seven is short of CPU, and its partner is destroyed | It handed over the only copies, and was left out after 32 s. The rate was then 99% of that without both |
-| the host that reads the points is short of CPU | It kept one of its three ranks. The rate rose from 30% of the calm one to 50% |
+| the host that reads the points is short of CPU | It kept one of its three ranks. The rate rose from 30% of the calm one to 50% beside 12 busy programs, but only from 14% to 18% beside 27, since the kernel shares a core out by process |
 | `ising-200k`, whose rounds are tiny | CPU and loss were named after 9 and 8 s, and left out after 25 and 22. A link of 100 Mbit/s left 57% of the answers and was **not named**, probably because its queue stays too short |
 | 23 bursts of noise in 200 s, of 4 s on average | Two bursts were named, and nothing moved |
 | `zipf-9m` on four hosts that shared 16 overloaded cores, for 4 minutes | Nothing was named |
