@@ -3,14 +3,32 @@
 ## The problem
 
 With 1.16 billion terms on 32 one-core machines, `30f970d` made no commit between 7.5 and 216 s of a build of 237. A destroyed machine made an answer of 24 s take 90: 4 s to notice, 15 to resume, and 54 for an
-evaluation that was cut three times. The aims were to lose at most a quarter of the build with commits taking 15%, and for a lost machine to add one evaluation and 15 s. **The first is not met.**
+evaluation that was cut three times. The aims were to lose at most a quarter of the build with commits taking 15%, and for a lost machine to add one evaluation and 15 s. **No run has met the first, and the second is met only just.**
 
 ## The floor
 
-On those machines a byte on the wire costs CPU, and a build's time follows its bytes. It sends about 200 bytes a term. Saving adds the record (30), the zeros' fingerprints (13) and the plan (21) once,
-and about 9 for each cut. To lose a quarter takes three cuts, so 90 bytes, or 45% more traffic. If the network is half of the build's time, that is 22%. No pace meets both figures there. It takes a smaller record.
+On those machines a byte on the wire costs CPU. Saving sends the record (30 bytes a term), the zeros' fingerprints (13) and the plan (21) once, and about 9 for each cut. To lose a quarter takes three cuts,
+so 90 bytes a term, or 3.3 GB a machine. While ranks wait, copies take about 5.5 ms a megabyte there, which makes 18 s. The build itself sends about 200 bytes a term, so where only the network limits it,
+the same bytes would add 45%.
 
-A take-over must move the lost machine's plan and its buddy's own out of that buddy, since each has only one copy. That is 1.5 GB through one link.
+A take-over must move the lost machine's plan and its buddy's own out of that buddy, since each has only one copy. That is about 1.5 GB through one link.
+
+## One run on the real machines
+
+This was `9e26919e`, whose cuts still rewrote the zeros. Its copies went ahead from 20 s on, for a fifth of the time.
+
+| | seconds |
+| --- | --- |
+| build, with the plan's commit | 411. It reached round 601 after about 388, and without commits, on other such machines, after 350 |
+| commits | at 8, 294, 295, 301, 303, 310 and 411, so a crash could lose 70% |
+| a calm answer; one that met a lost machine | 12; 38.6 |
+| from the fault to the restart, the resumption and the answer | 3.8, 12.3 and 32.0 |
+
+That fault added 26.6 s, where 27 are allowed. One at the very end of an evaluation would add 32.
+
+I had reckoned that the quarter and the 15% could not both be had. This run shows that the price was wrong instead. No cut came for 285 s, so one was priced at over 28 s, though the take-over then moved more bytes in 8. A copy that
+shares one core with 16 busy ranks takes long, but they work meanwhile. Since then the zeros are saved in part, copies go ahead for half of the time, and half of that time counts toward the price.
+By arithmetic that loses about a quarter. It has not been run.
 
 ## The rehearsal
 
@@ -25,7 +43,7 @@ changed between rows too. Times are seconds, and a build includes the plan's com
 | from 35 s on, for half, with the zeros saved in part | 53.5, 57.7 | 64% | 2.6 | 10.3 | 14.4 |
 | the same at 110 Mbit/s | 96.4, 123 | 64% | 4.0 | 25.6 | 33.0 |
 
-The last three rows counted two thirds of the copies' time as their cost. The rule that was kept counts all of it and starts at 60 s, and has not been run at this size.
+The last three rows counted two thirds of the copies' time as their cost. The rule that was kept starts at 60 s, and has not been rehearsed.
 
 ## What was chosen
 
@@ -33,7 +51,7 @@ The last three rows counted two thirds of the copies' time as their cost. The ru
 
 - Holding them to a tenth of the time was the worst choice. They fell 70 MB behind, so the job paid for most of them and still could not afford a cut.
 - Starting early hurts short builds. On 32 real machines `ising-91m` took 49 s with copies from 20 s on, and 38 without commits. Its first machine sent 843 MB for 651. So they start after a minute.
-- I guessed that ranks keep a third of a single core while copies travel, since the rehearsal's copies took 30 ms a megabyte on a link that needs 20. Those real runs show no such discount, and it was taken back.
+- I guessed that ranks keep a third of a single core while copies travel, since the rehearsal's copies took 30 ms a megabyte on a link that needs 20. Those short real runs show no such discount, so a young attempt gets none.
 
 **Deposits correct the price.** One early cut of 20 MB gave 55 ms a megabyte where later ones took 23 to 35, and so no cut came to correct it.
 

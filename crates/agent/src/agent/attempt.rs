@@ -282,6 +282,8 @@ impl Attempt {
             self.tally.look(&self.crew, view, now);
             view.unsent_bytes = self.copier.shipper.waiting_bytes() / self.crew.io_threads();
             let (shipped, loss) = (self.copier.shipper.totals(), fixtures.site.loss_to_copying(&self.layout));
+            // Ranks go on working beside these copies, which travel several times as fast while they wait.
+            let loss = loss.min(0.5);
             view.sent_ahead = (shipped.early_bytes / self.crew.io_threads(), shipped.early_time.mul_f64(loss));
             view.deposit_time = self.crew.deposit_time();
             view.stopped = view.stopped.take().or_else(|| self.stalled_rank(&fixtures.site, view, now));
