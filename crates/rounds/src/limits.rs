@@ -156,7 +156,7 @@ pub const TRACE_BATCH: usize = 64;
 /// shelves cannot borrow that.
 pub const UNCHARGED_PARTS: u64 = 64;
 /// See [`UNCHARGED_PARTS`].
-pub const UNCHARGED_BYTES: u64 = 448 << 10;
+pub const UNCHARGED_BYTES: u64 = 768 << 10;
 
 /// Of the room that a rank has never needed, shelves leave one part in so many. If they took it all, then under a fixed
 /// budget the peak would stay the same when P doubles.

@@ -110,7 +110,7 @@ fn it_leaves_memory_only_for_a_charge_and_comes_back_after_it() {
 
     let mut reader = shelf.reader().unwrap();
     let held = reader.get(7..8, 0..0).unwrap();
-    let charge = world.budget().reserve(6 * MIB).unwrap();
+    let charge = world.budget().reserve(5 * MIB).unwrap();
     assert!((MIB..2 * MIB).contains(&world.budget().borrowed_bytes()));
     assert!(held == string(7, 10_486));
     read_all(&shelf).unwrap();
