@@ -54,3 +54,24 @@ They took a sixth of the hub's time, and a quarter of the deep circuit's stages 
 The third and fourth are in [`experiments/fetched-piles`](../experiments/fetched-piles). The peer passes runs of Clifford gates at once and skips buckets by the union of their keys. Neither was built:
 the deep circuit has no Clifford gate, and all 65,535 of its strings are present.
 
+## Against the release
+
+Sixteen ranks on cores of their own, with `--no-commit` and `"errors": false`, at seed 7741. The other sixteen cores had a load of about 200. Each cell has three runs in seconds, made in turn with `30f970d`,
+and the ratio is of the medians. A build includes its pruning, which now also places the groups. The aim was 1.5 times, and 2.5 on the deep circuit.
+
+| job | value alone: release | now | ratio | build: release | now | ratio |
+| --- | --- | --- | --: | --- | --- | --: |
+| `ising-91m` | 4.89, 3.62, 3.95 | 3.64, 3.00, 3.00 | 1.3 | 11.7, 11.8, 12.3 | 10.9, 10.7, 11.3 | 1.1 |
+| lattice | 1.56, 1.25, 1.25 | 1.21, 0.96, 0.99 | 1.3 | 1.77, 1.58, 1.69 | 1.88, 1.69, 1.71 | 1.0 |
+| hub | 0.93, 0.78, 0.84 | 0.71, 0.57, 0.61 | 1.4 | 1.07, 0.96, 1.04 | 0.95, 0.90, 1.05 | 1.1 |
+| scrambling | 1.41, 1.21, 1.26 | 1.03, 0.77, 0.83 | 1.5 | 1.47, 1.39, 1.42 | 1.10, 1.12, 1.22 | 1.3 |
+| Hubbard | 2.63, 1.84, 2.23 | 2.16, 1.33, 1.48 | 1.5 | 2.62, 2.55, 2.88 | 2.50, 2.74, 2.75 | 1.0 |
+| deep | 1.10, 0.82, 0.93 | 0.59, 0.38, 0.42 | 2.2 | | | |
+| wide | 2.37, 1.85, 2.07 | 2.15, 1.67, 1.73 | 1.2 | | | |
+
+So most aims are missed. In a profile of the lattice's build and one evaluation, rows and blocks take 0.9 s of a rank's time, pruning and replay 0.39, waiting 0.32 and the kernel 0.27, mostly
+for pages that are mapped and freed. Within the sweep, the largest parts wait for memory: the first reading of a sheet, the filter, and the writes to piles.
+
+With AVX-512 switched off, the values and norms of ten jobs kept their bits. In single runs the value alone was then 1.5 times as fast as the release on the hub and scrambling circuits, and 2.2 times on the deep one. It was
+within a tenth either way on the lattice, Hubbard, Ising and chemistry circuits, and 1.3 times as slow on wide keys, before their lengths lost a loop. Such a processor looks up cosines and free coordinates a row at
+a time, and without bins it mispredicts each wide key's length. Planes for the coordinates, as the release had, are the next thing to try there.
