@@ -9,7 +9,8 @@ PATH=$PWD/target/python/venv/bin:$PATH
 cargo build --quiet --locked --workspace --bin hashferry --examples
 # Only the modules that the tests import are compiled, and each only once.
 unset PYTHONDONTWRITEBYTECODE
-pip install --quiet --disable-pip-version-check --no-compile --config-settings build-args=--profile=dev \
+# Linking as one unit would take minutes on a single core.
+CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16 pip install --quiet --disable-pip-version-check --no-compile \
     --config-settings "executable=${CARGO_TARGET_DIR:-target}/debug/hashferry" '.[test]'
 
 # A test starts several ranks, so each worker gets four cores. It also waits, so even two cores can use two workers.
