@@ -52,6 +52,9 @@ An evaluation on 16 cores, in ms, for `4ad27e01` and then with placement, these 
 | long-range Ising chain | 84 | 64 |
 | lattice with a parameter for each gate | 50 | 47 |
 
+The first five were run again under a load of 300, when both programs took two to six times as long. The gains were then 1.6 times on `ising-91m`, 1.04 and 1.1 on the lattice,
+1.1 and 1.3 on the hub, 1.1 and 1.4 on scrambling, and 1.4 and 1.2 on Hubbard.
+
 The aim was 1.4 times, which the lattice, scrambling and Hubbard **miss**. At P = 8, Hubbard spends 49% in its blocks, 5% on checksums, 17% waiting for the slowest rank of each of its
 212 rounds, and 22% on the 37% of its values that still cross. In a plan with keys, finding the masks and their products takes about 45%, and has hardly changed.
 
