@@ -110,7 +110,12 @@ fn the_peak_of_a_launch_outlives_its_only_agent() {
 }
 
 fn assert_peak_outlives(options: &str, victim: impl Fn(&mut Running) -> Process) {
-    let scratch = scratch_with("ising-1m", json!({}));
+    // Each gate doubles the terms, and hardly any reaches the value, so the build takes far more than an evaluation.
+    let gates = Vec::from_iter((0..20).map(|qubit| json!({"pauli": format!("X{qubit}"), "parameter": 0})));
+    let observable = json!([{"pauli": String::from_iter((0..20).map(|qubit| format!("Z{qubit} "))), "coefficient": 1}]);
+    let job = json!({"kind": "pauli", "qubits": 20, "observable": observable, "gates": gates, "parameters": [0.7]});
+    let scratch = Scratch::new();
+    scratch.write("job.json", job.to_string());
     let peak_bytes = |is_hit: bool| {
         let mut run = scratch.start(&format!("solve job.json -n 2 --points - --json --dir state {options}"));
         let point = run.next_json()["parameters"].to_string();

@@ -62,7 +62,7 @@ impl Random {
 
     /// A few thousand terms whose keys have a factor on each of over a thousand qubits. Most gates only scale them.
     pub fn wide_keys(&mut self) -> Value {
-        let (qubits, turned) = (self.between(1200, 2400), 14);
+        let (qubits, turned) = (self.between(1200, 2400), 15);
         let run = |run: u64| (0..64).map(move |gate| (if gate == 0 { run } else { gate } % turned, gate == 0));
         let gates = (0..self.between(24, 32)).flat_map(run).chain((0..turned).map(|qubit| (qubit, true)));
         let gate = |(qubit, turns)| match turns {

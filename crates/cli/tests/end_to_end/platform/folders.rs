@@ -226,7 +226,7 @@ fn status_tells_of_a_frozen_leader_and_its_last_commit_on_shared_storage() {
 fn status_tells_a_saved_count_from_a_commit() {
     let scratch = Scratch::new();
     scratch.write("job.json", scratch.run("example ising-1m").stdout);
-    scratch.run("solve job.json -n 2 --dir state --commit-every 5 --memory 24MiB").expect(3, &["count saved"]);
+    scratch.run("solve job.json -n 2 --dir state --commit-every 5 --memory 12MiB").expect(3, &["count saved"]);
     assert_eq!(status(&scratch, &["is_count"]), [true]);
 }
 
