@@ -51,7 +51,8 @@ The host's load was about 200 on its other 24 cores, and the same work took up t
 - **Copies were not what remained.** With them gone, gathering, scattering and unpacking led the profile. A run that goes to one rank is now gathered straight into its lane, and consecutive slots
   are copied whole. The benchmark has only such runs, as has its twin, so scattered traffic gains nothing from that. It was not timed by itself.
 - **No gain beyond the noise:** yielding to the router after each pass, yielding to the rank as soon as it has news, polling ten times as long, and lingering for large frames too.
-- **Routers that each judged whether their core was crowded** made a small job on overloaded cores take 1.8 to 2.5 s, against 0.6 to 1.4 before. A router now polls only while its rank does.
+- **On cores that other programs overload,** a job of tiny exchanges took 1.8 to 2.5 s, against 0.6 to 1.4 before. The suspect was routers that each find out by themselves that their core is crowded, so a router now polls
+  only while its rank does. That did not cure it: the job still takes 1.2 times as long as before at a load of 170, and about twice as long at worse moments. Keeping the router away for longer after a break changed nothing, and was dropped.
 
 ## Against Open MPI
 
