@@ -25,7 +25,8 @@ The aims were at most 100 methods on `World`, at most 17,000 lines in a crate wi
 | A safe point asked for the solver's place, and could end a rehearsal's process. | It is given a closure, and returns whether to go on. |
 | Splitting layers read the old ranks' commits. | It is given a reader. |
 
-`World` now has 92 methods, of which 85 are public. The largest crates are the propagator with 15,600 lines and the agent with 11,700.
+`World` now has 92 methods, of which 85 are public. The largest crates are the propagator with 16,800 lines and the protocol with 12,800, of which
+much is its simulation.
 
 ## Options
 
@@ -64,7 +65,8 @@ cores to themselves, on a machine whose other cores had a load of over 200, so t
 
 ## Wrong guesses
 
-- We expected four crates to be enough. The next two features filled them.
+- We expected four crates to be enough. The next two features filled them. The next few took the propagator to 17,300 lines, so its
+  vector kernels for a batch of keys went to `packed`. They know nothing of builds.
 - `AddTape` and `PairTape` were aliases of `Declared`, and Rust allows no methods on another crate's type. They became types that
   dereference to it.
 - The test of a deep circuit's [floor](rank-code-floor.md) failed after the move, and we blamed the new borders, since test builds have

@@ -2,6 +2,7 @@
 
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+pub mod batch;
 pub mod bits;
 pub mod columns;
 pub mod dealt;

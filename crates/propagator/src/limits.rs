@@ -2,6 +2,7 @@
 
 use hashferry_circuit::Circuit;
 pub use hashferry_circuit::limits::{BLOCK_TERMS, STAGE_GATES, WHOLE_PARAMETERS, fewer_if_wide};
+pub use hashferry_packed::batch::BATCH;
 
 /// The visits that a small rank's replay takes through a stage together, unless one group has more. They take 100 to 250 KiB.
 pub const BLOCK_VISITS: usize = 2048;
@@ -106,9 +107,6 @@ pub fn class_room(terms: u64, processes: u32, words: usize) -> u64 {
 pub fn pairs_per_term(processes: u32) -> usize {
     if is_lean(processes) { 8 } else { STAGE_GATES }
 }
-
-/// Keys that are handled together outside of blocks: enough to hide the latency of memory, and few enough for the stack.
-pub const BATCH: usize = 256;
 
 /// The build rounds a coefficient to 0 below this share of `min_coefficient`, which is four units in its last place.
 /// The cosine of a Clifford angle takes a typical coefficient below it, and the term then need not travel.

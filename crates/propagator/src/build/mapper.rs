@@ -1,28 +1,12 @@
 //! The images of a batch of packed keys, in the quickest way that the processor has. All ways give the same bits.
 
 use hashferry_core::{Budget, Buffer, Result};
+pub use hashferry_packed::batch::Columns;
+use hashferry_packed::batch::{ByteMatrices, Gfni, Planes};
 use hashferry_packed::key::{self, Images, KeyMaps, MAPS};
 
-use super::gfni::Gfni;
-use super::planes::Planes;
 use super::terms::Terms;
 use crate::limits::{BATCH, LEAST_MATRIX_ROWS, LEAST_PLANED_ROWS, MOST_MATRIX_WORDS, MOST_PLANED_WORDS};
-
-/// For each map, the images of a batch of keys.
-#[repr(align(64))]
-pub struct Columns(pub [[u64; BATCH]; MAPS]);
-
-impl Columns {
-    pub const EMPTY: Self = Self([[0; BATCH]; MAPS]);
-
-    #[inline(always)]
-    pub fn of(&self, entry: usize) -> Images {
-        [self.0[0][entry], self.0[1][entry], self.0[2][entry], self.0[3][entry]]
-    }
-}
-
-/// What one byte of a key adds to each byte of each image, as matrices of 8 x 8 bits.
-pub type ByteMatrices = [[u64; 8]; MAPS];
 
 #[derive(Clone, Copy)]
 enum Way {

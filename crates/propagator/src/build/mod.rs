@@ -22,8 +22,6 @@ macro_rules! vectorized {
 
 mod arrivals;
 mod asking;
-#[cfg_attr(not(target_arch = "x86_64"), path = "no_shuffles.rs")]
-mod avx2;
 mod blind_spots;
 mod block;
 mod buckets;
@@ -34,8 +32,6 @@ mod exchange;
 mod fingerprint;
 mod first_order;
 mod gates;
-#[cfg_attr(not(target_arch = "x86_64"), path = "no_gfni.rs")]
-mod gfni;
 mod homes;
 mod index;
 mod leaks;
@@ -47,7 +43,6 @@ mod mail;
 mod mapper;
 mod notice;
 mod overflow;
-mod planes;
 mod reach;
 mod report;
 mod rotations;

@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use hashferry_core::{Budget, Buffer, Result, Save, World, prefetch};
+use hashferry_packed::batch::Gfni;
 use hashferry_packed::key;
 use hashferry_packed::unaligned::{read, write};
 
 use super::first_order::FirstOrder;
-use super::gfni::Gfni;
 use super::lens::Numbers;
 use super::listed::{Batch, Front, Listed, Picked};
 use super::row::{self, Form, TAG_BYTES, VALUE_BYTES, VISIT_BYTES};

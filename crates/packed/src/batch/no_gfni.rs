@@ -1,8 +1,9 @@
 //! In place of `gfni` on other processors.
 
-use hashferry_packed::key::Images;
+#![allow(missing_docs)]
 
-use super::mapper::{ByteMatrices, Columns};
+use super::{ByteMatrices, Columns};
+use crate::key::Images;
 
 #[derive(Clone, Copy)]
 pub enum Gfni {}

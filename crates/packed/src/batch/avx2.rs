@@ -3,10 +3,10 @@
 
 use std::arch::x86_64::*;
 
-use hashferry_packed::{key, ssse3};
 use zerocopy::transmute;
 
 use super::planes::{Nibbles, Plane, ROWS, Step};
+use crate::{key, ssse3};
 
 type Vectors = [__m256i; ROWS / 32];
 

@@ -6,22 +6,24 @@
 
 use std::arch::x86_64::*;
 
-use hashferry_packed::bits::set_bits;
-use hashferry_packed::key::{self, Images, MAPS};
-use hashferry_packed::unaligned::{read, write};
 use zerocopy::{IntoBytes, transmute};
 
-use super::mapper::{ByteMatrices, Columns};
+use super::{ByteMatrices, Columns};
+use crate::bits::set_bits;
+use crate::key::{self, Images, MAPS};
+use crate::unaligned::{read, write};
 
 /// The keys that are mapped together, in so many vectors. A matrix is then loaded once for all.
 const VECTORS: usize = 8;
 const KEYS: usize = 8 * VECTORS;
 
-/// Proof that the processor has what they take.
+/// Proof that the processor has AVX-512 with its Galois-field instructions.
 #[derive(Clone, Copy)]
 pub struct Gfni(());
 
 impl Gfni {
+    /// If the processor has them.
+    #[inline]
     pub fn detect() -> Option<Self> {
         macro_rules! has {
             ($($feature:tt),+) => { $(is_x86_feature_detected!($feature))&&+ };

@@ -2,12 +2,11 @@
 //! nibble of 32 keys. It gives the same bits as the lookups of one key at a time.
 
 use hashferry_core::{Budget, Buffer, Result};
-use hashferry_packed::key::{KeyMaps, MAPS};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::avx2::Shuffles;
-use super::mapper::Columns;
-use crate::limits::BATCH;
+use super::{BATCH, Columns};
+use crate::key::{KeyMaps, MAPS};
 
 /// The rows of a plane. A table then serves four vectors.
 pub const ROWS: usize = 128;
@@ -26,6 +25,7 @@ pub struct Step {
     pub byte: u32,
 }
 
+/// The tables by which AVX2's shuffles look up a nibble of 32 short keys at once.
 pub struct Planes {
     shuffles: Shuffles,
     words: usize,
@@ -43,6 +43,7 @@ impl Planes {
         Shuffles::detect().map(|shuffles| Self { shuffles, words, steps, ends: [0; _], unpacked, nibbles })
     }
 
+    /// Makes the tables of other maps.
     pub fn move_to(&mut self, maps: &KeyMaps) -> Result<()> {
         self.unpacked.set_len(self.words)?;
         self.nibbles.set_len(self.words)?;
@@ -64,6 +65,7 @@ impl Planes {
     }
 
     /// About how many instructions so many keys take.
+    #[inline]
     pub fn cost(&self, keys: usize) -> usize {
         (9 * self.words + self.steps.len() / 7) * keys.next_multiple_of(ROWS)
     }
