@@ -26,6 +26,14 @@ We first took it that all unfinished work follows from the circuit. Two things d
 
 `crates/cli/tests/solvers/parting.rs` has both, in folders that `30f970d` made.
 
+Reading those terms was not enough. A resumed program runs from its top, and may call `build` or `measure` before it asks for `latest_part`. That had cost nothing, since the
+plan was restored. Now it began a build, and a build drops the terms afresh, whose regions it needs. The test had missed it, because its solver built only in its first launch.
+So `build` now returns the stored summary while the terms of a part are there. A call that needs the plan itself makes it beside them, with no safe point until it is done.
+We did not give the two kinds of terms regions of their own: every commit would change for one rare build.
+
+We also feared that today's engine would round a tiny cut-off otherwise, and so find other counts and drop the stored evaluations. It did not in 31 jobs, echoes among them,
+with cut-offs from 1e-10 to 1e-30.
+
 ## What stays of the old rules
 
 Their names for a build, since evaluations are stored under those: three hashes. A finished propagation with an operator stores no result, and is read from its terms at each launch.

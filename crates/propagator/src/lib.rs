@@ -220,6 +220,8 @@ impl<A: Algebra> Propagator<A> {
     }
 
     fn finish_build(&mut self, world: &mut World) -> Result<()> {
+        // Had the plan been restored, this call would have left the terms, and their parts may never be given again.
+        let keeps_terms = self.known_summary().is_some() && self.latest_part().is_some();
         if self.state.progress.build != self.digest() {
             self.forget_build(world)?;
         }
@@ -228,7 +230,11 @@ impl<A: Algebra> Propagator<A> {
         engine::admission_mut(world).note_build();
         let mut done = 0.0;
         while !self.is_built() {
-            self.state.afresh.drop_terms(world);
+            if keeps_terms {
+                engine::discard_journal(world)
+            } else {
+                self.state.afresh.drop_terms(world)
+            }
             let work = engine::all_or_fail(world, "a build", |world| self.step(world));
             done = match work.and_then(|work| self.pass_in_build(world, work).map(|()| work)) {
                 Err(Error::Budget(_)) if world.is_on_trial() => return Err(outgrown(done)),
@@ -241,6 +247,11 @@ impl<A: Algebra> Propagator<A> {
     /// The plan alone is less than any later cut within an evaluation. Saving it counts toward the build's time.
     fn pass_in_build(&mut self, world: &mut World, work: f64) -> Result<()> {
         engine::show_building(world, !self.is_built());
+        if !self.is_built() && self.state.afresh.has_terms() {
+            // They have the regions that an unfinished build needs, so it has no safe point.
+            self.show(world, work);
+            return Ok(());
+        }
         if !self.is_built() {
             self.pass(world, work)?;
             self.first_image_bytes.get_or_insert(if world.is_resumed() {

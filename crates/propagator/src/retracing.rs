@@ -24,7 +24,8 @@ impl<A: Algebra> Propagator<A> {
         let summary = match self.known_summary() {
             _ if self.retracing.is_off => None,
             Some(summary) => {
-                (matches!(self.state.phase, Phase::Unbuilt) && self.state.log.ahead() > 0).then_some(summary)
+                let has_later_work = self.state.log.ahead() > 0 || self.latest_part().is_some();
+                (matches!(self.state.phase, Phase::Unbuilt) && has_later_work).then_some(summary)
             }
             None if self.is_at_latest_build() => None,
             None => self.find_by_name(|name| self.state.summaries.recall_restored(world, name))?,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 
 use crate::own_solvers::example;
-use crate::support::{Scratch, assert_close};
+use crate::support::{Running, Scratch, assert_close};
 
 const COUNTS: [&str; 3] = ["terms", "pairs", "contributions"];
 
@@ -459,11 +459,21 @@ fn a_new_step_of_a_folder_with_earlier_rules_follows_todays() {
 /// The program never gives the first part again, so only the stored terms can lead to the release's answer.
 #[test]
 fn a_solvers_own_propagation_goes_on_from_its_terms_and_keeps_its_layers() {
+    resume_parting("nothing");
+}
+
+#[test]
+fn so_it_does_if_the_solver_first_asks_for_the_build_that_the_upgrade_has_dropped() {
+    ["build", "measure"].into_iter().for_each(resume_parting);
+}
+
+fn resume_parting(asked_again: &str) {
     let scratch = copy_of("30f970d");
     std::os::unix::fs::symlink(example("parting"), scratch.path("parting")).unwrap();
     for (name, next_part) in [("parting-within-a-part", 2), ("parting-between-parts", 3)] {
         for next_part in [next_part, 4] {
-            let ended = scratch.run(&format!("run -n 2 --dir {name} --accept-changes -- ./parting")).expect(0, &[]);
+            let mut command = scratch.command(&format!("run -n 2 --dir {name} --accept-changes -- ./parting"));
+            let ended = Running::start(command.env("ASK_AGAIN", asked_again)).finish().expect(0, &[]);
             let found: Value = ended.stdout.split_whitespace().map(|number| number.parse::<f64>().unwrap()).collect();
             // Of four layers, the plan's two are gone.
             let right = json!([next_part, 2, 1.7951236224980227, 0.0005373889112680254, 790, 120_959]);

@@ -50,6 +50,12 @@ fn solve(world: &mut World) -> Result<()> {
         let handles = [before, retain(world)?].map(u64::to_le_bytes);
         propagator.write_notes(world, 0, handles.as_flattened())?;
     }
+    // In that release neither did any work, since it had restored the plan.
+    match std::env::var("ASK_AGAIN").as_deref() {
+        Ok("build") => propagator.build(world).map(drop)?,
+        Ok("measure") => propagator.measure(world).map(drop)?,
+        _ => {}
+    }
     if propagator.latest_part().is_none() {
         propagator.pass_circuit(world, &[0.9], &[])?;
     }
