@@ -50,7 +50,7 @@ The least memory for a gradient at P = 8, in bytes a term. The first row is the 
 | the release | 60 | 49 | 51 | 63 | 70 | 165 | 207 | 51 | 53 |
 | now | 32 | 33 | 29 | 35 | 34 | 106 | 99 | 32 | 50 |
 
-The release's first four are from the earlier prototype's runs.
+The release's first four are from the earlier prototype's runs. At seed 7741, which nothing was tuned on, the first three now take 35, 32 and 29. The aim was 34.
 
 ## What failed
 
