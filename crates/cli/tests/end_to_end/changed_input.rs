@@ -33,8 +33,8 @@ fn await_commit(run: &mut Running) {
 
 #[test]
 fn a_rebuilt_program_is_refused_and_the_folder_is_left_alone() {
-    let (scratch, collatz) = (Scratch::new(), example("collatz"));
-    shell(&scratch, &format!("mkdir bin; cp {collatz} solver; cp solver bin"));
+    let (scratch, storing) = (Scratch::new(), example("storing"));
+    shell(&scratch, &format!("mkdir bin; cp {storing} solver; cp solver bin"));
     let first = scratch.run("run --commit-every 5 -n 2 --dir state -- ./solver").expect(0, &[]).stdout;
     assert_eq!(scratch.run("run --commit-every 5 -n 2 --dir state -- bin/solver").expect(0, &[RESUMED]).stdout, first);
 
@@ -57,7 +57,7 @@ fn a_rebuilt_program_is_refused_and_the_folder_is_left_alone() {
 #[test]
 fn a_changed_script_or_input_is_refused_until_it_is_put_back() {
     for machines in ["", "--machines 2", "--machines 4"] {
-        let scratch = scratch_with("read rate < rate", "collatz");
+        let scratch = scratch_with("read rate < rate", "storing");
         let command = format!("run --commit-every 5 -n 4 {machines} --dir state -- sh solver.sh --rate=rate unread");
         ["rate", "unread"].iter().for_each(|name| scratch.write(name, "0.98\n"));
         scratch.run(&command).expect(0, &[]);
@@ -95,7 +95,7 @@ fn a_mistake_that_is_mended_before_the_first_commit_blocks_nothing() {
     let mut run = scratch.start(&command.replace("every 5", "every 5000"));
     run.wait_for_log("started");
     run.kill_all();
-    scratch.write("solver.sh", format!("exec {}", example("collatz")));
+    scratch.write("solver.sh", format!("exec {}", example("storing")));
     scratch.run(command).expect(0, &[]);
     scratch.run(command).expect(0, &[RESUMED]);
 }
@@ -130,7 +130,7 @@ fn new_files_and_outputs_never_block_a_resume() {
 #[test]
 fn an_old_output_is_taken_for_an_input_until_it_is_named() {
     let scratch = Scratch::new();
-    scratch.write("solver.sh", format!("{} && echo $$ | tee new > old", example("collatz")));
+    scratch.write("solver.sh", format!("{} && echo $$ | tee new > old", example("storing")));
     scratch.write("old", "0\n");
     let run = |options| scratch.run(&format!("run {STORED} -n 2 {options} -- sh solver.sh old new"));
     run("").expect(2, &["old has changed while the job ran", "name it with --output"]);
@@ -141,7 +141,7 @@ fn an_old_output_is_taken_for_an_input_until_it_is_named() {
 
 #[test]
 fn inputs_folders_and_variables_that_options_name_are_on_the_list() {
-    let scratch = scratch_with("", "collatz");
+    let scratch = scratch_with("", "storing");
     shell(&scratch, "mkdir -p mesh/fine; echo 1 > mesh/fine/part; echo 1 > deck; echo 1 > more");
     let named = "--input deck --input mesh --env RATE";
     let run = |shell, options| {
@@ -227,7 +227,7 @@ fn a_program_that_is_rebuilt_while_the_job_runs_stops_it_at_its_next_restart() {
 #[test]
 fn what_a_wrapper_runs_is_checked_too() {
     let scratch = Scratch::new();
-    shell(&scratch, &format!("cp {} first; cp first second; ln -s first solver", example("collatz")));
+    shell(&scratch, &format!("cp {} first; cp first second; ln -s first solver", example("storing")));
     scratch.write("solver.sh", "exec ./solver");
     let run = |options| scratch.run(&format!("run {STORED} -n 2 {options} -- sh solver.sh"));
     run("").expect(0, &[]);
@@ -246,7 +246,7 @@ fn so_is_a_program_in_a_container() {
     if !scratch.program("unshare").args(["-rm", "true"]).status().is_ok_and(|status| status.success()) {
         return hashferry_testing::skip("a container, which needs user namespaces");
     }
-    shell(&scratch, &format!("mkdir image app; cp {} image/solver; cp image/solver app", example("collatz")));
+    shell(&scratch, &format!("mkdir image app; cp {} image/solver; cp image/solver app", example("storing")));
     scratch.write("solver.sh", "mount --bind image app && exec app/solver");
     let command = format!("run {STORED} -n 2 -- unshare -rm sh solver.sh");
     scratch.run(&command).expect(0, &[]);

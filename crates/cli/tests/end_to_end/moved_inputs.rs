@@ -53,7 +53,7 @@ impl Cluster {
 
 #[test]
 fn hosts_must_agree_on_their_input_whatever_is_accepted() {
-    let cluster = Cluster::new("exec SOLVER", "collatz");
+    let cluster = Cluster::new("exec SOLVER", "storing");
     let differs = "rate differs between 127.0.4.";
     cluster.scratch.write("host-1/rate", "2\n");
     ["", "--no-commit"].iter().for_each(|options| cluster.expect(EVERYONE, options, 2, differs));
@@ -70,7 +70,7 @@ fn hosts_must_agree_on_their_input_whatever_is_accepted() {
 
 #[test]
 fn a_spare_and_an_heir_are_held_against_the_commit() {
-    let cluster = Cluster::new("exec SOLVER", "collatz");
+    let cluster = Cluster::new("exec SOLVER", "storing");
     cluster.expect(EVERYONE, "", 0, "started");
     cluster.write("rate", "2\n");
     cluster.expect(&[1, 2], "--take-over", 2, "rate has changed");
@@ -93,7 +93,7 @@ fn an_edit_on_one_host_stops_them_all() {
 
 #[test]
 fn a_host_input_may_differ_and_keeps_its_ranks() {
-    let (cluster, own) = (Cluster::new("exec SOLVER", "collatz"), "--host-input rate");
+    let (cluster, own) = (Cluster::new("exec SOLVER", "storing"), "--host-input rate");
     let give = |rates: [&str; 2]| {
         (1..).zip(rates).for_each(|(host, rate)| cluster.scratch.write(&format!("host-{host}/rate"), rate))
     };
@@ -114,7 +114,7 @@ fn rank_0_reads_its_input_on_no_other_host() {
     for (first_line, status, text) in
         [("", 0, RESUMED), ("read deck", 75, "only rank 0's own host has its standard input")]
     {
-        let cluster = Cluster::new(&format!("{first_line}\nexec SOLVER"), "collatz");
+        let cluster = Cluster::new(&format!("{first_line}\nexec SOLVER"), "storing");
         cluster.scratch.write("host-0/stdin", "3\n");
         cluster.expect(EVERYONE, "", 0, "started");
         cluster.expect(&[1, 2], "--take-over --max-restarts 1", status, text);
@@ -128,7 +128,7 @@ fn cluster_with_library(marks: [u8; 3]) -> Option<Cluster> {
         hashferry_testing::skip("a host's own library, which needs dynamic linking");
         return None;
     };
-    let cluster = Cluster::new("[ $HASHFERRY_RANK = 0 ] && export LD_PRELOAD=$PWD/own.so; exec SOLVER", "collatz");
+    let cluster = Cluster::new("[ $HASHFERRY_RANK = 0 ] && export LD_PRELOAD=$PWD/own.so; exec SOLVER", "storing");
     for (host, mark) in marks.into_iter().enumerate() {
         cluster.scratch.write(&format!("host-{host}/own.so"), [fs::read(library).unwrap(), vec![mark]].concat());
     }
@@ -151,13 +151,15 @@ fn an_heirs_own_build_of_a_library_is_refused() {
 fn so_is_its_old_checkout_after_an_accepted_change() {
     let Some(cluster) = cluster_with_library([0; 3]) else { return };
     let wrapper = fs::read_to_string(cluster.scratch.path("solver.sh")).unwrap();
-    cluster.scratch.write("solver.sh", wrapper.replace(&example("collatz"), &example("plodding")));
+    cluster.scratch.write("solver.sh", wrapper.replace(&example("storing"), &example("plodding")));
     for options in ["", "--accept-changes"] {
         if !options.is_empty() {
             mend_library(&cluster, 0);
         }
         let mut hosts = cluster.start(EVERYONE, options);
         hosts[0].wait_for_log("committed round");
+        // Otherwise the last two may take over, or end, while the first is being killed.
+        hosts.iter().for_each(|host| host.launcher().signal(rustix::process::Signal::STOP));
         hosts.into_iter().for_each(Running::kill_all);
     }
     cluster.expect(&[1, 2], "--take-over", 2, "own.so has changed");

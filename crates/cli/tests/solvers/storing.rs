@@ -1,0 +1,21 @@
+//! A short solver that is sure to leave a commit. One without a checkpoint can finish before a slow disk has stored any.
+
+use hashferry::{Combine, Records, Variable, World};
+
+fn main() -> std::process::ExitCode {
+    hashferry::run("storing", |world| {
+        let rounds = Variable::shared(world, "rounds", 0_u64)?;
+        let step = |world: &mut World, number: u64| {
+            rounds.update(|rounds| *rounds += 1);
+            world.open_round(Records::fixed(&[0], &[number], 1), Combine::No, |_| Ok(())).map(drop)
+        };
+        world.steps(10, step)?;
+        world.checkpoint()?;
+        world.steps(190, step)?;
+        let rounds = world.once(|_| Ok(rounds.get()))?;
+        if world.rank() == 0 {
+            println!("{rounds} rounds");
+        }
+        Ok(())
+    })
+}
