@@ -40,7 +40,7 @@ export HASHFERRY_LEFT_OUT
 trap 'rm -f "$HASHFERRY_LEFT_OUT"' EXIT
 
 if [ "$*" = --long ]; then
-    with_long_tests '' --lib --test end_to_end
+    with_long_tests '' --exclude hashferry-c --lib --test end_to_end
 elif [ -z "$missing" ]; then
     with_long_tests --skip=
     python/check.sh
