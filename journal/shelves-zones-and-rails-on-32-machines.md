@@ -31,3 +31,8 @@ pruning's single exchanges. The machines were virtual, and their traffic went th
    4 s to notice, 8.5 to resume, and the evaluation again. The bits were the same. The release was not run at this size on these machines.
 
 The wrong guess was that bytes were the whole cost between machines. A round costs these machines 20 to 40 ms whatever it carries, and the placement had added 64 rounds to the build.
+
+## The second questions
+
+Since then the pruning's posts take one exchange each, most notices stay on their machine, cuts save only what changed of the zeros, and the pace prices them anew. Rehearsals in namespaces share one host's cores,
+so they cannot show what a round or a second copy costs a machine with one core. Is the build still slower than the release's? And how much of the large build can a crash lose now?
