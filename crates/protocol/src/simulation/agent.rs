@@ -183,6 +183,9 @@ impl World {
                     (Event::Committed { round, .. }, Some(epoch)) => self.oracle.report(Some((epoch, *round)))?,
                     (Event::Notice(notice), _) if notice.contains("is undone") => self.oracle.warn(notice, epoch)?,
                     (Event::Notice(notice), Some(epoch)) if notice.contains("builds again") => {
+                        if self.config.rebuild == crate::Rebuild::Never || self.config.shared_storage {
+                            return Err(format!("a job that must keep its commit says: {notice}"));
+                        }
                         self.oracle.hear_of_rebuild(epoch)
                     }
                     _ => {}

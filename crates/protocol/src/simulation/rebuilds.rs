@@ -168,3 +168,37 @@ fn run_rebuilds(seed: u64) -> Checked {
 fn random_rebuilds_go_back_only_when_they_say_so_and_keep_the_steps() {
     assert_all_pass(run_rebuilds);
 }
+
+/// One folder is harmed at a time, and its machine may stay away for longer than a pair would be awaited.
+fn run_single_losses(seed: u64) -> Checked {
+    let mut rng = Rng::with_seed(seed);
+    let machines = rng.u16(3..8);
+    let mut world = World::new(rng.u64(..), machines, rng.u32(3..10), Pace::EveryRounds(rng.u64(1..6)));
+    of_kind([Rebuild::IfQuick, Rebuild::Always, Rebuild::WithRecap][rng.usize(..3)])(&mut world);
+    world.boot_all();
+    let mut harmed = None;
+    for _ in 0..3 {
+        world.run_until(10 * TIMEOUT, |world| world.whole_since > harmed || !world.endings.is_empty())?;
+        world.wait(millis(rng.u64(..100)))?;
+        if world.whole_since <= harmed || !world.endings.is_empty() {
+            break;
+        }
+        let machine = rng.u16(..machines);
+        if rng.bool() {
+            world.destroy(machine);
+        } else {
+            world.lose_power(machine);
+            world.files.lock().unwrap().flip_bits(&folder_of(machine).join("data").to_string_lossy(), &mut rng);
+        }
+        harmed = Some(world.now);
+        world.run_until(millis(rng.u64(..2500)), |world| world.whole_since > harmed)?;
+        world.boot_all();
+    }
+    world.finish(None)?.map_err(|error| error.message)?;
+    if world.was_told(BUILDS_AGAIN) { Err("a commit was given up while it had a whole copy".into()) } else { Ok(()) }
+}
+
+#[test]
+fn random_losses_of_one_copy_never_make_a_job_build_again() {
+    assert_all_pass(run_single_losses);
+}
