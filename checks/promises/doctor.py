@@ -35,12 +35,16 @@ from witness_log import Applied, RankLog
 
 Forgery = Callable[[Record], object]
 HOSTS = ("shared_cuts", "named_hosts")
-MOVED = ("moved", "moved_resized", "durable_builds")
-STREAMS = ("reader", "queue", "peaks", "grown", "carried", "one_folder", "own_folders", "synced", "adapt", *MOVED)
+MOVED = ("moved", "moved_resized", "durable_builds", "pair_moved")
+GROWING = ("grown", "pair_grown", "carried")
+STREAMS = ("reader", "queue", "peaks", "one_folder", "own_folders", "synced", "adapt", *GROWING, *MOVED)
 FLIPS = ("flipped", "few_flips", "named_flips")
 # With the statement that their answers are judged under.
 FLEETS = dict.fromkeys((*FLIPS, "bad_link"), 55) | {"neighbours": 57, "two_of_five": 57, "racks": 58}
 FLEETS |= {"spares": 59, "left_out": 60, "drained": 64, "slow_hosts": 65, "lost_pair": 66}
+WALKS = {"shelved": 67, "shelved_lost": 68, "shelved_shared": 68, "shelved_damage": 69, "shelved_power": 70}
+WALKS |= {"shelved_full": 71, "shelved_flips": 55}
+SHELVED = WALKS | {"sent_ahead": 68, "only_copy": 69}
 GROWN = ("both_ends", "grown_bars")
 FORGERIES: dict[str, list[tuple[int, Forgery]]] = {}
 
@@ -347,6 +351,7 @@ def miss_a_deadline(record: Record) -> None:
 
 for number, kind in [(31, "connections"), (31, "openings"), (32, "stops"), (32, "unread"), (37, "takeover")]:
     forges(number, kind)(miss_a_deadline)
+forges(72, "interval")(miss_a_deadline)
 forges(33, "changes")(silence)
 forges(18, "squatter")(silence)
 forges(3, "edited")(restored_another_state)
@@ -464,7 +469,7 @@ def disk_called_memory(record: Record) -> None:
     reword(record, "error: ", "error: the job does not fit in memory: ")
 
 
-@forges(42, "durable_steps", "durable_points", "durable_builds")
+@forges(42, "durable_steps", "durable_points", "durable_builds", "durable_interval")
 def answer_before_its_commit(record: Record) -> None:
     at = record.events.index(of_kind(record.events, "synced")[1])
     record.events.insert(at, of_kind(record.events[at:], "stdout")[0])
@@ -490,7 +495,7 @@ def step_forgotten(record: Record) -> None:
     look["reply"] = of_kind(record.events, "case")[-1]["reference"]["evaluations"][0]
 
 
-@forges(45, "grown")
+@forges(45, "grown", "pair_grown")
 def step_with_other_bits(record: Record) -> None:
     reply = of_kind(record.events, "reply")[-1]["reply"]
     reply["value"] = math.nextafter(reply["value"], math.inf)
@@ -504,7 +509,7 @@ def answer_from_the_build_before(record: Record) -> None:
                 event["reply"] = of_kind(case, "build")[event["build"] - 1]["answers"][event["point"]]
 
 
-@forges(50, "moved", "durable_builds")
+@forges(50, "moved", "durable_builds", "pair_moved")
 def rebuilt_with_other_bits(record: Record) -> None:
     reply = next(event for event in of_kind(record.events, "moved reply") if "point" in event)["reply"]
     reply["value"] = math.nextafter(reply["value"], math.inf)
@@ -765,6 +770,38 @@ def wrong_cause_named(record: Record) -> None:
     reword(record, "slow disk", "slow link")
 
 
+def commit_given_up(record: Record) -> None:
+    reword(record, RESUME.pattern, "] the job builds again")
+
+
+def no_hit_in_a_build(record: Record) -> None:
+    for hit in of_kind(record.events, "hit"):
+        hit["is_in_build"] = False
+
+
+for fleet, number in SHELVED.items():
+    forges(number, fleet)(last_bit_of("value"))
+    forges(2, fleet)(relaunched_behind_a_commit)
+    if fleet != "only_copy":
+        forges(number, fleet)(commit_given_up)
+        forges(number, fleet)(last_point_unanswered)
+    if fleet in WALKS:
+        forges(number, fleet)(no_hit_in_a_build)
+forges(69, "only_copy")(silence)
+forges(71, "shelved_full")(silence)
+
+
+@forges(67, "shelved")
+def plan_never_read(record: Record) -> None:
+    of_kind(record.events, "reading")[0].update(bytes=0, shelved=4 << 20)
+
+
+@forges(70, "shelved_power")
+def nothing_dropped(record: Record) -> None:
+    for cut in of_kind(record.events, "power"):
+        cut["dropped"] = 0
+
+
 def truth_beyond_the_error_of(*fields: str) -> Forgery:
     def forgery(record: Record) -> None:
         for reply, right in (pair for case in periods(record.events, "case") for pair in bars.answers(case)):
@@ -836,7 +873,7 @@ def verdicts(record: Record, kind: str) -> dict[str, bool]:
     """Whether each forgery for this kind of record is caught. The record itself must break no statement."""
     clean, caught = pickle.dumps(record), {}
     # A stream's result has no evaluations to forge.
-    is_stream = kind in (*STREAMS, *FLEETS, *GROWN)
+    is_stream = kind in (*STREAMS, *FLEETS, *SHELVED, *GROWN)
     shared = FORGERIES["relaunch"] if record.trial["workload"] == "relaunch" and not is_stream else []
     for statement, forgery in FORGERIES.get(kind, []) + shared:
         forged = pickle.loads(clean)

@@ -7,6 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
 from random import Random
+from typing import TypeVar
 
 from case import Case
 from launch import Launch
@@ -14,6 +15,7 @@ from record import Event, address, of_kind
 from trial import Stuck
 
 IN_FLIGHT = 3
+AnyFleet = TypeVar("AnyFleet", bound="Fleet")
 
 
 class Client:
@@ -45,16 +47,18 @@ class Client:
 
 
 class Fleet:
-    """A wrong or missing answer breaks `statement`."""
+    """A wrong or missing answer breaks `statement`. Each host has a folder of its own, unless one is `shared`."""
 
-    def __init__(self, case: Case, statement: int, racks: Sequence[str | None], spares: int = 0) -> None:
+    def __init__(
+        self, case: Case, statement: int, racks: Sequence[str | None], spares: int = 0, shared: str | None = None
+    ) -> None:
         self.case, self.statement, self.spares, self.machines = case, statement, spares, range(len(racks))
-        self.launches = dict[int, Launch]()
+        self.launches, self.shared = dict[int, Launch](), shared
         self.client: Client | None = None
         lines = [address(machine) + f" rack={rack}" * bool(rack) + "\n" for machine, rack in enumerate(racks)]
         (case.folder / "hosts").write_text("".join(lines))
 
-    def __enter__(self) -> "Fleet":
+    def __enter__(self: AnyFleet) -> AnyFleet:
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -65,7 +69,8 @@ class Fleet:
         options = f"--hostfile hosts --secret-file secret --points - {more}"
         options += f" --spares {self.spares}" * bool(self.spares)
         for machine in machines:
-            launch = self.launches[machine] = self.case.start(f"--machine {machine} --dir host-{machine} {options}")
+            folder = f"{self.shared} --shared-storage" if self.shared else f"host-{machine}"
+            launch = self.launches[machine] = self.case.start(f"--machine {machine} --dir {folder} {options}")
             self.case.recorder.add("stream", launch=launch.launcher.pid, asked=None)
             if machine == 0:
                 self.client = Client(self.case, launch)

@@ -162,12 +162,12 @@ def unsynced(case: Case, launch: Launch, what: str) -> Iterator[None]:
         case.recorder.add("synced")
 
 
-def durable(case: Case) -> None:
+def durable(case: Case, more: str = "") -> None:
     """The ready line, points, a step and the result. After the last answer everything is killed at once."""
     options = "--dir state --points - --machines 2"
 
     def start(options: str) -> Launch:
-        seen, launch = len(case.recorder.events), case.start(options)
+        seen, launch = len(case.recorder.events), case.start(f"{options} {more}")
         case.wait("the start", lambda: logged(case.recorder.events[seen:], BEGUN))
         return launch
 
@@ -190,3 +190,8 @@ def durable(case: Case) -> None:
     with unsynced(case, launch, "the result"):
         pass
     case.finish([launch])
+
+
+def durable_at_an_interval(case: Case) -> None:
+    case.pace = None
+    durable(case, "--commit-interval 1h")

@@ -16,6 +16,7 @@ import models
 import neighbours
 import saving
 import scribe
+import shelves
 import statuses
 from record import (
     BEGUN,
@@ -474,6 +475,10 @@ def flipped_bits(record: Record) -> Violations:
     yield from flips.violations(record.events)
 
 
+def shelved_bytes(record: Record) -> Violations:
+    yield from shelves.violations(record.events)
+
+
 def places(record: Record) -> Violations:
     for case in periods(record.events, "case"):
         yield from neighbours.violations(case)
@@ -592,6 +597,7 @@ JUDGES = {
         exact_answers,
         error_bars,
         flipped_bits,
+        shelved_bytes,
         places,
         hit_resizes,
     ],

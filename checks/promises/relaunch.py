@@ -18,11 +18,13 @@ import growth
 import hounding
 import neighbours
 import operators
+import pairs
 import pools
 import rebuilding
 import refusals
 import resizing
 import shapes
+import shelves
 import streams
 import unwell
 from case import Case
@@ -351,6 +353,10 @@ SCENARIOS = {
     "short_disk": (shapes.sizeable, refusals.short_disk),
     "late_point": (shapes.last_is_largest, refusals.late_point),
     "durable_steps": (shapes.million_afresh, growth.durable),
+    "durable_interval": (
+        lambda draw: draw.choice([shapes.million_afresh, shapes.million_replayed])(draw),
+        growth.durable_at_an_interval,
+    ),
     "durable_points": (shapes.million_replayed, growth.durable),
     "tenth": (shapes.many_slow_replays, costs.tenth),
     "estimates": (shapes.lopsided, budgets.estimates),
@@ -384,6 +390,17 @@ SCENARIOS = {
     "left_out": (lambda draw: neighbours.shape(draw, fewest=5), neighbours.left_out),
     "slow_hosts": (unwell.shape, unwell.slow_hosts),
     "lost_pair": (neighbours.shape, unwell.lost_pair),
+    "pair_grown": (lambda draw: pairs.on_all_hosts(shapes.growing(draw), draw), pairs.grown),
+    "pair_moved": (lambda draw: pairs.on_all_hosts(shapes.movable(draw), draw), pairs.moved),
+    "shelved_flips": (shelves.deep, shelves.flipped),
+    "shelved": (shelves.shape, shelves.killed),
+    "shelved_lost": (shelves.shape, shelves.lost),
+    "shelved_shared": (shelves.shape, lambda case: shelves.lost(case, "state")),
+    "sent_ahead": (shelves.large, shelves.sent_ahead),
+    "shelved_damage": (shelves.shape, shelves.damaged),
+    "only_copy": (shelves.deep, shelves.damaged_alone),
+    "shelved_power": (shelves.shape, shelves.without_power),
+    "shelved_full": (shelves.shape, shelves.filled),
 }
 
 

@@ -1,6 +1,7 @@
 """Trials of the witness that follow a script: failing or slow disks, ranks that are early or absent, and the pace."""
 
 import contextlib
+import itertools
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -9,7 +10,7 @@ from signal import SIGKILL
 from changes import changes
 from connections import connections, openings
 from faults import SHORT_S, announce, any_machine, suspended, wait_for_death
-from record import COMMIT, WAITED, WAITING, WAIVER, logged
+from record import BEGUN, COMMIT, WAITED, WAITING, WAIVER, logged
 from shapes import LONG_TIMEOUT_S
 from stops import stops
 from takeovers import harried, takeover
@@ -101,6 +102,22 @@ def pace(trial: Trial) -> None:
 def hasty(trial: Trial) -> None:
     (trial.folder / "hasty").touch()
     pace(trial)
+
+
+def interval(trial: Trial) -> None:
+    """A commit may take the 2 s that every time limit here allows, and the disk as much again."""
+    seconds, events = trial.random.randint(3, 6), trial.recorder.events
+    trial.start(more=f"--commit-interval {seconds}s")
+    trial.wait("the start", lambda: logged(events, BEGUN))
+    time.sleep(PACE_S)
+    times = [at for at, _ in logged(events, BEGUN)[:1] + logged(events, COMMIT)] + [time.time()]
+    for name, took, limit in [
+        ("the longest gap between commits", max(b - a for a, b in itertools.pairwise(times)), 1.25 * seconds + 4),
+        ("an interval for each commit", seconds * (len(times) - 2), times[-1] - times[0] + 2),
+    ]:
+        trial.recorder.add("deadline", statement=72, name=name, took=took, limit=limit)
+    trial.release()
+    trial.finish(0)
 
 
 def syncs(trial: Trial) -> None:
@@ -216,7 +233,7 @@ def absent(trial: Trial) -> None:
 
 SCRIPTS: dict[str, Callable[[Trial], None]] = {
     script.__name__: script for script in (waiver, disks, late, syncs, named, nap, pace, hasty, early, absent)
-} | {script.__name__: script for script in (stops, connections, openings, changes, harried, takeover)}
+} | {script.__name__: script for script in (stops, connections, openings, changes, harried, takeover, interval)}
 
 
 def run(binaries: Path, folder: Path, seed: str, seconds: float) -> None:
