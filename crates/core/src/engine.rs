@@ -6,6 +6,7 @@
 //! | to | use |
 //! | --- | --- |
 //! | refuse a call, or do work that must not be left half done | [`require!`], [`all_or_fail`], [`steps_after_check`] |
+//! | have ranks that differ in its options refused | [`World::expect_alike`] |
 //! | learn its room, and say how its size stands | [`admission`], [`admission_mut`], [`all_have_margin`], [`show_building`] |
 //! | send bytes in [posts](World::post), and have values follow them | [`PostedRoute`], [`put_number`], [`age_posts`], [`trim_posts`], [`hand`] |
 //! | keep lists of its own in a layer | [`retain_with_notes`], [`prepare_replay`], [`incomplete_layers`], [`drop_layers`] |

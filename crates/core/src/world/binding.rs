@@ -27,7 +27,6 @@ impl World {
 
     /// Notes something that all ranks must have alike in the call that follows, such as a type that only a binding knows.
     /// A rank that differs is refused by its next partner.
-    #[doc(hidden)]
     pub fn expect_alike(&mut self, description: &[u8]) {
         self.rounds.expect_alike(description);
     }
