@@ -218,6 +218,7 @@ so the code and tests that they name may be gone.
 - [Wide records flooded their owner](B1-wide-records-flooded-their-owner.md)
 - [The allowance for code was outgrown](B1-the-allowance-for-code-was-outgrown.md)
 - [A build with no link-time optimisation outgrew its plan](B1-a-build-without-lto-outgrew-its-plan.md)
+- [Holes in the heap and a log of zeros broke the count](B1-holes-in-the-heap-and-a-log-broke-the-count.md)
 - [A later line, or a later point of its own, stopped a committed job for memory](B2-a-later-line-stopped-a-committed-job.md)
 - [A repeated string made a laid-out observable pass for a moved one](B-a-repeated-string-refused-a-layout.md)
 - [A folder below a private one passed for a failed disk](B-a-private-parent-passed-for-a-failed-disk.md)

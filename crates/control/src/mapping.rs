@@ -74,3 +74,10 @@ pub unsafe fn unmap(start: NonNull<u8>, bytes: usize) {
 fn start_of(returned: *mut c_void) -> io::Result<NonNull<u8>> {
     NonNull::new(returned.cast()).filter(|_| returned != libc::MAP_FAILED).ok_or_else(io::Error::last_os_error)
 }
+
+/// Returns freed pages to the kernel. By itself, glibc keeps all that lie below anything in use.
+pub fn return_freed_memory() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it takes the allocator's lock, and touches only what is free.
+    let _ = unsafe { libc::malloc_trim(0) };
+}

@@ -20,10 +20,3 @@ pub fn keep_freed_memory() {
         unsafe { libc::mallopt(setting, bytes) };
     }
 }
-
-/// Returns freed pages to the kernel. By itself, glibc keeps all that lie below anything in use.
-pub fn return_freed_memory() {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: it takes the allocator's lock, and touches only what is free.
-    let _ = unsafe { libc::malloc_trim(0) };
-}

@@ -98,6 +98,18 @@ impl Shelf {
         }
     }
 
+    /// Makes an empty shelf charge nothing for its index and its room for writing. The caller reserves
+    /// [that](Self::writing_bytes) instead, and so can charge the same whether it writes or not.
+    pub fn prepaid(self) -> Self {
+        let account = Budget::unlimited();
+        Self { tail: Buffer::new(&account), index: Arc::new(Buffer::new(&account)), ..self }
+    }
+
+    /// The memory that it takes to put so many bytes on the disk, in strings of one to two times a length.
+    pub fn writing_bytes(shelf_bytes: u64, string_bytes: u64) -> u64 {
+        Self::volume_bytes(shelf_bytes) + 2 * string_bytes + shelf_bytes / string_bytes * size_of::<Sealed>() as u64
+    }
+
     /// Fills an empty shelf whose stream has the strings. `read` gives those that belong in memory, from an offset on.
     pub(crate) fn refill(
         &mut self,

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytesize::ByteSize;
+use hashferry_control::mapping::return_freed_memory;
 
 use super::process::Resident;
 use super::shelved::Shelved;
@@ -69,10 +70,15 @@ impl Budget {
         peak::read()
     }
 
-    /// Fails if the process holds more than the limit, even once its shelves have made room.
+    /// Fails if the process holds more than the limit, even once its heap and its shelves have made room.
     #[doc(hidden)]
     pub fn check_resident_size(&self) -> Result<()> {
         let mut resident_bytes = self.resident()?.now_bytes;
+        // The holes in a heap are resident, and in nobody's account. A solver with room to spare is left to reuse them.
+        if resident_bytes > self.held_bytes().max(self.room_bytes() / 16 * 15) {
+            return_freed_memory();
+            resident_bytes = self.resident()?.now_bytes;
+        }
         if self.make_room_beside(resident_bytes) {
             resident_bytes = self.resident()?.now_bytes;
         }
@@ -103,12 +109,20 @@ impl Budget {
     #[doc(hidden)]
     pub fn shed_code(&self) {
         if code::builds_up() {
-            self.shed_finished_code();
+            self.shed_code_now();
         }
     }
 
-    /// Sheds a rank's code on any kernel, when a phase has ended whose code the next one does not run.
+    /// Sheds a rank's code on any kernel, when a phase has ended whose code the next one does not run. The pages that the
+    /// phase has freed in the heap go too.
     pub fn shed_finished_code(&self) {
+        if self.resident().is_ok() {
+            return_freed_memory();
+        }
+        self.shed_code_now();
+    }
+
+    fn shed_code_now(&self) {
         if code::is_trimmed() && self.resident().is_ok() {
             code::shed();
         }

@@ -211,6 +211,28 @@ fn a_build_goes_on_from_cuts_that_lack_the_fingerprints_of_older_zeros() {
     );
 }
 
+/// Only a build that is cut keeps a log of its zeros.
+#[test]
+fn the_count_of_a_build_is_the_same_whether_it_is_cut_or_not() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", scratch.run("example ising-1m").stdout);
+    let options = "-n 1 --commit-every 10";
+    let uncut = scratch.json(&format!("plan job.json {options}"));
+    scratch.json(&format!("solve job.json --count count {options}"));
+    assert_eq!(uncut["peak_rss_bytes"], planned(&scratch, options, "peak_rss_bytes"));
+}
+
+#[test]
+#[cfg(target_env = "gnu")]
+fn the_holes_in_a_heap_stop_no_job() {
+    let program = solver("shelves::the_holes_in_a_heap_stop_no_job", |world| {
+        let mut pieces = Vec::from_iter((0..1024).map(|_| std::hint::black_box(vec![1_u8; 64 << 10])));
+        pieces.drain(..1023);
+        world.commit(|save| _ = save.rewrite("the last", &pieces[0]))
+    });
+    Scratch::new().run(&format!("run -n 1 --memory 32MiB {program}")).expect(0, &[]);
+}
+
 #[test]
 fn a_probe_takes_the_room_of_the_inputs() {
     let scratch = scratch();

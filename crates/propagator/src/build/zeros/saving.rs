@@ -37,14 +37,14 @@ pub struct History {
     log: Shelf,
     /// A cut has stored the table, and the log has all that has come since.
     is_kept: AtomicBool,
-    /// Stands for the log's memory until then, so that a job's need does not depend on when it is cut.
+    /// Stands for the log's memory before and after, so that a job's need does not depend on when it is cut.
     room: Reservation,
 }
 
 impl History {
     pub fn new(world: &World) -> Result<Self> {
         Ok(Self {
-            log: Shelf::new(world, LOG, Shelving::Disk),
+            log: Shelf::new(world, LOG, Shelving::Disk).prepaid(),
             is_kept: false.into(),
             room: world.budget().reserve(0)?,
         })
@@ -54,10 +54,16 @@ impl History {
         table_bytes >= LEAST_LOGGED_BYTES && self.log.has_disk()
     }
 
+    /// The log is shorter than the table, since it has no filings.
+    fn reserve_for(&mut self, table_bytes: usize) -> Result<()> {
+        let bytes = Shelf::writing_bytes(table_bytes as u64, STRING_BYTES as u64);
+        self.room.resize(if self.suits(table_bytes) { bytes } else { 0 })
+    }
+
     pub fn note_growth(&mut self, fields: Fields, slots: usize, table_bytes: usize) -> Result<()> {
+        self.reserve_for(table_bytes)?;
         if !*self.is_kept.get_mut() {
-            let bytes = Shelf::volume_bytes(table_bytes as u64) + 2 * STRING_BYTES as u64;
-            return self.room.resize(if self.suits(table_bytes) { bytes } else { 0 });
+            return Ok(());
         }
         self.log
             .open()
@@ -68,7 +74,6 @@ impl History {
         if !*self.is_kept.get_mut() || terms.is_empty() {
             return Ok(());
         }
-        self.room.resize(0)?;
         let (open, print_bytes) = (self.log.open(), fields.print_bytes());
         open.push(terms.len() as u8)?;
         let (end, bytes) = (open.len() + terms.len() * print_bytes, open.extend_by(terms.len() * print_bytes + 8)?);
@@ -134,7 +139,7 @@ impl Zeros {
             zeros.repeat(Shelf::restore(world, LOG, Shelving::Disk)?)?;
             zeros.read_filings(|first, into| world.restore_into(FILINGS, first as u64, into))?;
         }
-        Ok(zeros)
+        zeros.history.reserve_for(zeros.bytes.len()).map(|()| zeros)
     }
 
     fn repeat(&mut self, mut log: Shelf) -> Result<()> {
