@@ -393,6 +393,7 @@ SCENARIOS = {
     "pair_grown": (lambda draw: pairs.on_all_hosts(shapes.growing(draw), draw), pairs.grown),
     "pair_moved": (lambda draw: pairs.on_all_hosts(shapes.movable(draw), draw), pairs.moved),
     "shelved_flips": (shelves.deep, shelves.flipped),
+    "large_tight": (shelves.ten_million, shelves.large_and_tight),
     "shelved": (shelves.shape, shelves.killed),
     "shelved_lost": (shelves.shape, shelves.lost),
     "shelved_shared": (shelves.shape, lambda case: shelves.lost(case, "state")),

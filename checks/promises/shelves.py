@@ -15,7 +15,7 @@ from fleet import Fleet
 from flips import DAMAGED, PARTNERS
 from launch import Process, cpu_seconds, is_alive, proc_text, send
 from record import BEGUN, Event, address, logged, of_kind
-from shapes import LONG_TIMEOUT_S, Shape, example, narrow_circuit, with_points
+from shapes import LONG_TIMEOUT_S, Shape, example, known, narrow_circuit, with_points
 from tampering import SYNCS, WRITES, tampering
 from wire import Link, tapped
 
@@ -47,6 +47,13 @@ def large(draw: Random) -> Shape:
     """Each of five hosts deposits several times the 16 MiB that travel at once."""
     job = with_points(draw, narrow_circuit(draw, 9, draw.randint(450, 550)), 1)
     return Shape(job, 5, None, LONG_TIMEOUT_S, STAND_IN)
+
+
+def ten_million(_: Random) -> Shape:
+    """Errors are left out, so that the budget has no room for them."""
+    drawn = known("ising-10m", 2, is_on_one_core=False)
+    drawn.job["errors"] = False
+    return drawn
 
 
 class ShelvedFleet(Fleet):
@@ -288,12 +295,14 @@ def flipped(case: Case) -> None:
             if len(data) < LARGE_READ_BYTES or draw.random() < 0.8:
                 return None
             wire.aim = None
-            case.recorder.add("early flip", of=len(data))
             return draw.randrange(8 * len(data))
 
         case.recorder.add("fault", name=f"flip a bit in a large read between {wire.ends}")
-        with case.recorder.expecting(56, "a flip in a large read", says=[DAMAGED.pattern]), fleet.until_begun():
-            wire.aim = aim
+        fresh, wire.aim = fleet.since_now(), aim
+        fleet.wait("a large read", lambda: not wire.aim)
+        fleet.wait("word of the damage", lambda: logged(fresh(), DAMAGED))
+        # Damage between agents ends no attempt, and the next flip must not land in one that is ending.
+        kill_a_rank(fleet)
 
     with tapped(case.random.choice(PARTNERS)) as wire, ShelvedFleet(case, 55, 4) as fleet:
         fleet.walk([flip] * 4)
@@ -304,6 +313,15 @@ def filled(case: Case) -> None:
     with ShelvedFleet(case, 71, case.random.randint(2, 3), "state") as fleet:
         fleet.walk([fill_disk])
         fleet.finish()
+
+
+def large_and_tight(case: Case) -> None:
+    """What a rank holds without a charge shows only beside a large build, and some only after a cut."""
+    least = case.output(f"plan job.json -n {case.processes}")["peak_rss_bytes"]
+    for options in ("--no-commit", "--dir state --commit-interval 1s"):
+        launch = case.start(f"{options} --memory {least}")
+        case.recorder.add("budget", launch=launch.launcher.pid, bytes=least, least=least)
+        case.finish([launch])
 
 
 def violations(events: list[Event]) -> Iterator[tuple[int, str]]:
