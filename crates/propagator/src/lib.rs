@@ -124,6 +124,10 @@ impl<A: Algebra> Propagator<A> {
         let tables = world.budget().reserve(limits::table_bytes(&circuit, world.size()))?;
         let point = point.into();
         let (threshold, clock) = (Threshold::new(min_coefficient), Instant::now());
+        // A new job sheds the code of its start when its build begins. A resumed one is within a phase already.
+        if world.is_resumed() {
+            world.budget().shed_finished_code();
+        }
         let state = State::restore(world, &circuit)?;
         let mut propagator = Self {
             estimator: Estimator::new(),
@@ -228,6 +232,9 @@ impl<A: Algebra> Propagator<A> {
         self.tell_of_blind_spots(world)?;
         self.clock = Instant::now();
         engine::admission_mut(world).note_build();
+        if world.is_resumed() && !self.is_built() {
+            world.budget().shed_finished_code();
+        }
         let mut done = 0.0;
         while !self.is_built() {
             if keeps_terms {

@@ -223,6 +223,25 @@ fn the_count_of_a_build_is_the_same_whether_it_is_cut_or_not() {
 }
 
 #[test]
+fn a_resumed_build_takes_no_more_memory_than_one_that_ran_through() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", scratch.run("example ising-1m").stdout);
+    let solve = format!("solve job.json {}", tight(&scratch, "-n 2"));
+    let peak_bytes = |result: Value| result["exact_peak_rss_bytes"]["max"].as_u64().unwrap();
+    let resume = |folder| {
+        let solve = format!("{solve} --dir state-{folder}");
+        Running::start(scratch.command(&solve).env(env::REHEARSAL, format!("3 {}", scratch.path("").display())))
+            .finish();
+        let result = scratch.json(&solve);
+        assert_ne!(result["resumed_from_round"], 0);
+        peak_bytes(result)
+    };
+    // One run's peak may be 300 KiB above another's.
+    let (whole, resumed) = (peak_bytes(scratch.json(&solve)), (0..3).map(resume).min().unwrap());
+    assert!(resumed < whole + (384 << 10), "{resumed} against {whole}");
+}
+
+#[test]
 #[cfg(target_env = "gnu")]
 fn the_holes_in_a_heap_stop_no_job() {
     let program = solver("shelves::the_holes_in_a_heap_stop_no_job", |world| {
