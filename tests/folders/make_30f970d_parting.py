@@ -1,4 +1,4 @@
-"""Makes `30f970d/parting-*`, given its `hashferry` and `crates/cli/tests/solvers/parting.rs` built with it."""
+"""Makes `30f970d/parting-*`, given its `hashferry` and the test solver `parting.rs` built with it."""
 
 import os
 import shutil

@@ -35,7 +35,7 @@ pub use shared::{SharedMemory, memory_file};
 pub use streams::{Blocking, make_durable, write_whole};
 
 /// Changes whenever a message or the board does, so that a rank and an agent of different builds refuse each other.
-pub const PROTOCOL_VERSION: u32 = 9;
+pub const PROTOCOL_VERSION: u32 = 10;
 
 /// The most processes in one job.
 pub const MAX_PROCESSES: u32 = 1 << 20;
