@@ -36,3 +36,36 @@ The wrong guess was that bytes were the whole cost between machines. A round cos
 
 Since then the pruning's posts take one exchange each, most notices stay on their machine, cuts save only what changed of the zeros, and the pace prices them anew. Rehearsals in namespaces share one host's cores,
 so they cannot show what a round or a second copy costs a machine with one core. Is the build still slower than the release's? And how much of the large build can a crash lose now?
+
+## The second answer: `5d399ad` against `30f970d`
+
+These were other machines of the same kind, and faster. The method was the same. The shapes have seed 6421. Each cell has the release first.
+
+| job | runs | build, s | evaluation, s | worst rank, MiB | written, GB |
+| --- | --: | --- | --- | --- | --- |
+| `ising-91m` | 3 | 26.4 (26.3–28.4) to **29.9** (28.9–31.2) | 3.80 (3.24–3.83) to 2.47 (2.42–2.81) | 10.88 to 9.57 | 11.3 to 12.8 |
+| `lattice-large` | 1 | 13.0 to 13.2 | 1.50 to **2.55** | 3.62 to **3.75** | 1.7 to 1.9 |
+| `hub-large` | 1 | 7.4 to 7.2 | 0.77 to 0.76 | 3.24 to 3.05 | 1.0 to 1.1 |
+| `zipf-9m` | 1 | 4.2 to 3.9 | 3.2 to **3.6** | 2.93 to 3.01 | 0.9 to 0.9 |
+
+The build went from half as slow again to 13% slower. The lattice's evaluation had been faster in the first answer, and single runs cannot tell noise from a loss.
+
+The build of 1.16 billion terms ran once each way. It took 206 s without commits, and **277 s with them,** the plan's commit included. Commits came at 8, 183, 198, 233 and 277 s, so a crash could lose 178 s, or 64%.
+By arithmetic the new pace should have lost a quarter. Second copies travelled from 60 s on, and so were paid for, but no cut used them until 183 s. That is the worst of both rules, and it is not settled.
+An answer took 10 to 13 s, and 41 with a frozen machine.
+
+## One quiet host, with default commits
+
+The same two commits ran in turn, three times each, on an idle machine of 32 cores, with errors off. Jobs of 16 processes had 16 cores. The shapes have seed 7349. Memory was ample, so plans stayed in it.
+
+| job | P | build, s | evaluation, s | worst rank, MiB |
+| --- | --: | --- | --- | --- |
+| `ising-91m` | 16 | 16.2 (15.4–19.3) to **19.0** (18.7–19.5) | 1.10 (0.93–1.20) to 0.81 (0.76–0.88) | 311 to 240 |
+| `lattice-large` | 16 | 2.14 (2.02–2.17) to **2.56** (2.32–2.71) | 0.46 (0.38–0.46) to 0.42 (0.40–0.43) | 50 to 43 |
+| `hub-large` | 16 | 1.21 (1.17–1.27) to 1.24 (1.16–1.27) | 0.19 (0.15–0.20) to 0.18 (0.16–0.18) | 40 to 25 |
+| `scrambling-large` | 16 | 2.17 (2.03–2.30) to 1.84 (1.56–1.85) | 0.17 (0.16–0.17) to 0.15 | 52 to 28 |
+| `wide-large` | 16 | 3.47 (3.47–3.55) to **4.41** (4.41–4.59) | 0.59 (0.45–0.60) to 0.55 (0.47–0.57) | 90 to 56 |
+| `zipf-9m` | 16 | 0.53 (0.53–0.55) to 0.49 (0.40–0.56) | 0.19 to 0.17 (0.15–0.21) | 30 to 30 |
+| `ising-91m`, as 32 machines | 512 | 15.6 (15.6–17.8) to **17.8** (17.7–18.6) | 1.81 (1.62–1.87) to 1.07 (1.06–1.09) | 11.1 to 9.5 |
+
+Each part had been timed alone, on a loaded host and without commits, and had shown builds 1.0 to 1.3 times as fast. Together and with commits, most are slower. Time the default before believing a gain.
