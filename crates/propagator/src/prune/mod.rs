@@ -10,6 +10,7 @@ mod draft;
 mod ends;
 mod exchange;
 mod gather;
+mod lane;
 mod moving;
 mod parcel;
 mod placement;

@@ -53,14 +53,6 @@ pub struct Request {
     pub user: User,
 }
 
-/// A request of an input of the stage at hand, on the rank that sends it.
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
-#[repr(C, packed)]
-pub struct OwnRequest {
-    pub visit: u32,
-    pub slot: u32,
-}
-
 /// Requests, each with the rank that it goes to.
 pub struct Addressed<T> {
     pub ranks: Buffer<u32>,
@@ -70,7 +62,9 @@ pub struct Addressed<T> {
 /// Requests that are yet to be sent.
 pub struct Requests {
     pub ids: Ids,
-    pub own: Addressed<OwnRequest>,
+    /// The inputs of the stage at hand have the slots from this one on, and each asks one of the `own` visits.
+    pub first_slot: u32,
+    pub own: Addressed<u32>,
     /// Those of the value, and those that visits with no kept pair hand on.
     pub others: Addressed<Request>,
 }
@@ -80,6 +74,7 @@ impl Requests {
         let budget = world.budget();
         Self {
             ids: Ids::of(world),
+            first_slot: 0,
             own: Addressed { ranks: Buffer::new(budget), requests: Buffer::new(budget) },
             others: Addressed { ranks: Buffer::new(budget), requests: Buffer::new(budget) },
         }
@@ -91,14 +86,15 @@ impl Requests {
         self.others.requests.push(Request { visit: visit as u32, user })
     }
 
-    /// Asks some visits, by their ids, for the inputs from a slot on.
+    /// Asks some visits, by their ids, for the inputs from a slot on. Those follow the last that were asked for.
     #[inline(always)]
     pub fn ask_for_inputs(&mut self, first_slot: u32, visit_ids: impl ExactSizeIterator<Item = u64>) -> Result<()> {
+        self.first_slot = first_slot - self.own.ranks.len() as u32;
         let (Addressed { ranks, requests }, ids) = (&mut self.own, self.ids);
         let (ranks, requests) = (ranks.extend_by(visit_ids.len())?, requests.extend_by(visit_ids.len())?);
-        for ((visit_id, slot), (to, request)) in visit_ids.zip(first_slot..).zip(ranks.iter_mut().zip(requests)) {
+        for (visit_id, (to, request)) in visit_ids.zip(ranks.iter_mut().zip(requests)) {
             let (rank, visit) = ids.split(visit_id);
-            (*to, *request) = (rank, OwnRequest { visit: visit as u32, slot });
+            (*to, *request) = (rank, visit as u32);
         }
         Ok(())
     }

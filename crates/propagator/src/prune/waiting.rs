@@ -69,13 +69,13 @@ impl Waiting {
             .rewrite("chunks of requests", &self.nexts);
     }
 
-    pub fn add<T: Copy>(&mut self, mut requests: &[T], read: impl Fn(T) -> Request) -> Result<()> {
-        let bits = self.shape.visits_bits;
+    pub fn add(&mut self, requests: impl IntoIterator<Item = Request>) -> Result<()> {
+        let (bits, mut requests) = (self.shape.visits_bits, requests.into_iter());
+        let mut next = requests.next();
         loop {
             let (pool, tops) = (&mut self.pool[..], &mut self.tops[..]);
             let (nexts, free) = (&mut self.nexts[..], &mut self.shape.free);
-            while let [request, rest @ ..] = requests {
-                let request = read(*request);
+            while let Some(request) = next {
                 let Some(top) = tops.get_mut((request.visit >> bits) as usize) else {
                     return Err(Error::Malformed("a request names no visit".into()));
                 };
@@ -85,9 +85,9 @@ impl Waiting {
                     prefetch_chunk(pool, *free);
                 }
                 let entry = Entry { visit: request.visit as u16, user: request.user };
-                (pool[*top as usize], *top, requests) = (entry, *top + 1, rest);
+                (pool[*top as usize], *top, next) = (entry, *top + 1, requests.next());
             }
-            if requests.is_empty() {
+            if next.is_none() {
                 return Ok(());
             }
             self.pool.extend_by(CHUNK)?;
@@ -100,8 +100,9 @@ impl Waiting {
     pub fn take(&mut self, visits: Range<usize>, users: &mut Buffer<User>) -> Result<()> {
         users.clear();
         let bits = self.shape.visits_bits;
-        // The first bucket also has the last visits of the stages before.
-        let mut earlier = Vec::new();
+        // The first bucket also has the last visits of the stages before. Those go back a chunk at a time, since no budget
+        // counts this list.
+        let mut earlier = Vec::with_capacity(CHUNK);
         while users.len() < visits.len() {
             let bucket = (visits.start + users.len()) >> bits;
             users.resize(visits.end.min((bucket + 1) << bits) - visits.start, User::NOBODY)?;
@@ -118,9 +119,12 @@ impl Waiting {
                     }
                 }
                 (self.shape.free, top) = (((chunk + 1) * CHUNK) as u32, next);
+                if !earlier.is_empty() {
+                    self.add(earlier.drain(..))?;
+                }
             }
         }
-        self.add(&earlier, |request| request)
+        Ok(())
     }
 }
 
@@ -148,7 +152,7 @@ proptest::proptest! {
                     requests.push(Request { visit: visit as u32, user: expected[visit] });
                 }
             }
-            waiting.add(&requests, |request| request).unwrap();
+            waiting.add(requests).unwrap();
             waiting.take(left - visits..left, &mut users).unwrap();
             left -= visits;
             assert!(users[..] == expected[left..][..visits]);
