@@ -25,6 +25,14 @@ pub struct Wish {
     pub is_split: u16,
 }
 
+/// The rank to wish for, and the outputs that go to it and to its zone.
+struct Best {
+    rank: u32,
+    in_rank: u64,
+    in_zone: u64,
+    is_split: bool,
+}
+
 /// Counts a group's outputs by rank and by zone.
 ///
 /// A counter has the group's number in its high bits, so that none need be cleared.
@@ -43,15 +51,29 @@ impl Wisher {
     /// There is a user for each visit. `luck` breaks ties.
     #[inline(always)]
     pub fn wish(&mut self, users: impl ExactSizeIterator<Item = User>, context: Context, luck: u64) -> Wish {
+        let visits = users.len() as u64;
+        let outputs = users.map(|user| (user.input(context.ids).0, (1..context.last).contains(&user.stage())));
+        let Best { rank, in_rank, in_zone, is_split } =
+            if context.ids.size <= ZONE_RANKS { best_of_one_zone(outputs, luck) } else { self.best(outputs, luck) };
+        Wish {
+            rank: if in_zone == 0 { context.ids.rank } else { rank },
+            strength: (255 * (in_zone + in_rank)).div_ceil(2 * visits) as u16,
+            is_split: is_split.into(),
+        }
+    }
+
+    /// Each visit comes with its user's rank, and with whether a stage uses it.
+    #[inline(always)]
+    fn best(&mut self, visits: impl Iterator<Item = (u32, bool)>, luck: u64) -> Best {
         if self.stamp >> (2 * FIELD_BITS) == u64::MAX >> (2 * FIELD_BITS) {
             *self = Self::new();
         }
         self.stamp += 1 << (2 * FIELD_BITS);
-        let (stamp, field, visits) = (self.stamp, low_bits(FIELD_BITS), users.len() as u64);
+        let (stamp, field) = (self.stamp, low_bits(FIELD_BITS));
         // The bits that are set in some user's rank, and those that are clear in some.
         let (mut best, mut set, mut clear) = (0, 0, 0);
-        for user in users {
-            let (rank, counts) = (user.input(context.ids).0, u64::from((1..context.last).contains(&user.stage())));
+        for (rank, is_used) in visits {
+            let counts = u64::from(is_used);
             let of_rank = &mut self.by_rank[rank as usize % RANK_COUNTERS];
             let [of_zone, best_in_zone] = &mut self.by_zone[(rank / ZONE_RANKS) as usize % ZONE_COUNTERS];
             (*of_rank, *of_zone) = (stamp.max(*of_rank) + counts, stamp.max(*of_zone) + counts);
@@ -61,12 +83,23 @@ impl Wisher {
             (set, clear) = (set | (counts as u32 * rank), clear | (counts as u32 * !rank));
         }
         let (in_zone, in_rank) = (best >> (2 * FIELD_BITS), best >> FIELD_BITS & field);
-        Wish {
-            rank: if in_zone == 0 { context.ids.rank } else { ((best ^ luck) & field) as u32 },
-            strength: (255 * (in_zone + in_rank)).div_ceil(2 * visits) as u16,
-            is_split: (set & clear != 0).into(),
-        }
+        Best { rank: ((best ^ luck) & field) as u32, in_rank, in_zone, is_split: set & clear != 0 }
     }
+}
+
+/// The same where all ranks are one zone. Its counters fit in vector registers, so no visit waits for the store of the last.
+#[inline(always)]
+fn best_of_one_zone(visits: impl Iterator<Item = (u32, bool)>, luck: u64) -> Best {
+    let (mut counters, mut in_zone, luck) = ([0u32; ZONE_RANKS as usize], 0, luck as u32 % ZONE_RANKS);
+    for (rank, is_used) in visits {
+        let rank = rank | (u32::from(!is_used) * ZONE_RANKS);
+        counters.iter_mut().zip(0..).for_each(|(counter, own)| *counter += u32::from(own == rank));
+        in_zone += u64::from(is_used);
+    }
+    let best =
+        counters.iter().zip(0..).fold(0, |best, (counter, rank)| best.max((counter * ZONE_RANKS) | (rank ^ luck)));
+    let in_rank = u64::from(best / ZONE_RANKS);
+    Best { rank: (best % ZONE_RANKS) ^ luck, in_rank, in_zone, is_split: in_rank < in_zone }
 }
 
 #[cfg(test)]
@@ -81,12 +114,13 @@ proptest::proptest! {
     fn a_group_wishes_for_the_best_rank_of_the_best_zone(
         groups in proptest::collection::vec(proptest::collection::vec((0..14u32, 0..5usize), 1..20), 1..9),
         luck: u64,
+        stride in 1..6u32,
     ) {
-        let (context, mut wisher) = (Context { stage: 0, last: 4, ids: crate::record::Ids::new(3, 70) }, Wisher::new());
+        let (context, mut wisher) = (Context { stage: 0, last: 4, ids: crate::record::Ids::new(3, 14 * stride) }, Wisher::new());
         wisher.stamp = (low_bits(24) - 3) << (2 * FIELD_BITS);
         for users in groups {
-            let wish = wisher.wish(users.iter().map(|&(n, stage)| User::on(5 * n, stage, 0, context.ids)), context, luck);
-            let ranks = Vec::from_iter(users.iter().filter(|user| (1..4).contains(&user.1)).map(|user| 5 * user.0));
+            let wish = wisher.wish(users.iter().map(|&(n, stage)| User::on(stride * n, stage, 0, context.ids)), context, luck);
+            let ranks = Vec::from_iter(users.iter().filter(|user| (1..4).contains(&user.1)).map(|user| stride * user.0));
             let count = |rank: u32, span: u32| ranks.iter().filter(|&other| other / span == rank / span).count();
             for &rank in &ranks {
                 assert!(count(rank, ZONE_RANKS) <= count(wish.rank, ZONE_RANKS));
