@@ -36,7 +36,8 @@ use self::source::Selection;
 use self::waiting::Waiting;
 use super::build::Build;
 use super::limits::{
-    FEW_VISITS, LARGE_STAGE_BYTES, LARGEST_LOT_BYTES, block_visits, large_block_visits, move_bytes, turn_bytes,
+    FEW_VISITS, LARGE_STAGE_BYTES, LARGEST_LOT_BYTES, LEAST_HEADROOM_BYTES, block_visits, large_block_visits,
+    move_bytes, turn_bytes,
 };
 use super::plan::{Outputs, Plan};
 use super::record::{Ids, Record, RecordReader};
@@ -165,7 +166,7 @@ impl Prune {
         let stage_bytes = self.plan.blocks.bytes() + self.plan.blocks.open_bytes() as u64 - start;
         self.record.pop();
         // A rank with little memory frees the scratch of its blocks before the round takes its own, and then that.
-        let is_freed = stage_bytes > LARGE_STAGE_BYTES && self.record.visits() < FEW_VISITS;
+        let is_freed = stage_bytes > LARGE_STAGE_BYTES && self.record.visits() < FEW_VISITS && is_near_peak(world);
         if is_freed {
             self.parcels = Parcels::new(world.budget(), circuit.words());
             self.users.release();
@@ -218,7 +219,11 @@ impl Prune {
                 context,
                 target.requests,
             )?;
-            if is_small_rank && !parcels.has_more && parcels.held_bytes() as u64 > LARGE_STAGE_BYTES {
+            if is_small_rank
+                && !parcels.has_more
+                && parcels.held_bytes() as u64 > LARGE_STAGE_BYTES
+                && is_near_peak(world)
+            {
                 *selection.selector = Selector::new(world.budget());
             }
             // Once a stage has been too large to gather, the earlier ones are seldom empty, and asking costs a round.
@@ -235,7 +240,7 @@ impl Prune {
             if !position.is_all_gathered {
                 parcels.place(world)?;
             }
-            if is_small_rank && !parcels.has_more {
+            if is_small_rank && !parcels.has_more && is_near_peak(world) {
                 engine::trim_posts(world);
             }
             compiler.add(&mut parcels.bytes, &mut target)?;
@@ -245,4 +250,14 @@ impl Prune {
         }
         Ok((kept, compiler.end_stage(&mut target)?))
     }
+}
+
+/// Whether a rank would pass its peak if what it holds were to double. Until then, freeing scratch only costs page faults.
+/// These charges do not depend on the budget, and so neither does the answer.
+fn is_near_peak(world: &World) -> bool {
+    let admission = engine::admission(world);
+    let (now, peak) = (admission.charges(), admission.peak_charges());
+    let more_bytes = now.with_disk_bytes.saturating_sub(admission.floor_bytes()).max(LEAST_HEADROOM_BYTES);
+    now.with_disk_bytes + more_bytes > peak.with_disk_bytes
+        || now.without_disk_bytes + more_bytes > peak.without_disk_bytes
 }
