@@ -37,7 +37,10 @@ All four together, at P = 128 and for the whole job. Each cell is before and aft
 | lattice | 2.49, 1.97 | 16.9, 13.8 | 38.5, 38.2 | 8.48, 8.47 |
 | hub | 1.79, 1.45 | 14.6, 11.4 | 17.8, 17.4 | 5.76, 5.73 |
 
-Without the third, the faults were 2.21, 2.43 and 1.76 million.
+Without the third, the faults were 2.21, 2.43 and 1.76 million. At P = 8 the faults fell by 4% to 7%, and any change in time was lost in the noise.
+
+The test of a rank with many results then missed its limit by 24 to 52 KB, at P = 1 in the development build. That job's peak was about 40 KB higher there, and unchanged in the release build.
+A rank now sheds its code once the build is accepted, which takes 90 KB off it. A tiny job's reported peak rose from 1,952 to 2,084 KiB in the same step, probably because shedding reads the size at a moment that was not read before.
 
 ## What failed
 

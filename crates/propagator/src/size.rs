@@ -211,7 +211,8 @@ impl<A: Algebra> Propagator<A> {
             self.save_work(world)?;
         }
         if fits == [1] {
-            return world.admit(need_bytes);
+            // Evaluations do not run the code that has measured and judged the build.
+            return world.admit(need_bytes).map(|()| world.budget().shed_finished_code());
         }
         // Rank 0 refuses first, so that what it has told the launcher arrives before any failure does.
         for is_turn in [world.rank() == 0, true] {
