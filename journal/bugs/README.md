@@ -99,6 +99,7 @@ so the code and tests that they name may be gone.
 - [An accepted change missed a host that was away](W-an-accepted-change-missed-an-absent-host.md)
 - [Some of a rank's libraries were not checked](W-some-libraries-were-not-checked.md)
 - [Hosts with different inputs ran as one job](W9-hosts-with-different-inputs-ran-as-one-job.md)
+- [A quick host's list passed for the commit's](W-a-quick-hosts-list-passed-for-the-commits.md)
 - [The files of a command were guessed](W9-the-files-of-a-command-were-guessed.md): ended by [the list of files](../a-job-is-a-list.md)
 - [An edited module passed for generated](W-an-edited-module-passed-for-generated.md): ended by [the list of files](../a-job-is-a-list.md)
 - [A module that was loaded by a relative path was not checked](W-a-relative-loader-missed-an-edit.md): ended by [the list of files](../a-job-is-a-list.md)

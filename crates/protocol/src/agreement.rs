@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Digest, Entry, Name};
 use crate::bounds::{LEAST_OFFERED_ENTRIES, OFFERED_ENTRIES};
+use crate::message::{Directive, Phase};
 use crate::{Config, Error, ErrorKind};
 
 /// Part of a host's report.
@@ -90,7 +91,9 @@ fn hosts_differ(config: &Config, name: &Name, mut machines: [u16; 2]) -> Error {
 /// A host's copy of the leader's list, and its own entries that are not yet on that.
 #[derive(Default)]
 pub struct ListCopy {
-    pub agreed: HashMap<Name, Digest>,
+    agreed: HashMap<Name, Digest>,
+    /// The part of `agreed` that comes from the commit.
+    committed: HashMap<Name, Digest>,
     pending: Vec<Entry>,
     has_news: bool,
 }
@@ -101,14 +104,26 @@ impl ListCopy {
         self.has_news = true;
     }
 
+    /// The whole list of the commit, and nothing else. Call once, to welcome the ranks.
+    pub fn take_committed(&mut self) -> HashMap<Name, Digest> {
+        std::mem::take(&mut self.committed)
+    }
+
     /// Call before each report. Returns whether there was anything to do.
-    pub fn update(&mut self, config: &Config, leader: u16, tail: &ListTail, offer: &mut Offer) -> bool {
+    pub fn update(&mut self, config: &Config, directive: &Directive, offer: &mut Offer) -> bool {
+        let (leader, tail) = (directive.leader.machine, &directive.list);
         let unheard =
             offer.heard.checked_sub(tail.start).and_then(|heard| tail.entries.get(heard..)).unwrap_or_default();
         if !std::mem::take(&mut self.has_news) && unheard.is_empty() {
             return false;
         }
-        self.agreed.extend(unheard.iter().map(|entry| (entry.name.clone(), entry.digest)));
+        let news = unheard.iter().map(|entry| (entry.name.clone(), entry.digest));
+        // The welcome begins only when all hosts have heard all of the commit's list. What comes later is from ranks of
+        // this attempt, though a slow host may hear it before it has welcomed its own.
+        if !matches!(directive.phase, Phase::Welcome { .. } | Phase::Start(_) | Phase::Run | Phase::Finish) {
+            self.committed.extend(news.clone());
+        }
+        self.agreed.extend(news);
         self.pending.retain(|entry| self.agreed.get(&entry.name) != Some(&entry.digest));
         // The leader's own list takes no link, and usually leaves the others nothing to offer.
         let share = (OFFERED_ENTRIES / config.hosts.len()).max(LEAST_OFFERED_ENTRIES);
@@ -134,17 +149,21 @@ mod tests {
         config.hosts = (0..lists.len()).map(|host| format!("host-{host}")).collect();
         let copy = |pending| (ListCopy { pending, has_news: true, ..ListCopy::default() }, Offer::default());
         let mut hosts: Vec<_> = lists.iter().cloned().map(copy).collect();
-        let (mut agreement, mut tail, mut sent) = (Agreement::default(), ListTail::default(), 0);
-        while !hosts.iter().all(|(copy, offer)| !copy.has_news && offer.is_settled() && offer.has_heard(&tail)) {
+        let (mut agreement, mut directive, mut sent) = (Agreement::default(), Directive::default(), 0);
+        while !hosts
+            .iter()
+            .all(|(copy, offer)| !copy.has_news && offer.is_settled() && offer.has_heard(&directive.list))
+        {
             for (machine, (copy, offer)) in (0..).zip(&mut hosts).filter(|_| hears()) {
                 config.machine = machine;
-                copy.update(&config, 0, &tail, offer);
+                copy.update(&config, &directive, offer);
                 sent += offer.entries.len();
             }
-            agreement.merge(&config, (0..).zip(hosts.iter().map(|(_, offer)| offer)), &mut tail)?;
+            agreement.merge(&config, (0..).zip(hosts.iter().map(|(_, offer)| offer)), &mut directive.list)?;
         }
         let (last, _) = hosts.last().unwrap();
-        assert!(tail.entries.is_empty() && lists.iter().flatten().all(|one| last.agreed[&one.name] == one.digest));
+        assert!(directive.list.entries.is_empty());
+        assert!(lists.iter().flatten().all(|one| last.agreed[&one.name] == one.digest));
         Ok(sent)
     }
 
@@ -157,6 +176,24 @@ mod tests {
             let all = || lists.iter().flatten();
             let differ = all().any(|one| all().any(|other| one.name == other.name && one.digest != other.digest));
             assert_eq!(agree(lists, || random.bool()).is_err(), differ, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn a_slow_host_does_not_take_a_quick_hosts_entries_for_the_commits() {
+        for stored in [vec![], vec![entry(0, 0), entry(1, 0)]] {
+            let config = config(1, 1, Pace::Timed);
+            let (mut agreement, mut directive) = (Agreement::default(), Directive::default());
+            let (mut copy, mut slow) = (ListCopy::default(), Offer::default());
+            let welcome = Phase::Welcome { has_committed: false };
+            for (phase, entries) in [(Phase::Prepare(Arc::default()), stored.clone()), (welcome, vec![entry(2, 0)])] {
+                let quick = Offer { heard: slow.heard, entries: Arc::new(entries) };
+                directive.phase = phase;
+                agreement.merge(&config, (0..).zip([&slow, &quick]), &mut directive.list).unwrap();
+                copy.update(&config, &directive, &mut slow);
+            }
+            assert_eq!(slow.heard, stored.len() + 1);
+            assert_eq!(copy.take_committed(), stored.into_iter().map(|entry| (entry.name, entry.digest)).collect());
         }
     }
 

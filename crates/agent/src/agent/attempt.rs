@@ -147,7 +147,7 @@ impl Attempt {
                 let (home, room) =
                     (Layout::home(&site.config()), |terms: &Welcome| terms.memory_bytes.min(terms.share_bytes));
                 view.is_crowded = room(&welcome) < room(&site.welcome(&home, home.ranks_of(site.machine).len(), false));
-                self.check.iter().for_each(|check| _ = check.committed.set(self.list.agreed.clone()));
+                self.check.iter().for_each(|check| _ = check.committed.set(self.list.take_committed()));
                 let store = self.store.clone().expect("the store opens before the welcome");
                 late_copies.into_iter().for_each(|rank| self.copier.shipper.push(store.late_copy(rank)));
                 crew.welcome(Terms {

@@ -169,11 +169,9 @@ impl<'a> Agent<'a> {
     /// Brings this machine's offer up to date with the leader's list of files. Returns whether it has changed.
     fn follow_list(&mut self) -> bool {
         let (config, directive) = (self.config.clone(), self.node.directive().clone());
-        self.current().filter(|(attempt, ..)| directive.epoch == Some(attempt.epoch)).is_some_and(
-            |(attempt, view, _)| {
-                attempt.list.update(&config, directive.leader.machine, &directive.list, &mut view.offer)
-            },
-        )
+        self.current()
+            .filter(|(attempt, ..)| directive.epoch == Some(attempt.epoch))
+            .is_some_and(|(attempt, view, _)| attempt.list.update(&config, &directive, &mut view.offer))
     }
 
     /// Gives a deadline to the waits that the protocol cannot see.

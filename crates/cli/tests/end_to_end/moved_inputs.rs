@@ -57,9 +57,11 @@ fn hosts_must_agree_on_their_input_whatever_is_accepted() {
     let differs = "rate differs between 127.0.4.";
     cluster.scratch.write("host-1/rate", "2\n");
     ["", "--no-commit"].iter().for_each(|options| cluster.expect(EVERYONE, options, 2, differs));
-    fs::remove_file(cluster.scratch.path("host-1/rate")).unwrap();
-    cluster.expect(EVERYONE, "", 2, differs);
-    cluster.write("rate", "1\n");
+    for missing in ["host-1/rate", "host-0/rate"] {
+        fs::remove_file(cluster.scratch.path(missing)).unwrap();
+        cluster.expect(EVERYONE, "", 2, differs);
+        cluster.write("rate", "1\n");
+    }
     cluster.expect(EVERYONE, "", 0, "started");
     cluster.scratch.write("host-2/rate", "2\n");
     cluster.expect(EVERYONE, "", 2, "on 127.0.4.3, rate has changed");
