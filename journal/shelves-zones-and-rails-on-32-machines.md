@@ -69,3 +69,13 @@ The same two commits ran in turn, three times each, on an idle machine of 32 cor
 | `ising-91m`, as 32 machines | 512 | 15.6 (15.6–17.8) to **17.8** (17.7–18.6) | 1.81 (1.62–1.87) to 1.07 (1.06–1.09) | 11.1 to 9.5 |
 
 Each part had been timed alone, on a loaded host and without commits, and had shown builds 1.0 to 1.3 times as fast. Together and with commits, most are slower. Time the default before believing a gain.
+
+A further comparison, of `f128eea`, tried to split that loss. Its machine was unsteady: the release's own build ranged from 12 to 21 s. These are the builds of `ising-91m` at P = 16, in the order of the runs:
+
+| | `30f970d` | `f128eea` |
+| --- | --- | --- |
+| default commits | 21.0, 13.9, 12.2 | 20.9, 18.5, 19.6 |
+| `--no-commit`, the record on a disk | 16.6, 14.5, 12.2 | 14.9, 17.0, 16.3 |
+| `--no-commit`, all in memory | 15.3, 11.7, 13.8 | 12.9, 14.3, 17.9 |
+
+By the medians, the disk costs about 2 s and the way through the store 3 more, and the computing itself is no faster than the release's.
