@@ -3,10 +3,11 @@
 use std::time::Instant;
 
 use hashferry_core::{Result, World, engine};
+use hashferry_replay::{Replay, saved_lanes};
 
 use super::limits::{BUILD_WORK, MOST_POINTS, PRUNE_WORK, WHOLE_PARAMETERS};
+use super::pass::Pass;
 use super::plan::Plan;
-use super::replay::{self, Replay};
 use super::{Algebra, Circuit, Evaluation, Evaluations, Phase, Point, Progress, Propagator, log};
 
 impl<A: Algebra> Propagator<A> {
@@ -58,9 +59,9 @@ impl<A: Algebra> Propagator<A> {
             self.count_evaluations(count);
             return Ok(());
         }
-        if let Some((lanes, _)) = self.ready().1.progress() {
+        if let Some((lanes, _)) = self.ready().1.replay.progress() {
             let taken = fill_lanes(points, lanes);
-            if self.ready_mut().2.goes_on_at(&taken) {
+            if self.ready_mut().2.replay.goes_on_at(&taken) {
                 return self.replay(world, &taken, points.len());
             }
             drop_cut_pass(world, &mut self.state.progress);
@@ -71,12 +72,12 @@ impl<A: Algebra> Propagator<A> {
         // A plan that is all in memory does not leave it for their sake.
         let plan_bytes = if self.ready().0.is_resident() { world.budget().borrowed_bytes() } else { 0 };
         let other_bytes = self.error_bytes(world, MOST_POINTS) + plan_bytes;
-        let lanes = most_lanes(world, self.ready().1, self.state.progress, &choices, other_bytes)?;
+        let lanes = most_lanes(world, &self.ready().1.replay, self.state.progress, &choices, other_bytes)?;
         self.narrow_if_short_of_room(world, lanes)?;
         // Another launch may have other points or another budget, so no journal may reach back past here.
         engine::abandon_journal(world);
-        let (taken, (circuit, plan, replay)) = (fill_lanes(points, lanes), self.ready_mut());
-        replay.start(circuit, plan, &taken)?;
+        let (taken, (circuit, plan, pass)) = (fill_lanes(points, lanes), self.ready_mut());
+        pass.start(circuit, plan, &taken)?;
         self.replay(world, &taken, points.len())
     }
 
@@ -87,8 +88,8 @@ impl<A: Algebra> Propagator<A> {
 
     /// The results of the last pass, if it has ended and the build has stayed.
     pub fn latest_pass(&self) -> Option<&Evaluations> {
-        let Phase::Ready(_, replay) = &self.state.phase else { return None };
-        replay.finished().filter(|_| self.state.estimating.is_none())
+        let Phase::Ready(_, pass) = &self.state.phase else { return None };
+        pass.finished().filter(|_| self.state.estimating.is_none())
     }
 
     /// `found` is told where each point's result is.
@@ -112,8 +113,8 @@ impl<A: Algebra> Propagator<A> {
         let build = self.digest();
         while !points.is_empty() {
             self.run_pass(world, points)?;
-            let Phase::Ready(_, replay) = &self.state.phase else { unreachable!("it was built") };
-            let pass = replay.finished().expect("the pass has ended");
+            let Phase::Ready(_, pass) = &self.state.phase else { unreachable!("it was built") };
+            let pass = pass.finished().expect("the pass has ended");
             for (number, point) in points[..pass.len()].iter().enumerate() {
                 let digest = log::digest(build, point);
                 engine::all_or_fail(world, "an evaluation", |world| self.state.log.push(world, digest, pass, number))?;
@@ -125,14 +126,14 @@ impl<A: Algebra> Propagator<A> {
         Ok(())
     }
 
-    fn ready(&self) -> (&Plan, &Replay) {
-        let Phase::Ready(plan, replay) = &self.state.phase else { unreachable!("it was built") };
-        (plan, replay)
+    fn ready(&self) -> (&Plan, &Pass) {
+        let Phase::Ready(plan, pass) = &self.state.phase else { unreachable!("it was built") };
+        (plan, pass)
     }
 
-    pub(super) fn ready_mut(&mut self) -> (&Circuit, &Plan, &mut Replay) {
-        let Phase::Ready(plan, replay) = &mut self.state.phase else { unreachable!("it was built") };
-        (&self.circuit, plan, replay)
+    pub(super) fn ready_mut(&mut self) -> (&Circuit, &Plan, &mut Pass) {
+        let Phase::Ready(plan, pass) = &mut self.state.phase else { unreachable!("it was built") };
+        (&self.circuit, plan, pass)
     }
 
     fn count_evaluations(&mut self, count: usize) {
@@ -141,7 +142,7 @@ impl<A: Algebra> Propagator<A> {
 
     /// Frees what wider passes took, once the log needs that room. The job's need counts one point at a time.
     fn narrow_if_short_of_room(&mut self, world: &mut World, lanes: usize) -> Result<()> {
-        let replay = self.ready().1;
+        let replay = &self.ready().1.replay;
         if lanes > 1 || !replay.has_widened() || fits(world, replay, self.state.progress, 1, self.error_bytes(world, 1))
         {
             return Ok(());
@@ -149,7 +150,7 @@ impl<A: Algebra> Propagator<A> {
         if let Phase::Ready(plan, wide) = std::mem::replace(&mut self.state.phase, Phase::Unbuilt) {
             drop(wide);
             world.release_scratch();
-            let narrow = Replay::new(world, &self.circuit, &plan)?;
+            let narrow = Pass::new(world, &self.circuit, &plan)?;
             self.state.phase = Phase::Ready(plan, Box::new(narrow));
         }
         Ok(())
@@ -161,18 +162,18 @@ impl<A: Algebra> Propagator<A> {
         self.clock = Instant::now();
         engine::take_up_journal(world);
         loop {
-            let (circuit, plan, replay) = self.ready_mut();
-            if !replay.step(world, circuit, plan, points)? {
+            let (circuit, plan, pass) = self.ready_mut();
+            if !pass.replay.step(world, circuit, plan, points, &mut pass.results.rows)? {
                 break;
             }
-            let work = (kept * replay.progress().unwrap_or_default().1) as f64 / (2 * plan.stages.len()) as f64;
+            let work = (kept * pass.replay.progress().unwrap_or_default().1) as f64 / (2 * plan.stages.len()) as f64;
             self.pass(world, BUILD_WORK + PRUNE_WORK + self.evaluations[0] as f64 + work)?;
         }
         let seconds = std::mem::take(&mut self.state.progress.seconds) + self.clock.elapsed().as_secs_f64();
-        let (circuit, _, replay) = self.ready_mut();
-        replay.finish(circuit, kept, seconds / kept as f64)?;
+        let (circuit, _, pass) = self.ready_mut();
+        pass.finish(circuit, kept, seconds / kept as f64)?;
         if super::limits::is_lean(world.size()) {
-            replay.rest(points.len());
+            pass.replay.rest(points.len());
         }
         self.count_evaluations(kept);
         self.pace.note(world, seconds / kept as f64)?;
@@ -218,14 +219,14 @@ fn drop_cut_pass(world: &mut World, progress: &mut Progress) {
 }
 
 /// Takes up the evaluation that the last commit cut, if it cut one.
-pub(super) fn restore(world: &mut World, circuit: &Circuit, plan: &Plan, progress: &mut Progress) -> Result<Replay> {
-    let mut replay = Replay::new(world, circuit, plan)?;
-    let Some(lanes) = replay::saved_lanes(world)? else { return Ok(replay) };
+pub(super) fn restore(world: &mut World, circuit: &Circuit, plan: &Plan, progress: &mut Progress) -> Result<Pass> {
+    let mut pass = Pass::new(world, circuit, plan)?;
+    let Some(lanes) = saved_lanes(world)? else { return Ok(pass) };
     // This attempt may have less room than the one that began a pass of several points.
-    if lanes == 1 || most_lanes(world, &replay, *progress, &[lanes], 0)? == lanes {
-        replay.restore(world)?;
+    if lanes == 1 || most_lanes(world, &pass.replay, *progress, &[lanes], 0)? == lanes {
+        pass.replay.restore(world, &mut pass.results.rows)?;
     } else {
         drop_cut_pass(world, progress);
     }
-    Ok(replay)
+    Ok(pass)
 }

@@ -6,8 +6,8 @@
 //! | step | modules | leaves |
 //! | --- | --- | --- |
 //! | find the pairs, at one point | `build` | the `record` |
-//! | drop what cannot reach the value | `prune` | the `plan` |
-//! | evaluate at any point | `replay` | the `log` |
+//! | drop what cannot reach the value | `hashferry_replay::Prune` | the `plan` |
+//! | evaluate at any point | `evaluation`, `pass` | the `log` |
 //! | say how far each evaluation may be off | `errors` | |
 //! | or take one point's value, and retain nothing | `afresh` | |
 
@@ -17,15 +17,11 @@ mod earlier;
 mod errors;
 mod evaluation;
 mod limits;
-mod links;
 mod log;
 mod naming;
 mod pace;
-mod plan;
-mod prune;
+mod pass;
 mod rebuilt;
-mod record;
-mod replay;
 mod results;
 mod retracing;
 mod size;
@@ -41,6 +37,7 @@ use hashferry_core::engine::require;
 use hashferry_core::{Error, Reservation, Result, World};
 use hashferry_packed::dealt;
 pub use hashferry_packed::rounding::CompensatedSum;
+use hashferry_replay::{Prune, links, plan, record};
 use serde::{Deserialize, Serialize};
 
 pub use self::afresh::{Propagation, PropagationErrors};
@@ -52,8 +49,7 @@ use self::errors::{Estimator, Findings};
 pub use self::limits::{BLOCK_TERMS, MOST_POINTS};
 use self::limits::{BUILD_WORK, PRUNE_WORK};
 use self::pace::Pace;
-use self::prune::Prune;
-use self::replay::Replay;
+use self::pass::Pass;
 pub use self::results::{Evaluation, Evaluations, Gathering};
 use self::retracing::Retracing;
 pub use self::size::Size;
@@ -379,7 +375,10 @@ impl<A: Algebra> Propagator<A> {
             }
             Phase::Building(mut build) => {
                 self.state.findings.note_terms(world, &mut build, setting)?;
-                let (prune, [terms, pairs]) = Prune::start(world, *build, circuit.words(), algebra)?;
+                let (prune, [terms, pairs]) =
+                    Prune::start(world, [build.stages(), circuit.words()], |world, matters| {
+                        build.finish(world, circuit.words(), algebra, matters)
+                    })?;
                 progress.summary = Some(Summary { terms, pairs, seconds: 0.0 });
                 Phase::Pruning(Box::new(prune))
             }
@@ -392,12 +391,12 @@ impl<A: Algebra> Propagator<A> {
                 progress.round_bytes = size::round_bytes(world, largest_round, &self.point)?;
                 self.state.findings.note_plan(world, &plan)?;
                 world.release_scratch();
-                let replay = Replay::new(world, circuit, &plan)?;
+                let pass = Pass::new(world, circuit, &plan)?;
                 let seconds = std::mem::take(&mut progress.seconds) + self.clock.elapsed().as_secs_f64();
                 progress.summary = progress.summary.map(|summary| Summary { seconds, ..summary });
                 (progress.peak_bytes, self.clock) = (world.budget().peak_bytes(), Instant::now());
                 self.pace = Pace::default();
-                Phase::Ready(Box::new(plan), Box::new(replay))
+                Phase::Ready(Box::new(plan), Box::new(pass))
             }
             ready => ready,
         };

@@ -3,32 +3,7 @@
 use hashferry_circuit::Circuit;
 pub use hashferry_circuit::limits::{BLOCK_TERMS, STAGE_GATES, WHOLE_PARAMETERS, fewer_if_wide};
 pub use hashferry_packed::batch::BATCH;
-
-/// The visits that a small rank's replay takes through a stage together, unless one group has more. They take 100 to 250 KiB.
-pub const BLOCK_VISITS: usize = 2048;
-
-/// For each visit that it may have, a block of several groups may have so many pairs.
-pub const BLOCK_PAIRS_PER_VISIT: usize = 4;
-
-/// A string of a shelf ends with the block that takes it to this size. The next one is then in the cache when its checksum is
-/// verified, since unpacking fetches that far ahead.
-pub const STRING_BYTES: usize = 4 << 10;
-
-/// The answers of one string, which take up to 40 KiB.
-pub const ANSWERS_PER_RUN: usize = 8192;
-
-/// The pairs that a replay unpacks at a time, of a block with counts that has so many. A class of a few qubits has ten for each
-/// visit, and all of them unpacked would double what its rank holds.
-pub fn stretch_pairs(pairs: usize) -> usize {
-    if pairs > 8 * BLOCK_VISITS { BLOCK_VISITS } else { pairs }
-}
-
-/// On many ranks, flows of more bytes a point are much of a rank's peak. They are given up between evaluations, when errors
-/// and results need memory.
-pub const SWOLLEN_FLOW_BYTES: u64 = 256 << 10;
-
-/// A circuit with no more distinct angles than this gets a plan with counts. Each angle takes a pass over the flows.
-pub const MOST_DISTINCT_ANGLES: usize = 8;
+pub use hashferry_replay::limits::ZONE_RANKS;
 
 /// A stage is cut short once a class holds more than one in so many of all terms, and more than the least below.
 const CLASS_SHARE: u64 = 1 << 15;
@@ -79,16 +54,6 @@ pub fn block_terms(asked: usize, own_terms: u64, words: usize) -> usize {
 /// Two slots of a block are read as one number.
 const MOST_CLASS_LIMIT: u64 = 1 << 24;
 
-/// The visits of a replay's block, on a rank with so many terms in the mean. Each block makes tables that grow with the words,
-/// so it shrinks only for keys four times as wide.
-pub fn block_visits(own_terms: u64, words: usize) -> usize {
-    let doublings = (own_terms / TERMS_PER_BLOCK_VISIT / BLOCK_VISITS as u64).clamp(1, 4).ilog2();
-    fewer_if_wide(BLOCK_VISITS << doublings, words.div_ceil(4))
-}
-
-/// Larger blocks have longer runs, which gains a tenth. Their scratch may take a byte for each of the rank's terms.
-const TERMS_PER_BLOCK_VISIT: u64 = 128;
-
 /// The terms that a class may hold, in a build that has so many. One gate makes classes of two.
 pub fn class_limit(terms: u64, processes: u32, words: usize) -> u64 {
     let share = CLASS_SHARE.max(CLASS_SHARE_OF_A_RANK * u64::from(processes));
@@ -118,82 +83,6 @@ pub const TIE_MARGIN: f64 = 1e-9;
 
 /// A recorded build shrinks larger coefficients to about this, 2^900, so that no sum of them overflows.
 pub const LARGEST_UNIT_IN_BUILD: f64 = f64::from_bits((1023 + 900) << 52);
-
-/// A replay rounds values and adjoints to 0 below this. It scales the observable and the worths to a largest entry of
-/// about 1, and no double has a tangent above 1e19, so what a derivative loses is below 1e-41.
-pub const NEGLIGIBLE_IN_REPLAY: f64 = 1e-60;
-
-/// A stage with no more pairs and visits than this takes less time on one rank than a round does between machines.
-pub const SMALL_STAGE: u64 = 1 << 14;
-
-/// Nor may a part of it that moves as one be larger than this. Narrow keys never come to it.
-pub const LARGEST_LOT_BYTES: u64 = 32 * SMALL_STAGE;
-
-/// A rank holds a small stage about four times over as it arrives, and then keeps a third of it, or all if keys are wide.
-pub const LEAST_TURN_BYTES: u64 = 256 << 10;
-
-/// The bytes of small stages that a rank takes before the next one does, after a build of so many terms. What it keeps of
-/// them is less than its share of those terms took, which it has just freed.
-pub fn turn_bytes(terms: u64, processes: u32) -> u64 {
-    (64 * terms / u64::from(processes)).max(LEAST_TURN_BYTES)
-}
-
-/// So many ranks in a row are a *zone*, whatever the machines are. Of a lattice's values, 49% then leave a machine of 16
-/// ranks, and 55% if outputs are counted by ranks alone.
-pub const ZONE_RANKS: u32 = 16;
-
-/// What a rank takes of a pass's groups, in units of the mean. With 1.1, 4% fewer values leave their machine.
-pub const RANK_CAPACITY: f32 = 1.03;
-
-/// What a rank packs for one pass of a stage's groups, after a build of so many terms. It holds that three times over.
-pub fn move_bytes(terms: u64, processes: u32) -> usize {
-    (2 * terms / u64::from(processes)).clamp(128 << 10, 1 << 20) as usize
-}
-
-/// A pass is not worth a post if a rank has fewer visits and pairs than this in the mean. Its groups stay where they are.
-pub const LEAST_MOVED_WEIGHT: f32 = 16.0;
-
-/// A group with more visits and pairs than this stays where the build has put it, on a rank that has so many in the pass. Such
-/// groups are too few for a draw to keep the ranks even.
-pub fn most_moved_weight(own_weight: u64) -> u32 {
-    (own_weight / 32).max(BLOCK_VISITS as u64) as u32
-}
-
-/// The grades in which wishes for a rank are added up. Every rank holds those of all, so many ranks get fewer.
-pub fn strengths(processes: u32) -> usize {
-    (4096 / processes as usize).clamp(1, 8)
-}
-
-/// On more ranks than a zone, a replay runs from both ends at once, in half the rounds, if that takes no rank more memory than
-/// this. Only small ranks come under it, and their time is the latency of their rounds. Their layers also fit one pass together.
-pub const MOST_MEETING_BYTES: usize = 256 << 10;
-
-/// With fewer rounds each way, it would gain nothing.
-pub const LEAST_SHARED_ROUNDS: usize = 4;
-
-/// A rank whose record has fewer visits left than this frees its blocks' scratch after a stage whose plan has more bytes than
-/// that. Beside a larger record the scratch does not count, and taking it again costs page faults.
-pub const FEW_VISITS: u64 = 1 << 18;
-pub const LARGE_STAGE_BYTES: u64 = 4 << 10;
-
-/// It keeps the scratch while it could double, and take this much more at least, within its peak. That is about a large class's.
-pub const LEAST_HEADROOM_BYTES: u64 = 1 << 20;
-
-/// Such a rank frees each array of a block with more visits than this as soon as it is used up. All together, those of the
-/// largest class take over 1 MiB.
-pub fn large_block_visits(record_visits: u64) -> usize {
-    if record_visits < FEW_VISITS { BLOCK_VISITS } else { usize::MAX }
-}
-
-/// What a replay may spend on windows that it need not read again, besides an eighth of its other memory.
-pub const WINDOW_CACHE_BYTES: u64 = 256 << 10;
-
-/// Or this much for each time that one of its stages needs a later one's window, if that is more. It takes about 200 stages
-/// whose outputs all wait long, and reading their windows again and again would then take twenty times all other work.
-pub const WINDOW_BYTES_PER_WAIT: u64 = 16;
-
-/// The gates whose slopes a rank then sums at a time. Each such band takes a reduction for each band before it.
-pub const BAND_GATES: usize = 4096;
 
 /// The points of one pass fill a vector.
 pub const MOST_POINTS: usize = 8;

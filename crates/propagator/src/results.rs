@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use hashferry_core::engine::require;
 use hashferry_core::{Result, World};
+pub(super) use hashferry_replay::{GRADIENT, SECONDS, VALUE};
 
 use super::dealt::{self, Dealt, pieces};
 use super::errors::{ErrorMode, ErrorRows, Errors};
@@ -22,11 +23,6 @@ pub struct Evaluation {
     /// An earlier release has stored it, under other rules of truncation than today's.
     pub earlier_rules: bool,
 }
-
-/// The places in a row.
-pub(super) const SECONDS: u64 = 0;
-pub(super) const VALUE: u64 = 1;
-pub(super) const GRADIENT: u64 = 2;
 
 /// The results at some points, of which each rank holds a share. All ranks must make the same calls to read them.
 pub struct Evaluations {
@@ -100,11 +96,6 @@ impl Evaluations {
         self.earlier = self.earlier.min(points);
         self.errors.resize(points.min(self.errors.len()))?;
         self.rows.resize(points as u64 * self.width)
-    }
-
-    /// Adds to a place in a row, if this rank holds it.
-    pub(super) fn add(&mut self, point: usize, place: u64, more: f64) {
-        self.rows.get_mut(point as u64 * self.width + place).into_iter().for_each(|sum| *sum += more);
     }
 }
 

@@ -133,7 +133,7 @@ impl<A: Algebra> Propagator<A> {
     pub fn measure_so_far(&mut self, world: &mut World) -> Result<Size> {
         let (admission, progress) = (engine::admission(world), self.state.progress);
         let (cut_pass_bytes, lent_bytes) = match &self.state.phase {
-            Phase::Ready(_, replay) => (replay.restored_bytes, replay.lent_bytes),
+            Phase::Ready(_, pass) => (pass.replay.restored_bytes, pass.replay.lent_bytes),
             _ => (0, 0),
         };
         let cut_probe_bytes = self.state.estimating.as_ref().map_or(0, Estimating::restored_bytes);
@@ -161,7 +161,7 @@ impl<A: Algebra> Propagator<A> {
         // within a propagation afresh are the largest since the build.
         let plan_bytes = engine::admission(world).last_image_bytes();
         let pass_bytes = used.without_disk_bytes.saturating_sub(plan_bytes).max(self.saved_probe_bytes(world));
-        let saved_bytes = if let Phase::Ready(_, replay) = &self.state.phase { replay.saved_bytes } else { 0 };
+        let saved_bytes = if let Phase::Ready(_, pass) = &self.state.phase { pass.replay.saved_bytes } else { 0 };
         let unsaved_bytes = pass_bytes.saturating_sub(saved_bytes + CUT_MARGIN_BYTES);
         let garbage_bytes = pass_bytes.min(plan_bytes.saturating_sub(2 * unsaved_bytes));
         let evaluation_cut_bytes = if self.is_built() { pass_bytes + (plan_bytes + garbage_bytes) / 2 } else { 0 };

@@ -2,6 +2,7 @@
 
 use hashferry_core::engine::{Spare, require};
 use hashferry_core::{Budget, Result, Save, World, engine};
+use hashferry_replay::Prune;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -10,9 +11,8 @@ use super::build::Build;
 use super::earlier::{self, Heritage};
 use super::errors::{Estimating, Findings};
 use super::log::Log;
+use super::pass::Pass;
 use super::plan::Plan;
-use super::prune::Prune;
-use super::replay::Replay;
 use super::summaries::Summaries;
 use super::{Circuit, Summary, evaluation};
 
@@ -28,7 +28,7 @@ pub enum Phase {
     Unbuilt,
     Building(Box<Build>),
     Pruning(Box<Prune>),
-    Ready(Box<Plan>, Box<Replay>),
+    Ready(Box<Plan>, Box<Pass>),
     /// A restored plan of another circuit, to which the program may yet grow.
     Unclaimed(Box<Plan>),
 }
@@ -105,10 +105,10 @@ impl State {
             Phase::Building(build) => build.save(save),
             Phase::Pruning(prune) => prune.save(save),
             Phase::Unclaimed(plan) => plan.save(save),
-            Phase::Ready(plan, replay) => {
+            Phase::Ready(plan, pass) => {
                 plan.save(save);
-                replay.save(save);
-                self.estimating.iter().for_each(|estimating| estimating.save(save, replay));
+                pass.replay.save(save, &pass.results.rows);
+                self.estimating.iter().for_each(|estimating| estimating.save(save, pass));
             }
         }
     }
@@ -183,14 +183,14 @@ impl State {
     pub fn claim_plan(&mut self, world: &mut World, circuit: &Circuit) -> Result<()> {
         self.phase = match std::mem::replace(&mut self.phase, Phase::Unbuilt) {
             Phase::Unclaimed(plan) if self.origin == Origin::of(circuit) => {
-                let mut replay = match engine::commits(world).is_under_way() {
-                    true => Replay::new(world, circuit, &plan)?,
+                let mut pass = match engine::commits(world).is_under_way() {
+                    true => Pass::new(world, circuit, &plan)?,
                     false => evaluation::restore(world, circuit, &plan, &mut self.progress)?,
                 };
                 if !engine::commits(world).is_under_way() {
-                    self.estimating = Estimating::restore(world, &mut replay, [circuit.words(), circuit.parameters()])?;
+                    self.estimating = Estimating::restore(world, &mut pass, [circuit.words(), circuit.parameters()])?;
                 }
-                Phase::Ready(plan, Box::new(replay))
+                Phase::Ready(plan, Box::new(pass))
             }
             other => other,
         };

@@ -10,7 +10,7 @@ use super::verdict::{Evidence, Verdict};
 use super::{ErrorMode, ErrorRows, LEAST_KEPT};
 use crate::dealt::most_bytes;
 use crate::limits::WHOLE_PARAMETERS;
-use crate::replay::Replay;
+use crate::pass::Pass;
 use crate::{Algebra, Phase, Point, Propagator};
 
 const REGION: &str = "errors under way";
@@ -34,16 +34,16 @@ pub struct Estimating {
 }
 
 impl Estimating {
-    pub fn save<'a>(&'a self, save: &mut Save<'a>, replay: &'a Replay) {
-        replay.save_finished(save.value(REGION, &self.position));
+    pub fn save<'a>(&'a self, save: &mut Save<'a>, pass: &'a Pass) {
+        pass.save_finished(save.value(REGION, &self.position));
         self.probe.iter().for_each(|probe| probe.save(save));
     }
 
     /// `None` unless the last commit was cut in a probe, and every rank has room for that.
-    pub fn restore(world: &mut World, replay: &mut Replay, [words, parameters]: [usize; 2]) -> Result<Option<Self>> {
+    pub fn restore(world: &mut World, pass: &mut Pass, [words, parameters]: [usize; 2]) -> Result<Option<Self>> {
         let Some(position) = world.saved().optional_value::<Position>(REGION)? else { return Ok(None) };
         let probe_bytes = position.allowance.map_or(0, |one| one.bytes(words, parameters, world.size()));
-        replay.lend_inputs(probe_bytes);
+        pass.replay.lend_inputs(probe_bytes);
         let used_bytes = world.budget().used_bytes();
         let rows_bytes = (2 * position.points as u64).saturating_sub(1) * row_bytes(parameters, world.size());
         let mut fits = [u8::from(used_bytes + rows_bytes + probe_bytes <= world.budget().limit_bytes())];
@@ -52,7 +52,7 @@ impl Estimating {
             engine::discard_journal(world);
             return Ok(None);
         };
-        replay.restore_finished(world, position.points)?;
+        pass.restore_finished(world, position.points)?;
         let probe = Some(Box::new(Probe::restore(world, allowance, words, parameters)?));
         Ok(Some(Self { position, probe, restored_bytes: world.budget().used_bytes().saturating_sub(used_bytes) }))
     }
@@ -74,7 +74,7 @@ fn digest(points: &[Point<'_>]) -> u64 {
 impl<A: Algebra> Propagator<A> {
     /// The most that a rank takes for the errors of a pass of so many points, beyond what that pass takes.
     pub(crate) fn error_bytes(&self, world: &World, points: usize) -> u64 {
-        let Phase::Ready(_, replay) = &self.state.phase else { return 0 };
+        let Phase::Ready(_, pass) = &self.state.phase else { return 0 };
         if self.estimator.mode == ErrorMode::Off {
             return 0;
         }
@@ -82,7 +82,7 @@ impl<A: Algebra> Propagator<A> {
             .allowance(world)
             .map_or(0, |one| one.lasting_bytes(self.circuit.words(), self.circuit.parameters(), world.size()));
         points as u64 * row_bytes(self.circuit.parameters(), world.size())
-            + replay.unlent_bytes(self.probe_bytes(world)).max(lasting_bytes)
+            + pass.replay.unlent_bytes(self.probe_bytes(world)).max(lasting_bytes)
     }
 
     fn probe_bytes(&self, world: &World) -> u64 {
@@ -134,10 +134,10 @@ impl<A: Algebra> Propagator<A> {
         let allowance = self.allowance(world);
         if allowance.is_some() {
             let probe_bytes = self.probe_bytes(world);
-            self.ready_mut().2.lend_inputs(probe_bytes);
+            self.ready_mut().2.replay.lend_inputs(probe_bytes);
             self.find_directions(world)?;
         }
-        self.ready_mut().2.results_mut().errors.resize(points.len())?;
+        self.ready_mut().2.results.errors.resize(points.len())?;
         let position = Position { points: points.len(), done: 0, allowance, digest: digest(points) };
         self.state.estimating = Some(Estimating { position, probe: None, restored_bytes: 0 });
         self.finish_errors(world, points)
@@ -188,7 +188,7 @@ impl<A: Algebra> Propagator<A> {
 
     fn judge(&mut self, world: &mut World, number: usize, point: &Point<'_>, seen: Option<&Sighting>) -> Result<()> {
         let is_at_build = point.hash(0) == self.point.hash(0);
-        let Phase::Ready(plan, replay) = &mut self.state.phase else { unreachable!("it was built") };
+        let Phase::Ready(plan, pass) = &mut self.state.phase else { unreachable!("it was built") };
         let largest_worth = (2.0 * plan.worth_unit).max(seen.map_or(0.0, |seen| seen.largest_worth));
         let verdict = Verdict {
             circuit: &self.circuit,
@@ -204,9 +204,9 @@ impl<A: Algebra> Propagator<A> {
                 None => Evidence::Nothing,
             },
         };
-        let mut errors = verdict.give(world, replay.results_mut(), number)?;
+        let mut errors = verdict.give(world, &mut pass.results, number)?;
         errors.seconds = std::mem::take(&mut self.state.progress.seconds) + self.clock.elapsed().as_secs_f64();
-        replay.results_mut().errors.set_head(number, &errors);
+        pass.results.errors.set_head(number, &errors);
         self.warn_of(world, Some(errors))
     }
 }

@@ -29,14 +29,17 @@ use self::counted::Counted;
 use self::keyed::Keyed;
 use self::meeting::Meeting;
 pub use self::saving::saved_lanes;
-use super::dealt;
-use super::errors::per_parameter;
+use super::dealt::{self, Dealt};
 use super::limits::{BAND_GATES, MOST_DISTINCT_ANGLES, STAGE_GATES, WHOLE_PARAMETERS, stretch_pairs};
 use super::plan::counts::DistinctAngles;
 use super::plan::turns::Course;
 use super::plan::{Plan, PlanReader, PlannedStage};
-use super::results::SECONDS;
-use super::{Circuit, Evaluations, Point};
+use super::{Circuit, Point};
+
+/// The places in a point's row of the results.
+pub const SECONDS: u64 = 0;
+pub const VALUE: u64 = 1;
+pub const GRADIENT: u64 = 2;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Position {
@@ -57,8 +60,8 @@ pub struct Replay {
     digests: Vec<u64>,
     /// The later stages whose cosines' slopes still lack the band that the backward pass has just left.
     unswept: Range<usize>,
-    /// Those of the latest pass, as far as they are added up.
-    results: Evaluations,
+    /// Of a row of the results.
+    width: u64,
     /// Whether the gradient is dealt out.
     is_long: bool,
     inputs: Buffer<f64>,
@@ -142,9 +145,8 @@ impl Replay {
                 keyed.far_flows_mut().set_len(far_flows)?;
             }
         }
-        let mut results = Evaluations::new([(); 2].map(|()| per_parameter(world, parameters)), parameters);
-        results.resize(1)?;
-        let held_results = dealt::share(results.width, 0, if is_long { world.size() } else { 1 }) as usize;
+        let width = GRADIENT + parameters as u64;
+        let held_results = dealt::share(width, 0, if is_long { world.size() } else { 1 }) as usize;
         let scaling_bytes = match &scaling {
             Scaling::Counted(counted) => counted.lane_bytes(),
             Scaling::Keyed(keyed) => keyed.lane_bytes(),
@@ -161,7 +163,7 @@ impl Replay {
             position: None,
             digests: Vec::new(),
             unswept: 0..0,
-            results,
+            width,
             is_long,
             inputs: Buffer::zeroed(budget, plan.inputs())?,
             input_bytes: 8 * plan.inputs() as u64,
@@ -202,14 +204,9 @@ impl Replay {
         self.widest > 1
     }
 
-    /// The results of the last pass, once it has ended.
-    pub fn finished(&self) -> Option<&Evaluations> {
-        (self.position.is_none() && !self.digests.is_empty()).then_some(&self.results)
-    }
-
-    /// The same, for their errors to be added.
-    pub fn results_mut(&mut self) -> &mut Evaluations {
-        &mut self.results
+    /// Whether a pass has been made, and no other is under way.
+    pub fn has_finished(&self) -> bool {
+        self.position.is_none() && !self.digests.is_empty()
     }
 
     /// The points and the steps done of the evaluation that is under way.
@@ -226,7 +223,7 @@ impl Replay {
         is_same
     }
 
-    /// There are 1, 4 or 8 points.
+    /// There are 1, 4 or 8 points. Each needs a row of zeros in the results that the steps are given.
     pub fn start(&mut self, circuit: &Circuit, plan: &Plan, points: &[Point<'_>]) -> Result<()> {
         plan.verify()?;
         let lanes = points.len();
@@ -249,8 +246,6 @@ impl Replay {
             numbers.resize((1 + self.slopes) * position.lanes, 0.0)?;
         }
         self.meeting.iter_mut().for_each(|meeting| meeting.clear());
-        self.results.resize(0)?;
-        self.results.resize(position.lanes)?;
         if let Scaling::Keyed(keyed) = &mut self.scaling {
             keyed.far_flows_mut().clear();
             keyed.cache.widen(self.widest)?;
@@ -265,23 +260,32 @@ impl Replay {
     }
 
     /// Runs up to one stage of each pass, or one sweep. Returns whether anything is left.
-    pub fn step(&mut self, world: &mut World, circuit: &Circuit, plan: &Plan, points: &[Point<'_>]) -> Result<bool> {
+    pub fn step(
+        &mut self,
+        world: &mut World,
+        circuit: &Circuit,
+        plan: &Plan,
+        points: &[Point<'_>],
+        results: &mut Dealt<f64>,
+    ) -> Result<bool> {
         let course = Course { circuit, stages: &plan.stages, last: plan.stages.len(), points };
         match points.len() {
-            1 => self.step_with::<1>(world, plan, course),
-            4 => self.step_with::<4>(world, plan, course),
-            _ => self.step_with::<8>(world, plan, course),
+            1 => self.step_with::<1>(world, plan, course, results),
+            4 => self.step_with::<4>(world, plan, course, results),
+            _ => self.step_with::<8>(world, plan, course, results),
         }
     }
 
-    /// Leaves the first `points` in the results, each with this time.
-    pub fn finish(&mut self, circuit: &Circuit, points: usize, seconds: f64) -> Result<()> {
+    /// Gives each row that is left in the results its unit and this time.
+    pub fn finish(&mut self, circuit: &Circuit, results: &mut Dealt<f64>, seconds: f64) {
         self.position = None;
-        self.results.resize(points)?;
         // The product of the units need not be a float.
         let exponent = libm::ilogb(circuit.unit()).saturating_add(libm::ilogb(self.worth_unit));
-        self.results.rows.own.iter_mut().for_each(|sum| *sum = libm::scalbn(*sum, exponent));
-        (0..points).for_each(|point| self.results.add(point, SECONDS, seconds));
-        Ok(())
+        results.own.iter_mut().for_each(|sum| *sum = libm::scalbn(*sum, exponent));
+        (0..results.len() / self.width).for_each(|point| add_if_held(results, point * self.width + SECONDS, seconds));
     }
+}
+
+fn add_if_held(results: &mut Dealt<f64>, index: u64, more: f64) {
+    results.get_mut(index).into_iter().for_each(|sum| *sum += more);
 }

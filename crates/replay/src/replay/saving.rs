@@ -6,6 +6,7 @@ use hashferry_core::engine::Seal;
 use hashferry_core::{Buffer, Plain, Result, Save, World, engine};
 
 use super::{Position, Replay, Scaling};
+use crate::dealt::Dealt;
 
 const INPUTS: &str = "replay inputs";
 
@@ -32,7 +33,7 @@ impl Replay {
         };
     }
 
-    pub fn save<'a>(&'a self, save: &mut Save<'a>) {
+    pub fn save<'a>(&'a self, save: &mut Save<'a>, results: &'a Dealt<f64>) {
         let Some(position) = &self.position else { return };
         save.value("stage replay", position)
             .rewrite("replay digests", &self.digests)
@@ -43,31 +44,27 @@ impl Replay {
         if let (Scaling::Keyed(keyed), true) = (&self.scaling, self.is_long) {
             save.value("unswept stages", &self.unswept)
                 .rewrite("far flows", keyed.far_flows())
-                .rewrite("replay results", &self.results.rows.own);
+                .rewrite("replay results", &results.own);
         }
     }
 
-    /// The results of a pass that has ended, with room for all of their errors.
-    pub fn save_finished<'a>(&'a self, save: &mut Save<'a>) {
-        save.rewrite("replay digests", &self.digests)
-            .rewrite("replay results", &self.results.rows.own)
-            .rewrite("replay errors", &self.results.errors.numbers.own);
+    /// The points and the results of a pass that has ended.
+    pub fn save_finished<'a>(&'a self, save: &mut Save<'a>, results: &'a Dealt<f64>) {
+        save.rewrite("replay digests", &self.digests).rewrite("replay results", &results.own);
     }
 
-    /// Reads those back.
-    pub fn restore_finished(&mut self, world: &mut World, points: usize) -> Result<()> {
+    /// Reads those back, into results of the right length.
+    pub fn restore_finished(&mut self, world: &mut World, results: &mut Dealt<f64>) -> Result<()> {
         self.digests = world.restore("replay digests")?.to_vec();
-        self.results.resize(points)?;
-        self.results.errors.resize(points)?;
-        world.restore_into("replay results", 0, &mut self.results.rows.own)?;
-        world.restore_into("replay errors", 0, &mut self.results.errors.numbers.own)
+        world.restore_into("replay results", 0, &mut results.own)
     }
 
     /// Takes up the evaluation that the last commit cut, if it cut one.
-    pub fn restore(&mut self, world: &mut World) -> Result<()> {
+    pub fn restore(&mut self, world: &mut World, results: &mut Dealt<f64>) -> Result<()> {
         let Some(position) = world.saved().optional_value::<Position>("stage replay")? else { return Ok(()) };
         let used_bytes = world.budget().used_bytes();
         self.begin(position)?;
+        results.resize(position.lanes as u64 * self.width)?;
         self.digests = world.restore("replay digests")?.to_vec();
         refill(world, INPUTS, &mut self.inputs)?;
         engine::commits_mut(world).seal_restored(INPUTS, *self.seal.insert(Seal::new()));
@@ -77,7 +74,7 @@ impl Replay {
         if let (Scaling::Keyed(keyed), true) = (&mut self.scaling, self.is_long) {
             self.unswept = world.restore_value("unswept stages")?.unwrap_or_default();
             refill(world, "far flows", keyed.far_flows_mut())?;
-            refill(world, "replay results", &mut self.results.rows.own)?;
+            refill(world, "replay results", &mut results.own)?;
         }
         self.restored_bytes = world.budget().used_bytes().saturating_sub(used_bytes);
         Ok(())

@@ -10,11 +10,11 @@ use hashferry_core::{Direction, Result, World};
 
 use super::keyed::{self, Sweep};
 use super::slopes::{Slopes, band};
-use super::{Replay, Scaling};
+use super::{GRADIENT, Replay, Scaling, VALUE, add_if_held};
+use crate::dealt::Dealt;
 use crate::limits::STAGE_GATES;
 use crate::plan::Plan;
 use crate::plan::turns::Course;
-use crate::results::{GRADIENT, VALUE};
 use crate::{Angle, Circuit};
 
 impl Replay {
@@ -30,8 +30,9 @@ impl Replay {
         plan: &Plan,
         circuit: &Circuit,
         band: Range<usize>,
+        results: &mut Dealt<f64>,
     ) -> Result<()> {
-        self.add_up::<L>(world, plan, circuit, &band)?;
+        self.add_up::<L>(world, plan, circuit, &band, results)?;
         if band.end < plan.stages.len() {
             let mut furthest = [band.clone().map(|stage| plan.stage(stage).outputs.furthest).max().unwrap_or(0)];
             world.all_reduce(&mut furthest, u32::max)?;
@@ -47,6 +48,7 @@ impl Replay {
         plan: &Plan,
         course: Course<'_>,
         left: Range<usize>,
+        results: &mut Dealt<f64>,
     ) -> Result<()> {
         let (later_band, mut first_flow) = (band(plan, self.unswept.start), 0);
         let Scaling::Keyed(keyed) = &mut self.scaling else { unreachable!("a plan with counts has one band") };
@@ -64,7 +66,7 @@ impl Replay {
         if self.unswept.is_empty() {
             keyed.far_flows_mut().clear();
         }
-        self.add_up::<L>(world, plan, course.circuit, &later_band)
+        self.add_up::<L>(world, plan, course.circuit, &later_band, results)
     }
 
     /// Moves the sums of all ranks into the results.
@@ -74,12 +76,15 @@ impl Replay {
         plan: &Plan,
         circuit: &Circuit,
         band: &Range<usize>,
+        results: &mut Dealt<f64>,
     ) -> Result<()> {
         self.sums.iter_mut().zip(self.lost.iter_mut()).for_each(|(sum, lost)| *sum += std::mem::take(lost));
         world.all_reduce(&mut self.sums, |a, b| a + b)?;
         let (value, slopes) = self.sums.as_chunks::<L>().0.split_first().expect("there is a value");
-        let has_share = !self.results.rows.own.is_empty();
-        let mut add = |place, sums: &[f64; L]| (0..L).for_each(|lane| self.results.add(lane, place, sums[lane]));
+        let has_share = !results.own.is_empty();
+        let mut add = |place, sums: &[f64; L]| {
+            (0..L).for_each(|lane| add_if_held(results, lane as u64 * self.width + place, sums[lane]))
+        };
         add(VALUE, value);
         let mut add_slope = |angle, sums| {
             if let Angle::Parameter { index, .. } = angle {

@@ -11,6 +11,7 @@ use super::crossing::{self, Side};
 use super::slopes::Slopes;
 use super::users::Users;
 use super::{Position, Replay, Scaling};
+use crate::dealt::Dealt;
 use crate::plan::turns::Course;
 use crate::plan::{Plan, PlanReader, PlannedStage};
 
@@ -21,6 +22,7 @@ impl Replay {
         world: &mut World,
         plan: &Plan,
         course: Course<'_>,
+        results: &mut Dealt<f64>,
     ) -> Result<bool> {
         let (Position { mut stages_done, .. }, last) =
             (self.position.expect("an evaluation is under way"), course.last);
@@ -35,11 +37,11 @@ impl Replay {
             if let Some(number) = stages[1]
                 && number == self.band(plan, number).start
             {
-                self.leave_band::<L>(world, plan, course.circuit, self.band(plan, number))?;
+                self.leave_band::<L>(world, plan, course.circuit, self.band(plan, number), results)?;
             }
             stages_done = [0, 1].map(|pass| stages_done[pass] + usize::from(stages[pass].is_some()));
         } else {
-            self.sweep::<L>(world, plan, course, self.band(plan, last - stages_done[1]))?;
+            self.sweep::<L>(world, plan, course, self.band(plan, last - stages_done[1]), results)?;
         }
         self.position = Some(Position { lanes: L, stages_done });
         Ok(stages_done[1] < last || !self.unswept.is_empty())

@@ -34,7 +34,6 @@ use self::requests::{Requests, User};
 use self::select::Selector;
 use self::source::Selection;
 use self::waiting::Waiting;
-use super::build::Build;
 use super::limits::{
     FEW_VISITS, LARGE_STAGE_BYTES, LARGEST_LOT_BYTES, LEAST_HEADROOM_BYTES, block_visits, large_block_visits,
     move_bytes, turn_bytes,
@@ -81,10 +80,15 @@ pub struct Prune {
 }
 
 impl Prune {
-    /// Ends a build, and returns its terms and pairs.
-    pub fn start(world: &mut World, build: Build, words: usize, algebra: &mut dyn Algebra) -> Result<(Self, [u64; 2])> {
-        let (mut requests, value) = (Requests::new(world), User::new(build.stages(), 0, Ids::of(world)));
-        let (record, counts) = build.finish(world, words, algebra, |visit| requests.push(visit, value))?;
+    /// `end_build` names the latest visit of each term that is worth something. It returns the record with the terms and
+    /// pairs of all ranks, and those two are passed on.
+    pub fn start(
+        world: &mut World,
+        [stages, words]: [usize; 2],
+        end_build: impl FnOnce(&mut World, &mut dyn FnMut(u64) -> Result<()>) -> Result<(Record, [u64; 2])>,
+    ) -> Result<(Self, [u64; 2])> {
+        let (mut requests, value) = (Requests::new(world), User::new(stages, 0, Ids::of(world)));
+        let (record, counts) = end_build(world, &mut |visit| requests.push(visit, value))?;
         let mut waiting = Waiting::new(world.budget(), record.visits())?;
         let (exits, mut targets) = (Exits::new(world.budget()), Buffer::new(world.budget()));
         exchange::run(world, record.stages.len(), (&exits, &mut targets), (&mut requests, &mut waiting))?;

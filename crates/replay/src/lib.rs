@@ -1,0 +1,21 @@
+//! What hashferry's propagator does with the pairs that its build has found.
+//!
+//! The build writes them into a [`record::Record`]. A [`Prune`] drops those that cannot reach the value, and compiles the
+//! others into a [`plan::Plan`]. A [`Replay`] runs that plan at any point. This crate knows nothing of how terms are
+//! stored or truncated, or of errors.
+
+// Only the propagator uses these items, and programs cannot name them.
+#![allow(missing_docs, clippy::len_without_is_empty, clippy::should_implement_trait)]
+
+pub mod limits;
+pub mod links;
+pub mod plan;
+mod prune;
+pub mod record;
+mod replay;
+
+use hashferry_circuit::{Algebra, Angle, Circuit, Point, window};
+use hashferry_packed::dealt;
+
+pub use self::prune::Prune;
+pub use self::replay::{GRADIENT, Replay, SECONDS, VALUE, saved_lanes};
