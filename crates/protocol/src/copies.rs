@@ -6,11 +6,25 @@ use std::collections::BTreeMap;
 use crate::Arrangement;
 use crate::mutation::Mutation;
 
+/// What becomes of the machines that find no partner, as after a lost rack.
+#[derive(Clone, Copy, PartialEq)]
+pub enum OddOnes {
+    /// Each copies to a machine that then keeps three shares. That moves least.
+    CopyOneWay,
+    /// Each goes between a machine and its buddy, so that all keep two shares.
+    JoinRings,
+}
+
 /// The *buddy* of each member that has ranks. `loads` gives every member, with the number of ranks that it runs.
 ///
 /// Fixed pairs lose data only if both of one pair fail. They stay as they are when another machine is lost, so that a
 /// take-over copies little.
-pub fn buddies(arrangement: &Arrangement, machines: u16, loads: &BTreeMap<u16, u32>) -> BTreeMap<u16, u16> {
+pub fn buddies(
+    arrangement: &Arrangement,
+    machines: u16,
+    loads: &BTreeMap<u16, u32>,
+    rule: OddOnes,
+) -> BTreeMap<u16, u16> {
     let nearness = |one, other| nearness(arrangement, machines, one, other);
     let pairs =
         fixed_pairs(arrangement, machines).into_iter().filter(|pair| pair.iter().all(|one| loads.contains_key(one)));
@@ -26,6 +40,13 @@ pub fn buddies(arrangement: &Arrangement, machines: u16, loads: &BTreeMap<u16, u
             }
             None => odd_ones.push(single),
         }
+    }
+    if rule == OddOnes::JoinRings {
+        odd_ones.retain(|&odd| {
+            let links = buddies.iter().filter(|(from, to)| nearness(odd, **from) + nearness(odd, **to) == 0);
+            let link = links.min_by_key(|(from, to)| (loads[*from] == 0, buddies.get(*to) != Some(*from)));
+            link.map(|(from, to)| [(*from, odd), (odd, *to)]).map(|ring| buddies.extend(ring)).is_none()
+        });
     }
     let mut kept = ranks_kept(loads, &buddies);
     for odd in odd_ones {

@@ -1,5 +1,6 @@
 //! Decides the layout of an attempt. It is a pure function, and no bit of a result depends on it.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::iter::repeat_n;
 
@@ -7,10 +8,14 @@ use serde::{Deserialize, Serialize};
 
 use super::{Config, Layout, copies};
 use crate::bounds::TAKEOVER_SPREAD;
+use crate::copies::OddOnes;
 use crate::{Arrangement, Pace};
 
 /// Machines that are alike still differ in free memory, by up to about one part in so many.
 const ALIKE_ROOM_PARTS: u64 = 32;
+
+/// So many ranks in a row are a *zone*. The propagator keeps about half of its traffic within each.
+const ZONE_RANKS: usize = 16;
 
 /// What a machine has for its ranks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -90,14 +95,28 @@ pub fn place(config: &Config, members: &BTreeMap<u16, Means>, sharing: Sharing) 
             None => orphans.entry(*home).or_default().push(rank),
         }
     }
+    let mut unplaced = Vec::new();
     for (lost, ranks) in orphans {
-        let quotas = heirs(lost, ranks.len(), &runners, &mut loads, sharing);
-        // Consecutive ranks stay together.
-        let takers = quotas.into_iter().flat_map(|(heir, count)| repeat_n(heir, count));
-        ranks.into_iter().zip(takers).for_each(|(rank, heir)| machine_of[rank] = heir);
+        let spare = || least_crowded(lost, &runners, &loads, sharing).into_iter().find(|heir| loads[heir] == 0);
+        match (sharing == Sharing::ByCores && unplaced.is_empty()).then(spare).flatten() {
+            Some(spare) => {
+                loads.insert(spare, ranks.len() as u32);
+                ranks.into_iter().for_each(|rank| machine_of[rank] = spare);
+            }
+            None => unplaced.push(ranks),
+        }
+    }
+    if let Some(first) = unplaced.first() {
+        let (ranks, mut heirs) = (unplaced.concat(), least_crowded(machine_of[first[0]], &runners, &loads, sharing));
+        if sharing == Sharing::ByCores {
+            heirs.truncate(TAKEOVER_SPREAD * unplaced.len());
+        }
+        hand_out(&ranks, quotas(&heirs, ranks.len(), &runners, &mut loads, sharing), &mut machine_of);
     }
     let has_copies = config.pace != Pace::Never && !config.shared_storage;
-    let buddies = has_copies.then(|| copies::buddies(&config.arrangement, config.machines(), &loads));
+    let is_tight = sharing == Sharing::ByRoom && members.len() < config.hosts.len();
+    let odd_ones = if is_tight { OddOnes::JoinRings } else { OddOnes::CopyOneWay };
+    let buddies = has_copies.then(|| copies::buddies(&config.arrangement, config.machines(), &loads, odd_ones));
     Layout {
         machine_of,
         members: loads.into_keys().collect(),
@@ -125,32 +144,53 @@ pub fn homes(config: &Config) -> Vec<u16> {
     config.placed.clone().unwrap_or_else(|| config.arrangement.homes(config.processes, config.machines()).collect())
 }
 
-/// Who takes how many of the ranks that leave a machine. They are added to `loads`.
-fn heirs(
-    lost: u16,
+/// That of a machine with one rank more than `load`. Positive floats are in the order of their bits.
+fn crowding(Means { cores, room_bytes, .. }: Means, load: u32, sharing: Sharing) -> u64 {
+    (f64::from(load + 1) / if sharing == Sharing::ByRoom { room_bytes } else { cores } as f64).to_bits()
+}
+
+/// The members in the order in which they inherit. Of equals, those that follow the lost machine come first.
+fn least_crowded(lost: u16, members: &BTreeMap<u16, Means>, loads: &BTreeMap<u16, u32>, sharing: Sharing) -> Vec<u16> {
+    let mut heirs: Vec<_> = members.range(lost..).chain(members.range(..lost)).map(|(heir, _)| *heir).collect();
+    heirs.sort_by_cached_key(|heir| crowding(members[heir], loads[heir], sharing));
+    heirs
+}
+
+/// How many of so many ranks each heir takes. They are added to `loads`.
+fn quotas(
+    heirs: &[u16],
     ranks: usize,
     members: &BTreeMap<u16, Means>,
     loads: &mut BTreeMap<u16, u32>,
     sharing: Sharing,
 ) -> Vec<(u16, usize)> {
-    // With one more rank. Positive floats are in the order of their bits.
-    let crowding = |heir: &u16, loads: &BTreeMap<u16, u32>| {
-        let Means { cores, room_bytes, .. } = members[heir];
-        (f64::from(loads[heir] + 1) / if sharing == Sharing::ByRoom { room_bytes } else { cores } as f64).to_bits()
-    };
-    let mut quotas: Vec<_> = members.range(lost..).chain(members.range(..lost)).map(|(heir, _)| (*heir, 0)).collect();
-    quotas.sort_by_cached_key(|(heir, _)| crowding(heir, loads));
-    match (sharing, quotas.iter().find(|(heir, _)| loads[heir] == 0)) {
-        (Sharing::ByCores, Some(&spare)) => quotas = vec![spare],
-        (Sharing::ByCores, None) => quotas.truncate(TAKEOVER_SPREAD),
-        (Sharing::ByRoom, _) => quotas.truncate(ranks),
-    }
+    let mut quotas: Vec<_> = heirs.iter().map(|heir| (*heir, 0)).collect();
+    let turn = |place: usize, load| Reverse((crowding(members[&heirs[place]], load, sharing), place));
+    let mut turns: BinaryHeap<_> = heirs.iter().enumerate().map(|(place, heir)| turn(place, loads[heir])).collect();
     for _ in 0..ranks {
-        let (heir, quota) = quotas.iter_mut().min_by_key(|(heir, _)| crowding(heir, loads)).expect("there are members");
-        *quota += 1;
-        *loads.entry(*heir).or_default() += 1;
+        let Reverse((_, place)) = turns.pop().expect("there are members");
+        let load = loads.entry(heirs[place]).or_default();
+        (quotas[place].1, *load) = (quotas[place].1 + 1, *load + 1);
+        turns.push(turn(place, *load));
     }
     quotas
+}
+
+/// Each heir gets as many whole zones as its quota holds, and then a run of the ranks that are left. No quota is raised
+/// for a zone's sake, since every round waits for the fullest heir.
+fn hand_out(ranks: &[usize], mut quotas: Vec<(u16, usize)>, machine_of: &mut [u16]) {
+    let mut left = Vec::new();
+    for zone in ranks.chunk_by(|one, next| one / ZONE_RANKS == next / ZONE_RANKS) {
+        match quotas.iter_mut().find(|(_, quota)| *quota >= zone.len()) {
+            Some((heir, quota)) => {
+                *quota -= zone.len();
+                zone.iter().for_each(|rank| machine_of[*rank] = *heir);
+            }
+            None => left.extend_from_slice(zone),
+        }
+    }
+    let takers = quotas.into_iter().flat_map(|(heir, quota)| repeat_n(heir, quota));
+    left.into_iter().zip(takers).for_each(|(rank, heir)| machine_of[rank] = heir);
 }
 
 impl Arrangement {
@@ -168,6 +208,7 @@ impl Arrangement {
     pub fn most_ranks_kept(&self, processes: u32, machines: u16) -> u32 {
         let mut loads: BTreeMap<_, _> = (0..machines).map(|machine| (machine, 0)).collect();
         self.homes(processes, machines).for_each(|home| *loads.entry(home).or_default() += 1);
-        copies::ranks_kept(&loads, &copies::buddies(self, machines, &loads)).into_values().max().unwrap_or(0)
+        let buddies = copies::buddies(self, machines, &loads, OddOnes::CopyOneWay);
+        copies::ranks_kept(&loads, &buddies).into_values().max().unwrap_or(0)
     }
 }

@@ -62,12 +62,33 @@ fn a_buddy_is_in_another_rack_or_a_quarter_of_the_list_away_if_any_member_is() {
 }
 
 #[test]
-fn each_heir_gets_one_run_of_a_lost_machines_ranks() {
+fn each_heir_gets_one_run_of_a_zones_lost_ranks() {
     for_drawn_clusters(|config, _, _, layout| {
-        let mut runs: Vec<_> = Layout::home(config).machine_of.into_iter().zip(&layout.machine_of).collect();
+        let moves = Layout::home(config).machine_of.into_iter().zip(&layout.machine_of).enumerate();
+        let mut runs: Vec<_> = moves.map(|(rank, homes)| (rank / 16, homes)).collect();
         runs.dedup();
         assert_eq!(runs.iter().collect::<std::collections::BTreeSet<_>>().len(), runs.len());
     });
+}
+
+#[test]
+fn heirs_get_whole_zones_where_their_shares_allow() {
+    // Each of 96 heirs takes 21 or 22 ranks, and each of 8 takes 20.
+    for (processes, lost, split_zones) in [(8192, 32, 4 * 32 - 96), (20_480, 1, 10 - 8)] {
+        let layout = place(&config(128, processes, Pace::Timed), &alike(lost..128), Sharing::ByCores);
+        let is_split = |zone: &&[u16]| zone.iter().any(|machine| *machine != zone[0]);
+        assert_eq!(layout.machine_of.chunks(16).filter(is_split).count(), split_zones);
+    }
+}
+
+#[test]
+fn after_a_lost_rack_no_folder_need_keep_three_shares() {
+    for racks in [Vec::new(), (0..128).map(|machine| machine / 16).collect()] {
+        let (mut config, members) = (config(128, 2048, Pace::Timed), alike((0..32).chain(48..128)));
+        config.arrangement.racks = racks;
+        let layout = place(&config, &members, Sharing::ByRoom);
+        assert!(members.keys().all(|machine| layout.kept_by(*machine).len() <= 2 * 19));
+    }
 }
 
 #[test]
@@ -125,8 +146,10 @@ fn a_take_over_copies_only_the_ranks_of_the_lost_machine_and_its_buddy() {
 
 #[test]
 fn the_ranks_of_a_lost_quarter_are_spread_over_all_the_rest() {
-    let layout = place(&config(128, 4096, Pace::Timed), &alike(32..128), Sharing::ByCores);
-    assert_eq!((32..128).map(|machine| layout.ranks_of(machine).len()).max(), Some(44));
+    for (processes, lost, most) in [(4096, 32, 43), (2048, 16, 19)] {
+        let layout = place(&config(128, processes, Pace::Timed), &alike(lost..128), Sharing::ByCores);
+        assert_eq!((lost..128).map(|machine| layout.ranks_of(machine).len()).max(), Some(most));
+    }
 }
 
 #[test]
