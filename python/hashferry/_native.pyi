@@ -571,6 +571,14 @@ class Circuit:
     def parameters(self) -> int: ...
     def term(self, key: int | _Keys, coefficient: float) -> None:
         """Adds a term of the observable. Terms with one key add up."""
+    def noise(
+        self, test: int | _Keys, *, rate: float | None = None, parameter: int | None = None, scale: float | None = None
+    ) -> None:
+        """Scales the terms whose keys have an odd number of the bits of `test` by `exp(-2 rate)`.
+
+        The rate is `rate`, or `scale * point[parameter]`, and may be negative.
+        """
+
     def gate(
         self,
         shift: int | _Keys,

@@ -73,4 +73,21 @@ impl PyCircuit {
         let (shift, test) = (self.key(shift)?, self.key(test)?);
         unused(self.writer.as_mut())?.gate_of_words(&shift, &test, angle).map_err(raise)
     }
+
+    #[pyo3(signature = (test, *, rate=None, parameter=None, scale=None))]
+    fn noise(
+        &mut self,
+        test: &Bound<'_, PyAny>,
+        rate: Option<f64>,
+        parameter: Option<u32>,
+        scale: Option<f64>,
+    ) -> PyResult<()> {
+        let rate = match (rate, parameter, scale) {
+            (Some(rate), None, None) => Angle::Rate(rate),
+            (None, Some(index), scale) => Angle::RateParameter { index, scale: scale.unwrap_or(1.0) },
+            _ => return Err(PyValueError::new_err("noise has either a rate, or a parameter and perhaps a scale")),
+        };
+        let test = self.key(test)?;
+        unused(self.writer.as_mut())?.gate_of_words(&[], &test, rate).map_err(raise)
+    }
 }

@@ -994,6 +994,10 @@ hf_status hf_circuit_gate(struct hf_circuit *circuit,
                           uint32_t parameter,
                           double scale);
 
+// Adds noise, which scales the terms whose keys have an odd number of the bits of `test` by `exp(-2 rate)`. The rate is
+// `scale * point[parameter]`, or `scale` with `HF_NO_PARAMETER`, and may be negative.
+hf_status hf_circuit_noise(struct hf_circuit *circuit, const uint64_t *test, uint32_t parameter, double scale);
+
 // Frees a circuit, or NULL.
 void hf_circuit_free(struct hf_circuit *circuit);
 

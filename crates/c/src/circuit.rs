@@ -67,6 +67,26 @@ pub unsafe extern "C" fn hf_circuit_gate(
     })
 }
 
+/// Adds noise, which scales the terms whose keys have an odd number of the bits of `test` by `exp(-2 rate)`. The rate is
+/// `scale * point[parameter]`, or `scale` with `HF_NO_PARAMETER`, and may be negative.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_circuit_noise(
+    circuit: *mut hf_circuit,
+    test: *const u64,
+    parameter: u32,
+    scale: f64,
+) -> hf_status {
+    guard(|| {
+        let circuit = one_mut(circuit, "circuit")?;
+        let test = array(test, circuit.words, "test")?;
+        let rate = match parameter {
+            HF_NO_PARAMETER => Angle::Rate(scale),
+            index => Angle::RateParameter { index, scale },
+        };
+        circuit.writer()?.gate_of_words(&[], test, rate)
+    })
+}
+
 /// Frees a circuit, or NULL.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_circuit_free(circuit: *mut hf_circuit) {

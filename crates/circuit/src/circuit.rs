@@ -22,6 +22,8 @@ use super::{Angle, Norms};
 
 /// A rotation. It acts on the terms whose keys have an odd number of the bits in `test`: each is scaled by the
 /// cosine, and may be paired with the term whose key differs by the bits in `shift`.
+///
+/// One whose `angle` is a [rate](Angle::Rate) is noise, and its `shift` is ignored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Gate {
     /// The bits that differ between partners.
@@ -43,9 +45,16 @@ struct Header {
     digest: u64,
 }
 
+/// What a circuit has beyond rotations.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Extras {
+    has_noise: bool,
+}
+
 /// Makes a [`Circuit`]: first the observable's terms, and then the gates in the order in which they act on those.
 pub struct CircuitWriter {
     header: Header,
+    extras: Extras,
     records: Vec<u8>,
     starts: Vec<u64>,
     /// The bits that some term may have by now.
@@ -60,7 +69,15 @@ impl CircuitWriter {
     pub fn new(words: usize, parameters: usize) -> Self {
         let header = Header { words: words.max(1), parameters, ..Header::default() };
         let (reached, sums) = (vec![0; header.words], HashMap::new());
-        Self { header, records: Vec::new(), starts: Vec::new(), reached, has_gates: false, sums }
+        Self {
+            header,
+            extras: Extras::default(),
+            records: Vec::new(),
+            starts: Vec::new(),
+            reached,
+            has_gates: false,
+            sums,
+        }
     }
 
     /// Adds a term of the observable, whose key has these bits. Terms with one key add up.
@@ -82,9 +99,9 @@ impl CircuitWriter {
         self.has_gates = true;
         self.check(&gate.shift)?;
         self.check(&gate.test)?;
-        let (number, parameters) = match gate.angle {
-            Angle::Fixed(angle) => (angle, 0),
-            Angle::Parameter { index, scale } => (scale, index as usize + 1),
+        let (number, parameters) = match gate.angle.parameter() {
+            None => (gate.angle.at(&[]), 0),
+            Some((index, scale)) => (scale, index as usize + 1),
         };
         require!(number.is_finite(), "a gate has the angle {:?}", gate.angle);
         require!(parameters <= self.header.parameters, "a gate has a parameter past the {}", self.header.parameters);
@@ -92,11 +109,19 @@ impl CircuitWriter {
         if !gate.test.iter().any(|&bit| has(&self.reached, bit)) {
             return Ok(());
         }
+        if gate.angle.is_rate() {
+            self.extras.has_noise = true;
+            return self.push(&Gate { shift: Vec::new(), test: gate.test.clone(), angle: gate.angle });
+        }
         let mut shift = vec![0; self.header.words];
         flip(&mut shift, &gate.shift);
         require!(shift.iter().any(|&word| word != 0), "a gate that acts needs a shift");
         let is_even = gate.test.iter().filter(|&&bit| has(&shift, bit)).count() % 2 == 0;
         require!(is_even, "a gate's test has an odd number of its shift's bits, so it acts on one end of a pair");
+        self.push(gate)
+    }
+
+    fn push(&mut self, gate: &Gate) -> Result<()> {
         require!(self.header.gates < MOST_GATES, "a circuit has at most {MOST_GATES} gates");
         self.reach(&gate.shift);
         self.write(self.header.gates.is_multiple_of(GATES_PER_RECORD), gate);
@@ -127,6 +152,7 @@ impl CircuitWriter {
             header: self.header(),
             largest_sum: Some(norms.largest),
             norms: Some(norms),
+            extras: self.extras,
             source: Source::Memory(self.into_bytes()),
         }
     }
@@ -134,7 +160,8 @@ impl CircuitWriter {
     /// The circuit's bytes, for [`Circuit::in_file`].
     pub fn into_bytes(self) -> Vec<u8> {
         let norms = self.norms();
-        let header = postcard::to_stdvec(&(self.header(), norms.largest, norms)).expect("plain data serialises");
+        let header =
+            postcard::to_stdvec(&(self.header(), norms.largest, norms, self.extras)).expect("plain data serialises");
         let first = 8 * (self.starts.len() as u64 + 2);
         let starts = self.starts.into_iter().chain([self.records.len() as u64]);
         let offsets = [first].into_iter().chain(starts.map(|start| first + header.len() as u64 + start));
@@ -228,6 +255,7 @@ pub struct Circuit {
     /// These follow the header, but not in bytes that an earlier release has written.
     largest_sum: Option<f64>,
     norms: Option<Norms>,
+    extras: Extras,
     source: Source,
 }
 
@@ -243,12 +271,14 @@ impl Circuit {
     }
 
     fn open(source: Source) -> Result<Self> {
-        let mut circuit = Self { header: Header::default(), largest_sum: None, norms: None, source };
+        let mut circuit =
+            Self { header: Header::default(), largest_sum: None, norms: None, extras: Extras::default(), source };
         let read = |decoder: &mut Decoder<'_>| {
             let header = Header::deserialize(&mut *decoder)?;
-            Ok((header, f64::deserialize(&mut *decoder).ok(), Norms::deserialize(decoder).ok()))
+            let (largest_sum, norms) = (f64::deserialize(&mut *decoder).ok(), Norms::deserialize(&mut *decoder).ok());
+            Ok((header, largest_sum, norms, Extras::deserialize(decoder).unwrap_or_default()))
         };
-        (circuit.header, circuit.largest_sum, circuit.norms) = circuit.items(0..1)?.next(read)?;
+        (circuit.header, circuit.largest_sum, circuit.norms, circuit.extras) = circuit.items(0..1)?.next(read)?;
         Ok(circuit)
     }
 
@@ -273,6 +303,11 @@ impl Circuit {
     #[inline]
     pub fn gate_count(&self) -> usize {
         self.header.gates
+    }
+
+    /// Whether any of them is a channel.
+    pub fn has_noise(&self) -> bool {
+        self.extras.has_noise
     }
 
     /// Some of those gates.

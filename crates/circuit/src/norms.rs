@@ -5,7 +5,7 @@ use hashferry_packed::rounding::CompensatedSum;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::STAGE_GATES;
-use crate::{Circuit, Point};
+use crate::{Angle, Circuit, Point};
 
 /// The sizes of an observable without its constant, once terms with one key are added up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -32,12 +32,18 @@ impl Norms {
         Self { one: finite(one), two: finite(largest * squares.total().sqrt()), largest, constant }
     }
 
+    /// Those that bound the answers of a circuit with this [gain](Circuit::gain).
+    pub fn with_gain(self, gain: f64) -> Self {
+        Self { one: finite(self.one * gain), ..self }
+    }
+
     /// How far any value can be from the true one, in a [bounded](crate::Algebra::is_bounded) algebra.
     pub fn value_limit(&self, value: f64) -> f64 {
         finite((value - self.constant).abs() + self.one)
     }
 
-    /// The same for a slope. `scales` is the sum of the sizes of the scales of its parameter's gates.
+    /// The same for a slope. `scales` is the sum of the sizes of the scales of its parameter's gates, with those of
+    /// channels counted twice.
     pub fn slope_limit(&self, slope: f64, scales: f64) -> f64 {
         finite(slope.abs() + scales * self.one)
     }
@@ -81,11 +87,25 @@ impl Circuit {
         self.each_radians(point, |radians| turning += 1.0 + radians.abs()).map(|()| turning)
     }
 
-    /// Visits the θ of each gate, in order.
+    /// The most by which the gates can enlarge an operator: the product of `exp(-2 rate)` over the negative rates.
+    pub fn gain(&self, point: &Point<'_>) -> Result<f64> {
+        let mut rates = 0.0;
+        if self.has_noise() {
+            self.each_angle_at(point, |angle, rate| rates += if angle.is_rate() { rate.min(0.0) } else { 0.0 })?;
+        }
+        Ok(Angle::gain(rates))
+    }
+
+    /// Visits the θ or the rate of each gate, in order.
     pub fn each_radians(&self, point: &Point<'_>, mut visit: impl FnMut(f64)) -> Result<()> {
+        self.each_angle_at(point, |_, radians| visit(radians))
+    }
+
+    fn each_angle_at(&self, point: &Point<'_>, mut visit: impl FnMut(Angle, f64)) -> Result<()> {
         (0..self.gate_count()).step_by(STAGE_GATES).try_for_each(|first| {
             let radians = point.radians();
-            self.each_gate(first..self.gate_count().min(first + STAGE_GATES), |gate| visit(radians(gate.angle)))
+            let gates = first..self.gate_count().min(first + STAGE_GATES);
+            self.each_gate(gates, |gate| visit(gate.angle, radians(gate.angle)))
         })
     }
 }

@@ -115,15 +115,15 @@ impl Point<'_> {
         hasher.digest()
     }
 
-    /// Gives the θ of each of one stage's angles. Their parameters are mostly neighbours, so it keeps what it reads.
+    /// Gives the θ or the rate of each of one stage's angles. Their parameters are mostly neighbours, so it keeps what it reads.
     pub fn radians(&self) -> impl Fn(Angle) -> f64 {
         let read = RefCell::new(BTreeMap::new());
-        move |angle| match (angle, self.in_memory()) {
-            (Angle::Parameter { index, scale }, None) => {
+        move |angle| match (angle.parameter(), self.in_memory()) {
+            (Some((index, scale)), None) => {
                 let (place, mut read) = (index % STAGE_GATES as u32, read.borrow_mut());
                 let numbers =
                     read.entry(index - place).or_insert_with_key(|&first| self.some(first as usize, STAGE_GATES));
-                Angle::Parameter { index: place, scale }.at(numbers)
+                scale * numbers[place as usize]
             }
             (_, numbers) => angle.at(numbers.unwrap_or_default()),
         }

@@ -118,6 +118,11 @@ impl Window {
         self.angles.len()
     }
 
+    /// The mask of its channels.
+    pub fn channels(&self) -> u64 {
+        self.angles.iter().rev().fold(0, |mask, angle| mask << 1 | u64::from(angle.is_rate()))
+    }
+
     /// Keeps the first gates.
     pub fn truncate(&mut self, gates: usize) {
         self.angles.truncate(gates);
@@ -148,6 +153,9 @@ impl Window {
     pub fn turns(&self, radians: impl Fn(Angle) -> f64) -> impl Iterator<Item = (f64, f64)> {
         let mut last = (0.0, (0.0, 1.0));
         self.angles.iter().map(move |&angle| {
+            if angle.is_rate() {
+                return Angle::turn_of_rate(radians(angle));
+            }
             let angle = radians(angle);
             if angle.abs() != last.0 {
                 // The C library picks its code by the processor, and the last bit may differ from one to another.

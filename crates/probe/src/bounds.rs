@@ -13,8 +13,10 @@ pub struct Bounds {
     pub digest: u64,
     /// Of its observable.
     pub norms: Norms,
-    /// For each parameter, the sum of the sizes of its gates' scales.
+    /// For each parameter, the sum of its gates' [speeds](speed).
     scales: Dealt<f64>,
+    /// The largest [gain](Circuit::gain) at any point.
+    most_gain: f64,
     is_bounded: bool,
 }
 
@@ -23,13 +25,16 @@ impl Bounds {
     pub fn new(world: &World, circuit: &Circuit, algebra: &dyn Algebra) -> Result<Self> {
         let mut scales = per_parameter(world, circuit.parameters());
         scales.resize(circuit.parameters() as u64)?;
-        let gates = if scales.own.is_empty() { 0 } else { circuit.gate_count() };
+        let gates = if scales.own.is_empty() && !circuit.has_noise() { 0 } else { circuit.gate_count() };
+        let mut least_rates = 0.0;
         circuit.each_gate(0..gates, |gate| {
-            if let Angle::Parameter { index, scale } = gate.angle {
-                scales.get_mut(index.into()).into_iter().for_each(|sum| *sum += scale.abs());
+            if let Some((index, speed)) = speed(gate.angle) {
+                scales.get_mut(index.into()).into_iter().for_each(|sum| *sum += speed);
             }
+            least_rates += gate.angle.least_rate();
         })?;
-        Ok(Self { digest: circuit.digest(), norms: circuit.norms()?, scales, is_bounded: algebra.is_bounded() })
+        let (norms, most_gain) = (circuit.norms()?, Angle::gain(least_rates));
+        Ok(Self { digest: circuit.digest(), norms, scales, most_gain, is_bounded: algebra.is_bounded() })
     }
 
     /// Those of some parameters, on all ranks.
@@ -37,15 +42,36 @@ impl Bounds {
         self.scales.read(world, parameters)
     }
 
-    /// How far this value can be from the true one.
-    pub fn value_limit(&self, value: f64) -> f64 {
-        if self.is_bounded { self.norms.value_limit(value) } else { f64::MAX }
+    /// Those at a point where the circuit has this [gain](Circuit::gain).
+    pub fn limits(&self, gain: f64) -> Limits {
+        Limits((self.is_bounded && gain < f64::MAX).then(|| self.norms.with_gain(gain)))
     }
 
-    /// The same for a slope, given its parameter's [`scales`](Self::scales).
-    pub fn slope_limit(&self, slope: f64, scales: f64) -> f64 {
-        if self.is_bounded { self.norms.slope_limit(slope, scales) } else { f64::MAX }
+    /// Those of an answer whose point is not known.
+    pub fn at_any_point(&self) -> Limits {
+        self.limits(self.most_gain)
     }
+}
+
+/// How far an answer can be from the true one.
+#[derive(Clone, Copy)]
+pub struct Limits(Option<Norms>);
+
+impl Limits {
+    /// That of a value.
+    pub fn of_value(self, value: f64) -> f64 {
+        self.0.map_or(f64::MAX, |norms| norms.value_limit(value))
+    }
+
+    /// That of a slope, given its parameter's [`scales`](Bounds::scales).
+    pub fn of_slope(self, slope: f64, scales: f64) -> f64 {
+        self.0.map_or(f64::MAX, |norms| norms.slope_limit(slope, scales))
+    }
+}
+
+/// A gate's parameter, and the most by which a unit of that can change an operator of size 1 there.
+pub fn speed(angle: Angle) -> Option<(u32, f64)> {
+    angle.parameter().map(|(index, scale)| (index, if angle.is_rate() { 2.0 * scale.abs() } else { scale.abs() }))
 }
 
 /// An empty array for numbers that go with the parameters. Every rank has all of it unless those are many.

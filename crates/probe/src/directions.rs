@@ -12,7 +12,7 @@ use wide::f32x4;
 use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
-use crate::Bounds;
+use crate::bounds::{Bounds, speed};
 
 pub const DIRECTIONS: usize = 4;
 
@@ -67,9 +67,9 @@ impl Directions {
         libm::cbrt(self.parameters as f64)
     }
 
-    /// How fast an angle turns in each direction.
+    /// How fast an angle turns or a rate rises in each direction.
     pub(crate) fn rates(&self, angle: Angle) -> f32x4 {
-        let Angle::Parameter { index, scale } = angle else { return f32x4::ZERO };
+        let Some((index, scale)) = angle.parameter() else { return f32x4::ZERO };
         let rate = if scale == 0.0 { 0.0 } else { (scale / self.depth(index.into())) as f32 };
         let weights = match self.are_shared() {
             true => on_spiral(index, self.parameters),
@@ -89,17 +89,16 @@ fn on_spiral(index: u32, count: usize) -> [f32; DIRECTIONS] {
     [near * a, near * b, far * c, far * d].map(|weight| weight as f32)
 }
 
-/// Visits a cell, a parameter and the size of a scale, for each bit of each gate that has a parameter.
+/// Visits a cell, a parameter and a [speed], for each bit of each gate that has a parameter.
 fn each_cell(circuit: &Circuit, mut visit: impl FnMut(usize, usize, f64)) -> Result<()> {
     let mut bits = Vec::new();
     circuit.each_gate(0..circuit.gate_count(), |Gate { shift, test, angle }| {
-        let &Angle::Parameter { index, scale } = angle else { return };
+        let Some((index, speed)) = speed(*angle) else { return };
         bits.clear();
         bits.extend(shift.iter().chain(test).copied());
         bits.sort_unstable();
         bits.dedup();
-        bits.iter()
-            .for_each(|&bit| visit(xxh3_64([index, bit].as_bytes()) as usize % CELLS, index as usize, scale.abs()));
+        bits.iter().for_each(|&bit| visit(xxh3_64([index, bit].as_bytes()) as usize % CELLS, index as usize, speed));
     })
 }
 

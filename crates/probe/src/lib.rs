@@ -2,12 +2,15 @@
 //!
 //! It records nothing. It goes forward to the value, and then undoes the gates with an adjoint beside each coefficient,
 //! which gives the slopes. While it has few terms one rank holds them all, and otherwise they move once for each `stretch`.
+//!
+//! Undoing noise enlarges what was lost on the way forward. See `noise` for what a probe does about that.
 
 mod allowance;
 mod beam;
 mod bounds;
 mod directions;
 mod losses;
+mod noise;
 mod pace;
 mod stretch;
 mod sweep;
@@ -15,7 +18,7 @@ mod table;
 
 use std::ops::Range;
 
-use hashferry_circuit::{Algebra, Angle, Circuit, Norms, Point, is_constant};
+use hashferry_circuit::{Algebra, Circuit, Norms, Point, is_constant};
 use hashferry_core::{Direction, Reservation, Result, Save, World, owner};
 use hashferry_packed::dealt::Dealt;
 use hashferry_packed::rounding::CompensatedSum;
@@ -24,7 +27,7 @@ use serde::{Deserialize, Serialize};
 pub use self::allowance::Allowance;
 use self::allowance::seat;
 use self::beam::{Beam, Gauge};
-pub use self::bounds::{Bounds, per_parameter};
+pub use self::bounds::{Bounds, Limits, per_parameter};
 pub use self::directions::Directions;
 pub use self::losses::Losses;
 use self::pace::Pace;
@@ -157,7 +160,7 @@ impl Probe {
         let gates = course.circuit.gate_count();
         if self.position.done == gates && self.position.halfway.is_none() {
             self.turn_back(world, algebra)?;
-            self.position.done = if course.circuit.parameters() == 0 { 2 * gates } else { gates };
+            self.position.done = if course.goes_back() { gates } else { 2 * gates };
         }
         if self.position.slopes.len() >= STEP_GATES || self.position.done == 2 * gates {
             self.add_up_slopes(world, course.circuit)?;
@@ -183,9 +186,17 @@ impl Probe {
     }
 
     /// There is nothing if it has lost too much to say more than the limits do.
-    pub fn finish(self, world: &mut World, course: Course<'_>, algebra: &mut dyn Algebra) -> Result<Option<Sighting>> {
+    pub fn finish(
+        mut self,
+        world: &mut World,
+        course: Course<'_>,
+        algebra: &mut dyn Algebra,
+    ) -> Result<Option<Sighting>> {
         let is_whole = self.position.done == 2 * course.circuit.gate_count();
         let Some(halfway) = self.position.halfway.filter(|_| is_whole) else { return Ok(None) };
+        if course.circuit.has_noise() {
+            self.finish_noisy_slopes(world, course, halfway.left_out)?;
+        }
         let (mut losses, mut ends) =
             ([self.beam.gauge.losses], [[halfway.value, halfway.left_out, halfway.largest_worth]]);
         world.all_reduce(&mut losses, Losses::join)?;
@@ -245,6 +256,9 @@ impl Probe {
             if way == Direction::Forward {
                 pace.note(&some, gates, sweep.work, [rows, beam.table.len()], beam.gauge.limit);
             }
+            if course.reads_slopes_from_tangents() {
+                noise::count_rounding(beam);
+            }
             if beam.gauge.bar == bar {
                 beam.gauge.bar = (bar / 2.0).max(beam.gauge.least_bar);
             }
@@ -281,7 +295,7 @@ impl Probe {
         let (first, slopes) = (2 * circuit.gate_count() - self.position.done, &mut self.position.slopes);
         world.all_reduce(slopes, |a, b| a + b)?;
         circuit.each_gate(first..first + slopes.len(), |gate| {
-            if let (Some(slope), Angle::Parameter { index, scale }) = (slopes.pop(), gate.angle) {
+            if let (Some(slope), Some((index, scale))) = (slopes.pop(), gate.angle.parameter()) {
                 self.gradient.get_mut(index.into()).into_iter().for_each(|sum| *sum += scale * slope);
             }
         })

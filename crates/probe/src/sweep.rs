@@ -20,6 +20,9 @@ const MAKING_WORK: u64 = 16;
 /// That of finding the gates of a window that act on a term, besides a unit for each word that they test.
 const MARKING_WORK: u64 = 3;
 
+/// A channel scales so many terms in a unit of work.
+const SCALINGS_PER_WORK: u64 = 2;
+
 #[derive(Clone, Copy)]
 struct Turn {
     /// Within the window.
@@ -29,6 +32,8 @@ struct Turn {
     sin: f64,
     cos: f64,
     rates: f32x4,
+    /// A channel scales coefficients by `cos`, and adjoints by this.
+    damping: Option<f64>,
 }
 
 impl Turn {
@@ -39,12 +44,16 @@ impl Turn {
             let gate = if way == Direction::Forward { step } else { window.len() - 1 - step };
             let (later, sign) = if way == Direction::Forward { (after(gate), 1.0) } else { (before(gate), -1.0) };
             let (theta, rates) = (radians(window.angles[gate]), course.directions.rates(window.angles[gate]));
+            if window.angles[gate].is_rate() {
+                let [cos, damping] = [sign * theta, theta].map(|rate| Angle::turn_of_rate(rate).1);
+                return Self { gate, later, sin: 0.0, cos, rates: rates * sign as f32, damping: Some(damping) };
+            }
             if theta != last.0 {
                 let (sin, cos) = libm::sincos(theta);
                 let exact = ((sin * cos).abs() < 1e-12).then(|| Angle::Fixed(theta).quarter_turns());
                 last = (theta, exact.flatten().unwrap_or((sin, cos)));
             }
-            Self { gate, later, sin: sign * last.1.0, cos: last.1.1, rates: rates * sign as f32 }
+            Self { gate, later, sin: sign * last.1.0, cos: last.1.1, rates: rates * sign as f32, damping: None }
         };
         (0..window.len()).map(turn).collect()
     }
@@ -104,16 +113,36 @@ impl Sweep<'_> {
     ) -> Result<()> {
         let window = Window::load(course.circuit, gates)?;
         let turns = Turn::all(course, &window, way);
-        let most_sent = turns.iter().map(|turn| turn.by_size() + turn.by_coefficient()).fold(0.0, f32::max);
+        let rotations = turns.iter().filter(|turn| turn.damping.is_none());
+        let most_sent = rotations.map(|turn| turn.by_size() + turn.by_coefficient()).fold(0.0, f32::max);
         mark_all(self.beam, &window, most_sent);
         self.work += (MARKING_WORK + window.tests.columns().len() as u64) * self.beam.table.len() as u64;
         for turn in turns {
             self.batch.shift.fill(0);
             window.shift(turn.gate).add_to(&mut self.batch.shift);
-            let slope = pass_gate(self, &window, turn)?;
+            let slope = match turn.damping {
+                Some(damping) => self.pass_channel(turn, damping),
+                None => pass_gate(self, &window, turn)?,
+            };
             slopes.extend((way == Direction::Backward).then_some(slope));
         }
         Ok(())
+    }
+
+    /// Scales the terms that a channel acts on. Returns the slope by its rate.
+    fn pass_channel(&mut self, Turn { gate, cos, rates, .. }: Turn, damping: f64) -> f64 {
+        let (Beam { table, marks, .. }, mut flow, mut count) = (&mut *self.beam, 0.0, 0);
+        let (blocks, rows) = (table.blocks(), &mut table.rows[..]);
+        for (block, marks) in marks[..blocks].iter_mut().enumerate() {
+            for number in rows_of(block, std::mem::take(&mut marks[gate])) {
+                let Row { coefficient, adjoint, tangents } = rows[number];
+                let tangents = ((f32x4::from(tangents) - rates * (2.0 * coefficient) as f32) * cos as f32).to_array();
+                rows[number] = Row { coefficient: coefficient * cos, adjoint: adjoint * damping, tangents };
+                (flow, count) = (flow + coefficient * adjoint, count + 1);
+            }
+        }
+        self.work += count / SCALINGS_PER_WORK;
+        -2.0 * flow
     }
 
     /// Pairs the first so many askers, and turns the pairs. Returns what they add to the gate's slope.

@@ -55,6 +55,7 @@ const PART: u64 = 0;
 
 pub const POSITION: &str = "propagation";
 const LEDGER: &str = "errors of the propagation";
+const GAIN: &str = "gain of the propagation";
 
 /// After so many stages, the ranks see whether leaks are still worth counting.
 const STAGES_PER_GAUGING: usize = 16;
@@ -88,7 +89,8 @@ pub type Run = (Position, Box<Build>);
 /// Those of the last commit, if it has any.
 pub fn restore_terms(world: &mut World, words: usize) -> Result<Option<Run>> {
     let Some(position) = world.saved().optional_value::<Position>(POSITION)? else { return Ok(None) };
-    let ledger = world.restore_value(LEDGER)?.unwrap_or_default();
+    let ledger =
+        Ledger { gain: world.saved().optional_value(GAIN)?, ..world.restore_value(LEDGER)?.unwrap_or_default() };
     Ok(Build::restore(world, words)?.map(|build| (Position { ledger, ..position }, Box::new(build))))
 }
 
@@ -136,6 +138,9 @@ impl Afresh {
     pub fn save_terms<'a>(&'a self, save: &mut Save<'a>) {
         if let Some((position, build)) = &self.run {
             build.save(save.value(POSITION, position).value(LEDGER, &position.ledger));
+            if let Some(gain) = &position.ledger.gain {
+                save.value(GAIN, gain);
+            }
         }
     }
 
@@ -230,7 +235,7 @@ impl<A: Algebra> Propagator<A> {
         self.state.progress.largest_block = self.state.progress.largest_block.max(largest_block);
         engine::admission_mut(world).end_unsized_work();
         let losses = if earlier_rules { position.squares - squares } else { squares }.max(0.0);
-        let gauge = Gauge::new(&self.circuit, &self.algebra)?;
+        let gauge = Gauge::new(&self.circuit, &self.algebra)?.with_gain(position.ledger.gain);
         // Its reductions are made in every mode, since a journal that holds them may be read in another.
         let gauge = engine::all_or_fail(world, "a propagation", |world| {
             gauge.weighing(world, build, setting, &mut self.algebra)
@@ -263,7 +268,7 @@ impl<A: Algebra> Propagator<A> {
     ) -> Result<Propagation> {
         let point = &point.into();
         let digest = self.request(point, stops) ^ self.circuit.digest();
-        if let Some(known) = self.recall_propagation(world, digest)? {
+        if let Some(known) = self.recall_propagation(world, point, digest)? {
             self.state.afresh.drop_own_terms(world);
             return self.warn_of_propagation(world, &known).map(|()| known);
         }
@@ -278,13 +283,14 @@ impl<A: Algebra> Propagator<A> {
 
     /// What [`propagate_once`](Self::propagate_once) has found at this point, if anything.
     pub fn remembered(&self, world: &mut World, point: &Point<'_>, stops: &[usize]) -> Result<Option<Propagation>> {
-        self.recall_propagation(world, self.request(point, stops) ^ self.circuit.digest())
+        self.recall_propagation(world, point, self.request(point, stops) ^ self.circuit.digest())
     }
 
     /// It has errors if they are wanted now. One that was stored without any gets the limits.
-    fn recall_propagation(&self, world: &mut World, digest: u64) -> Result<Option<Propagation>> {
+    fn recall_propagation(&self, world: &mut World, point: &Point<'_>, digest: u64) -> Result<Option<Propagation>> {
         let Some(mut found) = self.state.afresh.results.recall(world, digest)? else { return Ok(None) };
         let (gauge, stored) = (Gauge::new(&self.circuit, &self.algebra)?, found.errors.take());
+        let gauge = gauge.with_gain(stored.is_none().then(|| self.circuit.gain(point)).transpose()?);
         let errors = || stored.unwrap_or_else(|| gauge.limits(found.value, &found.values));
         Ok(Some(Propagation { errors: (self.estimator.mode == ErrorMode::On).then(errors), ..found }))
     }
@@ -348,6 +354,8 @@ impl<A: Algebra> Propagator<A> {
             {
                 at.seconds *= f64::from(at.circuit == circuit.digest());
                 (at.circuit, at.passed, at.ledger.turning) = (circuit.digest(), None, circuit.turning(point)?);
+                at.ledger.gain = None;
+                at.ledger.add_gain(circuit.gain(point)?);
                 engine::discard_journal(world);
             }
             _ => {
@@ -390,7 +398,7 @@ impl<A: Algebra> Propagator<A> {
                 let mut sum = [value(&mut self.algebra, terms)?];
                 world.all_reduce(&mut sum, |a, b| a + b)?;
                 position.values.push(sum[0]);
-                let gauge = gauge.weighing(world, build, setting, &mut self.algebra)?;
+                let gauge = gauge.with_gain(position.ledger.gain).weighing(world, build, setting, &mut self.algebra)?;
                 if let known @ Some(_) = gauge.truncation(world, build)? {
                     position.ledger.stops.push(gauge.error(sum[0], known, position.ledger.turning));
                 }
@@ -418,6 +426,7 @@ fn start(
     let mut sum = [squares(circuit, build.settle(setting, algebra)?)?];
     world.all_reduce(&mut sum, |a, b| a + b)?;
     let mut ledger = Ledger::default();
+    ledger.add_gain(circuit.gain(point)?);
     // A later call that wants errors may go on from these terms, so a pause does not count.
     if errors != ErrorMode::Off {
         build.count_leaks();

@@ -37,6 +37,9 @@ public:
         check(hf_circuit_gate(get(), whole(shift), whole(test), angle.parameter, angle.scale));
     }
 
+    // Noise scales the terms whose keys have an odd number of the bits of `test` by `exp(-2 rate)`.
+    void noise(Words test, Angle rate) { check(hf_circuit_noise(get(), whole(test), rate.parameter, rate.scale)); }
+
     size_t words() const noexcept { return words_; }
     size_t parameters() const noexcept { return parameters_; }
     hf_circuit* get() const noexcept { return handle_.get(); }

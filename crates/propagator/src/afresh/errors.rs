@@ -28,7 +28,7 @@ pub struct PropagationErrors {
 impl PropagationErrors {
     /// Those that hold whatever was truncated, in a [bounded](Algebra::is_bounded) algebra.
     pub fn limits(norms: Norms, value: f64, values: &[f64]) -> Self {
-        Gauge { norms, unit: 1.0, is_bounded: true, worth: 1.0 }.limits(value, values)
+        Gauge { norms, unit: 1.0, is_bounded: true, worth: 1.0, gain: 1.0 }.limits(value, values)
     }
 
     /// The error of a slope that was read from the terms: that of one more gate at θ = 0, whose generator has this 1-norm.
@@ -48,6 +48,16 @@ pub struct Ledger {
     pub stops: Vec<f64>,
     /// See [`Propagation::earlier_rules`].
     pub has_earlier_rules: bool,
+    /// The [gain](Circuit::gain) of those gates, unless it is 1. It has a region of its own.
+    #[serde(skip)]
+    pub gain: Option<f64>,
+}
+
+impl Ledger {
+    /// Adds the gain of more gates.
+    pub fn add_gain(&mut self, more: f64) {
+        self.gain = Some(finite(self.gain.unwrap_or(1.0) * more)).filter(|&gain| gain > 1.0);
+    }
 }
 
 /// Turns what a build has lost and leaked into errors.
@@ -58,11 +68,24 @@ pub struct Gauge {
     is_bounded: bool,
     /// The most that a term is taken to be worth.
     worth: f64,
+    /// The most by which negative rates can enlarge what was lost or rounded.
+    gain: f64,
 }
 
 impl Gauge {
     pub fn new(circuit: &Circuit, algebra: &dyn Algebra) -> Result<Self> {
-        Ok(Self { norms: circuit.norms()?, unit: circuit.unit(), is_bounded: algebra.is_bounded(), worth: 1.0 })
+        Ok(Self {
+            norms: circuit.norms()?,
+            unit: circuit.unit(),
+            is_bounded: algebra.is_bounded(),
+            worth: 1.0,
+            gain: 1.0,
+        })
+    }
+
+    /// For gates that have this [gain](Circuit::gain), if any.
+    pub fn with_gain(self, gain: Option<f64>) -> Self {
+        Self { gain: gain.unwrap_or(1.0), ..self }
     }
 
     /// Where the algebra does not bound a term's worth, it goes by those of the build's terms. All ranks must call it.
@@ -102,17 +125,18 @@ impl Gauge {
             build.stop_counting_leaks();
             return Ok(None);
         }
-        Ok(Some(finite(left_out * self.worth)))
+        Ok(Some(finite(left_out * self.worth * self.gain)))
     }
 
     /// An angle that is taken for a quarter turn may be off by twice what rounding is allowed.
     fn with_rounding(&self, truncation: f64, turning: f64, value: f64) -> f64 {
-        finite(truncation + self.worth * self.norms.rounding(3.0 * turning, value))
+        finite(truncation + self.worth * self.norms.with_gain(self.gain).rounding(3.0 * turning, value))
     }
 
     /// It holds however the gates have rounded.
     fn limit(&self, value: f64) -> f64 {
-        if self.is_bounded { self.with_rounding(self.norms.value_limit(value), 0.0, value) } else { f64::MAX }
+        let limit = self.norms.with_gain(self.gain).value_limit(value);
+        if self.is_bounded { self.with_rounding(limit, 0.0, value) } else { f64::MAX }
     }
 
     pub fn error(&self, value: f64, truncation: Option<f64>, turning: f64) -> f64 {
@@ -132,11 +156,11 @@ impl Gauge {
             kept: None,
             accuracy: match truncation {
                 Some(0.0) => Accuracy::Exact,
-                Some(error) if error < self.limit(value) => Accuracy::Estimated,
+                Some(error) if error < self.with_gain(None).limit(value) => Accuracy::Estimated,
                 _ => Accuracy::Unknown,
             },
             operator: truncation.map(|error| self.with_rounding(error, ledger.turning, value)),
-            norms: self.norms,
+            norms: self.norms.with_gain(self.gain),
         }
     }
 }

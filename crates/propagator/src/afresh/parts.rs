@@ -81,8 +81,9 @@ impl<A: Algebra> Propagator<A> {
                 *run = Some(start(world, part, point, threshold, self.estimator.mode, &mut self.algebra)?);
             } else {
                 require!(run.as_ref().is_some_and(|(at, _)| at.passed.is_some()), "a part follows one that was passed");
-                let turning = part.turning(point)?;
-                run.iter_mut().for_each(|(position, _)| position.ledger.turning += turning);
+                let ledger = &mut run.as_mut().expect("it was checked").0.ledger;
+                ledger.turning += part.turning(point)?;
+                ledger.add_gain(part.gain(point)?);
             }
             let (position, build) = run.as_mut().expect("it was checked");
             engine::discard_journal(world);

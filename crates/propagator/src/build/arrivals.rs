@@ -170,7 +170,7 @@ vectorized! {
         taken: &mut Buffer<Arrival>,
     ) -> Result<()> {
         let (bytes, head_bytes) = (&terms.sheets.bytes[..], terms.form().with(Form::TAG).head_bytes());
-        let (sines, least) = (gates.sines_from[0], gates.threshold.bar());
+        let (sines, least) = (gates.largest_sines, gates.threshold.bar());
         let mut fronts = terms.sheets.of_pile(pile).map(|sheet| terms.whole(sheet));
         listed.truncate(0);
         while listed.add_group(terms, &mut fronts)? {

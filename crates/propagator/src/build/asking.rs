@@ -112,7 +112,7 @@ impl Asking {
 vectorized! {
     fn add_own(asking: &mut Asking, terms: &Terms, lens: &mut Lens, listed: &mut Listed) -> Result<()> {
         let (mut seen, has_first_orders) = (Seen::EMPTY, terms.has_first_orders());
-        let (sines, least) = (lens.sines, lens.threshold.bar());
+        let (sines, least) = (lens.sines.after_growth(lens.growths[0]), lens.threshold.bar());
         let (sine, bar) = sines.for_values(least);
         let is_heard = |form: Form| !form.has(Form::QUIET) || sine > terms.largest_sine || bar < least;
         let mut fronts = terms.fronts().filter(|front| is_heard(terms.sheets.labels[front.sheet].form));
@@ -120,7 +120,7 @@ vectorized! {
         while has_more {
             listed.truncate(kept);
             has_more = listed.add_group(terms, &mut fronts)?;
-            // Cosines only make a term smaller.
+            // The sines allow for the cosines that are due.
             for rows in listed.batches(kept) {
                 let batch = listed.batch(rows.clone());
                 let large = match has_first_orders {

@@ -304,7 +304,10 @@ impl Block {
             let (place, due) = (arrivals[sleeper as usize].place(), masks[sleeper as usize] & before(gate));
             let (value, [factor]) = (row::value(bytes, place), cosines(due));
             (values[term as usize], woken[sleeper as usize]) = (value * factor, term);
-            lost.squares += loss(value, value * factor, threshold.per_unit);
+            lost.squares += match gates.square_shares.is_set() {
+                true => (value * threshold.per_unit).powi(2) * gates.square_shares.of(due),
+                false => loss(value, value * factor, threshold.per_unit),
+            };
             if threshold.counts_leaks {
                 lost.leaks += value.abs() * threshold.per_unit * gates.leak_shares.of(due);
             }

@@ -17,6 +17,7 @@ pub struct Gates<'a> {
     pub cosines: &'a Cosines,
     /// Only if the threshold counts leaks.
     pub leak_shares: &'a LeakShares,
+    pub square_shares: &'a LeakShares,
     pub threshold: Threshold,
     pub has_first_orders: bool,
     /// From a key to its mask and its fingerprint.
@@ -25,9 +26,9 @@ pub struct Gates<'a> {
     /// Each gate's shift, and its images.
     shifts: Vec<u64>,
     pub images: Vec<Images>,
-    /// Each gate's own, and the largest from each gate on and from the end.
+    /// Each gate's own, and those by which a term may ask anywhere in the stage.
     pub sines: &'a [Sines],
-    pub sines_from: Vec<Sines>,
+    pub largest_sines: Sines,
     /// The most keys that the algebra is shown at once.
     pub shown_terms: usize,
 }
@@ -40,6 +41,9 @@ impl<'a> Gates<'a> {
         if lens.threshold.counts_leaks {
             lens.leak_shares.set(rotations)?;
         }
+        if lens.threshold.counts_squares {
+            lens.square_shares.set_squares(rotations)?;
+        }
         rotations.window.tests.set_in(maps, super::fingerprint::MASK)?;
         let mut shifts = vec![0; words * count];
         shifts.chunks_mut(words).zip(rotations.window.shifts()).for_each(|(key, shift)| shift.add_to(key));
@@ -47,6 +51,7 @@ impl<'a> Gates<'a> {
             rotations,
             cosines: &lens.cosines,
             leak_shares: &lens.leak_shares,
+            square_shares: &lens.square_shares,
             threshold: lens.threshold,
             has_first_orders: terms.has_first_orders(),
             words,
@@ -54,7 +59,7 @@ impl<'a> Gates<'a> {
             images: rotations.window.shifts().map(|shift| maps.of_words(shift.0)).collect(),
             maps,
             sines: &lens.own_sines,
-            sines_from: (0..=count).map(|gate| rotations.largest_sines(gate..count)).collect(),
+            largest_sines: lens.sines,
             shown_terms: fewer_if_wide(algebra.block_terms().div_ceil(2), words),
         })
     }

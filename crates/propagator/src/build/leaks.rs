@@ -23,11 +23,25 @@ impl LeakShares {
     }
 
     pub fn set(&mut self, rotations: &Rotations) -> Result<()> {
+        self.set_by(rotations, f64::abs)
+    }
+
+    /// Sets it to shares of a term's square, if the gates have channels. Without those, a square loses all by which it falls.
+    pub fn set_squares(&mut self, rotations: &Rotations) -> Result<()> {
+        if rotations.window.channels() == 0 { self.0.set_len(0) } else { self.set_by(rotations, |size| size * size) }
+    }
+
+    #[inline(always)]
+    pub fn is_set(&self) -> bool {
+        !self.0.is_empty()
+    }
+
+    fn set_by(&mut self, rotations: &Rotations, share: fn(f64) -> f64) -> Result<()> {
         self.0.set_len(rotations.turns.len().div_ceil(8))?;
         for (table, turns) in self.0.iter_mut().zip(rotations.turns.chunks(8)) {
             table[0] = [1.0, 0.0];
             for (gate, (sin, cos)) in turns.iter().enumerate() {
-                let ((without, with), own) = (table.split_at_mut(1 << gate), [cos.abs(), sin.abs()]);
+                let ((without, with), own) = (table.split_at_mut(1 << gate), [share(*cos), share(*sin)]);
                 with.iter_mut().zip(without).for_each(|(with, without)| *with = in_turn(*without, own));
             }
         }

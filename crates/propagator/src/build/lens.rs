@@ -27,9 +27,13 @@ pub struct Lens {
     pub cosines: Cosines,
     /// Likewise, if the threshold counts leaks.
     pub leak_shares: LeakShares,
+    /// Likewise, if it counts squares and the stage has channels.
+    pub square_shares: LeakShares,
     pub next: Rotations,
+    /// The [growth](Rotations::growth) of the last stage and of the next.
+    pub growths: [f64; 2],
     pub threshold: Threshold,
-    /// The next stage's gates that can make a pair, and the largest of their sines.
+    /// The next stage's gates that can make a pair, and the largest of their sines, after its growth.
     pairing: u64,
     pub sines: Sines,
     /// Each gate's own.
@@ -111,7 +115,9 @@ impl Lens {
             classes: Classes::new(budget)?,
             cosines: Cosines::new(budget)?,
             leak_shares: LeakShares::new(budget),
+            square_shares: LeakShares::new(budget),
             next: Rotations::default(),
+            growths: [1.0; 2],
             threshold: Threshold::new(None),
             pairing: 0,
             sines: Sines::default(),
@@ -142,11 +148,16 @@ impl Lens {
         if threshold.counts_leaks {
             self.leak_shares.set(last)?;
         }
+        if threshold.counts_squares {
+            self.square_shares.set_squares(last)?;
+        }
+        self.growths = [last.growth(), next.growth()];
         self.tested_bytes.fill(0);
         [last, &next].iter().for_each(|stage| stage.window.tests.mark_bytes(&mut self.tested_bytes));
         self.pairing = (0..gates).fold(0, |pairing, gate| pairing | u64::from(next.can_pair(gate)) << gate);
         self.own_sines = (0..gates).map(|gate| next.largest_sines(gate..gate + 1)).collect();
-        (self.sines, self.threshold, self.next) = (next.largest_sines(0..gates), threshold, next);
+        self.sines = next.largest_sines(0..gates).after_growth(self.growths[1]);
+        (self.threshold, self.next) = (threshold, next);
         Ok(())
     }
 
@@ -176,7 +187,11 @@ impl Lens {
     pub fn losses(&self, batch: &Batch<'_>, seen: &mut Seen) -> Losses {
         let (len, per_unit, mut losses) = (batch.values.len(), self.threshold.per_unit, Losses::default());
         let lost = &mut seen.lost[..len];
-        if self.threshold.is_afresh {
+        if self.square_shares.is_set() {
+            self.square_shares.of_all(&seen.images.0[LAST_MASK][..len], lost);
+            lost.iter_mut().zip(&*batch.values).for_each(|(lost, value)| *lost *= (value * per_unit).powi(2));
+            losses.squares = sum_by_lanes(lost);
+        } else if self.threshold.counts_squares {
             for ((lost, &value), [factor]) in lost.iter_mut().zip(&*batch.values).zip(&seen.factors) {
                 *lost = loss(value, value * factor, per_unit);
             }
@@ -206,7 +221,7 @@ impl Lens {
     #[inline(always)]
     pub fn asks(&self, numbers: Numbers, mask: u64, has_first_orders: bool) -> bool {
         let asks = |sines| numbers.ask(sines, self.threshold.bar(), has_first_orders);
-        asks(self.sines) && set_bits(mask).any(|gate| asks(self.own_sines[gate]))
+        asks(self.sines) && set_bits(mask).any(|gate| asks(self.own_sines[gate].after_growth(self.growths[1])))
     }
 }
 

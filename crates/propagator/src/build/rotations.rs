@@ -15,6 +15,12 @@ pub struct Sines {
 }
 
 impl Sines {
+    /// Those by which a term may ask if it can first [grow](Rotations::growth) so many times.
+    #[inline(always)]
+    pub fn after_growth(self, growth: f64) -> Self {
+        Self { raised: self.raised * growth, plain: self.plain * growth, ..self }
+    }
+
     #[inline(always)]
     pub fn let_value_ask(self, value: f64, least: f64) -> bool {
         (self.raised * value.abs() > least) | self.all_ask
@@ -53,7 +59,7 @@ impl Rotations {
         let radians = point.radians();
         let mut turns: Vec<_> = match threshold.has_cut_off() || threshold.is_afresh {
             true => window.turns(&radians).collect(),
-            false => vec![(1.0, 1.0); window.len()],
+            false => window.angles.iter().map(|angle| (f64::from(!angle.is_rate()), 1.0)).collect(),
         };
         // A term that a quarter turn empties must come to exactly 0. A recorded build is for other points too.
         let zeros_ask = threshold.lets_zeros_ask();
@@ -97,6 +103,12 @@ impl Rotations {
 
     pub fn cosines(&self) -> impl ExactSizeIterator<Item = [f64; 1]> {
         self.turns.iter().map(|&(_, cos)| [cos])
+    }
+
+    /// The most by which they can enlarge a term that they do not pair. Only a channel with a negative rate does that.
+    pub fn growth(&self) -> f64 {
+        // Products of cosines are taken in other orders too, and so round otherwise.
+        self.turns.iter().filter(|turn| turn.1 > 1.0).map(|turn| turn.1 * (1.0 + 4.0 * f64::EPSILON)).product()
     }
 
     /// Whether a gate can make a pair.

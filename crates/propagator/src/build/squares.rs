@@ -36,11 +36,16 @@ impl Build {
         Ok(sum.total())
     }
 
+    /// What truncation alone has taken from those [squares](Self::squares), where noise has taken some too.
+    pub fn truncated_squares(&self, setting: Setting<'_>, norm: f64) -> f64 {
+        self.losses.squares / (setting.threshold.seed(norm) * setting.threshold.per_unit).powi(2)
+    }
+
     /// The sum of the sizes of what this rank has left out so far, if that is counted.
     pub fn left_out(&self, setting: Setting<'_>) -> Option<f64> {
         // A term is rounded to 0 at most once after each of its pairs.
         let roundings = 2 * self.position.pairs + setting.circuit.term_count() as u64;
         let rounded = roundings as f64 * NEGLIGIBLE_IN_BUILD * setting.threshold.least();
-        self.leaks().map(|leaks| leaks / setting.threshold.seed(1.0) + rounded)
+        self.leaks().map(|leaks| leaks / setting.threshold.seed(setting.threshold.per_unit) + rounded)
     }
 }

@@ -15,7 +15,9 @@ pub struct Threshold {
     pub(super) is_afresh: bool,
     /// Whether [leaks](super::leaks) are added up, for the errors.
     pub(super) counts_leaks: bool,
-    /// Afresh, what takes the observable's largest coefficient to about 1.
+    /// Whether [losses](super::losses) of squares are. A recorded build's last sum of squares shows them, unless it has noise.
+    pub(super) counts_squares: bool,
+    /// If they are, what takes the observable's largest coefficient to about 1.
     pub(super) per_unit: f64,
     /// Whether the observable has a term that *keep* refuses. No partner can ask for it, so it must ask even when a quarter
     /// turn has emptied it. Then no quarter turn empties any.
@@ -34,6 +36,7 @@ impl Threshold {
             slope_floor: SlopeFloor::default(),
             is_afresh: false,
             counts_leaks: false,
+            counts_squares: false,
             per_unit: 1.0,
             has_heavy_term: false,
             shrink: 1.0,
@@ -57,14 +60,17 @@ impl Threshold {
     pub fn recorded(self, circuit: &Circuit) -> Self {
         let shrink = (LARGEST_UNIT_IN_BUILD / circuit.unit()).min(1.0);
         let least = shrink * self.least();
-        Self { shrink, bar: Self::with_margin(least), negligible: NEGLIGIBLE_IN_BUILD * least, ..self }
+        let (bar, negligible) = (Self::with_margin(least), NEGLIGIBLE_IN_BUILD * least);
+        let counts_squares = circuit.has_noise() && !self.only_marks();
+        let per_unit = if counts_squares { (shrink * circuit.unit()).recip() } else { 1.0 };
+        Self { shrink, bar, negligible, counts_squares, per_unit, ..self }
     }
 
     /// For a build whose coefficients are the answer. It has no slopes, and its stages round nothing away. With no
     /// `min_coefficient`, every term that is not 0 asks, and so does a [heavy one](Self::lets_zeros_ask).
     pub fn afresh(self, circuit: &Circuit) -> Self {
         let per_unit = circuit.unit().recip();
-        let plain = Self { is_afresh: true, per_unit, ..Self::new(self.min_coefficient) };
+        let plain = Self { is_afresh: true, counts_squares: true, per_unit, ..Self::new(self.min_coefficient) };
         Self { bar: Self::with_margin(plain.least()), ..plain }
     }
 

@@ -38,6 +38,9 @@ impl Findings {
         let norms = setting.circuit.norms()?;
         let (norm, has_coefficients) = (norms.two, !setting.threshold.only_marks());
         let squares = if has_coefficients && norm > 0.0 { build.squares(setting, norm)? } else { 0.0 };
+        // Noise shrinks the terms too, and costs no accuracy.
+        let has_noise = setting.circuit.has_noise();
+        let squares = if has_noise { build.truncated_squares(setting, norm) } else { squares };
         let mut sums = [squares, f64::from(self.has_refused), build.left_out(setting).unwrap_or(f64::INFINITY)];
         world.all_reduce(&mut sums, |a, b| a + b)?;
         self.has_refused = sums[1] > 0.0;
@@ -45,6 +48,7 @@ impl Findings {
         self.is_exact = norm == 0.0 || !(self.has_refused || setting.threshold.has_cut_off());
         self.kept = match has_coefficients {
             _ if self.is_exact => Some(1.0),
+            true if has_noise => Some((1.0 - sums[0]).max(0.0)),
             true => Some(sums[0].min(1.0)),
             false => (!self.has_refused).then_some(1.0),
         };

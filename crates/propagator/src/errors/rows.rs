@@ -92,7 +92,7 @@ impl Evaluations {
     pub(crate) fn error_head(&self, world: &mut World, point: usize) -> Result<Option<Errors>> {
         let stored = self.errors.stored_head(world, point)?;
         let (None, Some(bounds)) = (&stored, self.errors.bounds(point)) else { return Ok(stored) };
-        let value = bounds.value_limit(self.value(world, point)?);
+        let value = bounds.at_any_point().of_value(self.value(world, point)?);
         Ok(Some(Errors { value, gradient: Vec::new(), kept: None, accuracy: Accuracy::Unknown, seconds: 0.0 }))
     }
 
@@ -132,7 +132,11 @@ impl Evaluations {
                 _ if is_stored => self.errors.numbers.read(world, first + some.start..first + some.end)?,
                 Some(bounds) => {
                     let (slopes, scales) = (self.slopes(world, point, &some)?, bounds.scales(world, some)?);
-                    slopes.into_iter().zip(scales).map(|(slope, scales)| bounds.slope_limit(slope, scales)).collect()
+                    slopes
+                        .into_iter()
+                        .zip(scales)
+                        .map(|(slope, scales)| bounds.at_any_point().of_slope(slope, scales))
+                        .collect()
                 }
                 None => break,
             };

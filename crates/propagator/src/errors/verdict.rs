@@ -1,9 +1,9 @@
 //! Turns what is known of an evaluation into its errors.
 
 use hashferry_core::{Result, World};
-use hashferry_probe::{Directions, Sighting};
+use hashferry_probe::{Directions, Limits, Sighting};
 
-use super::{Accuracy, Bounds, Errors, Findings, MOST_LEFT_OUT};
+use super::{Accuracy, Bounds, Errors, Findings, MOST_LEFT_OUT, finite};
 use crate::dealt::pieces;
 use crate::{Circuit, Evaluations, Point};
 
@@ -25,6 +25,7 @@ const LARGE_GAP: f64 = 0.02;
 
 const UNKNOWN: (f64, Accuracy) = (f64::MAX, Accuracy::Unknown);
 
+#[derive(Clone, Copy)]
 pub enum Evidence<'a> {
     Exact,
     Probe(&'a Sighting, &'a Directions),
@@ -45,21 +46,29 @@ pub struct Verdict<'a> {
 impl Verdict<'_> {
     /// Writes the errors of the slopes of a pass's point, and returns the rest. All ranks must call it.
     pub fn give(&self, world: &mut World, pass: &mut Evaluations, number: usize) -> Result<Errors> {
-        let value = pass.value(world, number)?;
+        // Negative rates may enlarge whatever was lost or rounded.
+        let gain = self.circuit.gain(self.point)?;
+        Self { largest_worth: finite(self.largest_worth * gain), ..*self }.give_with(world, (pass, number), gain)
+    }
+
+    fn give_with(&self, world: &mut World, (pass, number): (&mut Evaluations, usize), gain: f64) -> Result<Errors> {
+        let (value, limits) = (pass.value(world, number)?, self.bounds.limits(gain));
         let at_build = self.findings.left_out.filter(|_| self.is_at_build).map(|size| self.largest_worth * size);
         let is_unknown = matches!(self.evidence, Evidence::Nothing) && at_build.is_none();
         let turning = if is_unknown { 0.0 } else { self.circuit.turning(self.point)? };
         let rounding = self.largest_worth * self.bounds.norms.rounding(turning, value);
         let found = match self.evidence {
             Evidence::Exact => {
-                self.set_slopes(world, (pass, number), |_, _, scales| scales * rounding)?;
+                self.set_slopes(world, (pass, number, limits), |_, _, scales| scales * rounding)?;
                 (rounding, Accuracy::Exact)
             }
             // The probe rounds too, and takes an angle within twice that of a quarter turn for one.
             Evidence::Probe(seen, directions) => {
-                self.compare(world, (pass, number), [value, 4.0 * rounding], seen, directions)?
+                self.compare(world, (pass, number, limits), [value, 4.0 * rounding], seen, directions)?
             }
-            Evidence::Nothing => self.set_slopes(world, (pass, number), |_, _, _| f64::MAX).map(|()| UNKNOWN)?,
+            Evidence::Nothing => {
+                self.set_slopes(world, (pass, number, limits), |_, _, _| f64::MAX).map(|()| UNKNOWN)?
+            }
         };
         let (error, accuracy) = match (found, at_build) {
             // The build's own bound says nothing of slopes.
@@ -69,7 +78,9 @@ impl Verdict<'_> {
             ((error, accuracy), Some(bound)) => (error.min(bound + 4.0 * rounding), accuracy),
             (found, None) => found,
         };
-        let value = error.min(self.bounds.value_limit(value));
+        let is_swamped = gain > 1.0 && error >= self.bounds.limits(1.0).of_value(value);
+        let (value, accuracy) =
+            (error.min(limits.of_value(value)), if is_swamped { Accuracy::Unknown } else { accuracy });
         Ok(Errors { value, gradient: Vec::new(), kept: self.findings.kept, accuracy, seconds: 0.0 })
     }
 
@@ -77,7 +88,7 @@ impl Verdict<'_> {
     fn compare(
         &self,
         world: &mut World,
-        place: (&mut Evaluations, usize),
+        place: (&mut Evaluations, usize, Limits),
         [value, rounding]: [f64; 2],
         seen: &Sighting,
         directions: &Directions,
@@ -124,7 +135,7 @@ impl Verdict<'_> {
     fn set_slopes(
         &self,
         world: &mut World,
-        (pass, number): (&mut Evaluations, usize),
+        (pass, number, limits): (&mut Evaluations, usize, Limits),
         mut error: impl FnMut(u64, f64, f64) -> f64,
     ) -> Result<()> {
         for some in pieces(0..pass.parameters() as u64) {
@@ -135,7 +146,7 @@ impl Verdict<'_> {
             };
             for (((slope, scales), probed), parameter) in numbers.iter_mut().zip(scales).zip(probed).zip(some.clone()) {
                 let gap = (*slope - self.bounds.norms.largest * probed).abs();
-                *slope = error(parameter, gap, scales).min(self.bounds.slope_limit(*slope, scales));
+                *slope = error(parameter, gap, scales).min(limits.of_slope(*slope, scales));
             }
             pass.errors.set_slopes(number, some.start, &numbers);
         }

@@ -16,11 +16,12 @@ pub struct DistinctAngles {
     starts: Vec<u32>,
 }
 
-/// An angle without its sign, and whether that is negative.
+/// An angle without its sign, and whether that is negative. A rate keeps its sign.
 fn split(angle: Angle) -> (Angle, bool) {
     match angle {
         Angle::Fixed(angle) => (Angle::Fixed(angle.abs()), angle < 0.0),
         Angle::Parameter { index, scale } => (Angle::Parameter { index, scale: scale.abs() }, scale < 0.0),
+        Angle::Rate(_) | Angle::RateParameter { .. } => (angle, false),
     }
 }
 

@@ -48,7 +48,7 @@ impl Turns {
             for (gate, turn) in window.turns(point.radians()).enumerate() {
                 let (angle, at) = (window.angles[gate], gate * lanes + lane);
                 (self.sines[at], self.cosines[at]) = angle.quarter_turns().unwrap_or(turn);
-                self.varied |= u64::from(matches!(angle, Angle::Parameter { .. })) << gate;
+                self.varied |= u64::from(angle.parameter().is_some()) << gate;
             }
         }
     }

@@ -9,7 +9,6 @@ use hashferry_packed::bits::set_bits;
 use hashferry_packed::rounding::add_compensated;
 use hashferry_packed::tables::{Lanes, zip};
 
-use crate::Angle;
 use crate::limits::BAND_GATES;
 use crate::plan::Plan;
 use crate::plan::turns::Turns;
@@ -42,7 +41,7 @@ impl<const L: usize> Slopes<'_, L> {
     /// Adds a slope by a gate's angle.
     #[inline(always)]
     pub fn add(&mut self, turns: &Turns, gate: usize, slope: Lanes<L>) {
-        if let Angle::Parameter { index, scale } = turns.window.angles[gate] {
+        if let Some((index, scale)) = turns.window.angles[gate].parameter() {
             let place = self.first_gate.map_or(index as usize, |first| turns.first_gate - first + gate);
             add_compensated(&mut self.sums[place], &mut self.lost[place], slope.map(|slope| scale * slope));
         }
@@ -53,7 +52,9 @@ impl<const L: usize> Slopes<'_, L> {
     pub fn add_flows(&mut self, turns: &Turns, gates: u64, flows: &[Lanes<L>]) {
         for gate in set_bits(gates) {
             let (sin, cos) = turns.sin_cos(gate);
-            self.add(turns, gate, zip(flows[gate], zip(sin, cos, |sin, cos| sin / cos), |flow, tan| -flow * tan));
+            let falls =
+                if turns.window.angles[gate].is_rate() { [2.0; L] } else { zip(sin, cos, |sin, cos| sin / cos) };
+            self.add(turns, gate, zip(flows[gate], falls, |flow, fall| -flow * fall));
         }
     }
 }

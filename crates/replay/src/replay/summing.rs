@@ -87,7 +87,7 @@ impl Replay {
         };
         add(VALUE, value);
         let mut add_slope = |angle, sums| {
-            if let Angle::Parameter { index, .. } = angle {
+            if let Some((index, _)) = Angle::parameter(angle) {
                 add(GRADIENT + u64::from(index), sums);
             }
         };

@@ -178,10 +178,11 @@ impl Step {
     }
 }
 
-/// The angle about a string, given that about `sign` times the string.
+/// The angle about a string, given that about `sign` times the string. A channel is the same for either sign.
 pub(crate) fn scaled(angle: Angle, sign: f64) -> Angle {
     match angle {
         Angle::Fixed(angle) => Angle::Fixed(sign * angle),
         Angle::Parameter { index, scale } => Angle::Parameter { index, scale: sign * scale },
+        Angle::Rate(_) | Angle::RateParameter { .. } => angle,
     }
 }

@@ -12,7 +12,7 @@ pub struct PauliJob {
     pub qubits: u32,
     /// Each string once, in order of first appearance. An entry counts as a term even if its coefficient is 0.
     pub observable: Vec<Term>,
-    /// The rotations, in the order in which they act on the state, so the build takes the last first.
+    /// The rotations and channels, in the order in which they act on the state, so the build takes the last first.
     pub gates: Vec<Gate>,
     /// The point at which the layers are built.
     pub parameters: Vec<f64>,
@@ -192,12 +192,12 @@ pub struct Term {
     pub coefficient: f64,
 }
 
-/// `exp(-i θ G / 2)`.
+/// `exp(-i θ G / 2)` or, with a rate for its angle, the channel `exp(rate (GρG - ρ))`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Gate {
     /// G, which may be the identity.
     pub pauli: PauliString,
-    /// θ.
+    /// θ, or the rate.
     pub angle: Angle,
 }
 

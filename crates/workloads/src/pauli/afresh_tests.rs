@@ -19,7 +19,7 @@ fn fresh(answer: Answer) -> Vec<Fresh> {
     evaluations
 }
 
-fn assert_matches_reference(job: &PauliJob, processes: u32) {
+pub(super) fn assert_matches_reference(job: &PauliJob, processes: u32) {
     let expected = fresh(reference::solve(&Job::Pauli(job.clone()), u64::MAX).unwrap().answer);
     let (found, norm) =
         (fresh(solve(job, processes)), job.observable.iter().map(|term| term.coefficient.abs()).sum::<f64>());

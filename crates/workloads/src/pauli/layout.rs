@@ -26,7 +26,11 @@ impl<'a> Layout<'a> {
         let terms = observable.iter().chain(pool.iter().flatten());
         terms.flat_map(|term| &term.pauli).for_each(|factor| reached[factor.qubit as usize] = true);
         let mut gates: Vec<_> = gates.into_iter().enumerate().rev().collect();
-        gates.retain(|(_, gate)| {
+        gates.retain_mut(|(_, gate)| {
+            // Noise takes no term to a new qubit.
+            if gate.angle.is_rate() {
+                gate.pauli.retain(|factor| reached[factor.qubit as usize]);
+            }
             let is_inside = gate.pauli.iter().any(|factor| reached[factor.qubit as usize]);
             gate.pauli.iter().for_each(|factor| reached[factor.qubit as usize] |= is_inside);
             is_inside

@@ -1,7 +1,9 @@
 //! Whole jobs in threads, held against the reference solver.
 
+mod density_matrix;
 mod drawn;
 mod errors;
+mod noise;
 mod numbers;
 mod state_vector;
 mod tolerances;
@@ -122,10 +124,7 @@ fn jobs_of_few_angles(active: u32, most_gates: usize) -> impl Strategy<Value = P
     (jobs(active, most_gates), 1..7usize, any::<u64>()).prop_map(|(mut job, distinct, signs)| {
         for number in distinct..job.gates.len() {
             let sign = if signs >> (number % 64) & 1 == 0 { 1.0 } else { -1.0 };
-            job.gates[number].angle = match job.gates[number / 3 % distinct].angle {
-                Angle::Fixed(angle) => Angle::Fixed(sign * angle),
-                Angle::Parameter { index, scale } => Angle::Parameter { index, scale: sign * scale },
-            };
+            job.gates[number].angle = crate::job::scaled(job.gates[number / 3 % distinct].angle, sign);
         }
         job
     })

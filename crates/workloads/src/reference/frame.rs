@@ -64,8 +64,10 @@ pub fn without_cliffords(job: &PauliJob) -> PauliJob {
         while let Some(earlier) = cliffords.next_if(|clifford| clifford.after <= rotations) {
             turns.extend(quarter_turns(&earlier));
         }
-        let (Angle::Fixed(number) | Angle::Parameter { scale: number, .. }) = &mut gate.angle;
-        *number *= push_back(&mut gate.pauli, &turns);
+        let sign = push_back(&mut gate.pauli, &turns);
+        if let Angle::Fixed(number) | Angle::Parameter { scale: number, .. } = &mut gate.angle {
+            *number *= sign;
+        }
     }
     turns.extend(cliffords.flat_map(|gate| quarter_turns(&gate)));
     for term in &mut plain.observable {

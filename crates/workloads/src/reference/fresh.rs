@@ -23,7 +23,10 @@ fn operator(
     job.gates.drain(..cut.rotations);
     job.additions.cliffords.drain(..cut.cliffords);
     job.additions.cliffords.iter_mut().for_each(|gate| gate.after -= cut.rotations);
-    job.gates.iter_mut().for_each(|gate| gate.angle = Angle::Fixed(gate.angle.at(point)));
+    for gate in &mut job.gates {
+        let fixed = if gate.angle.is_rate() { Angle::Rate } else { Angle::Fixed };
+        gate.angle = fixed(gate.angle.at(point));
+    }
     let job = without_cliffords(&job);
     let circuit = Circuit::build(&job, false, fits)?;
     Ok(Operator { terms: circuit.built_terms().collect(), pairs: circuit.pairs(), dropped: circuit.dropped })

@@ -141,7 +141,12 @@ pub fn worth(job: &PauliJob, string: &[Factor]) -> f64 {
 
 /// Those of a fixed quarter turn are exact. The C library's would vary in the last bit, which a deep circuit multiplies.
 fn sin_cos(angle: Angle, point: &[f64]) -> (f64, f64) {
-    angle.quarter_turns().unwrap_or(libm::sincos(angle.at(point)))
+    angle.quarter_turns().unwrap_or(plain_sin_cos(angle, point))
+}
+
+/// A channel scales terms as a cosine does, and has no sine.
+fn plain_sin_cos(angle: Angle, point: &[f64]) -> (f64, f64) {
+    if angle.is_rate() { (0.0, libm::exp(-2.0 * angle.at(point))) } else { libm::sincos(angle.at(point)) }
 }
 
 /// Applies a layer, given its sine and cosine. Its transpose is the same layer at the opposite angle.
@@ -264,10 +269,10 @@ impl<'a> Circuit<'a> {
             let exact = gate.angle.quarter_turns().filter(|&(_, cos)| cos != 0.0 || !has_heavy_term || !is_for_replays);
             let (mut turn, raise) = match job.min_coefficient.is_some() || !is_for_replays {
                 true => (
-                    exact.unwrap_or(libm::sincos(gate.angle.at(&job.parameters))),
+                    exact.unwrap_or(plain_sin_cos(gate.angle, &job.parameters)),
                     FirstOrders::raise(job, gate.angle, floor),
                 ),
-                false => (exact.unwrap_or((1.0, 1.0)), (0.0, 0.0)),
+                false => (exact.unwrap_or((f64::from(!gate.angle.is_rate()), 1.0)), (0.0, 0.0)),
             };
             if only_marks {
                 turn = (f64::from(turn.0 != 0.0), f64::from(turn.1 != 0.0));
@@ -365,12 +370,14 @@ impl<'a> Circuit<'a> {
             for (layer, (anticommuting, before)) in stretch.iter().zip(history).rev() {
                 anticommuting.iter().zip(before).for_each(|(&term, before)| values[term] = before);
                 let (sin, cos) = sin_cos(layer.gate.angle, point);
-                if let Angle::Parameter { index, scale } = layer.gate.angle {
+                if let Some((index, scale)) = layer.gate.angle.parameter() {
                     let shrink = CarefulSum::of(anticommuting.iter().map(|&term| values[term] * adjoints[term]));
                     let turn = CarefulSum::of(layer.pairs.iter().map(|&Pair { first, second, sign }| {
                         sign * (values[first] * adjoints[second] - values[second] * adjoints[first])
                     }));
-                    gradient[index as usize].add(scale * (cos * turn - sin * shrink));
+                    let slope =
+                        if layer.gate.angle.is_rate() { -2.0 * cos * shrink } else { cos * turn - sin * shrink };
+                    gradient[index as usize].add(scale * slope);
                 }
                 rotate(&mut adjoints, &anticommuting, &layer.pairs, (-sin, cos));
             }

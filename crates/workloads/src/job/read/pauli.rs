@@ -132,6 +132,9 @@ fn absorb(node: Node<'_>, job: &mut PauliJob) -> Result<(), JobError> {
 fn preparation(list: Node<'_>, strings: &mut Strings, parameters: usize) -> Result<Vec<Clifford>, JobError> {
     let mut cliffords = Vec::new();
     list.list(limits::LAYERS, |node| {
+        if node.object()?.optional("noise").is_some() {
+            return Err(node.error("a preparation takes only Clifford gates; put its noise first among the \"gates\""));
+        }
         match is_rotation(&node.object()?) {
             true => cliffords.extend(gate(node, strings, parameters)?.as_cliffords(0).ok_or_else(|| {
                 node.error("a preparation takes only Clifford gates, and this angle is no exact multiple of π/2")
@@ -158,7 +161,9 @@ fn is_rotation(entry: &Object<'_>) -> bool {
 pub fn gates(list: Node<'_>, strings: &mut Strings, parameters: usize) -> Result<(Vec<Gate>, Vec<Clifford>), JobError> {
     let (mut gates, mut cliffords) = (Vec::new(), Vec::new());
     list.list(limits::LAYERS, |node| {
-        match is_rotation(&node.object()?) {
+        let entry = node.object()?;
+        match is_rotation(&entry) {
+            _ if entry.optional("noise").is_some() => gates.push(channel(node, entry, strings.qubits, parameters)?),
             true => gates.push(gate(node, strings, parameters)?),
             false => cliffords.push(clifford(node, strings.qubits, gates.len())?),
         }
@@ -259,7 +264,7 @@ pub fn observable(list: Node<'_>, strings: &mut Strings) -> Result<Vec<Term>, Jo
 }
 
 fn gate(node: Node<'_>, strings: &mut Strings, parameters: usize) -> Result<Gate, JobError> {
-    let gate = node.object()?.only(&["pauli", "angle", "parameter", "scale", "majorana", "gate"])?;
+    let gate = node.object()?.only(&["pauli", "angle", "parameter", "scale", "majorana", "gate", "noise"])?;
     let read = strings.read(node, &gate)?;
     let angle = match (gate.optional("angle"), gate.optional("parameter"), gate.optional("scale")) {
         (Some(_), Some(_), _) => return Err(node.error("a gate takes \"angle\" or \"parameter\", not both")),
@@ -267,23 +272,46 @@ fn gate(node: Node<'_>, strings: &mut Strings, parameters: usize) -> Result<Gate
         (Some(_), None, Some(scale)) => return Err(scale.error("only a \"parameter\" is scaled, not an \"angle\"")),
         (Some(angle), None, None) => Angle::Fixed(angle.number()?),
         (None, Some(parameter), scale) => {
-            let index = parameter.whole(0..=u32::MAX.into())? as u32;
-            if index as usize >= parameters {
-                return Err(parameter.error(format!(
-                    "parameter {index} is out of range: \"parameters\" has {parameters}, counted from 0"
-                )));
-            }
-            Angle::Parameter { index, scale: scale.map_or(Ok(1.0), |node| node.number())? }
+            let (index, scale) = scaled_parameter(parameter, scale, parameters)?;
+            Angle::Parameter { index, scale }
         }
     };
     Ok(Gate { angle: scaled(angle, read.sign()), pauli: read.string })
+}
+
+fn channel(node: Node<'_>, entry: Object<'_>, qubits: u32, parameters: usize) -> Result<Gate, JobError> {
+    let entry = entry.only(&["noise", "rate", "parameter", "scale"])?;
+    let pauli = string(entry.required("noise")?, qubits)?;
+    let angle = match (entry.optional("rate"), entry.optional("parameter"), entry.optional("scale")) {
+        (Some(_), Some(_), _) => return Err(node.error("noise takes \"rate\" or \"parameter\", not both")),
+        (None, None, _) => return Err(node.error("noise needs \"rate\" or \"parameter\", and has neither")),
+        (Some(_), None, Some(scale)) => return Err(scale.error("only a \"parameter\" is scaled, not a \"rate\"")),
+        (Some(rate), None, None) => match rate.number()? {
+            number if Angle::turn_of_rate(number).1.is_finite() => Angle::Rate(number),
+            _ => return Err(rate.error("exp(-2 rate) overflows a 64-bit float")),
+        },
+        (None, Some(parameter), scale) => {
+            let (index, scale) = scaled_parameter(parameter, scale, parameters)?;
+            Angle::RateParameter { index, scale }
+        }
+    };
+    Ok(Gate { pauli, angle })
+}
+
+fn scaled_parameter(parameter: Node<'_>, scale: Option<Node<'_>>, count: usize) -> Result<(u32, f64), JobError> {
+    let index = parameter.whole(0..=u32::MAX.into())? as u32;
+    if index as usize >= count {
+        let cause = format!("parameter {index} is out of range: \"parameters\" has {count}, counted from 0");
+        return Err(parameter.error(cause));
+    }
+    Ok((index, scale.map_or(Ok(1.0), |node| node.number())?))
 }
 
 /// For each parameter, the most by which any gate multiplies it.
 pub fn largest_scales(gates: &[Gate], parameters: usize) -> Vec<f64> {
     let mut largest = vec![0.0; parameters];
     for gate in gates {
-        if let Angle::Parameter { index, scale } = gate.angle {
+        if let Some((index, scale)) = gate.angle.parameter() {
             largest[index as usize] = scale.abs().max(largest[index as usize]);
         }
     }

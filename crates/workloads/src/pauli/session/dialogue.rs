@@ -409,7 +409,8 @@ impl<'a> Dialogue<'a> {
         let (job, found) = (self.grown.job(), self.notes.answer(question)?.clone());
         let limits = || {
             let norms = || Layout::new(job).observable().finish().norms().expect("a circuit in memory can be read");
-            let own = PropagationErrors::limits(*self.norms.get_or_init(norms), found.value, &found.values);
+            let norms = self.norms.get_or_init(norms).with_gain(self.grown.most_gain());
+            let own = PropagationErrors::limits(norms, found.value, &found.values);
             let pool = job.additions.pool.iter().map(|terms| terms.iter().map(|term| term.coefficient.abs()).sum());
             Errors::afresh(&own, &found.slopes, pool)
         };

@@ -10,7 +10,7 @@ use hashferry::CircuitWriter;
 
 use super::orders::{After, Part};
 use super::renaming::Renaming;
-use crate::job::{Additions, CHOICE_OF_SIDES, Clifford, EarlierSteps, PauliJob, Side, Step, limits};
+use crate::job::{Additions, Angle, CHOICE_OF_SIDES, Clifford, EarlierSteps, PauliJob, Side, Step, limits};
 use crate::pauli::layout::Layout;
 
 /// A part ends once its gates name this many bits, with a few more for each gate. It is then 20 to 40 KiB.
@@ -78,6 +78,11 @@ impl Grown {
 
     pub fn step(&self, number: usize) -> &Step {
         &self.links[number].step
+    }
+
+    /// The largest gain that the circuit has at any point, after any of its steps.
+    pub fn most_gain(&self) -> f64 {
+        Angle::gain(self.links.iter().flat_map(|link| &link.step.gates).map(|gate| gate.angle.least_rate()).sum())
     }
 
     /// Of the circuit after so many steps.

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use serde_json::{Value, json};
 
+use super::state_vector::list;
 use crate::job::CLIFFORDS;
 
 const PARAMETERS: usize = 6;
@@ -13,6 +14,7 @@ pub struct Draw {
     bytes: blake3::OutputReader,
     qubits: usize,
     family: Family,
+    has_noise: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -36,9 +38,15 @@ impl Draw {
         use Family::*;
         let bytes = blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof();
         let family = [Mixed, Fermions, Compiled, Trotter, Echo, Controlled, Star][seed as usize % 7];
-        let mut draw = Self { bytes, qubits: 0, family };
+        let mut draw = Self { bytes, qubits: 0, family, has_noise: false };
         draw.qubits = draw.whole(3..8);
         draw
+    }
+
+    /// Its jobs have noise from now on, and few enough qubits for a density matrix.
+    pub fn with_noise(&mut self) -> &mut Self {
+        (self.has_noise, self.qubits) = (true, 3 + self.qubits % 3);
+        self
     }
 
     pub fn real(&mut self, range: Range<f64>) -> f64 {
@@ -80,8 +88,12 @@ impl Draw {
             indices.sort_unstable();
             return json!({"majorana": indices});
         }
+        json!({"pauli": self.paulis()})
+    }
+
+    fn paulis(&mut self) -> String {
         let qubits = self.distinct(1..4, self.qubits).into_iter();
-        json!({"pauli": String::from_iter(qubits.map(|qubit| format!("{}{qubit} ", self.among(&['X', 'Y', 'Z']))))})
+        qubits.map(|qubit| format!("{}{qubit} ", self.among(&['X', 'Y', 'Z']))).collect()
     }
 
     fn sum(&mut self, counts: Range<usize>) -> Vec<Value> {
@@ -150,6 +162,31 @@ impl Draw {
         }
     }
 
+    /// Puts channels after some gates. Rates are equal or drawn, weak or strong, and perhaps negative or with parameters.
+    fn add_noise(&mut self, job: &mut Value) {
+        let (count, strength) = (self.among(&[1, 3, PARAMETERS, PARAMETERS]), self.among(&[0.01, 0.3, 3.0, 30.0]));
+        let (size, are_equal) = (strength / list(&job["gates"]).len() as f64, self.one_in(3));
+        let (least, varied) =
+            (if strength < 1.0 { self.among(&[0.0, -1.0]) } else { 0.0 }, self.among(&[0, 1, 2, count]));
+        let mut gates = Vec::new();
+        for mut gate in list(&job["gates"]).iter().cloned() {
+            if let Some(index) = gate["parameter"].as_u64() {
+                gate["parameter"] = json!(index as usize % count);
+            }
+            gates.push(gate);
+            for _ in 0..self.whole(0..3) {
+                let rate = if are_equal { size } else { size * self.real(least..1.0) };
+                gates.push(match varied == 0 || strength > 10.0 || self.one_in(3) {
+                    true => json!({"noise": self.paulis(), "rate": rate}),
+                    false => json!({"noise": self.paulis(), "parameter": self.whole(0..varied) % count, "scale": rate}),
+                });
+            }
+        }
+        let shorter = |point: &Value| json!(list(point)[..count]);
+        job["evaluate_at"] = list(&job["evaluate_at"]).iter().map(shorter).collect();
+        (job["parameters"], job["gates"]) = (shorter(&job["parameters"]), gates.into());
+    }
+
     fn cut_offs(&mut self) -> Value {
         let limit = match (self.one_in(3), self.family) {
             (false, _) => json!({}),
@@ -171,11 +208,14 @@ impl Draw {
         let single = json!({"pauli": format!("{}{}", self.among(&['Y', 'Z', 'Z']), observed), "coefficient": 1});
         let constant = json!({"pauli": "", "coefficient": self.among(&[0, 0, -70])});
         let observable = [vec![single, constant], if self.one_in(2) { self.sum(1..7) } else { Vec::new() }].concat();
-        let job = json!({
+        let mut job = json!({
             "qubits": self.qubits, "observable": observable, "gates": self.gates(), "parameters": point, "evaluate_at": others,
             "initial_state": self.distinct(0..2, self.qubits), "absorb": self.one_in(2),
             "preparation": if self.one_in(3) { self.several(1..8, Self::clifford) } else { Vec::new() },
         });
+        if self.has_noise {
+            self.add_noise(&mut job);
+        }
         with(job, self.cut_offs())
     }
 

@@ -105,31 +105,47 @@ fn drawn_jobs_with_a_gradient_are_within_their_errors() {
 
 #[test]
 fn drawn_values_and_pools_are_within_their_errors() {
-    survey(|draw, processes| {
-        let mut file = draw.job_afresh();
-        // No Clifford gate may come before a stop.
-        let (gates, count) = (list(&file["gates"]), list(&file["gates"]).len());
-        let free = gates.iter().position(|gate| gate["gate"].is_string()).unwrap_or(count);
-        file["values_of_last"] = json!([count - free, count - free / 2, count - free / 4]);
-        solved(&file, processes)
-    });
+    survey(with_stops);
 }
 
 #[test]
 fn drawn_circuits_that_grow_at_both_ends_are_within_their_errors() {
+    survey(grown_at_both_ends);
+}
+
+#[test]
+fn drawn_noisy_jobs_with_a_gradient_are_within_their_errors() {
+    survey(|draw, processes| solved(&draw.with_noise().job(), processes));
+}
+
+#[test]
+fn drawn_noisy_jobs_with_no_gradient_are_within_their_errors() {
     survey(|draw, processes| {
-        let (file, mut lines) = (draw.job_afresh(), Vec::new());
-        let mut inner = list(&file["gates"]);
-        for _ in 0..4 {
-            let count = draw.whole(0..inner.len() / 2 + 1);
-            lines.push(match draw.one_in(3) {
-                true => json!({"grow": inner.split_off(inner.len() - count..), "at": "end"}),
-                false => json!({"grow": inner.split_off(..count), "at": "start"}),
-            });
-        }
-        lines.reverse();
-        grown(with(file.clone(), json!({"gates": inner})), &lines, processes)
+        (if draw.one_in(2) { with_stops } else { grown_at_both_ends })(draw.with_noise(), processes)
     });
+}
+
+fn with_stops(draw: &mut Draw, processes: u32) -> Vec<Vec<Claim>> {
+    let mut file = draw.job_afresh();
+    // No Clifford gate may come before a stop.
+    let (gates, count) = (list(&file["gates"]), list(&file["gates"]).len());
+    let free = gates.iter().position(|gate| gate["gate"].is_string()).unwrap_or(count);
+    file["values_of_last"] = json!([count - free, count - free / 2, count - free / 4]);
+    solved(&file, processes)
+}
+
+fn grown_at_both_ends(draw: &mut Draw, processes: u32) -> Vec<Vec<Claim>> {
+    let (file, mut lines) = (draw.job_afresh(), Vec::new());
+    let mut inner = list(&file["gates"]);
+    for _ in 0..4 {
+        let count = draw.whole(0..inner.len() / 2 + 1);
+        lines.push(match draw.one_in(3) {
+            true => json!({"grow": inner.split_off(inner.len() - count..), "at": "end"}),
+            false => json!({"grow": inner.split_off(..count), "at": "start"}),
+        });
+    }
+    lines.reverse();
+    grown(with(file.clone(), json!({"gates": inner})), &lines, processes)
 }
 
 /// It is off by about so much, and its error says so.

@@ -17,28 +17,28 @@ pub fn list(value: &Value) -> &[Value] {
     value.as_array().map_or(&[], Vec::as_slice)
 }
 
-fn whole_numbers(value: &Value) -> Vec<usize> {
+pub fn whole_numbers(value: &Value) -> Vec<usize> {
     list(value).iter().map(|number| number.as_u64().unwrap() as usize).collect()
 }
 
 /// The parameter and the scale of a gate that has them.
-fn parameter(gate: &Value) -> Option<(usize, f64)> {
+pub fn parameter(gate: &Value) -> Option<(usize, f64)> {
     Some((gate["parameter"].as_u64()? as usize, gate["scale"].as_f64().unwrap_or(1.0)))
 }
 
 #[derive(Clone)]
-struct State(Vec<Complex>);
+pub struct State(pub Vec<Complex>);
 
 impl State {
-    fn scaled(self, factor: Complex) -> Self {
+    pub fn scaled(self, factor: Complex) -> Self {
         Self(self.0.into_iter().map(|own| times(own, factor)).collect())
     }
 
-    fn plus(self, other: Self) -> Self {
+    pub fn plus(self, other: Self) -> Self {
         Self(self.0.into_iter().zip(other.0).map(|(a, b)| [a[0] + b[0], a[1] + b[1]]).collect())
     }
 
-    fn overlap(&self, other: &Self) -> Complex {
+    pub fn overlap(&self, other: &Self) -> Complex {
         let products = self.0.iter().zip(&other.0).map(|(a, &b)| times([a[0], -a[1]], b));
         products.fold([0.0; 2], |sum, product| [sum[0] + product[0], sum[1] + product[1]])
     }
@@ -55,8 +55,8 @@ impl State {
         Self((0..self.0.len()).map(amplitude).collect())
     }
 
-    fn after_string(&self, entry: &Value) -> Self {
-        if let Some(text) = entry["pauli"].as_str() {
+    pub fn after_string(&self, entry: &Value) -> Self {
+        if let Some(text) = entry["pauli"].as_str().or(entry["noise"].as_str()) {
             let factors = text.split_whitespace().map(|word| (word.as_bytes()[0].into(), word[1..].parse().unwrap()));
             return factors.fold(self.clone(), |state, (letter, qubit)| state.after_factor(letter, qubit));
         }
@@ -68,7 +68,7 @@ impl State {
         product.scaled((0..(0..indices.len()).sum()).fold(ONE, |phase, _: usize| times(phase, I)))
     }
 
-    fn after_sum(&self, terms: &Value) -> Self {
+    pub fn after_sum(&self, terms: &Value) -> Self {
         let parts =
             list(terms).iter().map(|term| self.after_string(term).scaled([term["coefficient"].as_f64().unwrap(), 0.0]));
         parts.fold(self.clone().scaled([0.0; 2]), Self::plus)
@@ -98,7 +98,7 @@ impl State {
         }
     }
 
-    fn after_gate(self, gate: &Value, point: &[f64], way: f64) -> Self {
+    pub fn after_gate(self, gate: &Value, point: &[f64], way: f64) -> Self {
         if let Some(name) = gate["gate"].as_str() {
             return self.after_clifford(name, &whole_numbers(&gate["qubits"]), way);
         }
@@ -119,6 +119,9 @@ pub struct Truth {
 }
 
 pub fn truth(job: &Value, point: &[f64]) -> Truth {
+    if list(&job["gates"]).iter().any(|gate| gate["noise"].is_string()) {
+        return super::density_matrix::truth(job, point);
+    }
     let mut start = State(vec![[0.0; 2]; 1 << job["qubits"].as_u64().unwrap()]);
     start.0[whole_numbers(&job["initial_state"]).iter().map(|qubit| 1 << qubit).sum::<usize>()] = ONE;
     let through =
