@@ -277,6 +277,7 @@ impl Site {
             disk_bytes: u64::MAX,
             shelf_folder: self.shelf_folder.as_ref().map(|folder| folder.as_os_str().as_encoded_bytes().into()),
             admitted_bytes: self.admitted_bytes,
+            refused: None,
             commits: launch.pace != Pace::Never,
             spares_disk: matches!(launch.pace, Pace::Interval(_)),
             lists_code: launch.inputs.is_some(),

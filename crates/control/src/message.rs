@@ -183,6 +183,8 @@ pub struct Welcome {
     pub shelf_folder: Option<Vec<u8>>,
     /// From the last [`Sizing::Admitted`] that this agent has heard.
     pub admitted_bytes: Option<u64>,
+    /// The `id` of the [`Failure::RequestTooLarge`] that has ended the last attempt.
+    pub refused: Option<u64>,
     /// False under `--no-commit`: the rank then sends no cuts.
     pub commits: bool,
     /// The user has chosen an interval for commits, so the disk is to get no more than it must between them.

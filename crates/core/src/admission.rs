@@ -23,6 +23,9 @@ const CUTS_ON_DISK: u64 = 4;
 /// A share of a machine's free memory differs from launch to launch, by up to about one part in so many.
 const ROUGH_SHARE_PARTS: u64 = 32;
 
+/// No request's number has this bit.
+const OPTIONAL_WORK: u64 = 1 << 63;
+
 /// The room that this rank has in memory and on disk, and whether the job is known to fit it.
 pub struct Admission {
     size: u32,
@@ -54,7 +57,9 @@ pub struct Admission {
     pub(crate) shelf_disk: Option<Disk>,
     /// The need at which a trial ended in an earlier attempt.
     earlier_need_bytes: Option<u64>,
-    /// What that need allows for a journal.
+    /// What the last attempt had too little memory for.
+    refused: Option<u64>,
+    /// What the need allows for a journal.
     declared_journal_bytes: AtomicU64,
 }
 
@@ -86,6 +91,7 @@ impl Admission {
             disk_bytes,
             shelf_disk,
             earlier_need_bytes: welcome.and_then(|welcome| welcome.admitted_bytes),
+            refused: welcome.and_then(|welcome| welcome.refused),
             declared_journal_bytes: 0.into(),
         }
     }
@@ -198,6 +204,26 @@ impl Admission {
     /// Whether any has in this attempt.
     pub fn has_fitted(&self) -> bool {
         self.has_fitted == Some(true)
+    }
+
+    /// Gives 63 bits of a name to work that the job can do without. If memory runs out before `None` follows, the job goes
+    /// back to its last commit in place of stopping.
+    pub fn name_optional_work(&self, name: Option<u64>) {
+        self.agent.iter().for_each(|agent| agent.set_refusable(name.map(|name| name | OPTIONAL_WORK)));
+    }
+
+    /// The name of such work, if it has ended the last attempt.
+    pub fn outgrown_work(&self) -> Option<u64> {
+        self.refused.and_then(|id| id.checked_sub(OPTIONAL_WORK))
+    }
+
+    /// The most that this rank has needed of the memory beyond its floor, and of its disk, as shares of those.
+    pub fn shares_used(&self) -> [f64; 2] {
+        let peak = self.peak_charges().map(|bytes| bytes.saturating_sub(self.floor_bytes()));
+        let need_bytes = if self.has_shelf_disk() { peak.with_disk_bytes } else { peak.without_disk_bytes };
+        // A disk holds a commit and its successor.
+        let disk_share = 2.0 * peak.without_disk_bytes as f64 / self.disk_bytes.unwrap_or(u64::MAX).max(1) as f64;
+        [need_bytes as f64 / self.room_bytes().saturating_sub(self.floor_bytes()).max(1) as f64, disk_share]
     }
 
     /// Says that this attempt builds layers. A resize then keeps the old commit until the trial's verdict.

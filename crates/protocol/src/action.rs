@@ -38,6 +38,8 @@ pub enum CrewOrder {
         has_committed: bool,
         /// The ranks to send to the buddy first, which has not fetched them.
         late_copies: Vec<u32>,
+        /// The request or the optional work for which the last attempt had too little memory.
+        refused: Option<u64>,
     },
     /// Every rank is ready, and has its router at this place on its machine.
     Start(Arc<Vec<u16>>),

@@ -152,7 +152,7 @@ impl Member {
         }
         let config = self.config.clone();
         if let Some((attempt, work)) = self.current(epoch) {
-            attempt.recover(&config, work, &directive.phase, actions);
+            attempt.recover(&config, work, directive, actions);
             attempt.commit(&config, work, directive, actions);
         }
     }
@@ -302,7 +302,8 @@ fn is_unchanged(config: &Config, record: Record) -> bool {
 
 impl Attempt {
     /// Takes the next step toward running, if the leader has asked for it.
-    fn recover(&mut self, config: &Config, work: &mut Work, phase: &Phase, actions: &mut Vec<Action>) {
+    fn recover(&mut self, config: &Config, work: &mut Work, directive: &Directive, actions: &mut Vec<Action>) {
+        let phase = &directive.phase;
         if self.is_busy {
             return;
         }
@@ -355,7 +356,8 @@ impl Attempt {
                 let (stage, order) = match (phase, work.stage) {
                     (&Phase::Welcome { has_committed }, Stage::Prepared | Stage::Enrolled) => {
                         let late_copies = std::mem::take(&mut self.late_copies);
-                        (Stage::Welcomed, CrewOrder::Welcome { has_committed, late_copies })
+                        let refused = directive.refused_request.as_ref().map(|(id, _)| *id);
+                        (Stage::Welcomed, CrewOrder::Welcome { has_committed, late_copies, refused })
                     }
                     (Phase::Start(router_places), Stage::Welcomed) => {
                         (Stage::Started, CrewOrder::Start(router_places.clone()))

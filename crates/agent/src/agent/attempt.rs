@@ -140,10 +140,11 @@ impl Attempt {
         match order {
             CrewOrder::EndFetches => self.inventory = Arc::default(),
             CrewOrder::Recap(requests) => self.recapping.requests = requests,
-            CrewOrder::Welcome { has_committed, late_copies } => {
+            CrewOrder::Welcome { has_committed, late_copies, refused } => {
                 let has_committed = has_committed || site.follows_own_commit;
                 let disk_bytes = share_of_disk(fixtures) / self.layout.kept_by(site.machine).len().max(1) as u64;
-                let welcome = Welcome { disk_bytes, ..site.welcome(&self.layout, crew.ranks().len(), has_committed) };
+                let welcome =
+                    Welcome { disk_bytes, refused, ..site.welcome(&self.layout, crew.ranks().len(), has_committed) };
                 let (home, room) =
                     (Layout::home(&site.config()), |terms: &Welcome| terms.memory_bytes.min(terms.share_bytes));
                 view.is_crowded = room(&welcome) < room(&site.welcome(&home, home.ranks_of(site.machine).len(), false));

@@ -42,7 +42,8 @@ impl Commits {
         admission: &Admission,
     ) -> Result<Option<(Spare, bool)>> {
         let Some(spare) = self.saved().optional_value::<Spare>(REGION)? else { return Ok(None) };
-        Ok(Some((spare, all_have_margin(rounds, admission, spare.used_bytes)?)))
+        let bytes = if admission.outgrown_work().is_some() { admission.room_bytes() } else { spare.used_bytes };
+        Ok(Some((spare, all_have_margin(rounds, admission, bytes)?)))
     }
 }
 
