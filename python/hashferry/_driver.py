@@ -62,6 +62,23 @@ class PauliResult:
     """Whether the errors are rounding alone, estimates, estimates at a point too far from the build, or mere limits."""
     earlier_rules: bool = False
     """An earlier release has stored it, under other rules of truncation than today's."""
+    overlaps: NDArray[np.float64] | None = None
+    """One for each of the job's `overlaps`. A list `_of_last` has a row for each of `values_of_last`."""
+    overlaps_error: NDArray[np.float64] | None = None
+    overlaps_of_last: NDArray[np.float64] | None = None
+    overlaps_of_last_error: NDArray[np.float64] | None = None
+    otocs: NDArray[np.float64] | None = None
+    otocs_error: NDArray[np.float64] | None = None
+    otocs_of_last: NDArray[np.float64] | None = None
+    otocs_of_last_error: NDArray[np.float64] | None = None
+    states: NDArray[np.float64] | None = None
+    states_error: NDArray[np.float64] | None = None
+    states_of_last: NDArray[np.float64] | None = None
+    states_of_last_error: NDArray[np.float64] | None = None
+    weights: NDArray[np.float64] | None = None
+    weights_error: NDArray[np.float64] | None = None
+    weights_of_last: NDArray[np.float64] | None = None
+    weights_of_last_error: NDArray[np.float64] | None = None
 
 
 class Standing:
@@ -207,6 +224,15 @@ class PauliJob:
         (reply,) = self._ask([self._checked(self.parameters if parameters is None else parameters)])
         self._tell_doubts([reply], stacklevel=3)
         return self._result(reply)
+
+    def others(self, circuits: Iterable[Mapping[str, Any]]) -> list[PauliResult]:
+        """The values of other circuits on the same ranks, in a job with no gradient. The job itself stays as it is.
+
+        Each has an `observable`, `gates` and perhaps `parameters`, and takes the job's qubits, state and cut-offs.
+        """
+        replies = self._ask([job_text(circuit).encode() for circuit in circuits])
+        self._tell_doubts(replies, stacklevel=3)
+        return list(map(self._result, replies))
 
     def rebuild(self, parameters: ArrayLike, *, slope_floor: float | None = None) -> None:
         """Builds at another point on the same ranks, with the job's own `slope_floor` unless one is given.

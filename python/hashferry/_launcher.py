@@ -212,7 +212,7 @@ class Launcher:
         if self._is_closed:
             raise UsageError(CLOSED)
         with self._explained():
-            lines = [json.dumps(request).encode() for request in requests]
+            lines = [request if isinstance(request, bytes) else json.dumps(request).encode() for request in requests]
             replies = list(map(json.loads, self._pipes.exchange(lines, lambda: not call.is_abandoned)))
         for request, reply in zip(requests, replies, strict=False):
             self._note(request, reply)

@@ -20,6 +20,18 @@ pub trait Algebra {
         Ok(())
     }
 
+    /// In place of [`keep`](Self::keep), at a [gate of a block](crate::CircuitWriter::gate_of_block). The keys lack the
+    /// block's bits.
+    fn keep_in_block(&mut self, keys: &[u64], is_kept: &mut [bool]) -> Result<()> {
+        self.keep(keys, is_kept)
+    }
+
+    /// Whether a term with this key need not ask while it is exactly 0. By default those are the ones that are kept, since
+    /// their partners can ask for them.
+    fn may_rest(&mut self, keys: &[u64], may_rest: &mut [bool]) -> Result<()> {
+        self.keep(keys, may_rest)
+    }
+
     /// Whether [`keep`](Self::keep) is sure to keep every key, so that a build need not ask it.
     fn keeps_all(&self) -> bool {
         false

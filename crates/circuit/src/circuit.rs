@@ -45,6 +45,9 @@ struct Header {
     digest: u64,
 }
 
+/// No key has this bit. In place of a shift, it says that the bits of a block come before the gate.
+const BLOCK_MARK: &[u32] = &[u32::MAX];
+
 /// What a circuit has beyond rotations.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Extras {
@@ -96,6 +99,13 @@ impl CircuitWriter {
 
     /// Adds a gate. One that can act on no term is left out.
     pub fn gate(&mut self, gate: &Gate) -> Result<()> {
+        self.gate_of_block(gate, &[])
+    }
+
+    /// Adds one of several rotations that shift only the bits of a `block`. Partners are [judged](crate::Algebra::keep_in_block)
+    /// without those bits, so a term passes all of these gates whole, or pairs at none.
+    pub fn gate_of_block(&mut self, gate: &Gate, block: &[u32]) -> Result<()> {
+        self.check(block)?;
         self.has_gates = true;
         self.check(&gate.shift)?;
         self.check(&gate.test)?;
@@ -111,20 +121,24 @@ impl CircuitWriter {
         }
         if gate.angle.is_rate() {
             self.extras.has_noise = true;
-            return self.push(&Gate { shift: Vec::new(), test: gate.test.clone(), angle: gate.angle });
+            return self.push(&Gate { shift: Vec::new(), test: gate.test.clone(), angle: gate.angle }, &[]);
         }
         let mut shift = vec![0; self.header.words];
         flip(&mut shift, &gate.shift);
         require!(shift.iter().any(|&word| word != 0), "a gate that acts needs a shift");
         let is_even = gate.test.iter().filter(|&&bit| has(&shift, bit)).count() % 2 == 0;
         require!(is_even, "a gate's test has an odd number of its shift's bits, so it acts on one end of a pair");
-        self.push(gate)
+        self.push(gate, block)
     }
 
-    fn push(&mut self, gate: &Gate) -> Result<()> {
+    fn push(&mut self, gate: &Gate, block: &[u32]) -> Result<()> {
         require!(self.header.gates < MOST_GATES, "a circuit has at most {MOST_GATES} gates");
         self.reach(&gate.shift);
-        self.write(self.header.gates.is_multiple_of(GATES_PER_RECORD), gate);
+        let starts_record = self.header.gates.is_multiple_of(GATES_PER_RECORD);
+        match block {
+            [] => self.write(starts_record, gate),
+            _ => self.write(starts_record, &(BLOCK_MARK, block, gate)),
+        }
         self.header.gates += 1;
         Ok(())
     }
@@ -206,6 +220,12 @@ type Decoder<'a> = postcard::Deserializer<'a, Slice<'a>>;
 fn decode_bits(decoder: &mut Decoder<'_>, bits: &mut Vec<u32>) -> postcard::Result<()> {
     bits.clear();
     (0..usize::deserialize(&mut *decoder)?).try_for_each(|_| u32::deserialize(&mut *decoder).map(|bit| bits.push(bit)))
+}
+
+/// What follows a [`BLOCK_MARK`].
+#[inline(never)]
+fn decode_block(decoder: &mut Decoder<'_>, block: &mut Vec<u32>, shift: &mut Vec<u32>) -> postcard::Result<()> {
+    [block, shift].into_iter().try_for_each(|bits| decode_bits(decoder, bits))
 }
 
 /// Some records, of which it holds little more than the next item. A record of long strings can take megabytes.
@@ -326,19 +346,29 @@ impl Circuit {
 
     /// Visits some of those gates. Every rank does that for every stage, so it allocates nothing for each.
     pub fn each_gate(&self, range: Range<usize>, mut visit: impl FnMut(&Gate)) -> Result<()> {
+        self.each_gate_and_block(range, |gate, _| visit(gate))
+    }
+
+    /// The same, with the bits of each gate's block, if it is in one.
+    pub(crate) fn each_gate_and_block(&self, range: Range<usize>, mut visit: impl FnMut(&Gate, &[u32])) -> Result<()> {
         require!(range.end <= self.header.gates, "the circuit has only {} gates", self.header.gates);
         let first = 1 + self.header.terms.div_ceil(TERMS_PER_RECORD);
         let records = first + range.start / GATES_PER_RECORD..first + range.end.div_ceil(GATES_PER_RECORD);
         let mut items = self.items(records)?;
         let mut gate = Gate { shift: Vec::new(), test: Vec::new(), angle: Angle::Fixed(0.0) };
+        let mut block = Vec::new();
         for number in range.start / GATES_PER_RECORD * GATES_PER_RECORD..range.end {
             gate.angle = items.next(|decoder| {
                 decode_bits(decoder, &mut gate.shift)?;
+                block.clear();
+                if gate.shift == BLOCK_MARK {
+                    decode_block(decoder, &mut block, &mut gate.shift)?;
+                }
                 decode_bits(decoder, &mut gate.test)?;
                 Angle::deserialize(decoder)
             })?;
             if number >= range.start {
-                visit(&gate);
+                visit(&gate, &block);
             }
         }
         Ok(())
@@ -374,7 +404,10 @@ impl Circuit {
             // That of these gates as a list in postcard, which starts with their number.
             let (some, mut hasher) = (first..gates.min(first + STAGE_GATES), Xxh3::with_seed(digest));
             hasher.update(&[some.len() as u8]);
-            self.each_gate(some, |gate| hasher.update(&postcard::to_stdvec(gate).expect("plain data serialises")))?;
+            self.each_gate_and_block(some, |gate, block| {
+                hasher.update(&postcard::to_stdvec(gate).expect("plain data serialises"));
+                hasher.update(block.as_bytes());
+            })?;
             digest = hasher.digest();
         }
         Ok(digest)

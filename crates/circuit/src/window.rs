@@ -29,6 +29,8 @@ pub struct Window {
     /// The words of all shifts, and where each gate's end.
     shift_words: Vec<(usize, u64)>,
     shift_ends: Vec<u32>,
+    /// The words of each gate's block, up to the last gate that is in one.
+    blocks: Vec<Vec<(usize, u64)>>,
     /// Which of them act on a key.
     pub tests: Tests,
 }
@@ -100,10 +102,14 @@ impl Window {
     pub fn load(circuit: &Circuit, gates: Range<usize>) -> Result<Self> {
         let (angles, shift_ends) = (Vec::with_capacity(gates.len()), Vec::with_capacity(gates.len()));
         let mut window = Self { angles, shift_ends, ..Self::default() };
-        circuit.each_gate(gates, |gate| {
+        circuit.each_gate_and_block(gates, |gate, block| {
             let (number, start) = (window.angles.len(), window.shift_words.len());
             add_bits(&mut window.tests.0, 0, &gate.test, |columns, bit| columns[bit] ^= 1 << number);
             add_bits(&mut window.shift_words, start, &gate.shift, |word, bit| *word ^= 1 << bit);
+            if !block.is_empty() {
+                window.blocks.resize(number + 1, Vec::new());
+                add_bits(&mut window.blocks[number], 0, block, |word, bit| *word |= 1 << bit);
+            }
             window.angles.push(gate.angle);
             window.shift_ends.push(window.shift_words.len() as u32);
         })?;
@@ -141,6 +147,12 @@ impl Window {
     #[inline(always)]
     pub fn shifts(&self) -> impl Iterator<Item = Shift<'_>> {
         (0..self.len()).map(|gate| self.shift(gate))
+    }
+
+    /// The place and the bits of each word of a gate's block. There are none unless it is in one.
+    #[inline(always)]
+    pub fn block(&self, gate: usize) -> &[(usize, u64)] {
+        self.blocks.get(gate).map_or(&[], Vec::as_slice)
     }
 
     /// Moves a key by the shifts of some gates.

@@ -101,6 +101,8 @@ pub enum Sizing {
     OnTrial,
     /// What they found, in the solver's own form.
     Counted(Vec<u8>),
+    /// Part of the answer, in the solver's own form. It is shown even if the rest does not fit.
+    Interim(Vec<u8>),
     /// The trial is over, and the job fits.
     Admitted {
         /// What the worst process needs.

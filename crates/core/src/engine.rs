@@ -130,6 +130,11 @@ pub fn notify(world: &mut World, notice: &str) -> Result<()> {
     world.commits.notify(notice)
 }
 
+/// Hands the launcher rank 0's part of the answer so far, in the solver's own form.
+pub fn report_interim(world: &mut World, part: Vec<u8>) -> Result<()> {
+    world.admission.tell_sizing(hashferry_control::Sizing::Interim(part))
+}
+
 /// Tells the user, once, that a resize has left the old commit in place.
 pub fn report_old_commit_stays(world: &mut World) -> Result<()> {
     world.commits.report_old_commit_stays()

@@ -3,8 +3,10 @@
 mod errors;
 mod notes;
 mod parts;
+mod readings;
 mod remembered;
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use hashferry_circuit::is_constant;
@@ -14,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::IntoBytes;
 
 pub use self::errors::PropagationErrors;
+pub use self::readings::{Distance, Reading, Readout, Stop};
 use hashferry_core::engine::require;
 use hashferry_core::{Error, Result, Save, World};
 
@@ -48,12 +51,16 @@ pub struct Propagation {
     /// An earlier release has passed some or all of its gates, under other rules of truncation than today's.
     #[serde(skip)]
     pub earlier_rules: bool,
+    /// With a [readout](Propagator::set_readout), one for each of the stops, and one for the end.
+    #[serde(skip)]
+    pub readings: Vec<Reading>,
 }
 
 /// In place of a request's digest, which is odd. The circuit's digests are then the part's name.
 const PART: u64 = 0;
 
 pub const POSITION: &str = "propagation";
+const READINGS: &str = "readings of the propagation";
 const LEDGER: &str = "errors of the propagation";
 const GAIN: &str = "gain of the propagation";
 
@@ -75,6 +82,9 @@ pub struct Position {
     /// It has a region of its own.
     #[serde(skip)]
     pub ledger: Ledger,
+    /// Those at its stops. So have they.
+    #[serde(skip)]
+    readings: Vec<Reading>,
 }
 
 impl Position {
@@ -91,7 +101,8 @@ pub fn restore_terms(world: &mut World, words: usize) -> Result<Option<Run>> {
     let Some(position) = world.saved().optional_value::<Position>(POSITION)? else { return Ok(None) };
     let ledger =
         Ledger { gain: world.saved().optional_value(GAIN)?, ..world.restore_value(LEDGER)?.unwrap_or_default() };
-    Ok(Build::restore(world, words)?.map(|build| (Position { ledger, ..position }, Box::new(build))))
+    let readings = world.saved().optional_value(READINGS)?.unwrap_or_default();
+    Ok(Build::restore(world, words)?.map(|build| (Position { readings, ledger, ..position }, Box::new(build))))
 }
 
 /// The latest propagation, and the results that were remembered.
@@ -105,13 +116,14 @@ pub struct Afresh {
     has_new_result: bool,
     /// Of an unknown accuracy, in this attempt.
     has_warned: bool,
+    pub readout: Option<Arc<dyn Readout>>,
 }
 
 impl Afresh {
     /// The results are from the last commit, at this P or at another.
     pub fn restore(world: &mut World, run: Option<Run>, heritage: Heritage) -> Result<Self> {
         let (results, notes) = (Remembered::restore(world, heritage)?, Notes::restore(world)?);
-        Ok(Self { run, has_own_terms: false, results, notes, has_new_result: false, has_warned: false })
+        Ok(Self { run, has_own_terms: false, results, notes, has_new_result: false, has_warned: false, readout: None })
     }
 
     pub fn has_earlier_terms(&self) -> bool {
@@ -138,6 +150,9 @@ impl Afresh {
     pub fn save_terms<'a>(&'a self, save: &mut Save<'a>) {
         if let Some((position, build)) = &self.run {
             build.save(save.value(POSITION, position).value(LEDGER, &position.ledger));
+            if !position.readings.is_empty() {
+                save.value(READINGS, &position.readings);
+            }
             if let Some(gain) = &position.ledger.gain {
                 save.value(GAIN, gain);
             }
@@ -148,6 +163,13 @@ impl Afresh {
     pub fn drop_terms(&mut self, world: &mut World) {
         if self.run.take().is_some() {
             engine::discard_journal(world);
+        }
+    }
+
+    /// Leaves only terms that are still on their way, as in a resumed program. All ranks must call it.
+    pub fn drop_finished_terms(&mut self, world: &mut World) {
+        if self.run.as_ref().is_some_and(|(position, _)| position.passed.is_some()) {
+            self.drop_terms(world);
         }
     }
 
@@ -197,7 +219,9 @@ impl<A: Algebra> Propagator<A> {
         require!(stops.is_sorted() && stops.last() <= Some(&gates), "stops must rise, up to the {gates} gates");
         self.ready_to_pass(world, point)?;
         let passed = engine::all_or_fail(world, "a propagation", |world| {
-            self.take_up(world, point, stops).and_then(|()| self.pass_gates(world, None, point, stops))
+            self.take_up(world, point, stops)?;
+            self.state.afresh.tell_own_stops(world, 0)?;
+            self.pass_gates(world, None, point, stops)
         });
         if matches!(passed, Err(Error::Budget(_))) && world.is_on_trial() {
             let done = self.state.afresh.run.as_ref().map_or(0, |(_, build)| build.gates_done());
@@ -243,7 +267,16 @@ impl<A: Algebra> Propagator<A> {
         let truncation = gauge.truncation(world, build)?;
         let mut errors = gauge.errors(value, &position.values, truncation, &position.ledger);
         errors.kept = Some(gauge.kept(losses));
+        let mut readings = position.readings.clone();
+        if let Some(readout) = &self.state.afresh.readout {
+            let distance = gauge.distance(value, truncation, losses, position.ledger.turning);
+            let sums = engine::all_or_fail(world, "a propagation", |world| {
+                readings::sums(world, &**readout, build.settle(setting, &mut self.algebra)?, 0.0)
+            })?;
+            readings.push(Reading { sums: sums.map(|(sums, _)| sums).unwrap_or_default(), distance });
+        }
         let found = Propagation {
+            readings,
             value,
             dropped: losses.sqrt() * self.circuit.unit(),
             terms: count as u64,
@@ -270,6 +303,7 @@ impl<A: Algebra> Propagator<A> {
         let digest = self.request(point, stops) ^ self.circuit.digest();
         if let Some(known) = self.recall_propagation(world, point, digest)? {
             self.state.afresh.drop_own_terms(world);
+            self.state.afresh.tell_stops(world, 0, &known.values, &known.readings)?;
             return self.warn_of_propagation(world, &known).map(|()| known);
         }
         let found = self.propagate(world, point, stops, read)?;
@@ -399,8 +433,20 @@ impl<A: Algebra> Propagator<A> {
                 world.all_reduce(&mut sum, |a, b| a + b)?;
                 position.values.push(sum[0]);
                 let gauge = gauge.with_gain(position.ledger.gain).weighing(world, build, setting, &mut self.algebra)?;
-                if let known @ Some(_) = gauge.truncation(world, build)? {
-                    position.ledger.stops.push(gauge.error(sum[0], known, position.ledger.turning));
+                let (truncation, turning) = (gauge.truncation(world, build)?, position.ledger.turning);
+                position.ledger.stops.extend(truncation.map(|_| gauge.error(sum[0], truncation, turning)));
+                // Terms that an earlier release has stored lack the readings of their first stops.
+                let number = position.values.len() - 1;
+                if let Some(readout) =
+                    self.state.afresh.readout.as_deref().filter(|_| position.readings.len() == number)
+                {
+                    let own_losses = build.losses();
+                    let found = readings::sums(world, readout, build.settle(setting, &mut self.algebra)?, own_losses)?;
+                    let (sums, losses) = found.unwrap_or((Vec::new(), f64::MAX));
+                    position
+                        .readings
+                        .push(Reading { sums, distance: gauge.distance(sum[0], truncation, losses, turning) });
+                    self.state.afresh.tell_own_stops(world, number)?;
                 }
                 world.cheap_safe_point(|save| self.state.save(save))?;
             } else {
@@ -430,8 +476,8 @@ fn start(
     // A later call that wants errors may go on from these terms, so a pause does not count.
     if errors != ErrorMode::Off {
         build.count_leaks();
-        ledger.turning = circuit.turning(point)?;
     }
+    ledger.turning = circuit.turning(point)?;
     Ok((Position { squares: sum[0], ledger, ..Position::default() }, build))
 }
 

@@ -19,6 +19,7 @@ mod evaluation;
 mod limits;
 mod log;
 mod naming;
+mod other;
 mod pace;
 mod pass;
 mod rebuilt;
@@ -40,7 +41,7 @@ pub use hashferry_packed::rounding::CompensatedSum;
 use hashferry_replay::{Prune, links, plan, record};
 use serde::{Deserialize, Serialize};
 
-pub use self::afresh::{Propagation, PropagationErrors};
+pub use self::afresh::{Distance, Propagation, PropagationErrors, Reading, Readout, Stop};
 pub use self::build::OwnTerms;
 use self::build::{Build, Setting, Threshold};
 use self::earlier::Names;

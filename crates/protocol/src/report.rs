@@ -52,6 +52,8 @@ pub enum Event {
     },
     /// What a trial on this host's rank 0 has counted, in the solver's own form.
     Counted(Vec<u8>),
+    /// Part of the answer, from this host's rank 0 and in the solver's own form. It may come again after a restart.
+    Interim(Vec<u8>),
     /// What rank 0 has published. It may come again after a restart.
     Published(Vec<u8>),
     /// Rank 0's answer to the oldest request without one. Each request is answered once.

@@ -134,8 +134,41 @@ pub struct Fresh {
     pub slopes: Vec<f64>,
     /// Those of the numbers above.
     pub errors: Option<Errors>,
+    /// If the job has readouts, one for each of its cuts, and one for the whole circuit.
+    pub readings: Vec<Reading>,
     /// What the build's pairs give at that point, if there is a build.
     pub replayed: Option<Expectation>,
+}
+
+/// What is read from one circuit's operator, in the order of [`Readouts::NAMES`](crate::job::Readouts::NAMES).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reading {
+    /// The lists.
+    pub numbers: [Vec<f64>; 4],
+    /// Their errors, which cost nothing, and so are there even if the job shows none. The reference has none.
+    pub errors: [Vec<f64>; 4],
+}
+
+impl Reading {
+    /// False if a number has overflowed.
+    pub fn is_finite(&self) -> bool {
+        self.numbers.iter().flatten().all(|number| number.is_finite())
+    }
+}
+
+/// What rank 0 says as soon as a propagation has passed one of the job's cuts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Passed {
+    /// Among the job's points, or 0 if it serves.
+    pub point: usize,
+    /// Among its cuts.
+    pub cut: usize,
+    /// The observable's expectation there.
+    pub value: f64,
+    /// Its error.
+    pub value_error: f64,
+    /// If the job has readouts.
+    pub reading: Option<Reading>,
 }
 
 /// The reply of a `pauli` job that serves.

@@ -22,6 +22,7 @@ pub fn note(sizing: Sizing, view: &mut CrewView, site: &mut Site) -> Option<Even
             None
         }
         Sizing::Counted(count) => Some(Event::Counted(count)),
+        Sizing::Interim(part) => Some(Event::Interim(part)),
         Sizing::Serving(budgets) => Some(Event::Serving(budgets)),
         Sizing::Admitted { need_bytes, safe_point } => {
             (site.admitted_bytes, view.trial_until) = (Some(need_bytes), safe_point);

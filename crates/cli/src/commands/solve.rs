@@ -11,7 +11,7 @@ use serde::Serialize;
 use super::points::Server;
 use crate::args::Solve;
 use crate::cluster::Cluster;
-use crate::display::{Report, Results, Seconds, Table, Usage, is_unread, print, print_json, say};
+use crate::display::{Report, Results, Seconds, Series, Table, Usage, is_unread, print, print_json, say};
 use crate::error::{Error, ErrorKind, Result, failed};
 use crate::fit::{Admission, PackedJob, SavedCount, Setting};
 use crate::launch::{self, Launcher};
@@ -49,6 +49,7 @@ pub fn solve(arguments: &Solve) -> Result<()> {
     let saved = SavedCount::new(&job, arguments.count.as_deref(), options);
     drop(watch);
     let (server, requests) = Server::start(arguments, &job, &cluster, &launcher)?.unzip();
+    let mut series = Series::new(&job, arguments);
     let job = PackedJob::new(job);
     let watch = DiskWatch::over_folder(&launcher.launch);
     let setting = Setting::new(&job, options, &cluster);
@@ -61,10 +62,13 @@ pub fn solve(arguments: &Solve) -> Result<()> {
             loading.get_or_insert(launched.elapsed().as_secs_f64());
         }
         admission.observe(event);
+        series.iter_mut().for_each(|series| series.observe(event));
         server.as_ref().map_or(Ok(()), |server| server.observe(event))
     });
     let explain = |error| server.iter().fold(admission.explain(error), |error, server| server.explain(error));
-    let finished = finished.map_err(explain).map_err(|error| clear_up_after_driver(arguments, error))?;
+    let salvage = |error| series.iter().fold(error, |error, series| series.salvage(error));
+    let finished =
+        finished.map_err(explain).map_err(salvage).map_err(|error| clear_up_after_driver(arguments, error))?;
     let delivered = finished.deliver(|outcome| {
         let error_seconds = server.map_or(Ok(None), Server::finish)?;
         let Some(mut outcome) = outcome else { return Ok(()) };

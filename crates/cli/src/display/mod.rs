@@ -3,6 +3,8 @@
 mod answer;
 mod monitor;
 mod pauli;
+mod readings;
+mod series;
 mod streams;
 mod time_left;
 mod usage;
@@ -14,6 +16,7 @@ use serde::Serialize;
 pub use answer::{Evaluation, Results, Seconds, operator_name};
 pub use indicatif::HumanCount as Count;
 pub use monitor::Monitor;
+pub use series::Series;
 pub use streams::{finish_printing, has_copy, is_unread, keep_copy_in, print, print_bytes, print_json, say};
 pub use usage::Usage;
 

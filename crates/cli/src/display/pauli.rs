@@ -6,6 +6,7 @@ use hashferry_workloads::answer::{Accuracy, Errors, Expectation, Fresh, Outcome}
 use serde::Serialize;
 
 use super::answer::list;
+use super::readings::Readings;
 
 /// What the job was not asked for is left out.
 #[derive(Default, Serialize)]
@@ -32,6 +33,8 @@ pub struct Pauli {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     slopes_error: Vec<f64>,
     #[serde(flatten)]
+    readings: Readings,
+    #[serde(flatten)]
     grounds: Option<Grounds>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     earlier_rules: bool,
@@ -55,10 +58,32 @@ impl From<Outcome> for Pauli {
                 dropped: Some(dropped),
                 ..Self::replayed(replayed)
             },
-            Outcome::Fresh(Fresh { value, dropped, values, slopes, errors, replayed: None, earlier_rules }) => {
+            Outcome::Fresh(Fresh {
+                value,
+                dropped,
+                values,
+                slopes,
+                errors,
+                readings,
+                replayed: None,
+                earlier_rules,
+            }) => {
+                let mut readings = Readings::new(readings, values.len());
+                if errors.is_none() {
+                    readings.leave_out_errors();
+                }
                 let own = Self::of_value(value, errors.as_ref());
                 let (values_error, slopes_error) = errors.map(|own| (own.values, own.slopes)).unwrap_or_default();
-                Self { dropped: Some(dropped), values, values_error, slopes, slopes_error, earlier_rules, ..own }
+                Self {
+                    dropped: Some(dropped),
+                    values,
+                    values_error,
+                    slopes,
+                    slopes_error,
+                    readings,
+                    earlier_rules,
+                    ..own
+                }
             }
         }
     }
@@ -79,11 +104,12 @@ impl Pauli {
     pub fn is_finite(&self) -> bool {
         let lists = self.gradient.iter().flatten().chain(&self.values).chain(&self.slopes);
         lists.chain([&self.value]).chain(&self.fresh_value).chain(&self.dropped).all(|number| number.is_finite())
+            && self.readings.is_finite()
     }
 }
 
 /// The number has all of its digits. The error has two, and is rounded up.
-fn with_error(number: f64, error: Option<f64>) -> String {
+pub(super) fn with_error(number: f64, error: Option<f64>) -> String {
     let Some(error) = error else { return format!("{number:?}") };
     let shown = |error: f64| format!("{error:.1e}").parse::<f64>().expect("a float reads back");
     // Steps of under a hundredth pass over no number of two digits.
@@ -91,7 +117,7 @@ fn with_error(number: f64, error: Option<f64>) -> String {
     format!("{number:?} ± {:?}", raised.filter(|raised| raised.is_finite()).unwrap_or(error))
 }
 
-fn with_errors(numbers: &[f64], errors: &[f64]) -> String {
+pub(super) fn with_errors(numbers: &[f64], errors: &[f64]) -> String {
     list(numbers.iter().enumerate().map(|(place, &number)| with_error(number, errors.get(place).copied())))
 }
 
@@ -118,7 +144,7 @@ impl fmt::Display for Pauli {
         if !self.slopes.is_empty() {
             write!(f, ", slopes [{}]", slopes(&self.slopes, &self.slopes_error))?;
         }
-        Ok(())
+        self.readings.fmt(f)
     }
 }
 

@@ -32,6 +32,16 @@ fn values_of_ends_and_slopes_keep_their_bits() {
 }
 
 #[test]
+fn readouts_at_every_step_keep_their_bits() {
+    let qubits = Scratch::new().read_json("ising-ring.json")["qubits"].as_u64().unwrap() as usize;
+    let fields = json!({
+        "gradient": false, "preparation": [], "values_of_last": [10, 50, 90], "weights": true, "otocs": ["X1", "Z0 Y2"],
+        "overlaps": [[{"pauli": "Z0", "coefficient": 1}]], "states": [vec![[0.6, 0.1, -0.7]; qubits]],
+    });
+    assert_kills_change_nothing(fields, &[]);
+}
+
+#[test]
 fn checks_keep_their_bits() {
     assert_kills_change_nothing(json!({"check": true}), &[]);
 }

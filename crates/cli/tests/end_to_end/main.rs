@@ -31,6 +31,7 @@ mod platform;
 mod points;
 mod points_files;
 mod preparation;
+mod readouts;
 mod replays;
 mod safe_defaults;
 mod saved_state;

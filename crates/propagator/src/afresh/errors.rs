@@ -3,7 +3,7 @@
 use hashferry_core::{Result, World, engine};
 use serde::{Deserialize, Serialize};
 
-use super::Propagation;
+use super::{Distance, Propagation};
 use crate::build::{Build, Setting};
 use crate::errors::{MOST_LEFT_OUT, finite};
 use crate::{Accuracy, Algebra, Circuit, Norms, Propagator};
@@ -141,6 +141,21 @@ impl Gauge {
 
     pub fn error(&self, value: f64, truncation: Option<f64>, turning: f64) -> f64 {
         self.with_rounding(truncation.unwrap_or(f64::MAX), turning, value).min(self.limit(value))
+    }
+
+    /// For terms with this value, after all ranks' [losses](Build::losses). See `journal/readouts.md`.
+    pub fn distance(&self, value: f64, truncation: Option<f64>, losses: f64, turning: f64) -> Distance {
+        // Each gate drops a vector, and their lengths add up to no more than the root of their count times their squares.
+        // The turning exceeds that count, and each gate's square is known only to the rounding of all squares.
+        let unseen = 4.0 * f64::EPSILON * turning * (self.gain * self.norms.two / self.unit).powi(2);
+        let by_squares = (turning * (losses.max(0.0) + unseen)).sqrt() * self.unit * self.gain;
+        let by_sizes = truncation.unwrap_or(f64::MAX);
+        Distance {
+            norms: Norms { two: finite(self.norms.two * self.gain), ..self.norms.with_gain(self.gain) },
+            value: self.error(value, truncation, turning),
+            in_any_state: self.with_rounding(by_sizes, turning, value),
+            of_coefficients: self.with_rounding(by_sizes.min(by_squares), turning, value),
+        }
     }
 
     pub fn limits(&self, value: f64, values: &[f64]) -> PropagationErrors {

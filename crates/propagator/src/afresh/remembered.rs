@@ -46,7 +46,8 @@ impl Remembered {
         self.index.extend(&[[digest, self.bytes.len()]])?;
         self.next = self.index.len().into();
         self.bytes.extend(
-            &postcard::to_stdvec(&(found, &found.errors, found.earlier_rules)).expect("plain numbers serialise"),
+            &postcard::to_stdvec(&(found, &found.errors, found.earlier_rules, &found.readings))
+                .expect("plain numbers serialise"),
         )
     }
 
@@ -91,8 +92,9 @@ impl Remembered {
         let end = entries.get(1).map_or(self.bytes.len(), |later| later[1]);
         let complete = |(found, rest): (_, &[u8])| {
             // Earlier releases stored nothing after the result.
-            let (errors, earlier_rules) = postcard::from_bytes(rest).unwrap_or((None, self.heritage.has_earlier_rules));
-            Propagation { errors, earlier_rules, ..found }
+            let bare = ((None, self.heritage.has_earlier_rules), &[][..]);
+            let ((errors, earlier_rules), rest) = postcard::take_from_bytes(rest).unwrap_or(bare);
+            Propagation { errors, earlier_rules, readings: postcard::from_bytes(rest).unwrap_or_default(), ..found }
         };
         Ok(postcard::take_from_bytes(&self.bytes.read(world, entries[0][1]..end)?).ok().map(complete))
     }

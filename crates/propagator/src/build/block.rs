@@ -214,20 +214,26 @@ impl Block {
         }
         let verdicts = &mut self.verdicts[..self.shown_keys.len() / words];
         if !verdicts.is_empty() {
-            algebra.keep(&self.shown_keys, verdicts)?;
+            algebra.may_rest(&self.shown_keys, verdicts)?;
         }
         let mut are_light = verdicts.iter();
         retain(&mut self.askers, |_, asker| !is_zero(asker) || are_light.next() == Some(&false));
         Ok(())
     }
 
-    /// Leaves only the askers whose partners the algebra keeps.
+    /// Leaves only the askers whose partners the algebra keeps. It is not shown the bits of a block of gates.
     #[inline(always)]
-    fn consult(&mut self, shift: &[u64], algebra: &mut dyn Algebra) -> Result<()> {
+    fn consult(&mut self, shift: &[u64], unseen: &[(usize, u64)], algebra: &mut dyn Algebra) -> Result<()> {
         self.shown_keys.set_len(self.askers.len() * self.words)?;
         gather::<true>(&self.keys, self.askers.iter().copied(), shift, &mut self.shown_keys);
         let verdicts = &mut self.verdicts[..self.askers.len()];
-        algebra.keep(&self.shown_keys, verdicts)?;
+        for &(word, bits) in unseen {
+            self.shown_keys.chunks_exact_mut(self.words).for_each(|key| key[word] &= !bits);
+        }
+        match unseen {
+            [] => algebra.keep(&self.shown_keys, verdicts)?,
+            _ => algebra.keep_in_block(&self.shown_keys, verdicts)?,
+        }
         retain(&mut self.askers, |place, _| verdicts[place]);
         Ok(())
     }
@@ -498,7 +504,7 @@ vectorized! {
                     block.silence_light_zeros(algebra)?;
                 }
                 if !keeps_all && !block.askers.is_empty() {
-                    block.consult(gates.shift(gate), algebra)?;
+                    block.consult(gates.shift(gate), gates.rotations.window.block(gate), algebra)?;
                 }
                 block.find_partners(gate, terms, gates)?;
                 if block.terms() > room.most_terms || block.pair_count > room.most_pairs {

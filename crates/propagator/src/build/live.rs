@@ -33,6 +33,11 @@ impl OwnTerms<'_> {
         )
     }
 
+    /// At least as many as there are.
+    pub fn most(self) -> usize {
+        self.0.len()
+    }
+
     /// Those whose coefficients are larger in size.
     pub(crate) fn count_over(self, least: f64) -> Result<usize> {
         let mut count = 0;

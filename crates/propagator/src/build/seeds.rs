@@ -61,7 +61,7 @@ pub fn has_heavy_term(setting: Setting<'_>, algebra: &mut dyn Algebra) -> Result
         left -= 1;
         let count = keys.len() / words;
         if left == 0 || count == fewer_if_wide(BATCH, words) {
-            algebra.keep(&keys, &mut is_kept[..count])?;
+            algebra.may_rest(&keys, &mut is_kept[..count])?;
             has_heavy_term |= is_kept.contains(&false);
             keys.clear();
         }

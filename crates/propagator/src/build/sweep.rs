@@ -205,7 +205,7 @@ vectorized! {
             terms.unpack(places.iter().copied(), keys);
             if matches!(rules.fate, Fate::DroppedUnlessHeavy) {
                 let is_kept = &mut [true; BATCH][..entries.len()];
-                rules.algebra.keep(keys, is_kept)?;
+                rules.algebra.may_rest(keys, is_kept)?;
                 entries.iter().zip(is_kept).for_each(|(&entry, is_kept)| is_small[usize::from(entry)] = *is_kept);
                 continue;
             }

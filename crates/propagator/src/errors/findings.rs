@@ -73,15 +73,27 @@ struct Watched<'a> {
     has_refused: &'a mut bool,
 }
 
+impl Watched<'_> {
+    fn note(&mut self, is_kept: &[bool]) {
+        *self.has_refused = *self.has_refused || !is_kept.iter().fold(true, |all, &one| all & one);
+    }
+}
+
 impl Algebra for Watched<'_> {
     fn signs(&mut self, shift: &[u64], keys: &[u64], is_negative: &mut [bool]) -> Result<()> {
         self.algebra.signs(shift, keys, is_negative)
     }
 
     fn keep(&mut self, keys: &[u64], is_kept: &mut [bool]) -> Result<()> {
-        self.algebra.keep(keys, is_kept)?;
-        *self.has_refused = *self.has_refused || !is_kept.iter().fold(true, |all, &one| all & one);
-        Ok(())
+        self.algebra.keep(keys, is_kept).map(|()| self.note(is_kept))
+    }
+
+    fn keep_in_block(&mut self, keys: &[u64], is_kept: &mut [bool]) -> Result<()> {
+        self.algebra.keep_in_block(keys, is_kept).map(|()| self.note(is_kept))
+    }
+
+    fn may_rest(&mut self, keys: &[u64], may_rest: &mut [bool]) -> Result<()> {
+        self.algebra.may_rest(keys, may_rest).map(|()| self.note(may_rest))
     }
 
     fn worth(&mut self, keys: &[u64], worths: &mut [f64]) -> Result<()> {

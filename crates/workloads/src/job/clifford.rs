@@ -4,7 +4,8 @@
 //! observable `O` at last becomes `C† O C`. What is left acts on the same initial state, and has only rotations.
 //! The preparation comes first in `C`, and is all of `C` for a pool.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -101,6 +102,8 @@ pub struct Absorbed {
     pub observable: Vec<Term>,
     pub gates: Vec<Gate>,
     pub pool: Vec<Vec<Term>>,
+    /// The gates of each block, and its qubits.
+    pub blocks: Vec<(Range<usize>, BTreeSet<u32>)>,
 }
 
 /// Takes strings back through the Clifford gates so far. Its methods give `None` once it is out of room.
@@ -147,7 +150,14 @@ impl PauliJob {
             gates.push(Gate { angle: scaled(gate.angle, image.sign()), pauli: image.string });
         }
         cliffords.try_for_each(|gate| absorber.push(gate))?;
-        Some(Absorbed { observable: absorber.terms(&self.observable)?, gates, pool })
+        let mut blocks = Vec::new();
+        for block in &self.additions.blocks {
+            // Each of its gates names both bits of each of its qubits.
+            let qubits = self.qubits_of_block(&gates[block.clone()]);
+            absorber.room = absorber.room.checked_sub(2 * qubits.len() * block.len())?;
+            blocks.push((block.clone(), qubits));
+        }
+        Some(Absorbed { observable: absorber.terms(&self.observable)?, gates, pool, blocks })
     }
 
     /// A cut before which the Clifford gates do not cancel, so that the terms there are in another frame than its own.

@@ -36,3 +36,9 @@ pub const GROWING_QUBITS: u64 = 1 << 10;
 
 /// A pool's strings times the job's qubits. Every process holds three keys for each string, or 48 MiB at this size.
 pub const POOL_QUBITS: u64 = 1 << 26;
+
+/// Overlaps, OTOCs, states and weights at one point, over all of its circuits. Every process holds 64 bytes for each.
+pub const READINGS: u64 = 1 << 20;
+
+/// The gates of a block, of which every two must be shown to commute. A sixfold excitation has 2,048.
+pub const BLOCK_GATES: u64 = 1 << 12;

@@ -1,5 +1,6 @@
 //! Job files. A [`Job`] that was read from one is valid: defaults are filled in, and it is within [`limits`].
 
+mod blocks;
 mod clifford;
 pub mod limits;
 pub mod named;
@@ -7,6 +8,7 @@ mod order;
 mod pauli;
 mod quarter_turns;
 mod read;
+mod readouts;
 mod string;
 mod synthetic;
 
@@ -21,6 +23,7 @@ pub use pauli::{
     Side, Step, Term,
 };
 pub use read::JobError;
+pub use readouts::Readouts;
 pub(crate) use string::majoranas;
 pub use synthetic::{Pattern, SyntheticJob, Values};
 
@@ -59,6 +62,8 @@ impl Additions {
         let named = [
             (!self.preparation.is_empty()).then(|| encoded(&("preparation", &self.preparation))),
             self.slope_floor.map(|floor| encoded(&("slope_floor", floor))),
+            (!self.blocks.is_empty()).then(|| encoded(&("blocks", &self.blocks))),
+            (self.readouts != Readouts::default()).then(|| encoded(&("readouts", &self.readouts))),
         ];
         let bytes = named.into_iter().flatten().fold(encoded(self), |all, field| [all, field].concat());
         if bytes == encoded(&Self::default()) { Vec::new() } else { bytes }

@@ -1,9 +1,11 @@
 //! The `pauli` job.
 
+use std::ops::Range;
+
 pub use hashferry::Angle;
 use serde::{Deserialize, Serialize};
 
-use super::{Clifford, TurnedAxes, limits};
+use super::{Clifford, Readouts, TurnedAxes, limits};
 
 /// An observable, and the circuit through which it is propagated. Every number and every gate's angle is finite.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +56,15 @@ pub struct Additions {
     /// Those of its `gates`, if the job does not say whether they make the state.
     #[serde(skip)]
     pub doubtful_start: TurnedAxes,
+    /// The rotations of each block, rising. A job that does not limit its strings has none.
+    #[serde(skip)]
+    pub blocks: Vec<Range<usize>>,
+    /// What the file calls each of the `cuts`: how many entries of its `gates` follow.
+    #[serde(skip)]
+    pub values_of_last: Vec<u64>,
+    /// What is read from the propagated terms, by [`Method::Afresh`] alone.
+    #[serde(skip)]
+    pub readouts: Readouts,
     /// They change no value, and so are no part of the fingerprint.
     #[serde(skip)]
     pub errors: ErrorFields,
@@ -93,6 +104,9 @@ pub struct Step {
     /// Where the line says that they go. It is stored apart, since earlier releases did not have it.
     #[serde(skip)]
     pub at: Option<Side>,
+    /// Like [`Additions::blocks`]. They are stored apart too.
+    #[serde(skip)]
+    pub blocks: Vec<Range<usize>>,
 }
 
 impl Step {
@@ -102,7 +116,7 @@ impl Step {
     }
 
     pub(crate) fn has_gates_of(&self, other: &Self) -> bool {
-        self.gates == other.gates && self.cliffords == other.cliffords
+        self.gates == other.gates && self.cliffords == other.cliffords && self.blocks == other.blocks
     }
 
     /// Whether it has the other's gates, and says where they go.
@@ -156,7 +170,7 @@ pub struct Cut {
 }
 
 impl Cut {
-    /// The entries of the file's `gates` before it.
+    /// All gates before it.
     pub(crate) fn place(self) -> usize {
         self.rotations + self.cliffords
     }

@@ -1,5 +1,7 @@
 //! The propagations of a job that has no gradient, or whose evaluations are checked.
 
+use std::sync::Arc;
+
 use hashferry::{OwnTerms, Point, Propagation, Propagator, Reservation, Result, World};
 use serde::{Deserialize, Serialize};
 
@@ -7,6 +9,7 @@ use super::Found;
 use super::circuit::Payload;
 use super::operator::{Draft, OperatorFiles, OperatorName};
 use super::pool::Pool;
+use super::readouts::{Contents, Readouts};
 use super::strings::Strings;
 use crate::answer::Errors;
 
@@ -18,26 +21,31 @@ pub struct Readout {
     /// The pool's generators.
     pub candidates: usize,
     pub operator: Option<OperatorFiles>,
+    pub sums: Contents,
 }
 
 pub struct Reader {
     readout: Readout,
     pool: Pool,
+    sums: Option<Arc<Readouts>>,
     /// Those of a key.
     words: usize,
     _memory: Reservation,
 }
 
 impl Reader {
-    pub fn new(world: &World, payload: &Payload) -> Result<Self> {
+    /// It has the propagator take the job's readouts.
+    pub fn new(world: &World, payload: &Payload, propagator: &mut Propagator<Strings>) -> Result<Self> {
         let mut readout = payload.readout()?;
         readout.operator.take_if(|_| payload.header.mode.only_counts);
         readout.operator.iter().try_for_each(OperatorFiles::make_folder)?;
-        let Readout { stops, candidates, operator } = &readout;
+        let Readout { stops, candidates, operator, sums } = &readout;
+        let sums = Readouts::new(world, sums.clone(), stops.len(), payload.sums())?.map(Arc::new);
+        sums.iter().for_each(|sums| propagator.set_readout(sums.clone()));
         let operator_bytes = operator.as_ref().map_or(0, |files| (32 << 10) + 5 * u64::from(files.qubits));
         let bytes = 64 * (stops.len() + candidates) as u64 + operator_bytes;
         let (pool, words) = (payload.pool(world, *candidates), payload.algebra()?.negative.len());
-        Ok(Self { _memory: world.budget().reserve(bytes)?, pool, words, readout })
+        Ok(Self { _memory: world.budget().reserve(bytes)?, pool, sums, words, readout })
     }
 
     /// Takes the observable through the job's own gates. The same point, or a grown circuit, goes on from its terms.
@@ -63,6 +71,7 @@ impl Reader {
 
     /// Gives a propagation the errors of its pool. The result names no operator.
     pub fn complete(&self, found: Propagation) -> Result<Found> {
+        let readings = self.sums.as_ref().map(|sums| sums.complete(&found.readings)).unwrap_or_default();
         let Propagation { value, dropped, terms, pairs, values, sums: slopes, errors, earlier_rules, .. } = found;
         let errors = errors.map(|own| self.pool.norms(self.words).map(|norms| Errors::afresh(&own, &slopes, norms)));
         Ok(Found {
@@ -75,6 +84,7 @@ impl Reader {
             operator: None,
             errors: errors.transpose()?,
             earlier_rules,
+            readings,
         })
     }
 
@@ -97,8 +107,10 @@ impl Reader {
             return propagator.propagate(world, payload.point(0)?, stops, slopes).map(drop);
         }
         let points = if payload.header.mode.serve { 1 } else { payload.header.points };
-        (0..points)
-            .try_for_each(|number| propagator.propagate_once(world, payload.point(number)?, stops, slopes).map(drop))
+        (0..points).try_for_each(|number| {
+            self.sums.iter().for_each(|sums| sums.begin_point(number));
+            propagator.propagate_once(world, payload.point(number)?, stops, slopes).map(drop)
+        })
     }
 
     /// What [`propagate_all`](Self::propagate_all) has found at a point, in a job that writes no operator.

@@ -1,7 +1,7 @@
 //! The job as ranks see it. They read the payload a little at a time, so that none holds the circuit or the points.
 //!
 //! The payload is the [`Header`] in a fixed room, the points as little-endian `f64`s, the algebra, the readout,
-//! the pool's rows, and the library's circuit.
+//! the rows of its sums, the pool's rows, and the library's circuit.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -30,6 +30,7 @@ pub struct Header {
     pub points: usize,
     algebra_bytes: u32,
     readout_bytes: u32,
+    sums_bytes: u64,
     pool_bytes: u64,
     pub min_coefficient: Option<f64>,
     pub slope_floor: Option<f64>,
@@ -54,13 +55,15 @@ pub fn payload(job: &PauliJob, mode: Mode) -> Vec<u8> {
     let layout = Layout::new(job);
     let (circuit, stops) = layout.circuit();
     let algebra = postcard::to_stdvec(&layout.algebra()).expect("plain data serialises");
-    let readout = postcard::to_stdvec(&layout.readout(stops)).expect("plain data serialises");
+    let (readout, sums) = layout.readout(stops);
+    let readout = postcard::to_stdvec(&readout).expect("plain data serialises");
     let pool = layout.pool_rows();
     let header = Header {
         parameters: job.parameters.len(),
         points: job.points().count(),
         algebra_bytes: algebra.len() as u32,
         readout_bytes: readout.len() as u32,
+        sums_bytes: sums.as_bytes().len() as u64,
         pool_bytes: pool.as_bytes().len() as u64,
         min_coefficient: job.min_coefficient,
         slope_floor: job.additions.slope_floor,
@@ -71,7 +74,9 @@ pub fn payload(job: &PauliJob, mode: Mode) -> Vec<u8> {
     let mut bytes = vec![0; HEADER_BYTES];
     postcard::to_slice(&header, &mut bytes).expect("a few numbers fit");
     bytes.extend(job.points().flatten().flat_map(|number| number.to_le_bytes()));
-    [&algebra, &readout, pool.as_bytes(), &circuit.into_bytes()].iter().for_each(|part| bytes.extend_from_slice(part));
+    [&algebra, &readout, sums.as_bytes(), pool.as_bytes(), &circuit.into_bytes()]
+        .iter()
+        .for_each(|part| bytes.extend_from_slice(part));
     bytes
 }
 
@@ -123,8 +128,13 @@ impl Payload {
         decode(&self.file, self.readout_start(), self.header.readout_bytes as usize)
     }
 
+    /// Where the rows of the readout's sums lie.
+    pub fn sums(&self) -> (Arc<File>, u64) {
+        (self.file.clone(), self.readout_start() + u64::from(self.header.readout_bytes))
+    }
+
     fn pool_start(&self) -> u64 {
-        self.readout_start() + u64::from(self.header.readout_bytes)
+        self.sums().1 + self.header.sums_bytes
     }
 
     pub fn pool(&self, world: &World, candidates: usize) -> Pool {

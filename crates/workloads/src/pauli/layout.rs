@@ -1,11 +1,15 @@
 //! From a job's strings to the propagator's keys.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
+
 use hashferry::{CircuitWriter, Gate};
 
 use super::afresh::Readout;
 use super::majoranas;
 use super::operator::OperatorFiles;
 use super::pool::push_row;
+use super::readouts::Contents;
 use super::strings::{Basis, Strings, WORD_QUBITS, conjugate};
 use crate::job::{self, Absorbed, Factor, PauliJob, scaled};
 
@@ -15,13 +19,15 @@ pub struct Layout<'a> {
     pool: Vec<Vec<job::Term>>,
     /// In the order of the build: those that touch a qubit that some term may have by then, each with its number.
     gates: Vec<(usize, job::Gate)>,
+    /// The numbers of each block's gates, and its qubits.
+    blocks: Vec<(Range<usize>, BTreeSet<u32>)>,
     /// The qubits that keys have room for, rising.
     qubits: Vec<u32>,
 }
 
 impl<'a> Layout<'a> {
     pub fn new(job: &'a PauliJob) -> Self {
-        let Absorbed { observable, gates, pool } = job.absorbed().expect("a job's size was checked");
+        let Absorbed { observable, gates, pool, blocks } = job.absorbed().expect("a job's size was checked");
         let mut reached = vec![job.additions.max_length.is_some() || job.can_grow(); job.qubits as usize];
         let terms = observable.iter().chain(pool.iter().flatten());
         terms.flat_map(|term| &term.pauli).for_each(|factor| reached[factor.qubit as usize] = true);
@@ -40,6 +46,7 @@ impl<'a> Layout<'a> {
             observable,
             pool,
             gates,
+            blocks,
             qubits: (0..job.qubits).filter(|&qubit| reached[qubit as usize]).collect(),
         }
     }
@@ -76,7 +83,7 @@ impl<'a> Layout<'a> {
             negative[place / 32] |=
                 u64::from(is_one ^ matches!(basis, Basis::Majoranas { .. })) << (place % 32 * 2 + 1);
         }
-        Strings { basis, negative }
+        Strings { basis, negative, all_zeros_ask: self.job.has_loose_rotations_and_blocks() }
     }
 
     /// The bits that decide whether a string anticommutes with the one that has these.
@@ -105,20 +112,38 @@ impl<'a> Layout<'a> {
         })
     }
 
+    /// The bits of the block that has the rotation of this number, if any has.
+    pub fn block_of(&self, number: usize) -> Vec<u32> {
+        let block = self.blocks.get(self.blocks.partition_point(|(gates, _)| gates.end <= number));
+        let qubits = block.filter(|(gates, _)| gates.contains(&number)).into_iter().flat_map(|(_, qubits)| qubits);
+        let places = qubits.filter_map(|qubit| self.qubits.binary_search(qubit).ok());
+        places.flat_map(|place| [2 * place as u32, 2 * place as u32 + 1]).collect()
+    }
+
     /// The observable and the gates, last first, and how many of those come before each of the job's cuts.
     pub fn circuit(&self) -> (CircuitWriter, Vec<usize>) {
         let (mut writer, cuts, mut stops) = (self.observable(), &self.job.additions.cuts, Vec::new());
         for (number, gate) in self.rotations() {
             stops.resize(cuts.partition_point(|cut| cut.rotations > number), writer.gate_count());
-            writer.gate(&gate).expect("a job's gates were checked");
+            writer.gate_of_block(&gate, &self.block_of(number)).expect("a job's gates were checked");
         }
         stops.resize(cuts.len(), writer.gate_count());
         (writer, stops)
     }
 
-    pub fn readout(&self, stops: Vec<usize>) -> Readout {
+    /// With the rows of its sums.
+    pub fn readout(&self, stops: Vec<usize>) -> (Readout, Vec<u64>) {
+        let (sums, rows) = Contents::new(self.job, &self.qubits, self.basis());
         let files = |wanted| OperatorFiles { wanted, qubits: self.job.qubits, places: self.qubits.clone() };
-        Readout { stops, candidates: self.pool.len(), operator: self.job.additions.operator.clone().map(files) }
+        (
+            Readout {
+                stops,
+                candidates: self.pool.len(),
+                operator: self.job.additions.operator.clone().map(files),
+                sums,
+            },
+            rows,
+        )
     }
 
     pub fn pool_rows(&self) -> Vec<u64> {

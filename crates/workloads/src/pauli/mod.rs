@@ -10,6 +10,7 @@ mod layout;
 mod majoranas;
 mod operator;
 mod pool;
+mod readouts;
 mod replayed;
 mod requests;
 mod results;
@@ -51,7 +52,7 @@ fn answer(world: &mut World) -> Result<Option<Answer>> {
         propagator.distrust_earlier_build(world)?;
     }
     propagator.expect(if header.mode.only_counts { 0 } else { header.points as u64 });
-    let reader = Reader::new(world, &payload)?;
+    let reader = Reader::new(world, &payload, &mut propagator)?;
     let counts_first = header.method != Method::Afresh || header.mode.only_counts;
     if world.is_on_trial() && counts_first && !sizing::try_out(world, &payload, &reader, &mut propagator)? {
         return Ok(None);

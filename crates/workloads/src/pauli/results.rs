@@ -37,12 +37,14 @@ pub fn write_fresh(
     write_lists(world, letter, [found.values, found.slopes])?;
     letter.write_value(world, &found.errors.as_ref().map(|errors| (errors.value, errors.kept, errors.accuracy)))?;
     found.errors.map_or(Ok(()), |errors| write_lists(world, letter, [errors.values, errors.slopes]))?;
+    letter.write_value(world, &found.readings.len())?;
+    write_lists(world, letter, found.readings.into_iter().flat_map(|own| [own.numbers, own.errors]).flatten())?;
     letter.write_value(world, &replayed.is_some())?;
     replayed.map_or(Ok(()), |(all, point)| write_expectation(world, letter, all, point))
 }
 
-fn write_lists(world: &mut World, letter: &mut Letter, lists: [Vec<f64>; 2]) -> Result<()> {
-    lists.iter().try_for_each(|numbers| {
+fn write_lists(world: &mut World, letter: &mut Letter, lists: impl IntoIterator<Item = Vec<f64>>) -> Result<()> {
+    lists.into_iter().try_for_each(|numbers| {
         letter.write_value(world, &numbers.len())?;
         letter.write(world, numbers.as_bytes())
     })

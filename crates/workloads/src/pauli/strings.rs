@@ -19,7 +19,7 @@ pub fn conjugate(bit: u32) -> u32 {
 
 /// A word's X bits and its Z bits, both in the places of the X bits.
 #[inline(always)]
-fn axes(word: u64) -> (u64, u64) {
+pub fn axes(word: u64) -> (u64, u64) {
     (word & X_BITS, word >> 1 & X_BITS)
 }
 
@@ -41,9 +41,22 @@ pub struct Strings {
     pub basis: Basis,
     /// As long as a key. A diagonal string is worth -1 if it has an odd number of these bits, and otherwise 1.
     pub negative: Vec<u64>,
+    /// With no cut-off, whether a string over the limit is there must not depend on whether a sum has cancelled exactly.
+    /// So no zero rests if blocks make such strings, and other rotations then tell whether they are there.
+    pub all_zeros_ask: bool,
 }
 
 impl Strings {
+    /// Whether each string is diagonal, or within the limit even with so many more factors or Majoranas.
+    fn keep_with(&self, more: u32, keys: &[u64], is_kept: &mut [bool]) {
+        let words = self.negative.len();
+        match self.basis {
+            Basis::Paulis { max_weight: Some(most) } => keep(words, most.saturating_sub(more), keys, is_kept),
+            Basis::Paulis { max_weight: None } => is_kept.fill(true),
+            Basis::Majoranas { max_length } => majoranas::keep(words, max_length.saturating_sub(more), keys, is_kept),
+        }
+    }
+
     /// The qubits that a word of a key flips, in the places of the X bits.
     #[inline(always)]
     pub fn flips(&self, word: u64) -> u64 {
@@ -64,10 +77,19 @@ impl Algebra for Strings {
     }
 
     fn keep(&mut self, keys: &[u64], is_kept: &mut [bool]) -> Result<()> {
-        match self.basis {
-            Basis::Paulis { max_weight: Some(most) } => keep(self.negative.len(), most, keys, is_kept),
-            Basis::Paulis { max_weight: None } => is_kept.fill(true),
-            Basis::Majoranas { max_length } => majoranas::keep(self.negative.len(), max_length, keys, is_kept),
+        self.keep_with(0, keys, is_kept);
+        Ok(())
+    }
+
+    fn keep_in_block(&mut self, keys: &[u64], is_kept: &mut [bool]) -> Result<()> {
+        self.keep_with(1, keys, is_kept);
+        Ok(())
+    }
+
+    fn may_rest(&mut self, keys: &[u64], may_rest: &mut [bool]) -> Result<()> {
+        match self.all_zeros_ask {
+            true => may_rest.fill(false),
+            false => self.keep_with(0, keys, may_rest),
         }
         Ok(())
     }

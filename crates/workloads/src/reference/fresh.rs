@@ -2,7 +2,7 @@
 
 use super::frame::without_cliffords;
 use super::pauli::{Circuit, anticommute, bar, product, worth};
-use super::{CarefulSum, TooLarge};
+use super::{CarefulSum, TooLarge, readouts};
 use crate::answer::Fresh;
 use crate::job::{Angle, Cut, PauliJob, PauliString, Term};
 
@@ -21,6 +21,8 @@ fn operator(
 ) -> Result<Operator, TooLarge> {
     let mut job = job.clone();
     job.gates.drain(..cut.rotations);
+    job.additions.blocks.retain(|block| block.start >= cut.rotations);
+    job.additions.blocks.iter_mut().for_each(|block| *block = block.start - cut.rotations..block.end - cut.rotations);
     job.additions.cliffords.drain(..cut.cliffords);
     job.additions.cliffords.iter_mut().for_each(|gate| gate.after -= cut.rotations);
     for gate in &mut job.gates {
@@ -39,9 +41,14 @@ pub fn propagate(
     fits: impl Fn(u64) -> Result<(), TooLarge> + Copy,
 ) -> Result<(Fresh, [u64; 2]), TooLarge> {
     let value = |terms: &[(PauliString, f64)]| CarefulSum::of(terms.iter().map(|term| term.1 * worth(job, &term.0)));
-    let values = job.additions.cuts.iter().map(|&cut| Ok(value(&operator(job, point, cut, fits)?.terms)));
-    let values = values.collect::<Result<_, _>>()?;
+    let (mut values, mut readings) = (Vec::new(), Vec::new());
+    for &cut in &job.additions.cuts {
+        let terms = operator(job, point, cut, fits)?.terms;
+        values.push(value(&terms));
+        readings.extend(readouts::read(job, &terms));
+    }
     let Operator { terms, pairs, dropped } = operator(job, point, Cut { rotations: 0, cliffords: 0 }, fits)?;
+    readings.extend(readouts::read(job, &terms));
 
     let slope = |generator: &Term| {
         let gains = terms.iter().filter(|term| anticommute(&generator.pauli, &term.0)).map(|(string, coefficient)| {
@@ -53,7 +60,15 @@ pub fn propagate(
     let pool = without_cliffords(job).additions.pool;
     let slopes = pool.iter().map(|candidate| CarefulSum::of(candidate.iter().map(slope))).collect();
     let count = terms.iter().filter(|term| term.1.abs() > bar(job)).count();
-    let fresh =
-        Fresh { value: value(&terms), dropped, values, slopes, errors: None, replayed: None, earlier_rules: false };
+    let fresh = Fresh {
+        value: value(&terms),
+        dropped,
+        values,
+        slopes,
+        readings,
+        errors: None,
+        replayed: None,
+        earlier_rules: false,
+    };
     Ok((fresh, [count as u64, pairs]))
 }

@@ -1,8 +1,10 @@
 //! Each job solved by its definition, in one process. Nothing here is shared with the workloads or the library.
 
+mod blocks;
 mod frame;
 mod fresh;
 mod pauli;
+mod readouts;
 mod synthetic;
 
 use std::time::Instant;

@@ -6,7 +6,7 @@
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
-use super::{CarefulSum, TooLarge};
+use super::{CarefulSum, TooLarge, blocks};
 use crate::answer::Expectation;
 use crate::job::{Angle, Axis, Factor, Gate, PauliJob};
 
@@ -254,12 +254,14 @@ impl<'a> Circuit<'a> {
         }
         let (mut values, mut first_orders, mut layer_bytes) = (circuit.observable(), FirstOrders::default(), 0);
         let (floor, only_marks) = (FirstOrders::floor(job), is_for_replays && bar(job) == 0.0);
-        let has_heavy_term = bar(job) == 0.0 && job.observable.iter().any(|term| !is_kept(job, &term.pauli));
+        let all_zeros_ask = bar(job) == 0.0 && job.has_loose_rotations_and_blocks();
+        let has_heavy_term =
+            all_zeros_ask || bar(job) == 0.0 && job.observable.iter().any(|term| !is_kept(job, &term.pauli));
         let (unit, mut lost) =
             (values.iter().fold(f64::MIN_POSITIVE, |most, value| value.abs().max(most)), CarefulSum::default());
         // Afresh, these ask whatever they hold. Under a cut-off of 0, one that starts as 0 never does.
-        let always_asks = Vec::from_iter(job.observable.iter().map(|term| {
-            let is_heavy = has_heavy_term && !is_kept(job, &term.pauli);
+        let mut always_asks = Vec::from_iter(job.observable.iter().map(|term| {
+            let is_heavy = all_zeros_ask || has_heavy_term && !is_kept(job, &term.pauli);
             is_heavy && !is_for_replays && (job.min_coefficient.is_none() || term.coefficient != 0.0)
         }));
         if only_marks {
@@ -282,7 +284,11 @@ impl<'a> Circuit<'a> {
                 true => sine,
                 false => (sine.max(raise.0) * values[term].abs()).max(sine * first_orders.size(term)),
             };
-            let pairs = circuit.find_pairs(gate, &anticommuting, |term| offer(term) > bar(job));
+            let pairs = circuit.find_pairs(job.gates.len() - 1 - number, &anticommuting, |term| offer(term) > bar(job));
+            if all_zeros_ask && !is_for_replays {
+                always_asks.resize(circuit.strings.by_number.len(), false);
+                pairs.iter().for_each(|pair| (always_asks[pair.first], always_asks[pair.second]) = (true, true));
+            }
             values.resize(circuit.strings.by_number.len(), 0.0);
             if !is_for_replays {
                 let paired = HashSet::<usize>::from_iter(pairs.iter().flat_map(|pair| [pair.first, pair.second]));
@@ -302,14 +308,15 @@ impl<'a> Circuit<'a> {
         Ok(Self { built: values, dropped: lost.total().sqrt() * unit, ..circuit })
     }
 
-    fn find_pairs(&mut self, gate: &Gate, anticommuting: &[usize], asks: impl Fn(usize) -> bool) -> Vec<Pair> {
-        let mut pairs = Vec::new();
+    fn find_pairs(&mut self, number: usize, anticommuting: &[usize], asks: impl Fn(usize) -> bool) -> Vec<Pair> {
+        let (job, mut pairs) = (self.job, Vec::new());
+        let (gate, block) = (&job.gates[number], blocks::qubits(job, number));
         for &asker in anticommuting {
             if !asks(asker) {
                 continue;
             }
             let (partner, sign) = product(&gate.pauli, &self.strings.by_number[asker]);
-            if is_kept(self.job, &partner) {
+            if block.as_ref().map_or_else(|| is_kept(job, &partner), |qubits| blocks::is_kept(job, qubits, &partner)) {
                 pairs.push(match self.strings.number(&partner) {
                     partner if asker < partner => Pair { first: asker, second: partner, sign },
                     partner => Pair { first: partner, second: asker, sign: -sign },

@@ -48,7 +48,7 @@ pub struct Grown {
 }
 
 fn answer(steps: usize, found: Found) -> super::Reply {
-    let (operator, Found { value, dropped, values, slopes, terms, pairs, errors, earlier_rules, .. }) =
+    let (operator, Found { value, dropped, values, slopes, terms, pairs, errors, readings, earlier_rules, .. }) =
         (found.operator.map(operator_name), found);
     let evaluation = Evaluation::from(Outcome::Fresh(Fresh {
         value,
@@ -56,6 +56,7 @@ fn answer(steps: usize, found: Found) -> super::Reply {
         values,
         slopes,
         errors,
+        readings,
         replayed: None,
         earlier_rules,
     }));
@@ -171,6 +172,7 @@ impl Server {
                 replies.steps = steps;
                 replies.settle(answer(steps, found), ticket)
             }
+            pauli::Reply::Other(found) => replies.settle(answer(0, found), ticket),
             pauli::Reply::Overflow => replies.settle(super::Reply::overflow(), ticket),
             pauli::Reply::TooLarge(cause) => replies.settle(super::Reply::too_large(ticket.number, &cause), ticket),
             pauli::Reply::Place(steps) => {

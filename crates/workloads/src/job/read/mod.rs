@@ -1,8 +1,11 @@
 //! From the bytes of a file to a valid job, or to an error that gives the place and the cause.
 
+mod blocks;
 mod node;
+mod other;
 mod pauli;
 mod readout;
+mod sums;
 mod synthetic;
 #[cfg(test)]
 mod tests;

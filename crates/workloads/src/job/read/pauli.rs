@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use super::JobError;
+use super::blocks::{self, Blocks};
 use super::node::{Node, Object, shorten};
 use crate::job::string::Phased;
 use crate::job::{
@@ -10,7 +11,7 @@ use crate::job::{
     Rebuild, Term, limits, scaled,
 };
 
-const FIELDS: [&str; 20] = [
+const FIELDS: &[&str] = &[
     "kind",
     "qubits",
     "observable",
@@ -31,16 +32,20 @@ const FIELDS: [&str; 20] = [
     "absorb",
     "errors",
     "error_terms",
+    "overlaps",
+    "otocs",
+    "states",
+    "weights",
 ];
 
 pub fn job(object: Object<'_>) -> Result<Job, JobError> {
-    let object = object.only(&FIELDS)?;
+    let object = object.only(FIELDS)?;
     let qubits = object.required("qubits")?.whole(1..=limits::QUBITS)? as u32;
     let mut strings = Strings::new(qubits);
     let observable = observable(object.required("observable")?, &mut strings)?;
     let parameters = object.optional("parameters");
     let count = parameters.map_or(Ok(0), |list| list.list(limits::PARAMETERS, |_| Ok(())).map(|all| all.len()))?;
-    let (gates, cliffords) = gates(object.required("gates")?, &mut strings, count)?;
+    let (gates, cliffords, blocks) = gates(object.required("gates")?, &mut strings, count)?;
     let scales = largest_scales(&gates, count);
     let further_points = limits::EVALUATIONS.min(limits::GRADIENT_ENTRIES / count.max(1) as u64) - 1;
     let cut_off = |name| object.optional(name).map(|node| Ok(node.whole(0..=u32::MAX.into())? as u32)).transpose();
@@ -65,7 +70,8 @@ pub fn job(object: Object<'_>) -> Result<Job, JobError> {
             .map_or(Ok(Vec::new()), |list| list.list(further_points, |node| point(node, &scales)))?,
         additions: Additions { cliffords, initial_state, max_length, preparation, ..Additions::default() },
     };
-    super::readout::read(&object, &mut strings, &mut job)?;
+    job.additions.blocks = blocks.for_job(&job);
+    super::readout::read(&object, &mut strings, &blocks, &mut job)?;
     object.optional("absorb").map_or(Ok(()), |node| absorb(node, &mut job))?;
     if job.additions != Additions::default() {
         check_size(object.required("gates")?, &job)?;
@@ -74,6 +80,7 @@ pub fn job(object: Object<'_>) -> Result<Job, JobError> {
     if let Some(node) = object.optional("slope_floor") {
         job.additions.slope_floor = slope_floor(node, job.additions.method)?;
     }
+    job.additions.readouts = super::sums::read(&object, &mut strings, &job)?;
     job.additions.errors = error_fields(&object, job.additions.method)?;
     Ok(Job::Pauli(job))
 }
@@ -122,8 +129,7 @@ fn slope_floor(node: Node<'_>, method: Method) -> Result<Option<f64>, JobError> 
 /// Absorbed rotations would change what a limit on strings counts. A propagation afresh gains nothing from them, since
 /// it keeps no emptied terms, and it could no longer go on from step to step.
 fn absorb(node: Node<'_>, job: &mut PauliJob) -> Result<(), JobError> {
-    let has_limit = job.max_weight.is_some() || job.additions.max_length.is_some();
-    if !node.flag()? || has_limit || job.additions.method == Method::Afresh {
+    if !node.flag()? || job.limits_strings() || job.additions.method == Method::Afresh {
         return Ok(());
     }
     job.write_quarter_turns_as_cliffords().ok_or_else(|| too_many_cliffords(node))
@@ -135,11 +141,19 @@ fn preparation(list: Node<'_>, strings: &mut Strings, parameters: usize) -> Resu
         if node.object()?.optional("noise").is_some() {
             return Err(node.error("a preparation takes only Clifford gates; put its noise first among the \"gates\""));
         }
-        match is_rotation(&node.object()?) {
-            true => cliffords.extend(gate(node, strings, parameters)?.as_cliffords(0).ok_or_else(|| {
-                node.error("a preparation takes only Clifford gates, and this angle is no exact multiple of π/2")
-            })?),
+        let (entry, mut rotations) = (node.object()?, Vec::new());
+        match is_rotation(&entry) {
+            _ if entry.optional("block").is_some() => rotations = blocks::rotations(entry, strings, parameters)?,
+            true => rotations.push(gate(node, strings, parameters)?),
             false => cliffords.push(clifford(node, strings.qubits, 0)?),
+        }
+        for rotation in rotations {
+            cliffords.extend(rotation.as_cliffords(0).ok_or_else(|| {
+                node.error("a preparation takes only Clifford gates, and this angle is no exact multiple of π/2")
+            })?);
+            if cliffords.len() as u64 > limits::LAYERS {
+                break;
+            }
         }
         match cliffords.len() as u64 > limits::LAYERS {
             true => Err(too_many_cliffords(node)),
@@ -158,18 +172,28 @@ fn is_rotation(entry: &Object<'_>) -> bool {
     !has("gate") && (has("pauli") || has("majorana") || !has("qubits"))
 }
 
-pub fn gates(list: Node<'_>, strings: &mut Strings, parameters: usize) -> Result<(Vec<Gate>, Vec<Clifford>), JobError> {
-    let (mut gates, mut cliffords) = (Vec::new(), Vec::new());
+pub fn gates(
+    list: Node<'_>,
+    strings: &mut Strings,
+    parameters: usize,
+) -> Result<(Vec<Gate>, Vec<Clifford>, Blocks), JobError> {
+    let (mut gates, mut cliffords, mut blocks, mut place) = (Vec::new(), Vec::new(), Blocks::default(), 0);
     list.list(limits::LAYERS, |node| {
         let entry = node.object()?;
         match is_rotation(&entry) {
+            _ if entry.optional("block").is_some() => {
+                let first = gates.len();
+                gates.extend(blocks::rotations(entry, strings, parameters)?);
+                blocks.0.push((place, first..gates.len()));
+            }
             _ if entry.optional("noise").is_some() => gates.push(channel(node, entry, strings.qubits, parameters)?),
             true => gates.push(gate(node, strings, parameters)?),
             false => cliffords.push(clifford(node, strings.qubits, gates.len())?),
         }
+        place += 1;
         Ok(())
     })?;
-    Ok((gates, cliffords))
+    Ok((gates, cliffords, blocks))
 }
 
 pub fn check_size(node: Node<'_>, job: &PauliJob) -> Result<(), JobError> {
@@ -263,8 +287,8 @@ pub fn observable(list: Node<'_>, strings: &mut Strings) -> Result<Vec<Term>, Jo
     Ok(terms)
 }
 
-fn gate(node: Node<'_>, strings: &mut Strings, parameters: usize) -> Result<Gate, JobError> {
-    let gate = node.object()?.only(&["pauli", "angle", "parameter", "scale", "majorana", "gate", "noise"])?;
+pub fn gate(node: Node<'_>, strings: &mut Strings, parameters: usize) -> Result<Gate, JobError> {
+    let gate = node.object()?.only(&["pauli", "angle", "parameter", "scale", "majorana", "gate", "noise", "block"])?;
     let read = strings.read(node, &gate)?;
     let angle = match (gate.optional("angle"), gate.optional("parameter"), gate.optional("scale")) {
         (Some(_), Some(_), _) => return Err(node.error("a gate takes \"angle\" or \"parameter\", not both")),
@@ -330,7 +354,7 @@ pub fn point(list: Node<'_>, largest_scales: &[f64]) -> Result<Vec<f64>, JobErro
     }
 }
 
-fn string(node: Node<'_>, qubits: u32) -> Result<PauliString, JobError> {
+pub fn string(node: Node<'_>, qubits: u32) -> Result<PauliString, JobError> {
     let text = node.string()?;
     let words = text.split_whitespace().filter(|word| !word.eq_ignore_ascii_case("I"));
     let mut factors =

@@ -1,12 +1,13 @@
 //! The fields that say how a `pauli` job is evaluated and what is read from it, and the gates that it gains.
 
 use super::JobError;
+use super::blocks::Blocks;
 use super::node::{Node, Object};
 use super::pauli::{Strings, gates, observable, threshold};
 use crate::job::{CHOICE_OF_SIDES, Cut, Method, Operator, PauliJob, Side, Step, limits};
 
 /// Adds them to a job that has all others.
-pub fn read(object: &Object<'_>, strings: &mut Strings, job: &mut PauliJob) -> Result<(), JobError> {
+pub fn read(object: &Object<'_>, strings: &mut Strings, blocks: &Blocks, job: &mut PauliJob) -> Result<(), JobError> {
     let flag = |name| object.optional(name).map(|node| node.flag()).transpose();
     job.additions.method = match (flag("gradient")?, flag("check")?) {
         (Some(false), Some(true)) => {
@@ -22,12 +23,14 @@ pub fn read(object: &Object<'_>, strings: &mut Strings, job: &mut PauliJob) -> R
     }
     let room = limits::PARAMETERS.min(limits::GRADIENT_ENTRIES / 2 / job.points().count() as u64);
     if let Some(list) = cuts {
-        let counts =
-            list.list(room, |node| node.whole(0..=(job.gates.len() + job.additions.cliffords.len()) as u64))?;
+        let starts = blocks.starts(job.gates.len() + job.additions.cliffords.len());
+        let entries = starts.len() - 1;
+        let counts = list.list(room, |node| node.whole(0..=entries as u64))?;
         if !counts.is_sorted() {
             return Err(list.error("the numbers of gates must rise"));
         }
-        job.additions.cuts = cuts_before_last(job, &counts);
+        job.additions.cuts = cuts_after(job, counts.iter().map(|&count| starts[entries - count as usize]));
+        job.additions.values_of_last = counts;
     }
     if let Some(list) = pool {
         job.additions.pool = list.list(room, |candidate| observable(candidate, strings))?;
@@ -50,16 +53,15 @@ pub fn read(object: &Object<'_>, strings: &mut Strings, job: &mut PauliJob) -> R
     Ok(())
 }
 
-/// Where the last so many entries of `gates` start.
-fn cuts_before_last(job: &PauliJob, counts: &[u64]) -> Vec<Cut> {
+/// The places that so many gates of either kind come before.
+fn cuts_after(job: &PauliJob, counts: impl Iterator<Item = usize>) -> Vec<Cut> {
     let places: Vec<usize> =
         job.additions.cliffords.iter().zip(0..).map(|(gate, earlier)| gate.after + earlier).collect();
-    let cut = |&count: &u64| {
-        let first = job.gates.len() + places.len() - count as usize;
+    let cut = |first: usize| {
         let cliffords = places.partition_point(|&place| place < first);
         Cut { rotations: first - cliffords, cliffords }
     };
-    counts.iter().map(cut).collect()
+    counts.map(cut).collect()
 }
 
 /// Refuses a pool or `values_of_last` that depends on a preparation which the job does not name, and notes what may grow.
@@ -89,7 +91,7 @@ fn unnamed_preparation(node: Node<'_>, trouble: &str) -> JobError {
 
 fn check_cuts(node: Node<'_>, job: &PauliJob) -> Result<(), JobError> {
     let Some(cut) = job.cut_within_cliffords() else { return Ok(()) };
-    let count = job.gates.len() + job.additions.cliffords.len() - cut.place();
+    let count = job.additions.values_of_last[job.additions.cuts.iter().take_while(|&&other| other != cut).count()];
     Err(node.error(format!(
         "the last {count} gates have no value of their own: the Clifford gates before them do not cancel"
     )))
@@ -103,13 +105,13 @@ pub fn step(job: &PauliJob, root: Node<'_>) -> Result<Step, JobError> {
         let most = limits::GROWING_QUBITS;
         return Err(list.error(format!("only a job with \"gradient\": false and at most {most} qubits can grow")));
     }
-    let (gates, cliffords) = gates(list, &mut Strings::new(job.qubits), job.parameters.len())?;
+    let (gates, cliffords, blocks) = gates(list, &mut Strings::new(job.qubits), job.parameters.len())?;
     if gates.iter().any(|gate| !gate.angle.at(&job.parameters).is_finite()) {
         return Err(list.error("a parameter times its gate's scale overflows a 64-bit float"));
     }
     let at =
         object.optional("at").map(|node| node.choice(&[("start", Side::Start), ("end", Side::End)])).transpose()?;
-    let step = Step { gates, cliffords, at };
+    let step = Step { gates, cliffords, at, blocks: blocks.for_job(job) };
     if at.is_none() && !job.additions.doubtful_start.lets_step_pass(&step) {
         let error = unnamed_preparation(list, "a step goes before all \"gates\"");
         return Err(JobError { cause: format!("{}. Or say where it goes. {CHOICE_OF_SIDES}", error.cause), ..error });

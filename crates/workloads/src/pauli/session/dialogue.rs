@@ -55,6 +55,8 @@ pub struct Standing {
 pub enum Reply {
     /// To a point or a step: the steps that the circuit had, and what it gave.
     Found(usize, Found),
+    /// To a line with an observable and a circuit of its own.
+    Other(Found),
     /// To a line that says how many steps the input goes on from.
     Place(usize),
     /// To a step whose answer does not fit in a float. It is not added.
@@ -95,7 +97,7 @@ type Ask<'a> = &'a mut dyn FnMut(Vec<u8>) -> Option<Vec<u8>>;
 /// Takes more of the requests that would give new ranks the notes, each time that all answers have been taken in.
 type Recap<'a> = &'a dyn Fn(Vec<Vec<u8>>);
 
-/// Answers lines one at a time. Every answer is committed before it is given.
+/// Answers lines one at a time. Every answer for the job's own circuit is committed before it is given.
 pub struct Dialogue<'a> {
     ask: Ask<'a>,
     recap: Recap<'a>,
@@ -189,7 +191,11 @@ impl<'a> Dialogue<'a> {
 
     /// `next` is the line after this one, if that has come already.
     pub fn reply(&mut self, line: &[u8], next: Option<&[u8]>) -> Result<Reply, Broken> {
-        let reply = if is_object(line) { self.change_place(line, next) } else { self.evaluate(line, next) };
+        let reply = match is_object(line) {
+            true if PauliJob::asks_for_other(line) => self.evaluate_other(line),
+            true => self.change_place(line, next),
+            false => self.evaluate(line, next),
+        };
         self.conclude(reply)
     }
 
@@ -280,7 +286,9 @@ impl<'a> Dialogue<'a> {
 
     /// For a line that may be a step: what names its refusal, and whether it would add to the folder's steps.
     pub fn name_step(&self, line: &[u8]) -> Option<(blake3::Hash, bool)> {
-        let (&Place::After(steps), true) = (&self.place, is_object(line)) else { return None };
+        let (&Place::After(steps), true) = (&self.place, is_object(line) && !PauliJob::asks_for_other(line)) else {
+            return None;
+        };
         let mut name = blake3::Hasher::new_derive_key("hashferry step");
         name.update(&self.grown.digest_after(steps).to_le_bytes()).update(line);
         Some((name.finalize(), steps == self.grown.count()))
@@ -344,6 +352,16 @@ impl<'a> Dialogue<'a> {
             return Err("a parameter times its gate's scale overflows a 64-bit float".to_owned().into());
         }
         Ok(Reply::Found(steps, self.answer(steps, &point, self.is_replaced_by(steps, next))?))
+    }
+
+    /// The answer follows from the job and the line alone, and changes nothing, so no commit holds it.
+    fn evaluate_other(&mut self, line: &[u8]) -> Result<Reply, Stop> {
+        let other = self.grown.job().parse_other(line)?;
+        let (circuit, _) = Layout::new(&other).circuit();
+        match self.order(&other.parameters, &Order::Other(circuit.into_bytes()))? {
+            Report::Read { found, .. } => Ok(Reply::Other(found)),
+            _ => Err(Broken::Unreadable.into()),
+        }
     }
 
     fn grow(&mut self, step: Step, next: Option<&[u8]>) -> Result<Reply, Stop> {

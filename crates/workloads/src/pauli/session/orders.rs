@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::renaming::Renaming;
-use crate::answer::Errors;
+use crate::answer::{Errors, Reading};
 use crate::pauli::operator::OperatorName;
 
 /// The most bytes of notes in one order or report.
@@ -31,12 +31,15 @@ pub struct Found {
     pub errors: Option<Errors>,
     /// An earlier release has found it, under other rules of truncation than today's.
     pub earlier_rules: bool,
+    /// See [`Fresh::readings`](crate::answer::Fresh::readings).
+    pub readings: Vec<Reading>,
 }
 
 impl Found {
     /// Whether no number has overflowed.
     pub fn is_finite(&self) -> bool {
         [self.value, self.dropped].iter().chain(&self.values).chain(&self.slopes).all(|number| number.is_finite())
+            && self.readings.iter().all(Reading::is_finite)
     }
 }
 
@@ -73,6 +76,8 @@ pub enum Order {
     Forget { start: u64 },
     /// Replace the end of the notes, in ranks that start anew. Their first commit then holds them.
     Restore { start: u64, bytes: Vec<u8> },
+    /// Propagate this circuit in place of the job's, at the request's point, and keep nothing of it.
+    Other(Vec<u8>),
 }
 
 #[derive(Serialize, Deserialize)]

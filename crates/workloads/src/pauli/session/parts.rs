@@ -53,11 +53,22 @@ fn too_large() -> String {
 
 impl Grown {
     pub fn new(job: PauliJob) -> Self {
-        let additions =
-            Additions { cliffords: Vec::new(), cuts: Vec::new(), pool: Vec::new(), ..job.additions.clone() };
+        let additions = Additions {
+            cliffords: Vec::new(),
+            blocks: Vec::new(),
+            readouts: Default::default(),
+            cuts: Vec::new(),
+            pool: Vec::new(),
+            ..job.additions.clone()
+        };
         let (observable, gates, evaluate_at) = Default::default();
         let bare = PauliJob { observable, gates, evaluate_at, additions, parameters: job.parameters.clone(), ..job };
-        let step = Step { gates: job.gates.clone(), cliffords: job.additions.cliffords.clone(), at: None };
+        let step = Step {
+            gates: job.gates.clone(),
+            cliffords: job.additions.cliffords.clone(),
+            at: None,
+            blocks: job.additions.blocks.clone(),
+        };
         let own =
             Link { sizes: sizes(&step), step, digest: 0, renames: false, frame: 0, earlier: EarlierSteps::default() };
         Self { job, bare, links: vec![own], sequel: None }
@@ -129,6 +140,7 @@ impl Grown {
         let frame = if keeps_frame || renames { last.frame } else { self.links.len() };
         // Commits name their parts by the digest that a step at the start has always had.
         let digest = if goes_on { digest(&(last.digest, &step)) } else { digest(&(last.digest, &step, Side::End)) };
+        let digest = if step.blocks.is_empty() { digest } else { self::digest(&(digest, &step.blocks)) };
         let earlier = last.earlier.and(&self.job, self.latest_of(self.count()), &step);
         self.links.push(Link { digest, step, renames, frame, sizes, earlier });
         Ok(())
@@ -136,8 +148,7 @@ impl Grown {
 
     /// There is none under a cut-off by weight, which is counted after the step, and so changes the pairs of all earlier gates.
     fn renaming(&self, step: &Step) -> Option<Renaming> {
-        let goes_by_weight = self.job.max_weight.is_some() || self.job.additions.max_length.is_some();
-        (!goes_by_weight).then(|| Renaming::new(self.bare.clone(), &step.cliffords))?
+        (!self.job.limits_strings()).then(|| Renaming::new(self.bare.clone(), &step.cliffords))?
     }
 
     pub fn pop(&mut self) {
@@ -176,6 +187,8 @@ impl Grown {
         for step in self.as_met(steps).into_iter().rev().map(|number| self.step(number)) {
             let placed = |gate: &Clifford| Clifford { after: job.gates.len() + gate.after, ..gate.clone() };
             job.additions.cliffords.extend(step.cliffords.iter().map(placed));
+            let first = job.gates.len();
+            job.additions.blocks.extend(step.blocks.iter().map(|block| first + block.start..first + block.end));
             job.gates.extend_from_slice(&step.gates);
         }
         job.absorbed().map(|_| job)
@@ -223,8 +236,9 @@ impl Grown {
                     end_part(&mut writer, place + 1 - start);
                     bits = 0;
                 }
-                writer.gate(&gate).expect("a job's gates were checked");
-                bits += BITS_PER_GATE + gate.shift.len() + gate.test.len();
+                let block = layout.block_of(place);
+                writer.gate_of_block(&gate, &block).expect("a job's gates were checked");
+                bits += BITS_PER_GATE + gate.shift.len() + gate.test.len() + block.len();
             }
             end_part(&mut writer, 0);
         }

@@ -82,6 +82,11 @@ impl<'a> Servant<'a> {
                 Ok(Report::Done)
             }
             Order::Restore { start, bytes } => self.propagator.write_notes(world, start, &bytes).map(|()| Report::Done),
+            Order::Other(circuit) => {
+                self.unkept = None;
+                let found = self.propagator.propagate_other(world, Circuit::from_bytes(circuit)?, &point)?;
+                Ok(Report::Read { found: self.reader.complete(found)?, notes_bytes: self.propagator.notes_bytes() })
+            }
             Order::FindOperator(name) => {
                 let is_there = self.reader.operator().map_or(Ok(false), |files| files.are_of(world, name))?;
                 Ok(if is_there { Report::Done } else { Report::Missing })

@@ -4,10 +4,12 @@
 //! the job's latest circuit as little-endian `u64`s, which the ranks read from the last.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use super::orders::Found;
+use crate::answer::Errors;
 use crate::job::{Side, Step};
 use crate::pauli::operator::OperatorName;
 
@@ -38,18 +40,24 @@ pub struct Record {
     pub found: Found,
 }
 
-/// The rest of a [`Record`], as it is stored. Only earlier releases wrote the first two.
+/// The rest of a [`Record`], as it is stored. Only earlier versions wrote the first four.
 #[derive(Serialize, Deserialize)]
 enum Entry {
     BareAnswer(BareFound),
     BareStep(Step, u64, BareFound),
+    PlainAnswer(PlainFound),
+    PlainStep(Step, Option<Side>, u64, PlainFound),
     Answer(Found),
-    Step(Step, Option<Side>, u64, Found),
+    Step(Step, Option<Side>, Vec<Range<usize>>, u64, Found),
 }
 
 /// A [`Found`] with no errors.
 #[derive(Serialize, Deserialize)]
 struct BareFound(f64, f64, Vec<f64>, Vec<f64>, u64, u64, Option<OperatorName>);
+
+/// One with its errors and its mark of earlier rules, and no readings.
+#[derive(Serialize, Deserialize)]
+struct PlainFound(BareFound, Option<Errors>, bool);
 
 impl Record {
     fn of(question: Question, entry: Entry, earlier_rules: bool) -> Self {
@@ -61,14 +69,17 @@ impl Record {
             terms,
             pairs,
             operator,
-            errors: None,
             earlier_rules,
+            ..Found::default()
         };
+        let plain = |PlainFound(bare, errors, earlier_rules)| Found { errors, earlier_rules, ..complete(bare) };
         let (step, found) = match entry {
             Entry::BareAnswer(found) => (None, complete(found)),
             Entry::BareStep(step, mark, found) => (Some((step, mark)), complete(found)),
+            Entry::PlainAnswer(found) => (None, plain(found)),
+            Entry::PlainStep(step, at, mark, found) => (Some((Step { at, ..step }, mark)), plain(found)),
             Entry::Answer(found) => (None, found),
-            Entry::Step(step, at, mark, found) => (Some((Step { at, ..step }, mark)), found),
+            Entry::Step(step, at, blocks, mark, found) => (Some((Step { at, blocks, ..step }, mark)), found),
         };
         Self { question, step, found }
     }
@@ -76,7 +87,7 @@ impl Record {
     fn entry(&self) -> Entry {
         match (&self.step, self.found.clone()) {
             (None, found) => Entry::Answer(found),
-            (Some((step, mark)), found) => Entry::Step(step.clone(), step.at, *mark, found),
+            (Some((step, mark)), found) => Entry::Step(step.clone(), step.at, step.blocks.clone(), *mark, found),
         }
     }
 }

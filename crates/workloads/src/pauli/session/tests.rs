@@ -52,8 +52,9 @@ fn with_ranks<T>(job: &PauliJob, processes: u32, launcher: impl FnOnce(Ranks<'_>
     // Returns whether to start again.
     let serve = |world: &mut World| {
         let payload = Payload::open(world.payload().try_clone()?, PAYLOAD_HEADER_BYTES)?;
-        let reader = Reader::new(world, &payload)?;
-        let mut servant = Servant::new(&reader, payload.propagator(world)?);
+        let mut propagator = payload.propagator(world)?;
+        let reader = Reader::new(world, &payload, &mut propagator)?;
+        let mut servant = Servant::new(&reader, propagator);
         loop {
             let request = (world.rank() == 0).then(|| taken.lock().unwrap().recv().ok()).flatten();
             let request = world.broadcast_value(&request)?;
