@@ -20,6 +20,8 @@ def string(letters: Iterable[str], qubits: Iterable[int]) -> str:
 
 def qubits_of(entry: Mapping[str, Any]) -> set[int]:
     """Those of a job's gate or term. For a Majorana string, its modes."""
+    if entry.get("block") is not None:
+        return set().union(*map(qubits_of, entry["block"]))
     majoranas, qubits = (() if entry.get(name) is None else entry[name] for name in ("majorana", "qubits"))
     factors = re.findall(r"[XYZxyz](\d+)", entry.get("pauli") or "")
     return {*map(int, factors), *map(int, qubits), *(int(index) // 2 for index in majoranas)}

@@ -90,6 +90,20 @@ def test_a_truncated_quench_has_monoprop_s_values_gradients_and_operator(
     assert found == pytest.approx(peer.evolved_operator(fields["parameters"], atol=1e-3).terms, abs=1e-11)
 
 
+@pytest.mark.filterwarnings("ignore::hashferry.AccuracyWarning")
+def test_blocks_keep_the_number_of_particles_under_a_limit_that_single_gates_break() -> None:
+    raised = [FermionOperator(text, 1j) for text in ("5^ 3^ 1 0", "4^ 2", "6^ 4^ 2 0", "7^ 2^ 5 1", "6^ 3^ 4 1")]
+    generators = list(enumerate(part + hermitian_conjugated(part) for part in raised))
+    fields = {"kind": "pauli", "qubits": 8, "initial_state": [0, 1, 2], "parameters": np.ones(5), "max_length": 2}
+    fields["observable"] = terms(openfermion.number_operator(8))
+    for block in (True, False):
+        gates = [gate for number, own in generators for gate in rotations(own, parameter=number, block=block)]
+        with hashferry.PauliJob({**fields, "gates": gates}, 2) as job:
+            kill_a_rank(job)
+            value, gradient = job([1.5, 0.4, -0.9, 2.0, 0.7])
+        assert (np.r_[value, gradient] == pytest.approx([3, 0, 0, 0, 0, 0], abs=1e-12)) == block
+
+
 def test_a_generator_that_is_not_one_gate_is_refused() -> None:
     with pytest.raises(hashferry.InputError, match="must be real"):
         rotations(FermionOperator("1^ 0") - FermionOperator("0^ 1"), parameter=0)
