@@ -9,10 +9,11 @@ from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
-from qiskit import qasm2
+from qiskit import qasm2, qasm3
 from qiskit.circuit import Parameter, ParameterExpression, QuantumCircuit
 from qiskit.quantum_info import Clifford, PauliList, SparsePauliOp
 
+from hashferry._estimator import Estimator
 from hashferry._native import InputError
 from hashferry._qiskit_steps import CLIFFORDS as CLIFFORDS
 from hashferry._qiskit_steps import Named, Rotation, Step, steps
@@ -20,13 +21,16 @@ from hashferry._qiskit_terms import Observable, paulis, terms
 from hashferry._start import GuardedQubits
 from hashferry._strings import real, string
 
-__all__ = ["gates", "job", "load", "operator", "terms"]
+__all__ = ["Estimator", "gates", "job", "load", "operator", "terms"]
 
 Entry = dict[str, Any]
 
 # Transpilers write Clifford gates as rotations of one qubit by π/2.
 QUARTER_TURNS = {"X": ["sx"], "Y": ["z", "h"], "Z": ["s"]}
 ROUNDING = 1e-14
+
+# A file need not name its version, but one of OpenQASM 3 can hardly do without its own standard gates.
+OPENQASM_3 = re.compile(r"""\A\s*(OPENQASM\s+3|include\s*["']stdgates\.inc)""")
 
 # Stands for 1 in a product.
 UNIT = Parameter("hashferry's unit")
@@ -89,8 +93,10 @@ def gates(circuit: QuantumCircuit, parameters: Iterable[Parameter] = (), *, laid
 
 
 def load(path: str | os.PathLike[str]) -> QuantumCircuit:
-    """An OpenQASM 2 file. It may use the gates that Qiskit once added to `qelib1.inc`, or define them its own way."""
+    """A file of OpenQASM 2 or 3. One of 2 may use the gates that Qiskit once added to `qelib1.inc`, or define them."""
     text = without_comments(Path(path))
+    if OPENQASM_3.search(text):
+        return load_openqasm_3(text, os.fspath(path))
     texts, seen = [text], {"qelib1.inc"}
     for own in texts:
         for _, name in re.findall(r"""include\s*(["'])(.*?)\1""", own):
@@ -123,8 +129,26 @@ def operator(part: NDArray[np.void], qubits: int) -> SparsePauliOp:
     return SparsePauliOp(strings, part["coefficient"])
 
 
+def load_openqasm_3(text: str, name: str) -> QuantumCircuit:
+    try:
+        circuit = qasm3.loads(text)
+    except ImportError:
+        raise
+    except Exception as error:
+        # The parser lets many types through. Its error for bad syntax has no text, but its cause holds the token.
+        cause = next(iter(getattr(error.__cause__, "args", ())), None)
+        if token := getattr(cause, "offendingToken", None):
+            raise InputError(f"{name}:{token.line},{token.column}: {token.text!r} was not expected here") from None
+        raise InputError(f"{name}:{getattr(error, 'message', error)}") from None
+    # Physical qubits such as `$3` get a layout that moves nothing, and whose methods fail.
+    circuit._layout = None
+    return circuit
+
+
 def without_comments(path: Path) -> str:
-    return re.sub("//.*", "", path.read_text(encoding="utf-8-sig", errors="replace"))
+    """Every other character keeps its line and its column."""
+    text = path.read_text(encoding="utf-8-sig", errors="replace")
+    return re.sub(r"//.*|(?s:/\*.*?\*/)", lambda comment: re.sub(".", " ", comment[0]), text)
 
 
 def point_of(circuit: QuantumCircuit, parameters: ArrayLike | Mapping[Parameter, float]) -> list[float]:

@@ -1,0 +1,143 @@
+"""Qiskit's Estimator interface, on the ranks of one `pauli` job."""
+
+import inspect
+import math
+import threading
+import uuid
+import warnings
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+from qiskit.primitives import BaseEstimatorV2, BasePrimitiveJob, DataBin, PrimitiveResult, PubResult
+from qiskit.primitives.containers.estimator_pub import EstimatorPub, EstimatorPubLike
+from qiskit.providers import JobStatus
+from qiskit.quantum_info import SparseObservable
+
+import hashferry.qiskit
+from hashferry._driver import PauliJob, PauliResult, job_text
+from hashferry._native import AccuracyWarning, InputError
+
+Entry = dict[str, Any]
+
+OPTIONS = [name for name, own in inspect.signature(PauliJob).parameters.items() if own.kind is own.KEYWORD_ONLY]
+FIELDS = ["min_coefficient", "max_weight", "max_length", "max_terms", "errors", "noise"]
+
+# A key has room for a multiple of so many qubits, so the same ranks serve narrower circuits at no cost.
+WORD_QUBITS = 32
+# The keys of a wider job have room only for its own circuit.
+MOST_SHARED_QUBITS = 1024
+# Requests wait as text, so those that go together have about so many gates.
+GATES_AT_ONCE = 100_000
+
+
+class Estimator(BaseEstimatorV2):  # type: ignore[misc]
+    """Expectations by Pauli propagation, for code that was written for any other `BaseEstimatorV2`.
+
+    `fields` are a job's cut-offs, such as `min_coefficient`, and the options of `PauliJob`, such as `memory`. Each
+    value is propagated by itself, and `stds` holds its error, which is a bound and no standard deviation. With
+    `errors=False` that is NaN. A PUB's precision changes no value: an `AccuracyWarning` says if an error exceeds it.
+
+    The ranks start at the first `run`, and stay until `close`.
+    """
+
+    def __init__(self, processes: int, **fields: Any) -> None:
+        if unknown := fields.keys() - {*FIELDS, *OPTIONS}:
+            raise InputError(f"an Estimator takes no {min(unknown)!r}; it takes {', '.join(FIELDS + OPTIONS)}")
+        self._options = {name: fields.pop(name) for name in OPTIONS if name in fields}
+        self._processes, self._fields, self._lock = processes, fields, threading.RLock()
+        self._job: PauliJob | None = None
+        self._job_text = ""
+
+    @property
+    def pid(self) -> int | None:
+        """The launcher's process id, while the ranks run."""
+        return None if self._job is None else self._job.pid
+
+    def run(self, pubs: Iterable[EstimatorPubLike], *, precision: float | None = None) -> "FinishedJob":
+        """Returns once all values are known, so that Ctrl-C and warnings reach the caller."""
+        coerced = [EstimatorPub.coerce(pub, precision) for pub in pubs]
+        with self._lock:
+            results = [self._run_pub(pub) for pub in coerced]
+        for pub, result in zip(coerced, results, strict=True):
+            if pub.precision and (error := np.max(result.data.stds, initial=0)) > pub.precision:
+                doubt = f"a value may be off by {error:.2g}, and the precision is {pub.precision}; truncate less"
+                warnings.warn(doubt, AccuracyWarning, stacklevel=2)
+        return FinishedJob(PrimitiveResult(results, metadata={"version": 2}))
+
+    def _run_pub(self, pub: EstimatorPub) -> PubResult:
+        circuit, count = pub.circuit, pub.circuit.num_parameters
+        # A PUB's observables are on the circuit's own qubits, whether or not it was transpiled.
+        fields = hashferry.qiskit.job(circuit, "I" * circuit.num_qubits, np.zeros(count), laid_out=True, **self._fields)
+        observables = [terms(labels) for labels in pub.observables.reshape(pub.observables.size).tolist()]
+        points = pub.parameter_values.as_array(circuit.parameters).reshape(pub.parameter_values.size, count).tolist()
+        places = (np.arange(own.size).reshape(own.shape) for own in (pub.observables, pub.parameter_values))
+        found = self._evaluate(fields, [(observables[one], points[other]) for one, other in np.broadcast(*places)])
+
+        def gathered(name: str, kind: type) -> Any:
+            return np.array([getattr(result, name) for result in found], kind).reshape(pub.shape)
+
+        data = DataBin(evs=gathered("value", float), stds=gathered("value_error", float), shape=pub.shape)
+        metadata = {"target_precision": pub.precision, "circuit_metadata": circuit.metadata}
+        return PubResult(data, {**metadata, "accuracy": gathered("accuracy", object), "kept": gathered("kept", float)})
+
+    def _evaluate(self, fields: Entry, wanted: list[tuple[list[Entry], list[float]]]) -> list[PauliResult]:
+        fields = {**fields, "gradient": False, "absorb": False}
+        others = [{"observable": own, "gates": fields["gates"], "parameters": point} for own, point in wanted]
+        if fields["qubits"] > MOST_SHARED_QUBITS:
+            return [self._started({**fields, **other}).evaluate() for other in others]
+        qubits = WORD_QUBITS * math.ceil(fields["qubits"] / WORD_QUBITS)
+        job = self._started({**fields, "qubits": qubits, "observable": [], "gates": [], "parameters": []})
+        step = 1 + GATES_AT_ONCE // (1 + len(fields["gates"]) + max((len(own) for own, _ in wanted), default=0))
+        try:
+            return [one for first in range(0, len(others), step) for one in job.others(others[first : first + step])]
+        except hashferry.JobError:
+            self.close()
+            raise
+
+    def _started(self, fields: Entry) -> PauliJob:
+        text = job_text(dict(sorted(fields.items())))
+        if self._job is None or text != self._job_text:
+            self.close()
+            self._job, self._job_text = PauliJob(fields, self._processes, **self._options), text
+        return self._job
+
+    def close(self) -> None:
+        """Ends the ranks. A later `run` starts new ones."""
+        with self._lock:
+            job, self._job = self._job, None
+            if job is not None:
+                job.close()
+
+    def __enter__(self) -> "Estimator":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class FinishedJob(BasePrimitiveJob):  # type: ignore[misc]
+    """What `Estimator.run` returns."""
+
+    def __init__(self, result: PrimitiveResult) -> None:
+        super().__init__(str(uuid.uuid4()))
+        self._result = result
+
+    def result(self) -> PrimitiveResult:
+        return self._result
+
+    def status(self) -> JobStatus:
+        return JobStatus.DONE
+
+    def done(self) -> bool:
+        return True
+
+    def running(self) -> bool:
+        return False
+
+    in_final_state, cancelled, cancel = done, running, running
+
+
+def terms(labels: dict[str, float]) -> list[Entry]:
+    """One of a PUB's observables. In its labels a digit is sure to be a projector."""
+    return hashferry.qiskit.terms(SparseObservable.from_list(list(labels.items()))) if labels else []

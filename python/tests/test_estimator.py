@@ -1,0 +1,102 @@
+"""`hashferry.qiskit.Estimator` against Qiskit's own, and OpenQASM 3."""
+
+import numpy as np
+import pytest
+
+import hashferry
+from support import kill_a_rank
+
+pytest.importorskip("qiskit")
+
+from qiskit import QuantumCircuit, qasm3, transpile
+from qiskit.circuit.library import efficient_su2
+from qiskit.primitives import BaseEstimatorV2, StatevectorEstimator
+from qiskit.quantum_info import SparseObservable, SparsePauliOp
+
+from hashferry.qiskit import Estimator, load
+
+
+def pubs():
+    random, circuit = np.random.default_rng(5), efficient_su2(5, reps=2)
+    points = random.uniform(-1, 1, (3, 2, circuit.num_parameters))
+    bound, mixed = circuit.assign_parameters(points[0, 0]), SparsePauliOp(["XYZII", "IIIII", "IZIIZ"], [0.5, 2, -1])
+    routed = transpile(circuit, coupling_map=[[0, 2], [2, 4], [4, 1], [1, 3]], seed_transpiler=1)
+    narrow = QuantumCircuit(2)
+    narrow.h(0)
+    narrow.rzz(np.pi / 2, 0, 1)
+    return [
+        (circuit, [[[mixed]], [["ZIIII"]], [[{"IXIII": 0.3, "YIIIY": 1}]], [["IIIII"]]], points),
+        (circuit, ["IIIIZ", "IIZXI"], points[0]),
+        (circuit, mixed, dict(zip(reversed(circuit.parameters), points[:, 0].T, strict=True))),
+        (bound, mixed),
+        (routed, mixed.apply_layout(routed.layout), points[1]),
+        (narrow, ["IY", "ZX"]),
+    ]
+
+
+def test_pubs_broadcast_as_in_qiskit_and_keep_their_ranks_and_bits_through_a_kill():
+    wanted = StatevectorEstimator().run(pubs()).result()
+    with Estimator(2) as estimator:
+        job, pid = estimator.run(pubs()), estimator.pid
+        assert isinstance(estimator, BaseEstimatorV2) and job.done()
+        kill_a_rank(estimator)
+        again = estimator.run(pubs()[::-1]).result()
+        assert estimator.pid == pid
+    for own, later, exact in zip(job.result(), list(again)[::-1], wanted, strict=True):
+        assert own.data.evs.shape == own.data.stds.shape == exact.data.evs.shape
+        assert (abs(own.data.evs - exact.data.evs) <= own.data.stds + 1e-14).all() and (own.data.stds < 1e-11).all()
+        assert own.data.evs.tobytes() == later.data.evs.tobytes()
+
+
+def test_stds_hold_under_a_cut_off_and_a_missed_precision_is_told():
+    wanted = StatevectorEstimator().run(pubs()[:1]).result()[0].data.evs
+    with Estimator(2, min_coefficient=3e-3) as estimator, pytest.warns(hashferry.AccuracyWarning, match="precision"):
+        own = estimator.run(pubs()[:1], precision=1e-6).result()[0].data
+    assert abs(own.evs - wanted).max() > 1e-4 and (abs(own.evs - wanted) <= own.stds + 1e-14).all()
+
+
+def test_wide_circuits_projectors_and_mistakes():
+    with pytest.raises(hashferry.InputError, match="takes no 'cutoff'"):
+        Estimator(1, cutoff=3)
+    with Estimator(1, errors=False, memory="200MiB") as estimator:
+        for qubits in (40, 1100):
+            circuit = QuantumCircuit(qubits)
+            circuit.rx(0.4, qubits - 1)
+            one = SparseObservable.from_sparse_list([("1", [qubits - 1], 1)], qubits)
+            own = estimator.run([(circuit, one)]).result()[0].data
+            assert own.evs == pytest.approx(np.sin(0.2) ** 2) and np.isnan(own.stds)
+        circuit.reset(qubits - 1)
+        with pytest.raises(hashferry.InputError, match="reset"):
+            estimator.run([(circuit, one)])
+
+
+def test_another_circuit_leaves_a_growing_job_as_it_is():
+    def circuit(letter, angle):
+        return {"observable": [{"pauli": f"{letter}0", "coefficient": 1}], "gates": [{"pauli": "X0", "angle": angle}]}
+
+    fields = {"kind": "pauli", "qubits": 1, "initial_state": [0], "gradient": False, **circuit("Z", 0.3)}
+    with hashferry.PauliJob(fields, 2) as job:
+        job.grow(fields["gates"])
+        assert job.others([circuit("Y", 1.1)])[0].value == pytest.approx(np.sin(1.1))
+        with pytest.raises(ValueError, match=r"observable\[0\].pauli"):
+            job.others([circuit("Q", 1.1)])
+        assert job.grow(fields["gates"]).value == pytest.approx(-np.cos(0.9))
+
+
+def test_openqasm_3_is_read_as_it_is_saved_and_its_mistakes_have_a_place(tmp_path):
+    circuit, path = efficient_su2(3, reps=1), tmp_path / "circuit.qasm"
+    circuit.rzz(0.7, 0, 2)
+    point = np.linspace(0.1, 1, circuit.num_parameters)
+    text = qasm3.dumps(circuit.assign_parameters(point))
+    wanted = StatevectorEstimator().run([(circuit, "XIY", point)]).result()[0].data.evs
+    own_gate = "OPENQASM 3;\ninput float t;\ngate rz(a) q { U(a, 0, 0) q; }\nrz(2 * t) $1;"
+    with Estimator(1) as estimator:
+        for saved in (text, "\ufeff/* a // b\n*/ // c\n" + text.replace("\n", "\r\n"), text.split("\n", 1)[1]):
+            path.write_bytes(saved.encode())
+            assert estimator.run([(load(path), "XIY")]).result()[0].data.evs == pytest.approx(wanted)
+        path.write_text(own_gate)
+        assert estimator.run([(load(path), "ZI", [0.3])]).result()[0].data.evs == pytest.approx(np.cos(0.6))
+    for mistake in ("rz(t $1;", "swirl $1;", "rz(t) `;"):
+        path.write_text(f"{own_gate}\n{mistake}")
+        with pytest.raises(hashferry.InputError, match=r"circuit\.qasm:L?5"):
+            load(path)
