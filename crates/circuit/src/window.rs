@@ -129,6 +129,16 @@ impl Window {
         self.angles.iter().rev().fold(0, |mask, angle| mask << 1 | u64::from(angle.is_rate()))
     }
 
+    /// Makes rotations by 0 of some gates, which test nothing.
+    pub fn blank(&mut self, gates: u64) {
+        if gates != 0 {
+            set_bits(gates).for_each(|gate| self.angles[gate] = Angle::Fixed(0.0));
+            self.tests.0.iter_mut().flat_map(|(_, columns)| columns).for_each(|mask| *mask &= !gates);
+            self.tests.0.retain(|(_, columns)| *columns != [0; 64]);
+            self.tests.0.shrink_to_fit();
+        }
+    }
+
     /// Keeps the first gates.
     pub fn truncate(&mut self, gates: usize) {
         self.angles.truncate(gates);

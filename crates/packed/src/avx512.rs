@@ -63,6 +63,7 @@ fn set_all<J: Join>(nibbles: &mut [[u64; 16]; 16], entries: &[[u64; 4]; 16], neu
 fn combine<J: Join>(a: __m512i, b: __m512i) -> __m512i {
     match J::OPERATION {
         Operation::Multiply => _mm512_castpd_si512(_mm512_mul_pd(_mm512_castsi512_pd(a), _mm512_castsi512_pd(b))),
+        Operation::Add => _mm512_castpd_si512(_mm512_add_pd(_mm512_castsi512_pd(a), _mm512_castsi512_pd(b))),
         Operation::Xor => _mm512_xor_si512(a, b),
         Operation::Or => _mm512_or_si512(a, b),
         Operation::Sum => _mm512_add_epi64(a, b),

@@ -30,6 +30,8 @@ pub fn zip<const L: usize>(mut a: Lanes<L>, b: Lanes<L>, combine: impl Fn(f64, f
 pub enum Operation {
     /// That of [`Product`].
     Multiply,
+    /// That of [`Total`].
+    Add,
     /// That of [`Xor`].
     Xor,
     /// That of [`Or`].
@@ -62,6 +64,20 @@ impl<const L: usize> Join for Product<L> {
     #[inline(always)]
     fn join(a: Lanes<L>, b: Lanes<L>) -> Lanes<L> {
         zip(a, b, |a, b| a * b)
+    }
+}
+
+/// Adds floats.
+pub struct Total;
+
+impl Join for Total {
+    type Entry = f64;
+    const NEUTRAL: f64 = 0.0;
+    const OPERATION: Operation = Operation::Add;
+
+    #[inline(always)]
+    fn join(a: f64, b: f64) -> f64 {
+        a + b
     }
 }
 

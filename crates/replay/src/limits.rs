@@ -30,6 +30,9 @@ pub const SWOLLEN_FLOW_BYTES: u64 = 256 << 10;
 /// A circuit with no more distinct angles than this gets a plan with counts. Each angle takes a pass over the flows.
 pub const MOST_DISTINCT_ANGLES: usize = 8;
 
+/// A plan stores the sums of up to so many kinds of rates. Each kind adds up to 10 bytes for each end and each output.
+pub const MOST_KINDS_OF_RATES: usize = 4;
+
 /// The visits of a replay's block, on a rank with so many terms in the mean. Each block makes tables that grow with the words,
 /// so it shrinks only for keys four times as wide.
 pub fn block_visits(own_terms: u64, words: usize) -> usize {

@@ -104,13 +104,14 @@ impl Block {
         self.columns().into_iter().for_each(Buffer::release);
     }
 
-    /// `keys` are those of the roots, packed.
+    /// `keys` are those of the roots, packed. `rates` are its [sums](super::rates) of those.
     #[inline(always)]
-    pub fn pack(&mut self, keys: &[u8], bytes: &mut Buffer<u8>) -> Result<()> {
+    pub fn pack(&mut self, keys: &[u8], rates: &[u8], bytes: &mut Buffer<u8>) -> Result<()> {
         for column in self.columns() {
             columns::append(bytes, column)?;
         }
-        bytes.extend_from_slice(&(keys.len() as u64).to_ne_bytes())?;
+        bytes.extend_from_slice(&(keys.len() as u64 | (rates.len() as u64) << 32).to_ne_bytes())?;
+        bytes.extend_from_slice(rates)?;
         bytes.extend_from_slice(keys)
     }
 
@@ -231,6 +232,7 @@ pub struct PackedBlock<'a> {
     first_pair: usize,
     /// The bytes from the keys of its roots on.
     pub keys: &'a [u8],
+    pub rates: &'a [u8],
 }
 
 impl<'a> PackedBlock<'a> {
@@ -238,9 +240,10 @@ impl<'a> PackedBlock<'a> {
     #[inline(always)]
     pub fn take(bytes: &mut &'a [u8]) -> Self {
         let columns = [(); COLUMNS].map(|()| Column::take(bytes));
-        let (&key_bytes, keys) = bytes.split_first_chunk().expect("a block has the length of its keys");
-        *bytes = &keys[u64::from_ne_bytes(key_bytes) as usize..];
-        Self { columns, first_pair: 0, keys }
+        let (&lengths, rest) = bytes.split_first_chunk().expect("a block has the lengths of its keys and rates");
+        let (rates, keys) = rest.split_at((u64::from_ne_bytes(lengths) >> 32) as usize);
+        *bytes = &keys[u64::from_ne_bytes(lengths) as u32 as usize..];
+        Self { columns, first_pair: 0, keys, rates }
     }
 
     #[inline(always)]

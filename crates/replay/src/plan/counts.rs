@@ -9,7 +9,7 @@ use hashferry_packed::columns;
 use crate::limits::{MOST_DISTINCT_ANGLES, STAGE_GATES};
 use crate::{Angle, Circuit};
 
-/// A circuit's angles, up to their signs.
+/// A circuit's angles, up to their signs, and any rates whose sums are not stored.
 pub struct DistinctAngles {
     pub angles: Vec<Angle>,
     /// The bit at which each one's count starts, and that at which the last ends.
@@ -28,9 +28,18 @@ fn split(angle: Angle) -> (Angle, bool) {
 impl DistinctAngles {
     /// Unless there are too many, or their counts might not fit a word.
     pub fn of(circuit: &Circuit) -> Result<Option<Self>> {
+        let counts_rates = super::rates::stored_kinds(circuit)?.is_empty();
+        Self::among(circuit, &|angle| counts_rates || !angle.is_rate())
+    }
+
+    /// The same for some of its gates.
+    pub fn among(circuit: &Circuit, is_counted: &dyn Fn(Angle) -> bool) -> Result<Option<Self>> {
         let (mut angles, mut gates) = (Vec::new(), [0; MOST_DISTINCT_ANGLES]);
         for first in (0..circuit.gate_count()).step_by(STAGE_GATES) {
             for angle in circuit.angles(first..circuit.gate_count().min(first + STAGE_GATES))? {
+                if !is_counted(angle) {
+                    continue;
+                }
                 let angle = split(angle).0;
                 if !angles.contains(&angle) {
                     angles.push(angle);
@@ -46,10 +55,10 @@ impl DistinctAngles {
         Ok((starts[angles.len()] <= u64::BITS).then_some(Self { angles, starts }))
     }
 
-    /// Which of them a gate has, and whether it turns the other way.
+    /// Which of them a gate has, and whether it turns the other way. A [blank](crate::window::Window::blank) gate gets any.
     pub fn find(&self, angle: Angle) -> (usize, bool) {
         let (angle, is_negative) = split(angle);
-        (self.angles.iter().position(|&known| known == angle).expect("the circuit has the gate"), is_negative)
+        (self.angles.iter().position(|&known| known == angle).unwrap_or(0), is_negative)
     }
 
     /// The counts of one gate's cosine.
@@ -134,8 +143,16 @@ impl Dictionary {
             self.places.iter_mut().zip(self.entries.iter()).for_each(|(number, &counts)| *number = count(counts));
             columns::append(bytes, &self.places[..self.entries.len()])?;
         }
+        self.clear();
+        Ok(())
+    }
+
+    pub fn entries(&self) -> &[u64] {
+        &self.entries
+    }
+
+    pub fn clear(&mut self) {
         self.entries.clear();
         self.places.clear();
-        Ok(())
     }
 }

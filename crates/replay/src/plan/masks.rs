@@ -11,7 +11,7 @@ use hashferry_packed::picked::Picked;
 use hashferry_packed::tables::{Join, Tables, Xor};
 
 use super::block::{Block, Front};
-use super::turns::{Course, TurnCache, Turns};
+use super::turns::{Course, TurnCache, Turns, Wanted};
 use crate::limits::STAGE_GATES;
 use crate::window::{Window, after, before};
 
@@ -137,6 +137,13 @@ impl<'a, J: Join, F: Fn(&Turns, &mut [J::Entry])> Lookups<'a, J, F> {
             _ if stage == self.stage => Ok(self.own.clone()),
             _ => self.cache.get(self.course, stage),
         }
+    }
+
+    /// Nothing for a stage none of whose gates acts on any term.
+    #[inline(always)]
+    pub fn unless_blank(&mut self, stage: usize) -> Result<Option<&Lookup<J>>> {
+        let is_blank = !matches!(self.cache.wanted, Wanted::All) && self.cache.is_known_blank(stage);
+        if is_blank { Ok(None) } else { Ok(Some(self.get(stage)?).filter(|lookup| !lookup.turns.is_blank())) }
     }
 
     #[inline(always)]

@@ -12,6 +12,8 @@
 //! | with [`counts`] | of few distinct angles | an entry for each end and output | each entry's cosines of each angle |
 //! | with keys | any | one key for each group, which gives its [`masks`] | the shifts of its pairs |
 //!
+//! Noise scales terms too. A block mostly has the sums of its [`rates`] beside those.
+//!
 //! One shelf has the blocks, in strings of one stage each. Another has two strings for each row: its table and its route.
 
 pub mod block;
@@ -19,6 +21,7 @@ pub mod counts;
 mod halves;
 pub mod masks;
 pub mod outline;
+pub mod rates;
 mod reader;
 mod stages;
 pub mod turns;

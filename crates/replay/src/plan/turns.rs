@@ -63,6 +63,12 @@ impl Turns {
         (self.sines.as_chunks().0[gate], self.cosines()[gate])
     }
 
+    /// Whether none of the gates acts on any term.
+    #[inline(always)]
+    pub fn is_blank(&self) -> bool {
+        self.window.tests.columns().is_empty()
+    }
+
     /// At one point. Each further point adds less than half.
     fn memory_bytes(&self) -> u64 {
         self.window.tests.memory_bytes() + (GATE_BYTES * self.window.len() + TURNS_BYTES) as u64
@@ -81,8 +87,36 @@ pub struct Course<'a> {
     pub points: &'a [Point<'a>],
 }
 
+/// Which of a stage's gates are wanted. The others are [blank](Window::blank).
+#[derive(Clone, Copy)]
+pub enum Wanted {
+    All,
+    Rotations,
+    Channels,
+}
+
+impl Wanted {
+    /// The turns of those gates.
+    pub fn of(self, angles: Vec<Angle>, tests: Tests, points: &[Point<'_>]) -> Turns {
+        let mut window = Window::default();
+        (window.angles, window.tests) = (angles, tests);
+        window.blank(match self {
+            Self::All => 0,
+            Self::Rotations => window.channels(),
+            Self::Channels => (0..window.len()).fold(window.channels(), |mask, gate| mask ^ 1 << gate),
+        });
+        // Most stages of a noisy circuit have no rotation, and then take little room.
+        if window.tests.columns().is_empty() {
+            window.angles = Vec::new();
+        }
+        Turns::new(window.angles, window.tests, points)
+    }
+}
+
 /// Keeps as many stages' turns as there is room for, since outputs that wait need them again and again.
 pub struct TurnCache {
+    /// It must be set before the first stage is read.
+    pub wanted: Wanted,
     /// In order of stages.
     kept: Vec<(usize, Arc<Turns>)>,
     kept_bytes: u64,
@@ -99,7 +133,16 @@ pub struct TurnCache {
 impl TurnCache {
     pub fn new(budget: &Budget) -> Self {
         let charge = budget.empty("the gates that terms wait through");
-        Self { kept: Vec::new(), kept_bytes: 0, room_bytes: 0, waits: 0, near_stages: 0, other_bytes: 0, charge }
+        Self {
+            wanted: Wanted::All,
+            kept: Vec::new(),
+            kept_bytes: 0,
+            room_bytes: 0,
+            waits: 0,
+            near_stages: 0,
+            other_bytes: 0,
+            charge,
+        }
     }
 
     /// Counts the later stages that the outputs of one wait through.
@@ -137,6 +180,10 @@ impl TurnCache {
         }
     }
 
+    pub fn is_known_blank(&self, stage: usize) -> bool {
+        self.kept.binary_search_by_key(&stage, |kept| kept.0).is_ok_and(|place| self.kept[place].1.is_blank())
+    }
+
     pub fn get(&mut self, course: Course<'_>, stage: usize) -> Result<Arc<Turns>> {
         let place = match self.kept.binary_search_by_key(&stage, |kept| kept.0) {
             Ok(place) => return Ok(self.kept[place].1.clone()),
@@ -144,7 +191,7 @@ impl TurnCache {
         };
         let gates = course.stages.get(course.last - 1 - stage).gates();
         let (first_gate, window) = (gates.start, Window::load(course.circuit, gates)?);
-        let turns = Arc::new(Turns { first_gate, ..Turns::new(window.angles, window.tests, course.points) });
+        let turns = Arc::new(Turns { first_gate, ..self.wanted.of(window.angles, window.tests, course.points) });
         if self.kept_bytes + turns.memory_bytes() <= self.room_bytes {
             self.kept_bytes += turns.memory_bytes();
             self.kept.insert(place, (stage, turns.clone()));

@@ -11,11 +11,13 @@ use super::draft::Draft;
 use super::ends::{Ends, find_worths};
 use super::exchange::Exits;
 use super::parcel::{self, Context};
+use super::rates::{RateAdder, shares};
 use super::requests::Requests;
-use crate::limits::STRING_BYTES;
+use crate::limits::{MOST_KINDS_OF_RATES, STRING_BYTES};
 use crate::plan::counts::DistinctAngles;
 use crate::plan::masks::{Groups, Lookups, Planes};
-use crate::plan::turns::{Course, TurnCache, Turns};
+use crate::plan::rates::{Kind, stored_kinds};
+use crate::plan::turns::{Course, TurnCache, Turns, Wanted};
 use crate::plan::{Outputs, Plan};
 use crate::window::Window;
 use crate::{Algebra, Circuit};
@@ -51,6 +53,10 @@ pub struct Compiler {
     distinct: Option<Option<DistinctAngles>>,
     counter: Counter,
     cache: TurnCache,
+    /// The kinds of rates whose sums the plan stores, and the stages' channels for those.
+    kinds: Vec<Kind>,
+    channels: Vec<TurnCache>,
+    adder: RateAdder,
 }
 
 impl Compiler {
@@ -67,6 +73,9 @@ impl Compiler {
             distinct: None,
             counter: Counter::new(budget),
             cache: TurnCache::new(budget),
+            kinds: Vec::new(),
+            channels: Vec::from_iter((0..MOST_KINDS_OF_RATES).map(|_| TurnCache::new(budget))),
+            adder: RateAdder::new(budget),
         }
     }
 
@@ -82,13 +91,19 @@ impl Compiler {
         }
         if self.distinct.is_none() {
             self.distinct = Some(DistinctAngles::of(target.circuit)?);
+            self.kinds = stored_kinds(target.circuit)?;
+            self.cache.wanted = if self.kinds.is_empty() { Wanted::All } else { Wanted::Rotations };
+            self.channels.iter_mut().for_each(|cache| cache.wanted = Wanted::Channels);
         }
         write_blocks(self, parcels, target)
     }
 
     pub fn end_stage(&mut self, target: &mut Target<'_>) -> Result<Outputs> {
         let Some(outputs) = self.outputs else { return Ok(Outputs::default()) };
-        self.cache.expect_waits(target.context.stage, outputs);
+        self.channels
+            .iter_mut()
+            .chain([&mut self.cache])
+            .for_each(|cache| cache.expect_waits(target.context.stage, outputs));
         find_worths(&mut self.valued_keys, self.draft.words, target.algebra, &mut target.plan.worths)?;
         let bytes = target.plan.table();
         match &self.distinct {
@@ -103,13 +118,14 @@ impl Compiler {
         let words = self.draft.words;
         (self.arranger, self.groups) = (Arranger::new(budget, words), Groups::new(budget, words));
         (self.draft, self.counter) = (Draft::new(budget, words), Counter::new(budget));
+        self.adder = RateAdder::new(budget);
         self.valued_keys.release();
     }
 }
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn write_blocks<'a>(compiler: &mut Compiler, parcels: &mut Buffer<u8>, target: &mut Target<'a>) -> Result<()> {
-    let Compiler { exits, outputs, gates, draft, arranger, groups, valued_keys, counter, cache, .. } = compiler;
+    let Compiler { exits, outputs, gates, draft, arranger, groups, valued_keys, counter, cache, adder, .. } = compiler;
     let Target { context: context @ Context { stage, last, .. }, circuit, window, block_visits, large_visits, .. } =
         *target;
     let Target { plan: Plan { stages, blocks, worths, seeds, .. }, inputs, requests, algebra, .. } = target;
@@ -117,11 +133,20 @@ fn write_blocks<'a>(compiler: &mut Compiler, parcels: &mut Buffer<u8>, target: &
     let mut ends =
         Ends { context, window, inputs, requests, seeds, outputs, exits, valued_keys, algebra: *algebra, worths };
     let (mut turns, mut lookups) = (Vec::new(), None);
-    if let Some(Some(distinct)) = &compiler.distinct {
-        compiler.shifts.set_shifts(window, u64::MAX)?;
+    let (course, mut of_rates) = (Course { circuit, stages, last, points: &[] }, Vec::new());
+    let own_turns = |cache: &mut TurnCache| -> Result<_> {
         cache.make_room(circuit, last - stage, 4 * parcels.len() as u64)?;
-        let own = Arc::new(Turns::new(window.angles.clone(), window.tests.clone(), &[]));
-        let course = Course { circuit, stages, last, points: &[] };
+        Ok(Arc::new(cache.wanted.of(window.angles.clone(), window.tests.clone(), &[])))
+    };
+    if matches!(compiler.distinct, Some(Some(_))) || !compiler.kinds.is_empty() {
+        compiler.shifts.set_shifts(window, u64::MAX)?;
+    }
+    for (&kind, cache) in compiler.kinds.iter().zip(&mut compiler.channels) {
+        let own = own_turns(cache)?;
+        of_rates.push((kind, Lookups::new(course, cache, &compiler.shifts, (stage, own), shares(kind))));
+    }
+    if let Some(Some(distinct)) = &compiler.distinct {
+        let own = own_turns(cache)?;
         let counts = |turns: &Turns, entries: &mut [u64]| {
             entries.iter_mut().zip(&turns.window.angles).for_each(|(entry, &angle)| *entry = distinct.counts(angle));
         };
@@ -142,8 +167,14 @@ fn write_blocks<'a>(compiler: &mut Compiler, parcels: &mut Buffer<u8>, target: &
         }
         ends.connect(draft, arranger)?;
         *gates = arranger.block.runs().fold(*gates, |gates, (gate, _)| gates | 1 << gate);
-        if let Some(lookups) = &mut lookups {
+        if lookups.is_some() || !of_rates.is_empty() {
             arranger.find_groups(draft, groups)?;
+        }
+        adder.bytes.clear();
+        for own in &mut of_rates {
+            adder.add((&arranger.block, groups), own, stage, |gate| turns.get(gate).is_some_and(|turn| turn.1))?;
+        }
+        if let Some(lookups) = &mut lookups {
             if is_large {
                 draft.visits.release();
             }
@@ -151,7 +182,7 @@ fn write_blocks<'a>(compiler: &mut Compiler, parcels: &mut Buffer<u8>, target: &
         } else {
             arranger.find_tree(draft, window)?;
         }
-        arranger.block.pack(&arranger.keys, blocks.open())?;
+        arranger.block.pack(&arranger.keys, &adder.bytes, blocks.open())?;
         blocks.seal_from(STRING_BYTES)?;
         if is_large {
             arranger.block.release();

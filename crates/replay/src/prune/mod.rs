@@ -14,6 +14,7 @@ mod lane;
 mod moving;
 mod parcel;
 mod placement;
+mod rates;
 mod requests;
 mod segments;
 mod select;

@@ -8,6 +8,7 @@ use hashferry_core::{Budget, Buffer, Direction, Result};
 use hashferry_packed::tables::Lanes;
 use multiversion::multiversion;
 
+use super::damping::Damping;
 use super::rotate::{self, ByEnd, Pairs};
 use super::slopes::Slopes;
 use super::two::{rounded, times};
@@ -15,6 +16,7 @@ use super::users::Users;
 use crate::limits::SWOLLEN_FLOW_BYTES;
 use crate::plan::Contents;
 use crate::plan::block::Block;
+use crate::plan::rates::Kind;
 use crate::plan::turns::Turns;
 
 /// The products of cosines in one stage's blocks.
@@ -37,6 +39,7 @@ pub trait Factors<const L: usize> {
 
 pub struct Scratch {
     pub block: Block,
+    pub damping: Damping,
     /// For each visit: its value or its adjoint.
     numbers: Buffer<f64>,
     /// For each end and then each output. Until an end's flow is known, it has the value before the pair.
@@ -44,8 +47,13 @@ pub struct Scratch {
 }
 
 impl Scratch {
-    pub fn new(budget: &Budget) -> Self {
-        Self { block: Block::new(budget), numbers: Buffer::new(budget), flows: Buffer::new(budget) }
+    pub fn new(budget: &Budget, kinds: &[Kind]) -> Self {
+        Self {
+            block: Block::new(budget),
+            damping: Damping::new(budget, kinds),
+            numbers: Buffer::new(budget),
+            flows: Buffer::new(budget),
+        }
     }
 
     #[inline(always)]
@@ -63,7 +71,7 @@ impl Scratch {
 
     /// What one point takes, while no pass has had more.
     pub fn lane_bytes(&self) -> u64 {
-        self.numbers.charged_bytes() + self.flows.charged_bytes()
+        self.numbers.charged_bytes() + self.flows.charged_bytes() + self.damping.lane_bytes()
     }
 }
 
@@ -109,6 +117,8 @@ pub fn run<'a, const L: usize, F: Factors<L>>(
         scratch.block.unpack(&packed.stretch(0..stretch_pairs))?;
         scratch.make_room(pairs, L)?;
         factors.find(&scratch.block, packed.keys)?;
+        let damping = &mut scratch.damping;
+        damping.load::<L>(packed.rates)?;
         let (sent, block) = (scratch.block.waiting_past(0).visits, &mut scratch.block);
         let (numbers, flows) = (scratch.numbers.as_chunks_mut::<L>().0, scratch.flows.as_chunks_mut::<L>().0);
         let own = inputs.split_off_mut(..block.spans().map(|span| span.fed.len()).sum()).expect("each has a slot");
@@ -119,9 +129,14 @@ pub fn run<'a, const L: usize, F: Factors<L>>(
                 if stretch.start > 0 {
                     block.unpack_pairs(&packed.stretch(stretch.clone()))?;
                 }
-                let pairs = Pairs { block, turns, factors: factors.of_ends(block) };
-                rotate::forward(pairs, numbers, &mut flows[2 * stretch.start..], users.later);
+                let (cosines, flows) = (factors.of_ends(block), &mut flows[2 * stretch.start..]);
+                damping.join(&stretch, &cosines);
+                match damping.of_ends(&stretch) {
+                    Some(factors) => rotate::forward(Pairs { block, turns, factors }, numbers, flows, users.later),
+                    None => rotate::forward(Pairs { block, turns, factors: cosines }, numbers, flows, users.later),
+                }
             }
+            damping.scale_outputs(numbers);
         }
         let adjoints = &mut flows[2 * pairs..][..sent];
         if work.needs_adjoints() {
@@ -142,20 +157,26 @@ pub fn run<'a, const L: usize, F: Factors<L>>(
             let value = if work.direction == Direction::Forward { *number } else { rounded(times(*number, factor)) };
             (*flow, *number) = (times(value, *flow), rounded(times(*flow, factor)));
         }
+        damping.scale_outputs(numbers);
         numbers[sent..].fill([0.0; L]);
         for stretch in stretches.rev() {
             if stretch.end < pairs || (stretch.start > 0 && !work.needs_values()) {
                 block.unpack_pairs(&packed.stretch(stretch.clone()))?;
             }
             let flows = &mut flows[2 * stretch.start..2 * stretch.end + if stretch.end == pairs { sent } else { 0 }];
-            rotate::backward(
-                Pairs { block, turns, factors: factors.of_ends(block) },
-                numbers,
-                flows,
-                work.slopes.as_mut(),
-            );
+            if !work.needs_values() {
+                damping.join(&stretch, &factors.of_ends(block));
+            }
+            let slopes = work.slopes.as_mut();
+            match damping.of_ends(&stretch) {
+                Some(factors) => rotate::backward(Pairs { block, turns, factors }, numbers, flows, slopes),
+                None => {
+                    rotate::backward(Pairs { block, turns, factors: factors.of_ends(block) }, numbers, flows, slopes)
+                }
+            }
             if let Some(slopes) = &mut work.slopes {
                 factors.add_slopes(block, flows, slopes)?;
+                damping.add_slopes(&stretch, flows, slopes);
             }
         }
         if work.direction == Direction::Backward {

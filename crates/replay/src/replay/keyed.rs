@@ -158,12 +158,13 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
         own.entries.look_up(&masks[..used], factors);
         let mut kept = 0;
         for (later, front) in block.waits(self.stage) {
-            let (lookup, masks) = (self.lookups.get(later)?, &mut waits[kept..][..front.visits]);
+            let masks = &mut waits[kept..][..front.visits];
+            kept = (kept + front.visits).min(kept_waits(block));
+            let Some(lookup) = self.lookups.unless_blank(later)? else { continue };
             let factors = &mut factors[block.ends.len()..][..front.visits];
             groups.find_masks(lookup, front, masks);
             lookup.entries.join(masks, factors);
             factors.iter_mut().for_each(|factor| *factor = rounded(*factor));
-            kept = (kept + front.visits).min(kept_waits(block));
         }
         Ok(())
     }
@@ -191,7 +192,7 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
             let turns = if end <= room {
                 self.lookups.turns(later)?
             } else {
-                let lookup = self.lookups.get(later)?;
+                let Some(lookup) = self.lookups.unless_blank(later)? else { continue };
                 groups.find_masks(lookup, front, masks);
                 lookup.turns.clone()
             };
@@ -204,6 +205,9 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
 /// Adds the slopes of the cosines in the first masks.
 #[inline(always)]
 fn add_flows<const L: usize>(turns: &Turns, masks: &[u64], flows: &[Lanes<L>], gradient: &mut Slopes<'_, L>) {
+    if turns.varied == 0 {
+        return;
+    }
     let masks = &masks[..flows.len()];
     let gates = turns.varied & masks.iter().fold(0, |gates, mask| gates | mask);
     if gates != 0 {

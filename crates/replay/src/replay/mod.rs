@@ -7,6 +7,7 @@
 mod block;
 mod counted;
 mod crossing;
+mod damping;
 mod keyed;
 mod lending;
 mod meeting;
@@ -32,7 +33,8 @@ pub use self::saving::saved_lanes;
 use super::dealt::{self, Dealt};
 use super::limits::{BAND_GATES, MOST_DISTINCT_ANGLES, STAGE_GATES, WHOLE_PARAMETERS, stretch_pairs};
 use super::plan::counts::DistinctAngles;
-use super::plan::turns::Course;
+use super::plan::rates::stored_kinds;
+use super::plan::turns::{Course, Wanted};
 use super::plan::{Plan, PlanReader, PlannedStage};
 use super::{Circuit, Point};
 
@@ -100,12 +102,15 @@ pub struct Replay {
 impl Replay {
     /// Reserves what an evaluation of one point takes.
     pub fn new(world: &World, circuit: &Circuit, plan: &Plan) -> Result<Self> {
-        let budget = world.budget();
-        let (mut reader, mut scratch, mut most_outputs) = (PlanReader::new(plan)?, Scratch::new(budget), 0);
+        let (budget, kinds) = (world.budget(), stored_kinds(circuit)?);
+        let (mut reader, mut scratch, mut most_outputs) = (PlanReader::new(plan)?, Scratch::new(budget, &kinds), 0);
         let mut scaling = match DistinctAngles::of(circuit)? {
             Some(distinct) => Scaling::Counted(Box::new(Counted::new(budget, distinct.angles))),
             None => Scaling::Keyed(Box::new(Keyed::new(budget, circuit.words())?)),
         };
+        if let (Scaling::Keyed(keyed), false) = (&mut scaling, kinds.is_empty()) {
+            keyed.cache.wanted = Wanted::Rotations;
+        }
         // The outputs of a band that wait through a later one.
         let (mut band_end, mut band_flows, mut most_far_flows) = (0, 0, 0);
         for number in 0..plan.stages.len() {
@@ -127,6 +132,7 @@ impl Replay {
                     if let Scaling::Counted(_) = scaling { stretch_pairs(packed.pairs()) } else { packed.pairs() };
                 scratch.block.make_room(&packed.stretch(0..stretch_pairs))?;
                 scratch.make_room(packed.pairs(), 1)?;
+                scratch.damping.load::<1>(packed.rates)?;
                 if let Scaling::Keyed(keyed) = &mut scaling {
                     keyed.make_room(&scratch.block)?;
                     band_flows += scratch.block.waiting_past(band_end).visits;
@@ -254,6 +260,7 @@ impl Replay {
     }
 
     fn take_points(&mut self, points: &[Point<'_>]) {
+        self.scratch.damping.move_to(points);
         if let Scaling::Keyed(keyed) = &mut self.scaling {
             keyed.cache.move_to(points);
         }
