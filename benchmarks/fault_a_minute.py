@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Times a stream of answers under one fault each minute. Start it on every host at once, with HASHFERRY_SECRET set.
 
-Each host starts its launcher again whenever that ends, and strikes itself when the schedule says so. The first host sends
-one point at a time, and prints a line of JSON. It exits with 1 if an answer was lost, repeated or changed.
+Each host starts its launcher again whenever that ends, and strikes itself when the schedule says so. The first host
+sends one point at a time, and prints a line of JSON. It exits with 1 if an answer was lost, repeated or changed.
 
 A fault is KIND, which strikes a host drawn from the seed, or KIND:HOST, or KIND:FIRST-LAST. The kinds are:
 

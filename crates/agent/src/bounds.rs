@@ -95,11 +95,19 @@ pub const MAX_PROCESS_CHECKS: usize = 2048;
 /// The leader of an idle job reads its links so many times a beat. It then hears of a death 50 ms late at most.
 pub const NAPS_PER_BEAT: u32 = 8;
 
+/// A leader's step reads the reports of all machines. So it lets new ones gather for this long, at most, after each step.
+pub fn pause_between_steps(machines: u16) -> Duration {
+    Duration::from_millis(u64::from(machines) / 64)
+}
+
 /// How often an agent looks whether its ranks wait and its disk works. It is out of step with a CPU quota's 100 ms.
 pub const GAUGE_INTERVAL: Duration = Duration::from_millis(87);
 
 /// How many ranks' time on a core is read at a beat, at some 5 µs each.
 pub const MAX_GAUGED_RANKS: usize = 64;
+
+/// How many partners are probed over each chosen interface. With three, a slow one cannot pass for this machine's link.
+pub const PROBED_PARTNERS: usize = 3;
 
 /// How many ranks' memory is read at a beat, for the progress display.
 pub const RSS_SAMPLES: usize = 4;

@@ -124,8 +124,8 @@ impl Site {
         if self.placed.is_some() || inputs.is_some_and(|inputs| !inputs.listing.host_inputs.is_empty()) {
             return self.launch.processes;
         }
-        // Rank 0 reads the standard input or the requests.
-        u32::from(inputs.is_some() || self.takes_requests)
+        // Rank 0 reads the standard input.
+        u32::from(inputs.is_some())
     }
 
     /// Whether one launcher hears all the agents, so that only the one in charge should speak of the job.

@@ -16,6 +16,8 @@ pub enum Action {
     Disk(Epoch, Job),
     /// Copy these ranks from a machine's inventory into the open store. Answer with [`Node::fetched`](crate::Node::fetched).
     Fetch { epoch: Epoch, from: u16, ranks: Vec<u32> },
+    /// These machines have joined since the last attempt, perhaps at other addresses.
+    LookUp(Vec<u16>),
     /// Show the effect in [`Node::crew`](crate::Node::crew).
     Crew(CrewOrder),
     /// For the user.

@@ -222,9 +222,7 @@ impl Scene<'_> {
     }
 
     fn can_do_without_the_silent(&self) -> bool {
-        let is_silent = |machine: &u16| self.membership.silence(*machine, self.now) > self.config.lull();
-        let silent: Vec<_> = self.layout.members.iter().copied().filter(is_silent).collect();
-        self.config.can_do_without(self.layout, &silent)
+        self.config.can_do_without(self.layout, &self.membership.silent(self.layout, self.now, self.config.lull()))
     }
 
     fn death(&self) -> Option<Finding> {
@@ -271,7 +269,11 @@ impl Scene<'_> {
         }
         let is_heard = |report: &&Report| self.membership.silence(report.from.machine, self.now) <= self.config.lull();
         let cuts = cuts(&self.works.iter().map(|(report, _)| *report).filter(is_heard).collect::<Vec<_>>());
-        let machine = most_cut(&cuts, |machine, partners| (partners, Some(machine) == last_silent))?;
+        // Lost packets can silence a link for seconds. Positive floats are in the order of their bits.
+        let resent = |machine| {
+            self.membership.entries[&machine].report.work.as_ref().map(|work| work.crew.strain.resent.to_bits())
+        };
+        let machine = most_cut(&cuts, |machine, partners| (partners, Some(machine) == last_silent, resent(machine)))?;
         let &(one, other, silence) =
             cuts.iter().filter(|cut| cut.0 == machine || cut.1 == machine).max_by_key(|cut| cut.2)?;
         let partner = self.config.host(if one == machine { other } else { one });

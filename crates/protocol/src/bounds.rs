@@ -9,6 +9,9 @@ pub const FULL_MESH_MACHINES: u16 = 16;
 /// How many machines share the ranks of a lost one, if they have the room. All of them fetch from its one second copy.
 pub const TAKEOVER_SPREAD: usize = 8;
 
+/// So many ranks in a row are a *zone*. The propagator keeps about half of its traffic within each.
+pub const ZONE_RANKS: usize = 16;
+
 /// A machine is left out once its ranks or its links have ended so many attempts, with no progress between. Two may be chance.
 pub const FAILURES_OF_A_SICK_MACHINE: usize = 3;
 

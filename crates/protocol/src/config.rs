@@ -33,7 +33,7 @@ pub struct Config {
     pub placed: Option<Vec<u16>>,
     /// So many ranks, from 0 on, may need what only their own machine has. They leave it only if it is away.
     pub anchored_ranks: u32,
-    /// The machine that alone can pass requests on to rank 0.
+    /// The machine that alone can pass requests on to rank 0. It need not be a member for that.
     pub reader: Option<u16>,
 }
 
@@ -60,12 +60,16 @@ impl Config {
         2 * count > self.hosts.len()
     }
 
-    /// Why the job could never go on without a machine.
+    /// Why the job could never go on once a machine has gone.
     pub(crate) fn why_needed(&self, machine: u16) -> Option<&'static str> {
+        (Some(machine) == self.reader).then_some("it reads the points").or(self.why_all_are_needed())
+    }
+
+    /// Why no attempt can leave a machine out, even if its launcher stays.
+    pub(crate) fn why_all_are_needed(&self) -> Option<&'static str> {
         let reasons = [
             (self.placed.is_some(), "another launcher has placed the ranks"),
             (self.pace == Pace::Never, "nothing is committed"),
-            (Some(machine) == self.reader, "it reads the points"),
             (self.machines() <= 2, NO_MAJORITY),
         ];
         reasons.into_iter().find_map(|(holds, why)| holds.then_some(why))

@@ -65,7 +65,7 @@ pub use abridging::LastPhase;
 pub use action::{Action, CrewOrder};
 pub use agreement::{ListCopy, ListTail, Offer};
 pub use blame::JOINING_ADVICE;
-pub use bounds::{STRAIN_SPAN, SYMPTOM_GRACE, stop_patience};
+pub use bounds::{PROBATION_TIMEOUTS, STRAIN_SPAN, SYMPTOM_GRACE, stop_patience};
 pub use config::{Arrangement, Config, Pace, Rebuild};
 use config::{NO_MAJORITY, name_a_few};
 pub use entry::{Digest, Entry, Name};

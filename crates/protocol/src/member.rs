@@ -91,7 +91,7 @@ impl Member {
         directive.leader == self.report.from
             || (directive.epoch.is_some() && directive.epoch == self.entered)
             || self.fellows.binary_search(&directive.leader).is_ok()
-            || directive.audience.lives.contains(&self.report.from.life)
+            || directive.audience.agents.contains(&self.report.from)
             || (directive.audience.is_open && self.entered.is_none())
             || matches!(&directive.phase, Phase::Muster(members, _) if members.contains(&self.report.from))
     }
@@ -140,7 +140,7 @@ impl Member {
             self.enter(epoch, members, layout.clone(), actions);
         }
         // Only a leader that has heard this agent knows of its earlier probations.
-        if self.attempt.is_some() || directive.audience.lives.contains(&self.report.from.life) {
+        if self.attempt.is_some() || directive.audience.agents.contains(&self.report.from) {
             let own = directive.probations.iter().filter(|((agent, _), _)| *agent == self.report.from);
             self.report.probations = own.map(|((_, sickness), sentence)| (*sickness, *sentence)).collect();
         }
@@ -159,6 +159,8 @@ impl Member {
 
     fn enter(&mut self, epoch: Epoch, members: &[Ident], layout: Arc<Layout>, actions: &mut Vec<Action>) {
         let kept = layout.kept_by(self.config.machine);
+        let is_new = |agent: &&Ident| **agent != self.report.from && self.fellows.binary_search(agent).is_err();
+        actions.push(Action::LookUp(members.iter().filter(is_new).map(|agent| agent.machine).collect()));
         self.fellows = members.to_vec();
         (self.entered, self.report.last_epoch) = (Some(epoch), epoch.counter);
         self.report.work = Some(Work { epoch, vote: (!kept.is_empty()).then(Vec::new), ..Work::default() });
@@ -375,15 +377,17 @@ impl Attempt {
         actions.push(Action::Disk(work.epoch, job));
     }
 
-    /// When one machine is lost, all wait for the one that has its ranks. So that sends each only to its heir, and itself
+    /// When a machine is lost, all wait for the one that has its ranks. So that sends each only to its heir, and itself
     /// keeps the second copy until the next commit. The heir's buddy gets the rank from the heir meanwhile. With more lost,
-    /// the sources have other ranks to take in, and need the room.
+    /// a source may have another machine's copies to take in, and then needs the room.
     fn may_copy_late(&self, config: &Config, rank: u32, source: u16) -> bool {
-        let is_plain = self.adopted.is_some_and(|record| is_unchanged(config, record));
-        is_plain && self.layout.members.len() + 1 == config.hosts.len() && {
-            let heir = self.layout.machine_of[rank as usize];
-            self.layout.buddy(heir).is_some_and(|buddy| buddy != source)
+        let (layout, is_plain) = (&*self.layout, self.adopted.is_some_and(|record| is_unchanged(config, record)));
+        let lost = config.hosts.len() - layout.members.len();
+        is_plain && lost > 0 && {
+            let heir = layout.machine_of[rank as usize];
+            layout.buddy(heir).is_some_and(|buddy| buddy != source)
                 && are_far_apart(&config.arrangement, config.machines(), heir, source)
+                && (lost == 1 || layout.buddies.values().all(|buddy| *buddy != source))
         }
     }
 

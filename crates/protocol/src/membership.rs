@@ -7,6 +7,7 @@ use std::time::Duration;
 use hashferry_store::Epoch;
 
 use super::health::{Health, Sickness};
+use super::layout::Layout;
 use super::message::{Ident, Report, Work};
 
 pub struct Entry {
@@ -49,8 +50,8 @@ impl Membership {
 
     pub fn hear(&mut self, report: Arc<Report>, now: Duration) {
         let agent = report.from;
-        self.is_quiet =
-            self.is_quiet && self.entries.get(&agent.machine).is_some_and(|last| gist(&last.report) == gist(&report));
+        let last = self.entries.get_mut(&agent.machine).filter(|_| self.is_quiet);
+        self.is_quiet = last.is_some_and(|last| has_only_drifted(Arc::make_mut(&mut last.report), &report));
         if self.entries.get(&agent.machine).is_none_or(|entry| entry.report.from != agent) {
             for (sickness, sentence) in &report.probations {
                 self.health.inherit((agent, *sickness), *sentence, now);
@@ -83,6 +84,11 @@ impl Membership {
         let unheard =
             self.predecessor.filter(|(agent, _)| agent.machine == machine).map_or(self.since, |(_, heard)| heard);
         now - self.entries.get(&machine).map_or(unheard, |entry| entry.heard)
+    }
+
+    /// The members that have not been heard for over `lull`.
+    pub fn silent(&self, layout: &Layout, now: Duration, lull: Duration) -> Vec<u16> {
+        layout.members.iter().copied().filter(|machine| self.silence(*machine, now) > lull).collect()
     }
 
     /// The reports that are no older than `lull`, from agents that live.
@@ -118,12 +124,12 @@ impl Membership {
     }
 }
 
-/// A report without the figures that drift in an idle job. No verdict comes of those between beats.
-fn gist(report: &Report) -> Report {
-    let mut gist = report.clone();
-    (gist.serial, gist.heard.1, gist.experience) = Default::default();
-    if let Some(work) = &mut gist.work {
-        (work.crew.stuck, work.crew.private_bytes) = Default::default();
+/// Updates the figures that drift in an idle job, and returns whether nothing else differs. No verdict comes of those
+/// between beats.
+fn has_only_drifted(last: &mut Report, new: &Report) -> bool {
+    (last.serial, last.heard.1, last.experience) = (new.serial, new.heard.1, new.experience);
+    if let Some((last, new)) = last.work.as_mut().zip(new.work.as_ref()) {
+        (last.crew.stuck, last.crew.private_bytes) = (new.crew.stuck.clone(), new.crew.private_bytes);
     }
-    gist
+    last == new
 }

@@ -89,8 +89,8 @@ pub struct Experience {
 /// wakes passes on what it was sent long ago, and the agents of a later launch must not take that for their own news.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Audience {
-    /// The lives that the leader has heard from.
-    pub lives: Vec<u64>,
+    /// Those that the leader has heard from.
+    pub agents: Vec<Ident>,
     /// The launch ends before any attempt, which also holds for agents that come too late to be heard.
     pub is_open: bool,
 }
@@ -365,7 +365,7 @@ pub struct CrewView {
     pub private_bytes: u64,
     /// Rank 0 waits for a request, and there is none.
     pub is_idle: bool,
-    /// None can come, since rank 0 runs away from the host that reads them.
+    /// None can come, since the host that reads them is out of reach.
     pub lacks_requests: bool,
     /// Up to this safe point, the ranks are finding out whether the job fits.
     pub trial_until: u64,

@@ -153,6 +153,14 @@ impl Node {
         self.member.report.experience.forgiven = failures;
     }
 
+    /// Whether the leader of this machine's attempt has lately heard the machine that reads the requests.
+    pub fn is_reader_heard(&self) -> bool {
+        self.config.reader.zip(self.member.layout()).is_some_and(|(reader, layout)| {
+            layout.members.contains(&reader)
+                || self.directive.audience.agents.iter().any(|agent| agent.machine == reader)
+        })
+    }
+
     /// Whether the job waits for [`Node::give_recap`].
     pub fn wants_recap(&self) -> bool {
         self.directive.lacks_ranks && self.me.machine == 0 && self.member.report.recap.is_none()
@@ -179,7 +187,7 @@ impl Node {
 
     /// The same, unless the others can do without this machine.
     pub fn lose_disk(&mut self, error: Error) {
-        if self.config.shared_storage || self.config.why_needed(self.me.machine).is_some() {
+        if self.config.shared_storage || self.config.why_all_are_needed().is_some() {
             return self.fail(error);
         }
         self.member.report.disk_failure.get_or_insert(error);

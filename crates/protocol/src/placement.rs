@@ -7,15 +7,12 @@ use std::iter::repeat_n;
 use serde::{Deserialize, Serialize};
 
 use super::{Config, Layout, copies};
-use crate::bounds::TAKEOVER_SPREAD;
+use crate::bounds::{TAKEOVER_SPREAD, ZONE_RANKS};
 use crate::copies::OddOnes;
 use crate::{Arrangement, Pace};
 
 /// Machines that are alike still differ in free memory, by up to about one part in so many.
 const ALIKE_ROOM_PARTS: u64 = 32;
-
-/// So many ranks in a row are a *zone*. The propagator keeps about half of its traffic within each.
-const ZONE_RANKS: usize = 16;
 
 /// What a machine has for its ranks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -43,6 +43,11 @@ impl Account {
         self.regret >= LEAST_MOVE_COST.max(2 * restart).as_secs_f32() * f32::from(self.futile_moves).exp2()
     }
 
+    /// To join another machine's move takes only the second of those.
+    pub fn is_worth_joining_a_move(&self, restart: Duration) -> bool {
+        self.regret >= (NOTABLE_DELAY / 2).max(restart).as_secs_f32() * f32::from(self.futile_moves).exp2()
+    }
+
     /// Returns what the wait has cost.
     pub fn begin_move(&mut self) -> Duration {
         Duration::from_secs_f32(std::mem::take(&mut self.regret))
@@ -63,7 +68,13 @@ impl Slowness {
         let idle = (idle_time.as_secs_f32() / seconds).min(1.0);
         self.idle += (idle - self.idle) * (2.0 * span.div_duration_f32(STRAIN_SPAN)).min(1.0);
         let typical = Typical::of(members);
-        for (member, mut delay) in members.iter().zip(typical.delays(members, self.idle)) {
+        let delays = typical.delays(members, self.idle);
+        // A job that is held up seldom commits, so a slow disk costs little beside a slow core or link.
+        let others = delays.iter().flatten().filter(|delay| delay.cause != Cause::Disk);
+        let time_left = 1.0 - others.map(|delay| delay.share).fold(0.0, f32::max);
+        for (member, delay) in members.iter().zip(delays) {
+            let mut delay =
+                delay.map(|delay| if delay.cause == Cause::Disk { delay.uncovered(time_left) } else { delay });
             let account = self.accounts.entry(member.machine).or_default();
             let surplus = (member.written_bytes as f32 / typical.written_bytes.max(1.0) - 1.0).max(0.0);
             account.disk_allowance *= (-span.div_duration_f32(DISK_ALLOWANCE_LIFE)).exp();
@@ -73,8 +84,8 @@ impl Slowness {
                 account.disk_allowance -= seconds * excused.share;
             }
             account.delay = delay.filter(|delay| delay.share > NEGLIGIBLE_DELAY);
-            // Time in which it was well makes up for half as much in which it was not.
-            let share = account.delay.map_or((idle - 1.0) / 2.0, |delay| delay.share);
+            // Time in which it was seen to be well makes up for half as much in which it was not.
+            let share = account.delay.map_or((idle - time_left).min(0.0) / 2.0, |delay| delay.share);
             account.lost = (account.lost + share * seconds).clamp(0.0, NOTABLE_DELAY.as_secs_f32());
             if account.delay.is_none() {
                 account.regret = (account.regret + share * seconds).max(0.0);

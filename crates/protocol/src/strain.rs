@@ -52,9 +52,16 @@ pub struct Delay {
     typical: f32,
     /// The share of the job's time that is lost to it.
     pub share: f32,
+    /// What that would be if the job did nothing but wait for this cause.
+    most_share: f32,
 }
 
 impl Delay {
+    /// As it would be if a worse machine, which leaves the job only this share of its time, were gone.
+    pub fn uncovered(self, time_left: f32) -> Self {
+        Self { share: (self.share / time_left).min(self.most_share), ..self }
+    }
+
     /// Completes "its machine".
     pub fn describe(&self) -> String {
         let Self { own, typical, .. } = *self;
@@ -118,7 +125,14 @@ impl Typical {
         let compare = |cause, own: f32, typical: f32, harmless: f32, in_use: f32| {
             let ratio = (own + harmless) / (typical + harmless);
             let least_ratio = if cause == Cause::Cpu { SLOW_CPU_RATIO } else { SLOW_DEVICE_RATIO };
-            (ratio >= least_ratio).then(|| Delay { cause, own, typical, share: in_use.min(1.0) * (1.0 - 1.0 / ratio) })
+            let most_share = 1.0 - 1.0 / ratio;
+            (ratio >= least_ratio).then(|| Delay {
+                cause,
+                own,
+                typical,
+                share: in_use.min(1.0) * most_share,
+                most_share,
+            })
         };
         let delays = [
             compare(

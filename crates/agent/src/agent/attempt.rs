@@ -19,7 +19,7 @@ use super::input::Input;
 use crate::bounds::{LEAST_UNFORESEEN_CUT_BYTES, UNFORESEEN_CUT_BYTES, open_files_needed};
 use crate::identity::Check;
 use crate::launcher_messages::ToLauncher;
-use crate::net::{Copier, Endpoint, Routes};
+use crate::net::{Copier, Endpoint, Line, Routes};
 use crate::ranks::{Crew, DiskWaits, News, RankListener, Tally, Teardown, Terms};
 use crate::recap::Recapping;
 use crate::site::Site;
@@ -86,11 +86,6 @@ impl Attempt {
             Token(RANK_LISTENER_TOKEN),
             Interest::READABLE,
         )?;
-        // A host may have come back at another address.
-        if fixtures.crews_made > 0 {
-            let others = layout.members.iter().filter(|member| **member != site.machine);
-            others.for_each(|member| endpoint.directory.look_up(*member));
-        }
         fixtures.crews_made += 1;
         let tally = Tally::new(config.clone(), layout.clone(), ranks.len());
         system::keep_freed_memory();
@@ -194,7 +189,7 @@ impl Attempt {
         &mut self,
         post: usize,
         news: News,
-        fixtures: &mut Fixtures,
+        (fixtures, to_reader): (&mut Fixtures, Option<&Line>),
         view: &mut CrewView,
         now: Duration,
     ) -> Option<News> {
@@ -229,11 +224,12 @@ impl Attempt {
                 return None;
             }
             News::WantsRequest => {
-                (view.is_idle, view.lacks_requests) = (true, fixtures.site.lacks_requests());
+                view.is_idle = true;
                 ToLauncher::WantsRequest
             }
             other => return Some(other),
         };
+        to_reader.inspect(|line| line.send(&up));
         let _ = fixtures.outbox.send(up);
         None
     }

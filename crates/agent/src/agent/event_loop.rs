@@ -6,23 +6,26 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use hashferry_control::random_bytes;
 use hashferry_control::seal::Damaged;
+use hashferry_control::{Requests, random_bytes};
 use hashferry_protocol::{
-    Action, Config, CrewOrder, CrewView, Ending, Gossip, Ident, JOINING_ADVICE, Layout, Node, Setback, stop_patience,
+    Action, Config, CrewOrder, CrewView, Ending, Gossip, Ident, JOINING_ADVICE, Layout, Node, PROBATION_TIMEOUTS,
+    Setback, stop_patience,
 };
 use hashferry_store::{Done, Epoch, is_disk_error};
 
 use super::attempt::{Attempt, RANK_LISTENER_TOKEN};
 use super::disk_thread::DiskThread;
 use super::fixtures::Fixtures;
+use super::full_disk::FullDisk;
 use super::input::Input;
+use super::relay::{Relay, Relayed};
 use super::status_writer::StatusWriter;
-use crate::bounds::{FAREWELL, MAX_EXPLAINED_MACHINES, NAPS_PER_BEAT, disk_patience};
+use crate::bounds::{FAREWELL, MAX_EXPLAINED_MACHINES, NAPS_PER_BEAT, disk_patience, pause_between_steps};
 use crate::drain::DrainListener;
 use crate::launcher_messages::{FromLauncher, ToLauncher};
 use crate::mailbox::EventQueue;
-use crate::net::{Arrival, Endpoint, Mesh, Purpose};
+use crate::net::{Arrival, Endpoint, Mesh, Probe, Purpose};
 use crate::ranks::{News, Teardown};
 use crate::{Culprit, Error, ErrorKind, Event, Fault, system};
 
@@ -42,6 +45,8 @@ pub struct Agent<'a> {
     disk_thread: DiskThread,
     status_writer: StatusWriter,
     drain_listener: Option<DrainListener>,
+    relay: Relay,
+    full_disk: Option<FullDisk>,
     attempt: Option<Attempt>,
     last_crew: Option<Teardown>,
     /// A machine with other terms, and when it was met.
@@ -77,9 +82,11 @@ impl<'a> Agent<'a> {
             mesh: (!listeners.is_empty()).then(mesh).transpose()?,
             status_writer,
             drain_listener: DrainListener::open(site),
+            relay: Relay::new(config.clone(), fixtures.inbox.clone()),
             node,
             attempt: None,
             last_crew: None,
+            full_disk: None,
             mismatch: None,
             spawned: None,
             born: Instant::now(),
@@ -105,18 +112,30 @@ impl<'a> Agent<'a> {
                 .map(|mesh| mesh.next_tending)
                 .chain(glimpse)
                 .fold(self.node.next_beat(), Duration::min);
-            let time_left = || due.saturating_sub(self.born.elapsed());
+            let time_left = due.saturating_sub(self.born.elapsed());
             // Waking is most of what a report costs, so the leader of an idle job lets them gather.
-            let nap = self.node.is_resting().then(|| time_left().min(self.config.beat() / NAPS_PER_BEAT));
-            let mut first = nap.filter(|_| self.mesh.is_some()).and_then(|nap| self.queue.mail.recv_timeout(nap).ok());
-            let ready = self.queue.wait(Some(if first.is_some() { Duration::ZERO } else { time_left() }));
-            let now = self.born.elapsed();
-            ready.into_iter().for_each(|token| self.serve_socket(token, now));
-            while let Some(input) = first.take().or_else(|| self.queue.mail.try_recv().ok()) {
-                self.take(input, now);
+            let nap = self.node.is_resting().then(|| time_left.min(self.config.beat() / NAPS_PER_BEAT));
+            let first = nap.filter(|_| self.mesh.is_some()).and_then(|nap| self.queue.mail.recv_timeout(nap).ok());
+            let next_step = due.min(self.born.elapsed() + pause_between_steps(self.config.machines()));
+            let mut has_only_reports = self.wait(first, due);
+            while has_only_reports && self.node.is_in_charge() && self.born.elapsed() < next_step {
+                has_only_reports = self.wait(None, next_step);
             }
         };
         self.finish(exit)
+    }
+
+    /// Takes in what comes next, unless `first` has come already. Returns whether only reports wait for a step.
+    fn wait(&mut self, mut first: Option<Input>, until: Duration) -> bool {
+        let most = if first.is_some() { Duration::ZERO } else { until.saturating_sub(self.born.elapsed()) };
+        let (ready, now, mut has_mail) = (self.queue.wait(Some(most)), self.born.elapsed(), false);
+        ready.into_iter().for_each(|token| self.serve_socket(token, now));
+        while let Some(input) = first.take().or_else(|| self.queue.mail.try_recv().ok()) {
+            self.take(input, now);
+            has_mail = true;
+        }
+        let mut arrivals = self.mesh.iter().flat_map(|mesh| &mesh.arrivals);
+        !has_mail && arrivals.all(|arrival| matches!(arrival, Arrival::Gossip(_, Gossip::Report(_))))
     }
 
     /// Lets the protocol and the ranks' view act on each other until neither has more to say.
@@ -134,9 +153,17 @@ impl<'a> Agent<'a> {
             self.watch_waits(now);
             self.watch_joining(now);
             self.watch_own_address();
+            // A leader or a reader that started afresh would end the attempt of the others.
+            if self.full_disk.as_ref().is_some_and(FullDisk::has_room)
+                && !self.node.is_in_charge()
+                && self.relay.line().is_none()
+            {
+                self.exit = Some(Exit::Reboot);
+            }
             if self.node.wants_recap() {
                 let _ = self.fixtures.outbox.send(ToLauncher::WantsRecap);
             }
+            self.relay.line().inspect(|line| line.beat());
             if self.drain_listener.as_mut().is_some_and(DrainListener::has_news) {
                 self.node.ask_to_leave();
             }
@@ -150,6 +177,7 @@ impl<'a> Agent<'a> {
         while has_more && self.exit.is_none() {
             let arrivals = self.mesh.as_mut().map(|mesh| std::mem::take(&mut mesh.arrivals));
             arrivals.into_iter().flatten().for_each(|arrival| self.receive(arrival, now));
+            self.tend_relay(now);
             self.follow_list();
             self.current()
                 .into_iter()
@@ -172,6 +200,37 @@ impl<'a> Agent<'a> {
         self.current()
             .filter(|(attempt, ..)| directive.epoch == Some(attempt.epoch))
             .is_some_and(|(attempt, view, _)| attempt.list.update(&config, &directive, &mut view.offer))
+    }
+
+    fn tend_relay(&mut self, now: Duration) {
+        let Some(epoch) = self.node.directive().epoch else { return };
+        if let Err(error) = self.relay.follow(epoch, now) {
+            self.fail_to("the points cannot be passed on", &error);
+        }
+        let is_served =
+            !self.fixtures.site.lacks_requests() || (self.relay.is_open(epoch) && self.node.is_reader_heard());
+        match self.current().filter(|(attempt, view, _)| attempt.epoch == epoch && view.is_idle && !is_served) {
+            // To wait for a reader that is a member already would mend nothing.
+            Some((attempt, view, fixtures)) if attempt.layout.members[0] == 0 => {
+                let (round, detail) =
+                    (view.progress.unwrap_or_default().round, "the link that brings it the points broke");
+                view.symptom.get_or_insert_with(|| {
+                    fixtures.site.config().culprit(0, fixtures.site.machine, round, Fault::CutOff, detail)
+                });
+            }
+            Some((_, view, _)) => view.lacks_requests = true,
+            None => {}
+        }
+    }
+
+    fn give_requests(&mut self, requests: Option<Requests>) {
+        // An answer to a question of an earlier attempt can bring a request twice.
+        if let Some((attempt, view, fixtures)) = self.current()
+            && requests.as_ref().is_none_or(|(id, _)| Some(*id) != fixtures.last_answered)
+            && std::mem::take(&mut view.is_idle)
+        {
+            attempt.crew.request(requests);
+        }
     }
 
     /// Gives a deadline to the waits that the protocol cannot see.
@@ -201,6 +260,7 @@ impl<'a> Agent<'a> {
             return gauge.next_glimpse = None;
         }
         if let Some(view) = self.node.crew(*epoch).filter(|_| is_beat) {
+            gauge.start_probes(&self.endpoint, self.config.timeout);
             view.strain = gauge.read(crew, mesh, idle_time, self.config.beat(), now);
         }
         if gauge.next_glimpse.is_some_and(|due| now >= due) {
@@ -265,12 +325,24 @@ impl<'a> Agent<'a> {
             }
             Action::Crew(CrewOrder::Spawn(epoch, layout)) => {
                 self.spawned = self.config.placed.is_none().then(|| self.born.elapsed());
+                if self.fixtures.site.lacks_requests() && layout.machine_of[0] == self.config.machine {
+                    // The last answer may have been lost with its line.
+                    self.fixtures.last_answered = None;
+                    if let Err(error) = self.relay.call(self.endpoint.clone(), epoch) {
+                        self.fail_to("the points cannot be asked for", &error);
+                    }
+                }
                 let (agent, last_crew) =
                     ((&self.config, &self.endpoint, &self.disk_thread.folder), self.last_crew.take());
                 match Attempt::begin(self.fixtures, agent, (epoch, layout), last_crew, self.queue.registry()) {
                     Ok(attempt) => self.attempt = Some(attempt),
                     Err(error) => self.fail_to("the ranks cannot start", &error),
                 }
+            }
+            // The launcher has just looked up all names for the first attempt.
+            Action::LookUp(_) if self.fixtures.crews_made == 0 => {}
+            Action::LookUp(machines) => {
+                machines.into_iter().for_each(|machine| self.endpoint.directory.look_up(machine))
             }
             Action::Crew(CrewOrder::Dismiss(reason)) => self.dismiss(reason),
             Action::Crew(order) => {
@@ -353,6 +425,8 @@ impl<'a> Agent<'a> {
                 (Purpose::Route { epoch, from_router, to_place }, Some(attempt)) if epoch == attempt.epoch => {
                     attempt.routes.answer(to_place, from_router, greeting.from.machine, stream);
                 }
+                (Purpose::Relay(epoch), _) => self.relay.note_caller(epoch, stream, now),
+                (Purpose::Probe { .. }, _) => _ = Probe::answer(stream, self.config.timeout),
                 (Purpose::Fetch(epoch), Some(attempt)) if epoch == attempt.epoch => {
                     attempt.copier.serve_fetch(greeting.from.machine, stream, attempt.inventory.clone());
                 }
@@ -397,15 +471,14 @@ impl<'a> Agent<'a> {
                 self.take(Input::Launcher(FromLauncher::Interrupt), now);
             }
             Input::Launcher(FromLauncher::Recap(recap)) => self.node.give_recap(recap),
-            Input::Launcher(FromLauncher::Request(request)) => {
-                // An answer to a question of an earlier attempt can bring a request twice.
-                if let Some((attempt, view, fixtures)) = self.current()
-                    && request.as_ref().is_none_or(|(id, _)| Some(*id) != fixtures.last_answered)
-                    && std::mem::take(&mut view.is_idle)
-                {
-                    attempt.crew.request(request);
-                }
-            }
+            Input::Launcher(FromLauncher::Request(requests)) => match self.relay.line() {
+                Some(line) => line.send(&requests),
+                None => self.give_requests(requests),
+            },
+            Input::Relayed(epoch, _) if !self.relay.is_open(epoch) => {}
+            Input::Relayed(_, Relayed::Requests(requests)) => self.give_requests(requests),
+            Input::Relayed(_, Relayed::ForLauncher(message)) => _ = self.fixtures.outbox.send(message),
+            Input::Relayed(_, Relayed::End) => self.relay.close(),
             Input::Disk { life, .. } if life != self.endpoint.me.life => {}
             Input::Disk { result: Err(error), .. } => self.suffer(&error, self.config.machine),
             Input::Disk { result: Ok((epoch, done, standing)), .. } => {
@@ -442,12 +515,11 @@ impl<'a> Agent<'a> {
                 }
             }
             Input::Rank { crew, post, news } => {
-                let Some((attempt, view, fixtures)) =
-                    self.current().filter(|(attempt, ..)| attempt.crew.number() == crew)
-                else {
+                let Some(attempt) = self.attempt.as_mut().filter(|attempt| attempt.crew.number() == crew) else {
                     return;
                 };
-                match (attempt.epoch, attempt.note(post, news, fixtures, view, now)) {
+                let Some(view) = self.node.crew(attempt.epoch) else { return };
+                match (attempt.epoch, attempt.note(post, news, (self.fixtures, self.relay.line()), view, now)) {
                     (epoch, Some(News::CutsAreReady)) => self.take(Input::CutsAreReady(epoch), now),
                     (epoch, Some(News::Previewed)) => {
                         if let Some(job) = attempt.note_previewed() {
@@ -491,6 +563,12 @@ impl<'a> Agent<'a> {
                 // The machines of one host have one disk.
                 let give_up = if self.fixtures.site.shares_launcher() { Node::fail } else { Node::lose_disk };
                 give_up(&mut self.node, Error::new(ErrorKind::Resumable, message));
+                let folder = &self.disk_thread.folder;
+                if self.full_disk.is_none() && folder.calls.has_found_disk_full() {
+                    let timeouts = PROBATION_TIMEOUTS.saturating_mul(2_u32.saturating_pow(self.fixtures.full_disks));
+                    self.full_disk = FullDisk::watch(folder.path.clone(), config.timeout.saturating_mul(timeouts)).ok();
+                    self.fixtures.full_disks += 1;
+                }
             }
             (false, io::ErrorKind::InvalidInput) => self.fail(ErrorKind::Failed, error),
             (false, _) => {

@@ -34,5 +34,7 @@ pub struct Fixtures {
     pub result: Option<Arc<Vec<u8>>>,
     pub last_answered: Option<u64>,
     pub crews_made: u64,
+    /// How often its disk has filled.
+    pub full_disks: u32,
     pub is_stopping: bool,
 }

@@ -1,12 +1,13 @@
 //! Measures this machine's [`Strain`], by which the leader finds a slow one.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_protocol::{Config, Gossip, Layout, STRAIN_SPAN, Strain, neighbours};
 
-use crate::bounds::{GAUGE_INTERVAL, MAX_GAUGED_RANKS};
-use crate::net::Mesh;
+use crate::bounds::{GAUGE_INTERVAL, MAX_GAUGED_RANKS, PROBED_PARTNERS};
+use crate::net::{Endpoint, Mesh, Probe};
 use crate::ranks::Crew;
 use crate::system::{self, CpuTime};
 
@@ -18,8 +19,8 @@ struct Counts {
     /// Of this process, routers included.
     threads: BTreeMap<u32, CpuTime>,
     worked_and_stolen_ticks: [u64; 2],
-    /// To each partner.
-    sent_and_resent: BTreeMap<u16, [u32; 2]>,
+    /// On each network, to each partner.
+    sent_and_resent: Vec<Vec<[u32; 2]>>,
 }
 
 /// What was going on at one moment.
@@ -29,14 +30,35 @@ struct Glimpse {
     is_disk_busy: bool,
 }
 
-/// That of one attempt. Its queues hold the last [`STRAIN_SPAN`].
-pub struct Gauge {
-    /// The members that this agent has links to, with the next to be timed in front.
-    partners: VecDeque<u16>,
-    counts: VecDeque<Counts>,
-    glimpses: VecDeque<Glimpse>,
+/// The one that the hosts' names are on, or that of a chosen interface.
+#[derive(Default)]
+struct Network {
+    /// The first has none, since the agents' own links serve.
+    probes: Vec<Probe>,
     /// When each ended, and how long it took.
     round_trips: VecDeque<(Duration, Duration)>,
+}
+
+impl Network {
+    fn round_trip(&mut self, now: Duration) -> Duration {
+        self.round_trips.extend(self.probes.iter().flat_map(Probe::take_round_trips).map(|took| (now, took)));
+        self.round_trips.retain(|(time, _)| now - *time <= STRAIN_SPAN);
+        let mut round_trips: Vec<_> = self.round_trips.iter().map(|(_, took)| *took).collect();
+        round_trips.sort_unstable();
+        // Of three machines, half of the trips go to the slow one.
+        round_trips.get(round_trips.len() / 3).copied().unwrap_or_default()
+    }
+}
+
+/// That of one attempt. Its queues hold the last [`STRAIN_SPAN`].
+pub struct Gauge {
+    /// The members that this agent has links to.
+    partners: Vec<u16>,
+    /// How often it has timed one of them.
+    pings: usize,
+    counts: VecDeque<Counts>,
+    glimpses: VecDeque<Glimpse>,
+    networks: Vec<Network>,
     /// The attempt's idle time, when it last grew, and whether it then grew by all of the time that had passed.
     idle: (Duration, Duration, bool),
     /// `None` while the ranks have nothing to do.
@@ -45,10 +67,22 @@ pub struct Gauge {
 
 impl Gauge {
     pub fn new(config: &Config, layout: &Layout) -> Self {
-        let mut partners = VecDeque::from(neighbours(config.machine, config.machines()));
+        let mut partners = neighbours(config.machine, config.machines());
         partners.retain(|machine| layout.members.binary_search(machine).is_ok());
-        let (counts, glimpses, round_trips, idle, next_glimpse) = Default::default();
-        Self { partners, counts, glimpses, round_trips, idle, next_glimpse }
+        // Those that follow it come first, or all would probe the same few.
+        let earlier = partners.partition_point(|machine| *machine < config.machine);
+        partners.rotate_left(earlier);
+        let (pings, counts, glimpses, idle, next_glimpse) = Default::default();
+        Self { partners, pings, counts, glimpses, networks: vec![Network::default()], idle, next_glimpse }
+    }
+
+    /// Call it before each reading.
+    pub fn start_probes(&mut self, endpoint: &Arc<Endpoint>, timeout: Duration) {
+        for interface in self.networks.len() - 1..endpoint.fabric.interfaces() {
+            let start = |partner: &u16| Probe::start(endpoint.clone(), *partner, interface as u16, timeout).ok();
+            let probes = self.partners.iter().take(PROBED_PARTNERS).filter_map(start).collect();
+            self.networks.push(Network { probes, ..Network::default() });
+        }
     }
 
     /// Call it at `next_glimpse`.
@@ -57,14 +91,16 @@ impl Gauge {
         let is_waiting = !crew.is_computing();
         self.glimpses.push_back(Glimpse { time: now, is_waiting, is_disk_busy });
         // It queues behind whatever the ranks are waiting for, and not for a core.
-        if let Some(&partner) = self.partners.front().filter(|_| is_waiting) {
-            mesh.send(partner, Gossip::Ping(less_queueing(now)));
-            self.partners.rotate_left(1);
+        if is_waiting {
+            self.pings += 1;
+            in_turn(&self.partners, self.pings)
+                .inspect(|partner| mesh.send(**partner, Gossip::Ping(less_queueing(now))));
+            self.networks.iter().filter_map(|network| in_turn(&network.probes, self.pings)).for_each(Probe::ping);
         }
     }
 
     pub fn note_echo(&mut self, sent: Duration, now: Duration) {
-        self.round_trips.push_back((now, less_queueing(now).saturating_sub(sent)));
+        self.networks[0].round_trips.push_back((now, less_queueing(now).saturating_sub(sent)));
     }
 
     /// Call it at each beat at which the ranks run, with the time for which the attempt has waited for requests.
@@ -76,8 +112,10 @@ impl Gauge {
         self.next_glimpse.get_or_insert(now);
         self.counts.retain(|counts| now - counts.time <= STRAIN_SPAN);
         self.glimpses.retain(|glimpse| now - glimpse.time <= STRAIN_SPAN);
-        self.round_trips.retain(|(time, _)| now - *time <= STRAIN_SPAN);
         let posts = crew.ranks().len();
+        let by_name = self.partners.iter().map(|partner| mesh.sent_and_resent(*partner)).collect();
+        let probed =
+            self.networks[1..].iter().map(|network| network.probes.iter().map(Probe::sent_and_resent).collect());
         self.counts.push_back(Counts {
             time: now,
             ranks: (0..posts)
@@ -86,20 +124,19 @@ impl Gauge {
                 .collect(),
             threads: system::own_cpu_times().collect(),
             worked_and_stolen_ticks: system::worked_and_stolen_ticks(),
-            sent_and_resent: self.partners.iter().map(|partner| (*partner, mesh.sent_and_resent(*partner))).collect(),
+            sent_and_resent: [by_name].into_iter().chain(probed).collect(),
         });
         let (first, last) = (&self.counts[0], &self.counts[self.counts.len() - 1]);
         let share = |holds: fn(&&Glimpse) -> bool| {
             self.glimpses.iter().filter(holds).count() as f32 / self.glimpses.len().max(1) as f32
         };
-        let mut round_trips: Vec<_> = self.round_trips.iter().map(|(_, took)| *took).collect();
-        round_trips.sort_unstable();
+        let round_trip = self.networks.iter_mut().map(|network| network.round_trip(now)).max().unwrap_or_default();
+        let packets = first.sent_and_resent.iter().zip(&last.sent_and_resent);
         Strain {
             waiting: share(|glimpse| glimpse.is_waiting),
             disk_busy: share(|glimpse| glimpse.is_disk_busy),
-            // Of three machines, half of the trips go to the slow one.
-            round_trip_seconds: round_trips.get(round_trips.len() / 3).map_or(0.0, Duration::as_secs_f32),
-            resent: resent(first, last),
+            round_trip_seconds: round_trip.as_secs_f32(),
+            resent: packets.map(|(first, last)| resent(first, last)).fold(0.0, f32::max),
             ..cpu_strain(first, last, posts)
         }
     }
@@ -111,6 +148,10 @@ impl Gauge {
         }
         self.idle.2 && now - self.idle.1 < 2 * beat
     }
+}
+
+fn in_turn<T>(things: &[T], turn: usize) -> Option<&T> {
+    things.get(turn.checked_rem(things.len())?)
 }
 
 /// A clock that stands still while the agent waits for a core, so that a busy machine does not seem to have a slow link.
@@ -140,8 +181,8 @@ fn cpu_strain(first: &Counts, last: &Counts, posts: usize) -> Strain {
 }
 
 /// The worst link is left out, since its far end may be to blame.
-fn resent(first: &Counts, last: &Counts) -> f32 {
-    let links = first.sent_and_resent.values().zip(last.sent_and_resent.values());
+fn resent(first: &[[u32; 2]], last: &[[u32; 2]]) -> f32 {
+    let links = first.iter().zip(last);
     let mut links: Vec<_> =
         links.map(|(first, last)| [0, 1].map(|kind| last[kind].saturating_sub(first[kind]))).collect();
     links.sort_unstable_by_key(|[_, resent]| *resent);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use hashferry_protocol::Entry;
 use hashferry_store::{Done, Epoch, Job, Standing};
 
+use super::relay::Relayed;
 use crate::Error;
 use crate::identity::Check;
 use crate::launcher_messages::FromLauncher;
@@ -35,6 +36,7 @@ pub enum Input {
     Listed(Epoch, Vec<Entry>),
     /// It has found that the disk takes so many bytes a second.
     WriteSpeed(u64),
+    Relayed(Epoch, Relayed),
     CutsAreReady(Epoch),
     Fetched(Epoch, u16),
     CopyFailed(Epoch, u16, io::Error),

@@ -4,8 +4,10 @@ mod attempt;
 mod disk_thread;
 mod event_loop;
 mod fixtures;
+mod full_disk;
 mod gauge;
 mod input;
+mod relay;
 mod sizing;
 mod status_writer;
 
@@ -69,6 +71,7 @@ fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<FromLauncher
             result: None,
             last_answered: None,
             crews_made: 0,
+            full_disks: 0,
             is_stopping: false,
         };
         let ending = loop {

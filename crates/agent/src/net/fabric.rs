@@ -37,8 +37,9 @@ impl Fabric {
         Ok((Self { doors, ..Self::default() }, new))
     }
 
-    pub fn is_chosen(&self) -> bool {
-        !self.doors.is_empty()
+    /// How many have been chosen.
+    pub fn interfaces(&self) -> usize {
+        self.doors.len()
     }
 
     pub fn knows(&self, machine: u16) -> bool {

@@ -8,7 +8,7 @@
 
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, SocketAddr, TcpStream};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hashferry_control::seal::{Chain, Damaged, SEAL_BYTES};
 use hashferry_control::{Secret, random_bytes};
@@ -63,6 +63,12 @@ pub enum Purpose {
     Refusal,
     /// To ask where the other side listens on its chosen interfaces.
     Doors,
+    /// To get requests for rank 0 from the machine that reads them.
+    Relay(Epoch),
+    /// To time the chosen interface at this place in the list.
+    Probe {
+        interface: u16,
+    },
 }
 
 impl Purpose {
@@ -71,6 +77,7 @@ impl Purpose {
         match self {
             Self::Route { to_place, .. } => Some(to_place.into()),
             Self::Ship(_) | Self::Fetch(_) => Some(machine.into()),
+            Self::Probe { interface } => Some(interface.into()),
             _ => None,
         }
     }
@@ -122,8 +129,28 @@ impl Endpoint {
         Err(io::ErrorKind::ConnectionAborted.into())
     }
 
+    /// The same for a machine that the protocol does not watch, so it gives up by itself.
+    pub fn reach_within(
+        &self,
+        machine: u16,
+        purpose: Purpose,
+        beat: Duration,
+        most: Duration,
+    ) -> io::Result<TcpStream> {
+        let began = Instant::now();
+        for failures in (0..).take_while(|_| began.elapsed() < most) {
+            let named = self.directory.address_to_try(machine, failures);
+            // It never hangs up on a slow handshake to call again, or the other side could take the dead call for this one.
+            if let Ok(Ok(stream)) = named.map(|named| self.try_once(machine, named, purpose, failures, most)) {
+                return Ok(stream);
+            }
+            std::thread::sleep(beat);
+        }
+        Err(io::ErrorKind::TimedOut.into())
+    }
+
     /// Calls over a chosen interface if both sides have one, and else by name. An error comes with its address.
-    fn try_once(
+    pub(super) fn try_once(
         &self,
         machine: u16,
         named: SocketAddr,
@@ -135,7 +162,7 @@ impl Endpoint {
             let call = self.prepare_call(machine, named, purpose);
             call.and_then(|call| self.call(call, named, timeout)).map_err(|error| (named, error))
         };
-        let turn = purpose.turn(machine).filter(|_| self.fabric.is_chosen());
+        let turn = purpose.turn(machine).filter(|_| self.fabric.interfaces() > 0);
         // After a failure, the agent may have other doors.
         if turn.is_some() && (failures > 0 || !self.fabric.knows(machine)) {
             self.fabric.hear(machine, by_name(Purpose::Doors)?, timeout).map_err(|error| (named, error))?;

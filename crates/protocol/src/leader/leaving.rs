@@ -35,8 +35,8 @@ impl Leader {
         let (links, health) = (Vec::from_iter(links), &mut self.membership.health);
         health.note_damage(&links, &self.config, now);
         if let Some(agent) = agent_of(culprit.machine)
-            && culprit.fault == Fault::Dead
-            && self.config.why_needed(culprit.machine).is_none()
+            && matches!(culprit.fault, Fault::Dead | Fault::Stalled)
+            && self.config.why_all_are_needed().is_none()
         {
             health.note_death(culprit.rank, agent, self.config.timeout, now);
         }

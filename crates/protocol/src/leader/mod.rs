@@ -25,7 +25,7 @@ use super::placement::{Sharing, homes};
 use super::recovery::{self, Ruling};
 use super::slowness::Slowness;
 use super::{Config, blame, strangers};
-use crate::bounds::back_off;
+use crate::bounds::{PROBATION_TIMEOUTS, back_off};
 use crate::{Culprit, Error, ErrorKind, Fault};
 
 pub struct Leader {
@@ -148,7 +148,10 @@ impl Leader {
             None => {}
         }
         if let Some(attempt) = self.attempt.take() {
-            self.missed = attempt.away();
+            // Machines that have fallen silent together are given up together, unless it is this one that is cut off.
+            let silent = self.membership.silent(&attempt.layout, now, self.config.lull());
+            let are_lost = self.config.can_do_without(&attempt.layout, &silent);
+            self.missed = [attempt.away(), if are_lost { silent } else { Vec::new() }].concat();
         }
         (self.directive.first_serial, self.since) = (serial, now);
         let directive = &mut self.directive;
@@ -199,7 +202,7 @@ impl Leader {
         let members = self.attempt.as_ref().map(|attempt| &attempt.members);
         let heard = self.membership.fresh(now, self.config.timeout).map(|report| report.from);
         let onlookers = heard.filter(|agent| members.is_some_and(|members| members.binary_search(agent).is_err()));
-        directive.audience = Audience { lives: onlookers.map(|agent| agent.life).collect(), is_open: false };
+        directive.audience = Audience { agents: onlookers.collect(), is_open: false };
         directive.turned_away.iter().all(|(agent, _)| *agent != directive.leader)
     }
 
@@ -292,7 +295,7 @@ impl Leader {
     fn end(&mut self, verdict: Verdict) {
         let reports = || self.membership.entries.values().map(|entry| &entry.report);
         self.directive.audience = Audience {
-            lives: reports().map(|report| report.from.life).collect(),
+            agents: reports().map(|report| report.from).collect(),
             is_open: reports().all(|report| report.last_epoch == 0),
         };
         (self.directive.phase, self.directive.waiting) = (Phase::End(Arc::new(verdict)), None);
@@ -389,8 +392,12 @@ impl Leader {
             }
             _ => {}
         }
-        // Waiting mends no disk.
-        if let Some(error) = self.disk_failure(now).filter(|_| has_waited && self.directive.has_quorum) {
+        // Waiting mends no disk. But a machine that is away gets some time to come back, since that may be enough.
+        let may_be_helped = self.membership.fresh(now, config.lull()).count() < config.hosts.len()
+            && now - self.since < config.timeout.saturating_mul(PROBATION_TIMEOUTS.min(self.restarts_left()));
+        if let Some(error) =
+            self.disk_failure(now).filter(|_| has_waited && self.directive.has_quorum && !may_be_helped)
+        {
             return Turn::End(Err(error));
         }
         // Each change floods every link, so who is away is said at a beat, and not at each arrival.
@@ -415,6 +422,7 @@ impl Leader {
             }
             culprit.detail += &format!("; on {host}, {}", refusal.message.lines().next().unwrap_or_default());
         }
+        culprit.detail.extend(self.disk_failure(now).map(|error| format!("; {error}")));
         if is_overdue {
             return Turn::End(Err(Error::new(ErrorKind::Resumable, format!("giving up waiting: {culprit}"))));
         }
@@ -423,7 +431,8 @@ impl Leader {
     }
 
     fn why_too_few(&self, here: &[&Report]) -> Option<&String> {
-        let group = self.too_few.iter().rfind(|(tried, _)| here.iter().all(|report| tried.contains(&report.from)));
+        let group =
+            self.too_few.iter().rfind(|(tried, _)| here.iter().all(|report| tried.binary_search(&report.from).is_ok()));
         group.map(|(_, why)| why)
     }
 

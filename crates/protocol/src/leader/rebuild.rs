@@ -47,7 +47,8 @@ impl Leader {
         let fits = || tightest_bytes(&place(config, &means, Sharing::ByRoom), &means) >= need_bytes(&means);
         match config.rebuild {
             _ if !((0..config.machines()).all(is_given_up) && fits()) => None,
-            Rebuild::WithRecap => here.iter().find_map(|report| report.recap.clone()),
+            // The reader may be left out.
+            Rebuild::WithRecap => self.membership.fresh(now, config.lull()).find_map(|report| report.recap.clone()),
             _ => Some(Recap::default()),
         }
     }

@@ -103,7 +103,13 @@ impl Leader {
             attempt.relief.remedies.insert(machine, remedy);
             let (Some(remedy), Some(account)) = (remedy, self.slowness.accounts.get_mut(&machine)) else { continue };
             account.note_saving(remedy.saving(delay), span);
-            if account.is_worth_a_move(attempt.restart_cost().unwrap_or_default()) {
+        }
+        let restart = attempt.restart_cost().unwrap_or_default();
+        for (machine, remedy) in attempt.relief.remedies.clone() {
+            let (Some(remedy), Some(account)) = (remedy, self.slowness.accounts.get_mut(&machine)) else { continue };
+            let may_join = attempt.relief.moving.as_ref().is_some_and(|(movers, _)| !movers.contains(&machine))
+                && self.directive.slow.iter().any(|it| it.machine == machine);
+            if account.is_worth_a_move(restart) || (may_join && account.is_worth_joining_a_move(restart)) {
                 // The commit needs the slow machine too. It is awaited for as long as its work would take to do again.
                 let patience = attempt.at_risk(now).saturating_sub(account.begin_move()).max(MOVE_COMMIT_PATIENCE);
                 attempt.relief.moving.get_or_insert((Vec::new(), now + patience)).0.push(machine);
@@ -122,7 +128,7 @@ impl Leader {
         }
         let all = self.means_of(&attempt.members);
         let mut rest = self.means_to_use(&attempt.members, now);
-        let sickness = if config.can_do_without(layout, &[machine]) {
+        let sickness = if config.can_leave_out(layout, &[machine]) {
             rest.remove(&machine);
             Sickness::Slow
         } else {

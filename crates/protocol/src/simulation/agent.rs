@@ -173,6 +173,7 @@ impl World {
                 self.soon(machine, Due::Disk);
             }
             Action::Fetch { epoch, from, ranks } => self.soon(machine, Due::Fetch(epoch, from, ranks)),
+            Action::LookUp(machines) => agent.looked_up = machines,
             Action::Crew(order) => self.order(machine, order)?,
             Action::Tell(event) => {
                 let epoch = agent.node.told_epoch().or(agent.crew.as_ref().map(|crew| crew.epoch));

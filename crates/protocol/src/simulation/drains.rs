@@ -16,6 +16,16 @@ impl World {
 }
 
 #[test]
+fn a_drain_takes_one_new_attempt() {
+    for seed in 0..20 {
+        let mut world = running(20, |world| (world.config.timeout, _) = (30 * TIMEOUT, world.rng.seed(seed)));
+        world.agent(7).unwrap().node.ask_to_leave();
+        assert!(world.run_until(10 * TIMEOUT, |world| world.endings.len() > 1).unwrap());
+        assert!(world.began.len() <= 2, "{seed}: {:?}", world.began);
+    }
+}
+
+#[test]
 fn a_drained_machine_costs_no_restart_and_may_be_destroyed_with_its_buddy() {
     for (machines, drained) in [(5, 0), (5, 1), (20, 0), (20, 7)] {
         let mut world = running(machines, |world| world.config.timeout = 30 * TIMEOUT);

@@ -38,3 +38,20 @@ fn any_other_machine_may_be_destroyed_from_that_moment_on() {
         assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8, "{second} after {delay} ms");
     }
 }
+
+#[test]
+fn the_same_holds_when_a_rack_is_lost() {
+    for second in 0..9 {
+        let mut world = running(12, |world| world.config.max_restarts = 5);
+        (9..12).for_each(|lost| world.destroy(lost));
+        let lost_at = world.now;
+        assert!(world.run_until(5 * TIMEOUT, |world| world.has_copies_since(lost_at)).unwrap());
+        let has_rank = |machine: &u16| {
+            let crew = world.agent(*machine).unwrap().crew.as_ref().unwrap();
+            crew.store.as_ref().unwrap().resume(18, false).is_some()
+        };
+        assert_eq!(Vec::from_iter((0..9).filter(has_rank)), [0, 3]);
+        world.destroy(second);
+        assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8, "{second}");
+    }
+}

@@ -58,6 +58,35 @@ fn a_lost_machine_costs_seconds_whether_or_not_it_leads() {
     }
 }
 
+fn starts_and_outlives_a_rack_in_seconds(machines: u16, processes: u32) {
+    let mut world = with_defaults(1, machines, |world| {
+        (world.config.processes, world.message_cost) = (processes, Duration::from_micros(100));
+    });
+    assert!(world.now < seconds(3), "{:?}", world.now);
+    (16..32).for_each(|victim| world.destroy(victim));
+    let time = world.time_to_start();
+    assert!(time < LEAST_PATIENCE + SLACK, "{time:?}");
+}
+
+#[test]
+fn so_does_a_lost_rack() {
+    starts_and_outlives_a_rack_in_seconds(128, 2048);
+}
+
+#[test]
+fn and_one_among_a_thousand_machines() {
+    starts_and_outlives_a_rack_in_seconds(1000, 16_384);
+}
+
+#[test]
+fn a_restart_looks_up_only_the_names_of_machines_that_have_come_back() {
+    let mut world = with_defaults(1, 20, |_| {});
+    world.kill(7);
+    world.boot(7);
+    world.time_to_start();
+    assert_eq!(world.agent(2).unwrap().looked_up, [7]);
+}
+
 #[test]
 fn so_does_one_that_is_frozen_or_cut_off_or_whose_agent_stays_dead() {
     let faults: [fn(&mut World, u16); 3] =

@@ -54,7 +54,8 @@ fn default_restarts(world: &mut World) {
 #[test]
 fn the_others_go_on_at_once_without_a_machine_whose_disk_is_full() {
     for (machines, sick) in [(3, 0), (3, 2), (4, 1), (20, 0), (20, 7)] {
-        let mut world = running(machines, |world| world.config.timeout = 30 * TIMEOUT);
+        let mut world =
+            running(machines, |world| (world.config.timeout, world.config.reader) = (30 * TIMEOUT, Some(0)));
         world.fill_disk(sick);
         let goal = world.reported_safe_point() + 3;
         assert!(world.run_until(millis(1500), |world| world.reported_safe_point() >= goal).unwrap());
@@ -77,11 +78,10 @@ fn so_they_do_if_it_is_full_at_the_launch_or_a_second_machine_is_lost() {
 #[test]
 fn a_job_that_needs_that_machine_stops_with_the_disks_error() {
     type Adjust = fn(&mut World);
-    let cases: [(u16, &[u16], Adjust); 6] = [
+    let cases: [(u16, &[u16], Adjust); 5] = [
         (2, &[1], |_| {}),
         (5, &[1, 3], |_| {}),
         (5, &[0, 1, 2, 3, 4], |_| {}),
-        (5, &[0], |world| world.config.reader = Some(0)),
         (5, &[1], |world| world.config.means.room_bytes = 2),
         (5, &[1], |world| world.config.shared_storage = true),
     ];
@@ -96,9 +96,35 @@ fn a_job_that_needs_that_machine_stops_with_the_disks_error() {
 }
 
 #[test]
+fn a_full_disk_that_the_job_does_without_does_not_cut_short_its_wait_for_others() {
+    let mut world = running(5, |world| (world.config.max_restarts, world.work_time) = (10, millis(300)));
+    world.fill_disk(1);
+    world.commit_more(3);
+    [3, 4].into_iter().for_each(|machine| world.kill(machine));
+    world.wait(4 * TIMEOUT).unwrap();
+    assert!(world.endings.is_empty());
+    world.boot_all();
+    assert!(world.verdict().unwrap().is_ok());
+}
+
+#[test]
+fn a_machine_that_keeps_failing_to_look_at_the_solvers_files_is_left_out() {
+    let mut world = running(4, default_restarts);
+    while world.endings.is_empty() {
+        let culprit = world.config.culprit(4, 2, 0, Fault::Stalled, "an input cannot be read");
+        let agent = world.agent(2).unwrap();
+        if let Some(view) = agent.crew.as_ref().and_then(|crew| agent.node.crew(crew.epoch)) {
+            view.dead = Some((culprit, false));
+        }
+        world.wait(millis(10)).unwrap();
+    }
+    assert_eq!(world.verdict().unwrap().unwrap().restarts, 3);
+}
+
+#[test]
 fn machines_whose_ranks_keep_dying_are_left_out() {
     for sick in [&[0][..], &[3], &[0, 4]] {
-        let mut world = running(7, default_restarts);
+        let mut world = running(7, |world| (world.config.max_restarts, world.config.reader) = (10, Some(0)));
         world.crash_ranks(8 * TIMEOUT, |_, machine| sick.contains(&machine));
         assert!(sick.iter().all(|machine| world.was_told(&format!("host{machine} is left out"))));
         assert_eq!(world.verdict().unwrap().unwrap().restarts, 3 * sick.len() as u32);
@@ -148,8 +174,7 @@ fn a_machine_that_the_job_needs_is_tried_until_the_restarts_are_used_up() {
     default_restarts(&mut new);
     new.boot_all();
     let full = running(3, |world| (world.config.max_restarts, world.config.means.room_bytes) = (10, 2));
-    let reading = running(3, |world| (world.config.max_restarts, world.config.reader) = (10, Some(0)));
-    for mut world in [new, full, reading, running(2, default_restarts)] {
+    for mut world in [new, full, running(2, default_restarts)] {
         world.crash_ranks(5 * TIMEOUT, |_, machine| machine == 0);
         world.fail(ErrorKind::Failed, &["giving up after 10 restarts: rank 0 on host0"]);
     }

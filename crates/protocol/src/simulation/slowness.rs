@@ -88,7 +88,7 @@ impl World {
 fn a_slow_machine_is_named_with_its_cause_and_then_left_out() {
     for (machines, slow) in [(3, 2), (6, 0), (6, 5), (20, 0), (20, 7)] {
         for (strain, cause) in CAUSES {
-            let mut world = long_job(machines, seconds(3), |_| {});
+            let mut world = long_job(machines, seconds(3), |world| world.config.reader = Some(0));
             world.strain(seconds(10), &[(slow, strain)]).unwrap();
             let named = &world.agent(1).unwrap().node.directive().slow;
             assert!(matches!(&named[..], [it] if (it.machine, it.fault) == (slow, Fault::Slow)), "{named:?}");
@@ -132,6 +132,26 @@ fn two_are_left_out_at_once_and_in_turn_if_they_keep_each_others_copies() {
 }
 
 #[test]
+fn a_slow_disk_that_a_worse_fault_leaves_little_to_do_goes_in_the_same_move() {
+    let mut world = long_job(7, seconds(5), |_| {});
+    while world.began.len() == 1 {
+        world.strain(seconds(4), &[(2, LOSS), (4, Strain { disk_busy: 0.17, ..WAITING })]).unwrap();
+        world.strain(seconds(4), &[(2, LOSS)]).unwrap();
+    }
+    assert_eq!(world.members(0).unwrap(), [0, 1, 3, 5, 6]);
+}
+
+#[test]
+fn a_link_that_falls_silent_is_put_down_to_the_end_that_loses_packets() {
+    for (lossy, partner) in [(2, 5), (5, 2)] {
+        let mut world = long_job(7, seconds(5), |_| {});
+        world.cuts.extend([(lossy, partner), (partner, lossy)]);
+        world.strain(seconds(6), &[(lossy, LOSS)]).unwrap();
+        assert_eq!(world.agent(0).unwrap().node.directive().waiting.as_ref().unwrap().machine, lossy);
+    }
+}
+
+#[test]
 fn one_that_has_the_only_copy_hands_it_over_before_it_is_left_out() {
     let mut world = long_job(6, seconds(5), |_| {});
     while !world.was_told("to move the ranks of host4") {
@@ -157,8 +177,8 @@ fn a_commit_that_the_slow_disk_holds_up_is_not_waited_for() {
 
 #[test]
 fn one_that_the_job_needs_keeps_only_the_ranks_that_cannot_move() {
-    let reading = |world: &mut World| (world.config.reader, world.config.anchored_ranks) = (Some(0), 1);
-    for (mut world, kept) in [(long_job(5, seconds(20), reading), &[0][..]), (long_job(2, seconds(20), |_| {}), &[])] {
+    for kept in [&[0][..], &[]] {
+        let mut world = long_job(2, seconds(20), |world| world.config.anchored_ranks = kept.len() as u32);
         world.strain(seconds(100), &[(0, CPU)]).unwrap();
         assert_eq!((&world.layout(1).unwrap().ranks_of(0)[..], world.began.len()), (kept, 2));
         world.strain(PROBATION_TIMEOUTS * world.config.timeout, &[]).unwrap();
@@ -170,11 +190,8 @@ fn one_that_the_job_needs_keeps_only_the_ranks_that_cannot_move() {
 #[test]
 fn where_no_move_would_help_it_is_only_named() {
     type Adjust = fn(&mut World);
-    let cases: [(u16, Strain, Adjust); 3] = [
-        (2, DISK, |_| {}),
-        (4, LOSS, |world| (world.config.reader, world.config.anchored_ranks) = (Some(0), 1)),
-        (4, CPU, |world| world.config.anchored_ranks = 16),
-    ];
+    let cases: [(u16, Strain, Adjust); 3] =
+        [(2, DISK, |_| {}), (2, LOSS, |_| {}), (4, CPU, |world| world.config.anchored_ranks = 16)];
     for (machines, strain, adjust) in cases {
         let mut world = long_job(machines, seconds(5), adjust);
         world.strain(seconds(90), &[(0, strain)]).unwrap();

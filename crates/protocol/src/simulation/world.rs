@@ -83,6 +83,8 @@ pub struct Agent {
     pub has_take_over: bool,
     /// It has opened a store since it was started, as the simulation itself has seen.
     pub has_run: bool,
+    /// For its last attempt.
+    pub looked_up: Vec<u16>,
 }
 
 pub struct World {
@@ -223,6 +225,7 @@ impl World {
             jobs,
             has_failed: false,
             has_run: false,
+            looked_up: Vec::new(),
             has_take_over: self.config.take_over,
         };
         self.agents[usize::from(machine)] = Some(agent);

@@ -22,6 +22,7 @@ mod resumed_builds;
 mod schedules;
 mod shelves;
 mod short_lives;
+mod sick_reader;
 mod small_disks;
 mod solvers;
 mod spreads;

@@ -7,11 +7,12 @@ use rustix::process::Signal;
 
 use super::machines::Cluster;
 use super::namespace::Namespace;
+use super::rebuilds::{POINT, ask};
 use super::{LOAD, Log, TIMEOUT, assert_resumed, signal_all, wait_for_attempt, wait_for_commit};
 use crate::support::{Cgroup, Finished, Port, Running, Scratch, folder_in_memory, result_bits};
 
 impl Cluster {
-    fn ranks_on(&self, machine: usize) -> Vec<u32> {
+    pub fn ranks_on(&self, machine: usize) -> Vec<u32> {
         let processes = self.runs[machine].iter().flat_map(Running::family);
         let mut ranks: Vec<_> = processes.filter_map(|process| process.rank).collect();
         ranks.sort_unstable();
@@ -201,6 +202,31 @@ fn so_is_one_whose_disk_is_full_even_if_it_leads() {
         });
         hosts.into_iter().for_each(|host| assert_resumed(host.finish().expect(0, &["No space left on device"]), 1));
     }
+}
+
+#[test]
+fn it_gets_its_ranks_back_once_the_disk_has_room() {
+    let scratch = super::scratch();
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    mounts.run("mkdir disk-2 && mount -t tmpfs -o size=32m small disk-2");
+    let mut hosts = [0, 1, 2].map(|machine| {
+        let place = format!("--hosts 127.0.0.[1-3] --port 7431 --machine {machine} --dir disk-{machine}/state");
+        let solve = format!("solve ising-ring.json -n 3 --points - --timeout 1s {place}");
+        mounts.start_after("export HASHFERRY_SECRET='a secret of the tests'", &solve)
+    });
+    assert_eq!(hosts[0].next_json()["ready"], true);
+    let answer = ask(&mut hosts[0], POINT);
+    let mut ballast = File::create(mounts.path("disk-2/ballast")).unwrap();
+    while !hosts[0].stderr().contains("127.0.0.3 is left out") {
+        assert_eq!(io::copy(&mut io::repeat(1), &mut ballast).unwrap_err().kind(), io::ErrorKind::StorageFull);
+        ask(&mut hosts[0], "[0.3, 0.4]");
+        assert_eq!(ask(&mut hosts[0], POINT), answer);
+    }
+    ballast.set_len(0).unwrap();
+    wait_for_attempt(&mut hosts[0], 3);
+    hosts[2].rank(2);
+    assert_eq!(ask(&mut hosts[0], POINT), answer);
+    hosts.into_iter().for_each(|host| drop(host.finish().expect(0, &[])));
 }
 
 #[test]

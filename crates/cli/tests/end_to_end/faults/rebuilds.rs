@@ -7,11 +7,11 @@ use super::machines::Cluster;
 use crate::support::{Running, result_bits};
 
 const BUILDS_AGAIN: &str = "the job builds again";
-const POINT: &str = "[0.1, 0.2]";
-const STEP: &str = r#"{"grow": [{"pauli": "X0 Y1", "angle": 0.3}], "at": "start"}"#;
+pub const POINT: &str = "[0.1, 0.2]";
+pub const STEP: &str = r#"{"grow": [{"pauli": "X0 Y1", "angle": 0.3}], "at": "start"}"#;
 
 /// Five hosts, of which 1 and 3 keep each other's copies.
-fn serving(changes: Value) -> Cluster {
+pub fn serving(changes: Value) -> Cluster {
     let mut cluster = Cluster::new(None, 5, TIMEOUT);
     cluster.scratch.vary("ising-ring.json", "job.json", changes);
     cluster.command = cluster.command.replace(super::LOAD, "solve job.json -n 7 --points -");
@@ -19,7 +19,7 @@ fn serving(changes: Value) -> Cluster {
     cluster
 }
 
-fn ask(run: &mut Running, line: &str) -> Value {
+pub fn ask(run: &mut Running, line: &str) -> Value {
     run.send_line(line);
     let reply = run.next_json();
     assert!(reply.get("error").is_none(), "{reply}");
@@ -27,18 +27,18 @@ fn ask(run: &mut Running, line: &str) -> Value {
 }
 
 impl Cluster {
-    fn reader(&mut self) -> &mut Running {
+    pub fn reader(&mut self) -> &mut Running {
         self.runs[0].as_mut().unwrap()
     }
 
     /// The same job on one host, once both are ready.
-    fn undisturbed(&mut self) -> Running {
+    pub fn undisturbed(&mut self) -> Running {
         let mut run = self.scratch.start("solve job.json -n 7 --points - --no-commit");
         assert_eq!(self.reader().next_json(), run.next_json());
         run
     }
 
-    fn assert_answers_like(&mut self, undisturbed: &mut Running, lines: &[&str]) {
+    pub fn assert_answers_like(&mut self, undisturbed: &mut Running, lines: &[&str]) {
         lines.iter().for_each(|line| assert_eq!(ask(self.reader(), line), ask(undisturbed, line)));
     }
 }

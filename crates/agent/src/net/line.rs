@@ -1,0 +1,60 @@
+//! A connection that carries messages both ways, in order, on threads of its own.
+
+use std::io::{self, Write};
+use std::net::{Shutdown, TcpStream};
+use std::sync::mpsc::{Sender, channel};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use hashferry_control::wire;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::flow::{Heartbeat, Inflow, Outflow};
+use crate::mailbox;
+
+/// Dropping it closes the connection, once all that was sent has gone.
+pub struct Line {
+    frames: Sender<Vec<u8>>,
+    heartbeat: Arc<OnceLock<Heartbeat>>,
+}
+
+impl Line {
+    /// `hear` gets each message, and then `None` once the line has closed, failed or been silent for the timeout.
+    pub fn open<Heard: DeserializeOwned>(
+        connect: impl FnOnce() -> io::Result<TcpStream> + Send + 'static,
+        timeout: Duration,
+        hear: impl Fn(Option<Heard>) + Send + 'static,
+    ) -> io::Result<Self> {
+        let ((frames, unsent), heartbeat) = (channel::<Vec<u8>>(), Arc::new(OnceLock::new()));
+        let line = Self { frames, heartbeat: heartbeat.clone() };
+        let start_writing = move |stream: TcpStream| {
+            stream.set_read_timeout(Some(timeout)).and_then(|()| stream.set_write_timeout(Some(timeout)))?;
+            let ((mut outflow, beats), closer) = (Outflow::new(stream.try_clone()?), stream.try_clone()?);
+            heartbeat.get_or_init(|| beats);
+            let write = move || {
+                let _ = unsent.iter().try_for_each(|frame| outflow.write_all(&frame));
+                let _ = closer.shutdown(Shutdown::Write);
+            };
+            mailbox::spawn("line-out", write).map(|()| Inflow::new(stream))
+        };
+        let read = move || {
+            if let Ok(mut inflow) = connect().and_then(start_writing) {
+                while let Ok(message) = wire::receive(&mut inflow) {
+                    hear(Some(message));
+                }
+            }
+            hear(None);
+        };
+        mailbox::spawn("line-in", read).map(|()| line)
+    }
+
+    pub fn send(&self, message: &impl Serialize) {
+        let _ = self.frames.send(wire::encode(message));
+    }
+
+    /// Shows the other end that the line works. Call it once a beat.
+    pub fn beat(&self) {
+        self.heartbeat.get().map(Heartbeat::beat);
+    }
+}
