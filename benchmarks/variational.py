@@ -29,12 +29,14 @@ def coupled_cluster(hamiltonian: Any, modes: int, electrons: int, min_coefficien
         if sum(mode % 2 for mode in lowered) == sum(mode % 2 for mode in raised)
     ]
     generators = [part + openfermion.hermitian_conjugated(part) for part in excitations]
+    # monoprop truncates between the rotations of an excitation, and both sides must solve one problem.
+    gates = [gate for number, one in enumerate(generators) for gate in rotations(one, parameter=number, block=False)]
     return {
         "kind": "pauli",
         "qubits": modes,
         "initial_state": list(range(electrons)),
         "observable": terms(hamiltonian),
-        "gates": [gate for number, one in enumerate(generators) for gate in rotations(one, parameter=number)],
+        "gates": gates,
         "parameters": [0.0] * len(generators),
         "max_length": 8,
         "min_coefficient": min_coefficient,
