@@ -1,5 +1,6 @@
 """Qiskit's Estimator interface, on the ranks of one `pauli` job."""
 
+import functools
 import inspect
 import math
 import threading
@@ -9,14 +10,18 @@ from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
+from qiskit.circuit import QuantumCircuit
 from qiskit.primitives import BaseEstimatorV2, BasePrimitiveJob, DataBin, PrimitiveResult, PubResult
 from qiskit.primitives.containers.estimator_pub import EstimatorPub, EstimatorPubLike
+from qiskit.primitives.containers.object_array import object_array
+from qiskit.primitives.containers.observables_array import ObservablesArray
 from qiskit.providers import JobStatus
-from qiskit.quantum_info import SparseObservable
+from qiskit.quantum_info import PauliList, SparseObservable, SparsePauliOp
 
 import hashferry.qiskit
 from hashferry._driver import PauliJob, PauliResult, job_text
 from hashferry._native import AccuracyWarning, InputError
+from hashferry._qiskit_terms import paulis, terms
 
 Entry = dict[str, Any]
 
@@ -56,20 +61,24 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
 
     def run(self, pubs: Iterable[EstimatorPubLike], *, precision: float | None = None) -> "FinishedJob":
         """Returns once all values are known, so that Ctrl-C and warnings reach the caller."""
-        coerced = [EstimatorPub.coerce(pub, precision) for pub in pubs]
+        read = [read_pub(pub, precision) for pub in pubs]
+        circuits = {id(pub.circuit): pub.circuit for pub, _ in read}
+        jobs = {name: self._converted(circuit) for name, circuit in circuits.items()}
         with self._lock:
-            results = [self._run_pub(pub) for pub in coerced]
-        for pub, result in zip(coerced, results, strict=True):
+            results = [self._run_pub(pub, jobs[id(pub.circuit)], observables) for pub, observables in read]
+        for (pub, _), result in zip(read, results, strict=True):
             if pub.precision and (error := np.max(result.data.stds, initial=0)) > pub.precision:
                 doubt = f"a value may be off by {error:.2g}, and the precision is {pub.precision}; truncate less"
                 warnings.warn(doubt, AccuracyWarning, stacklevel=2)
         return FinishedJob(PrimitiveResult(results, metadata={"version": 2}))
 
-    def _run_pub(self, pub: EstimatorPub) -> PubResult:
-        circuit, count = pub.circuit, pub.circuit.num_parameters
+    def _converted(self, circuit: QuantumCircuit) -> Entry:
         # A PUB's observables are on the circuit's own qubits, whether or not it was transpiled.
-        fields = hashferry.qiskit.job(circuit, "I" * circuit.num_qubits, np.zeros(count), laid_out=True, **self._fields)
-        observables = [terms(labels) for labels in pub.observables.reshape(pub.observables.size).tolist()]
+        point = np.zeros(circuit.num_parameters)
+        return hashferry.qiskit.job(circuit, identity(circuit.num_qubits), point, laid_out=True, **self._fields)
+
+    def _run_pub(self, pub: EstimatorPub, fields: Entry, observables: list[list[Entry]]) -> PubResult:
+        circuit, count = pub.circuit, pub.circuit.num_parameters
         points = pub.parameter_values.as_array(circuit.parameters).reshape(pub.parameter_values.size, count).tolist()
         places = (np.arange(own.size).reshape(own.shape) for own in (pub.observables, pub.parameter_values))
         found = self._evaluate(fields, [(observables[one], points[other]) for one, other in np.broadcast(*places)])
@@ -138,6 +147,18 @@ class FinishedJob(BasePrimitiveJob):  # type: ignore[misc]
     in_final_state, cancelled, cancel = done, running, running
 
 
-def terms(labels: dict[str, float]) -> list[Entry]:
-    """One of a PUB's observables. In its labels a digit is sure to be a projector."""
-    return hashferry.qiskit.terms(SparseObservable.from_list(list(labels.items()))) if labels else []
+def read_pub(given: EstimatorPubLike, precision: float | None) -> tuple[EstimatorPub, list[list[Entry]]]:
+    """With the terms of each observable. Qiskit would drop coefficients under 1e-8, so it sees only their shape."""
+    if not isinstance(given, tuple | list) or len(given) < 2 or isinstance(given[1], ObservablesArray):
+        pub = EstimatorPub.coerce(given, precision)
+        labels = pub.observables.reshape(pub.observables.size).tolist()
+        return pub, [terms(SparseObservable.from_list(list(own.items()))) for own in labels]
+    circuit, observables = given[0], object_array(given[1], list_types=(PauliList,))
+    operators = [paulis(own) for own in observables.flat]
+    stand_ins = np.reshape(["I" * own.num_qubits for own in operators], observables.shape).tolist()
+    return EstimatorPub.coerce((circuit, stand_ins, *given[2:]), precision), list(map(terms, operators))
+
+
+@functools.cache
+def identity(qubits: int) -> SparsePauliOp:
+    return SparsePauliOp("I" * qubits)

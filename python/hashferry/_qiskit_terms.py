@@ -20,7 +20,8 @@ MOST_STRINGS = 1 << 20
 def terms(observable: Observable) -> list[dict[str, Any]]:
     """A Hermitian operator as a job's list of terms. It may be of any type that Qiskit's Estimator takes."""
     operator = paulis(observable)
-    entries = operator.simplify(atol=0, rtol=0).to_sparse_list()
+    is_simple = len(operator) == 1 and operator.coeffs.all()
+    entries = (operator if is_simple else operator.simplify(atol=0, rtol=0)).to_sparse_list()
     numbers = real_parts([number for *_, number in entries], np.abs(operator.coeffs).max(initial=0))
     return [{"pauli": string(*entry[:2]), "coefficient": own} for entry, own in zip(entries, numbers, strict=True)]
 

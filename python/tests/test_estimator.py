@@ -11,6 +11,7 @@ pytest.importorskip("qiskit")
 from qiskit import QuantumCircuit, qasm3, transpile
 from qiskit.circuit.library import efficient_su2
 from qiskit.primitives import BaseEstimatorV2, StatevectorEstimator
+from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.quantum_info import SparseObservable, SparsePauliOp
 
 from hashferry.qiskit import Estimator, load
@@ -29,6 +30,7 @@ def pubs():
         (circuit, ["IIIIZ", "IIZXI"], points[0]),
         (circuit, mixed, dict(zip(reversed(circuit.parameters), points[:, 0].T, strict=True))),
         (bound, mixed),
+        EstimatorPub.coerce((bound, [mixed, "ZZIII"])),
         (routed, mixed.apply_layout(routed.layout), points[1]),
         (narrow, ["IY", "ZX"]),
     ]
@@ -55,16 +57,18 @@ def test_stds_hold_under_a_cut_off_and_a_missed_precision_is_told():
     assert abs(own.evs - wanted).max() > 1e-4 and (abs(own.evs - wanted) <= own.stds + 1e-14).all()
 
 
-def test_wide_circuits_projectors_and_mistakes():
+def test_wide_circuits_small_projectors_and_mistakes():
     with pytest.raises(hashferry.InputError, match="takes no 'cutoff'"):
         Estimator(1, cutoff=3)
     with Estimator(1, errors=False, memory="200MiB") as estimator:
         for qubits in (40, 1100):
             circuit = QuantumCircuit(qubits)
             circuit.rx(0.4, qubits - 1)
-            one = SparseObservable.from_sparse_list([("1", [qubits - 1], 1)], qubits)
+            one = SparseObservable.from_sparse_list([("1", [qubits - 1], 1e-20)], qubits)
             own = estimator.run([(circuit, one)]).result()[0].data
-            assert own.evs == pytest.approx(np.sin(0.2) ** 2) and np.isnan(own.stds)
+            assert own.evs * 1e20 == pytest.approx(np.sin(0.2) ** 2) and np.isnan(own.stds)
+        with pytest.raises(ValueError, match="number of qubits"):
+            estimator.run([(circuit, "ZZ")])
         circuit.reset(qubits - 1)
         with pytest.raises(hashferry.InputError, match="reset"):
             estimator.run([(circuit, one)])
