@@ -4,6 +4,7 @@
 bundled operator propagation from one ordinary Python process.
 """
 
+from hashferry._converge import Convergence, Rung, converge
 from hashferry._driver import PauliJob, PauliResult
 from hashferry._launcher import JobError, executable
 from hashferry._mpi import join_among
@@ -46,6 +47,7 @@ __all__ = [
     "BudgetError",
     "Circuit",
     "Column",
+    "Convergence",
     "Error",
     "Evaluation",
     "InputError",
@@ -63,11 +65,13 @@ __all__ = [
     "Replay",
     "Reservation",
     "Route",
+    "Rung",
     "Stop",
     "Table",
     "UsageError",
     "Variable",
     "World",
+    "converge",
     "executable",
     "join",
     "join_among",

@@ -140,19 +140,12 @@ class PauliJob:
         machines: int | None = None,
         options: Sequence[str] = (),
     ) -> None:
-        named = {
-            "processes": processes,
-            "dir": None if dir is None else os.fspath(dir),
-            "memory": memory,
-            "timeout": None if timeout is None else f"{round(timeout * 1000)}ms",
-            "max-restarts": max_restarts,
-            "machines": machines,
-        }
-        given = [f"--{name}={value}" for name, value in named.items() if value is not None]
+        named = {"memory": memory, "max_restarts": max_restarts, "machines": machines}
+        given = solve_options(processes, dir, timeout, options, named)
         self._standing, self.summary, self._guard = Standing(), None, guard_of(job)
         if self._guard is not None and isinstance(job, Mapping):
             self._guard.check_fields(job)
-        arguments = ["solve", "--points=-", "--json", "--tidy", *given, *options]
+        arguments = ["solve", "--points=-", "--json", "--tidy", *given]
         self._told_doubts: dict[str, int] = {}
         self._launcher = launch(job, arguments, self._standing.note, (*LOGGED_DOUBTS, *self._expected_warnings))
         weakref.finalize(self, self._launcher.close, DROPPED_SECONDS).atexit = False
@@ -208,7 +201,7 @@ class PauliJob:
         """All that the job gives at each point, the errors too. They share passes as in `evaluate_all`."""
         replies = self._ask([self._checked(point) for point in points])
         self._tell_doubts(replies, stacklevel=3)
-        return list(map(self._result, replies))
+        return list(map(result_of, replies))
 
     def _evaluate_all(self, points: Iterable[ArrayLike]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         replies = self._ask([self._request_of_call(point) for point in points])
@@ -223,7 +216,7 @@ class PauliJob:
         """All that the job gives at a point, which is its own unless given."""
         (reply,) = self._ask([self._checked(self.parameters if parameters is None else parameters)])
         self._tell_doubts([reply], stacklevel=3)
-        return self._result(reply)
+        return result_of(reply)
 
     def others(self, circuits: Iterable[Mapping[str, Any]]) -> list[PauliResult]:
         """The values of other circuits on the same ranks, in a job with no gradient. The job itself stays as it is.
@@ -232,7 +225,7 @@ class PauliJob:
         """
         replies = self._ask([job_text(circuit).encode() for circuit in circuits])
         self._tell_doubts(replies, stacklevel=3)
-        return list(map(self._result, replies))
+        return list(map(result_of, replies))
 
     def rebuild(self, parameters: ArrayLike, *, slope_floor: float | None = None) -> None:
         """Builds at another point on the same ranks, with the job's own `slope_floor` unless one is given.
@@ -265,7 +258,7 @@ class PauliJob:
                 self.continue_from(self.steps)
             raise
         self._tell_doubts([reply], stacklevel=3)
-        return self._result(reply)
+        return result_of(reply)
 
     def continue_from(self, steps: int) -> None:
         """Makes later calls follow the job's first `steps` steps: 0 to repeat them, `job.steps` to add more."""
@@ -277,11 +270,6 @@ class PauliJob:
                 self._told_doubts[accuracy] = self._standing.builds
                 # Python shows one text once for each line of the caller, so the text names the build.
                 warnings.warn(f"build {self._standing.builds}: {DOUBTS[accuracy]}", AccuracyWarning, stacklevel)
-
-    def _result(self, reply: Mapping[str, Any]) -> PauliResult:
-        fields = {name: part for name, part in reply.items() if name not in ("terms", "pairs")}
-        fields.update({name: np.array(part, np.float64) for name, part in fields.items() if isinstance(part, list)})
-        return PauliResult(**fields)
 
     def _ask(self, requests: Sequence[object]) -> list[dict[str, Any]]:
         replies = self._launcher.ask(requests)
@@ -312,6 +300,28 @@ class PauliJob:
         # An input that an exception has cut short may well leave the job in doubt.
         with contextlib.suppress(InputError) if kind else contextlib.nullcontext():
             self.close()
+
+
+def result_of(reply: Mapping[str, Any]) -> PauliResult:
+    fields = {name: part for name, part in reply.items() if name not in ("terms", "pairs")}
+    fields.update({name: np.array(part, np.float64) for name, part in fields.items() if isinstance(part, list)})
+    return PauliResult(**fields)
+
+
+def solve_options(
+    processes: int,
+    dir: str | os.PathLike[str] | None,
+    timeout: float | None,
+    options: Sequence[str],
+    named: Mapping[str, object],
+) -> list[str]:
+    named = {
+        "processes": processes,
+        "dir": None if dir is None else os.fspath(dir),
+        "timeout": None if timeout is None else f"{round(timeout * 1000)}ms",
+        **named,
+    }
+    return [*(f"--{name.replace('_', '-')}={value}" for name, value in named.items() if value is not None), *options]
 
 
 def launch(

@@ -134,6 +134,12 @@ class Launcher:
             raise UsageError("a job can be used only by the process that started it")
         return self._call(functools.partial(self._exchange, requests))
 
+    def only_line(self) -> Reply:
+        """For a command that ends after its first line."""
+        self._follower.join()
+        self.close()
+        return self.ready
+
     def settle(self) -> None:
         """Waits until the replies to all earlier calls have been noted."""
         if os.getpid() == self._owner and not self._is_own_thread() and not self._ending.is_done:

@@ -5,7 +5,7 @@ import dataclasses
 import math
 import os
 import warnings
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
@@ -72,6 +72,7 @@ def minimize(
     radius: float = 0.5,
     max_builds: int = 50,
     dir: str | os.PathLike[str] | None = None,
+    callback: Callable[[Vector, float], object] | None = None,
     **options: Any,
 ) -> Minimum:
     """Minimises a `pauli` job's value, from its `parameters` on.
@@ -83,6 +84,9 @@ def minimize(
     little to one side, and when searches from further away find no such gain either. The default is 1e-5 of the
     observable's largest coefficient, a constant term aside.
 
+    The start and each step are logged with their values, and given to `callback` as the parameters and the value. If
+    that raises `StopIteration`, the walk ends there, and has not converged.
+
     One build is alive at a time. `options` are those of `PauliJob`. With a `dir`, each build is kept in a folder
     within it, and the same call after a crash builds none of them again.
     """
@@ -90,8 +94,11 @@ def minimize(
         raise ValueError("tolerance, radius and max_builds must be above 0")
     with contextlib.closing(Builds(job, processes, dir, options)) as builds:
         tolerance = TOLERANCE * largest_coefficient(builds.fields) if tolerance is None else tolerance
-        walk = Walk(builds, tolerance, radius)
-        is_converged = walk.run(max_builds)
+        walk = Walk(builds, tolerance, radius, callback)
+        try:
+            is_converged = walk.run(max_builds)
+        except StopIteration:
+            is_converged = False
         point, value, gradient = walk.best
         found = walk.result
         if found.accuracy in ("strayed", "unknown"):
@@ -104,8 +111,10 @@ def minimize(
 class Walk:
     """The steps from build to build."""
 
-    def __init__(self, builds: Builds, tolerance: float, radius: float) -> None:
-        self.builds, self.tolerance, self.radius = builds, tolerance, radius
+    def __init__(
+        self, builds: Builds, tolerance: float, radius: float, callback: Callable[[Vector, float], object] | None
+    ) -> None:
+        self.builds, self.tolerance, self.radius, self.callback = builds, tolerance, radius, callback
         self.best = builds.at(builds.job.parameters)
         # The best point with its errors. They are taken while its build is alive, which spares making that again.
         self.result = builds.job.result(self.best.point)
@@ -121,6 +130,7 @@ class Walk:
 
     def run(self, max_builds: int) -> bool:
         """Returns whether it converged."""
+        self.report()
         while len(self.best.point):
             if not self.settle(max_builds):
                 return False
@@ -254,10 +264,17 @@ class Walk:
         if gain > 0:
             self.go_to(fresh, step)
 
+    def report(self) -> None:
+        error = "" if self.result.value_error is None else f" ± {self.result.value_error:.2g}"
+        LOG.info("step %d: value %.9g%s", len(self.history) - 1, self.best.value, error)
+        if self.callback is not None:
+            self.callback(self.best.point.copy(), self.best.value)
+
     def go_to(self, fresh: Sample, step: float) -> None:
         self.best, self.slopes, self.last_step = fresh, fresh.slopes, step
         self.result = self.builds.job.result(fresh.point)
         self.history.append(fresh.value)
+        self.report()
         if self.confirmed is None or not self.is_within_reach(fresh.point, self.confirmed):
             self.confirmed, self.noise = None, 0.0
 

@@ -190,3 +190,17 @@ def test_a_minimum_that_there_is_no_room_to_confirm_is_returned_unconverged() ->
     }
     best = hashferry.minimize(job, 1, memory="8MiB")
     assert (best.is_converged, best.value, best.builds) == (False, -1, 2)
+
+
+def test_each_step_is_logged_and_shown_to_a_callback_that_may_end_the_walk(caplog: pytest.LogCaptureFixture) -> None:
+    seen = []
+
+    def watch(parameters: np.ndarray, value: float) -> None:
+        seen.append((parameters, value))
+        if len(seen) == 2:
+            raise StopIteration
+
+    with caplog.at_level("INFO", "hashferry"):
+        best = hashferry.minimize(ring(), 2, callback=watch)
+    assert not best.is_converged and best.history == [value for _, value in seen]
+    assert (best.parameters == seen[-1][0]).all() and f"step 1: value {best.value:.9g} ± " in caplog.text

@@ -55,6 +55,12 @@ pub struct Solve {
     /// Keep a pauli job's exact size in FILE, so that later launches at this P need not count it again
     #[arg(long, value_name = "FILE")]
     pub count: Option<PathBuf>,
+    /// Run a pauli job at ever finer cut-offs, down to its own, and answer with the finest that fits the budget
+    #[arg(long, conflicts_with_all = ["points", "count"])]
+    pub fit: bool,
+    /// With --fit, begin no cut-off that is expected to end after so much work in all, such as 10min
+    #[arg(long, value_name = "TIME", value_parser = time, requires = "fit")]
+    pub within: Option<Duration>,
     /// For `PauliJob`: keep a default folder only if the same launch could resume it
     #[arg(long, hide = true)]
     pub tidy: bool,

@@ -25,8 +25,8 @@ use self::notes::Notes;
 use self::remembered::Remembered;
 use super::build::{Build, OwnTerms, Setting, Threshold};
 use super::earlier::Heritage;
-use super::limits::{self, BUILD_WORK, NEGLIGIBLE_IN_BUILD};
-use super::{Algebra, Circuit, CompensatedSum, ErrorMode, Phase, Point, Propagator, log, outgrown};
+use super::limits::{self, NEGLIGIBLE_IN_BUILD};
+use super::{Algebra, Circuit, CompensatedSum, ErrorMode, Phase, Point, Propagator, log};
 
 /// The result of a propagation at one point, with the pairs of that point.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -225,7 +225,7 @@ impl<A: Algebra> Propagator<A> {
         });
         if matches!(passed, Err(Error::Budget(_))) && world.is_on_trial() {
             let done = self.state.afresh.run.as_ref().map_or(0, |(_, build)| build.gates_done());
-            return Err(outgrown(BUILD_WORK * done as f64 / gates.max(1) as f64));
+            return Err(self.growth.refusal(done as f64 / gates.max(1) as f64));
         }
         passed?;
         let (position, _) = self.state.afresh.run.as_mut().expect("it has passed the gates");
@@ -425,6 +425,7 @@ impl<A: Algebra> Propagator<A> {
                     gauge.truncation(world, build)?;
                 }
                 position.seconds += std::mem::replace(&mut self.clock, Instant::now()).elapsed().as_secs_f64();
+                self.growth.note(world, build.gates_done() as f64 / gates as f64);
                 world.show_progress(build.own_terms() as u64, build.gates_done() as u64, gates as u64);
                 world.safe_point(|save| self.state.save(save))?;
             } else if stop.is_some() {

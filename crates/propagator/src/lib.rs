@@ -16,6 +16,8 @@ mod build;
 mod earlier;
 mod errors;
 mod evaluation;
+mod growth;
+mod ladder;
 mod limits;
 mod log;
 mod naming;
@@ -47,6 +49,9 @@ use self::build::{Build, Setting, Threshold};
 use self::earlier::Names;
 pub use self::errors::{Accuracy, ErrorMode, Errors, LEAST_KEPT, Norms};
 use self::errors::{Estimator, Findings};
+use self::growth::Growth;
+pub use self::growth::expected_growth;
+pub use self::ladder::{Ladder, LadderBound, Rung};
 pub use self::limits::{BLOCK_TERMS, MOST_POINTS};
 use self::limits::{BUILD_WORK, PRUNE_WORK};
 use self::pace::Pace;
@@ -81,6 +86,7 @@ pub struct Propagator<A> {
     state: State,
     estimator: Estimator,
     pace: Pace,
+    growth: Growth,
     retracing: Retracing,
     /// The program has been given stored results that were then dropped.
     has_stale_results: bool,
@@ -136,6 +142,7 @@ impl<A: Algebra> Propagator<A> {
             earlier_names: Names::default(),
             state,
             pace: Pace::default(),
+            growth: Growth::default(),
             retracing: Retracing::default(),
             has_stale_results: false,
             has_told_of_earlier_rules: false,
@@ -241,9 +248,10 @@ impl<A: Algebra> Propagator<A> {
             }
             let work = engine::all_or_fail(world, "a build", |world| self.step(world));
             done = match work.and_then(|work| self.pass_in_build(world, work).map(|()| work)) {
-                Err(Error::Budget(_)) if world.is_on_trial() => return Err(outgrown(done)),
+                Err(Error::Budget(_)) if world.is_on_trial() => return Err(self.growth.refusal(done / BUILD_WORK)),
                 work => work?,
             };
+            self.growth.note(world, (done / BUILD_WORK).min(1.0));
         }
         Ok(())
     }
@@ -426,10 +434,4 @@ impl<A: Algebra> Propagator<A> {
         let total = (BUILD_WORK + PRUNE_WORK + done + to_come).max(work);
         world.show_progress(progress.own_terms, (scale * work) as u64, (scale * total) as u64);
     }
-}
-
-/// Says how far a trial had come, given its work.
-fn outgrown(work: f64) -> Error {
-    let percent = (100.0 * work / BUILD_WORK).min(100.0) as u32;
-    Error::Budget(format!("the count ran out of memory with {percent}% of the gates built"))
 }

@@ -29,6 +29,12 @@ pub fn digest<'a>(build: u64, point: impl Into<Point<'a>>) -> u64 {
     point.into().hash(build) | 1
 }
 
+fn append(world: &mut World, to: &mut Evaluations, from: &Evaluations, point: usize) -> Result<()> {
+    let place = to.len();
+    to.rows.extend_from(world, &from.rows, from.row(point)?)?;
+    to.errors.copy(world, place, &from.errors, point)
+}
+
 impl Log {
     /// From the last commit, at this P or at another.
     pub fn restore(world: &mut World, parameters: usize, heritage: Heritage) -> Result<Self> {
@@ -71,6 +77,22 @@ impl Log {
         self.asked - 1
     }
 
+    /// Makes this entry the next to be asked for, if there are so many.
+    pub fn ask_from(&mut self, entry: usize) {
+        (self.asked, self.latest_build) = (entry.min(self.entries.len()), None);
+    }
+
+    /// Drops all but the last entry.
+    pub fn keep_only_latest(&mut self, world: &mut World) -> Result<()> {
+        let Some(latest @ 1..) = self.entries.len().checked_sub(1) else { return Ok(()) };
+        let digest = self.digests.read(world, latest as u64..latest as u64 + 1)?[0];
+        let mut kept = Evaluations::new([Dealt::new(world), Dealt::new(world)], self.entries.parameters());
+        append(world, &mut kept, &self.entries, latest)?;
+        self.asked = 0;
+        self.resize(0)?;
+        self.push(world, digest, &kept, 0)
+    }
+
     /// Drops the entries that this run has not asked for.
     pub fn drop_rest(&mut self) -> Result<()> {
         self.resize(self.asked)
@@ -94,8 +116,7 @@ impl Log {
 
     /// Adds one of a pass's points after the entries that were asked for, which are all.
     pub fn push(&mut self, world: &mut World, digest: u64, pass: &Evaluations, point: usize) -> Result<()> {
-        self.entries.rows.extend_from(world, &pass.rows, pass.row(point)?)?;
-        self.entries.errors.copy(world, self.asked, &pass.errors, point)?;
+        append(world, &mut self.entries, pass, point)?;
         self.asked += 1;
         self.digests.extend(&[digest])
     }

@@ -10,6 +10,7 @@ use super::afresh::{self, Afresh};
 use super::build::Build;
 use super::earlier::{self, Heritage};
 use super::errors::{Estimating, Findings};
+use super::ladder::Climbing;
 use super::log::Log;
 use super::pass::Pass;
 use super::plan::Plan;
@@ -76,6 +77,7 @@ pub struct State {
     pub log: Log,
     pub summaries: Summaries,
     pub afresh: Afresh,
+    pub climbing: Option<Climbing>,
     /// What is built or propagated from now on is for requests.
     pub is_serving: bool,
     /// The build was begun for one.
@@ -92,6 +94,7 @@ impl State {
         heritage.save(save.value(LAYOUT_REGION, &LAYOUT));
         self.summaries.save(save.value(FINDINGS, &self.findings));
         self.afresh.save_results(save);
+        self.climbing.iter().for_each(|climbing| climbing.save(save));
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
@@ -143,6 +146,7 @@ impl State {
             log: Log::restore(world, origin.parameters, heritage)?,
             summaries: Summaries::restore(world)?,
             afresh: Afresh::restore(world, run, heritage)?,
+            climbing: Climbing::restore(world)?,
             is_serving: false,
             is_build_spare: matches!(engine::commits(world).spare_work(), Some((Spare { has_build: true, .. }, true))),
             has_earlier_rules: heritage.has_earlier_rules,

@@ -1,7 +1,7 @@
 //! What a job computes. Rank 0 publishes an [`Answer`], encoded with postcard.
 
-pub use hashferry::Accuracy;
 use hashferry::PropagationErrors;
+pub use hashferry::{Accuracy, Ladder, LadderBound, Rung};
 use serde::{Deserialize, Serialize};
 
 /// A finished job's result, and the time that it took.
@@ -17,6 +17,8 @@ pub struct Answer {
     pub evaluation_seconds: Vec<f64>,
     /// What the errors of all evaluations took besides, if any has them.
     pub error_seconds: Option<f64>,
+    /// The cut-offs that were tried, if the job was fitted to its budget.
+    pub ladder: Option<Ladder>,
 }
 
 /// A workload's counts and evaluations.

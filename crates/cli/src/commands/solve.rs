@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use hashferry_agent::{DiskWatch, Event, Rebuild};
-use hashferry_workloads::job::Method;
+use hashferry_workloads::job::{Fit, Method};
 use hashferry_workloads::{Answer, Job, Mode};
 use serde::Serialize;
 
@@ -12,7 +12,7 @@ use super::points::Server;
 use crate::args::Solve;
 use crate::cluster::Cluster;
 use crate::display::{Report, Results, Seconds, Series, Table, Usage, is_unread, print, print_json, say};
-use crate::error::{Error, ErrorKind, Result, failed};
+use crate::error::{Error, ErrorKind, Result, failed, usage};
 use crate::fit::{Admission, PackedJob, SavedCount, Setting};
 use crate::launch::{self, Launcher};
 use crate::{RANK_ROLE, input};
@@ -36,7 +36,7 @@ impl Report for Solved {
 
 pub fn solve(arguments: &Solve) -> Result<()> {
     let (launched, options) = (Instant::now(), &arguments.options);
-    let job = input::job(&arguments.job, Some(launch::timeout(options)))?;
+    let job = read_job(arguments)?;
     let cluster = Cluster::new(options)?;
     let mut launcher = Launcher::new(options, &cluster, launch::own_command(RANK_ROLE), job.fingerprint())?;
     let mode = Mode { serve: arguments.points.is_some(), ..Mode::default() };
@@ -92,10 +92,22 @@ pub fn solve(arguments: &Solve) -> Result<()> {
     delivered.map_err(|error| clear_up_after_driver(arguments, error))
 }
 
+fn read_job(arguments: &Solve) -> Result<Job> {
+    let mut job = input::job(&arguments.job, Some(launch::timeout(&arguments.options)))?;
+    if arguments.fit {
+        let Job::Pauli(job) = &mut job else {
+            return Err(usage(format!("--fit needs a pauli job, which {} is not", arguments.job.display())));
+        };
+        job.additions.fit = Some(Fit { seconds: arguments.within.map(|time| time.as_secs_f64()) });
+    }
+    Ok(job)
+}
+
 /// A driver that has died has taken the log with it, so nobody can learn the default folder's name. One that catches
 /// a refusal tries another job, and would leave a folder each time.
 fn clear_up_after_driver(arguments: &Solve, mut error: Error) -> Error {
-    let is_driven = arguments.points.as_deref() == Some(Path::new("-")) && arguments.options.commits.dir.is_none();
+    let has_driver = arguments.tidy || arguments.points.as_deref() == Some(Path::new("-"));
+    let is_driven = has_driver && arguments.options.commits.dir.is_none();
     let is_unwanted = is_unread() || (arguments.tidy && error.kind != ErrorKind::Resumable);
     let _ = error.dir.take_if(|_| is_driven && is_unwanted).map(std::fs::remove_dir_all);
     error

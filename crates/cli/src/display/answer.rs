@@ -6,6 +6,7 @@ use hashferry_workloads::Answer;
 use hashferry_workloads::answer::{self, Outcome};
 use serde::Serialize;
 
+use super::ladder::Fitted;
 use super::pauli::Pauli;
 use super::{Count, Report, Table};
 use crate::error::{Result, failed};
@@ -21,6 +22,8 @@ pub struct Results {
     evaluations: Vec<Evaluation>,
     #[serde(skip_serializing_if = "Option::is_none")]
     operator: Option<String>,
+    #[serde(flatten)]
+    fitted: Option<Fitted>,
 }
 
 /// As its files are stamped.
@@ -90,7 +93,13 @@ impl Results {
         };
         match evaluations.iter().position(|evaluation| !evaluation.is_finite()) {
             Some(number) => Err(failed(format!("evaluation {number} overflowed: it does not fit in a 64-bit float"))),
-            None => Ok(Self { terms: answer.terms, count, evaluations, operator }),
+            None => Ok(Self {
+                terms: answer.terms,
+                count,
+                evaluations,
+                operator,
+                fitted: answer.ladder.clone().map(Fitted::from),
+            }),
         }
     }
 }
@@ -121,6 +130,7 @@ impl Report for Results {
             table.row(format_args!("evaluation {number}"), text);
         }
         self.operator.iter().for_each(|name| table.row("operator", name));
+        self.fitted.iter().for_each(|fitted| fitted.add_rows(table));
     }
 }
 

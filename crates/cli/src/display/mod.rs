@@ -1,6 +1,7 @@
 //! What the user sees. Results go to standard output, and everything else to standard error.
 
 mod answer;
+mod ladder;
 mod monitor;
 mod pauli;
 mod readings;

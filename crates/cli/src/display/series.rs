@@ -48,6 +48,9 @@ struct Evaluation {
 impl Series {
     pub fn new(job: &Job, arguments: &Solve) -> Option<Self> {
         let Job::Pauli(job) = job else { return None };
+        if arguments.fit {
+            return None;
+        }
         let outlet = match (&arguments.points, arguments.options.json) {
             (Some(_), _) => Outlet::Message,
             (None, true) => Outlet::Json,

@@ -19,6 +19,7 @@ pub struct PackedJob {
     payload: Vec<u8>,
     pub(super) sizer: Sizer,
     pub evaluations: u64,
+    pub(super) min_coefficient: Option<f64>,
     /// Of each, with their errors.
     numbers: usize,
 }
@@ -36,9 +37,10 @@ impl PackedJob {
         let has_errors = matches!(&job, Job::Pauli(job) if job.additions.errors.are_wanted);
         let numbers = if has_errors { 2 * numbers } else { numbers };
         let (payload, sizer) = (hashferry_workloads::payload(&job, Mode::default()), Sizer::new(&job));
+        let min_coefficient = if let Job::Pauli(job) = &job { job.min_coefficient } else { None };
         drop(job);
         hashferry_agent::return_freed_memory();
-        Self { payload, sizer, evaluations, numbers }
+        Self { payload, sizer, evaluations, min_coefficient, numbers }
     }
 
     /// With what the ranks are given in this mode.

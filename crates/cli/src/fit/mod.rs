@@ -1,6 +1,7 @@
 //! Whether a job fits the machines: its predicted memory, open files and disk, against what there is.
 
 mod launcher;
+mod remedies;
 mod saved;
 mod setting;
 mod trial;
@@ -89,7 +90,7 @@ impl Fit {
                 Some(Some(processes)) => format!("{processes}, with a larger share each"),
             };
             let need = format!("{}{}", fit.bound(), fit.prediction);
-            fit.shortages.push(fit.memory_shortage(setting, &need, &processes));
+            fit.shortages.push(fit.memory_shortage(setting, &need, &fit.remedies(setting, &processes)));
         }
         if certainty == Certainty::Estimate {
             // Some things are too little for any job.
@@ -119,7 +120,11 @@ impl Fit {
         if setting.hosts > 1 && outgrown_bytes < self.budget_bytes {
             self.note_doubt("this host is too small to count it", &need);
         } else {
-            self.shortages.insert(0, self.memory_shortage(setting, &need, &self.smallest_processes_text("")));
+            let remedies = match hashferry::expected_growth(how) {
+                Some(factor) => remedies::estimated(setting, outgrown_bytes, factor),
+                None => self.remedies(setting, &self.smallest_processes_text("")),
+            };
+            self.shortages.insert(0, self.memory_shortage(setting, &need, &remedies));
         }
     }
 
@@ -153,8 +158,16 @@ impl Fit {
         }
     }
 
-    fn memory_shortage(&self, setting: &Setting, need: &str, smallest_processes: &str) -> String {
+    fn memory_shortage(&self, setting: &Setting, need: &str, remedies: &str) -> String {
         let (processes, budget, origin) = (setting.processes, ByteSize(self.budget_bytes), setting.budget_origin());
+        format!(
+            "the job does not fit in memory at -n {processes}\n  \
+             the worst process needs: {need}\n  \
+             its budget: {budget} ({origin})\n  {remedies}"
+        )
+    }
+
+    fn remedies(&self, setting: &Setting, smallest_processes: &str) -> String {
         let option = format!("--memory {}KiB", self.prediction.peak_bytes().div_ceil(1 << 10));
         let smallest_budget = match (self.certainty, setting.is_machine_bound()) {
             (Certainty::LowerBound, false) => "not known; `plan` with a larger --memory, or none, counts it".into(),
@@ -166,10 +179,7 @@ impl Fit {
             (_, true) => format!("{option}, on machines that have as much"),
         };
         format!(
-            "the job does not fit in memory at -n {processes}\n  \
-             the worst process needs: {need}\n  \
-             its budget: {budget} ({origin})\n  \
-             the smallest budget that would do: {smallest_budget}\n  \
+            "the smallest budget that would do: {smallest_budget}\n  \
              the smallest P that would do: {smallest_processes}"
         )
     }

@@ -17,6 +17,8 @@ use crate::limits;
 pub struct Setting {
     pub(super) processes: u32,
     pub(super) hosts: u32,
+    /// The job's own, for a refusal to suggest another.
+    pub(super) min_coefficient: Option<f64>,
     /// Agents, over all hosts.
     machines: u32,
     /// Those that are no spares.
@@ -69,6 +71,7 @@ impl Setting {
         let has_shelf_disk = hashferry_agent::shelf_folder(commits.dir.as_deref()).is_some();
         Self {
             launcher_bytes,
+            min_coefficient: job.min_coefficient,
             has_shelf_disk,
             processes: options.processes,
             hosts,

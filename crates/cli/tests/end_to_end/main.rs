@@ -13,6 +13,7 @@ mod drivers;
 mod errors;
 mod faults;
 mod first_host;
+mod fit;
 mod growing;
 mod grown;
 mod late_commits;

@@ -45,6 +45,10 @@ impl Threshold {
         }
     }
 
+    pub fn set_cut_off(&mut self, min_coefficient: f64) {
+        self.min_coefficient = Some(min_coefficient);
+    }
+
     pub fn find_slope_floor(&mut self, circuit: &Circuit, point: &Point<'_>) -> Result<()> {
         if self.has_cut_off() {
             self.slope_floor = self.slope_floor.at(circuit, point, self.least())?;

@@ -19,8 +19,8 @@ pub use clifford::{CLIFFORDS, Clifford};
 pub use order::TurnedAxes;
 pub(crate) use order::{CHOICE_OF_SIDES, EarlierSteps};
 pub use pauli::{
-    Additions, Angle, Axis, Cut, ErrorFields, Factor, Gate, Method, Operator, PauliJob, PauliString, Query, Rebuild,
-    Side, Step, Term,
+    Additions, Angle, Axis, Cut, ErrorFields, Factor, Fit, Gate, Method, Operator, PauliJob, PauliString, Query,
+    Rebuild, Side, Step, Term,
 };
 pub use read::JobError;
 pub use readouts::Readouts;
@@ -61,6 +61,7 @@ impl Additions {
     fn identity(&self) -> Vec<u8> {
         let named = [
             (!self.preparation.is_empty()).then(|| encoded(&("preparation", &self.preparation))),
+            self.fit.map(|_| encoded(&"fit")),
             self.slope_floor.map(|floor| encoded(&("slope_floor", floor))),
             (!self.blocks.is_empty()).then(|| encoded(&("blocks", &self.blocks))),
             (self.readouts != Readouts::default()).then(|| encoded(&("readouts", &self.readouts))),

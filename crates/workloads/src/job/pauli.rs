@@ -68,6 +68,16 @@ pub struct Additions {
     /// They change no value, and so are no part of the fingerprint.
     #[serde(skip)]
     pub errors: ErrorFields,
+    /// The budget chooses the cut-off, and `min_coefficient` is only the finest that it may. No file says this.
+    #[serde(skip)]
+    pub fit: Option<Fit>,
+}
+
+/// The terms of a search for the finest cut-off that fits.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fit {
+    /// The time that all rungs may take together. It is no part of the fingerprint.
+    pub seconds: Option<f64>,
 }
 
 /// What a job says about its errors.

@@ -17,7 +17,7 @@ use super::layout::Layout;
 use super::pool::Pool;
 use super::strings::Strings;
 use crate::Mode;
-use crate::job::{ErrorFields, Method, PauliJob};
+use crate::job::{ErrorFields, Fit, Method, PauliJob};
 
 const HEADER_BYTES: usize = 128;
 
@@ -36,6 +36,7 @@ pub struct Header {
     pub slope_floor: Option<f64>,
     pub method: Method,
     pub errors: ErrorFields,
+    pub fit: Option<Fit>,
     pub mode: Mode,
 }
 
@@ -69,6 +70,7 @@ pub fn payload(job: &PauliJob, mode: Mode) -> Vec<u8> {
         slope_floor: job.additions.slope_floor,
         method: job.additions.method,
         errors: job.additions.errors,
+        fit: job.additions.fit,
         mode,
     };
     let mut bytes = vec![0; HEADER_BYTES];

@@ -6,6 +6,7 @@ mod afresh_tests;
 mod circuit;
 #[cfg(test)]
 mod circuit_tests;
+mod fit;
 mod layout;
 mod majoranas;
 mod operator;
@@ -47,6 +48,9 @@ pub fn run(world: &mut World) -> Result<()> {
 fn answer(world: &mut World) -> Result<Option<Answer>> {
     let payload = Payload::open(world.payload().try_clone()?, PAYLOAD_HEADER_BYTES)?;
     let (header, mut propagator) = (payload.header, payload.propagator(world)?);
+    if let Some(fit) = header.fit {
+        return fit::solve(world, &payload, propagator, fit).map(Some);
+    }
     sizing::begin(world, &header, &propagator)?;
     if header.method == Method::Checked && (header.mode.serve || !propagator.has_finished(header.points)) {
         propagator.distrust_earlier_build(world)?;
@@ -58,8 +62,8 @@ fn answer(world: &mut World) -> Result<Option<Answer>> {
         return Ok(None);
     }
     match (header.method, header.mode.serve) {
-        (Method::Replayed, false) => replayed::solve(world, &payload, propagator),
-        (_, false) => session::solve(world, &payload, &reader, propagator),
+        (Method::Replayed, false) => replayed::solve(world, &payload, propagator, None),
+        (_, false) => session::solve(world, &payload, &reader, propagator, None),
         (Method::Afresh, true) => session::serve(world, &reader, propagator),
         (_, true) => serving::serve(world, &header, &reader, propagator),
     }

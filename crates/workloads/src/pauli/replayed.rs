@@ -1,6 +1,6 @@
 //! A job whose points are evaluated with the pairs of one build.
 
-use hashferry::{MOST_POINTS, Propagator, Result, World};
+use hashferry::{Ladder, MOST_POINTS, Propagator, Result, World};
 
 use super::circuit::Payload;
 use super::results::{Findings, publish};
@@ -8,14 +8,19 @@ use super::strings::Strings;
 use crate::answer::Answer;
 
 /// Evaluates the job's points.
-pub fn solve(world: &mut World, payload: &Payload, mut propagator: Propagator<Strings>) -> Result<Answer> {
+pub fn solve(
+    world: &mut World,
+    payload: &Payload,
+    mut propagator: Propagator<Strings>,
+    ladder: Option<Ladder>,
+) -> Result<Answer> {
     record_all(world, payload, &mut propagator)?;
     let summary = propagator.summary(world)?;
     propagator.commit_results(world)?;
     publish(
         world,
         summary,
-        Findings { points: payload.header.points, evaluations: Some(propagator.recorded()), propagation: None },
+        Findings { points: payload.header.points, evaluations: Some(propagator.recorded()), propagation: None, ladder },
     )
 }
 

@@ -3,7 +3,7 @@
 //! In postcard a struct is its fields in turn, a list is its length and its items, and a variant is its number and its
 //! fields. So an [`Answer`] can be written a few numbers at a time.
 
-use hashferry::{Error, Evaluations, Gathering, Letter, Result, Summary, World};
+use hashferry::{Error, Evaluations, Gathering, Ladder, Letter, Result, Summary, World};
 use zerocopy::IntoBytes;
 
 use super::Found;
@@ -60,11 +60,12 @@ pub struct Findings<'a> {
     pub evaluations: Option<&'a Evaluations>,
     /// With the name of the operator, if that was written.
     pub propagation: Option<(Recall<'a>, Option<OperatorName>)>,
+    pub ladder: Option<Ladder>,
 }
 
 /// Where no launcher takes the answer, rank 0 returns it. Otherwise what is returned has no evaluations.
 pub fn publish(world: &mut World, summary: Summary, findings: Findings<'_>) -> Result<Answer> {
-    let (Findings { points, evaluations, propagation }, mut letter) = (findings, Letter::default());
+    let (Findings { points, evaluations, propagation, ladder }, mut letter) = (findings, Letter::default());
     let (propagation, operator) = propagation.unzip();
     let mut evaluations = evaluations.map(Evaluations::gather);
     match operator.flatten() {
@@ -94,7 +95,7 @@ pub fn publish(world: &mut World, summary: Summary, findings: Findings<'_>) -> R
             *error_seconds.get_or_insert(0.0) += errors.map_or(0.0, |errors| errors.seconds);
         }
     }
-    letter.write_value(world, &error_seconds)?;
+    letter.write_value(world, &(error_seconds, ladder))?;
     // No rank leaves the job while rank 0 still reads what it has sent.
     world.barrier()?;
     let Some(bytes) = letter.publish(world)? else {
@@ -105,6 +106,7 @@ pub fn publish(world: &mut World, summary: Summary, findings: Findings<'_>) -> R
             build_seconds: summary.seconds,
             evaluation_seconds: Vec::new(),
             error_seconds: None,
+            ladder: None,
         });
     };
     postcard::from_bytes(&bytes).map_err(|error| Error::Malformed(format!("the answer does not decode: {error}")))

@@ -23,7 +23,7 @@ mod steps;
 #[cfg(test)]
 pub(super) mod tests;
 
-use hashferry::{Propagator, Result, Summary, World};
+use hashferry::{Ladder, Propagator, Result, Summary, World};
 
 pub use self::dialogue::{Broken, Dialogue, Reply, Standing};
 pub use self::orders::Found;
@@ -43,6 +43,7 @@ pub(super) fn solve(
     payload: &Payload,
     reader: &Reader,
     mut propagator: Propagator<Strings>,
+    ladder: Option<Ladder>,
 ) -> Result<Answer> {
     let is_checked = payload.header.method == Method::Checked;
     if is_checked && !propagator.has_finished(payload.header.points) {
@@ -82,6 +83,7 @@ pub(super) fn solve(
         points: payload.header.points,
         evaluations: is_checked.then(|| propagator.recorded()),
         propagation: Some((&recall, operator)),
+        ladder,
     };
     publish(world, summary, findings)
 }

@@ -81,7 +81,14 @@ pub fn solve(job: &Job, memory_bytes: u64) -> Result<Reference, TooLarge> {
     };
     let build_seconds = clock.laps.remove(0);
     Ok(Reference {
-        answer: Answer { terms, results, build_seconds, evaluation_seconds: clock.laps, error_seconds: None },
+        answer: Answer {
+            terms,
+            results,
+            build_seconds,
+            evaluation_seconds: clock.laps,
+            error_seconds: None,
+            ladder: None,
+        },
         scales,
     })
 }

@@ -149,6 +149,7 @@ impl<N: Number> Solver<N> {
             build_seconds: self.progress.build_seconds,
             evaluation_seconds: self.results.iter().map(|result| f64::from_bits(result[2])).collect(),
             error_seconds: None,
+            ladder: None,
         }))
     }
 

@@ -1,0 +1,43 @@
+//! The cut-off that `--fit` has found, and the rungs that led to it.
+
+use hashferry_workloads::answer::{Ladder, LadderBound, Rung};
+use serde::Serialize;
+
+use super::pauli::with_error;
+use super::{Count, Report, Table};
+
+#[derive(Serialize)]
+pub struct Fitted {
+    min_coefficient: f64,
+    limited_by: LadderBound,
+    ladder: Vec<Rung>,
+}
+
+impl From<Ladder> for Fitted {
+    fn from(Ladder { rungs, bound }: Ladder) -> Self {
+        Self {
+            min_coefficient: rungs.last().map_or(0.0, |rung| rung.min_coefficient),
+            limited_by: bound,
+            ladder: rungs,
+        }
+    }
+}
+
+impl Report for Fitted {
+    fn add_rows(&self, table: &mut Table) {
+        let why = match self.limited_by {
+            LadderBound::CutOff => "the job allows",
+            LadderBound::Memory => "fits in memory",
+            LadderBound::Disk => "fits on the disk",
+            LadderBound::Time => "there was time for",
+        };
+        table.row("min_coefficient", format_args!("{:e}, the finest that {why}", self.min_coefficient));
+        for rung in &self.ladder {
+            let (value, terms) = (with_error(rung.value, rung.value_error), Count(rung.terms));
+            table.row(
+                format_args!("  {:.2e}", rung.min_coefficient),
+                format_args!("value {value}, {terms} terms, {:.3} s", rung.seconds),
+            );
+        }
+    }
+}

@@ -1,0 +1,33 @@
+//! What would probably do for a job whose count has run out of memory.
+
+use bytesize::ByteSize;
+use hashferry::Prediction;
+use hashferry_control::MAX_PROCESSES;
+
+use super::Setting;
+
+/// The terms go about as the cut-off to minus this. Six circuits gave 0.8 to 2.
+const USUAL_POWER: f64 = 1.5;
+
+/// The last lines of a refusal. The count had `outgrown_bytes` for each process, and was growing to `factor` times that.
+pub fn estimated(setting: &Setting, outgrown_bytes: u64, factor: f64) -> String {
+    let floor_bytes = Prediction::floor_bytes(setting.processes).min(outgrown_bytes / 2) as f64;
+    let terms_bytes = factor * (outgrown_bytes as f64 - floor_bytes);
+    let budget = ((floor_bytes + terms_bytes) as u64).div_ceil(ByteSize::mib(1).0);
+    let excess = terms_bytes / (setting.budget_bytes() as f64 - floor_bytes).min(outgrown_bytes as f64 - floor_bytes);
+    let [larger, more] =
+        if setting.is_machine_bound() { [", on machines that have as much", ", on more machines"] } else { [""; 2] };
+    let processes = match (excess * f64::from(setting.processes)).ceil() as u32 {
+        processes @ ..=MAX_PROCESSES => format!("about {processes}{more}"),
+        _ => "probably none at this budget".into(),
+    };
+    let cut_off = match setting.min_coefficient.filter(|&own| own > 0.0) {
+        Some(own) => format!("about {:.1e}", own * excess.powf(USUAL_POWER.recip())),
+        None => "not known".into(),
+    };
+    format!(
+        "the smallest budget that would do: about --memory {budget}MiB{larger}; `plan` with as much counts it\n  \
+         the smallest P that would do: {processes}\n  \
+         the finest min_coefficient that would do: {cut_off}; `solve --fit` finds it"
+    )
+}

@@ -1,0 +1,148 @@
+//! `solve --fit`: a budget in place of a cut-off.
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::support::{Scratch, assert_close, result_bits};
+
+/// A quench on a ring, at generic angles.
+fn quench(qubits: usize, steps: usize, more: Value) -> Scratch {
+    let step = (0..qubits).flat_map(|qubit| {
+        let coupling = format!("Z{qubit} Z{}", (qubit + 1) % qubits);
+        [
+            json!({"pauli": coupling, "angle": 0.7 + 0.01 * qubit as f64}),
+            json!({"pauli": format!("X{qubit}"), "parameter": 0}),
+            json!({"pauli": format!("Z{qubit}"), "parameter": 1}),
+        ]
+    });
+    let gates: Vec<_> = step.cycle().take(3 * qubits * steps).collect();
+    let observable = json!([{"pauli": "Z1", "coefficient": 2.5}]);
+    let job =
+        json!({"kind": "pauli", "qubits": qubits, "observable": observable, "gates": gates, "parameters": [0.6, 0.4]});
+    let scratch = Scratch::new();
+    scratch.write("job.json", job.to_string());
+    scratch.vary("job.json", "job.json", more);
+    scratch
+}
+
+fn cut_offs(result: &Value) -> Vec<f64> {
+    result["ladder"].as_array().unwrap().iter().map(|rung| rung["min_coefficient"].as_f64().unwrap()).collect()
+}
+
+fn solve_at(scratch: &Scratch, cut_off: &Value) -> Value {
+    scratch.vary("job.json", "plain.json", json!({"min_coefficient": cut_off}));
+    scratch.json("solve plain.json -n 3")
+}
+
+#[track_caller]
+fn assert_is_that_of_its_cut_off(scratch: &Scratch, fitted: &Value) {
+    assert_eq!(result_bits(fitted), result_bits(&solve_at(scratch, &fitted["min_coefficient"])));
+    let [.., before, last] = &fitted["ladder"].as_array().unwrap()[..] else { panic!("{fitted}") };
+    assert!(cut_offs(fitted).is_sorted_by(|a, b| a > b) && last["min_coefficient"] == fitted["min_coefficient"]);
+    let plain = solve_at(scratch, &before["min_coefficient"]);
+    assert_eq!((&before["terms"], &before["value"]), (&plain["terms"], &plain["evaluations"][0]["value"]));
+}
+
+#[test]
+fn the_last_rung_fills_the_budget_and_has_the_bits_of_a_job_with_its_cut_off() {
+    for more in [
+        json!({"evaluate_at": [[0.61, 0.4]]}),
+        json!({"gradient": false, "values_of_last": [48], "preparation": [], "evaluate_at": [[0.61, 0.4]]}),
+        json!({"gradient": false, "operator": {"folder": "out", "above": 0.01}}),
+        json!({"check": true}),
+    ] {
+        let scratch = quench(16, 9, more);
+        let fitted = scratch.json("solve job.json -n 3 --fit --memory 12MiB");
+        assert_eq!(fitted["limited_by"], "memory");
+        assert_is_that_of_its_cut_off(&scratch, &fitted);
+        scratch.vary("job.json", "plain.json", json!({"min_coefficient": fitted["min_coefficient"]}));
+        let need = scratch.json("plan plain.json -n 3")["peak_rss_bytes"].as_u64().unwrap();
+        assert!(need > 7 * (12 << 20) / 10 && fitted["exact_peak_rss_bytes"].as_u64().unwrap() <= 12 << 20, "{fitted}");
+    }
+}
+
+#[test]
+fn a_job_that_fits_ends_at_its_own_cut_off_or_is_exact() {
+    let scratch = quench(5, 3, json!({}));
+    let fitted = scratch.json("solve job.json -n 3 --fit");
+    assert_eq!((&fitted["min_coefficient"], &fitted["limited_by"]), (&json!(0.0), &json!("cut_off")));
+    let right = scratch.json("reference job.json");
+    assert_close(&scratch.read_json("job.json"), &right, &fitted);
+    for rung in fitted["ladder"].as_array().unwrap() {
+        let miss = rung["value"].as_f64().unwrap() - right["evaluations"][0]["value"].as_f64().unwrap();
+        assert!(miss.abs() <= rung["value_error"].as_f64().unwrap(), "{rung}");
+    }
+    scratch.vary("job.json", "job.json", json!({"min_coefficient": 0.0012345}));
+    let fitted = scratch.json("solve job.json -n 3 --fit");
+    assert_eq!(fitted["min_coefficient"], 0.0012345);
+    assert_is_that_of_its_cut_off(&scratch, &fitted);
+}
+
+fn z_factors(bits: u32) -> String {
+    (0..32).filter(|qubit| bits >> qubit & 1 == 1).map(|qubit| format!("Z{qubit} ")).collect()
+}
+
+/// Its 2,000 terms become four million at a cut-off of 0.001.
+fn cliff() -> Scratch {
+    let gate = |bits: u32| json!({"pauli": format!("X0 {}", z_factors(bits << 1)), "angle": 0.001});
+    let term = |bits: u32| json!({"pauli": z_factors(bits << 12 | 1), "coefficient": 1});
+    let (gates, observable): (Vec<_>, Vec<_>) = (0..2000).map(|bits| (gate(bits), term(bits))).unzip();
+    quench(23, 0, json!({"gates": gates, "observable": observable}))
+}
+
+#[test]
+fn a_rung_that_runs_out_of_memory_gives_way_to_a_coarser_one() {
+    let scratch = cliff();
+    for options in ["", "--machines 3", "--no-commit", "--commit-every 1"] {
+        let finished =
+            scratch.run(&format!("solve job.json -n 3 --fit --memory 9MiB --max-restarts 0 --json {options}"));
+        assert!(finished.stderr.contains("does not fit"), "{}", finished.stderr);
+        assert_is_that_of_its_cut_off(&scratch, &finished.json());
+    }
+}
+
+#[test]
+fn a_crash_repeats_one_rung_at_most_and_a_finished_ladder_stays() {
+    let scratch = quench(16, 9, json!({}));
+    let solve = "solve job.json -n 3 --fit --dir state --json";
+    let mut run = scratch.start(&format!("{solve} --memory 16MiB"));
+    let rungs_in = |log: &str| log.matches("% of the memory").count();
+    run.wait_for("two rungs", |run| (rungs_in(&run.stderr()) >= 2).then_some(()));
+    run.rank(1).signal(Signal::KILL);
+    run.wait_for("four rungs", |run| (rungs_in(&run.stderr()) >= 4).then_some(()));
+    run.crash();
+    let (before, resumed) = (rungs_in(&run.stderr()), scratch.run(&format!("{solve} --memory 16MiB")));
+    let (after, fitted) = (rungs_in(&resumed.stderr), resumed.json());
+    assert!(before + after <= cut_offs(&fitted).len() + 2, "{before} and {after} for {fitted}");
+    assert_is_that_of_its_cut_off(&scratch, &fitted);
+    let again = scratch.run(solve).json();
+    assert_eq!((result_bits(&again), &again["ladder"]), (result_bits(&fitted), &fitted["ladder"]));
+    scratch.run("solve job.json -n 3 --dir state").expect(2, &["a different job"]);
+}
+
+#[test]
+fn a_ladder_ends_when_its_time_is_up() {
+    let fitted = quench(16, 9, json!({})).json("solve job.json -n 3 --fit --within 1us");
+    assert_eq!((cut_offs(&fitted), &fitted["limited_by"]), (vec![0.05], &json!("time")));
+}
+
+#[test]
+fn a_job_that_no_cut_off_makes_fit_is_refused() {
+    let observable: Vec<_> = (1..200_000).map(|bits| json!({"pauli": z_factors(bits), "coefficient": 1})).collect();
+    let scratch = quench(19, 1, json!({"observable": observable}));
+    scratch.run("solve job.json -n 1 --fit --memory 7MiB").expect(3, &["does not fit"]);
+    scratch.run("solve scatter.json -n 1 --fit").expect(2, &["--fit needs a pauli job"]);
+}
+
+#[test]
+fn a_refusal_estimates_a_budget_a_p_and_a_cut_off() {
+    let scratch = quench(16, 9, json!({"min_coefficient": 2e-4}));
+    let need = scratch.json("plan job.json -n 2")["peak_rss_bytes"].as_f64().unwrap() / f64::from(1 << 20);
+    let refusal =
+        scratch.run(&format!("solve job.json -n 2 --memory {}MiB", need as u64 / 2)).expect(3, &["--fit"]).stderr;
+    let number = |before: &str| -> f64 {
+        refusal.split_once(before).unwrap().1.split(['M', ';', '\n']).next().unwrap().parse().unwrap()
+    };
+    assert!((need / 2.0..need * 3.0).contains(&number("about --memory ")), "{need}: {refusal}");
+    assert!(number("P that would do: about ") > 2.0 && number("min_coefficient that would do: about ") > 2e-4);
+}

@@ -1,0 +1,178 @@
+//! A budget in place of a cut-off: the same work at ever finer cut-offs, until the next would not fit.
+//!
+//! A rung that runs out of memory ends the attempt. The next one is told so, and goes on from the rung before.
+
+mod choice;
+
+use std::time::Instant;
+
+use hashferry_core::{Result, Save, World, engine};
+use serde::{Deserialize, Serialize};
+
+use self::choice::{Climb, Finished, Next};
+use crate::state::common_value;
+use crate::{Algebra, Propagator};
+
+const REGION: &str = "ladder of cut-offs";
+
+/// A share of a machine's free memory differs between launches by less than this factor.
+const ROOM_NOISE: f64 = 1.1;
+
+/// What one cut-off has given.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Rung {
+    /// The cut-off.
+    pub min_coefficient: f64,
+    /// The terms that it has left.
+    pub terms: u64,
+    /// At the propagator's own point.
+    pub value: f64,
+    /// That value's error, unless errors are off.
+    pub value_error: Option<f64>,
+    /// The time that it took.
+    pub seconds: f64,
+}
+
+/// Why a ladder has no finer rung.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LadderBound {
+    /// It has reached the propagator's own cut-off, or 0.
+    CutOff,
+    /// The last rung has used most of the memory, or one just below it did not fit.
+    Memory,
+    /// It has used most of the disk.
+    Disk,
+    /// Another would take too long.
+    Time,
+}
+
+/// The outcome of [`Propagator::fit`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ladder {
+    /// Those that were finished, the finest last. There is at least one.
+    pub rungs: Vec<Rung>,
+    /// Why there are no more.
+    pub bound: LadderBound,
+}
+
+/// What a commit holds of a ladder. All ranks have the same.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Climbing {
+    climb: Climb,
+    /// The least memory of any rank, when the shares were measured.
+    room_bytes: u64,
+    /// Once it has ended, another launch gets the same answer, whatever its budget.
+    bound: Option<LadderBound>,
+}
+
+impl Climbing {
+    pub fn restore(world: &mut World) -> Result<Option<Self>> {
+        common_value(world, REGION)
+    }
+
+    pub fn save(&self, save: &mut Save<'_>) {
+        save.value(REGION, self);
+    }
+
+    fn allow_for_room(&mut self, room_bytes: u64) {
+        let ratio = room_bytes as f64 / std::mem::replace(&mut self.room_bytes, room_bytes) as f64;
+        self.climb.finished.iter_mut().for_each(|finished| finished.shares[0] /= ratio);
+        self.climb.too_fine.take_if(|_| ratio > ROOM_NOISE);
+    }
+}
+
+impl<A: Algebra> Propagator<A> {
+    /// Finds the finest `min_coefficient` that fits the budget, down to the propagator's own, and leaves the propagator
+    /// with that one. With `seconds`, it begins no rung that is expected to end later.
+    ///
+    /// `work` is called at each cut-off. It may [propagate once](Self::propagate_once) at any points, and
+    /// [record](Self::record) one evaluation. It returns what it found; the cut-off and the time are filled in. Those
+    /// calls then give the last rung's results at once. All ranks must call this, before any other work.
+    pub fn fit(
+        &mut self,
+        world: &mut World,
+        seconds: Option<f64>,
+        work: &mut dyn FnMut(&mut World, &mut Self) -> Result<Rung>,
+    ) -> Result<Ladder> {
+        let (finest, warns) = (self.threshold.least(), std::mem::take(&mut self.estimator.warns));
+        let seconds = world.broadcast_value(&seconds)?;
+        self.take_up_ladder(world)?;
+        let bound = loop {
+            let (unit, climbing) = (self.circuit.largest_sum().filter(|&sum| sum > 0.0), self.climbing());
+            let next =
+                climbing.bound.map_or_else(|| climbing.climb.next(unit.unwrap_or(1.0), finest, seconds), Next::End);
+            // Hosts may round a power differently.
+            match world.broadcast_value(&next)? {
+                Next::Try(cut_off) => self.climb_to(world, cut_off, Some(cut_off.to_bits()), work)?,
+                Next::Need(cut_off) => self.climb_to(world, cut_off, None, work)?,
+                Next::End(bound) => break *self.climbing().bound.insert(bound),
+            }
+        };
+        let rungs: Vec<_> = self.climbing().climb.finished.iter().map(|finished| finished.rung).collect();
+        self.set_cut_off(rungs[rungs.len() - 1].min_coefficient)?;
+        self.state.log.ask_from(0);
+        self.estimator.warns = warns;
+        Ok(Ladder { rungs, bound })
+    }
+
+    fn climbing(&mut self) -> &mut Climbing {
+        self.state.climbing.get_or_insert_default()
+    }
+
+    fn take_up_ladder(&mut self, world: &mut World) -> Result<()> {
+        world.admit_for_now(0)?;
+        // An unfinished rung is spare work, which a later attempt can do without.
+        self.begin_serving();
+        let mut room_bytes = [engine::admission(world).room_bytes()];
+        world.all_reduce(&mut room_bytes, u64::min)?;
+        self.climbing().allow_for_room(room_bytes[0]);
+        let outgrown = engine::admission(world).outgrown_work();
+        let Some(failed) = world.broadcast_value(&outgrown)?.map(f64::from_bits) else { return Ok(()) };
+        self.climbing().climb.too_fine = Some(failed);
+        engine::notify(world, &format!("min_coefficient {failed:e} does not fit"))
+    }
+
+    fn set_cut_off(&mut self, cut_off: f64) -> Result<()> {
+        self.threshold.set_cut_off(cut_off);
+        self.name_build()
+    }
+
+    fn climb_to(
+        &mut self,
+        world: &mut World,
+        min_coefficient: f64,
+        name: Option<u64>,
+        work: &mut dyn FnMut(&mut World, &mut Self) -> Result<Rung>,
+    ) -> Result<()> {
+        self.set_cut_off(min_coefficient)?;
+        if self.climbing().climb.trying.replace(min_coefficient) != Some(min_coefficient) {
+            // The rung before is saved without its build, which is of no more use.
+            self.forget_build(world)?;
+            self.state.afresh.drop_terms(world);
+            world.release_scratch();
+            self.commit(world)?;
+        }
+        let (start, has_rung) = (Instant::now(), !self.climbing().climb.finished.is_empty());
+        self.state.log.ask_from(has_rung.into());
+        engine::admission(world).name_optional_work(name);
+        let found = work(world, self)?;
+        let mut shares = engine::admission(world).shares_used();
+        world.all_reduce(&mut shares, f64::max)?;
+        let seconds = found.seconds.max(start.elapsed().as_secs_f64());
+        let rung = world.broadcast_value(&Rung { min_coefficient, seconds, ..found })?;
+        engine::all_or_fail(world, "a rung", |world| self.state.log.keep_only_latest(world))?;
+        engine::admission(world).name_optional_work(None);
+        engine::discard_journal(world);
+        self.climbing().climb.push(Finished { rung, shares });
+        engine::notify(world, &format!("{rung}, {:.0}% of the memory", 100.0 * shares[0]))
+    }
+}
+
+impl std::fmt::Display for Rung {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "min_coefficient {:e}: value {:?}", self.min_coefficient, self.value)?;
+        self.value_error.iter().try_for_each(|error| write!(f, " ± {error:.1e}"))?;
+        write!(f, ", {} terms, {:.2} s", self.terms, self.seconds)
+    }
+}

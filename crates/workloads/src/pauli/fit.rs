@@ -1,0 +1,50 @@
+//! A job whose cut-off is the finest that fits its budget.
+
+use hashferry::{Propagator, Result, Rung, World};
+
+use super::afresh::Reader;
+use super::circuit::Payload;
+use super::strings::Strings;
+use super::{replayed, session};
+use crate::Answer;
+use crate::job::{Fit, Method};
+
+/// Climbs the ladder, and answers as a job with the last rung's cut-off does.
+pub fn solve(world: &mut World, payload: &Payload, mut propagator: Propagator<Strings>, fit: Fit) -> Result<Answer> {
+    let reader = Reader::new(world, payload, &mut propagator)?;
+    let ladder =
+        propagator.fit(world, fit.seconds, &mut |world, propagator| rung(world, payload, &reader, propagator))?;
+    propagator.expect(payload.header.points as u64);
+    match payload.header.method {
+        Method::Replayed => replayed::solve(world, payload, propagator, Some(ladder)),
+        _ => session::solve(world, payload, &reader, propagator, Some(ladder)),
+    }
+}
+
+/// Does all that might not fit. One evaluation takes as much memory as any other, but one propagation does not.
+fn rung(world: &mut World, payload: &Payload, reader: &Reader, propagator: &mut Propagator<Strings>) -> Result<Rung> {
+    let (method, point) = (payload.header.method, payload.point(0)?);
+    if method != Method::Replayed {
+        reader.propagate_all(world, payload, propagator)?;
+    }
+    if method == Method::Afresh {
+        let found = match reader.operator() {
+            Some(_) => propagator.read_terms(world, |_, _| Ok(Vec::new()))?,
+            None => reader.recall(world, propagator, &point)?,
+        };
+        let value_error = found.errors.map(|errors| errors.value);
+        return Ok(Rung {
+            terms: found.terms,
+            value: found.value,
+            value_error,
+            seconds: found.seconds,
+            ..Rung::default()
+        });
+    }
+    propagator.record(world, &[point])?;
+    let summary = propagator.summary(world)?;
+    let (mut all, latest) = (propagator.recorded().gather(), propagator.recorded().len() - 1);
+    let (value, value_error) = (all.value(world, latest)?, all.errors(world, latest)?.map(|errors| errors.value));
+    let seconds = summary.seconds + all.seconds(world, latest)?;
+    Ok(Rung { terms: summary.terms, value, value_error, seconds, ..Rung::default() })
+}

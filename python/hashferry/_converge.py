@@ -1,0 +1,72 @@
+"""The best answer that fits a budget."""
+
+import dataclasses
+import math
+import os
+import warnings
+from collections.abc import Mapping
+from typing import Any, Literal
+
+from hashferry._driver import DOUBTS, LOGGED_DOUBTS, PauliResult, launch, result_of, solve_options
+from hashferry._native import AccuracyWarning
+from hashferry._start import guard_of
+
+
+@dataclasses.dataclass(frozen=True)
+class Rung:
+    """What one cut-off has given at the job's `parameters`."""
+
+    min_coefficient: float
+    terms: int
+    value: float
+    value_error: float | None
+    seconds: float
+
+
+@dataclasses.dataclass(frozen=True)
+class Convergence:
+    """What `converge` found. Its results have the bits of a job with this `min_coefficient`."""
+
+    value: float
+    value_error: float | None
+    min_coefficient: float
+    terms: int
+    limited_by: Literal["cut_off", "memory", "disk", "time"]
+    ladder: list[Rung]
+    """The finest is last. Rungs can agree and still be wrong, so read `value_error` too."""
+    results: list[PauliResult]
+    """One for `parameters`, and one for each of `evaluate_at`."""
+
+
+def converge(
+    job: str | os.PathLike[str] | Mapping[str, Any],
+    processes: int,
+    *,
+    memory: int | str | None = None,
+    seconds: float | None = None,
+    dir: str | os.PathLike[str] | None = None,
+    timeout: float | None = None,
+    max_restarts: int | None = None,
+    machines: int | None = None,
+    options: Sequence[str] = (),
+) -> Convergence:
+    """Runs a `pauli` job at ever finer cut-offs, down to its own, and answers with the finest that fits the budget.
+
+    With `seconds`, it begins no rung that is expected to end later than that. The other arguments are those of
+    `PauliJob`. With a `dir`, the same call after a crash repeats one rung at most.
+    """
+    if seconds is not None and not 0 < seconds < math.inf:
+        raise ValueError("seconds must be finite and above 0")
+    within = [] if seconds is None else [f"--within={math.ceil(seconds * 1000)}ms"]
+    if isinstance(job, Mapping) and (guard := guard_of(job)) is not None:
+        guard.check_fields(job)
+    named = {"memory": memory, "max_restarts": max_restarts, "machines": machines}
+    arguments = ["solve", "--fit", "--json", "--tidy", *within, *solve_options(processes, dir, timeout, options, named)]
+    found = launch(job, arguments, lambda *_: None, LOGGED_DOUBTS).only_line()
+    results = list(map(result_of, found["evaluations"]))
+    for accuracy, doubt in DOUBTS.items():
+        if any(result.accuracy == accuracy for result in results):
+            warnings.warn(doubt, AccuracyWarning, stacklevel=2)
+    ladder, first = [Rung(**rung) for rung in found["ladder"]], results[0]
+    limits = (found["min_coefficient"], found["terms"], found["limited_by"])
+    return Convergence(first.value, first.value_error, *limits, ladder, results)

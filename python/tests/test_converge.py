@@ -1,0 +1,43 @@
+"""A budget in place of a cut-off."""
+
+import pytest
+
+import hashferry
+from support import exact_value
+
+
+def quench(qubits: int, steps: int) -> dict:
+    bonds = [{"pauli": f"Z{qubit} Z{(qubit + 1) % qubits}", "angle": 0.7} for qubit in range(qubits)]
+    fields = [{"pauli": f"{axis}{qubit}", "parameter": 0} for axis in "XZ" for qubit in range(qubits)]
+    observable = [{"pauli": "Z1", "coefficient": 1}]
+    job = {"kind": "pauli", "qubits": qubits, "observable": observable, "parameters": [0.6]}
+    return job | {"gates": (bonds + fields) * steps}
+
+
+@pytest.mark.filterwarnings("ignore::hashferry.AccuracyWarning")
+def test_it_answers_as_a_job_with_the_cut_off_that_fits() -> None:
+    job = quench(12, 8)
+    best = hashferry.converge(job, 2, memory="12MiB")
+    assert best.limited_by == "memory" and best.ladder[-1].min_coefficient == best.min_coefficient > 0
+    with hashferry.PauliJob(job | {"min_coefficient": best.min_coefficient}, 2) as plain:
+        right = plain.evaluate()
+        assert (best.value, best.value_error, best.terms) == (right.value, right.value_error, plain.terms)
+    assert (best.results[0].gradient == right.gradient).all()
+
+
+@pytest.mark.filterwarnings("ignore::hashferry.AccuracyWarning")
+def test_it_is_exact_unless_its_time_is_up() -> None:
+    job = quench(5, 4)
+    best, hurried = hashferry.converge(job, 2), hashferry.converge(job, 2, seconds=1e-4)
+    assert (best.limited_by, hurried.limited_by) == ("cut_off", "time")
+    assert best.value == pytest.approx(exact_value(job, job["parameters"]), abs=1e-12)
+    assert 0 < abs(hurried.value - best.value) <= hurried.value_error
+
+
+def test_mistakes_are_named() -> None:
+    with pytest.raises(ValueError, match="seconds"):
+        hashferry.converge(quench(5, 1), 1, seconds=0)
+    with pytest.raises(hashferry.BudgetError, match="does not fit"):
+        hashferry.converge(quench(5, 1), 1, memory="1MiB")
+    with pytest.raises(hashferry.InputError, match="qubit"):
+        hashferry.converge(quench(5, 1) | {"qubits": 2}, 1)
