@@ -25,6 +25,7 @@ from gaps import Stream
 from recovery import COMMITTED, Bench, Run, children
 
 SAVED = r"(?:committed|count saved at) round (\d+)"
+LOCAL_SAVE = r"local save of round (\d+)"
 # A time, and the round that the job had reached or saved by then.
 Mark = tuple[float, int]
 
@@ -84,11 +85,17 @@ def lead(run: Run, state: Path, calm_seconds: float) -> dict[str, object]:
 
     built = first(COMMITTED)
     fault = built + calm_seconds
-    commits = [(when, int(saved[1])) for when, line in lines if when <= built and (saved := re.search(SAVED, line))]
+
+    def marks(pattern: str) -> list[Mark]:
+        return [(when, int(saved[1])) for when, line in lines if when <= built and (saved := re.search(pattern, line))]
+
+    commits, local_saves = marks(SAVED), marks(LOCAL_SAVE)
     return {
         "build": built - began,
         "commits": [when - began for when, _ in commits],
-        "longest_loss": longest_loss(began, rounds, commits),
+        "local_saves": [when - began for when, _ in local_saves],
+        "longest_loss": longest_loss(began, rounds, sorted(commits + local_saves)),
+        "longest_loss_with_a_disk": longest_loss(began, rounds, commits),
         "answers": [later - earlier for earlier, later in itertools.pairwise(stream.times)],
         "fault_to_restart": first(r"restart \d+: ") - fault,
         "fault_to_resumption": first("resumed from") - fault,

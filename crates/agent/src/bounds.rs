@@ -167,10 +167,3 @@ pub fn traced_exchanges(machines: usize) -> usize {
 
 /// A spread of two hops has as many legs: each hop, and the sorting after it.
 pub const LEGS_PER_EXCHANGE: usize = 4;
-
-/// Deposits travel so many bytes at a time. Less would vanish into the socket's buffer, and seem to cost nothing.
-pub const DEPOSIT_BATCH_BYTES: u64 = 16 << 20;
-
-/// After such a batch the link is left to the ranks for so many times as long. With longer rests the copies fall behind on a
-/// slow network, and the job pays for most of them without ever affording a cut.
-pub const REST_PER_DEPOSIT_BATCH: u32 = 1;

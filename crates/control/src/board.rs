@@ -29,6 +29,8 @@ const AWAITED: usize = 64;
 const FAR_OFF: usize = 72;
 const DEPOSIT_NANOS: usize = 120;
 const MOST_BYTES: usize = 80;
+const CHEAP_LEVEL: usize = 88;
+const ANY_LEVEL: usize = 96;
 
 // A post has two cache lines to itself, since processors fetch them in pairs.
 const POST_BYTES: usize = 128;
@@ -45,6 +47,22 @@ const CHEAP_CUT_BYTES: usize = 72;
 const NEAR_BUDGET: usize = 80;
 const BUILDING: usize = 88;
 const DECLINED_ORDER: usize = 96;
+
+/// What a cut is to become.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Level {
+    /// It gets second copies and a record, and survives the loss of a machine.
+    #[default]
+    Commit,
+    /// It stays on each rank's own machine, beside the last commit, and survives any fault that spares the disks.
+    LocalSave,
+}
+
+impl Level {
+    fn decode(word: u64) -> Self {
+        if word == Self::LocalSave as u64 { Self::LocalSave } else { Self::Commit }
+    }
+}
 
 /// Where to cut: once, at the first safe point that meets either bound.
 ///
@@ -65,6 +83,17 @@ pub struct Order {
     /// With this, the ranks meet at the safe point, and all decline the order if the mean rank would write more. A later
     /// release may change the figure, which is never 0, but not whether there is one.
     pub most_bytes: Option<u64>,
+    /// That of a cut before `any_from`. No later release changes it.
+    pub cheap_level: Level,
+    /// That of any other. It is set with `any_from`, and then stays.
+    pub any_level: Level,
+}
+
+impl Order {
+    /// The level of the cut, if it falls at this safe point.
+    pub fn level_at(self, safe_point: u64) -> Level {
+        if safe_point < self.any_from { self.cheap_level } else { self.any_level }
+    }
 }
 
 /// What a rank is blocked on.
@@ -193,6 +222,8 @@ impl Board {
         self.memory.word(AWAITED).store(order.is_awaited.into(), SeqCst);
         self.memory.word(FAR_OFF).store(order.is_far_off.into(), SeqCst);
         self.memory.word(MOST_BYTES).store(order.most_bytes.unwrap_or(0), SeqCst);
+        self.memory.word(CHEAP_LEVEL).store(order.cheap_level as u64, SeqCst);
+        self.memory.word(ANY_LEVEL).store(order.any_level as u64, SeqCst);
         self.memory.word(ORDER_NUMBER).store(order.number, SeqCst);
         self.memory.half_word(HELD).store(0, SeqCst);
         self.wake_ranks();
@@ -301,6 +332,8 @@ impl Post {
             is_awaited: self.orders.word(AWAITED).load(SeqCst) != 0,
             is_far_off: self.orders.word(FAR_OFF).load(SeqCst) != 0,
             most_bytes: Some(self.orders.word(MOST_BYTES).load(SeqCst)).filter(|bytes| *bytes > 0),
+            cheap_level: Level::decode(self.orders.word(CHEAP_LEVEL).load(SeqCst)),
+            any_level: Level::decode(self.orders.word(ANY_LEVEL).load(SeqCst)),
         })
     }
 

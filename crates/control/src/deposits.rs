@@ -4,10 +4,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// From this age on, an attempt saves what is written once as it goes, so that its cuts need not. A younger one has little
-/// to lose, and may end before any cut needs those bytes.
-pub const SAVING_AHEAD_AGE: Duration = Duration::from_secs(60);
-
 /// Whether stored bytes may stay in the page cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Caching {

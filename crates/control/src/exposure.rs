@@ -60,8 +60,16 @@ impl Exposure {
 mod tests {
     use super::*;
 
-    const FIRST: Order =
-        Order { number: 1, cheap_from: 5, any_from: 7, is_awaited: false, is_far_off: false, most_bytes: None };
+    const FIRST: Order = Order {
+        number: 1,
+        cheap_from: 5,
+        any_from: 7,
+        is_awaited: false,
+        is_far_off: false,
+        most_bytes: None,
+        cheap_level: crate::Level::Commit,
+        any_level: crate::Level::Commit,
+    };
 
     fn seconds(count: f64) -> Duration {
         Duration::from_secs_f64(count)

@@ -22,8 +22,8 @@ pub mod wire;
 
 pub use address_space::address_space_bytes;
 pub use adopt::{Adoption, AgentAddress, Settings};
-pub use board::{Board, Forecast, Order, Post, Reading, Wait};
-pub use deposits::{Caching, SAVING_AHEAD_AGE, deposit_allowance};
+pub use board::{Board, Forecast, Level, Order, Post, Reading, Wait};
+pub use deposits::{Caching, deposit_allowance};
 pub use exposure::{Exposure, MAX_EXPOSURE};
 pub use identity::{Code, CodeKind, Listing, Stamp, path_from};
 pub use limit::limit_behind;
@@ -35,7 +35,7 @@ pub use shared::{SharedMemory, memory_file};
 pub use streams::{Blocking, make_durable, write_whole};
 
 /// Changes whenever a message or the board does, so that a rank and an agent of different builds refuse each other.
-pub const PROTOCOL_VERSION: u32 = 10;
+pub const PROTOCOL_VERSION: u32 = 11;
 
 /// The most processes in one job.
 pub const MAX_PROCESSES: u32 = 1 << 20;

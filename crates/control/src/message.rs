@@ -86,6 +86,8 @@ pub enum ToAgent {
     /// Shortens a stream and appends to it, between two cuts. The bytes follow raw. No commit holds the change until a
     /// cut edits that stream, which it must do with one edit that keeps the stream's start.
     Deposit(Edit, Caching),
+    /// Like `Cut`, for an order at [`Level::LocalSave`](crate::Level::LocalSave). The rank cannot await it.
+    LocalSave(Cut),
     /// These bytes of a stream, as all cuts and deposits so far have left it. Answered by `Data`.
     ReadDeposited(String, Range<u64>, Caching),
     /// Asks for the [`ToRank::Places`] of so many of such a stream's first bytes.

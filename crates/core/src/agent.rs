@@ -115,7 +115,7 @@ impl Agent {
 
     /// Sends a message, followed by raw bytes.
     pub fn tell(&self, message: &ToAgent, raw: &[&[u8]]) -> Result<()> {
-        if matches!(message, ToAgent::Ready | ToAgent::Cut(_) | ToAgent::Done(_)) {
+        if matches!(message, ToAgent::Ready | ToAgent::Cut(_) | ToAgent::LocalSave(_) | ToAgent::Done(_)) {
             self.report_code()?;
         }
         let frame = wire::encode(message);

@@ -80,6 +80,10 @@ pub const DOUBTFUL_COST: Duration = Duration::from_millis(1800);
 /// A cut that the bound does not call for waits until it costs half of that share.
 pub const RUN_PER_EARLY_STALL: u32 = 2 * RUN_PER_STALL;
 
+/// A local save may take all of the credit once it adds one part in so many to the time since the last commit. Such saves
+/// grow rarer, and so leave enough for a commit in the end.
+pub const LOCAL_SAVE_PARTS: u32 = 6;
+
 /// Nobody knows how long the next step will take, so any safe point will do once a cut costs this small a share.
 pub const RUN_PER_TRIFLING_STALL: u32 = 100;
 

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use hashferry_control::Level;
+
 use crate::bounds::{DOUBTFUL_COST, FIRST_WAIT, LOSS_TARGET, RUN_PER_STALL, UNFORESEEN_COST};
 
 pub struct Credit {
@@ -27,11 +29,10 @@ impl Account {
         self.balance = (self.balance + running / RUN_PER_STALL).min(most);
     }
 
-    /// What was saved up for a dear cut goes with the work that this one has made safe.
     fn pay(&mut self, cost: Duration) {
         let owed = self.debt + cost;
         (self.balance, self.debt) =
-            (self.balance.saturating_sub(owed).min(FIRST_WAIT), owed.saturating_sub(self.balance).min(FIRST_WAIT));
+            (self.balance.saturating_sub(owed), owed.saturating_sub(self.balance).min(FIRST_WAIT));
     }
 }
 
@@ -46,9 +47,13 @@ impl Credit {
         self.margin.earn(running, FIRST_WAIT);
     }
 
-    pub fn pay_for_cut(&mut self, cost: Duration) {
+    /// What was saved up for a dear commit goes with the work that a commit has made safe.
+    pub fn pay_for_cut(&mut self, level: Level, cost: Duration) {
         self.earned.pay(cost);
         self.margin.pay(cost);
+        if level == Level::Commit {
+            self.earned.balance = self.earned.balance.min(FIRST_WAIT);
+        }
     }
 
     pub fn pay_for_deposits(&mut self, time: Duration) {

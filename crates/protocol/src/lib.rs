@@ -73,5 +73,6 @@ pub use layout::{Layout, neighbours};
 pub use message::{CrewStage, CrewView, Ending, Farewell, Gossip, HeldBack, Ident, Setback, Stuck, Verdict};
 pub use node::Node;
 pub use placement::{Means, homes};
+pub use price::Price;
 pub use report::{Culprit, Error, ErrorKind, Event, Fault, Outcome, Progress, State, Status};
 pub use strain::Strain;

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashferry_store::{Commit, Done, Epoch, Job, Point, Provisional, Record, Standing};
+use hashferry_control::Level;
+use hashferry_store::{Commit, Done, Epoch, Job, LocalSave, Point, Provisional, Record, Standing};
 
 use super::layout::Layout;
 use super::message::{Commits, CrewStage, CrewView, Directive, Ending, Ident, Phase, Report, Setback, Stage, Work};
@@ -37,7 +38,7 @@ struct Attempt {
     /// A step of recovery is under way.
     is_busy: bool,
     surveying: Option<Commit>,
-    /// The provisional commit that was surveyed with it.
+    /// The provisional commit or the local save that was surveyed with it.
     provisional: Option<Commit>,
     /// The ranks of the commit that are whole in its own folder.
     owned: BTreeSet<u32>,
@@ -332,26 +333,8 @@ impl Attempt {
             }
             (Phase::Enrol, Stage::Prepared) => Job::Enrol { machines: config.machines() },
             (Phase::Prepare(sources), Stage::Adopted) => {
-                let recorded = self.surveying.map_or(0, |commit| commit.processes);
-                let mut stands_in = false;
-                for (rank, &source) in (0u32..).zip(sources.iter()) {
-                    if self.may_copy_late(config, rank, source) {
-                        stands_in |= source == config.machine;
-                        if self.layout.machine_of[rank as usize] != config.machine {
-                            continue;
-                        }
-                        self.late_copies.push(rank);
-                    }
-                    // After a change of P, an old rank goes to the new one of the same remainder.
-                    let heir = rank.checked_sub(recorded).unwrap_or(rank % config.processes);
-                    if !self.owned.contains(&rank) && self.kept.binary_search(&heir).is_ok() {
-                        self.fetches.entry(source).or_default().push(rank);
-                    }
-                }
-                self.must_shed = self.has_surplus(config) && !stands_in;
                 (work.found, work.findings) = Default::default();
-                let provisional = self.provisional.filter(|_| sources.len() > recorded as usize);
-                Job::Open { processes: config.processes, provisional }
+                self.prepare(config, sources)
             }
             (Phase::Welcome { .. }, Stage::Prepared | Stage::Enrolled) if self.must_shed => Job::Shed,
             _ => {
@@ -375,6 +358,34 @@ impl Attempt {
         };
         self.is_busy = true;
         actions.push(Action::Disk(work.epoch, job));
+    }
+
+    /// Plans the fetches, and returns the job that opens the store.
+    fn prepare(&mut self, config: &Config, sources: &[u16]) -> Job {
+        let recorded = self.surveying.map_or(0, |commit| commit.processes);
+        let beside = self.provisional.filter(|_| sources.len() > recorded as usize);
+        let (local_save, provisional) = if recorded == config.processes { (beside, None) } else { (None, beside) };
+        let mut stands_in = false;
+        for (rank, &source) in (0u32..).zip(sources) {
+            if rank >= recorded && local_save.is_some() && source != config.machine {
+                continue;
+            }
+            if rank < recorded && self.may_copy_late(config, rank, source) {
+                stands_in |= source == config.machine;
+                if self.layout.machine_of[rank as usize] != config.machine {
+                    continue;
+                }
+                self.late_copies.push(rank);
+            }
+            // After a change of P, an old rank goes to the new one of the same remainder.
+            let heir = rank.checked_sub(recorded).unwrap_or(rank % config.processes);
+            if !self.owned.contains(&rank) && self.kept.binary_search(&heir).is_ok() {
+                self.fetches.entry(source).or_default().push(rank);
+            }
+        }
+        self.must_shed = self.has_surplus(config) && !stands_in;
+        let local_save = local_save.map(|at| LocalSave { at, ranks: self.layout.ranks_of(config.machine) });
+        Job::Open { processes: config.processes, provisional, local_save }
     }
 
     /// When a machine is lost, all wait for the one that has its ranks. So that sends each only to its heir, and itself
@@ -409,7 +420,11 @@ impl Attempt {
         if std::mem::replace(&mut self.committed, commits.committed) != commits.committed
             && let Some(point) = commits.committed
         {
-            let job = if point.safe_point <= commits.provisional_until { Job::SettleProvisional } else { Job::Settle };
+            let job = match point.level {
+                Level::LocalSave => Job::SettleLocalSave,
+                Level::Commit if point.safe_point <= commits.provisional_until => Job::SettleProvisional,
+                Level::Commit => Job::Settle,
+            };
             actions.push(Action::Disk(epoch, job(commit_at(point, epoch, processes))));
         }
     }
@@ -437,7 +452,9 @@ impl Attempt {
         }
         self.settle(epoch, config.processes, &commits, actions);
         if std::mem::replace(&mut self.proposed, commits.proposed) != commits.proposed {
+            let is_local = commits.proposed.is_some_and(|point| point.level == Level::LocalSave);
             let job = match (adopted.commit, commits.proposed.map(commit)) {
+                (_, Some(save)) if is_local => Job::RecordLocalSave(save),
                 (Some(old), Some(new)) if new.safe_point <= commits.provisional_until => {
                     Job::RecordProvisional(Provisional { old, new })
                 }

@@ -9,7 +9,7 @@ use hashferry_store::{Adoption, Commit, Epoch, Findings, Point, Recap, Standing}
 use serde::{Deserialize, Serialize};
 
 use super::health::{Sentence, Sickness};
-use super::price::Prices;
+use super::price::{Price, Prices};
 use super::{Config, Layout, Means};
 use crate::agreement::{ListTail, Offer};
 use crate::{Culprit, Error, Outcome, Progress, Strain};
@@ -78,6 +78,8 @@ pub struct Experience {
     /// The safe points that recent attempts have committed in their first seconds.
     pub gain: u64,
     pub prices: Prices,
+    /// The running time that only local saves hold, and that a take-over would lose.
+    pub locally_saved_time: Duration,
     /// The job has run with this much memory for each rank. If it fails with less, it waits for better machines.
     pub proven_budget_bytes: u64,
     pub has_committed: bool,
@@ -177,7 +179,7 @@ pub enum Phase {
     },
     Survey {
         commit: Commit,
-        /// One that stands beside it, at this launch's P. Each that a member names has its turn, until one is whole.
+        /// A provisional commit or a local save beside it, at this launch's P. Each that a member names has its turn, until one is whole.
         provisional: Option<Commit>,
         /// Machines whose folders the members read for them, on shared storage.
         absent: Vec<u16>,
@@ -207,9 +209,11 @@ pub struct Commits {
     pub order: Order,
     /// Every member has voted for it, and is to write its record.
     pub proposed: Option<Point>,
-    /// Every member has written its record.
+    /// Every member has written its record. It may be a local save.
     pub committed: Option<Point>,
-    /// That commit was cut in a trial.
+    /// Where the ranks have gone on from.
+    pub resumed_round: u64,
+    /// The last commit was cut in a trial.
     pub is_count: bool,
     /// The cuts up to this safe point get no record, and leave the commit of the old P in place.
     pub provisional_until: u64,
@@ -350,16 +354,18 @@ pub struct CrewView {
     /// What those cuts came to. Here and in the forecast, bytes are for each thread that drains the ranks.
     pub cut_bytes: u64,
     pub forecast: Forecast,
-    /// The deposits whose second copies a cut would have to wait for.
-    pub unsent_bytes: u64,
-    /// The bytes of those that have gone ahead of their cuts, and the running time that this has cost.
-    pub sent_ahead: (u64, Duration),
+    /// The bytes of their second copies, and what those have taken. Their cost is part of the stall.
+    pub copies: (u64, Price),
+    /// What a commit would have to copy besides its own cut.
+    pub uncopied_bytes: u64,
     /// How long deposits have held up the ranks.
     pub deposit_time: Duration,
     /// The bytes a second that its disk takes from one thread. It is measured once [`Self::needs_write_speed`].
     pub write_speed: Option<u64>,
     pub is_measuring_write_speed: bool,
-    /// A cut of the build would take the room on the disk that later commits need.
+    /// One more cut would take the room on the disk that later commits need.
+    pub is_disk_tight: bool,
+    /// So it would, and the ranks are building, which can do without cuts.
     pub lacks_disk: bool,
     /// The memory of all its ranks, going by the last sample.
     pub private_bytes: u64,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hashferry_control::Level;
 use hashferry_store::Epoch;
 
 use super::message::{Directive, Ident, Phase};
@@ -76,7 +77,7 @@ impl News {
             awaited.cloned().map(Event::Waiting).map(&mut tell);
         }
         if matches!(directive.phase, Phase::Start(_)) && !std::mem::replace(&mut self.has_started, true) {
-            tell(Event::Started { round: directive.progress.committed_round });
+            tell(Event::Started { round: directive.commits.resumed_round });
         }
         if let Some(point) = directive.commits.committed
             && point.safe_point > self.committed
@@ -87,7 +88,10 @@ impl News {
             if hold >= NOTABLE_HOLD {
                 tell(Event::HeldBack(hold));
             }
-            tell(Event::Committed { round: point.round, is_count: directive.commits.is_count });
+            tell(match point.level {
+                Level::Commit => Event::Committed { round: point.round, is_count: directive.commits.is_count },
+                Level::LocalSave => Event::Notice(format!("local save of round {}", point.round)),
+            });
         }
         if directive.phase == Phase::Run && directive.progress != self.progress {
             self.progress = directive.progress;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hashferry_control::{Forecast, MAX_EXPOSURE, Order, deposit_allowance};
+use hashferry_control::{Forecast, Level, MAX_EXPOSURE, Order, deposit_allowance};
 
 use super::credit::Credit;
 use super::message::{Commits, CrewView, Experience};
@@ -12,8 +12,8 @@ use super::strides::Strides;
 use super::waiver::Waiver;
 use crate::bounds::{
     ASSUMED_BYTES_PER_SECOND, CUTS_PER_FAILURE, DOUBTFUL_COST, FIRST_CUT_AFTER_FAILURE, FIRST_WAIT,
-    LEAST_EARLY_INTERVAL, LONG_STEP, LOSS_TARGET, PROGRESS_SETTLING, RUN_PER_EARLY_STALL, RUN_PER_STALL,
-    RUN_PER_TRIFLING_STALL, SAMPLE_CUT_BYTES, SHORT_LIFE, STATE_GROWTH, STEP_GROWTH, WAIVER_DUE, beat,
+    LEAST_EARLY_INTERVAL, LOCAL_SAVE_PARTS, LONG_STEP, LOSS_TARGET, PROGRESS_SETTLING, RUN_PER_EARLY_STALL,
+    RUN_PER_STALL, RUN_PER_TRIFLING_STALL, SAMPLE_CUT_BYTES, SHORT_LIFE, STATE_GROWTH, STEP_GROWTH, WAIVER_DUE, beat,
 };
 use crate::mutation::Mutation;
 use crate::{Pace, Progress};
@@ -32,10 +32,16 @@ pub struct Pacer {
     stall_so_far: Duration,
     /// What the fullest machine's cuts had come to by then.
     cut_bytes_so_far: u64,
+    copies_so_far: (u64, Price),
     pub prices: Prices,
-    /// Of a cut at an ordinary safe point, as things stand.
+    /// Of a commit at an ordinary safe point, as things stand.
     price: Price,
     hoped_cost: Duration,
+    /// Of a local save there, if one is to stand in for that commit.
+    local_price: Option<Price>,
+    pub may_save_locally: bool,
+    /// The running time from the last commit to the last local save since.
+    locally_saved_time: Duration,
     credit: Credit,
     /// What it has paid for deposits. Any beyond their allowance were made for lack of memory, and are no cost of saving.
     deposit_time: Duration,
@@ -43,7 +49,9 @@ pub struct Pacer {
     last_look: Duration,
     /// The memory of the fullest machine's ranks at the last commit.
     saved_bytes: u64,
+    /// The safe point of the last commit or local save, and which that was.
     committed: u64,
+    level: Level,
     /// The last commit could not wait for a cheap safe point.
     was_forced: bool,
     /// What the last such commit took. Cheap ones since say nothing of the next.
@@ -110,15 +118,20 @@ impl Pacer {
             stall,
             stall_so_far: stall,
             cut_bytes_so_far: 0,
+            copies_so_far: Default::default(),
             prices: Prices::default(),
             price: Price::default(),
             hoped_cost: Duration::ZERO,
+            local_price: None,
+            may_save_locally: false,
+            locally_saved_time: Duration::ZERO,
             credit: Credit::new(),
             deposit_time: Duration::ZERO,
             steps: Steps::default(),
             last_look: now,
             saved_bytes: 0,
             committed: 0,
+            level: Level::Commit,
             was_forced: false,
             forced_latency: Duration::ZERO,
             progress: None,
@@ -188,6 +201,21 @@ impl Pacer {
         }
     }
 
+    /// The attempt goes on from a local save that lies so far beyond the last commit.
+    pub fn inherit_local_saves(&mut self, time: Duration) {
+        self.locally_saved_time = time;
+    }
+
+    /// What a lost machine would cost, besides what a crash would.
+    pub fn locally_saved_time(&self) -> Duration {
+        self.locally_saved_time
+    }
+
+    /// That of the cut which would be made at an ordinary safe point.
+    fn next_price(&self) -> Price {
+        self.local_price.unwrap_or(self.price)
+    }
+
     /// How long the job has waited for requests.
     pub fn idle_time(&self) -> Duration {
         self.idle.total
@@ -201,8 +229,9 @@ impl Pacer {
 
     /// What a crash may lose without the bound, going by the last commit and by the one that is under way.
     pub fn unbounded_loss(&self, now: Duration) -> Duration {
-        let latency = self.latency.max(self.price.latency).max(now - self.cutting_since.unwrap_or(now));
-        let interval = latency.max(RUN_PER_STALL * self.price.cost) + STEP_GROWTH * self.steps.longest();
+        let price = self.next_price();
+        let latency = self.latency.max(price.latency).max(now - self.cutting_since.unwrap_or(now));
+        let interval = latency.max(RUN_PER_STALL * price.cost) + STEP_GROWTH * self.steps.longest();
         (latency + interval).max(self.at_risk(now)).max(MAX_EXPOSURE)
     }
 
@@ -218,7 +247,7 @@ impl Pacer {
 
     /// Whether all that was done before the commit became urgent is committed.
     pub fn has_caught_up(&self) -> bool {
-        self.urgent_from.is_some_and(|safe_point| self.committed >= safe_point)
+        self.level == Level::Commit && self.urgent_from.is_some_and(|safe_point| self.committed >= safe_point)
     }
 
     /// Whether the job is set to end before it has more to lose than a crash may cost. Its last commit is then enough.
@@ -244,23 +273,43 @@ impl Pacer {
         // What the ranks have gained since the last cut will be in the next, which takes that much longer.
         let grown_bytes = fullest_bytes(crews).saturating_sub(self.saved_bytes);
         let guess = Duration::from_secs_f64(grown_bytes as f64 / ASSUMED_BYTES_PER_SECOND);
-        let latency = self.latency.max(self.forced_latency).max(self.price.latency).max(guess);
+        let latency = self.latency.max(self.forced_latency).max(self.next_price().latency).max(guess);
         LOSS_TARGET.saturating_sub(latency).max(LOSS_TARGET / 4).saturating_sub(lead)
     }
 
     /// If the bound calls for a cut at any safe point, whether there is credit for it.
     fn is_paid_for(&self, crews: &[&CrewView], now: Duration) -> Option<bool> {
         let is_due = |lead| now - self.safe_since >= self.interval(lead, crews);
-        is_due(self.lead()).then(|| match is_due(self.steps.longest()) {
-            true => self.credit.covers_need(self.price.cost, self.hoped_cost),
-            false => self.credit.covers_precaution(self.price.cost),
+        is_due(self.lead()).then(|| match (self.local_price, is_due(self.steps.longest())) {
+            (Some(price), _) => self.is_local_save_paid_for(price, now),
+            (None, true) => self.credit.covers_need(self.price.cost, self.hoped_cost),
+            (None, false) => self.credit.covers_precaution(self.price.cost),
         })
     }
 
-    /// A cheap safe point that has not been seen yet is taken to have half the bytes of an ordinary one.
-    fn cheap_price(&self, Forecast { any_cut_bytes, cheap_cut_bytes, .. }: Forecast) -> Price {
-        let any_bytes = any_cut_bytes.or(cheap_cut_bytes).unwrap_or(0);
-        self.prices.of(cheap_cut_bytes.map_or(any_bytes / 2, |bytes| bytes.min(any_bytes)))
+    /// Local saves leave half of the credit to the next commit, unless a crash would then lose a large part of the work.
+    fn is_local_save_paid_for(&self, Price { cost, .. }: Price, now: Duration) -> bool {
+        let age = now - self.safe_since;
+        let is_much = age >= LOSS_TARGET / 2 && LOCAL_SAVE_PARTS * age >= self.locally_saved_time + age;
+        self.credit.covers(cost) && (is_much || age >= (RUN_PER_EARLY_STALL * cost).max(LEAST_EARLY_INTERVAL))
+    }
+
+    /// The price of a local save of so many bytes, if that spares most of what their commit would cost.
+    fn local_price(&self, bytes: u64, commit: Price) -> Option<Price> {
+        let price = self.prices.at(Level::LocalSave, bytes, 0);
+        (self.pace == Pace::Timed && self.may_save_locally && 2 * price.cost < commit.cost).then_some(price)
+    }
+
+    /// The cut that would be made at a cheap safe point.
+    fn cheap_cut(&self, crews: &[&CrewView]) -> (Level, Price) {
+        let commit = self.cheap_commit_price(crews);
+        let local = self.local_price(cheap_bytes(crews), commit);
+        let local = local.filter(|_| self.local_price.is_some() && !self.credit.covers(commit.cost));
+        local.map_or((Level::Commit, commit), |price| (Level::LocalSave, price))
+    }
+
+    fn cheap_commit_price(&self, crews: &[&CrewView]) -> Price {
+        self.prices.at(Level::Commit, cheap_bytes(crews), uncopied_bytes(crews))
     }
 
     fn is_hurried(&self, now: Duration) -> bool {
@@ -269,14 +318,15 @@ impl Pacer {
     }
 
     fn is_due_after_failure(&self, now: Duration) -> bool {
-        let is_too_dear = self.minds_cost && !self.credit.covers_need(self.price.cost, self.price.cost);
+        let cost = self.next_price().cost;
+        let is_too_dear = self.minds_cost && !self.credit.covers_need(cost, cost);
         self.is_hurried(now) && (self.fruitless > 0 || self.committed == 0) && !is_too_dear
     }
 
     /// The cost past which the ranks are to decline a cut that is ordered now.
     fn most_cost(&self, is_any_due: bool, crews: &[&CrewView], now: Duration) -> Duration {
-        let slight_cost = self.cheap_price(forecast(crews)).cost.min((now - self.safe_since) / RUN_PER_EARLY_STALL);
-        let accepted_cost = if is_any_due { self.price.cost } else { slight_cost };
+        let slight_cost = self.cheap_cut(crews).1.cost.min((now - self.safe_since) / RUN_PER_EARLY_STALL);
+        let accepted_cost = if is_any_due { self.next_price().cost } else { slight_cost };
         self.credit.most_for(accepted_cost)
     }
 
@@ -296,18 +346,17 @@ impl Pacer {
         let is_affordable = |price: Price| has_run && self.credit.covers(price.cost);
         let is_slight = |price: Price| has_run && age >= RUN_PER_EARLY_STALL * price.cost;
 
-        let is_paid = self.is_paid_for(crews, now) == Some(true);
-        let is_due = (is_paid && has_run) || (self.is_hurried(now) && is_affordable(self.price));
+        let (price, is_paid) = (self.next_price(), self.is_paid_for(crews, now) == Some(true));
+        let is_due = (is_paid && has_run) || (self.is_hurried(now) && is_affordable(price));
         // The first large cut has no price, so it is made while the state is still small.
         let is_sample = !self.prices.is_measured() && !self.has_sampled && would_sample(forecast);
-        let least_age = (RUN_PER_TRIFLING_STALL * self.price.cost).max(RUN_PER_STALL * self.forced_latency);
+        let least_age = (RUN_PER_TRIFLING_STALL * price.cost).max(RUN_PER_STALL * self.forced_latency);
         let is_trifle = forecast.any_cut_bytes.is_some() && age >= least_age.max(LEAST_EARLY_INTERVAL);
-        let is_due = is_due || (is_trifle && is_affordable(self.price) && !Mutation::SkipTrifles.is_active());
-        let any = is_due
-            || self.is_due_after_failure(now)
-            || ((forecast.is_near_budget || is_sample) && is_slight(self.price));
+        let is_due = is_due || (is_trifle && is_affordable(price) && !Mutation::SkipTrifles.is_active());
+        let any =
+            is_due || self.is_due_after_failure(now) || ((forecast.is_near_budget || is_sample) && is_slight(price));
         let any = any && !lacks_disk(crews);
-        let cheap_price = self.cheap_price(forecast);
+        let (_, cheap_price) = self.cheap_cut(crews);
         let is_near = age >= interval / if self.was_forced { 4 } else { 2 } && is_affordable(cheap_price);
         let is_early = forecast.cheap_cut_bytes.is_some() && age >= LEAST_EARLY_INTERVAL && is_slight(cheap_price);
         (any, any || is_near || is_early)
@@ -324,7 +373,7 @@ impl Pacer {
 
     /// Whether the bound is about to be passed, and is known to cost over a tenth of the run.
     fn foresees_waiver(&self, is_ordered: bool, now: Duration) -> bool {
-        let Price { cost, latency } = self.price;
+        let Price { cost, latency } = self.next_price();
         // Ranks do not count their handing over. A longer stall may be that of copies, which they do count.
         let at_risk =
             self.at_risk(now).saturating_sub(if self.stall <= DOUBTFUL_COST { self.stall } else { Duration::ZERO });
@@ -361,40 +410,45 @@ impl Pacer {
         let is_worth_any_cost = self.pace != Pace::Timed || (self.is_due_after_failure(now) && !self.minds_cost);
         let is_forced = is_urgent || is_awaited || goal.is_some() || is_worth_any_cost;
         let (prices, most_cost) = (self.prices, self.most_cost(is_any_due, crews, now));
-        let most_bytes = || if is_forced { u64::MAX } else { prices.most_bytes(most_cost) };
+        let any_level = if self.local_price.is_some() && !is_urgent { Level::LocalSave } else { Level::Commit };
+        let (is_obeyed, cheap_level) = (is_order_done(commits, crews), self.cheap_cut(crews).0);
+        let most_bytes = |order: Order| {
+            let level = if order.any_from == u64::MAX { order.cheap_level } else { order.any_level };
+            if is_forced { u64::MAX } else { prices.most_bytes(level, uncopied_bytes(crews), most_cost) }
+        };
 
-        let (is_obeyed, order) = (is_order_done(commits, crews), &mut commits.order);
+        let order = &mut commits.order;
         let can_order = (wants_cheap || goal.is_some()) && is_obeyed;
         let can_escalate = wants_any && (order.any_from == u64::MAX || (order.is_far_off && !is_obeyed));
-        let can_allow_more = !is_obeyed && order.most_bytes.is_some_and(|bytes| bytes < most_bytes() / 3 * 2);
+        let can_allow_more = !is_obeyed && order.most_bytes.is_some_and(|bytes| bytes < most_bytes(*order) / 3 * 2);
         if commits.turn.is_multiple_of(2) {
             commits.turn += u64::from(can_order || can_escalate || (can_allow_more && !self.is_cutting()));
         } else if crews.iter().all(|crew| crew.held.0 == commits.turn) {
             let next = crews.iter().map(|crew| crew.held.1).max().unwrap_or(0) + 1;
             if can_order {
-                let number = order.number + 1;
-                *order = match goal.map(|goal| goal.max(next)) {
-                    Some(from) => Order {
-                        number,
-                        cheap_from: from,
-                        any_from: from,
-                        is_awaited: true,
-                        is_far_off: from > next,
-                        most_bytes: None,
-                    },
-                    None => {
-                        // Where no cut could be too dear, the ranks are spared their meeting.
-                        let most_bytes = Some(most_bytes()).filter(|bytes| bytes / STATE_GROWTH < fullest_bytes(crews));
-                        Order { number, cheap_from: next, any_from: u64::MAX, most_bytes, ..Order::default() }
-                    }
+                let (number, from) = (order.number + 1, goal.map(|goal| goal.max(next)));
+                *order = Order {
+                    number,
+                    cheap_from: from.unwrap_or(next),
+                    any_from: from.unwrap_or(u64::MAX),
+                    is_awaited: from.is_some(),
+                    is_far_off: from > Some(next),
+                    most_bytes: None,
+                    cheap_level,
+                    any_level,
                 };
             }
-            order.most_bytes = order.most_bytes.map(|bytes| bytes.max(most_bytes()));
             if wants_any {
+                order.any_level = if order.any_from == u64::MAX { any_level } else { order.any_level };
                 (order.cheap_from, order.any_from) = (order.cheap_from.min(next), order.any_from.min(next));
                 order.is_far_off = false;
                 self.has_sampled |= would_sample(forecast(crews));
             }
+            order.most_bytes = match can_order {
+                // Where no cut could be too dear, the ranks are spared their meeting.
+                true => Some(most_bytes(*order)).filter(|bytes| bytes / STATE_GROWTH < fullest_bytes(crews)),
+                false => order.most_bytes.map(|bytes| bytes.max(most_bytes(*order))),
+            };
             self.urgent_from = self.urgent_from.or(is_urgent.then_some(next));
             commits.turn += 1;
         }
@@ -433,7 +487,12 @@ impl Pacer {
         if self.is_awaiting || (self.pace == Pace::Timed && now - self.began < SHORT_LIFE) {
             self.gain = self.committed.saturating_sub(self.resumed_from);
         }
-        self.safe_since = self.cutting_since.take().unwrap_or(now);
+        let earlier = std::mem::replace(&mut self.safe_since, self.cutting_since.take().unwrap_or(now));
+        self.level = commits.committed.map_or(Level::Commit, |point| point.level);
+        self.locally_saved_time = match self.level {
+            Level::Commit => Duration::ZERO,
+            Level::LocalSave => self.locally_saved_time + self.safe_since.saturating_sub(earlier),
+        };
         let ran_until = (self.running_since + MAX_EXPOSURE).clamp(self.safe_since, now);
         self.running_since = self.safe_since + if commits.is_waived { Duration::ZERO } else { now - ran_until };
         (self.latency, self.saved_bytes) = (now - self.safe_since, fullest_bytes(crews));
@@ -452,10 +511,15 @@ impl Pacer {
         // A small cut holds the ranks up for less than its order does.
         let price = Price { cost: self.stall.max(std::mem::take(&mut self.ordering.total)), latency: self.latency };
         let is_telling = !std::mem::take(&mut self.was_at_fault);
+        let all_copies = crews.iter().map(|crew| crew.copies).max_by_key(|(_, price)| (price.cost, price.latency));
+        let earlier = std::mem::replace(&mut self.copies_so_far, all_copies.unwrap_or_default());
         if is_telling {
-            self.prices.note(bytes, price);
+            let (copied_bytes, copies) =
+                (self.copies_so_far.0.saturating_sub(earlier.0), self.copies_so_far.1.less(earlier.1));
+            self.prices.note(bytes, price.less(copies));
+            self.prices.note_copies(copied_bytes, copies);
         }
-        self.credit.pay_for_cut(if is_telling { price.cost } else { Duration::ZERO });
+        self.credit.pay_for_cut(self.level, if is_telling { price.cost } else { Duration::ZERO });
         (self.was_put_off, self.has_foreseen_waiver) = (false, false);
         self.steps.note_commit(self.stall);
         self.waiver.note_commit(self.latency, self.stall);
@@ -468,16 +532,16 @@ impl Pacer {
             self.note_commit(commits, crews, now);
         }
         self.prices.write_speed = crews.iter().filter_map(|crew| crew.write_speed).min();
-        let dearest = crews.iter().filter(|crew| !crew.sent_ahead.1.is_zero()).max_by_key(|crew| crew.sent_ahead.1);
-        if let Some(CrewView { sent_ahead: (bytes, cost), deposit_time, .. }) = dearest {
-            self.prices.note_deposits(*bytes, *cost + *deposit_time);
-        }
         // A cut that has been ordered is paid for, however the state grows meanwhile.
         let is_ordered = commits.order.any_from != u64::MAX && commits.order.any_from > committed;
         let is_ordered = is_ordered && !is_declined(commits.order, crews);
         if !is_ordered && !self.is_cutting() {
             let bytes = forecast(crews).any_cut_bytes.unwrap_or(0);
-            (self.price, self.hoped_cost) = (self.prices.of(bytes), self.prices.hoped_cost(bytes));
+            let [price, hoped] =
+                [self.prices, self.prices.hoped()].map(|prices| prices.at(Level::Commit, bytes, uncopied_bytes(crews)));
+            (self.price, self.hoped_cost) = (price, price.cost.min(hoped.cost));
+            self.local_price =
+                self.local_price(bytes, price).filter(|_| !self.credit.covers_need(price.cost, self.hoped_cost));
         }
         let cost = self.stall_so_far + self.deposit_time + self.held.total.saturating_sub(self.excused.total);
         self.waiver.weigh(cost, now - self.began, self.held.since.is_some() && self.excused.since.is_none());
@@ -486,7 +550,7 @@ impl Pacer {
         self.has_foreseen_waiver |= self.foresees_waiver(is_ordered && !commits.order.is_far_off, now);
         let tenth = (now - self.began) / RUN_PER_STALL;
         let left = tenth.saturating_sub(cost.saturating_sub(FIRST_WAIT)).max(LOSS_TARGET / RUN_PER_STALL);
-        commits.is_dear = self.cheap_price(forecast(crews)).cost > left;
+        commits.is_dear = self.cheap_commit_price(crews).cost > left;
         commits.is_waived = self.waiver.is_given || self.has_foreseen_waiver || matches!(self.pace, Pace::Interval(_));
         if let Some(new) = crews.iter().filter_map(|crew| crew.progress).reduce(Progress::merge) {
             self.progress = match self.progress.filter(|[first, _]| first.0.work_total == new.work_total) {
@@ -501,12 +565,18 @@ impl Pacer {
 }
 
 fn forecast(crews: &[&CrewView]) -> Forecast {
-    let with_unsent = |CrewView { forecast, unsent_bytes, .. }: &CrewView| Forecast {
-        any_cut_bytes: forecast.any_cut_bytes.map(|bytes| bytes + unsent_bytes),
-        cheap_cut_bytes: forecast.cheap_cut_bytes.map(|bytes| bytes + unsent_bytes),
-        ..*forecast
-    };
-    crews.iter().fold(Forecast::default(), |all, crew| all.merge(with_unsent(crew), u64::max))
+    crews.iter().fold(Forecast::default(), |all, crew| all.merge(crew.forecast, u64::max))
+}
+
+/// A cheap safe point that has not been seen yet is taken to have half the bytes of an ordinary one.
+fn cheap_bytes(crews: &[&CrewView]) -> u64 {
+    let Forecast { any_cut_bytes, cheap_cut_bytes, .. } = forecast(crews);
+    let any_bytes = any_cut_bytes.or(cheap_cut_bytes).unwrap_or(0);
+    cheap_cut_bytes.map_or(any_bytes / 2, |bytes| bytes.min(any_bytes))
+}
+
+fn uncopied_bytes(crews: &[&CrewView]) -> u64 {
+    crews.iter().map(|crew| crew.uncopied_bytes).max().unwrap_or(0)
 }
 
 fn is_declined(order: Order, crews: &[&CrewView]) -> bool {

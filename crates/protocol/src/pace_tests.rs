@@ -99,7 +99,11 @@ fn run(mut pacer: Pacer, steps: &[Step], is_near_budget: bool) -> Run {
                 suspended_tenths = step.suspended_tenths;
                 (crew.stall, crew.cut_bytes) =
                     (crew.stall + time(tenths + suspended_tenths), crew.cut_bytes + step.bytes);
-                cut = Some((now + 1 + 2 * tenths + step.late_tenths, Point { safe_point, round: 0, obeyed }, work));
+                cut = Some((
+                    now + 1 + 2 * tenths + step.late_tenths,
+                    Point { safe_point, obeyed, ..Point::default() },
+                    work,
+                ));
                 exposure.note_cut(safe_point);
                 run.cuts.push(passed);
             }

@@ -23,9 +23,10 @@ impl Patience {
         self.restart_cost.map(|cost| cost.max(self.learnt(now)).max(LEAST_PATIENCE))
     }
 
-    /// Under a waiver, waiting as long as acting would take is at most twice as dear as the better choice.
-    pub fn note_restart_cost(&mut self, cost: Duration, is_waived: bool) {
-        self.restart_cost = Some(if is_waived { cost } else { Duration::ZERO });
+    /// Under a waiver or after local saves, a take-over loses much. Waiting as long as acting would take is then at most
+    /// twice as dear as the better choice.
+    pub fn note_restart_cost(&mut self, cost: Duration, loses_much: bool) {
+        self.restart_cost = Some(if loses_much { cost } else { Duration::ZERO });
     }
 
     /// A machine is heard again after a silence. One of twice the limit was an outage, and worth a take-over.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hashferry_control::Level;
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{
@@ -18,6 +19,22 @@ pub struct Price {
     pub latency: Duration,
 }
 
+impl Price {
+    pub(crate) fn plus(self, other: Self) -> Self {
+        Self { cost: self.cost.saturating_add(other.cost), latency: self.latency.saturating_add(other.latency) }
+    }
+
+    pub(crate) fn less(self, other: Self) -> Self {
+        Self { cost: self.cost.saturating_sub(other.cost), latency: self.latency.saturating_sub(other.latency) }
+    }
+
+    fn times(self, factor: f64) -> Self {
+        let scale = |time: Duration| Duration::try_from_secs_f64(time.as_secs_f64() * factor).unwrap_or(Duration::MAX);
+        Self { cost: scale(self.cost), latency: scale(self.latency) }
+    }
+}
+
+/// Those of storing a cut on its own machine, and of its second copy.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Prices {
     /// The cost of the last small cut. Its latency is left out, since one late commit says nothing of the next.
@@ -26,6 +43,8 @@ pub struct Prices {
     large: Option<(u64, Price)>,
     /// The same before the last cut that changed it.
     earlier_large: Option<(u64, Price)>,
+    /// The bytes of recent second copies and what they took, with and without the last.
+    copies: [(u64, Price); 2],
     /// That of the slowest disk which has been measured.
     pub write_speed: Option<u64>,
 }
@@ -56,10 +75,12 @@ impl Prices {
         }
     }
 
-    /// Deposits take the same way as cuts. They go on while cuts are put off, and so can correct a cost that is too high.
-    pub fn note_deposits(&mut self, bytes: u64, cost: Duration) {
-        if let Some((known_bytes, known)) = self.large.as_mut().filter(|(known_bytes, _)| bytes >= *known_bytes) {
-            known.cost = known.cost.min(cost.mul_f64(*known_bytes as f64 / bytes as f64));
+    pub fn note_copies(&mut self, bytes: u64, price: Price) {
+        let [(known_bytes, known), _] = self.copies;
+        if bytes >= LARGE_CUT_BYTES.max(known_bytes / LEAST_SHARE_PARTS) {
+            // The new copies stand for as many of the known bytes as they had.
+            let rest = known.times(known_bytes.saturating_sub(bytes) as f64 / known_bytes.max(1) as f64);
+            self.copies = [(known_bytes.max(bytes), price.plus(rest)), (known_bytes, known)];
         }
     }
 
@@ -68,22 +89,32 @@ impl Prices {
         self.large.is_some()
     }
 
-    /// What a cut would cost if the last large one was only unlucky.
-    pub fn hoped_cost(&self, bytes: u64) -> Duration {
-        self.of(bytes).cost.min(Self { large: self.earlier_large.or(self.large), ..*self }.of(bytes).cost)
+    /// A commit also copies its bytes, and those that have no copy yet.
+    pub fn at(&self, level: Level, bytes: u64, uncopied_bytes: u64) -> Price {
+        let [(known_bytes, known), _] = self.copies;
+        // Smaller copies may have vanished into the socket's buffer, or have met one hiccup.
+        let most_bytes = if known_bytes < SAMPLE_CUT_BYTES { known_bytes * MOST_EXTRAPOLATION } else { u64::MAX };
+        let copied_bytes = if level == Level::Commit { most_bytes.min(bytes + uncopied_bytes) } else { 0 };
+        self.of(bytes).plus(known.times(copied_bytes as f64 / known_bytes.max(1) as f64))
+    }
+
+    /// What they would be if the last large cut was only unlucky.
+    pub fn hoped(&self) -> Self {
+        let copies = self.copies[usize::from(self.copies[1].0 > 0)];
+        Self { large: self.earlier_large.or(self.large), copies: [copies; 2], ..*self }
     }
 
     /// The largest cut that costs no more than this.
-    pub fn most_bytes(&self, cost: Duration) -> u64 {
-        let with_bit =
-            |bytes: u64, bit: u32| if self.of(bytes | 1 << bit).cost <= cost { bytes | 1 << bit } else { bytes };
+    pub fn most_bytes(&self, level: Level, uncopied_bytes: u64, cost: Duration) -> u64 {
+        let is_within = |bytes| self.at(level, bytes, uncopied_bytes).cost <= cost;
+        let with_bit = |bytes: u64, bit: u32| if is_within(bytes | 1 << bit) { bytes | 1 << bit } else { bytes };
         (0..48).rev().fold(0, with_bit).max(1)
     }
 
     /// Bytes that no cut speaks for are taken to be stored at the best speed. A price that is too low is
     /// corrected by the cut itself, and one that is too high would put off the cut that could correct it.
     /// That way to learn is too dear if the disk is known to need seconds for them.
-    pub fn of(&self, bytes: u64) -> Price {
+    fn of(&self, bytes: u64) -> Price {
         let (known_bytes, known) = self.large.unwrap_or_default();
         let scaled_bytes = bytes.min(known_bytes.saturating_mul(MOST_EXTRAPOLATION));
         let scale = scaled_bytes as f64 / known_bytes.max(1) as f64;
@@ -120,14 +151,12 @@ mod tests {
     }
 
     #[test]
-    fn deposits_lower_a_price_once_they_outweigh_its_cut() {
+    fn a_commit_pays_for_every_byte_that_it_copies_and_a_local_save_for_none() {
         let mut prices = Prices::default();
-        prices.note(20_000_000, price(1000, 1200));
-        let costs = [(10_000_000, 100), (40_000_000, 4000), (80_000_000, 2000)].map(|(bytes, millis)| {
-            prices.note_deposits(bytes, Duration::from_millis(millis));
-            prices.of(100_000_000).cost.as_millis()
-        });
-        assert_eq!(costs, [5000, 5000, 2500]);
+        prices.note(20_000_000, price(100, 100));
+        prices.note_copies(20_000_000, price(400, 800));
+        assert_eq!(prices.at(Level::LocalSave, 40_000_000, 960_000_000), price(200, 200));
+        assert_eq!(prices.at(Level::Commit, 40_000_000, 960_000_000), price(20_200, 40_200));
     }
 
     #[test]

@@ -33,7 +33,7 @@ fn commit_seconds(private_bytes: u64, stall: Duration) -> Vec<u64> {
     for tenths in 1..2000 {
         crew.held = (commits.turn, tenths);
         if commits.order.number > seconds.len() as u64 && tenths >= commits.order.any_from {
-            commits.committed = Some(Point { safe_point: tenths, round: 0, obeyed: commits.order.number });
+            commits.committed = Some(Point { safe_point: tenths, obeyed: commits.order.number, ..Point::default() });
             crew.stall += stall;
             seconds.push(tenths / 10);
         }
@@ -64,7 +64,7 @@ fn a_cheap_commit_does_not_make_the_next_dear_one_late() {
             (cut, obeyed, crew.last_cut) = (Some(tenths + if is_cheap { 1 } else { 30 }), order.number, tenths);
         }
         if cut == Some(tenths) {
-            commits.committed = Some(Point { safe_point: crew.last_cut, round: 0, obeyed });
+            commits.committed = Some(Point { safe_point: crew.last_cut, obeyed, ..Point::default() });
             at_risk.push(tenths - std::mem::replace(&mut safe_since, crew.last_cut));
         }
         crew.held = (commits.turn, tenths);
@@ -85,7 +85,8 @@ fn after_a_commit_that_outlasts_the_bound_the_ranks_run_their_full_time() {
             runs.push(tenths - committed);
         }
         if crew.last_cut > 0 && tenths == crew.last_cut + 300 {
-            commits.committed = Some(Point { safe_point: crew.last_cut, round: 0, obeyed: commits.order.number });
+            commits.committed =
+                Some(Point { safe_point: crew.last_cut, obeyed: commits.order.number, ..Point::default() });
             committed = tenths;
         }
         crew.held = (commits.turn, tenths);
@@ -120,7 +121,7 @@ fn bounded_run(latency_tenths: impl Fn(u64) -> u64, is_at_fault: bool) -> Vec<(b
     let tenth = |tenths| {
         let (now, order) = (Duration::from_millis(100 * tenths), commits.order);
         if tenths == due {
-            commits.committed = Some(Point { safe_point: crew.last_cut, round: 0, obeyed });
+            commits.committed = Some(Point { safe_point: crew.last_cut, obeyed, ..Point::default() });
         }
         exposure.run_until(now);
         let committed = commits.committed.map_or(0, |point| point.safe_point);
@@ -214,7 +215,7 @@ fn first_cut_after_failure(life_tenths: u64, latency_tenths: u64, failures_in_a_
             (obeyed, crew.last_cut) = (commits.order.number, tenths);
         }
         if obeyed > 0 && tenths == crew.last_cut + latency_tenths {
-            commits.committed = Some(Point { safe_point: crew.last_cut, round: 0, obeyed });
+            commits.committed = Some(Point { safe_point: crew.last_cut, obeyed, ..Point::default() });
         }
         crew.held = (commits.turn, tenths);
         pacer.step(&mut commits, &[&crew], false, time(tenths));

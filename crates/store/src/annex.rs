@@ -53,7 +53,7 @@ impl Store {
     /// That commit, and the annexes of the ranks that are kept here. Call between the fetches and the seal.
     pub(super) fn annexes(&self) -> (Option<Commit>, Vec<Annex>) {
         let Some(old) = self.started_from else { return (None, Vec::new()) };
-        let (commit, first) = self.provisional.map_or((old, 0), |new| (new, number_beside(old, 0)));
+        let (commit, first) = self.provisional.or(self.local_save).map_or((old, 0), |new| (new, number_beside(old, 0)));
         let state = self.state();
         let ranks = state.origin.range(first..first + commit.processes);
         let annexes = ranks.map(|(number, streams)| Annex {

@@ -42,6 +42,10 @@ impl CutWriter {
         Self::of_kind(Kind::Cut, store, rank, cut)
     }
 
+    pub fn of_local_save(store: Arc<Store>, rank: u32, cut: Cut) -> Self {
+        Self::of_kind(Kind::LocalSave, store, rank, cut)
+    }
+
     pub fn of_deposit(store: Arc<Store>, rank: u32, edit: Edit, caching: Caching) -> Self {
         Self::of_kind(Kind::Deposit(caching), store, rank, without_point(vec![edit]))
     }
@@ -50,7 +54,7 @@ impl CutWriter {
         let missing_bytes = cut.edits.iter().fold(0, |sum: u64, edit| sum.saturating_add(edit.append_bytes));
         let lanes = match kind {
             Kind::Deposit(caching) => cut.edits.iter().map(|edit| store.lane_of_deposit(rank, edit, caching)).collect(),
-            Kind::Cut | Kind::Whole => store.lanes_of(rank, &cut, missing_bytes),
+            _ => store.lanes_of(rank, &cut, missing_bytes),
         };
         Self {
             store,

@@ -14,9 +14,9 @@ use crate::segment::{self, Extent};
 
 /// What deposits have made of a stream: its first bytes as of the last cut, and then others.
 pub struct Deposited {
-    kept_bytes: u64,
+    pub kept_bytes: u64,
     pub tail: Vec<Extent>,
-    tail_bytes: u64,
+    pub tail_bytes: u64,
 }
 
 impl Deposited {

@@ -6,7 +6,7 @@ use std::io;
 use super::disk::{Folder, INDEX, LEDGER};
 use super::format::{Chain, Label};
 use super::index::{Entry, IndexReader};
-use super::provisional::PROVISIONAL;
+use super::provisional::{LOCAL_SAVE, PROVISIONAL};
 use super::recap::RECAP;
 use super::segment::SegmentId;
 use super::write_count;
@@ -14,8 +14,20 @@ use crate::bounds::TIDY_SLACK_BYTES;
 use crate::write_speed::SCRATCH;
 
 /// The files with fixed names, besides the ledger. Only earlier releases write `sources` and `shards`.
-const OTHER_FILES: [&str; 11] =
-    [INDEX, PROVISIONAL, RECAP, SCRATCH, "origin", "host", "accepted", "sources", "shards", "status.json", "lock"];
+const OTHER_FILES: [&str; 12] = [
+    INDEX,
+    LOCAL_SAVE,
+    PROVISIONAL,
+    RECAP,
+    SCRATCH,
+    "origin",
+    "host",
+    "accepted",
+    "sources",
+    "shards",
+    "status.json",
+    "lock",
+];
 
 /// More than any label takes.
 const LABEL_BYTES: u64 = 128;

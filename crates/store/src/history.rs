@@ -62,7 +62,7 @@ impl<'a, Visit: FnMut(io::Result<Moment<'_>>)> History<'a, Visit> {
                 (self.visit)(Ok(Moment { rank, at, streams: &streams }));
             }
             has_arrived |= at == Some(commit);
-            if is_continued && at != Some(commit) {
+            if is_continued && at < Some(commit) {
                 under_way.insert(rank, streams);
             }
         }

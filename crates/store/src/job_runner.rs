@@ -15,27 +15,30 @@ use super::index::IndexWriter;
 use super::inventory::{Inventory, Unread};
 use super::ledger::Ledger;
 use super::live::{Point, Store};
+use super::local_save::LocalSave;
 use super::origin::Origin;
-use super::provisional::{PROVISIONAL, Provisional};
+use super::provisional::{LOCAL_SAVE, PROVISIONAL, Provisional, number_beside};
 use super::recap::{self, RECAP, Recap};
 use super::record::{Commit, Epoch, Record};
 use super::tenure::{Adoption, Seat, Tenure};
 use crate::bounds::{EARLY_FLUSH_BYTES, SIBLINGS_READ};
 use crate::mutation::Mutation;
 
-/// A step of an attempt that needs the disk. They come in this order, the last five many times.
+/// A step of an attempt that needs the disk. They come in this order, the last seven many times.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Job {
     /// Refuse older epochs from now on. `founding` means that all machines are there and none knows of a record.
     /// A solver's files are first held against the `newest` commit.
     Promise { founding: bool, newest: Option<Commit> },
     /// Find which ranks are whole at a commit, here and in the folders of some absent machines. With
-    /// `looks_back`, also find where the other ranks were last whole. The same for the ranks of a provisional commit.
+    /// `looks_back`, also find where the other ranks were last whole. The same for the ranks of a provisional commit,
+    /// or of a local save.
     Survey { commit: Commit, provisional: Option<Commit>, absent: Vec<u16>, looks_back: bool },
     /// Write the record with which the attempt starts.
     Adopt(Arc<Adoption>),
-    /// Open a store, into which the missing ranks can be fetched. The ranks go on from a provisional commit, if one is given.
-    Open { processes: u32, provisional: Option<Commit> },
+    /// Open a store, into which the missing ranks can be fetched. The ranks go on from a provisional commit or a local save,
+    /// if one is given.
+    Open { processes: u32, provisional: Option<Commit>, local_save: Option<LocalSave> },
     /// Make the store durable, and take the cuts of these ranks.
     Seal { ranks: Vec<u32> },
     /// Give the folder a vote in a list of so many machines, if it has none.
@@ -52,6 +55,10 @@ pub enum Job {
     RecordProvisional(Provisional),
     /// Like `Settle`, but that commit stays too.
     SettleProvisional(Commit),
+    /// Like `Record`, but the ledger stays at the last commit.
+    RecordLocalSave(Commit),
+    /// Like `Settle`, but that commit stays too.
+    SettleLocalSave(Commit),
 }
 
 /// The result of the [`Job`] of the same name.
@@ -81,6 +88,8 @@ pub struct Standing {
     pub provisional: Option<Provisional>,
     /// Why the file that would name it could not be read.
     pub unread_name: Option<Box<Unread>>,
+    /// The last that it has noted, with the commit that this stands beside.
+    pub local_save: Option<Box<Provisional>>,
     /// Its own folder, and those that it has inherited.
     pub seats: Vec<Seat>,
     /// A sign that the job has run before, though this machine has no record of it.
@@ -99,6 +108,8 @@ pub struct JobRunner {
     machine: u16,
     ledger: Ledger,
     provisional: Result<Option<Provisional>, Unread>,
+    /// A name that cannot be read costs at most the work since the commit.
+    local_save: Option<Provisional>,
     /// The ledgers of the folders left by a launch on more machines, which this machine answers for.
     orphans: BTreeMap<u16, Ledger>,
     /// All such folders. One that has lost its ledger may still hold ranks.
@@ -148,7 +159,8 @@ impl JobRunner {
         let surveyed = Inventory::default();
         Ok((
             Self {
-                provisional: Provisional::read(&folder).map_err(|error| Unread::from(&error)),
+                provisional: Provisional::read(&folder, PROVISIONAL).map_err(|error| Unread::from(&error)),
+                local_save: Provisional::read(&folder, LOCAL_SAVE).unwrap_or_default(),
                 folder,
                 machine,
                 ledger,
@@ -193,6 +205,7 @@ impl JobRunner {
             record: seats.iter().filter_map(|seat| seat.record).max(),
             provisional: self.provisional.as_ref().ok().copied().flatten(),
             unread_name: self.provisional.clone().err().map(Box::new),
+            local_save: self.local_save.map(Box::new),
             seats,
             lost_history: self.lost_history.clone(),
         }
@@ -241,11 +254,19 @@ impl JobRunner {
             }
             Job::RecordProvisional(provisional) => {
                 self.check_files()?;
-                provisional.write(&self.folder)?;
+                provisional.write(&self.folder, PROVISIONAL)?;
                 self.provisional = Ok(Some(provisional));
                 Done::Recorded(provisional.new.safe_point)
             }
-            Job::Open { processes, provisional } => Done::Opened(self.open_store(epoch, processes, provisional)?),
+            Job::RecordLocalSave(new) => {
+                self.check_files()?;
+                let old = self.ledger.record.and_then(|record| record.commit).expect("a local save follows a commit");
+                self.local_save.insert(Provisional { old, new }).write(&self.folder, LOCAL_SAVE)?;
+                Done::Recorded(new.safe_point)
+            }
+            Job::Open { processes, provisional, local_save } => {
+                Done::Opened(self.open_store(epoch, processes, provisional, local_save)?)
+            }
             Job::Seal { ranks } => self.seal(&ranks).map(|()| Done::Sealed)?,
             Job::Enrol { machines } => self.enrol(machines).map(|()| Done::Enrolled)?,
             Job::Shed => {
@@ -255,29 +276,39 @@ impl JobRunner {
                 Done::Shed
             }
             Job::Sync => Done::Synced(self.sync()?),
-            Job::Settle(commit) => {
-                self.store.as_ref().inspect(|(store, _)| store.settle(commit));
-                self.ledger.tenure.added_to = 0;
-                if self.ledger.reported.is_none() && self.ledger.tenure.rebuilt > 0 {
-                    // One that stays is never read.
-                    let _ = self.folder.remove(RECAP);
-                }
-                self.ledger.note_reported(commit, &self.folder)?;
-                self.remove_orphans()?;
-                // After a failed listing, the file may never have been there.
-                if std::mem::replace(&mut self.provisional, Ok(None)) != Ok(None)
-                    && let Err(error) = self.folder.remove(PROVISIONAL)
-                    && error.kind() != io::ErrorKind::NotFound
-                {
-                    return Err(error);
-                }
-                Done::Settled(commit.safe_point)
+            Job::Settle(commit) => self.settle(commit).map(|()| Done::Settled(commit.safe_point))?,
+            Job::SettleLocalSave(save) => {
+                self.store.iter().try_for_each(|(store, _)| store.settle_save(save))?;
+                Done::Settled(save.safe_point)
             }
             Job::SettleProvisional(commit) => {
                 self.store.as_ref().inspect(|(store, _)| store.settle_beside_origin(commit));
                 Done::Settled(commit.safe_point)
             }
         })
+    }
+
+    fn settle(&mut self, commit: Commit) -> io::Result<()> {
+        self.store.as_ref().inspect(|(store, _)| store.settle(commit));
+        self.ledger.tenure.added_to = 0;
+        if self.ledger.reported.is_none() && self.ledger.tenure.rebuilt > 0 {
+            // One that stays is never read.
+            let _ = self.folder.remove(RECAP);
+        }
+        self.ledger.note_reported(commit, &self.folder)?;
+        self.remove_orphans()?;
+        if self.local_save.take().is_some() {
+            // One that stays names an older commit, and is passed over.
+            let _ = self.folder.remove(LOCAL_SAVE);
+        }
+        // After a failed listing, the file may never have been there.
+        if std::mem::replace(&mut self.provisional, Ok(None)) != Ok(None)
+            && let Err(error) = self.folder.remove(PROVISIONAL)
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            return Err(error);
+        }
+        Ok(())
     }
 
     /// The commit that the attempt goes on from, and its annexes, while its store is open and not yet sealed.
@@ -334,7 +365,13 @@ impl JobRunner {
         all
     }
 
-    fn open_store(&mut self, epoch: Epoch, processes: u32, provisional: Option<Commit>) -> io::Result<Arc<Store>> {
+    fn open_store(
+        &mut self,
+        epoch: Epoch,
+        processes: u32,
+        provisional: Option<Commit>,
+        local_save: Option<LocalSave>,
+    ) -> io::Result<Arc<Store>> {
         let commit = self.ledger.record.and_then(|record| record.commit);
         self.ledger.reported = commit;
         if self.adoption.as_ref().is_some_and(|adoption| adoption.moves_fence) {
@@ -345,12 +382,18 @@ impl JobRunner {
         if let Some(provisional) = commit.zip(provisional).map(|(old, new)| Provisional { old, new })
             && self.provisional != Ok(Some(provisional))
         {
-            provisional.write(&self.folder)?;
+            provisional.write(&self.folder, PROVISIONAL)?;
             self.provisional = Ok(Some(provisional));
         }
-        let origin = commit.map(|_| std::mem::take(&mut self.surveyed.parts)).unwrap_or_default();
+        let mut origin = commit.map(|_| std::mem::take(&mut self.surveyed.parts)).unwrap_or_default();
+        if let Some((old, LocalSave { ranks, .. })) = commit.zip(local_save.as_ref()) {
+            // A rank that runs elsewhere will send its difference from the commit.
+            let is_run_here = |rank: u32| ranks.binary_search(&rank).is_ok();
+            origin.retain(|number, _| number.checked_sub(number_beside(old, 0)).is_none_or(is_run_here));
+        }
+        let starts = [commit, provisional, local_save.map(|save| save.at)];
         let (folder, written_bytes) = (self.folder.clone(), self.written_bytes.clone());
-        let store = Store::new(folder, epoch, processes, (commit, provisional), origin, written_bytes);
+        let store = Store::new(folder, epoch, processes, starts, origin, written_bytes);
         Ok(self.store.insert((Arc::new(store), None)).0.clone())
     }
 

@@ -49,8 +49,8 @@ impl Part {
 }
 
 impl Store {
-    /// A rank as the attempt found it. It must be sent before any of the rank's cuts and deposits.
+    /// A rank at the commit that the attempt started from. It must be sent before any of the rank's cuts.
     pub fn late_copy(&self, rank: u32) -> Parcel {
-        Parcel::whole(rank, &self.state().parts[&rank].base)
+        Parcel::whole(rank, self.state().parts[&rank].committed())
     }
 }

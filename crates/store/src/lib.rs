@@ -6,7 +6,6 @@
 //! | --- | --- |
 //! | [`JobRunner`], [`Job`], [`Done`] | the work that the protocol asks of a disk, in order |
 //! | [`Store`], [`CutWriter`], [`Parcel`], [`Extent`] | one attempt's streams: cuts and deposits go in, and copies and reads come out |
-//! | [`Backlog`] | the parcels that have yet to go to their second copies |
 //! | [`Inventory`], [`Findings`] | what a machine has of a commit, and whether it is whole |
 //! | [`Ledger`], [`Record`], [`Commit`], [`Epoch`] | a machine's promises, and the last commit that it knows |
 //! | [`Folder`], [`Disk`], [`RealDisk`] | the files, behind a trait so that a simulation can lose writes |
@@ -16,7 +15,6 @@
 #![allow(missing_docs, reason = "only the agent uses this crate, so a member whose name says all has no comment")]
 
 mod annex;
-mod backlog;
 mod bounds;
 mod cut_writer;
 mod deposits;
@@ -34,6 +32,7 @@ mod late_copy;
 mod ledger;
 mod lineage;
 mod live;
+mod local_save;
 mod mutation;
 mod origin;
 mod parcel;
@@ -55,7 +54,6 @@ mod write_count;
 mod write_speed;
 
 pub use annex::{Annex, extend_annex};
-pub use backlog::Backlog;
 pub use bounds::{BLOCK_BYTES, MAX_IO_THREADS, SIBLINGS_READ};
 pub use cut_writer::CutWriter;
 pub use disk::{Disk, DiskFile, FileTimes, Folder, LEDGER, retry_unless};
@@ -67,6 +65,7 @@ pub use job_runner::{Done, Job, JobRunner, Standing};
 pub use ledger::Ledger;
 pub use lineage::Lineage;
 pub use live::{Point, Store, misuse, uneven_safe_points};
+pub use local_save::LocalSave;
 pub use parcel::{Kind, Parcel};
 pub use provisional::{Provisional, number_beside};
 pub use real_disk::{NoDisk, RealDisk};

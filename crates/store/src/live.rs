@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use hashferry_control::{Cut, Edit, Resume};
+use hashferry_control::{Cut, Edit, Level, Resume};
 use serde::{Deserialize, Serialize};
 
 use super::annex::ANNEX;
@@ -15,6 +15,7 @@ use super::disk::Folder;
 use super::index::{Entry, IndexWriter, places};
 use super::lanes::Lane;
 use super::late_copy::LateCopy;
+use super::local_save::Fallback;
 use super::parcel::{Kind, Parcel};
 use super::provisional::number_beside;
 use super::record::{Commit, Epoch};
@@ -29,12 +30,15 @@ pub struct Point {
     pub round: u64,
     /// The newest order that they had obeyed there.
     pub obeyed: u64,
+    pub level: Level,
 }
 
 #[derive(Default)]
 pub(super) struct Part {
-    /// The state at the newest commit.
+    /// The state at the newest commit, or at a local save since.
     pub base: Streams,
+    /// In the latter case.
+    pub fallback: Option<Fallback>,
     /// The cuts since.
     pub pending: VecDeque<Parcel>,
     /// Each stream's length after the last of them.
@@ -54,6 +58,8 @@ pub(super) struct State {
     pub parts: BTreeMap<u32, Part>,
     /// The commit that the parts' bases are at.
     pub settled: Option<Commit>,
+    /// The local save that they are at instead, if they have a fallback.
+    pub saved: Option<Commit>,
     /// The uncommitted points, each with the number of parts that have reached it.
     schedule: VecDeque<(Point, usize)>,
     /// How many of them are in the index.
@@ -76,6 +82,14 @@ impl State {
     pub fn part(&mut self, rank: u32) -> io::Result<&mut Part> {
         self.parts.get_mut(&rank).ok_or_else(|| not_kept(rank))
     }
+
+    /// Takes the points up to this one off the schedule, and returns how many they are.
+    pub fn take_points(&mut self, last: Commit) -> usize {
+        let count = self.schedule.iter().take_while(|(point, _)| point.safe_point <= last.safe_point).count();
+        self.schedule.drain(..count);
+        self.logged = self.logged.saturating_sub(count);
+        count
+    }
 }
 
 fn not_kept(rank: u32) -> io::Error {
@@ -90,6 +104,8 @@ pub struct Store {
     pub started_from: Option<Commit>,
     /// If that is of another P: the provisional commit from which the ranks go on instead.
     pub provisional: Option<Commit>,
+    /// If it is of this P: the local save from which they do.
+    pub local_save: Option<Commit>,
     state: Mutex<State>,
     /// The last number given to a segment. It is held while one is made, and the state is not, since a disk may hang.
     pub(super) last_segment: Mutex<u64>,
@@ -118,7 +134,7 @@ impl Store {
         folder: Folder,
         epoch: Epoch,
         processes: u32,
-        (started_from, provisional): (Option<Commit>, Option<Commit>),
+        [started_from, provisional, local_save]: [Option<Commit>; 3],
         origin: BTreeMap<u32, Streams>,
         written_bytes: Arc<AtomicU64>,
     ) -> Self {
@@ -131,6 +147,7 @@ impl Store {
             processes,
             started_from,
             provisional,
+            local_save,
             state,
             last_segment: Mutex::default(),
             written_bytes,
@@ -149,7 +166,7 @@ impl Store {
     /// Starts to take the cuts of these ranks.
     pub(super) fn admit(&self, ranks: &[u32]) {
         let state = &mut *self.state();
-        state.settled = self.resumed_from();
+        (state.settled, state.saved) = (self.continued_commit(), self.local_save);
         let first_beside = self.started_from.map_or(0, |old| number_beside(old, 0));
         let mut beside = state.origin.split_off(&first_beside);
         for &rank in ranks {
@@ -158,10 +175,13 @@ impl Store {
                 None => state.settled.and(state.origin.get(&rank).cloned()),
             };
             let late_copy = (base.is_none() && state.settled.is_some()).then_some(LateCopy::Awaited);
-            let base = base.unwrap_or_default();
+            let (mut base, mut fallback) = (base.unwrap_or_default(), None);
+            if let Some(saved) = self.local_save.and_then(|_| beside.remove(&(first_beside + rank))) {
+                (fallback, base) = (Some(Fallback::new(base, &saved)), saved);
+            }
             let lengths = segment::lengths(&base);
             state.live_bytes += lengths.values().sum::<u64>();
-            state.parts.insert(rank, Part { base, lengths, late_copy, ..Part::default() });
+            state.parts.insert(rank, Part { base, fallback, lengths, late_copy, ..Part::default() });
         }
         if self.provisional.is_some() {
             state.leaving = beside.into_iter().map(|(number, streams)| (number - first_beside, streams)).collect();
@@ -182,11 +202,14 @@ impl Store {
         if epoch != self.epoch && !Mutation::SkipEpochCheck.is_active() {
             return Err(io::Error::new(io::ErrorKind::ConnectionAborted, "a cut of an older attempt"));
         }
-        match parcel.kind {
+        let level = match parcel.kind {
             Kind::Deposit(_) => return state.add_deposit(parcel).map(|()| false),
             Kind::Whole => return state.add_late_copy(parcel).map(|()| false),
-            Kind::Cut => state.fold_deposits(&mut parcel)?,
-        }
+            Kind::Mark if !parcel.cut.edits.is_empty() => return Err(misuse("a mark has edits".into())),
+            Kind::LocalSave | Kind::Mark => Level::LocalSave,
+            Kind::Cut => Level::Commit,
+        };
+        state.fold_deposits(&mut parcel)?;
         let (rank, Cut { safe_point, round, obeyed, .. }) = (parcel.rank, parcel.cut.clone());
         let parts = state.parts.len();
         let part = state.parts.get_mut(&rank).ok_or_else(|| not_kept(rank))?;
@@ -196,7 +219,7 @@ impl Store {
             if Some(safe_point) <= last.or(state.settled.map(|commit| commit.safe_point)) {
                 return Err(misuse(format!("rank {rank} cut at safe point {safe_point}, which it had passed")));
             }
-            state.schedule.push_back((Point { safe_point, round, obeyed }, 0));
+            state.schedule.push_back((Point { safe_point, round, obeyed, level }, 0));
         }
         let (point, arrived) = &mut state.schedule[place];
         if point.safe_point != safe_point {
@@ -205,6 +228,11 @@ impl Store {
         }
         if point.round != round {
             return Err(misuse(format!("rank {rank} {}", uneven_safe_points(safe_point, round, point.round))));
+        }
+        if point.level != level {
+            return Err(misuse(format!(
+                "at safe point {safe_point}, only one of rank {rank} and another has committed"
+            )));
         }
         for edits in parcel.cut.edits.chunk_by(|a, b| a.stream == b.stream) {
             let stream = &edits[0].stream;
@@ -222,7 +250,9 @@ impl Store {
                 part.lengths.insert(stream.clone(), new_bytes);
             }
         }
-        part.fold_late_copy(&mut parcel)?;
+        if level == Level::Commit {
+            part.fold_late_copy(&mut parcel)?;
+        }
         part.pending.push_back(parcel);
         *arrived += 1;
         Ok(*arrived == parts || Mutation::VoteEarly.is_active())
@@ -245,8 +275,8 @@ impl Store {
             appended: places(&parcel.appended),
         };
         let state = self.state();
-        let pending = state.parts[&rank].pending.iter();
-        pending.take(places_in_schedule.end).skip(places_in_schedule.start).map(entry).collect()
+        let pending = state.parts[&rank].pending.iter().take(places_in_schedule.end).skip(places_in_schedule.start);
+        pending.filter(|parcel| parcel.kind != Kind::Mark).map(entry).collect()
     }
 
     pub(super) fn ranks(&self) -> Vec<u32> {
@@ -276,13 +306,12 @@ impl Store {
     /// The same for a provisional commit, which does not replace the one that the attempt started from.
     pub(super) fn settle_beside_origin(&self, commit: Commit) {
         let state = &mut *self.state();
-        let count = state.schedule.iter().take_while(|(point, _)| point.safe_point <= commit.safe_point).count();
-        state.schedule.drain(..count);
-        state.logged = state.logged.saturating_sub(count);
-        state.settled = Some(commit);
+        let count = state.take_points(commit);
+        (state.settled, state.saved) = (Some(commit), None);
         state.dead_bytes += std::mem::take(&mut state.leaving).values().map(bytes).sum::<u64>();
         for part in state.parts.values_mut() {
             part.late_copy = None;
+            state.dead_bytes += part.fallback.take().map_or(0, |fallback| bytes(&fallback.streams));
             let mut bytes_in = bytes(&part.base);
             for parcel in part.pending.drain(..count.min(part.pending.len())) {
                 bytes_in += segment::length(&parcel.appended);
@@ -302,8 +331,12 @@ impl Store {
         self.started_from.map(|commit| commit.processes).filter(|old| *old != self.processes)
     }
 
-    /// The commit at this P from which the ranks go on, if there is one.
+    /// The commit or the local save at this P from which the ranks go on, if there is one.
     pub fn resumed_from(&self) -> Option<Commit> {
+        self.local_save.or(self.continued_commit())
+    }
+
+    fn continued_commit(&self) -> Option<Commit> {
         self.provisional.or(self.started_from.filter(|commit| commit.processes == self.processes))
     }
 
@@ -316,7 +349,8 @@ impl Store {
     pub fn resume(&self, rank: u32, inherited: bool) -> Option<Resume> {
         let commit = if inherited { self.inherited_processes().and(self.started_from) } else { self.resumed_from() }?;
         let (state, is_provisional) = (self.state(), self.provisional.is_some());
-        let streams = if is_provisional { &state.parts.get(&rank)?.base } else { state.origin.get(&rank)? };
+        let is_beside = is_provisional || self.local_save.is_some();
+        let streams = if is_beside { &state.parts.get(&rank)?.base } else { state.origin.get(&rank)? };
         let streams = streams.iter().filter(|(name, _)| *name != ANNEX);
         let streams = streams.map(|(name, extents)| (name.clone(), segment::length(extents))).collect();
         Some(Resume { safe_point: commit.safe_point, round: commit.round, streams, is_provisional })

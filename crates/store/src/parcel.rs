@@ -13,6 +13,10 @@ pub enum Kind {
     Deposit(Caching),
     /// All of a rank's state at the commit that the attempt started from.
     Whole,
+    /// A cut that gets no second copy.
+    LocalSave,
+    /// Stands for such a cut at the buddy, and has no edits.
+    Mark,
 }
 
 /// One rank's cut, with its appended bytes on this machine's disk.

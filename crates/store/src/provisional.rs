@@ -16,6 +16,9 @@ use super::record::Commit;
 
 pub const PROVISIONAL: &str = "provisional";
 
+/// A file of the same form, which names a local save.
+pub const LOCAL_SAVE: &str = "local-save";
+
 /// More than the file ever takes.
 const MOST_BYTES: u64 = 256;
 
@@ -29,11 +32,11 @@ pub struct Provisional {
 
 impl Provisional {
     /// `None` if the file is missing or damaged. One that merely cannot be read may be the only name of saved work.
-    pub(super) fn read(folder: &Folder) -> io::Result<Option<Self>> {
-        if !folder.list()?.iter().any(|name| name == PROVISIONAL) {
+    pub(super) fn read(folder: &Folder, name: &str) -> io::Result<Option<Self>> {
+        if !folder.list()?.iter().any(|other| other == name) {
             return Ok(None);
         }
-        let read = folder.open(PROVISIONAL, false).and_then(|file| {
+        let read = folder.open(name, false).and_then(|file| {
             let mut bytes = vec![0; file.bytes()?.min(MOST_BYTES) as usize];
             file.read_at(&mut bytes, 0)?;
             Ok(Chain::default().pop(&mut &bytes[..]))
@@ -41,10 +44,10 @@ impl Provisional {
         read.or_else(|error| if proves_damage(&error) { Ok(None) } else { Err(error) })
     }
 
-    pub(super) fn write(&self, folder: &Folder) -> io::Result<()> {
+    pub(super) fn write(&self, folder: &Folder, name: &str) -> io::Result<()> {
         let mut bytes = Vec::new();
         Chain::default().push(&mut bytes, self);
-        folder.replace(PROVISIONAL, |file| file.write_at(&bytes, 0)).map(drop)
+        folder.replace(name, |file| file.write_at(&bytes, 0)).map(drop)
     }
 }
 

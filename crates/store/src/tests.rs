@@ -1,5 +1,6 @@
 //! The store on its own: long lives of large cuts, and files or parcels of any content.
 
+use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -54,7 +55,8 @@ impl Attempt {
         {
             runner.execute(epoch, job).unwrap();
         }
-        let Done::Opened(store) = runner.execute(epoch, Job::Open { processes: RANKS, provisional: None }).unwrap()
+        let Done::Opened(store) =
+            runner.execute(epoch, Job::Open { processes: RANKS, provisional: None, local_save: None }).unwrap()
         else {
             unreachable!()
         };
@@ -96,6 +98,14 @@ impl Attempt {
             streams.iter().for_each(|(_, bytes)| writer.write(bytes).unwrap());
             self.store.add_cut(self.record.epoch, writer.finish()).unwrap();
         }
+    }
+
+    fn settle_local_save(&mut self) {
+        let save = Commit { epoch: self.record.epoch, safe_point: self.safe_point, round: 0, processes: RANKS };
+        for job in [Job::Sync, Job::RecordLocalSave(save), Job::SettleLocalSave(save)] {
+            self.runner.execute(save.epoch, job).unwrap();
+        }
+        self.runner.look_after().unwrap();
     }
 
     fn commit_cuts(&mut self) -> Commit {
@@ -191,7 +201,9 @@ fn a_file_that_the_old_commit_shares_with_a_provisional_one_outlives_that() {
         assert!(counter == 1 || found.parts.contains_key(&0), "{:?}", found.findings);
         drop(found);
         runner.execute(epoch, Job::Adopt(Arc::new(adoption))).unwrap();
-        let Done::Opened(store) = runner.execute(epoch, Job::Open { processes: RANKS, provisional }).unwrap() else {
+        let Done::Opened(store) =
+            runner.execute(epoch, Job::Open { processes: RANKS, provisional, local_save: None }).unwrap()
+        else {
             unreachable!()
         };
         if counter == 1 {
@@ -223,20 +235,23 @@ fn ship(parcel: Parcel, to: &Arc<Store>) {
 }
 
 #[test]
-fn deposits_read_back_at_any_time_and_reach_both_copies_of_a_commit() {
+fn deposits_and_local_saves_read_back_at_any_time_and_reach_both_copies_of_a_commit() {
     for (seed, most_bytes) in [(1, 2 * BLOCK_BYTES), (2, 5000), (3, 50)] {
         let (dirs, mut rng) = ([(); 2].map(|()| tempfile::tempdir().unwrap()), Rng::with_seed(seed));
         let mut contents = vec![Content::new(); RANKS as usize];
         for _ in 0..4 {
             let mut attempts = dirs.each_ref().map(|dir| Attempt::begin(&folder_in(dir.path())));
             let stores = attempts.each_ref().map(|attempt| attempt.store.clone());
-            for store in &stores {
-                assert!((0..RANKS).all(|rank| restore(store, rank).unwrap() == contents[rank as usize]));
+            for attempt in &mut attempts {
+                assert!((0..RANKS).all(|rank| restore(&attempt.store, rank).unwrap() == contents[rank as usize]));
+                attempt.write_all(&[]);
+                attempt.commit_cuts();
             }
-            let ([store, buddy], mut backlog) = (&stores, Backlog::default());
+            let ([store, buddy], mut backlog) = (&stores, VecDeque::new());
             let mut shelves = vec![Shelves::default(); RANKS as usize];
             // The last deposits are never cut.
-            for step in 1..=39 {
+            for step in 1..=75 {
+                let kind = if (1..=12).contains(&(step % 24)) { Kind::LocalSave } else { Kind::Cut };
                 let safe_point = attempts[0].safe_point + 1;
                 for ((rank, content), shelves) in (0..).zip(&mut contents).zip(&mut shelves) {
                     let parcel = if step % 4 > 0 {
@@ -244,17 +259,20 @@ fn deposits_read_back_at_any_time_and_reach_both_copies_of_a_commit() {
                     } else {
                         let (edits, bytes) = shelves.cut(content, &mut rng, most_bytes);
                         let cut = Cut { safe_point, round: 0, edits, awaited: false, obeyed: 0 };
-                        let mut writer = CutWriter::new(store.clone(), rank, cut);
+                        let mut writer = CutWriter::of_kind(kind, store.clone(), rank, cut);
                         writer.write(&bytes).map(|()| writer.finish()).unwrap()
                     };
-                    backlog.push(parcel.clone());
                     store.add_cut(store.epoch, parcel).unwrap();
+                    backlog.extend((step % 4 == 0).then(|| store.second_copy(rank)));
                     shelves.check(store, rank, &mut rng).unwrap();
-                    (rng.u8(..3) == 0).then(|| ship(backlog.pop().unwrap(), buddy));
+                    (rng.u8(..3) == 0).then(|| backlog.pop_front().map(|parcel| ship(parcel, buddy)));
                 }
                 attempts.iter_mut().for_each(|attempt| attempt.safe_point = safe_point);
-                if step % 12 == 0 {
-                    std::iter::from_fn(|| backlog.pop()).for_each(|parcel| ship(parcel, buddy));
+                if step % 4 == 0 && kind == Kind::LocalSave && rng.bool() {
+                    backlog.drain(..).for_each(|parcel| ship(parcel, buddy));
+                    attempts.iter_mut().for_each(Attempt::settle_local_save);
+                } else if step % 24 == 0 {
+                    backlog.drain(..).for_each(|parcel| ship(parcel, buddy));
                     attempts.iter_mut().for_each(|attempt| _ = attempt.commit_cuts());
                 }
             }
@@ -267,7 +285,7 @@ fn deposits_are_written_once_and_give_their_disk_back_when_no_commit_needs_them(
     const BYTES: u64 = 1 << 20;
     let dir = tempfile::tempdir().unwrap();
     let folder = folder_in(dir.path());
-    let (mut attempt, mut backlog) = (Attempt::begin(&folder), Backlog::default());
+    let mut attempt = Attempt::begin(&folder);
     let store = attempt.store.clone();
     let mut edit = |safe_point, kept_bytes, append_bytes| {
         for rank in 0..RANKS {
@@ -276,21 +294,47 @@ fn deposits_are_written_once_and_give_their_disk_back_when_no_commit_needs_them(
             let cut = Cut { safe_point, round: 0, edits, awaited: false, obeyed: 0 };
             let mut writer = CutWriter::of_kind(kind, store.clone(), rank, cut);
             let parcel = writer.write(&vec![1; append_bytes as usize]).map(|()| writer.finish()).unwrap();
-            backlog.push(parcel.clone());
             store.add_cut(store.epoch, parcel).unwrap();
         }
         if safe_point > 0 {
-            while backlog.pop().is_some() {}
             attempt.safe_point = safe_point;
             attempt.commit_cuts();
         }
         attempt.runner.look_after().unwrap();
-        [data_bytes(&folder), backlog.early_bytes()].map(|bytes| bytes / BYTES / u64::from(RANKS))
+        [data_bytes(&folder), store.uncopied_bytes()].map(|bytes| bytes / BYTES / u64::from(RANKS))
     };
     assert_eq!([edit(0, 0, BYTES), edit(0, 0, 0)], [[1, 1], [0, 0]]);
     assert_eq!([edit(0, 0, BYTES), edit(1, BYTES, 0), edit(0, 0, 0), edit(2, 0, 0)], [[1, 1], [1, 0], [1, 0], [0, 0]]);
     // The last bytes to go are too few to count as garbage.
     assert_eq!([edit(0, 0, BYTES), edit(3, 10, 0), edit(4, 0, 0)], [[1, 1], [1, 0], [0, 0]]);
+}
+
+#[test]
+fn local_saves_free_each_other_and_the_next_commit_copies_only_what_is_left_of_them() {
+    const BYTES: u64 = 1 << 20;
+    let dir = tempfile::tempdir().unwrap();
+    let folder = folder_in(dir.path());
+    let (mut attempt, bytes) = (Attempt::begin(&folder), vec![1; 5 * BYTES as usize]);
+    attempt.write_all(&[("kept", &bytes[..BYTES as usize]), ("rewritten", &bytes)]);
+    attempt.commit_cuts();
+    let store = attempt.store.clone();
+    for (number, kind) in (0..).zip([Kind::LocalSave; 8].into_iter().chain([Kind::Cut])) {
+        assert_eq!(store.uncopied_bytes(), number * BYTES * u64::from(RANKS));
+        attempt.safe_point += 1;
+        for rank in 0..RANKS {
+            let edits = vec![
+                Edit { stream: "appended".into(), keep: 0..number * BYTES, append_bytes: BYTES },
+                Edit { stream: "rewritten".into(), keep: 0..0, append_bytes: 4 * BYTES },
+            ];
+            let cut = Cut { safe_point: attempt.safe_point, round: 0, edits, awaited: false, obeyed: 0 };
+            let mut writer = CutWriter::of_kind(kind, store.clone(), rank, cut);
+            store.add_cut(store.epoch, writer.write(&bytes).map(|()| writer.finish()).unwrap()).unwrap();
+        }
+        assert_eq!(store.second_copy(0).bytes(), if kind == Kind::Cut { 13 * BYTES } else { 0 });
+        (kind == Kind::LocalSave).then(|| attempt.settle_local_save());
+    }
+    // The commit has 6, the last save 12, and the cut 5. All cuts together had 51.
+    assert!(data_bytes(&folder) <= 28 * BYTES * u64::from(RANKS));
 }
 
 #[test]
@@ -308,7 +352,7 @@ fn deposits_and_cuts_of_any_shape_are_refused_or_leave_streams_of_their_length()
             let edits: Vec<_> = (0..1 + safe_point % 3 / 2).map(edit).collect();
             let cut = Cut { safe_point, round: 0, edits: edits.clone(), awaited: false, obeyed: 0 };
             let bytes = [
-                hashferry_control::wire::encode(&(0u32, cut, [0u8, 1, 1, 1, 3][rng.usize(..5)], Caching::Allowed)),
+                hashferry_control::wire::encode(&(0u32, cut, [0u8, 1, 1, 1, 9][rng.usize(..5)], Caching::Allowed)),
                 vec![1; 16],
             ]
             .concat();

@@ -67,7 +67,8 @@ impl Store {
         Ok(())
     }
 
-    /// Returns the segments of which those ranks took over a fifth. A smaller surplus goes with the next commit.
+    /// Returns the segments of which those ranks took over a fifth. A smaller surplus goes with the next commit, and so does one
+    /// beside a local save.
     fn forget_surplus(&self) -> Vec<SegmentId> {
         let state = &mut *self.state();
         let mut freed = BTreeMap::<SegmentId, u64>::new();
@@ -75,7 +76,7 @@ impl Store {
         for extent in surplus.flat_map(|(_, streams)| streams.values().flatten()) {
             *freed.entry(extent.segment.id).or_default() += extent.bytes();
         }
-        if 4 * freed.values().sum::<u64>() <= state.live_bytes {
+        if 4 * freed.values().sum::<u64>() <= state.live_bytes || state.saved.is_some() {
             return Vec::new();
         }
         state.origin.retain(|rank, _| state.parts.contains_key(rank));
@@ -107,6 +108,11 @@ impl Store {
             for extent in part.base.values().flatten().chain(pending) {
                 *live_bytes.entry(extent.segment.id).or_default() += extent.bytes();
             }
+        }
+        // Such a segment stays anyway, and the buddy would be sent again what had moved out of it.
+        let fallbacks = state.parts.values().flat_map(|part| &part.fallback);
+        for extent in fallbacks.flat_map(|fallback| fallback.streams.values().flatten()) {
+            live_bytes.remove(&extent.segment.id);
         }
         let is_open = |id: &SegmentId| state.lanes.values().any(|segment| segment.id == *id);
         // At most half of that many are larger, and moving the others costs little.
@@ -167,9 +173,12 @@ impl Store {
         let leaving =
             leaving_ranks.iter().map(|&rank| Entry::whole(rank, self.provisional, false, &self.state().leaving[&rank]));
         let parts = self.ranks().into_iter().flat_map(|rank| {
-            let at = settled.filter(|_| self.state().parts[&rank].late_copy.is_none());
-            let base = Entry::whole(rank, at, true, &self.state().parts[&rank].base);
-            [base].into_iter().chain(self.cut_entries(rank, 0..logged))
+            let state = self.state();
+            let (part, at) = (&state.parts[&rank], settled.filter(|_| state.parts[&rank].late_copy.is_none()));
+            let committed = Entry::whole(rank, at, part.fallback.is_none(), part.committed());
+            let saved = part.fallback.as_ref().map(|_| Entry::whole(rank, state.saved, true, &part.base));
+            drop(state);
+            [committed].into_iter().chain(saved).chain(self.cut_entries(rank, 0..logged))
         });
         let index = IndexWriter::replace(&self.folder, self.epoch, origins.chain(leaving).chain(parts))?;
 
@@ -179,7 +188,7 @@ impl Store {
         let mut state = self.state();
         // What a commit is made of stays, whatever the count of references says.
         let streams = state.origin.values().chain(state.leaving.values());
-        let streams = streams.chain(state.parts.values().map(|part| &part.base));
+        let streams = streams.chain(state.parts.values().flat_map(|part| [&part.base, part.committed()]));
         let needed: BTreeSet<_> =
             streams.flat_map(|streams| streams.values().flatten()).map(|extent| extent.segment.id).collect();
         let (unused, used): (BTreeMap<_, _>, _) = std::mem::take(&mut state.segments)

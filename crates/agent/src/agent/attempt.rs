@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hashferry_control::{Secret, ToRank, Welcome};
-use hashferry_protocol::{Config, CrewOrder, CrewStage, CrewView, Layout, ListCopy};
+use hashferry_protocol::{Config, CrewOrder, CrewStage, CrewView, Layout, ListCopy, Price};
 use hashferry_router::Routers;
 use hashferry_store::{Epoch, Folder, Inventory, Job, Store};
 use mio::unix::SourceFd;
@@ -259,9 +259,10 @@ impl Attempt {
 
     /// Brings the view up to date with what the cuts have cost. That is known by the time that their record is written.
     pub fn note_cuts(&self, site: &Site, view: &mut CrewView) {
-        let shipped = self.copier.shipper.totals();
-        view.stall = self.crew.stall() + shipped.time.mul_f64(site.loss_to_copying(&self.layout));
-        view.cut_bytes = self.crew.cut_bytes() + shipped.late_bytes / self.crew.io_threads();
+        let (bytes, latency) = self.copier.shipper.totals();
+        let cost = latency.mul_f64(site.loss_to_copying(&self.layout));
+        view.copies = (bytes / self.crew.io_threads(), Price { cost, latency });
+        (view.stall, view.cut_bytes) = (self.crew.stall() + cost, self.crew.cut_bytes());
     }
 
     /// Brings the view up to date with what no thread reports.
@@ -277,16 +278,14 @@ impl Attempt {
         if is_beat {
             self.routes.look();
             self.tally.look(&self.crew, view, now);
-            view.unsent_bytes = self.copier.shipper.waiting_bytes() / self.crew.io_threads();
-            let (shipped, loss) = (self.copier.shipper.totals(), fixtures.site.loss_to_copying(&self.layout));
-            // Ranks go on working beside these copies, which travel several times as fast while they wait.
-            let loss = loss.min(0.5);
-            view.sent_ahead = (shipped.early_bytes / self.crew.io_threads(), shipped.early_time.mul_f64(loss));
+            let store = self.store.as_ref().filter(|_| self.layout.buddy(fixtures.site.machine).is_some());
+            view.uncopied_bytes = store.map_or(0, |store| store.uncopied_bytes()) / self.crew.io_threads();
             view.deposit_time = self.crew.deposit_time();
             view.stopped = view.stopped.take().or_else(|| self.stalled_rank(&fixtures.site, view, now));
         }
         // After a failure, cuts may come before the first beat.
-        view.lacks_disk = self.crew.is_building() && !self.has_room_to_spare(fixtures, view);
+        view.is_disk_tight = !self.has_room_to_spare(fixtures, view);
+        view.lacks_disk = view.is_disk_tight && self.crew.is_building();
     }
 
     fn stalled_rank(&mut self, site: &Site, view: &CrewView, now: Duration) -> Option<(Culprit, Duration)> {

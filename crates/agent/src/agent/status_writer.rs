@@ -4,6 +4,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 use std::{fs, io};
 
+use hashferry_control::Level;
 use hashferry_protocol::{Ending, Node};
 use hashferry_store::{Folder, Standing};
 
@@ -85,7 +86,8 @@ impl StatusWriter {
         let (directive, status) = (node.directive(), &mut self.content.status);
         self.is_let_in |= directive.authority > 0;
         status.epoch = directive.epoch.map_or(status.epoch, |epoch| epoch.counter);
-        status.is_count = directive.commits.committed.map_or(status.is_count, |_| directive.commits.is_count);
+        let commit = directive.commits.committed.filter(|point| point.level == Level::Commit);
+        status.is_count = commit.map_or(status.is_count, |_| directive.commits.is_count);
     }
 
     fn update(&mut self, node: &Node) -> bool {

@@ -29,7 +29,7 @@ pub struct Terms {
     pub store: Arc<Store>,
     /// Says which files each cut comes from.
     pub check: Option<Arc<Check>>,
-    /// Takes each cut and deposit to its second copy.
+    /// Takes each cut to its second copy.
     pub shipper: Option<Arc<Shipper>>,
 }
 
@@ -243,7 +243,7 @@ impl Session {
                 self.frames.take(&mut bytes, most_bytes)?.map(|message| self.handle(message)).transpose()?;
             }
             if let Some((writer, began)) = self.cut.take_if(|(writer, _)| writer.missing_bytes() == 0) {
-                if writer.kind() == Kind::Cut {
+                if !matches!(writer.kind(), Kind::Deposit(_)) {
                     self.shared.stall_nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
                 }
                 self.finish_cut(writer)?;
@@ -263,6 +263,8 @@ impl Session {
                 return Ok(());
             }
         };
+        let new_writer =
+            if matches!(message, ToAgent::LocalSave(_)) { CutWriter::of_local_save } else { CutWriter::new };
         let news = match (message, &self.terms) {
             (ToAgent::Failed(failure), _) => News::Failed(failure),
             (ToAgent::Loaded(_), Some(_)) => return Ok(()),
@@ -271,8 +273,10 @@ impl Session {
                 (self.preview, self.code) = Default::default();
                 News::Previewed
             }
-            (ToAgent::Hello { .. }, _) | (_, None) => return Err(misuse(format!("rank {rank} spoke out of turn"))),
-            (ToAgent::Cut(mut cut), Some(terms)) => {
+            (ToAgent::Hello { .. } | ToAgent::LocalSave(Cut { awaited: true, .. }), _) | (_, None) => {
+                return Err(misuse(format!("rank {rank} spoke out of turn")));
+            }
+            (ToAgent::Cut(mut cut) | ToAgent::LocalSave(mut cut), Some(terms)) => {
                 let Cut { safe_point, awaited, .. } = cut;
                 let bytes = cut.edits.iter().fold(0, |sum: u64, edit| sum.saturating_add(edit.append_bytes));
                 self.uncommitted.push_back((safe_point, awaited, bytes));
@@ -283,7 +287,7 @@ impl Session {
                     extend_annex(&mut cut, self.annex_bytes, &annex);
                     self.annex_bytes += annex.len() as u64;
                 }
-                let mut writer = CutWriter::new(terms.store.clone(), rank, cut);
+                let mut writer = new_writer(terms.store.clone(), rank, cut);
                 writer.write(&annex)?;
                 self.cut = Some((writer, Instant::now()));
                 return Ok(());
@@ -372,7 +376,9 @@ impl Session {
                 offer(check.note_ready(self.pid, &self.code)?);
                 check.take_notice().into_iter().for_each(|notice| self.shared.tell(post, News::Notice(notice)));
             }
-            ToAgent::Cut(cut) => return check.annex(self.shared.ranks[post], cut.safe_point, self.annex_bytes),
+            ToAgent::Cut(cut) | ToAgent::LocalSave(cut) => {
+                return check.annex(self.shared.ranks[post], cut.safe_point, self.annex_bytes);
+            }
             ToAgent::Done(_) => check.note_done()?,
             ToAgent::Failed(_) => check.check_stdin()?,
             _ => {}
@@ -391,11 +397,12 @@ impl Session {
 
     fn finish_cut(&self, writer: CutWriter) -> io::Result<()> {
         let (parcel, terms) = (writer.finish(), self.terms.as_ref().expect("cuts follow the welcome"));
-        let copy = terms.shipper.as_ref().map(|shipper| (shipper, parcel.clone()));
+        let (rank, shipper) =
+            (parcel.rank, terms.shipper.as_ref().filter(|_| !matches!(parcel.kind, Kind::Deposit(_))));
         if terms.store.add_cut(terms.store.epoch, parcel)? {
             self.shared.tell(0, News::CutsAreReady);
         }
-        copy.into_iter().for_each(|(shipper, parcel)| shipper.push(parcel));
+        shipper.into_iter().for_each(|shipper| shipper.push(terms.store.second_copy(rank)));
         Ok(())
     }
 

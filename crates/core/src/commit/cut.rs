@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use hashferry_control::{Cut, Edit, Order, Post, ToAgent, ToRank};
+use hashferry_control::{Cut, Edit, Level, Order, Post, ToAgent, ToRank};
 use zerocopy::IntoBytes;
 
 use super::blocks::{self, Piece};
@@ -147,6 +147,7 @@ impl SafePoint<'_> {
         if is_ordered {
             (commits.obeyed_order, commits.most_cut_bytes) = (order.number, order.most_bytes);
         }
+        commits.level = if is_ordered { order.level_at(commits.safe_point) } else { Level::Commit };
         Ok(Some(is_ordered))
     }
 
@@ -361,15 +362,18 @@ impl Commits {
             edits.push(edit.clone());
             shelf.mark_saved();
         }
-        (self.last_cut_round, self.last_cut_safe_point, self.inherited) = (round, self.safe_point, None);
-        self.agent().tell_at_length(
-            &ToAgent::Cut(Cut { safe_point: self.safe_point, round, edits, awaited, obeyed: self.obeyed_order }),
-            &raw,
-            &mut |write| {
-                producers.iter().try_for_each(|&(len, produce)| write_exactly(len, produce, write))?;
-                shelves.iter().try_for_each(|(edit, shelf)| shelf.copy_from(edit.keep.end, write))
-            },
-        )?;
+        (self.last_cut_round, self.inherited) = (round, None);
+        let cut = Cut { safe_point: self.safe_point, round, edits, awaited, obeyed: self.obeyed_order };
+        let message = if self.level == Level::LocalSave && !awaited {
+            ToAgent::LocalSave(cut)
+        } else {
+            self.last_commit_safe_point = self.safe_point;
+            ToAgent::Cut(cut)
+        };
+        self.agent().tell_at_length(&message, &raw, &mut |write| {
+            producers.iter().try_for_each(|&(len, produce)| write_exactly(len, produce, write))?;
+            shelves.iter().try_for_each(|(edit, shelf)| shelf.copy_from(edit.keep.end, write))
+        })?;
         if awaited {
             self.agent().expect(&ToRank::Committed)?;
         }

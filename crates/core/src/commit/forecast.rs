@@ -28,7 +28,7 @@ impl Commits {
     /// Whether the state of a safe point has yet to be saved, and would cost over a tenth of the run. All ranks must
     /// call it.
     pub(crate) fn is_too_dear_to_save(&self, rounds: &mut Rounds, safe_point: u64) -> Result<bool> {
-        if self.last_cut_safe_point >= safe_point || self.every_rounds.is_some() {
+        if self.last_commit_safe_point >= safe_point || self.every_rounds.is_some() {
             return Ok(false);
         }
         rounds.broadcast_value(&self.agent.as_ref().is_some_and(|agent| agent.post.is_commit_dear()))

@@ -24,7 +24,7 @@ mod spare;
 use std::sync::Arc;
 use std::time::Instant;
 
-use hashferry_control::{Exposure, Resume, Welcome};
+use hashferry_control::{Exposure, Level, Resume, Welcome};
 
 use self::by_stream::ByStream;
 pub use self::contents::Untyped;
@@ -86,11 +86,13 @@ pub struct Commits {
     pub(crate) rehearsal: Option<Rehearsal>,
     pub(crate) safe_point: u64,
     last_cut_round: u64,
-    /// In this attempt, or 0.
-    last_cut_safe_point: u64,
+    /// In this attempt, or 0. Local saves do not count.
+    last_commit_safe_point: u64,
     obeyed_order: u64,
     /// What that order allows its cut, until the ranks have weighed it.
     most_cut_bytes: Option<u64>,
+    /// That of a cut at this safe point, unless the rank awaits it.
+    level: Level,
     exposure: Exposure,
     /// If commits are on.
     depot: Option<Arc<Depot>>,
@@ -140,7 +142,7 @@ impl Commits {
             earlier_peak: Peak::default(),
             safe_point: resume.map_or(0, |resume| resume.safe_point),
             last_cut_round: resume.map_or(0, |resume| resume.round),
-            last_cut_safe_point: 0,
+            last_commit_safe_point: 0,
             inherited: welcome.and_then(|welcome| welcome.inherited.clone()),
             has_old_commit: welcome.is_some_and(|welcome| welcome.inherited.is_some())
                 || resume.is_some_and(|resume| resume.is_provisional),
@@ -152,6 +154,7 @@ impl Commits {
             rehearsal: None,
             obeyed_order: 0,
             most_cut_bytes: None,
+            level: Level::Commit,
             exposure: Exposure::default(),
             forecasts: Forecasts::new(),
             join_time: Instant::now(),

@@ -188,8 +188,7 @@ impl Stock {
     fn add(&mut self, bytes: &[u8]) -> Result<()> {
         let number = self.push(bytes.len() as u64)?;
         let paged_bytes = self.volumes[number].paged_bytes();
-        let saves_ahead = self.stream.as_ref().is_some_and(Stream::saves_ahead);
-        let is_for_disk = (self.shelving == Shelving::Disk || saves_ahead) && self.catch_up(number)?;
+        let is_for_disk = self.shelving == Shelving::Disk && self.catch_up(number)?;
         if is_for_disk {
             self.deposit(number, bytes)?;
         }

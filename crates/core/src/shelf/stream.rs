@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
-use hashferry_control::{Caching, Edit, SAVING_AHEAD_AGE, ToAgent, ToRank, deposit_allowance};
+use hashferry_control::{Caching, Edit, ToAgent, ToRank, deposit_allowance};
 use rustix::fs::Advice;
 
 use super::shortcut::Shortcut;
@@ -73,11 +73,6 @@ impl Stream {
     /// Whether the disk is so slow that it should get only what there is no room for.
     pub fn is_slow(&self) -> bool {
         self.depot.agent.post.deposit_time() > deposit_allowance(self.depot.opened.elapsed())
-    }
-
-    /// Whether it should also get the bytes that stay in memory.
-    pub fn saves_ahead(&self) -> bool {
-        self.depot.opened.elapsed().saturating_sub(self.depot.agent.post.idle_time()) >= SAVING_AHEAD_AGE
     }
 
     /// Deposits what it lacks of the bytes that end at `end`. It must have all before them.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hashferry_control::Level;
 use hashferry_store::{Adoption, Commit, Epoch, Point, Recap, Record, uneven_safe_points};
 
 use super::slow::Relief;
@@ -58,12 +59,14 @@ pub struct Attempt {
     fingerprint: [u8; 32],
     /// Where each rank of the adopted commit can be had.
     sources: Arc<Vec<u16>>,
-    /// The commit beside it from which the ranks go on, after a resize.
+    /// The provisional commit or the local save beside it, from which the ranks go on.
     provisional: Option<Commit>,
     /// Why the newest commit is given up, if it is.
     loss: Option<String>,
     /// What to build again from, if the commit proves to lack ranks.
     recap: Option<Recap>,
+    /// The ledgers name a commit at this P, beside which local saves can stand.
+    has_fallback: bool,
     resumed_from_round: u64,
     resumed_from_safe_point: u64,
     /// An earlier attempt or launch has been cut short, or at least has run.
@@ -109,6 +112,7 @@ impl Attempt {
             provisional: None,
             loss: None,
             recap,
+            has_fallback: false,
             resumed_from_round: 0,
             resumed_from_safe_point: 0,
             is_restart: false,
@@ -325,7 +329,7 @@ impl Attempt {
             }
             Phase::Adopt(ref adoption) if have(Stage::Adopted) => {
                 self.has_newcomers = !adoption.newcomers.is_empty();
-                self.start_from(self.provisional.or(adoption.record.commit), directive);
+                self.start_from(adoption.record.commit, directive);
                 Phase::Prepare(self.sources.clone())
             }
             Phase::Prepare(_) if have(Stage::Prepared) && self.has_newcomers => Phase::Enrol,
@@ -340,6 +344,7 @@ impl Attempt {
             Phase::Start(_) if have(Stage::Started) => {
                 (self.pacer, self.start_time) = (Pacer::new(self.config.pace, now), Some(now - self.began));
                 (self.pacer.prices, directive.refused_request) = (directive.experience.prices, None);
+                self.pacer.inherit_local_saves(directive.experience.locally_saved_time);
                 if self.is_restart {
                     let fruitless = directive.failures_in_a_row().max(self.fruitless);
                     self.pacer.hurry(fruitless, directive.experience.respite);
@@ -361,7 +366,13 @@ impl Attempt {
         })
     }
 
-    fn start_from(&mut self, commit: Option<Commit>, directive: &mut Directive) {
+    fn start_from(&mut self, recorded: Option<Commit>, directive: &mut Directive) {
+        let commit = self.provisional.or(recorded);
+        let fallback = recorded.filter(|recorded| recorded.processes == self.config.processes);
+        self.has_fallback = fallback.is_some();
+        if fallback.and(self.provisional).is_none() {
+            directive.experience.locally_saved_time = Duration::ZERO;
+        }
         let continued = commit.filter(|commit| commit.processes == self.config.processes);
         self.resumed_from_safe_point = continued.map_or(0, |commit| commit.safe_point);
         self.resumed_from_round = commit.map_or(0, |commit| commit.round);
@@ -376,7 +387,8 @@ impl Attempt {
             directive.notices.push(format!("resizing from round {round} of {} processes", old.processes));
             round = 0;
         }
-        (directive.progress.round, directive.progress.committed_round) = (round, round);
+        (directive.progress.round, directive.commits.resumed_round) = (round, round);
+        directive.progress.committed_round = fallback.map_or(round, |commit| commit.round);
     }
 
     /// Only what the members say once they have promised is final, so this is asked again then.
@@ -454,6 +466,12 @@ impl Attempt {
                     Some(Beside::Wait(why)) => return Err(Turn::TooFew(why)),
                     Some(Beside::End(error)) => return Err(Turn::End(Err(error))),
                     Some(Beside::Gone { next: Some(next) }) => return Ok(self.survey(commit, Some(next))),
+                    Some(Beside::Gone { next: None }) if commit.processes == self.config.processes => {
+                        let round = commit.round;
+                        directive
+                            .notices
+                            .push(format!("some ranks lack their local save; going back to round {round}"));
+                    }
                     Some(Beside::Gone { next: None }) | None => {}
                 }
                 directive.notices.extend(notices);
@@ -498,9 +516,11 @@ impl Attempt {
             directive.notices.push(notice);
         }
         self.carries_the_job |= directive.commits.committed.is_some() || crews.iter().any(|crew| crew.is_idle);
+        self.pacer.may_save_locally = self.has_fallback && !crews.iter().any(|crew| crew.is_disk_tight);
         self.pacer.note_fault(directive.waiting.is_some(), now);
         self.pacer.step(&mut directive.commits, &crews, is_urgent, now);
         directive.experience.gain = self.pacer.gain();
+        directive.experience.locally_saved_time = self.pacer.locally_saved_time();
         if is_beat {
             directive.commits.idle_time = self.pacer.idle_time();
             (directive.experience.respite, directive.experience.prices) = (self.pacer.respite(now), self.pacer.prices);
@@ -551,31 +571,43 @@ impl Attempt {
         notices.push(format!("{why} a crash may lose {seconds} s of work or more"));
     }
 
+    /// Takes note of a commit or a local save, as often as it is shown one.
+    fn note_commit(&mut self, point: Point, works: &Works<'_>, directive: &mut Directive) {
+        const LOCAL: &str = "second copies would cost over a tenth of the run, so between commits each machine saves \
+                             only to its own disk; if one is lost, the job goes back to its last commit";
+        // A solver with safe points of its own may commit the state that it has resumed from.
+        let has_steps = works.iter().any(|(_, work)| work.crew.has_steps);
+        if has_steps || point.round > self.resumed_from_round || self.is_surely_new(point) {
+            directive.experience.forgiven = directive.setback.as_ref().map_or(0, |setback| setback.count);
+        }
+        let Directive { commits, progress, experience, notices, .. } = directive;
+        progress.round = progress.round.max(point.round);
+        if point.level == Level::Commit {
+            let is_in_trial = |crew: &CrewView| point.safe_point <= crew.trial_until.max(crew.provisional_until);
+            commits.is_count = works.iter().any(|(_, work)| is_in_trial(&work.crew));
+            (experience.has_committed, progress.committed_round) = (true, point.round);
+            self.has_fallback |= point.safe_point > commits.provisional_until;
+        } else if !notices.iter().any(|notice| notice == LOCAL) {
+            notices.push(LOCAL.into());
+        }
+    }
+
     /// A cut is proposed once it is durable on every member, and committed once its record is.
-    fn count_votes(&self, works: &Works<'_>, directive: &mut Directive) -> Result<(), Error> {
+    fn count_votes(&mut self, works: &Works<'_>, directive: &mut Directive) -> Result<(), Error> {
         let commits = &mut directive.commits;
         let proposed = commits.proposed.map_or(0, |point| point.safe_point);
         if works.iter().any(|(_, work)| work.recorded < proposed) {
             return Ok(());
         }
         commits.committed = commits.proposed;
-        if let Some(point) = commits.committed {
-            commits.is_count = works
-                .iter()
-                .any(|(_, work)| point.safe_point <= work.crew.trial_until.max(work.crew.provisional_until));
-            directive.experience.has_committed = true;
-            // A solver with safe points of its own may commit the state that it has resumed from.
-            let has_steps = works.iter().any(|(_, work)| work.crew.has_steps);
-            if has_steps || point.round > self.resumed_from_round || self.is_surely_new(point) {
-                directive.experience.forgiven = directive.setback.as_ref().map_or(0, |setback| setback.count);
-            }
-            let progress = &mut directive.progress;
-            (progress.committed_round, progress.round) = (point.round, progress.round.max(point.round));
-        }
+        commits.committed.inspect(|point| self.note_commit(*point, works, directive));
+        let commits = &mut directive.commits;
         let votes = || works.iter().filter_map(|(_, work)| work.vote.as_ref());
         let common = votes().map(|vote| vote.last()).min_by_key(|point| point.map(|point| point.safe_point)).flatten();
         if let Some(&point) = common.filter(|point| point.safe_point > proposed && do_lists_agree(works)) {
-            if !votes().all(|vote| vote.iter().any(|own| own.safe_point == point.safe_point)) {
+            if !votes()
+                .all(|vote| vote.iter().any(|own| (own.safe_point, own.level) == (point.safe_point, point.level)))
+            {
                 let message = format!("some ranks cut at safe point {}, and others did not", point.safe_point);
                 return Err(Error::new(ErrorKind::Failed, message));
             }

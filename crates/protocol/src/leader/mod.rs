@@ -246,6 +246,7 @@ impl Leader {
                 experience.forgiven = experience.forgiven.max(earlier.forgiven);
                 experience.respite = experience.respite.max(earlier.respite);
                 experience.proven_budget_bytes = experience.proven_budget_bytes.max(earlier.proven_budget_bytes);
+                experience.locally_saved_time = experience.locally_saved_time.max(earlier.locally_saved_time);
                 experience.age = experience.age.max(earlier.age);
                 if earlier.has_committed {
                     (experience.has_committed, experience.prices) = (true, earlier.prices);
@@ -254,7 +255,9 @@ impl Leader {
             }
         }
         if let Some(cost) = self.attempt.as_ref().and_then(Attempt::restart_cost) {
-            self.patience.note_restart_cost(cost, self.directive.commits.is_waived);
+            let saved_time = self.directive.experience.locally_saved_time;
+            self.patience
+                .note_restart_cost(cost + saved_time, self.directive.commits.is_waived || !saved_time.is_zero());
         }
         self.patience.note_lapse(std::mem::take(&mut self.membership.lapse), now);
         // With no restart left, ending an attempt ends the job.

@@ -111,9 +111,11 @@ fn places_to_look(config: &Config, commit: Commit, works: &[(&Report, &Work)]) -
     doubtful.take(MOST_NAMED).map(|(report, _)| config.name_folder(report)).collect()
 }
 
-/// The provisional commits at this launch's P that members know to stand beside `old`.
+/// The provisional commits or the local saves at this launch's P that members know to stand beside `old`.
 pub fn named_beside(config: &Config, old: Commit, works: &[(&Report, &Work)]) -> impl Iterator<Item = Commit> {
-    let known = works.iter().filter_map(|(report, _)| report.standing.provisional);
+    let standings = works.iter().map(|(report, _)| &report.standing);
+    let known =
+        standings.flat_map(|standing| [standing.provisional, standing.local_save.as_deref().copied()]).flatten();
     known.filter(move |one| one.old == old && one.new.processes == config.processes).map(|one| one.new)
 }
 
@@ -140,7 +142,16 @@ pub fn judge_names(config: &Config, layout: &Layout, old: Commit, works: &[(&Rep
     })
 }
 
-/// Judges a provisional commit. To go on from any other drops its ranks, so that takes proof that it is gone.
+/// Whether each rank's part is on the machine that is to run it.
+fn is_local_save_whole(layout: &Layout, old: Commit, works: &[(&Report, &Work)]) -> bool {
+    works.iter().all(|(report, work)| {
+        let has = |rank| work.found.iter().any(|(_, found)| found.binary_search(&number_beside(old, rank)).is_ok());
+        layout.ranks_of(report.from.machine).into_iter().all(has)
+    })
+}
+
+/// Judges a provisional commit. To go on from any other drops its ranks, so that takes proof that it is gone. A local save
+/// was never said to outlast a machine, and is not waited for.
 pub fn judge_beside(
     config: &Config,
     layout: &Layout,
@@ -148,12 +159,15 @@ pub fn judge_beside(
     provisional: Commit,
     works: &[(&Report, &Work)],
 ) -> Beside {
+    let gone = Beside::Gone { next: named_beside(config, old, works).filter(|other| *other < provisional).max() };
+    if provisional.processes == old.processes {
+        return if is_local_save_whole(layout, old, works) { Beside::Whole(layout.machine_of.to_vec()) } else { gone };
+    }
     let both = Commit { processes: number_beside(old, provisional.processes), ..old };
     let missing: Vec<_> = match recovery::sources(both, works) {
         Ok(mut sources) => return Beside::Whole(sources.split_off(old.processes as usize)),
         Err(missing) => missing.iter().filter_map(|number| number.checked_sub(old.processes)).collect(),
     };
-    let gone = Beside::Gone { next: named_beside(config, old, works).filter(|other| *other < provisional).max() };
     if works.iter().any(|(_, work)| work.findings.has_dropped_provisional) {
         return gone;
     }

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_store::simulation::restore;
-use hashferry_store::{Done, Epoch, Parcel};
+use hashferry_store::{Done, Epoch, Kind, Parcel};
 
 use super::ranks::{Crew, LAST_OF_A_TRIAL, LAST_SAFE_POINT, Rank};
 use super::world::{Checked, Due, World, millis};
-use crate::{Action, CrewOrder, CrewStage, CrewView, Error, ErrorKind, Event, HeldBack, Layout, Pace, neighbours};
+use crate::{
+    Action, CrewOrder, CrewStage, CrewView, Error, ErrorKind, Event, HeldBack, Layout, Pace, Price, neighbours,
+};
 
 impl World {
     fn crew(&mut self, machine: u16, epoch: Epoch) -> Option<(&mut Crew, &mut CrewView)> {
@@ -81,7 +83,7 @@ impl World {
     fn step_rank(&mut self, machine: u16, epoch: Epoch, post: usize) -> io::Result<()> {
         let (every, most_millis) =
             if let Pace::EveryRounds(every) = self.config.pace { (Some(every), 200) } else { (None, 1500) };
-        let now = self.now;
+        let (now, are_copies_dear) = (self.now, self.are_copies_dear);
         let Some((crew, view)) = self.crew(machine, epoch) else { return Ok(()) };
         let (store, buddy, rank) =
             (crew.store.clone().expect("it is open"), crew.layout.buddy(machine), &mut crew.ranks[post]);
@@ -94,23 +96,25 @@ impl World {
         let others = view.held_back.iter().copied().filter(|other| other.rank != held.rank);
         view.held_back = Arc::new(others.chain(rank.is_held_back.then_some(held)).collect());
         let (deposit, cut) = (rank.work(&store)?, rank.step(&store, order, every)?);
-        deposit.iter().chain(&cut).try_for_each(|parcel| parcel.send(&mut rank.unsent, &mut Vec::new()))?;
-        if let Some(parcel) = &cut {
-            let copy = std::mem::take(&mut rank.unsent);
+        if let Some(are_copies_dear) = are_copies_dear.filter(|_| buddy.is_some()) {
+            show_prices(view, cut.as_ref(), are_copies_dear(now));
+        }
+        deposit.map(|deposit| store.add_cut(epoch, deposit)).transpose()?;
+        if let Some(parcel) = cut {
+            let (number, mut copy) = (rank.rank, std::mem::take(&mut rank.unsent));
             view.last_cut = view.last_cut.max(rank.passed);
-            if rank.rank == 0 && store.old_processes().is_some() && rank.passed <= LAST_OF_A_TRIAL {
+            if number == 0 && store.old_processes().is_some() && rank.passed <= LAST_OF_A_TRIAL {
                 view.provisional_until = rank.passed;
             }
             let (place, content) = (Some((epoch, rank.passed)), rank.content.clone());
-            self.oracle.rank_cuts(place, parcel.rank, content);
-            if let Some(buddy) = buddy {
-                self.shipments.entry((machine, epoch)).or_default().push_back(copy);
-                self.soon(buddy, Due::Shipment(machine, epoch));
-            }
-        }
-        for parcel in deposit.into_iter().chain(cut) {
+            self.oracle.rank_cuts(place, number, content);
             if store.add_cut(epoch, parcel)? {
                 self.agent(machine).expect("it lives").node.cuts_are_ready(epoch);
+            }
+            if let Some(buddy) = buddy {
+                store.second_copy(number).send(&mut copy, &mut Vec::new())?;
+                self.shipments.entry((machine, epoch)).or_default().push_back(copy);
+                self.soon(buddy, Due::Shipment(machine, epoch));
             }
         }
         let delay = self.work_time + millis(self.rng.u64(..most_millis));
@@ -280,8 +284,9 @@ impl World {
             return Err(format!("{epoch:?} starts anew without the steps"));
         }
         self.oracle.machine_resumes(epoch, place)?;
-        let from = store.provisional.or(from);
+        let from = store.resumed_from().or(from);
         let place = from.map(|commit| (commit.epoch, commit.safe_point));
+        self.oracle.ranks_go_on(epoch, place)?;
         self.whole_since = self.whole_since.max(is_whole.then(|| self.began[&epoch]));
         for (post, rank) in own.into_iter().enumerate() {
             let unsent = &mut self.crew(machine, epoch).expect("it still lives").0.ranks[post].unsent;
@@ -306,5 +311,14 @@ impl World {
             store.inherited_processes().is_none() && place.is_some_and(|(_, safe_point)| safe_point == LAST_SAFE_POINT);
         self.soon(machine, Due::Crew(epoch, if is_finished { CrewStage::Done } else { CrewStage::Ready }));
         Ok(())
+    }
+}
+
+/// Cuts cost next to nothing, so one comes each second. Each commit shows what a copied byte costs.
+fn show_prices(view: &mut CrewView, cut: Option<&Parcel>, are_copies_dear: bool) {
+    (view.forecast.any_cut_bytes, view.uncopied_bytes) = (Some(0), u64::from(are_copies_dear) << 40);
+    if cut.is_some_and(|cut| cut.kind == Kind::Cut) {
+        let price = Price { cost: millis(1), latency: millis(1) };
+        (view.copies, view.stall) = ((view.copies.0 + (16 << 20), view.copies.1.plus(price)), view.stall + price.cost);
     }
 }

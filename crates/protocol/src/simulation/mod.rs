@@ -11,6 +11,7 @@ mod drains;
 mod faults;
 mod heirs;
 mod late_copies;
+mod local_saves;
 mod moves;
 mod neighbours;
 mod oracle;

@@ -13,6 +13,8 @@ pub type Place = Option<(Epoch, u64)>;
 pub struct Oracle {
     cuts: BTreeMap<(Place, u32), Content>,
     started_from: BTreeMap<Epoch, Place>,
+    /// That commit, or the provisional one or the local save beside it.
+    gone_on_from: BTreeMap<Epoch, Place>,
     /// The P with which each attempt was launched.
     processes: BTreeMap<Epoch, u32>,
     /// What had been reported when each attempt began.
@@ -111,6 +113,12 @@ impl Oracle {
             self.forget();
         }
         self.report(from)
+    }
+
+    pub fn ranks_go_on(&mut self, epoch: Epoch, from: Place) -> Result<(), String> {
+        let is_sound =
+            *self.gone_on_from.entry(epoch).or_insert(from) == from && self.descends(from, self.started_from[&epoch]);
+        if is_sound { Ok(()) } else { Err(format!("some ranks of {epoch:?} go on from {from:?}, which does not fit")) }
     }
 
     pub fn rank_reads(&self, from: Place, rank: u32, content: &Content) -> Result<(), String> {

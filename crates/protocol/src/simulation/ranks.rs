@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use hashferry_control::{Cut, Exposure, Order};
+use hashferry_control::{Cut, Exposure, Level, Order};
 use hashferry_store::simulation::{Content, Shelves};
 use hashferry_store::{CutWriter, Epoch, Inventory, Parcel, Recap, Store};
 
@@ -22,7 +22,7 @@ pub struct Rank {
     pub rank: u32,
     pub content: Content,
     pub shelves: Shelves,
-    /// The parcels that are to travel with its next cut.
+    /// A late copy, which is to travel with its next cut.
     pub unsent: Vec<u8>,
     /// The last safe point that it has passed, and the last that it has shown on the board.
     pub passed: u64,
@@ -79,15 +79,17 @@ impl Rank {
         let is_ordered = order.number > self.obeyed && self.passed >= from;
         self.obeyed = if is_ordered { order.number } else { self.obeyed };
         let is_due = self.passed == LAST_SAFE_POINT || every.is_some_and(|every| self.passed.is_multiple_of(every));
-        (is_ordered || is_due).then(|| self.cut(store)).transpose()
+        let level = if is_due { Level::Commit } else { order.level_at(self.passed) };
+        (is_ordered || is_due).then(|| self.cut(store, level)).transpose()
     }
 
-    fn cut(&mut self, store: &Arc<Store>) -> io::Result<Parcel> {
+    fn cut(&mut self, store: &Arc<Store>, level: Level) -> io::Result<Parcel> {
         self.exposure.note_cut(self.passed);
         let mut rng = Rng::with_seed(store.epoch.id ^ self.passed << 32 ^ u64::from(self.rank));
         let (edits, bytes) = self.shelves.cut(&mut self.content, &mut rng, 60);
         let cut = Cut { safe_point: self.passed, round: self.passed, edits, awaited: false, obeyed: self.obeyed };
-        let mut writer = CutWriter::new(store.clone(), self.rank, cut);
+        let new_writer = if level == Level::Commit { CutWriter::new } else { CutWriter::of_local_save };
+        let mut writer = new_writer(store.clone(), self.rank, cut);
         bytes.chunks(rng.usize(30..200)).try_for_each(|piece| writer.write(piece))?;
         Ok(writer.finish())
     }

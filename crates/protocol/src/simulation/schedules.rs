@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::panic::catch_unwind;
-use std::time::Duration;
 
 use fastrand::Rng;
 
@@ -15,7 +14,7 @@ const QUICK_SEEDS: Range<u64> = 0..600;
 
 /// Runs one job under faults. It must finish, unless more disks were lost at once than two copies allow for.
 fn run_schedule(seed: u64) -> Checked {
-    run_stretched(seed, 1, TIMEOUT)
+    run_adjusted(seed, 1, |_| {})
 }
 
 /// A crash in the first write of a ledger made its folder pass for a copy, until a second attempt. A torn
@@ -28,13 +27,13 @@ fn schedules_that_once_failed_keep_every_promise() {
 }
 
 /// The same, with the faults so many times as long and as far apart.
-fn run_stretched(seed: u64, stretch: u32, timeout: Duration) -> Checked {
+pub fn run_adjusted(seed: u64, stretch: u32, adjust: fn(&mut World)) -> Checked {
     let mut rng = Rng::with_seed(seed);
     let machines = [1, 2, 2, 3, 3, 3, 4, 5, 7][rng.usize(..9)];
     let pace = [Pace::Timed, Pace::EveryRounds(1), Pace::EveryRounds(1), Pace::EveryRounds(5)][rng.usize(..4)];
     let mut world = World::new(rng.u64(..), machines, rng.u32(1..10), pace);
     (world.config.shared_storage, world.loss_percent) = (rng.u8(..8) == 0, [0, 0, 1, 5, 20][rng.usize(..5)]);
-    world.config.timeout = timeout;
+    adjust(&mut world);
     let has_copies = machines > 1 && !world.config.shared_storage;
     let is_reckless = has_copies && rng.u8(..5) == 0;
     // The machine that stays away for good, the one whose disk is always spared, and when a disk was last harmed.
@@ -130,7 +129,7 @@ fn random_schedules_keep_every_promise() {
 /// Here others take over long before the timeout.
 #[test]
 fn random_schedules_with_a_long_timeout_keep_every_promise() {
-    assert_all_pass(|seed| run_stretched(seed, 4, 15 * TIMEOUT));
+    assert_all_pass(|seed| run_adjusted(seed, 4, |world| world.config.timeout = 15 * TIMEOUT));
 }
 
 pub fn assert_all_pass(run: fn(u64) -> Checked) {

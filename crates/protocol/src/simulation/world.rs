@@ -107,6 +107,8 @@ pub struct World {
     pub joining_time: Duration,
     /// The same before each safe point.
     pub work_time: Duration,
+    /// With this, cuts have prices, and it says when a commit would have very much to copy.
+    pub are_copies_dear: Option<fn(Duration) -> bool>,
     /// What a job that builds again must give its ranks.
     pub recap: Option<Recap>,
     pub launcher_has_recap: bool,
@@ -144,6 +146,7 @@ impl World {
             messages: 0,
             joining_time: Duration::ZERO,
             work_time: Duration::ZERO,
+            are_copies_dear: None,
             recap: None,
             launcher_has_recap: false,
             own_racks: Vec::new(),

@@ -1,0 +1,111 @@
+//! Jobs whose second copies are too dear for most cuts.
+
+use std::time::Duration;
+
+use super::schedules::{assert_all_pass, run_adjusted};
+use super::world::{TIMEOUT, World, folder_of, millis};
+use crate::{Event, Pace};
+
+const MACHINES: u16 = 4;
+
+impl World {
+    fn locally_saved_round(&self) -> u64 {
+        let round = |event: &Event| match event {
+            Event::Notice(notice) => notice.strip_prefix("local save of round ")?.parse().ok(),
+            _ => None,
+        };
+        self.events.iter().rev().find_map(|(.., event)| round(event)).unwrap_or(0)
+    }
+
+    /// Returns at the moment when one is reported.
+    fn save_more(&mut self, rounds: u64) -> u64 {
+        let goal = self.locally_saved_round().max(self.reported_safe_point()) + rounds;
+        assert!(self.run_until(millis(20_000), |world| world.locally_saved_round() >= goal).unwrap());
+        self.locally_saved_round()
+    }
+
+    fn next_start(&mut self) -> u64 {
+        let seen = self.events.len();
+        let start = |world: &World| {
+            world.events[seen..]
+                .iter()
+                .find_map(|(.., event)| if let Event::Started { round } = event { Some(*round) } else { None })
+        };
+        assert!(self.run_until(millis(60_000), |world| start(world).is_some()).unwrap());
+        start(self).unwrap()
+    }
+}
+
+/// With the rounds of its commit and of its local save.
+fn saved(seed: u64, timeout: Duration) -> (World, u64, u64) {
+    let mut world = World::new(seed, MACHINES, 8, Pace::Timed);
+    world.config.timeout = timeout;
+    world.are_copies_dear = Some(|_| true);
+    world.boot_all();
+    let (saved, committed) = (world.save_more(10), world.reported_safe_point());
+    assert!(0 < committed && committed + 3 < saved, "{committed}, {saved}");
+    (world, committed, saved)
+}
+
+#[test]
+fn a_dead_rank_or_a_power_cut_goes_back_only_to_the_local_save() {
+    for seed in 0..20 {
+        let (mut world, committed, saved) = saved(seed, TIMEOUT);
+        world.kill_rank(1);
+        assert_eq!(world.next_start(), saved);
+        let saved = world.save_more(2);
+        world.black_out();
+        world.boot_all();
+        assert_eq!((world.next_start(), world.reported_safe_point()), (saved, committed));
+        world.succeed(None);
+    }
+}
+
+#[test]
+fn a_lost_machine_or_a_damaged_save_goes_back_to_the_commit() {
+    for seed in 0..20 {
+        let (mut world, committed, _) = saved(seed, TIMEOUT);
+        if seed % 2 == 0 {
+            world.destroy(seed as u16 / 2 % MACHINES);
+        } else {
+            world.black_out();
+            world.files.lock().unwrap().ruin(&folder_of(2).join("data").to_string_lossy());
+            world.boot_all();
+        }
+        assert_eq!(world.next_start(), committed);
+        assert!(world.verdict().unwrap().is_ok());
+    }
+}
+
+#[test]
+fn a_stop_gives_a_resumed_local_save_its_second_copies() {
+    for seed in 0..20 {
+        let (mut world, _, saved) = saved(seed, TIMEOUT);
+        world.kill_rank(1);
+        assert_eq!(world.next_start(), saved);
+        world.wait(millis(100)).unwrap();
+        world.agent(0).unwrap().node.stop();
+        assert!(world.verdict().unwrap().is_err());
+        world.black_out();
+        world.destroy(seed as u16 % MACHINES);
+        assert!(world.succeed(None).resumed_from_round > saved);
+    }
+}
+
+#[test]
+fn a_silent_machine_is_waited_for_as_long_as_its_local_save_has_taken() {
+    let (mut world, ..) = saved(1, 60 * TIMEOUT);
+    world.save_more(6);
+    world.pause(2, millis(6500));
+    assert_eq!(world.verdict().unwrap().unwrap().restarts, 0);
+}
+
+#[test]
+fn random_schedules_with_local_saves_keep_every_promise() {
+    assert_all_pass(|seed| {
+        run_adjusted(seed, 4, |world| {
+            world.config.pace = Pace::Timed;
+            world.are_copies_dear = Some(|now| now.as_secs() % 11 < 9);
+        })
+    });
+}
