@@ -436,8 +436,16 @@ mod tests {
         assert_eq!(far.reach(7), Some(Order::default()));
         assert_eq!(board.hold(), 7);
         assert_eq!(near.reach(4), None);
-        let order =
-            Order { number: 1, cheap_from: 8, any_from: 9, is_awaited: true, is_far_off: true, most_bytes: Some(5) };
+        let order = Order {
+            number: 1,
+            cheap_from: 8,
+            any_from: 9,
+            is_awaited: true,
+            is_far_off: true,
+            most_bytes: Some(5),
+            cheap_level: Level::Commit,
+            any_level: Level::LocalSave,
+        };
         board.release(order);
         assert_eq!(near.reach(4), Some(order));
         far.show_wait(Wait::Receive(17), 5);

@@ -273,14 +273,20 @@ impl Pacer {
         // What the ranks have gained since the last cut will be in the next, which takes that much longer.
         let grown_bytes = fullest_bytes(crews).saturating_sub(self.saved_bytes);
         let guess = Duration::from_secs_f64(grown_bytes as f64 / ASSUMED_BYTES_PER_SECOND);
-        let latency = self.latency.max(self.forced_latency).max(self.next_price().latency).max(guess);
-        LOSS_TARGET.saturating_sub(latency).max(LOSS_TARGET / 4).saturating_sub(lead)
+        let latency = match (self.local_price, self.level) {
+            (None, _) => self.price.latency.max(self.latency).max(self.forced_latency),
+            (Some(price), Level::LocalSave) => price.latency.max(self.latency),
+            (Some(price), Level::Commit) => price.latency,
+        };
+        LOSS_TARGET.saturating_sub(latency.max(guess)).max(LOSS_TARGET / 4).saturating_sub(lead)
     }
 
     /// If the bound calls for a cut at any safe point, whether there is credit for it.
     fn is_paid_for(&self, crews: &[&CrewView], now: Duration) -> Option<bool> {
         let is_due = |lead| now - self.safe_since >= self.interval(lead, crews);
-        is_due(self.lead()).then(|| match (self.local_price, is_due(self.steps.longest())) {
+        // The credit is short where local saves stand in, so it pays for no precaution.
+        let lead = if self.local_price.is_some() { self.steps.longest() } else { self.lead() };
+        is_due(lead).then(|| match (self.local_price, is_due(self.steps.longest())) {
             (Some(price), _) => self.is_local_save_paid_for(price, now),
             (None, true) => self.credit.covers_need(self.price.cost, self.hoped_cost),
             (None, false) => self.credit.covers_precaution(self.price.cost),
@@ -496,7 +502,7 @@ impl Pacer {
         let ran_until = (self.running_since + MAX_EXPOSURE).clamp(self.safe_since, now);
         self.running_since = self.safe_since + if commits.is_waived { Duration::ZERO } else { now - ran_until };
         (self.latency, self.saved_bytes) = (now - self.safe_since, fullest_bytes(crews));
-        if self.is_awaiting && !commits.is_waived {
+        if (self.is_awaiting && !commits.is_waived) || commits.committed.is_some_and(|point| point.is_awaited) {
             // The ranks have done little since the cut.
             (self.safe_since, self.running_since) = (now, now);
         }

@@ -31,6 +31,8 @@ pub struct Point {
     /// The newest order that they had obeyed there.
     pub obeyed: u64,
     pub level: Level,
+    /// They do no work until it is committed.
+    pub is_awaited: bool,
 }
 
 #[derive(Default)]
@@ -210,7 +212,7 @@ impl Store {
             Kind::Cut => Level::Commit,
         };
         state.fold_deposits(&mut parcel)?;
-        let (rank, Cut { safe_point, round, obeyed, .. }) = (parcel.rank, parcel.cut.clone());
+        let (rank, Cut { safe_point, round, obeyed, awaited, .. }) = (parcel.rank, parcel.cut.clone());
         let parts = state.parts.len();
         let part = state.parts.get_mut(&rank).ok_or_else(|| not_kept(rank))?;
         let place = part.pending.len();
@@ -219,7 +221,7 @@ impl Store {
             if Some(safe_point) <= last.or(state.settled.map(|commit| commit.safe_point)) {
                 return Err(misuse(format!("rank {rank} cut at safe point {safe_point}, which it had passed")));
             }
-            state.schedule.push_back((Point { safe_point, round, obeyed, level }, 0));
+            state.schedule.push_back((Point { safe_point, round, obeyed, level, is_awaited: awaited }, 0));
         }
         let (point, arrived) = &mut state.schedule[place];
         if point.safe_point != safe_point {
