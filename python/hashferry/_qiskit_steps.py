@@ -1,4 +1,4 @@
-"""Qiskit's circuits as named gates and Pauli rotations. Phases are kept, since a control makes them count."""
+"""Qiskit's circuits as named gates, Pauli rotations and noise. Phases are kept, since a control makes them count."""
 
 import itertools
 import math
@@ -23,6 +23,7 @@ from qiskit.synthesis import LieTrotter
 
 from hashferry._native import InputError
 from hashferry._qiskit_definitions import definition, is_reversed
+from hashferry._qiskit_noise import Generator, Model, generators
 from hashferry._qiskit_states import amplitudes, error_of, is_undoing, preparing_rotations
 from hashferry._qiskit_terms import paulis
 from hashferry._strings import first_clash, string
@@ -72,16 +73,31 @@ class Rotation(NamedTuple):
     """Qiskit's own circuit lacks it."""
 
 
-Step: TypeAlias = Named | Rotation
+class Noise(NamedTuple):
+    """A Pauli channel."""
+
+    generators: list[Generator]
+    qubits: list[int]
+    place: str
 
 
-def steps(circuit: QuantumCircuit, outer_qubits: Sequence[int], within: str = "") -> Iterator[Step]:
-    """A circuit on these qubits, in order."""
+Step: TypeAlias = Named | Rotation | Noise
+
+
+def steps(
+    circuit: QuantumCircuit, outer_qubits: Sequence[int], within: str = "", model: Model | None = None
+) -> Iterator[Step]:
+    """A circuit on these qubits, in order, with the noise that a model gives its instructions."""
     yield Rotation("", [], -2 * circuit.global_phase, within or "the circuit's phase")
     for instruction in circuit.data:
         qubits = [outer_qubits[circuit.find_bit(qubit).index] for qubit in instruction.qubits]
         place = f"{instruction.name!r} on qubits {qubits}" + (f", within {within}" if within else "")
-        yield from instruction_steps(instruction, qubits, place)
+        own, errors = (
+            instruction_steps(instruction, qubits, place),
+            model and model.generators(instruction, qubits, place),
+        )
+        noise = [Noise(errors, qubits, f"the noise on {place}")] if errors else []
+        yield from itertools.chain(noise, own) if instruction.name == "measure" else itertools.chain(own, noise)
 
 
 def instruction_steps(instruction: CircuitInstruction, qubits: list[int], place: str) -> Iterator[Step]:
@@ -100,6 +116,8 @@ def instruction_steps(instruction: CircuitInstruction, qubits: list[int], place:
 def operation_steps(operation: Operation, qubits: list[int], place: str) -> Iterator[Step]:
     if isinstance(operation, AnnotatedOperation):
         yield from annotated_steps(operation, qubits, place)
+    elif (error := getattr(operation, "_quantum_error", None)) is not None:
+        yield Noise(generators(error, place), qubits, place)
     elif is_matrix(operation):
         yield from matrix_steps(operation, qubits, place)
     elif (circuit := definition(operation, place)) is not None:
@@ -220,12 +238,16 @@ def annotated_steps(operation: AnnotatedOperation, qubits: list[int], place: str
 
 
 def inverse(step: Step) -> Step:
+    if isinstance(step, Noise):
+        raise InputError(f"{step.place} is noise, which has no inverse gate")
     if isinstance(step, Named):
         return step._replace(name=INVERSES.get(step.name, step.name))
     return step._replace(angle=-step.angle)
 
 
 def controlled(step: Step, controls: list[int], state: int) -> Iterator[Step]:
+    if isinstance(step, Noise):
+        raise InputError(f"{step.place} is noise, which takes no control")
     if isinstance(step, Named):
         gate = get_standard_gate_name_mapping()[step.name].control(len(controls), ctrl_state=state, annotated=False)
         yield from instruction_steps(CircuitInstruction(gate), controls + step.qubits, step.place)

@@ -23,7 +23,7 @@ def qubits_of(entry: Mapping[str, Any]) -> set[int]:
     if entry.get("block") is not None:
         return set().union(*map(qubits_of, entry["block"]))
     majoranas, qubits = (() if entry.get(name) is None else entry[name] for name in ("majorana", "qubits"))
-    factors = re.findall(r"[XYZxyz](\d+)", entry.get("pauli") or "")
+    factors = re.findall(r"[XYZxyz](\d+)", entry.get("pauli") or entry.get("noise") or "")
     return {*map(int, factors), *map(int, qubits), *(int(index) // 2 for index in majoranas)}
 
 

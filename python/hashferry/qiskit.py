@@ -15,8 +15,9 @@ from qiskit.quantum_info import Clifford, PauliList, SparsePauliOp
 
 from hashferry._estimator import Estimator
 from hashferry._native import InputError
+from hashferry._qiskit_noise import Model
 from hashferry._qiskit_steps import CLIFFORDS as CLIFFORDS
-from hashferry._qiskit_steps import Named, Rotation, Step, steps
+from hashferry._qiskit_steps import Named, Noise, Rotation, Step, steps
 from hashferry._qiskit_terms import Observable, paulis, terms
 from hashferry._start import GuardedQubits
 from hashferry._strings import real, string
@@ -42,6 +43,8 @@ def job(
     parameters: ArrayLike | Mapping[Parameter, float] = (),
     *,
     preparation: QuantumCircuit | Clifford | Sequence[Entry] | None = None,
+    noise: object = None,
+    noise_factor: float | None = None,
     laid_out: bool = False,
     start_laid_out: bool = False,
     end_laid_out: bool = False,
@@ -52,6 +55,9 @@ def job(
     `parameters` and every later point are in the order of `circuit.parameters`. A `preparation` is a Clifford circuit
     that makes the state, before the circuit and before all that it gains; `[]` says that there is none. `fields` are
     any others of a job file, such as `min_coefficient`. An `InputError` names a gate that cannot be expressed.
+
+    The circuit may hold Qiskit Aer's Pauli errors, and `noise` is a `NoiseModel` of those. A `noise_factor` is one more
+    parameter, after the circuit's, which multiplies every rate. The job is built at that factor, so give the lowest.
 
     For a transpiled circuit, `laid_out` says that the observable is on the qubits where it ends. `start_laid_out` says
     that `initial_state`, the preparation, a pool and steps at the start are on those where it starts. `end_laid_out`
@@ -66,8 +72,12 @@ def job(
     used = set(() if fields.get("initial_state") is None else fields["initial_state"])
     if preparation is not None:
         fields["preparation"] = prepared(preparation, circuit.num_qubits, used, qubits.earlier_resets)
-    all_steps = steps(circuit, range(circuit.num_qubits))
+    all_steps = steps(circuit, range(circuit.num_qubits), model=None if noise is None else Model(noise))
     own = entries(unitary(all_steps, used, qubits.resets, qubits.measurements), circuit.parameters)
+    if noise_factor is not None:
+        for entry in (entry for entry in own if "noise" in entry):
+            entry.update(parameter=len(point), scale=entry.pop("rate"))
+        point.append(float(noise_factor))
     qubits.check_fields(fields)
     if any(map(is_quarter_turn, own)):
         fields.setdefault("absorb", True)
@@ -81,15 +91,17 @@ def job(
     }
 
 
-def gates(circuit: QuantumCircuit, parameters: Iterable[Parameter] = (), *, laid_out: bool = False) -> list[Entry]:
+def gates(
+    circuit: QuantumCircuit, parameters: Iterable[Parameter] = (), *, noise: object = None, laid_out: bool = False
+) -> list[Entry]:
     """A circuit as a step for `PauliJob.grow`. `parameters` are those of the job's circuit, in their order.
 
     `laid_out` takes a transpiled circuit's gates as they stand, though they move its qubits or lack its swaps.
     """
     if not laid_out:
         check_unmoved(circuit, "step")
-    qubits = range(circuit.num_qubits)
-    return entries(unitary(steps(circuit, qubits), set(qubits), {}), parameters)
+    qubits, model = range(circuit.num_qubits), None if noise is None else Model(noise)
+    return entries(unitary(steps(circuit, qubits, model=model), set(qubits), {}), parameters)
 
 
 def load(path: str | os.PathLike[str]) -> QuantumCircuit:
@@ -240,9 +252,12 @@ def entries(all_steps: Iterable[Step], parameters: Iterable[Parameter]) -> list[
     indices = {parameter: index for index, parameter in enumerate(parameters)}
     found: list[Entry] = []
     for step in all_steps:
-        found += (
-            rotations(step, indices) if isinstance(step, Rotation) else [{"gate": step.name, "qubits": step.qubits}]
-        )
+        if isinstance(step, Rotation):
+            found += rotations(step, indices)
+        elif isinstance(step, Noise):
+            found += ({"noise": string(letters, step.qubits), "rate": rate} for letters, rate in step.generators)
+        else:
+            found.append({"gate": step.name, "qubits": step.qubits})
     return found
 
 

@@ -37,6 +37,21 @@ def one_qubit(world: hashferry.World, **changes: Any) -> hashferry.Propagator:
     return hashferry.Propagator(world, circuit, [0.3], **(rules | changes))
 
 
+def test_noise_scales_the_terms_that_it_tests() -> None:
+    circuit = hashferry.Circuit(1, 1)
+    circuit.term(Z, 1.0)
+    circuit.noise(Z, rate=0.1)
+    circuit.gate(X, Z, angle=0.3)
+    circuit.noise(X, rate=7)
+    circuit.noise(Z, parameter=0, scale=0.5)
+    with pytest.raises(ValueError, match="either a rate"):
+        circuit.noise(Z, rate=0.1, scale=2)
+    rules = {"is_negative": lambda _, keys: keys[:, 0] != Z, "worth": lambda keys: keys[:, 0] == Z}
+    with hashferry.join("noise") as world:
+        value, (slope,) = hashferry.Propagator(world, circuit, [0.0], **rules)([-0.6])
+    assert [value, -slope] == pytest.approx([np.cos(0.3) * np.exp(0.4)] * 2, rel=1e-15)
+
+
 @pytest.mark.parametrize("job", [ROOT / "examples/jobs/three-qubits.json", RING_JOB])
 def test_the_example_is_short_and_matches_the_reference(job: Path) -> None:
     assert len(EXAMPLE.read_text().splitlines()) <= 80

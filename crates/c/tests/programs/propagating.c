@@ -22,14 +22,18 @@ static int worth(void* context, const uint64_t* keys, size_t count, double* wort
 
 static bool is_near(double got, double right) { return fabs(got - right) < 1e-14; }
 
-// Its angles add up to 0.25 + 2 * point[0].
+// Its angles add up to 0.25 + 2 * point[0]. Its noise halves the coefficient of 6, since the rates with a parameter cancel.
 static hf_circuit* write_circuit(void) {
     hf_circuit* circuit;
     REFUSED(hf_circuit_new(0, 1, &circuit), "from 1 to");
     OK(hf_circuit_new(1, 1, &circuit));
     REFUSED(hf_circuit_term(circuit, NULL, 1), "`key` is NULL");
     REFUSED(hf_circuit_term(circuit, &Z, NAN), "coefficient");
-    OK(hf_circuit_term(circuit, &Z, 3));
+    OK(hf_circuit_term(circuit, &Z, 6));
+    REFUSED(hf_circuit_noise(circuit, &Z, 1, 1), "parameter past");
+    OK(hf_circuit_noise(circuit, &Z, HF_NO_PARAMETER, log(2) / 2));
+    OK(hf_circuit_noise(circuit, &Z, 0, 0.5));
+    OK(hf_circuit_noise(circuit, &Z, 0, -0.5));
     REFUSED(hf_circuit_gate(circuit, &X, &Z, 1, 1), "parameter past");
     REFUSED(hf_circuit_gate(circuit, &Z, &Z, 0, 1), "odd number");
     OK(hf_circuit_gate(circuit, &X, &Z, HF_NO_PARAMETER, 0.25));

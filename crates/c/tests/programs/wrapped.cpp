@@ -230,6 +230,8 @@ static void make_mistake(hf::World& world, std::string_view mistake) {
         hf::Circuit circuit(1, 0);
         THROWS(hf::Error, circuit.term({}, 1));
         circuit.term(z, 1);
+        THROWS(hf::Error, circuit.noise(z, {.parameter = 0}));
+        circuit.noise(z, {.scale = 0.01});
         circuit.gate(x, z, {.scale = 0.3});
         if (mistake == "sign") return void(hf::Propagator(world, std::move(circuit), OneSided(), {}).evaluate({}));
         hf::Propagator propagator(world, std::move(circuit), Throwing(), {});
