@@ -134,6 +134,13 @@ def test_readouts_match_the_reference_and_their_errors_hold(tmp_path, seed):
     assert all(np.array_equal(getattr(served, name), numbers) for name, numbers in own.items())
 
 
+def test_overlaps_of_more_strings_than_a_rank_holds_at_once(tmp_path):
+    drawn = Drawn(0)
+    drawn.readouts["overlaps"] = [drawn.terms(600)] * 80
+    (own,) = answer(tmp_path, drawn.fields | drawn.readouts, "solve", "-n", 2)["evaluations"]
+    assert own["overlaps"] == pytest.approx(drawn.exact(17)["overlaps"], abs=1e-11) and abs(own["overlaps"][0]) > 0.1
+
+
 @pytest.mark.parametrize("seed", [seed for seed in range(DRAWS) if seed % 3])
 def test_blocks_follow_the_reference_in_a_build_and_in_steps(tmp_path, seed):
     fields = Drawn(seed).fields
