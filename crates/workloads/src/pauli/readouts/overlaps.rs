@@ -62,7 +62,9 @@ impl Filter {
         let mut words = Buffer::<u64>::zeroed(budget, 1 + terms.terms.most() * FILTER_BITS_PER_TERM / 64)?;
         let bits = 64 * words.len();
         terms.each_batch(&mut |keys, _| {
-            keys.chunks_exact(terms.words).map(|key| place_of(key, bits)).for_each(|bit| words[bit / 64] |= 1 << (bit % 64));
+            keys.chunks_exact(terms.words)
+                .map(|key| place_of(key, bits))
+                .for_each(|bit| words[bit / 64] |= 1 << (bit % 64));
         })?;
         Ok(Self(words))
     }

@@ -15,6 +15,9 @@ pub const ROUNDING: f64 = PLAIN_TERMS as f64 * f64::EPSILON;
 /// A bit for each OTOC of one pass over the terms.
 type Mask = [u64; 2];
 
+/// Given a batch's keys and coefficients, adds its squares to some sums.
+type Adder<'a> = &'a dyn Fn(&[u64], &[f64], &mut [f64]);
+
 struct Sums {
     plain: Vec<f64>,
     terms: usize,
@@ -22,8 +25,8 @@ struct Sums {
 }
 
 impl Sums {
-    /// So many sums over all terms. `add` adds a batch's squares to those that it is given.
-    fn over(terms: Paulis<'_>, count: usize, add: &dyn Fn(&[u64], &[f64], &mut [f64])) -> Result<Vec<f64>> {
+    /// So many sums over all terms.
+    fn over(terms: Paulis<'_>, count: usize, add: Adder<'_>) -> Result<Vec<f64>> {
         let mut sums = Self { plain: vec![0.0; count], terms: 0, careful: vec![CompensatedSum::default(); count] };
         terms.each_batch(&mut |keys, coefficients| {
             add(keys, coefficients, &mut sums.plain);
