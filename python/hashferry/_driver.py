@@ -79,6 +79,9 @@ class PauliResult:
     weights_error: NDArray[np.float64] | None = None
     weights_of_last: NDArray[np.float64] | None = None
     weights_of_last_error: NDArray[np.float64] | None = None
+    term_values: NDArray[np.float64] | None = None
+    """With `term_values`, the value of each entry of the observable, without its coefficient."""
+    term_values_error: NDArray[np.float64] | None = None
 
 
 class Standing:

@@ -35,7 +35,7 @@ pub struct PyEvaluation {
 }
 
 impl PyEvaluation {
-    fn new(py: Python<'_>, Evaluation { value, gradient, seconds, errors, earlier_rules }: Evaluation) -> Self {
+    fn new(py: Python<'_>, Evaluation { value, gradient, seconds, errors, earlier_rules, .. }: Evaluation) -> Self {
         Self {
             value,
             gradient: PyArray1::from_vec(py, gradient).unbind(),

@@ -47,11 +47,12 @@ def simulated(angle: float) -> list[float]:
 
 
 def test_a_noisy_circuit_has_the_values_of_aer_before_and_after_a_kill() -> None:
-    fields = hashferry.qiskit.job(circuit(), OBSERVABLE, [0.5], noise=model())
+    fields = hashferry.qiskit.job(circuit(), OBSERVABLE, [0.5], noise=model(), term_values=True)
     with hashferry.PauliJob(fields, 2) as job:
         result = job.evaluate([0.8])
         kill_a_rank(job)
         again = job.evaluate([0.8])
+    assert result.term_values == pytest.approx(simulated(0.8), abs=1e-13)
     assert result.value == pytest.approx(OBSERVABLE.coeffs.real @ simulated(0.8), abs=1e-13)
     slope = OBSERVABLE.coeffs.real @ np.subtract(simulated(0.8 + 1e-5), simulated(0.8 - 1e-5)) / 2e-5
     assert result.gradient == pytest.approx([slope], abs=1e-8)

@@ -48,10 +48,12 @@ struct Header {
 /// No key has this bit. In place of a shift, it says that the bits of a block come before the gate.
 const BLOCK_MARK: &[u32] = &[u32::MAX];
 
-/// What a circuit has beyond rotations.
+/// What a circuit has beyond its observable and its rotations.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Extras {
     has_noise: bool,
+    /// So many of the last terms are [asked about](CircuitWriter::term_value). Each has its sign in place of a coefficient.
+    term_values: usize,
 }
 
 /// Makes a [`Circuit`]: first the observable's terms, and then the gates in the order in which they act on those.
@@ -85,15 +87,28 @@ impl CircuitWriter {
 
     /// Adds a term of the observable, whose key has these bits. Terms with one key add up.
     pub fn term(&mut self, bits: &[u32], coefficient: f64) -> Result<()> {
-        require!(!self.has_gates, "a circuit's terms come before its gates");
+        require!(self.extras.term_values == 0, "a circuit's terms come before those whose values it asks for");
         require!(coefficient.is_finite(), "a term has the coefficient {coefficient}");
-        self.check(bits)?;
-        self.reach(bits);
-        self.write(self.header.terms.is_multiple_of(TERMS_PER_RECORD), &(bits, coefficient));
-        self.header.terms += 1;
+        self.push_term(bits, coefficient)?;
         *self.sums.entry(bits.iter().fold(0, |hash, bit| hash ^ xxh3_128(&bit.to_le_bytes()))).or_default() +=
             coefficient;
         self.header.largest_coefficient = self.header.largest_coefficient.max(coefficient.abs());
+        Ok(())
+    }
+
+    /// Gives every evaluation one more of its `term_values`: the derivative of the value by this key's coefficient, times a
+    /// `sign` of 1 or -1. The observable need not have the key. These come after all terms, and before the gates.
+    pub fn term_value(&mut self, bits: &[u32], sign: f64) -> Result<()> {
+        require!(sign.abs() == 1.0, "a term's value has the sign 1 or -1, not {sign}");
+        self.push_term(bits, sign).map(|()| self.extras.term_values += 1)
+    }
+
+    fn push_term(&mut self, bits: &[u32], number: f64) -> Result<()> {
+        require!(!self.has_gates, "a circuit's terms come before its gates");
+        self.check(bits)?;
+        self.reach(bits);
+        self.write(self.header.terms.is_multiple_of(TERMS_PER_RECORD), &(bits, number));
+        self.header.terms += 1;
         Ok(())
     }
 
@@ -189,7 +204,7 @@ impl CircuitWriter {
     }
 
     fn header(&self) -> Header {
-        Header { digest: xxhash_rust::xxh3::xxh3_64(&self.records), ..self.header }
+        Header { digest: xxh3_64_with_seed(&self.records, self.extras.term_values as u64), ..self.header }
     }
 
     fn norms(&self) -> Norms {
@@ -319,6 +334,16 @@ impl Circuit {
         self.header.terms
     }
 
+    /// How many terms' [values](CircuitWriter::term_value) it asks for.
+    pub fn term_values(&self) -> usize {
+        self.extras.term_values
+    }
+
+    /// The derivatives that an evaluation has: by each parameter, and then by each of those terms' coefficients.
+    pub fn derivatives(&self) -> usize {
+        self.parameters() + self.term_values()
+    }
+
     /// The gates that might act on a term.
     #[inline]
     pub fn gate_count(&self) -> usize {
@@ -374,16 +399,25 @@ impl Circuit {
         Ok(())
     }
 
-    /// Visits the key and the coefficient of each term of the observable.
+    /// Visits the key and the coefficient of each term of the observable. One that is only asked about has 0.
     pub fn each_term(&self, mut visit: impl FnMut(&[u64], f64) -> Result<()>) -> Result<()> {
+        self.each_written_term(|key, number, is_asked| visit(key, if is_asked { 0.0 } else { number }))
+    }
+
+    /// Visits the key and the sign of each term whose value it asks for.
+    pub fn each_term_value(&self, visit: &mut dyn FnMut(&[u64], f64) -> Result<()>) -> Result<()> {
+        self.each_written_term(|key, sign, is_asked| if is_asked { visit(key, sign) } else { Ok(()) })
+    }
+
+    fn each_written_term(&self, mut visit: impl FnMut(&[u64], f64, bool) -> Result<()>) -> Result<()> {
         let mut items = self.items(1..1 + self.header.terms.div_ceil(TERMS_PER_RECORD))?;
         let (mut key, mut bits) = (vec![0; self.words()], Vec::new());
-        for _ in 0..self.header.terms {
+        for left in (0..self.header.terms).rev() {
             let coefficient =
                 items.next(|decoder| decode_bits(decoder, &mut bits).and_then(|()| f64::deserialize(decoder)))?;
             key.fill(0);
             flip(&mut key, &bits);
-            visit(&key, coefficient)?;
+            visit(&key, coefficient, left < self.extras.term_values)?;
         }
         Ok(())
     }

@@ -1,9 +1,12 @@
 //! The largest terms that a rank has room for. It drops the smallest when it is full, and so finds its own threshold.
 
+use hashferry_circuit::Algebra;
 use hashferry_circuit::limits::STAGE_GATES;
 use hashferry_core::{Budget, Buffer, Result};
+use hashferry_packed::rounding::CompensatedSum;
 use serde::{Deserialize, Serialize};
 
+use super::Halfway;
 use super::losses::Losses;
 use super::table::{Table, rows_of};
 
@@ -52,6 +55,25 @@ impl Beam {
         if count > 16 + self.table.len() / 8 {
             self.thin(count);
         }
+    }
+
+    /// Takes the value, and makes each term's worth its adjoint.
+    pub fn take_value(&mut self, algebra: &mut dyn Algebra) -> Result<Halfway> {
+        let (table, mut value, mut largest_worth) = (&mut self.table, CompensatedSum::default(), 0.0f64);
+        let (mut keys, mut worths) = (Vec::new(), [0.0; 64]);
+        for block in (0..table.blocks()).rev() {
+            let used = table.used(block);
+            keys.clear();
+            rows_of(block, used).for_each(|row| keys.extend_from_slice(table.key(row)));
+            if used != 0 {
+                algebra.worth(&keys, &mut worths[..used.count_ones() as usize])?;
+            }
+            for (row, worth) in rows_of(block, used).zip(worths) {
+                (table.rows[row].adjoint, largest_worth) = (worth, largest_worth.max(worth.abs()));
+                value.add(worth * table.rows[row].coefficient);
+            }
+        }
+        Ok(Halfway { value: value.total(), left_out: self.gauge.losses.coefficients, largest_worth })
     }
 
     fn count_negligible(&self) -> usize {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use hashferry_circuit::limits::WHOLE_PARAMETERS;
-use hashferry_circuit::{Algebra, Angle, Circuit, Norms};
+use hashferry_circuit::{Algebra, Angle, Circuit, Norms, finite};
 use hashferry_core::{Result, World};
 use hashferry_packed::dealt::Dealt;
 
@@ -44,7 +44,7 @@ impl Bounds {
 
     /// Those at a point where the circuit has this [gain](Circuit::gain).
     pub fn limits(&self, gain: f64) -> Limits {
-        Limits((self.is_bounded && gain < f64::MAX).then(|| self.norms.with_gain(gain)))
+        Limits { norms: (self.is_bounded && gain < f64::MAX).then(|| self.norms.with_gain(gain)), gain }
     }
 
     /// Those of an answer whose point is not known.
@@ -55,17 +55,26 @@ impl Bounds {
 
 /// How far an answer can be from the true one.
 #[derive(Clone, Copy)]
-pub struct Limits(Option<Norms>);
+pub struct Limits {
+    /// There are none if nothing bounds the answers.
+    norms: Option<Norms>,
+    gain: f64,
+}
 
 impl Limits {
     /// That of a value.
     pub fn of_value(self, value: f64) -> f64 {
-        self.0.map_or(f64::MAX, |norms| norms.value_limit(value))
+        self.norms.map_or(f64::MAX, |norms| norms.value_limit(value))
+    }
+
+    /// That of one term's value.
+    pub fn of_term(self, value: f64) -> f64 {
+        self.norms.map_or(f64::MAX, |_| finite(value.abs() + self.gain))
     }
 
     /// That of a slope, given its parameter's [`scales`](Bounds::scales).
     pub fn of_slope(self, slope: f64, scales: f64) -> f64 {
-        self.0.map_or(f64::MAX, |norms| norms.slope_limit(slope, scales))
+        self.norms.map_or(f64::MAX, |norms| norms.slope_limit(slope, scales))
     }
 }
 

@@ -15,13 +15,13 @@ mod pace;
 mod stretch;
 mod sweep;
 mod table;
+mod term;
 
 use std::ops::Range;
 
 use hashferry_circuit::{Algebra, Circuit, Norms, Point, is_constant};
 use hashferry_core::{Direction, Reservation, Result, Save, World, owner};
 use hashferry_packed::dealt::Dealt;
-use hashferry_packed::rounding::CompensatedSum;
 use serde::{Deserialize, Serialize};
 
 pub use self::allowance::Allowance;
@@ -32,6 +32,7 @@ pub use self::directions::Directions;
 pub use self::losses::Losses;
 use self::pace::Pace;
 use self::sweep::{Batch, Sweep};
+pub use self::term::TermProbe;
 
 /// A value or a slope has an unknown accuracy if what was lost could change it by this share of the largest that it can be.
 pub const MOST_LEFT_OUT: f64 = 0.75;
@@ -58,10 +59,19 @@ pub struct Course<'a> {
     pub point: &'a Point<'a>,
     /// Of its observable.
     pub norms: Norms,
-    /// Those in which coefficients are differentiated.
-    pub directions: &'a Directions,
+    /// Those in which coefficients are differentiated, if they are.
+    pub directions: Option<&'a Directions>,
     /// The cut-off of the build that is being judged.
     pub min_coefficient: f64,
+}
+
+impl Course<'_> {
+    /// That of a beam which may have so many terms, before any gate.
+    fn first_gauge(self, limit: usize) -> Gauge {
+        let threshold = (self.min_coefficient / self.norms.largest / FINER).clamp(LEAST_THRESHOLD, 1.0 / FINER);
+        let bar = (threshold * threshold) as f32;
+        Gauge { limit, bar, least_bar: bar, losses: Losses::default() }
+    }
 }
 
 /// What a probe has found, in units of the observable's largest coefficient and without its constant.
@@ -92,11 +102,15 @@ struct Position {
     slopes: Vec<f64>,
 }
 
+/// What some terms come to once they have passed all gates.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Halfway {
-    value: f64,
-    left_out: f64,
-    largest_worth: f64,
+pub struct Halfway {
+    /// The value of those that were kept.
+    pub value: f64,
+    /// The sum of the sizes of the coefficients that were lost.
+    pub left_out: f64,
+    /// The largest size of any term's worth.
+    pub largest_worth: f64,
 }
 
 /// A probe under way, which can be saved between its steps.
@@ -122,11 +136,9 @@ impl Probe {
     pub fn start(world: &World, course: Course<'_>, allowance: Allowance) -> Result<Self> {
         let Course { circuit, norms, .. } = course;
         let mut probe = Self::new(world, allowance, circuit.words(), circuit.parameters())?;
-        let threshold = (course.min_coefficient / norms.largest / FINER).clamp(LEAST_THRESHOLD, 1.0 / FINER);
-        let bar = (threshold * threshold) as f32;
         probe.position.is_spread = probe.should_spread(circuit.term_count());
         let (beam, ranks) = (&mut probe.beam, if probe.position.is_spread { allowance.ranks } else { 1 });
-        beam.gauge = Gauge { limit: allowance.rows, bar, least_bar: bar, losses: Losses::default() };
+        beam.gauge = course.first_gauge(allowance.rows);
         circuit.each_term(|key, coefficient| {
             let hash = table::hash(key);
             if owner((hash as u32).reverse_bits(), ranks) == seat(world, world.rank()) && !is_constant(key) {
@@ -159,7 +171,8 @@ impl Probe {
         let Some((terms, sample)) = self.confer(world, course)? else { return Ok(false) };
         let gates = course.circuit.gate_count();
         if self.position.done == gates && self.position.halfway.is_none() {
-            self.turn_back(world, algebra)?;
+            self.position.halfway = Some(self.beam.take_value(algebra)?);
+            self.position.pace.turn_back(world)?;
             self.position.done = if course.goes_back() { gates } else { 2 * gates };
         }
         if self.position.slopes.len() >= STEP_GATES || self.position.done == 2 * gates {
@@ -247,48 +260,13 @@ impl Probe {
         let (range, way) = self.next(gates, count);
         for some in stretch::windows(range, way) {
             let Self { beam, batch, position: Position { done, pace, slopes, .. }, allowance, .. } = self;
-            beam.tidy();
-            let (rows, bar) = (beam.table.len(), beam.gauge.bar);
-            beam.gauge.limit = pace.limit(*allowance, (&some, way), gates);
-            beam.make_room();
-            let mut sweep = Sweep { beam, batch, algebra, work: 0 };
-            sweep.run(course, some.clone(), way, slopes)?;
-            if way == Direction::Forward {
-                pace.note(&some, gates, sweep.work, [rows, beam.table.len()], beam.gauge.limit);
-            }
-            if course.reads_slopes_from_tangents() {
-                noise::count_rounding(beam);
-            }
-            if beam.gauge.bar == bar {
-                beam.gauge.bar = (bar / 2.0).max(beam.gauge.least_bar);
-            }
+            Sweep { beam, batch, algebra, work: 0 }.run_paced(course, (&some, way), (pace, *allowance), slopes)?;
             *done += some.len();
             if !self.position.is_spread && self.should_spread(self.beam.table.len()) {
                 break;
             }
         }
         Ok(())
-    }
-
-    /// Takes the value, and makes each term's worth its adjoint.
-    fn turn_back(&mut self, world: &mut World, algebra: &mut dyn Algebra) -> Result<()> {
-        let (table, mut value, mut largest_worth) = (&mut self.beam.table, CompensatedSum::default(), 0.0f64);
-        let (mut keys, mut worths) = (Vec::new(), [0.0; 64]);
-        for block in (0..table.blocks()).rev() {
-            let used = table.used(block);
-            keys.clear();
-            table::rows_of(block, used).for_each(|row| keys.extend_from_slice(table.key(row)));
-            if used != 0 {
-                algebra.worth(&keys, &mut worths[..used.count_ones() as usize])?;
-            }
-            for (row, worth) in table::rows_of(block, used).zip(worths) {
-                (table.rows[row].adjoint, largest_worth) = (worth, largest_worth.max(worth.abs()));
-                value.add(worth * table.rows[row].coefficient);
-            }
-        }
-        let left_out = self.beam.gauge.losses.coefficients;
-        self.position.halfway = Some(Halfway { value: value.total(), left_out, largest_worth });
-        self.position.pace.turn_back(world)
     }
 
     fn add_up_slopes(&mut self, world: &mut World, circuit: &Circuit) -> Result<()> {

@@ -16,7 +16,9 @@ const ROUNDING: f32 = 32.0 * f32::EPSILON;
 
 impl Course<'_> {
     pub(super) fn reads_slopes_from_tangents(self) -> bool {
-        self.circuit.has_noise() && self.circuit.parameters() > 0 && !self.directions.are_shared()
+        self.circuit.has_noise()
+            && self.circuit.parameters() > 0
+            && self.directions.is_some_and(|all| !all.are_shared())
     }
 
     pub(super) fn goes_back(self) -> bool {
@@ -42,14 +44,14 @@ impl Probe {
             }
             // The tangents now account for all of the way back.
             gauge.losses.coefficients = left_out;
-        } else {
+        } else if let Some(directions) = course.directions {
             let mut slopes = [0.0; DIRECTIONS];
             rows.for_each(|row| {
                 (0..DIRECTIONS).for_each(|way| slopes[way] += row.adjoint * f64::from(row.tangents[way]))
             });
             world.all_reduce(&mut slopes, |a, b| a + b)?;
             for ((own, slope), parameter) in self.gradient.own.iter_mut().zip(slopes).zip(0..) {
-                *own = slope * course.directions.depth(parameter);
+                *own = slope * directions.depth(parameter);
             }
         }
         // A tangent may have overflowed.

@@ -10,7 +10,9 @@ use multiversion::multiversion;
 use wide::{f32x4, f64x2};
 
 use super::Course;
+use super::allowance::Allowance;
 use super::beam::Beam;
+use super::pace::Pace;
 use super::table::{Row, TANGENT_WEIGHT, hash, rows_of, squares};
 
 /// The work of a term that asks and of one that is made, besides that of any term which a gate acts on.
@@ -43,7 +45,8 @@ impl Turn {
         let turn = |step| {
             let gate = if way == Direction::Forward { step } else { window.len() - 1 - step };
             let (later, sign) = if way == Direction::Forward { (after(gate), 1.0) } else { (before(gate), -1.0) };
-            let (theta, rates) = (radians(window.angles[gate]), course.directions.rates(window.angles[gate]));
+            let theta = radians(window.angles[gate]);
+            let rates = course.directions.map_or(f32x4::ZERO, |directions| directions.rates(window.angles[gate]));
             if window.angles[gate].is_rate() {
                 let [cos, damping] = [sign * theta, theta].map(|rate| Angle::turn_of_rate(rate).1);
                 return Self { gate, later, sin: 0.0, cos, rates: rates * sign as f32, damping: Some(damping) };
@@ -104,13 +107,31 @@ pub struct Sweep<'a> {
 
 impl Sweep<'_> {
     /// On the way back, `slopes` gains the derivative of the value by each gate's angle, last gate first.
-    pub fn run(
+    pub fn run_paced(
         &mut self,
         course: Course<'_>,
-        gates: Range<usize>,
-        way: Direction,
+        (some, way): (&Range<usize>, Direction),
+        (pace, allowance): (&mut Pace, Allowance),
         slopes: &mut Vec<f64>,
     ) -> Result<()> {
+        self.beam.tidy();
+        let (gates, rows, bar) = (course.circuit.gate_count(), self.beam.table.len(), self.beam.gauge.bar);
+        self.beam.gauge.limit = pace.limit(allowance, (some, way), gates);
+        self.beam.make_room();
+        self.run(course, some.clone(), way, slopes)?;
+        if way == Direction::Forward {
+            pace.note(some, gates, self.work, [rows, self.beam.table.len()], self.beam.gauge.limit);
+        }
+        if course.reads_slopes_from_tangents() {
+            super::noise::count_rounding(self.beam);
+        }
+        if self.beam.gauge.bar == bar {
+            self.beam.gauge.bar = (bar / 2.0).max(self.beam.gauge.least_bar);
+        }
+        Ok(())
+    }
+
+    fn run(&mut self, course: Course<'_>, gates: Range<usize>, way: Direction, slopes: &mut Vec<f64>) -> Result<()> {
         let window = Window::load(course.circuit, gates)?;
         let turns = Turn::all(course, &window, way);
         let rotations = turns.iter().filter(|turn| turn.damping.is_none());

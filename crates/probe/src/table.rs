@@ -141,6 +141,11 @@ impl Table {
         }
     }
 
+    /// Takes all terms out.
+    pub fn clear(&mut self) {
+        (0..std::mem::take(&mut self.blocks)).for_each(|block| self.remove(block, self.used[block]));
+    }
+
     /// Makes the index fit for so many more terms.
     pub fn ready_index(&mut self, more: usize) -> Result<()> {
         if 2 * (self.len + more) <= self.index.len() {

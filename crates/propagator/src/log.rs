@@ -4,7 +4,7 @@ use hashferry_core::{Result, Save, World};
 
 use super::dealt::Dealt;
 use super::earlier::Heritage;
-use super::{Evaluations, Point};
+use super::{Circuit, Evaluations, Point};
 use crate::earlier::restore_dealt;
 
 const ROWS: &str = "dealt results";
@@ -37,8 +37,8 @@ fn append(world: &mut World, to: &mut Evaluations, from: &Evaluations, point: us
 
 impl Log {
     /// From the last commit, at this P or at another.
-    pub fn restore(world: &mut World, parameters: usize, heritage: Heritage) -> Result<Self> {
-        let mut entries = Evaluations::new([restore_dealt(world, ROWS)?, restore_dealt(world, ERRORS)?], parameters);
+    pub fn restore(world: &mut World, circuit: &Circuit, heritage: Heritage) -> Result<Self> {
+        let mut entries = Evaluations::new([restore_dealt(world, ROWS)?, restore_dealt(world, ERRORS)?], circuit);
         entries.earlier = heritage.evaluations;
         let mut log =
             Self { entries, digests: restore_dealt(world, DIGESTS)?, asked: 0, latest_build: None, first_of_latest: 0 };
@@ -86,7 +86,7 @@ impl Log {
     pub fn keep_only_latest(&mut self, world: &mut World) -> Result<()> {
         let Some(latest @ 1..) = self.entries.len().checked_sub(1) else { return Ok(()) };
         let digest = self.digests.read(world, latest as u64..latest as u64 + 1)?[0];
-        let mut kept = Evaluations::new([Dealt::new(world), Dealt::new(world)], self.entries.parameters());
+        let mut kept = self.entries.none_like(world);
         append(world, &mut kept, &self.entries, latest)?;
         self.asked = 0;
         self.resize(0)?;

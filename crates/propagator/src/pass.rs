@@ -18,8 +18,8 @@ pub struct Pass {
 impl Pass {
     /// Reserves what an evaluation of one point takes.
     pub fn new(world: &World, circuit: &Circuit, plan: &Plan) -> Result<Self> {
-        let (replay, parameters) = (Replay::new(world, circuit, plan)?, circuit.parameters());
-        let mut results = Evaluations::new([(); 2].map(|()| per_parameter(world, parameters)), parameters);
+        let replay = Replay::new(world, circuit, plan)?;
+        let mut results = Evaluations::new([(); 2].map(|()| per_parameter(world, circuit.derivatives())), circuit);
         results.resize(1)?;
         Ok(Self { replay, results })
     }

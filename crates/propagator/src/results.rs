@@ -16,6 +16,8 @@ pub struct Evaluation {
     pub value: f64,
     /// Its derivative by each parameter.
     pub gradient: Vec<f64>,
+    /// Its derivative by the coefficient of each term that the circuit [asks about](crate::CircuitWriter::term_value).
+    pub term_values: Vec<f64>,
     /// The time that those took. Points that share a pass share its time.
     pub seconds: f64,
     /// How far they may be off, unless errors are [switched off](super::Propagator::set_errors).
@@ -28,17 +30,26 @@ pub struct Evaluation {
 pub struct Evaluations {
     pub(super) rows: Dealt<f64>,
     pub(super) width: u64,
+    parameters: usize,
     pub(super) errors: ErrorRows,
     /// So many of the first follow earlier rules.
     pub(super) earlier: usize,
 }
 
 impl Evaluations {
-    pub(super) fn new([rows, errors]: [Dealt<f64>; 2], parameters: usize) -> Self {
-        Self { rows, width: GRADIENT + parameters as u64, errors: ErrorRows::new(errors, parameters), earlier: 0 }
+    pub(super) fn new([rows, errors]: [Dealt<f64>; 2], circuit: &crate::Circuit) -> Self {
+        let (width, errors) = (GRADIENT + circuit.derivatives() as u64, ErrorRows::new(errors, circuit.derivatives()));
+        Self { rows, width, parameters: circuit.parameters(), errors, earlier: 0 }
+    }
+
+    /// An empty list with rows like these, which is dealt out.
+    pub(super) fn none_like(&self, world: &World) -> Self {
+        let errors = ErrorRows::new(Dealt::new(world), (self.width - GRADIENT) as usize);
+        Self { rows: Dealt::new(world), errors, earlier: 0, ..*self }
     }
 
     /// The most that one of `processes` ranks holds once it has [recorded](super::Propagator::record) so many points.
+    /// Each term's value counts as one more parameter.
     pub fn recorded_bytes(points: u64, parameters: usize, errors: ErrorMode, processes: u32) -> u64 {
         // The results, their errors and their digests.
         let widths =
@@ -59,7 +70,17 @@ impl Evaluations {
 
     /// The length of a gradient.
     pub fn parameters(&self) -> usize {
-        (self.width - GRADIENT) as usize
+        self.parameters
+    }
+
+    /// How many values of terms a point has.
+    pub fn term_values(&self) -> usize {
+        (self.width - GRADIENT) as usize - self.parameters
+    }
+
+    /// Their places among a point's derivatives.
+    pub(super) fn terms(&self) -> Range<u64> {
+        self.parameters as u64..self.width - GRADIENT
     }
 
     /// One point's result, whole and on every rank.
@@ -69,6 +90,7 @@ impl Evaluations {
         row.drain(..GRADIENT as usize);
         Ok(Evaluation {
             value,
+            term_values: row.split_off(self.parameters),
             gradient: row,
             seconds,
             errors: self.whole_errors(world, point)?,
@@ -99,6 +121,9 @@ impl Evaluations {
     }
 }
 
+/// It is shown a list of numbers in pieces.
+pub(super) type Visit<'a> = &'a mut dyn FnMut(&mut World, &[f64]) -> Result<()>;
+
 /// Shows rank 0 some [`Evaluations`], of which it holds 16 KiB at a time. All ranks must make the same calls, and it is
 /// quickest to go through the points in order.
 pub struct Gathering<'a> {
@@ -126,8 +151,22 @@ impl Gathering<'_> {
         point: usize,
         mut visit: impl FnMut(&mut World, &[f64]) -> Result<()>,
     ) -> Result<()> {
-        let row = self.all.row(point)?;
-        pieces(row.start + GRADIENT..row.end).try_for_each(|some| {
+        self.derivatives(world, point, 0..self.all.parameters as u64, &mut visit)
+    }
+
+    /// The same for the values of its terms.
+    pub fn term_values(
+        &mut self,
+        world: &mut World,
+        point: usize,
+        mut visit: impl FnMut(&mut World, &[f64]) -> Result<()>,
+    ) -> Result<()> {
+        self.derivatives(world, point, self.all.terms(), &mut visit)
+    }
+
+    fn derivatives(&mut self, world: &mut World, point: usize, places: Range<u64>, visit: Visit<'_>) -> Result<()> {
+        let first = self.all.row(point)?.start + GRADIENT;
+        pieces(first + places.start..first + places.end).try_for_each(|some| {
             let slopes = self.read(world, some)?;
             visit(world, slopes)
         })

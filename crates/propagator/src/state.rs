@@ -56,14 +56,14 @@ pub struct Progress {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Origin {
     words: usize,
-    parameters: usize,
+    derivatives: usize,
     /// Of the circuit that the phase was built from.
     digest: u64,
 }
 
 impl Origin {
     pub fn of(circuit: &Circuit) -> Self {
-        Self { words: circuit.words(), parameters: circuit.parameters(), digest: circuit.digest() }
+        Self { words: circuit.words(), derivatives: circuit.derivatives(), digest: circuit.digest() }
     }
 }
 
@@ -126,7 +126,7 @@ impl State {
             forget_spare_work(world, spare)?;
         }
         let (origin, saved) = (Origin::of(circuit), common_value::<Origin>(world, engine::ORIGIN_REGION)?);
-        if saved.is_some_and(|saved| (saved.words, saved.parameters) != (origin.words, origin.parameters)) {
+        if saved.is_some_and(|saved| (saved.words, saved.derivatives) != (origin.words, origin.derivatives)) {
             engine::commits_mut(world).forget_saved_regions();
         }
         let heritage = Heritage::restore(world)?;
@@ -143,7 +143,7 @@ impl State {
             phase: Phase::Unbuilt,
             findings: Findings::default(),
             estimating: None,
-            log: Log::restore(world, origin.parameters, heritage)?,
+            log: Log::restore(world, circuit, heritage)?,
             summaries: Summaries::restore(world)?,
             afresh: Afresh::restore(world, run, heritage)?,
             climbing: Climbing::restore(world)?,

@@ -81,6 +81,8 @@ pub struct Expectation {
     pub value: f64,
     /// Its derivative by each parameter.
     pub gradient: Vec<f64>,
+    /// Its derivative by the coefficient of each entry of the file's observable, if the job asks for those.
+    pub term_values: Vec<f64>,
     /// The reference has none, and a job may leave them out.
     pub errors: Option<Errors>,
 }
@@ -94,7 +96,7 @@ pub struct Errors {
     pub kept: Option<f64>,
     /// What the errors rest on.
     pub accuracy: Accuracy,
-    /// One for each of the job's cuts.
+    /// One for each of the job's cuts or, with a gradient, of its `term_values`.
     pub values: Vec<f64>,
     /// One for each slope, of the gradient or of the pool.
     pub slopes: Vec<f64>,
@@ -117,7 +119,7 @@ impl Errors {
 impl Expectation {
     /// False if the job's numbers overflowed.
     pub fn is_finite(&self) -> bool {
-        self.value.is_finite() && self.gradient.iter().all(|slope| slope.is_finite())
+        self.value.is_finite() && self.gradient.iter().chain(&self.term_values).all(|slope| slope.is_finite())
     }
 }
 

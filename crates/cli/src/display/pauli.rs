@@ -18,6 +18,10 @@ pub struct Pauli {
     gradient: Option<Vec<f64>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     gradient_error: Option<Vec<f64>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    term_values: Vec<f64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    term_values_error: Vec<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     fresh_value: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -95,14 +99,16 @@ impl Pauli {
         Self { value, value_error: errors.map(|errors| errors.value), grounds, ..Self::default() }
     }
 
-    fn replayed(Expectation { value, gradient, errors, earlier_rules }: Expectation) -> Self {
+    fn replayed(Expectation { value, gradient, term_values, errors, earlier_rules }: Expectation) -> Self {
         let own = Self::of_value(value, errors.as_ref());
-        Self { gradient: Some(gradient), gradient_error: errors.map(|errors| errors.slopes), earlier_rules, ..own }
+        let (of_terms, gradient_error) = errors.map(|errors| (errors.values, errors.slopes)).unzip();
+        let term_values_error = of_terms.unwrap_or_default();
+        Self { gradient: Some(gradient), gradient_error, term_values, term_values_error, earlier_rules, ..own }
     }
 
     /// Errors always are.
     pub fn is_finite(&self) -> bool {
-        let lists = self.gradient.iter().flatten().chain(&self.values).chain(&self.slopes);
+        let lists = self.gradient.iter().flatten().chain(&self.term_values).chain(&self.values).chain(&self.slopes);
         lists.chain([&self.value]).chain(&self.fresh_value).chain(&self.dropped).all(|number| number.is_finite())
             && self.readings.is_finite()
     }
@@ -137,6 +143,9 @@ impl fmt::Display for Pauli {
         }
         if let Some(gradient) = &self.gradient {
             write!(f, ", gradient [{}]", slopes(gradient, self.gradient_error.as_deref().unwrap_or_default()))?;
+        }
+        if !self.term_values.is_empty() {
+            write!(f, ", term values [{}]", with_errors(&self.term_values, &self.term_values_error))?;
         }
         if !self.values.is_empty() {
             write!(f, ", values [{}]", with_errors(&self.values, &self.values_error))?;

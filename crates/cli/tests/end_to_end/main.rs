@@ -21,6 +21,7 @@ mod launch_mistakes;
 mod launchers;
 mod memory;
 mod moved_inputs;
+mod noise;
 mod non_blocking;
 mod operator_files;
 mod output;

@@ -14,10 +14,18 @@ use crate::record::{Ids, Record};
 pub fn sow(world: &World, setting: Setting<'_>, terms: &mut Terms, record: &mut Record) -> Result<()> {
     let (budget, words, ids) = (world.budget(), terms.words, Ids::of(world));
     let (mut all, mut own) = (Buffer::new(budget), Buffer::<[u64; 2]>::new(budget));
+    // Where the terms' values are wanted, a replay must know which term each seed is. So it is given the number of the first
+    // with its key, counted from 1, in place of the coefficient.
+    let (are_numbered, mut numbers, mut count) =
+        (setting.circuit.term_values() > 0, Buffer::<[u64; 2]>::new(budget), 0);
     setting.circuit.each_term(|key, coefficient| {
         let start = all.len();
+        count += 1;
         key::append(key, &mut all)?;
         if world.owner(mixing_hash(&all[start..])) == world.rank() {
+            if are_numbered {
+                numbers.push([start as u64, count])?;
+            }
             return own.push([start as u64, coefficient.to_bits()]);
         }
         all.truncate(start);
@@ -38,7 +46,8 @@ pub fn sow(world: &World, setting: Setting<'_>, terms: &mut Terms, record: &mut 
             if !setting.threshold.leaves_out(seed) {
                 terms.push(key, value, ids.own(visits))?;
             }
-            seeds.push(seed);
+            let place = numbers.binary_search_by_key(&alike[0][0], |&[start, _]| start);
+            seeds.push(place.map_or(seed, |place| numbers[place][1] as f64));
             visits += 1;
         }
         if seeds.is_empty() {

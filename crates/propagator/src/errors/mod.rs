@@ -9,6 +9,7 @@
 mod findings;
 mod pass;
 mod rows;
+mod terms;
 mod verdict;
 
 use std::sync::Arc;
@@ -34,6 +35,8 @@ pub struct Errors {
     pub value: f64,
     /// Each slope's.
     pub gradient: Vec<f64>,
+    /// That of each term's value. In a [bounded](Algebra::is_bounded) algebra these are bounds, whatever the `accuracy` is.
+    pub term_values: Vec<f64>,
     /// The share of the observable's squared norm, without its constant, that the build has kept. There is none if an
     /// earlier release made the build, or if *keep* alone truncated it, since it then has no coefficients.
     pub kept: Option<f64>,
@@ -41,6 +44,13 @@ pub struct Errors {
     pub accuracy: Accuracy,
     /// The time that they took.
     pub seconds: f64,
+}
+
+impl Errors {
+    /// With no lists yet.
+    fn of_value(value: f64, kept: Option<f64>, accuracy: Accuracy) -> Self {
+        Self { value, gradient: Vec::new(), term_values: Vec::new(), kept, accuracy, seconds: 0.0 }
+    }
 }
 
 /// Where some [`Errors`] come from.

@@ -45,7 +45,8 @@ impl Estimating {
         let probe_bytes = position.allowance.map_or(0, |one| one.bytes(words, parameters, world.size()));
         pass.replay.lend_inputs(probe_bytes);
         let used_bytes = world.budget().used_bytes();
-        let rows_bytes = (2 * position.points as u64).saturating_sub(1) * row_bytes(parameters, world.size());
+        let rows_bytes = (2 * position.points as u64).saturating_sub(1)
+            * row_bytes(parameters + pass.results.term_values(), world.size());
         let mut fits = [u8::from(used_bytes + rows_bytes + probe_bytes <= world.budget().limit_bytes())];
         world.all_reduce(&mut fits, u8::min)?;
         let (Some(allowance), [1]) = (position.allowance, fits) else {
@@ -81,7 +82,7 @@ impl<A: Algebra> Propagator<A> {
         let lasting_bytes = self
             .allowance(world)
             .map_or(0, |one| one.lasting_bytes(self.circuit.words(), self.circuit.parameters(), world.size()));
-        points as u64 * row_bytes(self.circuit.parameters(), world.size())
+        points as u64 * row_bytes(self.circuit.derivatives(), world.size())
             + pass.replay.unlent_bytes(self.probe_bytes(world)).max(lasting_bytes)
     }
 
@@ -155,6 +156,9 @@ impl<A: Algebra> Propagator<A> {
         for (number, point) in points.iter().enumerate().take(count).skip(done) {
             (self.estimating().position.done, self.clock) = (number, Instant::now());
             let sighting = allowance.map_or(Ok(None), |allowance| self.probe(world, point, allowance))?;
+            if self.circuit.term_values() > 0 {
+                self.judge_terms(world, (number, point), allowance)?;
+            }
             self.judge(world, number, point, sighting.as_ref())?;
         }
         self.state.estimating = None;
@@ -171,7 +175,7 @@ impl<A: Algebra> Propagator<A> {
                 circuit: &self.circuit,
                 point,
                 norms: self.estimator.bounds().norms,
-                directions: self.estimator.directions.as_ref().expect("they were found"),
+                directions: self.estimator.directions.as_ref(),
                 min_coefficient: if self.estimator.terms.is_some() { 0.0 } else { self.threshold.least() },
             };
             let slot = &mut self.state.estimating.as_mut().expect("errors are under way").probe;

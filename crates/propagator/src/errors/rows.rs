@@ -7,10 +7,10 @@ use hashferry_core::{Result, World};
 
 use super::{Accuracy, Bounds, Errors};
 use crate::dealt::{Dealt, pieces};
-use crate::results::{GRADIENT, VALUE};
+use crate::results::{GRADIENT, VALUE, Visit};
 use crate::{Evaluations, Gathering};
 
-/// A row has the accuracy's number, the seconds, the value's error and `kept`, and then the slopes' errors.
+/// A row has the accuracy's number, the seconds, the value's error and `kept`, and then the errors of its derivatives.
 const HEAD: u64 = 4;
 
 /// They are numbered from 1 in a row, which is all 0 if its evaluation was made without errors.
@@ -79,7 +79,7 @@ impl ErrorRows {
         let head = self.numbers.read(world, self.place(point, 0)..self.place(point, HEAD))?;
         let [number, seconds, value, kept] = head.try_into().expect("a head has four numbers");
         let (accuracy, kept) = (ACCURACIES.get((number as usize).wrapping_sub(1)), (kept >= 0.0).then_some(kept));
-        Ok(accuracy.map(|&accuracy| Errors { value, gradient: Vec::new(), kept, accuracy, seconds }))
+        Ok(accuracy.map(|&accuracy| Errors { seconds, ..Errors::of_value(value, kept, accuracy) }))
     }
 
     fn bounds(&self, point: usize) -> Option<&Bounds> {
@@ -93,17 +93,21 @@ impl Evaluations {
         let stored = self.errors.stored_head(world, point)?;
         let (None, Some(bounds)) = (&stored, self.errors.bounds(point)) else { return Ok(stored) };
         let value = bounds.at_any_point().of_value(self.value(world, point)?);
-        Ok(Some(Errors { value, gradient: Vec::new(), kept: None, accuracy: Accuracy::Unknown, seconds: 0.0 }))
+        Ok(Some(Errors::of_value(value, None, Accuracy::Unknown)))
     }
 
     /// The same with the slopes'.
     pub(crate) fn whole_errors(&self, world: &mut World, point: usize) -> Result<Option<Errors>> {
         let Some(mut errors) = self.error_head(world, point)? else { return Ok(None) };
-        errors.gradient.reserve_exact(self.parameters());
-        self.slope_errors(world, point, |_, some| {
-            errors.gradient.extend(some);
-            Ok(())
-        })?;
+        for (list, places) in
+            [(&mut errors.gradient, 0..self.parameters() as u64), (&mut errors.term_values, self.terms())]
+        {
+            list.reserve_exact(places.clone().count());
+            self.slope_errors(world, point, places, &mut |_, some| {
+                list.extend(some);
+                Ok(())
+            })?;
+        }
         Ok(Some(errors))
     }
 
@@ -113,23 +117,23 @@ impl Evaluations {
         Ok(self.rows.read(world, index..index + 1)?[0])
     }
 
-    /// Those of some parameters, on every rank.
+    /// Some of a point's derivatives, on every rank.
     pub(super) fn slopes(&self, world: &mut World, point: usize, parameters: &Range<u64>) -> Result<Vec<f64>> {
         let first = self.row(point)?.start + GRADIENT;
         self.rows.read(world, first + parameters.start..first + parameters.end)
     }
 
-    /// Shows them to every rank, in pieces.
-    fn slope_errors(
-        &self,
-        world: &mut World,
-        point: usize,
-        mut visit: impl FnMut(&mut World, &[f64]) -> Result<()>,
-    ) -> Result<()> {
+    /// Shows every rank those of the gradient, or those of the terms' values, in pieces.
+    fn slope_errors(&self, world: &mut World, point: usize, places: Range<u64>, visit: Visit<'_>) -> Result<()> {
         let (is_stored, first) = (self.errors.stored_head(world, point)?.is_some(), self.errors.place(point, HEAD));
-        for some in pieces(0..self.parameters() as u64) {
+        for some in pieces(places) {
             let errors = match self.errors.bounds(point) {
                 _ if is_stored => self.errors.numbers.read(world, first + some.start..first + some.end)?,
+                Some(bounds) if self.terms().contains(&some.start) => self
+                    .slopes(world, point, &some)?
+                    .into_iter()
+                    .map(|value| bounds.at_any_point().of_term(value))
+                    .collect(),
                 Some(bounds) => {
                     let (slopes, scales) = (self.slopes(world, point, &some)?, bounds.scales(world, some)?);
                     slopes
@@ -159,7 +163,21 @@ impl Gathering<'_> {
         point: usize,
         mut visit: impl FnMut(&mut World, &[f64]) -> Result<()>,
     ) -> Result<()> {
+        self.errors_of(world, point, 0..self.all.parameters() as u64, &mut visit)
+    }
+
+    /// The same for the [values of its terms](Self::term_values).
+    pub fn term_values_error(
+        &mut self,
+        world: &mut World,
+        point: usize,
+        mut visit: impl FnMut(&mut World, &[f64]) -> Result<()>,
+    ) -> Result<()> {
+        self.errors_of(world, point, self.all.terms(), &mut visit)
+    }
+
+    fn errors_of(&self, world: &mut World, point: usize, places: Range<u64>, visit: Visit<'_>) -> Result<()> {
         let is_reader = world.rank() == 0;
-        self.all.slope_errors(world, point, |world, some| visit(world, if is_reader { some } else { &[] }))
+        self.all.slope_errors(world, point, places, &mut |world, some| visit(world, if is_reader { some } else { &[] }))
     }
 }

@@ -81,7 +81,7 @@ impl Verdict<'_> {
         let is_swamped = gain > 1.0 && error >= self.bounds.limits(1.0).of_value(value);
         let (value, accuracy) =
             (error.min(limits.of_value(value)), if is_swamped { Accuracy::Unknown } else { accuracy });
-        Ok(Errors { value, gradient: Vec::new(), kept: self.findings.kept, accuracy, seconds: 0.0 })
+        Ok(Errors::of_value(value, self.findings.kept, accuracy))
     }
 
     /// Each error is the gap to the probe's answer, and what that may be off by.

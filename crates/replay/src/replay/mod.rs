@@ -16,6 +16,7 @@ mod saving;
 mod slopes;
 mod stepping;
 mod summing;
+mod term_values;
 mod two;
 mod users;
 
@@ -30,6 +31,7 @@ use self::counted::Counted;
 use self::keyed::Keyed;
 use self::meeting::Meeting;
 pub use self::saving::saved_lanes;
+use self::term_values::TermValues;
 use super::dealt::{self, Dealt};
 use super::limits::{BAND_GATES, MOST_DISTINCT_ANGLES, STAGE_GATES, WHOLE_PARAMETERS, stretch_pairs};
 use super::plan::counts::DistinctAngles;
@@ -88,6 +90,7 @@ pub struct Replay {
     readers: Vec<PlanReader>,
     scratch: Scratch,
     scaling: Scaling,
+    term_values: TermValues,
     /// What each further point of a pass takes, and the most points that a pass has had.
     lane_bytes: u64,
     widest: usize,
@@ -151,8 +154,9 @@ impl Replay {
                 keyed.far_flows_mut().set_len(far_flows)?;
             }
         }
-        let width = GRADIENT + parameters as u64;
-        let held_results = dealt::share(width, 0, if is_long { world.size() } else { 1 }) as usize;
+        let (width, term_values) = (GRADIENT + circuit.derivatives() as u64, TermValues::new(budget, circuit, plan)?);
+        let holders = if circuit.derivatives() > WHOLE_PARAMETERS { world.size() } else { 1 };
+        let held_results = dealt::share(width, 0, holders) as usize;
         let scaling_bytes = match &scaling {
             Scaling::Counted(counted) => counted.lane_bytes(),
             Scaling::Keyed(keyed) => keyed.lane_bytes(),
@@ -182,10 +186,16 @@ impl Replay {
             slopes,
             outputs: Buffer::zeroed(budget, most_outputs)?,
             meeting,
-            lane_bytes: 8 * numbers as u64 + meeting_bytes + scratch.lane_bytes() + scaling_bytes + 4096,
+            lane_bytes: 8 * numbers as u64
+                + meeting_bytes
+                + scratch.lane_bytes()
+                + scaling_bytes
+                + term_values.lane_bytes()
+                + 4096,
             readers,
             scratch,
             scaling,
+            term_values,
             widest: 1,
             row_bytes: 8 * held_results as u64,
             restored_bytes: 0,
@@ -236,7 +246,7 @@ impl Replay {
         self.inputs.set_len(plan.inputs() * lanes)?;
         self.lent_bytes = 0;
         let seeded = self.inputs[plan.stage(0).first_input as usize * lanes..].chunks_exact_mut(lanes);
-        seeded.zip(plan.seeds.iter()).for_each(|(input, seed)| input.fill(seed / circuit.unit()));
+        seeded.zip(self.term_values.seeds(plan)).for_each(|(input, seed)| input.fill(seed / circuit.unit()));
         self.begin(Position { lanes, stages_done: [0; 2] })?;
         self.digests = points.iter().map(|point| point.hash(0)).collect();
         self.take_points(points);

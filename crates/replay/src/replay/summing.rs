@@ -86,6 +86,10 @@ impl Replay {
             (0..L).for_each(|lane| add_if_held(results, lane as u64 * self.width + place, sums[lane]))
         };
         add(VALUE, value);
+        if band.start == 0 && circuit.term_values() > 0 {
+            let (first, adjoints) = (GRADIENT + circuit.parameters() as u64, self.inputs.as_chunks().0);
+            self.term_values.add_up(world, circuit, adjoints, &mut |term, sums| add(first + term, sums))?;
+        }
         let mut add_slope = |angle, sums| {
             if let Some((index, _)) = Angle::parameter(angle) {
                 add(GRADIENT + u64::from(index), sums);

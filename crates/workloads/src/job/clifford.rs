@@ -100,6 +100,7 @@ impl Frame {
 /// A job's strings, with its Clifford gates absorbed.
 pub struct Absorbed {
     pub observable: Vec<Term>,
+    pub term_values: Vec<Term>,
     pub gates: Vec<Gate>,
     pub pool: Vec<Vec<Term>>,
     /// The gates of each block, and its qubits.
@@ -157,7 +158,8 @@ impl PauliJob {
             absorber.room = absorber.room.checked_sub(2 * qubits.len() * block.len())?;
             blocks.push((block.clone(), qubits));
         }
-        Some(Absorbed { observable: absorber.terms(&self.observable)?, gates, pool, blocks })
+        let term_values = absorber.terms(&self.additions.term_values)?;
+        Some(Absorbed { observable: absorber.terms(&self.observable)?, term_values, gates, pool, blocks })
     }
 
     /// A cut before which the Clifford gates do not cancel, so that the terms there are in another frame than its own.

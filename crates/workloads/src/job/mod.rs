@@ -63,6 +63,7 @@ impl Additions {
             (!self.preparation.is_empty()).then(|| encoded(&("preparation", &self.preparation))),
             self.fit.map(|_| encoded(&"fit")),
             self.slope_floor.map(|floor| encoded(&("slope_floor", floor))),
+            (!self.term_values.is_empty()).then(|| encoded(&("term_values", &self.term_values))),
             (!self.blocks.is_empty()).then(|| encoded(&("blocks", &self.blocks))),
             (self.readouts != Readouts::default()).then(|| encoded(&("readouts", &self.readouts))),
         ];

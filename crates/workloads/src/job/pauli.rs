@@ -65,6 +65,9 @@ pub struct Additions {
     /// What is read from the propagated terms, by [`Method::Afresh`] alone.
     #[serde(skip)]
     pub readouts: Readouts,
+    /// If their values are wanted, the file's entries of the observable. Each has the sign of its string for a coefficient.
+    #[serde(skip)]
+    pub term_values: Vec<Term>,
     /// They change no value, and so are no part of the fingerprint.
     #[serde(skip)]
     pub errors: ErrorFields,

@@ -26,6 +26,7 @@ const HEADER_BYTES: usize = 128;
 pub struct Header {
     /// The length of a point.
     pub parameters: usize,
+    pub term_values: usize,
     /// Points in the job file.
     pub points: usize,
     algebra_bytes: u32,
@@ -61,6 +62,7 @@ pub fn payload(job: &PauliJob, mode: Mode) -> Vec<u8> {
     let pool = layout.pool_rows();
     let header = Header {
         parameters: job.parameters.len(),
+        term_values: job.additions.term_values.len(),
         points: job.points().count(),
         algebra_bytes: algebra.len() as u32,
         readout_bytes: readout.len() as u32,

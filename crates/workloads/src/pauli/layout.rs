@@ -16,6 +16,7 @@ use crate::job::{self, Absorbed, Factor, PauliJob, scaled};
 pub struct Layout<'a> {
     job: &'a PauliJob,
     observable: Vec<job::Term>,
+    term_values: Vec<job::Term>,
     pool: Vec<Vec<job::Term>>,
     /// In the order of the build: those that touch a qubit that some term may have by then, each with its number.
     gates: Vec<(usize, job::Gate)>,
@@ -27,7 +28,8 @@ pub struct Layout<'a> {
 
 impl<'a> Layout<'a> {
     pub fn new(job: &'a PauliJob) -> Self {
-        let Absorbed { observable, gates, pool, blocks } = job.absorbed().expect("a job's size was checked");
+        let Absorbed { observable, term_values, gates, pool, blocks } =
+            job.absorbed().expect("a job's size was checked");
         let mut reached = vec![job.additions.max_length.is_some() || job.can_grow(); job.qubits as usize];
         let terms = observable.iter().chain(pool.iter().flatten());
         terms.flat_map(|term| &term.pauli).for_each(|factor| reached[factor.qubit as usize] = true);
@@ -44,6 +46,7 @@ impl<'a> Layout<'a> {
         Self {
             job,
             observable,
+            term_values,
             pool,
             gates,
             blocks,
@@ -100,6 +103,10 @@ impl<'a> Layout<'a> {
         for term in &self.observable {
             let (bits, sign) = self.bits(&term.pauli);
             writer.term(&bits, sign * term.coefficient).expect("a job's terms were checked");
+        }
+        for term in &self.term_values {
+            let (bits, sign) = self.bits(&term.pauli);
+            writer.term_value(&bits, sign * term.coefficient).expect("they are the observable's");
         }
         writer
     }

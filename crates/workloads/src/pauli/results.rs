@@ -20,10 +20,16 @@ pub fn write_expectation(world: &mut World, letter: &mut Letter, from: &mut Gath
     let value = from.value(world, point)?;
     letter.write_value(world, &(from.all.has_earlier_rules(point), value, from.all.parameters()))?;
     from.gradient(world, point, |world, slopes| letter.write(world, slopes.as_bytes()))?;
-    let (errors, no_values) = (from.errors(world, point)?, 0usize);
-    let start = errors.map(|errors| (errors.value, errors.kept, errors.accuracy, no_values, from.all.parameters()));
+    letter.write_value(world, &from.all.term_values())?;
+    from.term_values(world, point, |world, values| letter.write(world, values.as_bytes()))?;
+    let start = from.errors(world, point)?.map(|own| (own.value, own.kept, own.accuracy, from.all.term_values()));
     letter.write_value(world, &start)?;
-    start.map_or(Ok(()), |_| from.gradient_error(world, point, |world, errors| letter.write(world, errors.as_bytes())))
+    if start.is_none() {
+        return Ok(());
+    }
+    from.term_values_error(world, point, |world, errors| letter.write(world, errors.as_bytes()))?;
+    letter.write_value(world, &from.all.parameters())?;
+    from.gradient_error(world, point, |world, errors| letter.write(world, errors.as_bytes()))
 }
 
 /// Writes a [`Fresh`](crate::answer::Fresh). All ranks must call it.

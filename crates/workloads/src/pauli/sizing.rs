@@ -17,6 +17,7 @@ pub const COUNT_FORMAT: &str = "hashferry pauli count 4";
 pub struct Sizer {
     /// The points that get a gradient. A count covers the results of propagations afresh.
     points: usize,
+    /// With the terms whose values are wanted, which take as much room.
     parameters: usize,
     has_errors: bool,
 }
@@ -24,7 +25,12 @@ pub struct Sizer {
 impl Sizer {
     /// It builds nothing.
     pub fn new(job: &PauliJob) -> Self {
-        Self::of(job.additions.method, job.points().count(), job.parameters.len(), job.additions.errors)
+        Self::of(
+            job.additions.method,
+            job.points().count(),
+            job.parameters.len() + job.additions.term_values.len(),
+            job.additions.errors,
+        )
     }
 
     fn of(method: Method, points: usize, parameters: usize, errors: ErrorFields) -> Self {
@@ -85,7 +91,8 @@ pub fn try_out(
     if header.mode.only_counts {
         return Ok(false);
     }
-    let need = Sizer::of(header.method, header.points, header.parameters, header.errors).need(&count, world.size());
+    let need = Sizer::of(header.method, header.points, header.parameters + header.term_values, header.errors)
+        .need(&count, world.size());
     let need_bytes = world.as_launched(need).with_libraries().peak_bytes();
     propagator.accept(world, need_bytes).map(|()| true)
 }

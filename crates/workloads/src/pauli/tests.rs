@@ -6,6 +6,7 @@ mod errors;
 mod noise;
 mod numbers;
 mod state_vector;
+mod term_values;
 mod tolerances;
 
 use std::f64::consts::{FRAC_PI_2, FRAC_PI_4, PI};

@@ -70,7 +70,7 @@ pub fn without_cliffords(job: &PauliJob) -> PauliJob {
         }
     }
     turns.extend(cliffords.flat_map(|gate| quarter_turns(&gate)));
-    for term in &mut plain.observable {
+    for term in plain.observable.iter_mut().chain(&mut plain.additions.term_values) {
         term.coefficient *= push_back(&mut term.pauli, &turns);
     }
     plain

@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use super::{CarefulSum, TooLarge, blocks};
 use crate::answer::Expectation;
-use crate::job::{Angle, Axis, Factor, Gate, PauliJob};
+use crate::job::{Angle, Axis, Factor, Gate, PauliJob, Term};
 
 /// A term's share of the hash map and of the lists, without its factors.
 const TERM_BYTES: u64 = 128;
@@ -389,8 +389,10 @@ impl<'a> Circuit<'a> {
                 rotate(&mut adjoints, &anticommuting, &layer.pairs, (-sin, cos));
             }
         }
+        let term_value = |term: &Term| term.coefficient * adjoints[self.strings.numbers[&term.pauli[..]]];
         Expectation {
             value,
+            term_values: self.job.additions.term_values.iter().map(term_value).collect(),
             gradient: gradient.into_iter().map(CarefulSum::total).collect(),
             errors: None,
             earlier_rules: false,

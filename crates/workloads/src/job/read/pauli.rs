@@ -36,6 +36,7 @@ const FIELDS: &[&str] = &[
     "otocs",
     "states",
     "weights",
+    "term_values",
 ];
 
 pub fn job(object: Object<'_>) -> Result<Job, JobError> {
@@ -72,6 +73,7 @@ pub fn job(object: Object<'_>) -> Result<Job, JobError> {
     };
     job.additions.blocks = blocks.for_job(&job);
     super::readout::read(&object, &mut strings, &blocks, &mut job)?;
+    job.additions.term_values = term_values(&object, &mut strings, &job)?;
     object.optional("absorb").map_or(Ok(()), |node| absorb(node, &mut job))?;
     if job.additions != Additions::default() {
         check_size(object.required("gates")?, &job)?;
@@ -83,6 +85,24 @@ pub fn job(object: Object<'_>) -> Result<Job, JobError> {
     job.additions.readouts = super::sums::read(&object, &mut strings, &job)?;
     job.additions.errors = error_fields(&object, job.additions.method)?;
     Ok(Job::Pauli(job))
+}
+
+fn term_values(object: &Object<'_>, strings: &mut Strings, job: &PauliJob) -> Result<Vec<Term>, JobError> {
+    let Some(field) = object.optional("term_values") else { return Ok(Vec::new()) };
+    if !field.flag()? {
+        return Ok(Vec::new());
+    }
+    if job.additions.method == Method::Afresh {
+        return Err(field.error("the terms' values come with the gradient, so the job cannot have \"gradient\": false"));
+    }
+    let entries = object.required("observable")?.list(limits::OBSERVABLE_ENTRIES, |node| {
+        strings.read(node, &node.object()?).map(|read| Term { coefficient: read.sign(), pauli: read.string })
+    })?;
+    let most = limits::GRADIENT_ENTRIES;
+    if (entries.len() + job.parameters.len()) as u64 * job.points().count() as u64 > most {
+        return Err(field.error(format!("over all points, the terms' values and the slopes come to more than {most}")));
+    }
+    Ok(entries)
 }
 
 fn error_fields(object: &Object<'_>, method: Method) -> Result<ErrorFields, JobError> {

@@ -16,11 +16,11 @@ use crate::pauli::session::tests::converse;
 
 /// A number of an answer.
 #[derive(Clone, Copy, Debug)]
-struct Claim {
+pub(super) struct Claim {
     /// From the truth, less the state vector's own rounding.
-    distance: f64,
-    error: f64,
-    accuracy: Accuracy,
+    pub distance: f64,
+    pub error: f64,
+    pub accuracy: Accuracy,
 }
 
 /// The value's comes first. `slopes` are those of the gradient, or else of the pool.
@@ -71,7 +71,7 @@ fn grown(mut file: Value, lines: &[Value], processes: u32) -> Vec<Vec<Claim>> {
 }
 
 /// Fails unless every error covers the truth, and a good share of the numbers are wrong and have an estimate.
-fn survey(answers_of: impl Fn(&mut Draw, u32) -> Vec<Vec<Claim>>) {
+pub(super) fn survey(answers_of: impl Fn(&mut Draw, u32) -> Vec<Vec<Claim>>) {
     let seeds = std::env::var("HASHFERRY_DRAWS").map_or(90, |count| count.parse().unwrap());
     let (mut all, mut missed) = (Vec::new(), Vec::new());
     for seed in 0..seeds {
