@@ -107,6 +107,8 @@ def gates(
 def load(path: str | os.PathLike[str]) -> QuantumCircuit:
     """A file of OpenQASM 2 or 3. One of 2 may use the gates that Qiskit once added to `qelib1.inc`, or define them."""
     text = without_comments(Path(path))
+    if not text.strip():
+        raise InputError(f"{os.fspath(path)} holds no circuit")
     if OPENQASM_3.search(text):
         return load_openqasm_3(text, os.fspath(path))
     texts, seen = [text], {"qelib1.inc"}

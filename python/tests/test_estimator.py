@@ -100,6 +100,9 @@ def test_openqasm_3_is_read_as_it_is_saved_and_its_mistakes_have_a_place(tmp_pat
             assert estimator.run([(load(path), "XIY")]).result()[0].data.evs == pytest.approx(wanted)
         path.write_text(own_gate)
         assert estimator.run([(load(path), "ZI", [0.3])]).result()[0].data.evs == pytest.approx(np.cos(0.6))
+    path.write_text("")
+    with pytest.raises(hashferry.InputError, match="holds no circuit"):
+        load(path)
     for mistake in ("rz(t $1;", "swirl $1;", "rz(t) `;"):
         path.write_text(f"{own_gate}\n{mistake}")
         with pytest.raises(hashferry.InputError, match=r"circuit\.qasm:L?5"):

@@ -220,7 +220,7 @@ impl<A: Algebra> Propagator<A> {
         self.ready_to_pass(world, point)?;
         let passed = engine::all_or_fail(world, "a propagation", |world| {
             self.take_up(world, point, stops)?;
-            self.state.afresh.tell_own_stops(world, 0)?;
+            self.tell_own_stops(world, 0)?;
             self.pass_gates(world, None, point, stops)
         });
         if matches!(passed, Err(Error::Budget(_))) && world.is_on_trial() {
@@ -268,12 +268,12 @@ impl<A: Algebra> Propagator<A> {
         let mut errors = gauge.errors(value, &position.values, truncation, &position.ledger);
         errors.kept = Some(gauge.kept(losses));
         let mut readings = position.readings.clone();
-        if let Some(readout) = &self.state.afresh.readout {
+        if let Some(readout) = self.state.afresh.readout.as_deref().filter(|readout| readout.has_sums()) {
             let distance = gauge.distance(value, truncation, losses, position.ledger.turning);
-            let sums = engine::all_or_fail(world, "a propagation", |world| {
-                readings::sums(world, &**readout, build.settle(setting, &mut self.algebra)?, 0.0)
+            let (sums, _) = engine::all_or_fail(world, "a propagation", |world| {
+                readings::sums(world, readout, build.settle(setting, &mut self.algebra)?, 0.0)
             })?;
-            readings.push(Reading { sums: sums.map(|(sums, _)| sums).unwrap_or_default(), distance });
+            readings.push(Reading { sums, distance });
         }
         let found = Propagation {
             readings,
@@ -303,7 +303,7 @@ impl<A: Algebra> Propagator<A> {
         let digest = self.request(point, stops) ^ self.circuit.digest();
         if let Some(known) = self.recall_propagation(world, point, digest)? {
             self.state.afresh.drop_own_terms(world);
-            self.state.afresh.tell_stops(world, 0, &known.values, &known.readings)?;
+            self.tell_known_stops(world, &known)?;
             return self.warn_of_propagation(world, &known).map(|()| known);
         }
         let found = self.propagate(world, point, stops, read)?;
@@ -436,19 +436,15 @@ impl<A: Algebra> Propagator<A> {
                 let gauge = gauge.with_gain(position.ledger.gain).weighing(world, build, setting, &mut self.algebra)?;
                 let (truncation, turning) = (gauge.truncation(world, build)?, position.ledger.turning);
                 position.ledger.stops.extend(truncation.map(|_| gauge.error(sum[0], truncation, turning)));
-                // Terms that an earlier release has stored lack the readings of their first stops.
-                let number = position.values.len() - 1;
-                if let Some(readout) =
-                    self.state.afresh.readout.as_deref().filter(|_| position.readings.len() == number)
-                {
+                if let Some(readout) = self.state.afresh.readout.as_deref().filter(|readout| readout.has_sums()) {
                     let own_losses = build.losses();
-                    let found = readings::sums(world, readout, build.settle(setting, &mut self.algebra)?, own_losses)?;
-                    let (sums, losses) = found.unwrap_or((Vec::new(), f64::MAX));
-                    position
-                        .readings
-                        .push(Reading { sums, distance: gauge.distance(sum[0], truncation, losses, turning) });
-                    self.state.afresh.tell_own_stops(world, number)?;
+                    let (sums, losses) =
+                        readings::sums(world, readout, build.settle(setting, &mut self.algebra)?, own_losses)?;
+                    let distance = gauge.distance(sum[0], truncation, losses, turning);
+                    position.readings.push(Reading { sums, distance });
                 }
+                let number = position.values.len() - 1;
+                self.tell_own_stops(world, number)?;
                 world.cheap_safe_point(|save| self.state.save(save))?;
             } else {
                 return build.settle(setting, &mut self.algebra).map(drop);

@@ -26,8 +26,9 @@ pub struct Series {
     has_errors: bool,
     has_several_points: bool,
     outlet: Outlet,
-    /// For each point. A job that serves has only its latest.
+    /// For each point. A job that serves has only that of the line at hand.
     passed: Vec<Vec<Passed>>,
+    is_of_refused_line: bool,
 }
 
 #[derive(Serialize)]
@@ -62,12 +63,23 @@ impl Series {
             has_several_points: outlet != Outlet::Message && !job.evaluate_at.is_empty(),
             outlet,
             passed: Vec::new(),
+            is_of_refused_line: false,
         })
     }
 
     pub fn observe(&mut self, event: &Event) {
-        let Event::Interim(bytes) = event else { return };
-        let Ok(new) = postcard::from_bytes::<Passed>(bytes) else { return };
+        match event {
+            Event::Interim(bytes) => postcard::from_bytes(bytes).into_iter().for_each(|new| self.add(new)),
+            Event::Answer(_) => self.passed.clear(),
+            Event::TooLarge { .. } => self.is_of_refused_line = true,
+            _ => {}
+        }
+    }
+
+    fn add(&mut self, new: Passed) {
+        if std::mem::take(&mut self.is_of_refused_line) {
+            self.passed.clear();
+        }
         self.passed.resize_with(self.passed.len().max(new.point + 1), Vec::new);
         // Ranks that start again tell of each once more.
         if self.passed[new.point].get(new.cut) != Some(&new) {

@@ -143,6 +143,10 @@ impl Gauge {
         self.with_rounding(truncation.unwrap_or(f64::MAX), turning, value).min(self.limit(value))
     }
 
+    pub fn error_at_stop(&self, number: usize, value: f64, ledger: &Ledger) -> f64 {
+        ledger.stops.get(number).copied().unwrap_or_else(|| self.error(value, None, ledger.turning))
+    }
+
     /// For terms with this value, after all ranks' [losses](Build::losses). See `journal/readouts.md`.
     pub fn distance(&self, value: f64, truncation: Option<f64>, losses: f64, turning: f64) -> Distance {
         // Each gate drops a vector, and their lengths add up to no more than the root of their count times their squares.
@@ -152,7 +156,6 @@ impl Gauge {
         let by_sizes = truncation.unwrap_or(f64::MAX);
         Distance {
             norms: Norms { two: finite(self.norms.two * self.gain), ..self.norms.with_gain(self.gain) },
-            value: self.error(value, truncation, turning),
             in_any_state: self.with_rounding(by_sizes, turning, value),
             of_coefficients: self.with_rounding(by_sizes.min(by_squares), turning, value),
         }
@@ -164,10 +167,13 @@ impl Gauge {
 
     /// They do not say what is kept.
     pub fn errors(&self, value: f64, values: &[f64], truncation: Option<f64>, ledger: &Ledger) -> PropagationErrors {
-        let unknown = values.iter().skip(ledger.stops.len()).map(|&value| self.error(value, None, ledger.turning));
         PropagationErrors {
             value: self.error(value, truncation, ledger.turning),
-            values: ledger.stops.iter().copied().chain(unknown).collect(),
+            values: values
+                .iter()
+                .enumerate()
+                .map(|(number, &value)| self.error_at_stop(number, value, ledger))
+                .collect(),
             kept: None,
             accuracy: match truncation {
                 Some(0.0) => Accuracy::Exact,

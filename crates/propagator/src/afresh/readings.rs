@@ -3,12 +3,16 @@
 use hashferry_core::{Result, World};
 use serde::{Deserialize, Serialize};
 
-use super::Afresh;
+use super::Propagation;
+use super::errors::Gauge;
 use crate::errors::finite;
-use crate::{Algebra, Norms, OwnTerms, Propagator};
+use crate::{Algebra, ErrorMode, Norms, OwnTerms, Propagator};
 
 /// What a solver reads from every propagation: at each of its stops, and at its end.
 pub trait Readout: Send + Sync {
+    /// If not, it only hears of the stops, and there are no readings.
+    fn has_sums(&self) -> bool;
+
     /// What this rank's terms add to each sum. Every rank returns as many numbers.
     fn sums(&self, terms: OwnTerms<'_>) -> Result<Vec<f64>>;
 
@@ -23,8 +27,10 @@ pub struct Stop<'a> {
     pub number: usize,
     /// The sum over all terms of coefficient times worth.
     pub value: f64,
-    /// The sums of the [`Readout`].
-    pub reading: &'a Reading,
+    /// Its error, unless errors are switched off.
+    pub error: Option<f64>,
+    /// If the [`Readout`] has sums.
+    pub reading: Option<&'a Reading>,
 }
 
 /// The sums of a [`Readout`], over all ranks.
@@ -41,8 +47,6 @@ pub struct Reading {
 pub struct Distance {
     /// What the norms of the true terms cannot exceed. `one` bounds their expectation in any state.
     pub(super) norms: Norms,
-    /// The value's error.
-    pub value: f64,
     /// Of the expectation in any state.
     pub(super) in_any_state: f64,
     /// The root of the sum of the squares of the coefficients' errors.
@@ -70,45 +74,39 @@ impl Distance {
     }
 }
 
-/// A readout's sums over all ranks, and that of their losses. One with no sums involves no other rank, and gives `None`.
-pub fn sums(
-    world: &mut World,
-    readout: &dyn Readout,
-    terms: OwnTerms<'_>,
-    losses: f64,
-) -> Result<Option<(Vec<f64>, f64)>> {
-    let mut sums = readout.sums(terms)?;
-    if !sums.is_empty() {
-        sums.push(losses);
-        world.all_reduce(&mut sums, |a, b| a + b)?;
-    }
-    Ok(sums.split_last().map(|(&losses, sums)| (sums.to_vec(), losses)))
-}
-
-impl Afresh {
-    /// Tells the readout of the stops from `first` on.
-    pub(super) fn tell_stops(
-        &self,
-        world: &mut World,
-        first: usize,
-        values: &[f64],
-        readings: &[Reading],
-    ) -> Result<()> {
-        let Some(readout) = &self.readout else { return Ok(()) };
-        let mut stops = values.iter().zip(readings).enumerate().skip(first);
-        stops.try_for_each(|(number, (&value, reading))| readout.passed(world, Stop { number, value, reading }))
-    }
-
-    /// The same for those that the latest terms have passed.
-    pub(super) fn tell_own_stops(&self, world: &mut World, first: usize) -> Result<()> {
-        self.run.iter().try_for_each(|(at, _)| self.tell_stops(world, first, &at.values, &at.readings))
-    }
+/// A readout's sums over all ranks, and the sum of their losses.
+pub fn sums(world: &mut World, readout: &dyn Readout, terms: OwnTerms<'_>, losses: f64) -> Result<(Vec<f64>, f64)> {
+    let mut sums = [readout.sums(terms)?, vec![losses]].concat();
+    world.all_reduce(&mut sums, |a, b| a + b)?;
+    let losses = sums.pop().expect("it was added");
+    Ok((sums, losses))
 }
 
 impl<A: Algebra> Propagator<A> {
-    /// Gives every propagation its [`readings`](super::Propagation::readings). Commits hold those, so call it before the first
+    /// Gives every propagation its [`readings`](Propagation::readings). Commits hold those, so call it before the first
     /// propagation, and with the same readout in a resumed program.
     pub fn set_readout(&mut self, readout: std::sync::Arc<dyn Readout>) {
         self.state.afresh.readout = Some(readout);
+    }
+
+    /// Tells the readout of the stops that the latest terms have passed, from `first` on.
+    pub(super) fn tell_own_stops(&self, world: &mut World, first: usize) -> Result<()> {
+        let (Some(readout), Some((at, _))) = (&self.state.afresh.readout, &self.state.afresh.run) else {
+            return Ok(());
+        };
+        let gauge = Gauge::new(&self.circuit, &self.algebra)?.with_gain(at.ledger.gain);
+        (first..).zip(&at.values[first..]).try_for_each(|(number, &value)| {
+            let error = (self.estimator.mode == ErrorMode::On).then(|| gauge.error_at_stop(number, value, &at.ledger));
+            readout.passed(world, Stop { number, value, error, reading: at.readings.get(number) })
+        })
+    }
+
+    /// The same for all stops of a result that was remembered.
+    pub(super) fn tell_known_stops(&self, world: &mut World, known: &Propagation) -> Result<()> {
+        let Some(readout) = &self.state.afresh.readout else { return Ok(()) };
+        known.values.iter().enumerate().try_for_each(|(number, &value)| {
+            let error = known.errors.as_ref().map(|errors| errors.values[number]);
+            readout.passed(world, Stop { number, value, error, reading: known.readings.get(number) })
+        })
     }
 }

@@ -117,7 +117,7 @@ impl Readouts {
         if sums == 0 && stops == 0 {
             return Ok(None);
         }
-        let _memory = budget.reserve((stops as u64 + 1) * (sums * SUM_BYTES + STOP_BYTES))?;
+        let _memory = budget.reserve((stops as u64 + 1) * (sums * SUM_BYTES + sums.min(1) * STOP_BYTES))?;
         Ok(Some(Self { contents, file, start, budget, point: 0.into(), _memory }))
     }
 
@@ -125,12 +125,8 @@ impl Readouts {
         self.point.store(number, Relaxed);
     }
 
-    /// Gives the sums their errors. A job with no readouts has no readings.
-    pub fn complete(&self, readings: &[hashferry::Reading]) -> Vec<Reading> {
-        readings.iter().filter(|reading| !reading.sums.is_empty()).map(|reading| self.judge(reading)).collect()
-    }
-
-    fn judge(&self, hashferry::Reading { sums, distance }: &hashferry::Reading) -> Reading {
+    /// Sorts the sums into their lists, and gives them their errors.
+    pub fn complete(&self, hashferry::Reading { sums, distance }: &hashferry::Reading) -> Reading {
         let mut rest = &sums[..];
         let numbers = self.contents.counts.map(|count| rest.split_off(..count).expect("all were read").to_vec());
         let [overlaps, otocs, states, weights] = &numbers;
@@ -149,6 +145,10 @@ impl Readouts {
 }
 
 impl hashferry::Readout for Readouts {
+    fn has_sums(&self) -> bool {
+        self.contents.counts != [0; 4]
+    }
+
     fn sums(&self, terms: OwnTerms<'_>) -> Result<Vec<f64>> {
         let Contents { counts: [overlaps, otocs, states, weights], strings, qubits, basis, .. } = self.contents;
         let terms = Paulis { terms, basis, words: self.contents.words() };
@@ -161,12 +161,12 @@ impl hashferry::Readout for Readouts {
         Ok(sums)
     }
 
-    fn passed(&self, world: &mut World, Stop { number, value, reading }: Stop<'_>) -> Result<()> {
+    fn passed(&self, world: &mut World, Stop { number, value, error, reading }: Stop<'_>) -> Result<()> {
         if world.rank() > 0 {
             return Ok(());
         }
-        let (point, value_error) = (self.point.load(Relaxed), reading.distance.value);
-        let reading = self.complete(std::slice::from_ref(reading)).pop();
+        let (point, reading) = (self.point.load(Relaxed), reading.map(|reading| self.complete(reading)));
+        let value_error = error.unwrap_or(f64::MAX);
         let passed = Passed { point, cut: number, value, value_error, reading };
         hashferry::engine::report_interim(world, postcard::to_stdvec(&passed).expect("plain numbers serialise"))
     }
