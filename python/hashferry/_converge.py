@@ -4,7 +4,7 @@ import dataclasses
 import math
 import os
 import warnings
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any, Literal
 
 from hashferry._driver import DOUBTS, LOGGED_DOUBTS, PauliResult, launch, result_of, solve_options
