@@ -57,7 +57,10 @@ fn the_last_rung_fills_the_budget_and_has_the_bits_of_a_job_with_its_cut_off() {
         assert_is_that_of_its_cut_off(&scratch, &fitted);
         scratch.vary("job.json", "plain.json", json!({"min_coefficient": fitted["min_coefficient"]}));
         let need = scratch.json("plan plain.json -n 3")["peak_rss_bytes"].as_u64().unwrap();
-        assert!(need > 7 * (12 << 20) / 10 && fitted["exact_peak_rss_bytes"].as_u64().unwrap() <= 12 << 20, "{fitted}");
+        assert!(
+            need > 7 * (12 << 20) / 10 && fitted["exact_peak_rss_bytes"]["max"].as_u64().unwrap() <= 12 << 20,
+            "{fitted}"
+        );
     }
 }
 

@@ -67,7 +67,7 @@ impl Climb {
     /// `unit` is near the observable's largest coefficient, and `finest` is the job's own cut-off, or 0.
     pub fn next(&self, unit: f64, finest: f64, seconds: Option<f64>) -> Next {
         let Some(last) = self.finished.last() else {
-            let first = self.too_fine.map_or(FIRST * unit, |failed| STEPS[1] * failed);
+            let first = (FIRST * unit).max(STEPS[1] * self.too_fine.unwrap_or(0.0));
             return if first > unit {
                 Next::Need(finest.max(rounded(first)))
             } else {
