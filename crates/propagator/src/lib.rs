@@ -369,7 +369,7 @@ impl<A: Algebra> Propagator<A> {
             Phase::Unbuilt => {
                 (self.state.origin, self.state.is_build_spare) = (Origin::of(circuit), self.state.is_serving);
                 (progress.seconds, self.state.findings) = (0.0, Findings::default());
-                let mut build = Box::new(Build::start(world, setting, algebra)?);
+                let mut build = in_own_frame(|| Build::start(world, setting, algebra).map(Box::new))?;
                 if self.estimator.mode != ErrorMode::Off && !setting.threshold.only_marks() {
                     build.count_leaks();
                 }
@@ -384,19 +384,21 @@ impl<A: Algebra> Propagator<A> {
             }
             Phase::Building(mut build) => {
                 self.state.findings.note_terms(world, &mut build, setting)?;
-                let (prune, [terms, pairs]) =
+                let (prune, [terms, pairs]) = in_own_frame(|| {
                     Prune::start(world, [build.stages(), circuit.words()], |world, matters| {
                         build.finish(world, circuit.words(), algebra, matters)
-                    })?;
+                    })
+                    .map(|(prune, counts)| (Box::new(prune), counts))
+                })?;
                 progress.summary = Some(Summary { terms, pairs, seconds: 0.0 });
-                Phase::Pruning(Box::new(prune))
+                Phase::Pruning(prune)
             }
             Phase::Pruning(mut prune) if !prune.is_done() => {
                 prune.step(world, circuit, algebra)?;
                 Phase::Pruning(prune)
             }
             Phase::Pruning(prune) => {
-                let (plan, largest_round) = prune.into_plan()?;
+                let (plan, largest_round) = in_own_frame(|| prune.into_plan())?;
                 progress.round_bytes = size::round_bytes(world, largest_round, &self.point)?;
                 self.state.findings.note_plan(world, &plan)?;
                 world.release_scratch();
@@ -434,4 +436,10 @@ impl<A: Algebra> Propagator<A> {
         let total = (BUILD_WORK + PRUNE_WORK + done + to_come).max(work);
         world.show_progress(progress.own_terms, (scale * work) as u64, (scale * total) as u64);
     }
+}
+
+/// Making or ending a phase copies it several times. Inlined, those copies would hold 60 KiB of stack under every stage.
+#[inline(never)]
+fn in_own_frame<T>(work: impl FnOnce() -> T) -> T {
+    work()
 }

@@ -24,6 +24,10 @@ use crate::{Error, ErrorKind};
 /// How many threads a rank should start. OpenBLAS and MKL heed the first too.
 const THREAD_COUNTS: [&str; 2] = ["OMP_NUM_THREADS", "RAYON_NUM_THREADS"];
 
+/// glibc caches seven freed chunks of each small size, and those keep up to 250 KiB of a rank's heap resident. Only the
+/// environment can turn that off. The bundled solvers have one thread and allocate little, so they lose nothing.
+const NO_CHUNK_CACHE: (&str, &str) = ("GLIBC_TUNABLES", "glibc.malloc.tcache_count=0");
+
 /// The ranks that live, shared by the threads that start them.
 pub struct Spawner {
     pub command: Vec<OsString>,
@@ -178,6 +182,9 @@ impl Spawner {
         ];
         let unset = THREAD_COUNTS.into_iter().filter(|name| std::env::var_os(name).is_none());
         variables.extend(unset.filter_map(|name| Some((name, self.threads.as_deref()?))));
+        if self.command[0] == system::OWN_PROGRAM && std::env::var_os(NO_CHUNK_CACHE.0).is_none() {
+            variables.push(NO_CHUNK_CACHE);
+        }
         let pipes = [StdioSlots::pipe_from(&mut slots.stdout)?, StdioSlots::pipe_from(&mut slots.stderr)?];
         let stdio = [stdin.unwrap_or(slots.stdin.as_fd()), slots.stdout.as_fd(), slots.stderr.as_fd()];
         Ok((self.lifeline.spawn(&self.command, &variables, stdio, &mut slots.spares)?, pipes))

@@ -20,8 +20,8 @@ pub(crate) struct ReplayScratch {
     route: Route,
     notes: Vec<Vec<u32>>,
     notes_charge: Reservation,
-    /// For the sources and the targets.
-    pub(super) blocks: [Blocks; 2],
+    /// For the sources and the targets. Unboxed, they would be on the stack once for each move of a world.
+    pub(super) blocks: [Box<Blocks>; 2],
     /// The narrowest value that any layer has carried, which is the fair size to weigh metadata against.
     pub least_value_bytes: Option<usize>,
 }
@@ -32,7 +32,7 @@ impl ReplayScratch {
             route: Route::new(rank, budget),
             notes: Vec::new(),
             notes_charge: budget.empty("a wave's held writes"),
-            blocks: [Blocks::default(), Blocks::default()],
+            blocks: Default::default(),
             least_value_bytes: None,
         }
     }
