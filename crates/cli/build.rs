@@ -2,6 +2,8 @@
 //!
 //! The usual way, `-C target-feature=+crt-static`, cannot be asked of one binary. It would break the workspace's macros
 //! and shared libraries, and `cargo install` would not see it.
+//!
+//! It also has the linker put together the functions that a rank runs in each phase. Scattered, most take a page each.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -15,19 +17,57 @@ const ARCHIVES: [&str; 7] = ["libpthread.a", "libdl.a", "librt.a", "libm.a", "li
 
 fn main() -> io::Result<()> {
     println!("cargo::rerun-if-changed=build.rs");
+    println!("cargo::rustc-check-cfg=cfg(ordered_code)");
     if env::var("CARGO_CFG_TARGET_ENV").as_deref() != Ok("gnu") {
         return Ok(());
     }
+    let folder = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets it"));
+    order_code(&folder)?;
     // Red Hat's systems do not install the archives by default.
     if !ARCHIVES.into_iter().all(is_installed) {
         println!("cargo::warning=without a static C library (glibc-static), each rank takes about 1 MiB more");
         return Ok(());
     }
-    let folder = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets it"));
     let script = format!("GROUP({})", ARCHIVES.map(|archive| format!("-l:{archive}")).join(" "));
     SHARED.iter().try_for_each(|library| fs::write(folder.join(format!("lib{library}.so")), &script))?;
     [&format!("-L{}", folder.display()), "-static", "-no-pie"].into_iter().for_each(link_with);
     Ok(())
+}
+
+/// `scripts/order-code.py` writes the list. A name that the program no longer has does no harm.
+fn order_code(folder: &Path) -> io::Result<()> {
+    let (mut code, mut tables) = (String::new(), String::new());
+    for name in include_str!("code-order.txt").lines().filter(|line| !line.starts_with('#')) {
+        if name.ends_with(".o") {
+            code += &format!("*{name}(.text .text.*)\n");
+            tables += &format!("*{name}(.rodata)\n");
+        } else {
+            code += &format!("*(.text.{name} .text.unlikely.{name})\n");
+            tables += &format!("*(.rodata.{name} .rodata.unlikely.{name})\n");
+        }
+    }
+    let section = |name, parts| format!("SECTIONS {{ {name}.ranks : {{\n{parts}}} }} INSERT BEFORE {name};\n");
+    let script = folder.join("order.ld");
+    fs::write(&script, section(".text", code) + &section(".rodata", tables))?;
+    let argument = format!("-T{}", script.display());
+    if can_link_with(&argument, folder)? {
+        link_with(&argument);
+        println!("cargo::rustc-cfg=ordered_code");
+    } else {
+        println!("cargo::warning=this linker cannot order code, so each rank takes about 0.5 MiB more");
+    }
+    Ok(())
+}
+
+/// LLD and GNU ld can add to their own layout. Gold and mold cannot.
+fn can_link_with(argument: &str, folder: &Path) -> io::Result<bool> {
+    fs::write(folder.join("empty.rs"), "fn main() {}")?;
+    let setting = |name| env::var(name).unwrap_or_default();
+    let mut compiler = Command::new(setting("RUSTC"));
+    compiler.current_dir(folder).args(["empty.rs", "--target", &setting("TARGET"), &format!("-Clink-arg={argument}")]);
+    compiler.args(setting("CARGO_ENCODED_RUSTFLAGS").split_terminator('\x1f'));
+    compiler.args(env::var("RUSTC_LINKER").map(|linker| format!("-Clinker={linker}")));
+    Ok(compiler.output()?.status.success())
 }
 
 /// The compiler prints the bare name of a file that it cannot find.

@@ -24,6 +24,9 @@ const RANK_ROLE: &str = "rank";
 const AGENT_ROLE: &str = "agent";
 
 fn main() -> ExitCode {
+    if cfg!(ordered_code) {
+        hashferry::Prediction::note_ordered_code();
+    }
     // Every page of code that a rank touches counts against it, so it leaves before the command line is parsed.
     match std::env::args_os().nth(1) {
         Some(role) if role == RANK_ROLE => hashferry_workloads::run_rank(),

@@ -102,7 +102,7 @@ impl Budget {
         } else {
             gone_bytes.saturating_sub(STARTING_CODE_BYTES).max(LATER_CODE_BYTES)
         };
-        Ok(resident.now_bytes + later_bytes)
+        Ok(resident.now_bytes + later_bytes.saturating_sub(code::saved_by_order_bytes()))
     }
 
     /// Sheds unused code, on a kernel where it builds up. The peak is read first, so that it hides nothing.
@@ -115,6 +115,8 @@ impl Budget {
 
     /// Sheds a rank's code on any kernel, when a phase has ended whose code the next one does not run. The pages that the
     /// phase has freed in the heap go too.
+    // `scripts/order-code.py` tells the phases apart by this call.
+    #[inline(never)]
     pub fn shed_finished_code(&self) {
         if self.resident().is_ok() {
             return_freed_memory();

@@ -12,6 +12,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::slice;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use linux_raw_sys::general::{
     UFFD_FEATURE_WP_ASYNC, UFFD_USER_MODE_ONLY, UFFDIO_REGISTER_MODE_WP, uffdio_api, uffdio_range, uffdio_register,
@@ -29,6 +30,19 @@ struct Trimmed {
 }
 
 static TRIMMED: OnceLock<Trimmed> = OnceLock::new();
+
+/// What a rank maps less if its linker has put together the functions of each phase.
+const SAVED_BY_ORDER_BYTES: u64 = 640 << 10;
+
+static IS_ORDERED: AtomicBool = AtomicBool::new(false);
+
+pub(super) fn note_order() {
+    IS_ORDERED.store(true, Relaxed);
+}
+
+pub(super) fn saved_by_order_bytes() -> u64 {
+    if IS_ORDERED.load(Relaxed) { SAVED_BY_ORDER_BYTES } else { 0 }
+}
 
 /// By the time that a rank joins, its language's start-up has set a peak that a small rank never reaches again.
 #[used]
@@ -100,15 +114,19 @@ fn shed_pages(pages: Range<usize>, page_map: &File) -> usize {
     let shed_batch = |first: usize| {
         let entries = &mut [0_u64; BATCH][..BATCH.min(pages.end - first)];
         page_map.read_exact_at(entries.as_mut_bytes(), 8 * first as u64).ok()?;
-        // A page that is not the file's own holds a breakpoint or a patch, such as Open MPI makes in the C library.
+        // A page that is not the file's own holds a relocation, a breakpoint or a patch, such as Open MPI makes.
         let is_changed = |entry: &u64| entry & (PRESENT | SWAPPED) != 0 && entry & OF_A_FILE == 0;
-        let present = entries.iter().filter(|entry| *entry & PRESENT != 0).count();
-        if present == 0 || entries.iter().any(is_changed) {
-            return None;
+        let (mut page, mut shed) = (first, 0);
+        for run in entries.split(is_changed) {
+            let (start, bytes) = ((page * page_size()) as *mut c_void, run.len() * page_size());
+            let present = run.iter().filter(|entry| *entry & PRESENT != 0).count();
+            // SAFETY: the pages are read-only and equal to their file, from which the next access maps them again.
+            if present > 0 && unsafe { madvise(start, bytes, Advice::LinuxDontNeed) }.is_ok() {
+                shed += present;
+            }
+            page += run.len() + 1;
         }
-        let (start, bytes) = ((first * page_size()) as *mut c_void, entries.len() * page_size());
-        // SAFETY: the pages are read-only and equal to their file, from which the next access maps them again.
-        unsafe { madvise(start, bytes, Advice::LinuxDontNeed) }.ok().map(|()| present)
+        Some(shed)
     };
     pages.clone().step_by(BATCH).filter_map(shed_batch).sum()
 }
@@ -122,12 +140,16 @@ fn for_each_segment(mut visit: impl FnMut(Range<usize>)) {
             let segments = slice::from_raw_parts((*object).dlpi_phdr, (*object).dlpi_phnum.into());
             ((*object).dlpi_addr, segments, &mut *visit.cast::<Visit<'_>>(), libc::getauxval(libc::AT_SYSINFO_EHDR))
         };
-        for segment in
-            segments.iter().filter(|segment| segment.p_type == libc::PT_LOAD && segment.p_flags & libc::PF_W == 0)
-        {
+        for segment in segments {
             let start = base.wrapping_add(segment.p_vaddr) as usize;
-            if start != kernels_own as usize {
-                visit(start / page_size()..(start + segment.p_memsz as usize).div_ceil(page_size()));
+            let (first, end) = (start / page_size(), start + segment.p_memsz as usize);
+            match segment.p_type {
+                libc::PT_LOAD if segment.p_flags & libc::PF_W == 0 && start != kernels_own as usize => {
+                    visit(first..end.div_ceil(page_size()))
+                }
+                // Constants with addresses in them, whose whole pages the loader has made read-only.
+                libc::PT_GNU_RELRO if base == 0 => visit(first..end / page_size()),
+                _ => {}
             }
         }
         0

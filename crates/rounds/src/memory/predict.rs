@@ -129,6 +129,12 @@ impl Prediction {
     /// The name of the part that rounds and replays take as they run.
     pub const ROUNDS: &str = "rounds";
 
+    /// Says that this program's linker has put together the functions that ranks run. Call it before all else.
+    #[doc(hidden)]
+    pub fn note_ordered_code() {
+        super::code::note_order();
+    }
+
     /// The size of one part, or 0.
     pub fn part_bytes(&self, name: &str) -> u64 {
         self.parts.iter().find(|part| part.0 == name).map_or(0, |part| part.1)
@@ -189,7 +195,9 @@ impl Prediction {
 /// A bare rank on this machine.
 pub fn process_bytes() -> u64 {
     let unused_bytes = if super::code::is_mapped_by_page() { 0 } else { UNUSED_CODE_BYTES };
-    PROCESS_BYTES + unused_bytes + PROCESS_MAPPINGS * (page_size() as u64 - SMALLEST_PAGE_BYTES)
+    PROCESS_BYTES - super::code::saved_by_order_bytes()
+        + unused_bytes
+        + PROCESS_MAPPINGS * (page_size() as u64 - SMALLEST_PAGE_BYTES)
 }
 
 /// The counters of an open round.
