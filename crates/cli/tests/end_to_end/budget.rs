@@ -91,7 +91,7 @@ fn counting_a_pauli_job_leaves_the_agent_small() {
     scratch.write("job.json", scratch.run("example ising-1m").stdout);
     // Each of two ranks then needs far more than the agent may have.
     let least = scratch.read_json("job.json")["min_coefficient"].as_f64().unwrap();
-    scratch.vary("job.json", "job.json", json!({"min_coefficient": least * 0.6}));
+    scratch.vary("job.json", "job.json", json!({"min_coefficient": least * 0.5}));
     let budget_bytes = scratch.json("plan job.json -n 2")["peak_rss_bytes"].as_u64().unwrap();
     let result = scratch.json(&format!("solve job.json -n 2 --no-commit --memory {}", budget_bytes * 21 / 20));
     assert!(budget_bytes > 32 << 20 && result["agent_peak_rss_bytes"].as_u64().unwrap() < 16 << 20, "{result}");
