@@ -12,13 +12,22 @@ use super::fingerprint::Fingerprint;
 /// There are at least so many slots for each entry, so the first of a chain is nearly always the one.
 const SLOTS_PER_ENTRY: usize = 3;
 
+const END: u32 = u32::MAX;
+
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 struct Entry {
     low: u64,
     high: u32,
-    /// Any number past the entries ends the chain.
+    /// The next of its chain, or its slot while it is only sought.
     older: u32,
+}
+
+impl Entry {
+    #[inline(always)]
+    fn is_of(&self, other: &Self) -> bool {
+        (self.low ^ other.low) | u64::from(self.high ^ other.high) == 0
+    }
 }
 
 pub struct Index {
@@ -34,7 +43,7 @@ pub struct Search<'a> {
     pub sleepers: usize,
     /// For each asker: its partner.
     pub partners: &'a mut [u32],
-    /// For each partner that becomes active: its asker, and the entry that it hides, or else its own.
+    /// For each partner that becomes active: its asker, and the entry that it hides, or else a number past all.
     pub joining: &'a mut [[u32; 2]],
 }
 
@@ -88,7 +97,7 @@ impl Index {
 
     fn link(&mut self, entries: usize) -> Result<()> {
         self.slots.clear();
-        self.slots.resize((SLOTS_PER_ENTRY * entries).next_power_of_two(), u32::MAX)?;
+        self.slots.resize((SLOTS_PER_ENTRY * entries).next_power_of_two(), END)?;
         let slots = &mut self.slots[..];
         for (entry, number) in self.entries.iter_mut().zip(0..) {
             entry.older = std::mem::replace(&mut slots[slot_of(entry.low, entry.high, slots)], number);
@@ -108,24 +117,43 @@ impl Index {
     }
 }
 
+/// Askers differ, so their partners do too, and none is looked for after it was added. All loops are thus free of branches
+/// that depend on the terms, but for that over the few chains with a second entry to try.
 #[multiversion::multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn find_partners<'a>(entries: &mut [Entry], slots: &mut [u32], old: usize, search: Search<'a>) -> usize {
-    let (Search { askers, shift, sleepers, partners, joining }, mut end) = (search, old);
-    for (partner, &asker) in partners.iter_mut().zip(askers) {
-        let own = entries[sleepers + asker as usize];
+    let (Search { askers, shift, sleepers, partners, joining }, mut unsure) = (search, 0);
+    let ((known, sought), partners) = (entries.split_at_mut(old), &mut partners[..askers.len()]);
+    let (sought, joining) = (&mut sought[..askers.len()], &mut joining[..askers.len()]);
+    for (place, &asker) in askers.iter().enumerate() {
+        let own = known[sleepers + asker as usize];
         let (low, high) = (own.low ^ shift.low, own.high ^ shift.high);
-        let slot = &mut slots[slot_of(low, high, slots)];
-        // The partner is made just past the end, so that a chain's end finds it as its own entry would.
-        entries[end] = Entry { low, high, older: *slot };
-        let mut found = (*slot as usize).min(end);
-        while (entries[found].low ^ low) | u64::from(entries[found].high ^ high) != 0 {
-            found = (entries[found].older as usize).min(end);
-        }
-        let joins = found.wrapping_sub(sleepers) >= end - sleepers;
-        *slot = select_unpredictable(joins, end as u32, *slot);
-        *partner = (select_unpredictable(joins, end, found) - sleepers) as u32;
-        joining[end - old] = [asker, found as u32];
-        end += usize::from(joins);
+        let slot = slot_of(low, high, slots);
+        (sought[place], partners[place]) = (Entry { low, high, older: slot as u32 }, slots[slot]);
     }
-    end
+    for (place, (found, sought)) in partners.iter_mut().zip(&*sought).enumerate() {
+        let is_empty = *found == END;
+        let first = known[select_unpredictable(is_empty, 0, *found as usize)];
+        let next = select_unpredictable(is_empty | first.is_of(sought), END, first.older);
+        *found = select_unpredictable(first.is_of(sought), *found, next);
+        joining[unsure][0] = place as u32;
+        unsure += usize::from(next != END);
+    }
+    for &[place, _] in &joining[..unsure] {
+        let (found, sought) = (&mut partners[place as usize], &sought[place as usize]);
+        while let Some(other) = known.get(*found as usize).filter(|entry| !entry.is_of(sought)) {
+            *found = other.older;
+        }
+    }
+    let mut count = 0;
+    for (place, partner) in partners.iter_mut().enumerate() {
+        joining[count] = [place as u32, *partner];
+        *partner = partner.wrapping_sub(sleepers as u32);
+        count += usize::from(*partner as usize >= old - sleepers);
+    }
+    for (number, [asker, _]) in joining[..count].iter_mut().enumerate() {
+        let place = std::mem::replace(asker, askers[*asker as usize]) as usize;
+        let older = std::mem::replace(&mut slots[sought[place].older as usize], (old + number) as u32);
+        (sought[number], partners[place]) = (Entry { older, ..sought[place] }, (old + number - sleepers) as u32);
+    }
+    old + count
 }
