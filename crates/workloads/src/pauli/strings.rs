@@ -114,17 +114,27 @@ impl Algebra for Strings {
 }
 
 /// The sign in `i G P = ± Q`. Each qubit on which the two differ gives a factor of i or -i.
-#[multiversion(targets("x86_64+avx2+bmi1+popcnt"))]
+#[multiversion(targets("x86_64+avx512bw+avx512vl+avx512vpopcntdq+bmi1+popcnt", "x86_64+avx2+bmi1+popcnt"))]
 fn signs(shift: &[u64], keys: &[u64], is_negative: &mut [bool]) {
-    let mut quarter_turns = [0u8; 256];
-    for (keys, is_negative) in keys.chunks(256 * shift.len()).zip(is_negative.chunks_mut(256)) {
+    const KEYS: usize = 64;
+    let (mut quarter_turns, mut column) = ([0u8; KEYS], [0; KEYS]);
+    for (keys, is_negative) in keys.chunks(KEYS * shift.len()).zip(is_negative.chunks_mut(KEYS)) {
         let quarter_turns = &mut quarter_turns[..is_negative.len()];
         quarter_turns.fill(1);
         for (at, (gx, gz)) in shift.iter().map(|&word| axes(word)).enumerate().filter(|&(_, axes)| axes != (0, 0)) {
-            for (turns, key) in quarter_turns.iter_mut().zip(keys.chunks_exact(shift.len())) {
-                let (px, pz) = axes(key[at]);
-                let ys = (gx & gz).count_ones() + (px & pz).count_ones() + 3 * ((gx ^ px) & (gz ^ pz)).count_ones();
-                *turns = turns.wrapping_add((ys + 2 * (gz & px).count_ones()) as u8);
+            let add = |turns: &mut u8, word: u64| {
+                let (px, pz) = axes(word);
+                let differing = (gx & pz) ^ (gz & px);
+                let backward = differing & (gx ^ gz ^ px ^ pz ^ (gx & pz));
+                *turns = turns.wrapping_add((differing.count_ones() + 2 * backward.count_ones()) as u8);
+            };
+            match shift.len() {
+                1 => quarter_turns.iter_mut().zip(keys).for_each(|(turns, &key)| add(turns, key)),
+                words => {
+                    // Vectors need the words side by side.
+                    column.iter_mut().zip(keys.chunks_exact(words)).for_each(|(word, key)| *word = key[at]);
+                    quarter_turns.iter_mut().zip(&column).for_each(|(turns, &word)| add(turns, word));
+                }
             }
         }
         is_negative.iter_mut().zip(quarter_turns).for_each(|(is_negative, turns)| *is_negative = *turns & 2 != 0);
@@ -133,7 +143,7 @@ fn signs(shift: &[u64], keys: &[u64], is_negative: &mut [bool]) {
 
 /// Gives a function each key, and the place for its answer. With a constant number of words, its loops unroll.
 #[inline(always)]
-fn each_key<T>(keys: &[u64], words: usize, answers: &mut [T], answer: impl Fn(&[u64]) -> T) {
+pub(super) fn each_key<T>(keys: &[u64], words: usize, answers: &mut [T], answer: impl Fn(&[u64]) -> T) {
     #[inline(always)]
     fn with<T>(keys: &[u64], words: usize, answers: &mut [T], answer: impl Fn(&[u64]) -> T) {
         for (place, key) in answers.iter_mut().zip(keys.chunks_exact(words)) {
@@ -149,7 +159,7 @@ fn each_key<T>(keys: &[u64], words: usize, answers: &mut [T], answer: impl Fn(&[
     }
 }
 
-#[multiversion(targets("x86_64+avx2+bmi1+popcnt"))]
+#[multiversion(targets("x86_64+avx512bw+avx512vl+avx512vpopcntdq+bmi1+popcnt", "x86_64+avx2+bmi1+popcnt"))]
 fn keep(words: usize, most: u32, keys: &[u64], is_kept: &mut [bool]) {
     each_key(
         keys,
