@@ -6,6 +6,7 @@
 use hashferry_core::{Budget, Buffer, Result};
 
 use super::bits::{load, set_bits};
+use super::folded::{Keys, Parts};
 use super::wide::{Draw, WideMaps};
 
 /// The most that a packed key takes.
@@ -98,7 +99,7 @@ fn each_word_portably(packed: &[u8], words: usize, visit: &mut impl FnMut(usize,
 
 /// The word whose `present` bytes come next.
 #[inline(always)]
-fn take_word(present: u8, bytes: &mut std::slice::Iter<'_, u8>) -> u64 {
+pub(crate) fn take_word(present: u8, bytes: &mut std::slice::Iter<'_, u8>) -> u64 {
     set_bits(present.into()).zip(bytes).fold(0, |word, (place, &byte)| word | u64::from(byte) << (8 * place))
 }
 
@@ -135,7 +136,6 @@ const TABLED_OF_WIDE: usize = 8;
 
 /// Maps from keys to words, linear over GF(2).
 pub struct KeyMaps {
-    words: usize,
     tables: Buffer<ByteImages>,
     /// For the words past those.
     later: WideMaps,
@@ -145,7 +145,7 @@ impl KeyMaps {
     /// Maps every key to 0.
     pub fn new(budget: &Budget, words: usize) -> Result<Self> {
         let (tabled, wide) = if words <= MOST_TABLED_WORDS { (words, 0) } else { (TABLED_OF_WIDE, words) };
-        Ok(Self { words, tables: Buffer::zeroed(budget, 8 * tabled)?, later: WideMaps::new(budget, wide)? })
+        Ok(Self { tables: Buffer::zeroed(budget, 8 * tabled)?, later: WideMaps::new(budget, wide)? })
     }
 
     /// Makes one map give 0 for every key.
@@ -178,40 +178,32 @@ impl KeyMaps {
 
     /// Gives the images of packed keys.
     #[inline(always)]
-    pub fn of_packed(&self) -> impl Fn(&[u8]) -> Images + Copy {
-        let (tables, words) = (&self.tables[..], self.words);
-        let first_places = present(&[u8::MAX; 8], 0, words);
+    pub fn of_packed(&self, keys: Keys) -> impl Fn(&[u8]) -> Images + Copy {
+        let tables = &self.tables[..];
         #[inline(always)]
         move |packed| {
-            let mut images = [0; MAPS];
-            let mut add = |mut present: u64, bytes: &[u8], tables: &[ByteImages]| {
-                for &byte in bytes {
+            let (mut images, mut parts) = ([0; MAPS], keys.parts(packed));
+            for (part, tables) in tables.chunks(64).enumerate() {
+                let (mut present, start) = parts.take(keys, packed, part);
+                for &byte in &packed[start..parts.bytes] {
                     let [low, high] = &tables[present.trailing_zeros() as usize];
                     images = xor(images, xor(low[usize::from(byte % 16)], high[usize::from(byte / 16)]));
                     present &= present.wrapping_sub(1);
                 }
-            };
-            let own = load(packed, 0) & first_places;
-            let mut end = words + own.count_ones() as usize;
-            add(own, &packed[words..end], tables);
-            let mut first = 8;
-            while first < tables.len() / 8 {
-                let (own, start) = (present(packed, first, words), end);
-                end += own.count_ones() as usize;
-                add(own, &packed[start..end], &tables[8 * first..]);
-                first += 8;
             }
-            if first < words { xor(images, self.of_later_bytes(packed, end, words)) } else { images }
+            if tables.len() < 8 * keys.words { xor(images, self.of_later_parts(keys, packed, parts)) } else { images }
         }
     }
 
-    /// The images of what a packed key has past the tables. Those bytes begin at `start`.
+    /// The images of what a packed key has past the tables.
     #[inline(never)]
-    fn of_later_bytes(&self, packed: &[u8], start: usize, words: usize) -> Images {
-        let (mut images, mut bytes) = ([0; MAPS], packed[start..].iter());
-        for first in (TABLED_OF_WIDE..words).step_by(8).filter(|&first| present(packed, first, words) != 0) {
-            for word in (first..words.min(first + 8)).filter(|&word| packed[word] != 0) {
-                images = xor(images, self.later.of_word(word, take_word(packed[word], &mut bytes)));
+    fn of_later_parts(&self, keys: Keys, packed: &[u8], mut parts: Parts) -> Images {
+        let mut images = [0; MAPS];
+        for part in TABLED_OF_WIDE / 8..keys.words.div_ceil(8) {
+            let (present @ 1.., start) = parts.take(keys, packed, part) else { continue };
+            let mut bytes = packed[start..].iter();
+            for (own, word) in present.to_le_bytes().into_iter().zip(8 * part..).filter(|&(own, _)| own != 0) {
+                images = xor(images, self.later.of_word(word, take_word(own, &mut bytes)));
             }
         }
         images
@@ -277,7 +269,10 @@ mod tests {
             map.draw(2, draw, 88).and_then(|()| map.add(2, bits.first().map(|&bit| (bit, 0)))).unwrap();
             let drawn = draw.of_bits(bits.iter().filter(|&&bit| bit >= 88).map(|&bit| bit as usize));
             let expected = [0, bits.iter().fold(0, |sum, &bit| sum ^ image(bit)), drawn, 0];
-            prop_assert_eq!((map.of_packed()(&packed), map.of_words(&Vec::from_iter((0..).zip(unpacked)))), (expected, expected));
+            let mut folded = vec![0; Keys::folded(words).most_bytes()];
+            Keys::folded(words).pack(&unpacked, &mut folded);
+            prop_assert_eq!(map.of_packed(Keys::folded(words))(&folded), expected);
+            prop_assert_eq!((map.of_packed(Keys::plain(words))(&packed), map.of_words(&Vec::from_iter((0..).zip(unpacked)))), (expected, expected));
         }
     }
 }

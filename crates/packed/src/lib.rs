@@ -6,6 +6,7 @@ pub mod batch;
 pub mod bits;
 pub mod columns;
 pub mod dealt;
+pub mod folded;
 pub mod forest;
 pub mod key;
 pub mod picked;

@@ -45,6 +45,13 @@ fn is_able() -> bool {
     is_x86_feature_detected!("ssse3") && is_x86_feature_detected!("popcnt")
 }
 
+/// Like [`spread`], or `None` if the processor cannot.
+#[inline(always)]
+pub fn try_to_spread(word: u64, present: u8) -> Option<u64> {
+    // SAFETY: the processor has the features.
+    if is_able() { Some(unsafe { spread(word, present) }) } else { None }
+}
+
 /// Like `key::pack`, or `None` if the processor cannot.
 #[inline(always)]
 pub fn pack(key: &[u64], packed: &mut [u8]) -> Option<usize> {

@@ -23,7 +23,7 @@ const LAYOUT_REGION: &str = "layout of the propagator's work";
 
 /// Names how a commit holds unfinished work: builds, plans, evaluations, terms afresh, and the rounds that a journal has of them.
 /// A release that changes any of those raises it, and has [`earlier`] find the layers and the terms of the layout before.
-const LAYOUT: u32 = 1;
+const LAYOUT: u32 = 2;
 
 pub enum Phase {
     Unbuilt,
@@ -130,7 +130,11 @@ impl State {
             engine::commits_mut(world).forget_saved_regions();
         }
         let heritage = Heritage::restore(world)?;
-        let is_readable = world.saved().has(LAYOUT_REGION)? && layout == Some(LAYOUT);
+        let is_readable = world.saved().has(LAYOUT_REGION)?;
+        if is_readable && layout != Some(LAYOUT) {
+            // Layout 1 differs only in what a build's rounds carry.
+            engine::discard_journal(world);
+        }
         let run = if is_readable {
             afresh::restore_terms(world, origin.words)?
         } else {

@@ -10,6 +10,7 @@ use zerocopy::{IntoBytes, transmute};
 
 use super::{ByteMatrices, Columns};
 use crate::bits::set_bits;
+use crate::folded::{Keys, Parts};
 use crate::key::{self, Images, MAPS};
 use crate::unaligned::{read, write};
 
@@ -39,30 +40,37 @@ impl Gfni {
 
     /// Sets the images of the keys at some places. For each eight words, `inputs` has the bytes that each map depends on.
     #[inline(always)]
-    pub fn map(self, maps: (&[ByteMatrices], &[Images]), bytes: &[u8], places: &[usize], images: &mut Columns) {
+    pub fn map(
+        self,
+        keys: Keys,
+        maps: (&[ByteMatrices], &[Images]),
+        bytes: &[u8],
+        places: &[usize],
+        images: &mut Columns,
+    ) {
         // SAFETY: the processor has the features.
         unsafe {
-            match maps.0.len() / 8 {
-                1 => map::<1>(maps, bytes, places, images),
-                2 => map::<2>(maps, bytes, places, images),
-                3 | 4 => map::<4>(maps, bytes, places, images),
-                _ => map::<8>(maps, bytes, places, images),
+            match if keys.are_folded() { 8 } else { keys.words } {
+                1 => map::<1>(keys, maps, bytes, places, images),
+                2 => map::<2>(keys, maps, bytes, places, images),
+                3 | 4 => map::<4>(keys, maps, bytes, places, images),
+                _ => map::<8>(keys, maps, bytes, places, images),
             }
         }
     }
 
-    /// Like [`key::pack`].
+    /// Like [`Keys::pack`].
     #[inline(always)]
-    pub fn pack(self, key: &[u64], packed: &mut [u8]) -> usize {
+    pub fn pack(self, keys: Keys, key: &[u64], packed: &mut [u8]) -> usize {
         // SAFETY: the processor has the features.
-        unsafe { pack(key, packed) }
+        unsafe { pack(keys, key, packed) }
     }
 
-    /// Like [`key::unpack`].
+    /// Like [`Keys::unpack`].
     #[inline(always)]
-    pub fn unpack(self, packed: &[u8], key: &mut [u64]) {
+    pub fn unpack(self, keys: Keys, packed: &[u8], key: &mut [u64]) {
         // SAFETY: the processor has the features.
-        unsafe { unpack(packed, key) }
+        unsafe { unpack(keys, packed, key) }
     }
 }
 
@@ -92,36 +100,24 @@ fn matrices(mut images: [u64; 8]) -> [u64; 8] {
 /// It takes `WORDS` words of each key at a time.
 #[target_feature(enable = "avx512bw,avx512vl,avx512vbmi,avx512vbmi2,gfni,bmi1,bmi2,popcnt")]
 fn map<const WORDS: usize>(
+    packing: Keys,
     (matrices, inputs): (&[ByteMatrices], &[Images]),
     bytes: &[u8],
     places: &[usize],
     images: &mut Columns,
 ) {
     let (words, zero) = (matrices.len() / 8, _mm512_setzero_si512());
-    let (mut keys, mut taken) = ([[zero; WORDS]; VECTORS], [0; KEYS]);
+    let (mut keys, mut taken) = ([[zero; WORDS]; VECTORS], [Parts::default(); KEYS]);
     for (part, places) in places.chunks(KEYS).enumerate() {
         for ((matrices, inputs), first) in matrices.chunks(64).zip(inputs).zip((0..).step_by(8)) {
-            let (own_bytes, mut used) = (key::present(&[!0; 8], 0, words - first), 0);
-            let unpacked = keys.as_mut_bytes().chunks_exact_mut(8 * WORDS);
-            for ((key, &place), taken) in unpacked.zip(places).zip(&mut taken) {
-                if WORDS == 8 {
-                    let present = u64::from_le_bytes(read(bytes, place + first)) & own_bytes;
-                    let start = if first == 0 { words } else { *taken };
-                    key.copy_from_slice(expanded(&bytes[place + start..], present).as_bytes());
-                    (*taken, used) = (start + present.count_ones() as usize, used | present);
-                } else {
-                    // A sheet has room for this after its last row.
-                    let packed = &bytes[place..place.wrapping_add(words.min(WORDS) + 32)];
-                    let present = u32::from_le_bytes(read(packed, 0)) & own_bytes as u32;
-                    let whole = _mm256_maskz_expand_epi8(present, transmute!(read::<32>(packed, words.min(WORDS))));
-                    key.copy_from_slice(&whole.as_bytes()[..8 * WORDS]);
-                    used |= u64::from(present);
-                }
-            }
+            let used = match WORDS {
+                8 => unpack_part(packing, first / 8, (bytes, places), &mut taken, keys.as_mut_bytes()),
+                _ => unpack_short::<WORDS>(words, (bytes, places), keys.as_mut_bytes()),
+            };
             if first > 0 && used == 0 {
                 continue;
             }
-            for eight in &mut keys {
+            for eight in keys.iter_mut().filter(|_| used != 0) {
                 *eight = by_bytes(*eight);
             }
             for map in 0..MAPS {
@@ -140,6 +136,47 @@ fn map<const WORDS: usize>(
             }
         }
     }
+}
+
+/// Sets keys of up to four words, and returns the bytes that any of them has. A sheet has room for it to read past a key.
+#[inline(never)]
+#[target_feature(enable = "avx512bw,avx512vl,avx512vbmi2,bmi1,bmi2")]
+fn unpack_short<const WORDS: usize>(words: usize, (bytes, places): (&[u8], &[usize]), keys: &mut [u8]) -> u64 {
+    let (own_bytes, mut used, after_masks) = (key::present(&[!0; 8], 0, words) as u32, 0, &bytes[words..]);
+    // With equal lengths, one comparison serves both reads.
+    let bytes = &bytes[..after_masks.len()];
+    for (key, &place) in keys.chunks_exact_mut(8 * WORDS).zip(places) {
+        let packed = transmute!(read::<32>(after_masks, place));
+        let present = u32::from_le_bytes(read(&read::<32>(bytes, place), 0)) & own_bytes;
+        key.copy_from_slice(&_mm256_maskz_expand_epi8(present, packed).as_bytes()[..8 * WORDS]);
+        used |= present;
+    }
+    used.into()
+}
+
+/// The same for the next eight words of longer keys.
+#[inline(never)]
+#[target_feature(enable = "avx512bw,avx512vl,avx512vbmi2,bmi1,bmi2,popcnt")]
+fn unpack_part(
+    packing: Keys,
+    part: usize,
+    (bytes, places): (&[u8], &[usize]),
+    taken: &mut [Parts],
+    keys: &mut [u8],
+) -> u64 {
+    if part == 0 {
+        taken.iter_mut().zip(places).for_each(|(taken, &place)| *taken = packing.parts(&bytes[place..]));
+    }
+    if packing.are_folded() && places.iter().all(|&place| bytes[place + part] == 0) {
+        return 0;
+    }
+    let mut used = 0;
+    for ((key, &place), taken) in keys.chunks_exact_mut(64).zip(places).zip(taken) {
+        let (present, start) = taken.take_by(|word, present| spread(word, present), packing, &bytes[place..], part);
+        key.copy_from_slice(expanded(&bytes[place + start..], present).as_bytes());
+        used |= present;
+    }
+    used
 }
 
 /// From eight keys back to back, to a word for each of their bytes.
@@ -184,34 +221,63 @@ fn expanded(bytes: &[u8], present: u64) -> __m512i {
     _mm512_maskz_expand_epi8(present, whole)
 }
 
+/// The same within a word.
+#[inline]
+#[target_feature(enable = "avx512vl,avx512vbmi2")]
+fn spread(word: u64, present: u8) -> u64 {
+    _mm_cvtsi128_si64(_mm_maskz_expand_epi8(present.into(), _mm_cvtsi64_si128(word as i64))) as u64
+}
+
 #[inline]
 #[target_feature(enable = "avx512bw,avx512vl,avx512vbmi2,bmi2,popcnt")]
-fn pack(key: &[u64], packed: &mut [u8]) -> usize {
-    if let (words @ ..=4, Some(packed)) = (key.len(), packed.get_mut(..key.len() + 32)) {
+fn pack(keys: Keys, key: &[u64], packed: &mut [u8]) -> usize {
+    if let (false, words @ ..=4, Some(packed)) = (keys.are_folded(), key.len(), packed.get_mut(..key.len() + 32)) {
         let whole = _mm512_castsi512_si256(load(key.as_bytes()));
         let present = _mm256_test_epi8_mask(whole, whole);
         write(packed, 0, present.to_le_bytes());
         write::<32>(packed, words, transmute!(_mm256_maskz_compress_epi8(present, whole)));
         return words + present.count_ones() as usize;
     }
-    let mut end = key.len();
-    for (words, first) in key.chunks(8).zip((0..).step_by(8)) {
+    pack_wide(keys, key, packed)
+}
+
+#[inline(never)]
+#[target_feature(enable = "avx512bw,avx512vl,avx512vbmi2,bmi2,popcnt")]
+fn pack_wide(keys: Keys, key: &[u64], packed: &mut [u8]) -> usize {
+    if keys.are_folded() {
+        for (fold, words) in packed.iter_mut().zip(key.chunks(8)) {
+            *fold = _mm512_test_epi64_mask(load(words.as_bytes()), _mm512_set1_epi64(-1));
+        }
+    }
+    let Parts { mut masks, mut bytes } = keys.parts(packed);
+    for words in key.chunks(8) {
         let whole = load(words.as_bytes());
         let present = _mm512_test_epi8_mask(whole, whole);
-        store(&mut packed[first..][..words.len()], _mm512_set1_epi64(present as i64));
-        store(&mut packed[end..][..present.count_ones() as usize], _mm512_maskz_compress_epi8(present, whole));
-        end += present.count_ones() as usize;
+        let kept = if keys.are_folded() { _mm512_test_epi64_mask(whole, whole) } else { u8::MAX >> (8 - words.len()) };
+        let own_masks = _mm512_maskz_compress_epi8(kept.into(), _mm512_set1_epi64(present as i64));
+        store(&mut packed[masks..][..kept.count_ones() as usize], own_masks);
+        store(&mut packed[bytes..][..present.count_ones() as usize], _mm512_maskz_compress_epi8(present, whole));
+        (masks, bytes) = (masks + kept.count_ones() as usize, bytes + present.count_ones() as usize);
     }
-    end
+    bytes
 }
 
 #[inline]
-#[target_feature(enable = "avx512bw,avx512vbmi2,bmi2,popcnt")]
-fn unpack(packed: &[u8], key: &mut [u64]) {
-    let (words, mut start) = (key.len(), key.len());
-    for (own, first) in key.chunks_mut(8).zip((0..).step_by(8)) {
-        let present = key::present(packed, first, words);
+#[target_feature(enable = "avx512bw,avx512vl,avx512vbmi2,bmi2,popcnt")]
+fn unpack(keys: Keys, packed: &[u8], key: &mut [u64]) {
+    if keys.are_folded() || key.len() > 8 {
+        return unpack_wide(keys, packed, key);
+    }
+    let whole = expanded(&packed[key.len()..], key::present(packed, 0, key.len()));
+    store(key.as_mut_bytes(), whole);
+}
+
+#[inline(never)]
+#[target_feature(enable = "avx512bw,avx512vl,avx512vbmi2,bmi2,popcnt")]
+fn unpack_wide(keys: Keys, packed: &[u8], key: &mut [u64]) {
+    let mut parts = keys.parts(packed);
+    for (part, own) in key.chunks_mut(8).enumerate() {
+        let (present, start) = parts.take_by(|word, present| spread(word, present), keys, packed, part);
         store(own.as_mut_bytes(), expanded(&packed[start..], present));
-        start += present.count_ones() as usize;
     }
 }

@@ -3,6 +3,7 @@
 #![allow(missing_docs)]
 
 use super::{ByteMatrices, Columns};
+use crate::folded::Keys;
 use crate::key::Images;
 
 #[derive(Clone, Copy)]
@@ -17,15 +18,15 @@ impl Gfni {
         match self {}
     }
 
-    pub fn map(self, _: (&[ByteMatrices], &[Images]), _: &[u8], _: &[usize], _: &mut Columns) {
+    pub fn map(self, _: Keys, _: (&[ByteMatrices], &[Images]), _: &[u8], _: &[usize], _: &mut Columns) {
         match self {}
     }
 
-    pub fn pack(self, _: &[u64], _: &mut [u8]) -> usize {
+    pub fn pack(self, _: Keys, _: &[u64], _: &mut [u8]) -> usize {
         match self {}
     }
 
-    pub fn unpack(self, _: &[u8], _: &mut [u64]) {
+    pub fn unpack(self, _: Keys, _: &[u8], _: &mut [u64]) {
         match self {}
     }
 }

@@ -6,8 +6,7 @@
 use std::ops::Range;
 
 use hashferry_core::{Budget, Buffer, Result, prefetch};
-use hashferry_packed::bits::{copy_at_least, low_bits, width_of};
-use hashferry_packed::key;
+use hashferry_packed::bits::{copy_at_least, low_bits, mix, width_of};
 use hashferry_packed::unaligned::read;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -16,15 +15,56 @@ use super::classes::bucket;
 use super::exchange::malformed;
 use super::gates::Gates;
 use super::listed::Listed;
-use super::row::Form;
+use super::row::{Form, SETTLED_TAG};
 use super::sheets::{PLACE_BITS, Pile};
 use super::terms::Terms;
 use crate::limits::BATCH;
 
-/// A pile is for so many of the terms that are acted on, unless there would be more piles than the cache has room for
-/// the ends of.
+/// A pile is for so many of the terms that are acted on. Each leaves half a sheet unused and takes some lines of the first
+/// cache, so past a few piles they grow instead, for as long as the second cache holds one.
 const PILE_TERMS: u64 = 2048;
+const FEW_PILES: usize = 128;
+const LARGE_PILE_TERMS: u64 = 8192;
 const MOST_PILES: usize = 1024;
+
+/// A rank that is sent fewer terms keeps their whole tags. On a larger one, two classes that pass for one still have room.
+const LEAST_TERMS_FOR_SHORT_TAGS: u64 = 1 << 19;
+
+/// How the rows of a stage are dealt into piles. All ranks have the same.
+#[derive(Clone, Copy)]
+pub struct Piling {
+    piles: usize,
+    /// Whether only the terms of classes that ask are sent.
+    are_called: bool,
+    /// A tag's first bytes choose its pile, where it need only tell apart a few classes. So it loses this many of them.
+    implied_bytes: usize,
+}
+
+impl Piling {
+    pub const NO_ROWS: Self = Self { piles: 1, are_called: false, implied_bytes: 0 };
+
+    /// For a rank's share of the terms that are acted on.
+    pub fn new(own_share: u64, are_called: bool) -> Self {
+        let of = |pile_terms: u64| 1usize << width_of(own_share / pile_terms);
+        let piles = of(PILE_TERMS).min(FEW_PILES).max(of(LARGE_PILE_TERMS));
+        // One byte parts a pile into blocks, but cannot tell which of its small classes ask.
+        let implied_bytes = 1 + usize::from(are_called && piles <= MOST_PILES);
+        let implied_bytes = if own_share < LEAST_TERMS_FOR_SHORT_TAGS { 0 } else { implied_bytes };
+        Self { piles: piles.min(MOST_PILES), are_called, implied_bytes }
+    }
+
+    /// That of a class. Some of its bits have chosen its rank, so they are mixed.
+    #[inline(always)]
+    pub fn tag(self, class: u32) -> u32 {
+        (class ^ class >> 16).wrapping_mul(0x2C1B_3C6D) >> 8 & !(u32::from(SETTLED_TAG) << (8 * self.implied_bytes))
+    }
+
+    /// It passes over the two bits that may be the flag.
+    #[inline(always)]
+    fn pile(self, tag: u16) -> usize {
+        usize::from(tag >> 1 & 0x7F | tag >> 9 << 7) & (self.piles - 1)
+    }
+}
 
 /// From the top bit down: a term's class, whether it may be large enough to ask, and its place. The few classes that share a
 /// tag are taken for one.
@@ -54,8 +94,7 @@ pub struct Arrivals {
     asking: Asking,
     piles: Buffer<Pile>,
     is_empty: bool,
-    /// Whether only the terms of classes that ask were sent.
-    are_called: bool,
+    piling: Piling,
     piles_taken: usize,
     /// The terms of the last piles that were taken, and room to sort them.
     pub taken: Buffer<Arrival>,
@@ -66,14 +105,15 @@ impl Arrivals {
     pub fn new(budget: &Budget) -> Self {
         let piles = Buffer::new(budget);
         let (taken, spare, asking) = (Buffer::new(budget), Buffer::new(budget), Asking::new(budget));
-        Self { asking, piles, is_empty: true, are_called: false, piles_taken: 0, taken, spare }
+        Self { asking, piles, is_empty: true, piling: Piling::NO_ROWS, piles_taken: 0, taken, spare }
     }
 
-    /// Drops the last stage's, and makes piles for a rank's share of the terms that are acted on.
-    pub fn start(&mut self, own_share: u64, are_called: bool) -> Result<()> {
-        (self.are_called, self.piles_taken, self.is_empty) = (are_called, 0, true);
+    /// Drops the last stage's.
+    pub fn start(&mut self, terms: &mut Terms, piling: Piling) -> Result<()> {
+        (self.piling, self.piles_taken, self.is_empty) = (piling, 0, true);
+        terms.implied_tag_bytes = piling.implied_bytes;
         self.piles.clear();
-        self.piles.resize(MOST_PILES.min(1 << width_of(own_share / PILE_TERMS)), Pile::EMPTY)
+        self.piles.resize(piling.piles, Pile::EMPTY)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -93,20 +133,19 @@ impl Arrivals {
     #[inline(always)]
     pub fn receive(&mut self, terms: &mut Terms, mut lane: &[u8]) -> Result<()> {
         self.is_empty &= lane.is_empty();
-        let (form, words, piles) = (terms.form().with(Form::TAG), terms.words, &mut self.piles[..]);
-        let (head_bytes, mut bytes) = (form.head_bytes(), &mut terms.sheets.bytes[..]);
+        let (form, keys, piling, piles) = (terms.arrived_form(), terms.keys, self.piling, &mut self.piles[..]);
+        let (head_bytes, mut bytes) = (terms.form().with(Form::TAG).head_bytes(), &mut terms.sheets.bytes[..]);
         while !lane.is_empty() {
-            let length = head_bytes + key::length(lane.get(head_bytes..).ok_or_else(malformed)?, words);
-            // A tag's lowest bits may have chosen its rank.
-            let number = usize::from(u16::from_le_bytes(read(lane, 1)) >> 1) & piles.len().wrapping_sub(1);
-            let (pile, rest) = piles.get_mut(number).zip(lane.get(length..)).ok_or_else(malformed)?;
+            let sent_bytes = head_bytes + keys.length(lane.get(head_bytes..).ok_or_else(malformed)?);
+            let (number, length) = (piling.pile(u16::from_le_bytes(read(lane, 0))), sent_bytes - piling.implied_bytes);
+            let (pile, rest) = piles.get_mut(number).zip(lane.get(sent_bytes..)).ok_or_else(malformed)?;
             if !pile.has_room(length) {
                 *pile = terms.sheets.add_sheet(*pile, form)?;
                 bytes = &mut terms.sheets.bytes[..];
             }
             let start = pile.add(length);
             prefetch(bytes, start + 128);
-            copy_at_least(lane, &mut bytes[start..], length);
+            copy_at_least(&lane[piling.implied_bytes..], &mut bytes[start..], length);
             lane = rest;
         }
         Ok(())
@@ -129,8 +168,8 @@ impl Arrivals {
         self.taken.clear();
         while 4 * self.taken.len() < 3 * wanted && self.piles_taken < self.piles.len() {
             let start = self.taken.len();
-            take_pile(self.piles[self.piles_taken], terms, listed, gates, &mut self.taken)?;
-            if !self.are_called {
+            take_pile((self.piles[self.piles_taken], self.piles_taken), terms, listed, gates, &mut self.taken)?;
+            if !self.piling.are_called {
                 keep_asking_classes(&mut self.taken, start, &mut self.asking)?;
             }
             self.piles_taken += 1;
@@ -163,20 +202,22 @@ impl Arrivals {
 
 vectorized! {
     fn take_pile<'a>(
-        pile: Pile,
+        numbered: (Pile, usize),
         terms: &Terms,
         listed: &mut Listed,
         gates: &Gates<'a>,
         taken: &mut Buffer<Arrival>,
     ) -> Result<()> {
-        let (bytes, head_bytes) = (&terms.sheets.bytes[..], terms.form().with(Form::TAG).head_bytes());
+        // A block may have several piles, whose short tags are alike.
+        let (pile, salt) = (numbered.0, mix(numbered.1 as u64) as u32 & !1);
         let (sines, least) = (gates.largest_sines, gates.threshold.bar());
         let mut fronts = terms.sheets.of_pile(pile).map(|sheet| terms.whole(sheet));
         listed.truncate(0);
         while listed.add_group(terms, &mut fronts)? {
             let added = taken.extend_by(listed.len())?;
-            for ((arrival, &place), &value) in added.iter_mut().zip(listed.places.iter()).zip(listed.values.iter()) {
-                let tag = u32::from_le_bytes(read(bytes, place - head_bytes));
+            let rows = listed.places.iter().zip(listed.tags.iter());
+            for ((arrival, (&place, tag)), &value) in added.iter_mut().zip(rows).zip(listed.values.iter()) {
+                let tag = tag ^ salt;
                 *arrival = Arrival(u64::from(tag | u32::from(sines.let_value_ask(value, least))) << PLACE_BITS | place as u64);
             }
             for (arrival, &first_order) in added.iter_mut().zip(listed.first_orders.iter()) {
@@ -198,15 +239,17 @@ fn keep_asking_classes(arrivals: &mut Buffer<Arrival>, start: usize, asking: &mu
         return Ok(());
     }
     asking.start(2 * askers as u64)?;
-    let (mut classes, mut flags) = ([0; BATCH], [false; BATCH]);
+    let (mut classes, mut places, mut flags) = ([0; BATCH], [0; BATCH], [false; BATCH]);
     for batch in all.chunks(BATCH) {
         batch.iter().enumerate().for_each(|(entry, one)| (classes[entry], flags[entry]) = (one.class(), one.asks()));
-        asking.add(&classes[..batch.len()], &flags);
+        asking.fetch(&classes[..batch.len()], &mut places);
+        asking.add(&classes[..batch.len()], &places, &flags);
     }
     for first in (0..all.len()).step_by(BATCH) {
         let len = BATCH.min(all.len() - first);
         (0..len).for_each(|entry| (classes[entry], flags[entry]) = (all[first + entry].class(), true));
-        asking.test(&classes[..len], &mut flags);
+        asking.fetch(&classes[..len], &mut places);
+        asking.test(&classes[..len], &mut places, &mut flags);
         for entry in 0..len {
             all[count] = all[first + entry];
             count += usize::from(flags[entry]);

@@ -1,6 +1,6 @@
 //! The classes that have a term which can ask. The others make no pair, so their terms need not move.
 
-use hashferry_core::{Budget, Buffer, Result, World};
+use hashferry_core::{Budget, Buffer, Result, World, prefetch};
 
 use super::classes::bucket;
 use super::lens::{Lens, Numbers, Seen};
@@ -18,6 +18,9 @@ const BYTES_PER_TERM: u64 = 4;
 
 /// A rank with fewer terms to send does that in less time than a reduction takes.
 const LEAST_TERMS: u64 = 64;
+
+/// A filter of this size stays in the second cache while rows stream through it.
+const CACHED_BYTES: usize = 128 << 10;
 
 /// A set of classes, which has a few in a hundred of the others too, by chance.
 pub struct Asking(Buffer<u32>);
@@ -88,22 +91,33 @@ impl Asking {
         1 << (hash >> 27) | 1 << (hash >> 22 & 31) | 1 << (hash >> 17 & 31)
     }
 
-    /// Adds those of some classes that ask.
+    /// Finds the words of up to a batch of classes, and has them fetched. They are seldom in the cache, so it pays to do other
+    /// work before they are used.
     #[inline(always)]
-    pub fn add(&mut self, classes: &[u32], asks: &[bool]) {
-        let words = &mut self.0[..];
-        for (&class, &asks) in classes.iter().zip(asks) {
-            words[bucket(class, words.len())] |= Self::bits(class) * u32::from(asks);
+    pub fn fetch(&self, classes: &[u32], places: &mut [u32; BATCH]) {
+        let words = &self.0[..];
+        places.iter_mut().zip(classes).for_each(|(place, &class)| *place = bucket(class, words.len()) as u32);
+        if size_of_val(words) > CACHED_BYTES {
+            places[..classes.len()].iter().for_each(|&place| prefetch(words, place as usize));
         }
     }
 
-    /// Clears the flags of those of up to a batch of classes that it lacks.
+    /// Adds those of some classes that ask, given the places of their words.
     #[inline(always)]
-    pub fn test(&self, classes: &[u32], flags: &mut [bool]) {
-        let (words, mut found) = (&self.0[..], [0; BATCH]);
-        found.iter_mut().zip(classes).for_each(|(found, &class)| *found = bucket(class, words.len()) as u32);
-        found[..classes.len()].iter_mut().for_each(|found| *found = words[*found as usize]);
-        for ((flag, &class), &found) in flags.iter_mut().zip(classes).zip(&found) {
+    pub fn add(&mut self, classes: &[u32], places: &[u32; BATCH], asks: &[bool]) {
+        let (words, mut bits) = (&mut self.0[..], [0; BATCH]);
+        for ((bits, &class), &asks) in bits.iter_mut().zip(classes).zip(asks) {
+            *bits = Self::bits(class) * u32::from(asks);
+        }
+        places.iter().zip(&bits[..classes.len()]).for_each(|(&place, bits)| words[place as usize] |= bits);
+    }
+
+    /// Likewise clears the flags of those that it lacks. It spoils the places.
+    #[inline(always)]
+    pub fn test(&self, classes: &[u32], places: &mut [u32; BATCH], flags: &mut [bool]) {
+        let (words, found) = (&self.0[..], &mut places[..classes.len()]);
+        found.iter_mut().for_each(|found| *found = words[*found as usize]);
+        for ((flag, &class), &found) in flags.iter_mut().zip(classes).zip(&*found) {
             *flag &= Self::bits(class) & !found == 0;
         }
     }
@@ -116,7 +130,7 @@ vectorized! {
         let (sine, bar) = sines.for_values(least);
         let is_heard = |form: Form| !form.has(Form::QUIET) || sine > terms.largest_sine || bar < least;
         let mut fronts = terms.fronts().filter(|front| is_heard(terms.sheets.labels[front.sheet].form));
-        let (mut kept, mut has_more) = (0, true);
+        let (mut kept, mut has_more, mut places) = (0, true, [0; BATCH]);
         while has_more {
             listed.truncate(kept);
             has_more = listed.add_group(terms, &mut fronts)?;
@@ -136,11 +150,12 @@ vectorized! {
             for rows in listed.batches(0) {
                 let (len, mut batch, mut asks) = (rows.len(), listed.batch(rows), [false; BATCH]);
                 lens.look(terms, &batch, &mut seen);
+                asking.fetch(&seen.classes[..len], &mut places);
                 lens.scale(&mut batch, &seen);
                 for (entry, asks) in asks[..len].iter_mut().enumerate() {
                     *asks = lens.asks(Numbers::of(&batch, entry), seen.masks()[entry], has_first_orders);
                 }
-                asking.add(&seen.classes[..len], &asks);
+                asking.add(&seen.classes[..len], &places, &asks);
             }
         }
         Ok(())

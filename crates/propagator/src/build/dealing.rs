@@ -48,11 +48,25 @@ impl Dealing {
     }
 }
 
-#[inline(always)]
-pub fn rank_of(class: u32, dealing: Option<&Dealing>, processes: usize) -> usize {
-    match dealing {
-        Some(dealing) => dealing.0.as_flattened()[part(class)].into(),
-        None => owner(class, processes as u32) as usize,
+/// Gives a stage's classes their ranks.
+#[derive(Clone, Copy)]
+pub struct Dealer<'a> {
+    pub dealing: Option<&'a Dealing>,
+    pub processes: u32,
+}
+
+impl Dealer<'_> {
+    pub const NO_ROWS: Self = Self { dealing: None, processes: 1 };
+
+    /// Replaces each class with its rank.
+    #[inline(always)]
+    pub fn set_ranks(self, classes: &mut [u32]) {
+        match self.dealing {
+            Some(dealing) => {
+                classes.iter_mut().for_each(|class| *class = dealing.0.as_flattened()[part(*class)].into())
+            }
+            None => classes.iter_mut().for_each(|class| *class = owner(*class, self.processes)),
+        }
     }
 }
 
@@ -64,7 +78,9 @@ mod tests {
     fn few_large_classes_are_dealt_evenly_and_many_small_ones_are_hashed() {
         let terms = std::array::from_fn(|part| if part % 11 == 0 { 3000 } else { 0 });
         let (dealing, mut loads) = (Dealing::of(&terms, 1, 12, 5), [0; 12]);
-        (0..PARTS).for_each(|part| loads[rank_of(2 * part as u32, dealing.as_ref(), 12)] += terms[part]);
+        let mut ranks: [u32; PARTS] = std::array::from_fn(|part| 2 * part as u32);
+        Dealer { dealing: dealing.as_ref(), processes: 12 }.set_ranks(&mut ranks);
+        (0..PARTS).for_each(|part| loads[ranks[part] as usize] += terms[part]);
         assert_eq!(loads, [6000; 12]);
         assert!(Dealing::of(&[3000; PARTS], 1, 12, 5).is_none());
     }

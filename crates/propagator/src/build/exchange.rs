@@ -9,12 +9,11 @@ use hashferry_packed::bits::{load, low_bits};
 use multiversion::multiversion;
 
 use super::arrivals::Arrivals;
-use super::dealing::{Dealing, rank_of};
 use super::lens::Seen;
 use super::mail::Mail;
 use super::notice::{Notice, Packing};
 use super::row;
-use super::sweep::{Rules, Sweep};
+use super::sweep::{Departure, Rules, Sweep};
 use super::terms::Terms;
 use crate::limits::{BATCH, is_lean};
 use crate::links::Links;
@@ -26,7 +25,6 @@ pub struct Cargo<'a> {
     pub links: &'a mut Links,
     pub arrivals: &'a mut Arrivals,
     pub packing: Packing,
-    pub dealing: Option<&'a Dealing>,
 }
 
 pub struct Exchange {
@@ -118,7 +116,7 @@ impl Exchange {
         let mut post = engine::post_nearby(world, &mut self.cursors, has_more, cargo.packing.ranks_of_a_home())?;
         let awaited = cargo.mail.asked.len();
         write_mail(self, cargo.mail, cargo.packing, notices.clone(), post.frame())?;
-        write_rows(self, cargo.terms, cargo.dealing, post.frame());
+        write_rows(self, cargo.terms, post.frame());
         if is_lean {
             self.sweep.departures.discard();
         }
@@ -162,7 +160,7 @@ fn measure<'a>(exchange: &mut Exchange, cargo: &Cargo<'a>, notices: &[Notice]) {
     sizes.fill(0);
     counts.fill(0);
     for departure in exchange.sweep.departures.iter() {
-        sizes[rank_of(departure.class, cargo.dealing, counts.len())] += departure.bytes;
+        sizes[departure.goal as usize] += departure.bytes;
     }
     for notice in notices {
         let rank = packing.owner(notice);
@@ -205,27 +203,40 @@ fn write_mail(
     let (start, mut count) = (mail.asked.len(), 0);
     let asked = mail.asked.extend_by(notices.len())?;
     let tails = mail.unsent.tails.get(notices.clone()).unwrap_or_default();
-    for (number, notice) in mail.unsent.notices[notices].iter().enumerate() {
-        let (rank, tail) = (packing.owner(notice), tails.get(number).copied().unwrap_or(0));
-        packing.write(notice, tail, &mut frame[cursors[rank] as usize..][..packing.bytes(notice)]);
-        cursors[rank] += packing.bytes(notice) as u32;
-        asked[count] = rank as u32;
-        count += usize::from(notice.asks());
+    let mut starts = [0; BATCH];
+    for (notices, first) in mail.unsent.notices[notices].chunks(BATCH).zip((0..).step_by(BATCH)) {
+        for (start, notice) in starts.iter_mut().zip(notices) {
+            let rank = packing.owner(notice);
+            (*start, asked[count]) = (cursors[rank], rank as u32);
+            cursors[rank] = *start + packing.bytes(notice) as u32;
+            count += usize::from(notice.asks());
+        }
+        for ((&start, notice), number) in starts.iter().zip(notices).zip(first..) {
+            let tail = tails.get::<usize>(number).copied().unwrap_or(0);
+            packing.write(notice, tail, &mut frame[start as usize..][..packing.bytes(notice)]);
+        }
     }
     mail.asked.truncate(start + count);
     Ok(())
 }
 
-vectorized! {
-    fn write_rows(exchange: &mut Exchange, terms: &mut Terms, dealing: Option<&Dealing>, frame: &mut [u8]) {
-        let cursors = &mut exchange.cursors[..];
-        exchange.sweep.see_off(terms, #[inline(always)] |class, row| {
-            let cursor = &mut cursors[rank_of(class, dealing, cursors.len())];
-            let start = std::mem::replace(cursor, *cursor + row.len() as u32) as usize;
-            prefetch(frame, start + 128);
-            row::copy(row, &mut frame[start..start + row.len()]);
-        });
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn write_rows(exchange: &mut Exchange, terms: &mut Terms, frame: &mut [u8]) {
+    let cursors = &mut exchange.cursors[..];
+    // A cursor that may just have moved is read only once all earlier stores have their addresses. In a loop that also copied the
+    // rows, each would thus wait for the one before.
+    for Departure { goal, bytes } in exchange.sweep.departures.iter_mut() {
+        let cursor = &mut cursors[*goal as usize];
+        *goal = std::mem::replace(cursor, *cursor + *bytes);
     }
+    exchange.sweep.see_off(
+        terms,
+        #[inline(always)]
+        |start, row| {
+            prefetch(frame, start as usize + 128);
+            row::copy(row, &mut frame[start as usize..][..row.len()]);
+        },
+    );
 }
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
@@ -265,6 +276,7 @@ mod tests {
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
 
+    use super::super::arrivals::Piling;
     use super::super::fingerprint::Width;
     use super::super::row::{Form, TAG_BYTES};
     use super::*;
@@ -275,9 +287,9 @@ mod tests {
         let (terms, arrivals) = (&mut Terms::new(&budget, words, Form::VISIT), &mut Arrivals::new(&budget));
         let (mail, links, packing) =
             (&mut Mail::new(&world, Width::Wide)?, &mut Links::new(&world), Packing::new(3, 1 << 20, Width::Wide));
-        arrivals.start(10_000, true)?;
+        arrivals.start(terms, Piling::new(10_000 << (2 * words), words < 4))?;
         let mut answers = Awaited { ends: &[answer_bytes as u32], bytes: &mut vec![0; answer_bytes], arrived_bytes: 0 };
-        read_lane(&mut Cargo { terms, mail, links, arrivals, packing, dealing: None }, &mut answers, 0, lane)?;
+        read_lane(&mut Cargo { terms, mail, links, arrivals, packing }, &mut answers, 0, lane)?;
         mail.flush(packing)?;
         arrivals.finish(terms);
         terms.each_batch(5, |_| true, |_, _| Ok(())).map(|()| terms.len())
@@ -288,7 +300,7 @@ mod tests {
 
         #[test]
         fn a_lane_is_read_whole_or_refused(
-            words in prop_oneof![1..4usize, Just(12)],
+            words in prop_oneof![1..5usize, Just(12)],
             (answers, notices) in (0..3usize, 0..4u8),
             keys in vec((any::<u64>(), 0..64u32), 0..6),
             damage in vec(any::<(usize, u8)>(), 1..4),
@@ -296,9 +308,10 @@ mod tests {
             let packing = Packing::new(3, 1 << 20, Width::Wide);
             let (answer_bytes, mut lane) = (answers * packing.visit_bytes, vec![notices]);
             lane.extend((0..answer_bytes + usize::from(notices) * packing.most_bytes()).map(|byte| (37 * byte) as u8 | 1));
+            let key_packing = Terms::new(&Budget::unlimited(), words, Form::VISIT).keys;
             for &(bits, shift) in &keys {
-                let mut packed = vec![0; hashferry_packed::key::most_bytes(words)];
-                let length = hashferry_packed::key::pack(&vec![bits >> shift; words], &mut packed);
+                let mut packed = vec![0; key_packing.most_bytes()];
+                let length = key_packing.pack(&vec![bits >> shift; words], &mut packed);
                 lane.extend(&bits.to_le_bytes()[..TAG_BYTES]);
                 lane.extend(std::iter::repeat_n(&1, Form::VISIT.head_bytes()).chain(&packed[..length]));
             }

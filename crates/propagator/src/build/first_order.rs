@@ -32,10 +32,10 @@ impl FirstOrder {
         }
     }
 
-    /// Whether the sum alone decides all that it will. A path only shrinks, so one that is under the bar never asks.
+    /// Whether the sum alone decides all that it will, if no gate ever hands on more than this share of a path.
     #[inline(always)]
-    pub fn needs_only_sum(self, bar: f64) -> bool {
-        (self.largest <= bar) & (self.sum != 0.0)
+    pub fn needs_only_sum(self, largest_share: f64, bar: f64) -> bool {
+        (self.largest * largest_share <= bar) & (self.sum != 0.0)
     }
 
     #[inline(always)]

@@ -12,6 +12,7 @@ use hashferry_packed::span::{make_blind, reduced_basis};
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use super::arrivals::Piling;
 use super::exchange::Cargo;
 use super::zeros::Zeros;
 use super::{Build, Setting};
@@ -160,8 +161,8 @@ impl Build {
         // The last stage's questions must find their terms, so they wait.
         let (waiting, mut old) =
             (mail.unsent.take(world.budget()), std::mem::replace(&mut mail.zeros, Zeros::new(world)?));
-        arrivals.start(0, false)?;
-        let mut cargo = Cargo { terms: &mut self.terms, mail, links, arrivals, packing, dealing: None };
+        arrivals.start(&mut self.terms, Piling::NO_ROWS)?;
+        let mut cargo = Cargo { terms: &mut self.terms, mail, links, arrivals, packing };
         let mut most_left = [1];
         while most_left != [0] {
             while old.len() > 0 && cargo.mail.unsent.len() * packing.most_bytes() < pass_bytes {

@@ -2,6 +2,7 @@
 
 use hashferry_core::{Budget, Result};
 use hashferry_packed::bits::set_bits;
+use hashferry_packed::folded::Keys;
 use hashferry_packed::key::KeyMaps;
 
 use super::by_byte::Cosines;
@@ -39,7 +40,7 @@ pub struct Lens {
     /// Each gate's own.
     pub own_sines: Vec<Sines>,
     /// A bit for each byte of a key that either stage tests.
-    pub tested_bytes: Vec<u64>,
+    tested_bytes: Vec<u64>,
 }
 
 /// What the lens shows of a batch of rows.
@@ -85,10 +86,8 @@ impl Numbers {
     /// Sets those parts of a row's head that its form has, but for the tag.
     #[inline(always)]
     pub fn write(self, bytes: &mut [u8], place: usize, form: Form, visit: u64) {
+        row::set_visit(bytes, place, form, visit);
         row::set_value(bytes, place, self.value);
-        if form.has(Form::VISIT) {
-            row::set_visit(bytes, place, visit);
-        }
         if form.has(Form::FIRST_ORDER) {
             row::set_first_order(bytes, place, form, self.first_order);
         }
@@ -171,6 +170,13 @@ impl Lens {
         Extent { gates: self.next.window.len(), linked: self.classes.largest_set }
     }
 
+    /// Those of a packed key's first bits that stand for something which either stage tests.
+    pub fn tested(&self, keys: Keys) -> Vec<u64> {
+        let fold = |words: &[u8]| words.iter().rfold(0, |bits, &word| bits << 1 | u64::from(word != 0));
+        let by_word = Vec::from_iter(self.tested_bytes.iter().flat_map(|bytes| bytes.to_le_bytes()));
+        if keys.are_folded() { by_word.chunks(64).map(fold).collect() } else { self.tested_bytes.clone() }
+    }
+
     /// Before it looks at most of the rows.
     pub fn prepare(&mut self, terms: &Terms) -> Result<()> {
         self.mapper.prepare(&self.maps, terms)
@@ -231,7 +237,7 @@ vectorized! {
         lens.mapper.map(&lens.maps, terms, batch.places, &mut seen.images);
         seen.images.0[MASK][..len].iter_mut().for_each(|mask| *mask &= lens.pairing);
         let due = &mut seen.images.0[LAST_MASK][..len];
-        due.iter_mut().zip(batch.are_settled).for_each(|(due, &is_settled)| *due &= u64::from(is_settled).wrapping_sub(1));
+        due.iter_mut().zip(batch.tags).for_each(|(due, &tag)| *due &= u64::from(tag & u32::from(row::SETTLED_TAG)).wrapping_sub(1));
         lens.cosines.of_all(due, &mut seen.factors[..len]);
         lens.classes.hash(&seen.images, &mut seen.classes[..len]);
     }

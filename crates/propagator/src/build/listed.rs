@@ -2,21 +2,22 @@
 
 use std::ops::Range;
 
-use hashferry_core::{Budget, Buffer, Result, prefetch};
-use hashferry_packed::key;
+use hashferry_core::{Budget, Buffer, Result};
+use hashferry_packed::bits::{SLACK, low_bits};
 use hashferry_packed::unaligned::{read, write};
+use hashferry_packed::{folded, key};
 
 use super::first_order::FirstOrder;
-use super::row::{self, Form, SETTLED_TAG, VALUE_BYTES};
+use super::row::{self, Form, SETTLED_TAG};
 use super::sheets::SHEET_BYTES;
 use super::terms::Terms;
 use crate::limits::BATCH;
 
-/// A row starts where the one before it ends, which takes eight cycles to find. So many sheets are read side by side.
+/// A row starts where the one before it ends, which takes nine cycles to find. So many sheets are read side by side.
 const ABREAST: usize = 4;
 
 /// The most sheets that are listed together. They stay in the first cache.
-pub const GROUP: usize = 2 * ABREAST;
+const GROUP: usize = 2 * ABREAST;
 
 /// So many rows from the start of a sheet.
 #[derive(Clone, Copy, Default)]
@@ -25,15 +26,30 @@ pub struct Front {
     pub rows: usize,
 }
 
+/// The sheets of a group.
+pub fn group_sheets(terms: &Terms) -> usize {
+    (GROUP * SHEET_BYTES).div_ceil(terms.sheets.sheet_bytes)
+}
+
+fn take_group(terms: &Terms, fronts: &mut impl Iterator<Item = Front>) -> ([Front; GROUP], usize) {
+    let (mut group, mut count) = ([Front::default(); GROUP], 0);
+    fronts.take(group_sheets(terms)).for_each(|front| (group[count], count) = (front, count + 1));
+    (group, count)
+}
+
 pub struct Listed {
     pub places: Buffer<usize>,
     /// Of their keys.
     lengths: Buffer<u32>,
     pub values: Buffer<f64>,
-    /// 1 if the row has had the last stage's cosines, and else 0.
-    pub are_settled: Buffer<u8>,
+    /// A row that has none gets just the flag.
+    pub tags: Buffer<u32>,
     /// One for each row, or none.
     pub first_orders: Buffer<FirstOrder>,
+    /// The first sheet of the group that was fetched while the last was read.
+    fetched: usize,
+    /// The places of the rows of a few sheets, side by side.
+    abreast: Buffer<[usize; ABREAST]>,
 }
 
 /// Up to a [`BATCH`] of them.
@@ -41,7 +57,7 @@ pub struct Batch<'a> {
     pub places: &'a [usize],
     pub lengths: &'a [u32],
     pub values: &'a mut [f64],
-    pub are_settled: &'a [u8],
+    pub tags: &'a [u32],
     pub first_orders: &'a mut [FirstOrder],
 }
 
@@ -94,8 +110,10 @@ impl Listed {
             places,
             lengths: Buffer::new(budget),
             values,
-            are_settled: Buffer::new(budget),
+            tags: Buffer::new(budget),
             first_orders: Buffer::new(budget),
+            fetched: usize::MAX,
+            abreast: Buffer::new(budget),
         }
     }
 
@@ -107,18 +125,18 @@ impl Listed {
         self.places.truncate(len);
         self.lengths.truncate(len);
         self.values.truncate(len);
-        self.are_settled.truncate(len);
+        self.tags.truncate(len);
         self.first_orders.truncate(len);
     }
 
     /// Adds the rows of the next few of some sheets. Returns false if there are none.
     #[inline(always)]
-    pub fn add_group(&mut self, terms: &Terms, fronts: &mut impl Iterator<Item = Front>) -> Result<bool> {
-        let (mut group, mut count) = ([Front::default(); GROUP], 0);
-        for front in fronts.take((GROUP * SHEET_BYTES).div_ceil(terms.sheets.sheet_bytes)) {
-            (group[count], count) = (front, count + 1);
+    pub fn add_group(&mut self, terms: &Terms, fronts: &mut (impl Iterator<Item = Front> + Clone)) -> Result<bool> {
+        let (group, count) = take_group(terms, fronts);
+        if count > 0 {
+            add(self, terms, &group[..count], &take_group(terms, &mut fronts.clone()).0)?;
         }
-        add(self, terms, &group[..count]).map(|()| count > 0)
+        Ok(count > 0)
     }
 
     /// The batches from a row on.
@@ -133,7 +151,7 @@ impl Listed {
             places: &self.places[rows.clone()],
             lengths: &self.lengths[rows.clone()],
             values: &mut self.values[rows.clone()],
-            are_settled: &self.are_settled[rows.clone()],
+            tags: &self.tags[rows.clone()],
             first_orders: self.first_orders.get_mut(rows).unwrap_or_default(),
         }
     }
@@ -142,12 +160,11 @@ impl Listed {
     #[inline(always)]
     pub fn move_down(&mut self, first: usize, picked: &Picked, kept: usize) -> usize {
         let (len, places) = (self.len(), &mut self.places[..]);
-        let (lengths, values, are_settled) =
-            (&mut self.lengths[..len], &mut self.values[..len], &mut self.are_settled[..len]);
+        let (lengths, values, tags) = (&mut self.lengths[..len], &mut self.values[..len], &mut self.tags[..len]);
         let moves = || picked.iter().map(|entry| first + entry).zip(kept..);
         for (from, to) in moves() {
             (places[to], lengths[to]) = (places[from], lengths[from]);
-            (values[to], are_settled[to]) = (values[from], are_settled[from]);
+            (values[to], tags[to]) = (values[from], tags[from]);
         }
         if let first_orders @ [_, ..] = &mut self.first_orders[..] {
             moves().for_each(|(from, to)| first_orders[to] = first_orders[from]);
@@ -157,41 +174,41 @@ impl Listed {
 }
 
 vectorized! {
-    fn add(listed: &mut Listed, terms: &Terms, fronts: &[Front]) -> Result<()> {
-        let (sheets, first) = (&terms.sheets, listed.len());
-        let (bytes, count) = (&sheets.bytes[..], fronts.iter().map(|front| front.rows).sum());
-        for front in fronts {
-            let lines = SHEET_BYTES.min(front.rows * (32 + terms.words)).div_ceil(64);
-            (0..lines).for_each(|line| prefetch(bytes, front.sheet * sheets.sheet_bytes + 64 * line));
+    fn add(listed: &mut Listed, terms: &Terms, fronts: &[Front], ahead: &[Front; GROUP]) -> Result<()> {
+        let sheets = &terms.sheets;
+        let (bytes, count) = (&sheets.bytes[..], fronts.iter().map(|front| front.rows).sum::<usize>());
+        let fetch = |front: &Front| sheets.fetch(front.sheet, front.rows * (32 + terms.keys.least_bytes()));
+        if std::mem::replace(&mut listed.fetched, ahead[0].sheet) != fronts[0].sheet {
+            fronts.iter().for_each(fetch);
         }
-        let (mut places, mut values) = (listed.places.extend_by(count)?, listed.values.extend_by(count)?);
-        for fronts in fronts.chunks(ABREAST) {
-            let rows = ..fronts.iter().map(|front| front.rows).sum();
-            let own = places.split_off_mut(rows).zip(values.split_off_mut(rows)).expect("they add up");
-            match terms.words {
-                ..=8 => walk::<8>(terms, fronts, own.0, own.1),
-                9..=16 => walk::<16>(terms, fronts, own.0, own.1),
-                _ => walk::<{ usize::MAX }>(terms, fronts, own.0, own.1),
+        let mut places = listed.places.extend_by(count)?;
+        for (number, front) in fronts.iter().enumerate() {
+            if number % ABREAST == 0 {
+                walk(terms, &fronts[number..], &mut listed.abreast)?;
             }
-        }
-
-        let mut places = &listed.places[first..];
-        for front in fronts {
-            let (form, places) = (sheets.labels[front.sheet].form, places.split_off(..front.rows).expect("they add up"));
-            let (are_settled, head_bytes) = (listed.are_settled.extend_by(front.rows)?, form.head_bytes());
+            fetch(&ahead[number]);
+            let (form, places) = (sheets.labels[front.sheet].form, places.split_off_mut(..front.rows).expect("they add up"));
+            let (values, tags) = (listed.values.extend_by(front.rows)?, listed.tags.extend_by(front.rows)?);
+            let found = listed.abreast.iter().map(|places| places[number % ABREAST]);
+            let (head_bytes, rows) = (form.head_bytes(), places.iter_mut().zip(values).zip(found));
+            if form.has(Form::TAG) {
+                let own_bits = low_bits(8 * form.tag_bytes() as u32) as u32;
+                for (((own, value), place), tag) in rows.zip(tags) {
+                    (*own, *value) = (place, row::value(bytes, place));
+                    *tag = u32::from_le_bytes(read(bytes, place.wrapping_sub(head_bytes))) & own_bits;
+                }
+            } else {
+                rows.for_each(|((own, value), place)| (*own, *value) = (place, row::value(bytes, place)));
+                tags.fill((SETTLED_TAG * u8::from(form.has(Form::SETTLED))).into());
+            }
             let (last, lengths) = listed.lengths.extend_by(front.rows)?.split_last_mut().expect("a front has rows");
-            for ((length, place), next) in lengths.iter_mut().zip(places).zip(&places[1..]) {
+            for ((length, place), next) in lengths.iter_mut().zip(&*places).zip(&places[1..]) {
                 *length = (next - place - head_bytes) as u32;
             }
-            *last = key::length(&bytes[places[lengths.len()]..], terms.words) as u32;
-            if form.has(Form::TAG) {
-                are_settled.iter_mut().zip(places).for_each(|(flag, place)| *flag = bytes[place - head_bytes] & SETTLED_TAG);
-            } else {
-                are_settled.fill(form.has(Form::SETTLED).into());
-            }
+            *last = terms.keys.length(&bytes[places[lengths.len()]..]) as u32;
             if form.has(Form::FIRST_ORDER) {
                 let first_orders = listed.first_orders.extend_by(front.rows)?.iter_mut();
-                first_orders.zip(places).for_each(|(own, &place)| *own = row::first_order(bytes, place, form));
+                first_orders.zip(&*places).for_each(|(own, &place)| *own = row::first_order(bytes, place, form));
             } else if terms.has_first_orders() {
                 listed.first_orders.extend_by(front.rows)?.fill(FirstOrder::default());
             }
@@ -200,34 +217,39 @@ vectorized! {
     }
 }
 
-/// The length of a key of up to 8 or 16 words takes no loop.
+/// Finds the places of the rows of the first few sheets. It goes on past the end of the shorter ones, which spares it any branch.
 #[multiversion::multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn walk<const MOST_WORDS: usize>(terms: &Terms, fronts: &[Front], places: &mut [usize], values: &mut [f64]) {
-    let (sheets, words) = (&terms.sheets, terms.words);
-    let (bytes, values, own_bytes) = (&sheets.bytes[..], &mut values[..places.len()], key::present(&[!0; 8], 0, words));
-    let mut read_row = |entry: usize, place: usize| {
-        let around: [u8; 16] = read(bytes, place.wrapping_sub(VALUE_BYTES));
-        (places[entry], values[entry]) = (place, f64::from_le_bytes(read(&around, 0)));
-        let first = (u64::from_le_bytes(read(&around, VALUE_BYTES)) & own_bytes).count_ones() as usize;
-        match MOST_WORDS {
-            8 => first,
-            16 => first + (u64::from_le_bytes(read(bytes, place + 8)) << (128 - 8 * words)).count_ones() as usize,
-            _ => key::length(&bytes[place..], words) - words,
-        }
-    };
-    let ([mut nexts, mut steps, mut firsts, mut rows], mut count) = ([[0; ABREAST]; 4], 0);
-    for (side, front) in fronts.iter().enumerate() {
-        let head_bytes = sheets.labels[front.sheet].form.head_bytes();
-        (nexts[side], steps[side]) = (front.sheet * sheets.sheet_bytes + head_bytes, head_bytes + words);
-        (firsts[side], rows[side], count) = (count, front.rows, count + front.rows);
-    }
-    let common = rows.into_iter().min().unwrap_or(0);
-    for row in 0..common {
-        for side in 0..ABREAST {
-            nexts[side] += steps[side] + read_row(firsts[side] + row, nexts[side]);
+fn walk(terms: &Terms, fronts: &[Front], abreast: &mut Buffer<[usize; ABREAST]>) -> Result<()> {
+    #[inline(always)]
+    fn by(
+        length: impl Fn(usize) -> usize,
+        [mut nexts, steps]: [[usize; ABREAST]; 2],
+        abreast: &mut [[usize; ABREAST]],
+    ) {
+        for places in abreast {
+            for side in 0..ABREAST {
+                places[side] = nexts[side];
+                nexts[side] += steps[side] + length(nexts[side]);
+            }
         }
     }
-    for side in 0..ABREAST {
-        (common..rows[side]).fold(nexts[side], |next, row| next + steps[side] + read_row(firsts[side] + row, next));
+    let (sheets, keys, [mut nexts, mut heads], mut rows) = (&terms.sheets, terms.keys, [[0; ABREAST]; 2], 0);
+    for (side, front) in fronts.iter().cycle().take(ABREAST).enumerate() {
+        heads[side] = sheets.labels[front.sheet].form.head_bytes();
+        (nexts[side], rows) = (front.sheet * sheets.sheet_bytes + heads[side], front.rows.max(rows));
     }
+    abreast.set_len(rows)?;
+    let (bytes, own_bytes) = (&sheets.bytes[..], key::present(&[!0; 8], 0, keys.words));
+    let last = bytes.len().checked_sub(SLACK).expect("there is a sheet");
+    match (keys.words, keys.are_folded()) {
+        (..=8, false) => {
+            let present = |place: usize| u64::from_le_bytes(read(bytes, place.min(last))) & own_bytes;
+            by(|place| present(place).count_ones() as usize, [nexts, heads.map(|head| head + keys.words)], abreast);
+        }
+        (9..=16, true) => {
+            by(|place| folded::length_of_two_parts(read(bytes, place.min(last))), [nexts, heads], abreast)
+        }
+        _ => by(|place| keys.length(&bytes[place.min(last)..]), [nexts, heads], abreast),
+    }
+    Ok(())
 }

@@ -2,6 +2,8 @@
 
 use hashferry_core::{Result, World};
 
+use super::arrivals::Piling;
+use super::dealing::Dealer;
 use super::fingerprint::Width;
 use super::mail::Mail;
 use super::reach::Reach;
@@ -105,8 +107,15 @@ impl Build {
         let (lens, sweep) = (&mut self.scratch.lens, &mut self.scratch.exchange.sweep);
         lens.move_to(&last, Rotations::default(), Reach::FULL, 0, setting.threshold)?;
         sweep.start(&mut self.terms, lens)?;
-        let mut rules =
-            Rules { lens, algebra, fate: Fate::afresh(setting.threshold, 0.0), asking: None, are_most_acted: false };
+        let mut rules = Rules {
+            lens,
+            algebra,
+            fate: Fate::afresh(setting.threshold, 0.0),
+            asking: None,
+            piling: Piling::NO_ROWS,
+            dealer: Dealer::NO_ROWS,
+            are_most_acted: false,
+        };
         sweep.finish_alone(&mut self.terms, &mut rules, &mut self.mail.unsent)?;
         self.terms.close_gaps();
         self.losses += std::mem::take(&mut sweep.losses);

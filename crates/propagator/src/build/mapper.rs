@@ -3,7 +3,8 @@
 use hashferry_core::{Budget, Buffer, Result};
 pub use hashferry_packed::batch::Columns;
 use hashferry_packed::batch::{ByteMatrices, Gfni, Planes};
-use hashferry_packed::key::{self, Images, KeyMaps, MAPS};
+use hashferry_packed::folded::Keys;
+use hashferry_packed::key::{Images, KeyMaps, MAPS};
 
 use super::terms::Terms;
 use crate::limits::{BATCH, LEAST_MATRIX_ROWS, LEAST_PLANED_ROWS, MOST_MATRIX_WORDS, MOST_PLANED_WORDS};
@@ -67,20 +68,20 @@ impl Mapper {
     pub fn map(&mut self, maps: &KeyMaps, terms: &Terms, places: &[usize], images: &mut Columns) {
         let bytes = &terms.sheets.bytes[..];
         // About the instructions that one key's lookups take, by its bytes that are not 0.
-        let cost = |place: usize| 80 + 14 * (key::length(&bytes[place..], terms.words) - terms.words);
+        let cost = |place: usize| 80 + 14 * (terms.keys.length(&bytes[place..]) - terms.words);
         match (self.way, &mut self.planes, places) {
-            (Way::Matrices(gfni), ..) => gfni.map((&self.matrices, &self.inputs), bytes, places, images),
+            (Way::Matrices(gfni), ..) => gfni.map(terms.keys, (&self.matrices, &self.inputs), bytes, places, images),
             (Way::Planes, Some(planes), &[first, ..]) if planes.cost(places.len()) < cost(first) * places.len() => {
                 planes.map(bytes, places, images);
             }
-            _ => map_singly(maps, bytes, places, images),
+            _ => map_singly(maps, terms.keys, bytes, places, images),
         }
     }
 }
 
 #[multiversion::multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn map_singly(maps: &KeyMaps, bytes: &[u8], places: &[usize], images: &mut Columns) {
-    let images_of = maps.of_packed();
+fn map_singly(maps: &KeyMaps, keys: Keys, bytes: &[u8], places: &[usize], images: &mut Columns) {
+    let images_of = maps.of_packed(keys);
     for (entry, &place) in (0..BATCH).zip(places) {
         images.0.iter_mut().zip(images_of(&bytes[place..])).for_each(|(column, image)| column[entry] = image);
     }
@@ -109,7 +110,7 @@ mod tests {
             for term in 0..700 + seed {
                 let own = Vec::from_iter((0..term % (9 * seed)).map(|bit| mix(term << 16 | bit) as u32 % bits));
                 let mut key = vec![0; words];
-                key::flip(&mut key, &own);
+                hashferry_packed::key::flip(&mut key, &own);
                 terms.push(&key, term as f64, 0).unwrap();
                 expected.push([0, 1, 2, 3].map(|map| own.iter().fold(0, |sum, &bit| sum ^ image(map, bit))));
             }

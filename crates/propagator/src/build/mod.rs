@@ -8,6 +8,7 @@
 //! | agree on the outcome, and look at the next stage | `survey` | one |
 //!
 //! A stage that proves too long is undone, and tried again with fewer gates. Its terms stay where they have gone.
+//! The one whose visits outgrow four bytes is tried again too.
 
 /// Compiles a function for AVX-512, for AVX2 and for any processor, and chooses at run time.
 macro_rules! vectorized {
@@ -67,8 +68,9 @@ use hashferry_packed::key::KeyMaps;
 use serde::{Deserialize, Serialize};
 use zerocopy::FromZeros;
 
-use self::arrivals::Arrivals;
+use self::arrivals::{Arrivals, Piling};
 use self::asking::Asking;
+use self::dealing::Dealer;
 use self::exchange::{Cargo, Exchange};
 use self::fingerprint::{Fingerprint, Width};
 use self::gates::Gates;
@@ -82,7 +84,7 @@ use self::notice::Packing;
 use self::reach::{Extent, Reach};
 use self::report::{Keeping, Sink};
 use self::rotations::Rotations;
-use self::row::{Form, VISIT_BITS};
+use self::row::{Form, SHORT_VISIT_BITS, VISIT_BITS};
 pub use self::slopes::largest_written;
 use self::survey::{Survey, Tally};
 use self::sweep::Fate;
@@ -146,6 +148,17 @@ impl Setting<'_> {
     /// The most that a stage which starts at a gate may have.
     fn rotations_from(&self, first: usize) -> Result<Rotations> {
         self.rotations(first..self.end.min(first + STAGE_GATES))
+    }
+
+    /// The most of a path that any gate can hand on, after all that could enlarge it.
+    fn largest_share(&self) -> Result<f64> {
+        let (mut sine, mut growth) = (0.0f64, 1.0);
+        for first in (0..self.end).step_by(STAGE_GATES) {
+            let stage = self.rotations_from(first)?;
+            sine = stage.turns.iter().fold(sine, |sine, turn| sine.max(turn.0.abs()));
+            growth *= stage.growth();
+        }
+        Ok(sine * growth)
     }
 }
 
@@ -212,7 +225,9 @@ impl Build {
     pub fn start(world: &World, mut setting: Setting<'_>, algebra: &mut dyn Algebra) -> Result<Self> {
         let has_heavy_term = seeds::has_heavy_term(setting, algebra)?;
         setting.threshold.has_heavy_term = has_heavy_term;
-        let form = if setting.is_recorded { Form::VISIT } else { Form::BARE };
+        let seeds_fit = Ids::new(0, world.size()).own(setting.circuit.term_count() as u64) >> SHORT_VISIT_BITS == 0;
+        let visit = if seeds_fit { Form::VISIT.with(Form::SHORT_VISIT) } else { Form::VISIT };
+        let form = if setting.is_recorded { visit } else { Form::BARE };
         let (mut terms, mut record) = (Terms::new(world.budget(), setting.circuit.words(), form), Record::new(world));
         seeds::sow(world, setting, &mut terms, &mut record)?;
         Ok(Self {
@@ -297,6 +312,9 @@ impl Build {
         if self.scratch.lens.next.has_small_gate() && !self.terms.has_first_orders() {
             self.terms.add_first_orders();
         }
+        if self.terms.has_first_orders() && self.terms.largest_share.is_none() {
+            self.terms.largest_share = Some(setting.largest_share()?);
+        }
         let survey = match self.position.survey.take().filter(|survey| survey.serves(extent.gates)) {
             Some(survey) => survey,
             None => self.tally(world, setting, Tally::new())?.survey(words, &self.scratch.lens, world.size(), stages),
@@ -331,6 +349,9 @@ impl Build {
         if all.largest_class > bounds.class_terms {
             self.position.reach.shorten(extent, &last);
             self.undo()?;
+        } else if setting.is_recorded && all.largest_visit >> self.terms.form().visit_bits() != 0 {
+            self.undo()?;
+            self.terms.lengthen_visits()?;
         } else {
             self.losses += losses;
             self.confirm(world, setting, extent, [&own, &all], bounds)?;
@@ -450,8 +471,18 @@ impl Build {
             _ => Fate::Stays,
         };
         exchange.sweep.start(&mut self.terms, lens)?;
-        let mut rules = sweep::Rules { lens, algebra, fate, asking, are_most_acted: 2 * survey.acted > survey.rows };
-        arrivals.start(survey.acted / u64::from(world.size()), asking.is_some())?;
+        let piling = Piling::new(survey.acted / u64::from(world.size()), asking.is_some());
+        let dealer = Dealer { dealing: survey.dealing.as_ref(), processes: world.size() };
+        let mut rules = sweep::Rules {
+            lens,
+            algebra,
+            fate,
+            asking,
+            piling,
+            dealer,
+            are_most_acted: 2 * survey.acted > survey.rows,
+        };
+        arrivals.start(&mut self.terms, piling)?;
         if is_alone {
             exchange.sweep.finish_alone(&mut self.terms, &mut rules, &mut self.mail.unsent)?;
         } else {
@@ -461,7 +492,6 @@ impl Build {
                 links: &mut self.record.links,
                 arrivals,
                 packing,
-                dealing: survey.dealing.as_ref(),
             };
             let pass_bytes = limits::pass_bytes(survey.terms, world.size());
             exchange.run(world, &mut cargo, Some(&mut rules), pass_bytes)?;
@@ -542,7 +572,7 @@ impl Build {
         let packing = self.packing(world);
         let Self { position, mut terms, mut mail, mut record, scratch, .. } = self;
         let Scratch { mut exchange, mut arrivals, .. } = { scratch };
-        arrivals.start(0, false)?;
+        arrivals.start(&mut terms, Piling::NO_ROWS)?;
         if let Some(survey) = position.survey.filter(|survey| survey.has_mail) {
             let mut cargo = Cargo {
                 terms: &mut terms,
@@ -550,7 +580,6 @@ impl Build {
                 links: &mut record.links,
                 arrivals: &mut arrivals,
                 packing,
-                dealing: None,
             };
             // The second run brings the answers to the first one's last pass.
             for _ in 0..2 {
@@ -569,7 +598,7 @@ impl Build {
             |keys, places| {
                 algebra.worth(keys, &mut worths[..places.len()])?;
                 let mut of_worth = places.iter().zip(&worths).filter(|(_, worth)| **worth != 0.0);
-                of_worth.try_for_each(|(&place, _)| matters(row::visit(&terms.sheets.bytes, place)))
+                of_worth.try_for_each(|(&place, _)| matters(terms.visit(place)))
             },
         )?;
         world.all_reduce(&mut count, |a, b| a + b)?;

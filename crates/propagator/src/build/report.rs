@@ -12,7 +12,7 @@ use super::lens::Numbers;
 use super::losses::Losses;
 use super::mail::Unsent;
 use super::notice::{Filing, Notice};
-use super::row::{self, Form};
+use super::row;
 use super::terms::{NewTerm, Terms};
 use super::undo::UndoLog;
 use crate::Algebra;
@@ -124,7 +124,7 @@ vectorized! {
         let rows = || reporter.listed.iter().map(|&[term, arrival]| (term, arrivals[arrival as usize].place()));
         sink.undo_log.note(sink.terms, rows().map(|(_, place)| place))?;
         let (form, bytes) = (sink.terms.form(), &mut sink.terms.sheets.bytes[..]);
-        if form == Form::BARE {
+        if form.head_bytes() == row::VALUE_BYTES {
             rows().for_each(|(term, place)| row::set_value(bytes, place, numbers(term).value));
             return Ok(());
         }
@@ -133,7 +133,7 @@ vectorized! {
         reporter.earlier.resize(block.visited.len() + 1, 0)?;
         let (earlier, visits) = (&mut reporter.earlier[..], &block.visits[..block.values.len()]);
         for (term, place) in rows() {
-            let (visit, latest) = (visits[term as usize], row::visit(bytes, place));
+            let (visit, latest) = (visits[term as usize], row::visit(bytes, place, form));
             earlier[(visit as usize).min(earlier.len() - 1)] = latest;
             numbers(term).write(bytes, place, form, select_unpredictable(visit == NONE, latest, id(term)));
         }

@@ -2,23 +2,26 @@
 //!
 //! | bytes | part | which rows have it |
 //! | --: | --- | --- |
-//! | 3 | a tag: the low bits of its class's hash, and a flag | those that are on their way, or have just arrived |
+//! | 1 to 3 | a tag: some bits of its class's hash, and a flag | those that are on their way, or have just arrived |
 //! | 8 | its first order's sum | in a build that has any: all, unless a row has stayed and its first order is 0 |
 //! | 8 | its first order's largest path | the same, unless a row has stayed and that path can never ask |
-//! | 5 | its latest visit | those of a recorded build |
+//! | 4 or 5 | its latest visit | those of a recorded build |
 //! | 8 | its value | all |
-//! | | its packed key | all |
+//! | | its packed key, which is folded if it is wide | all |
 
-use hashferry_packed::bits::SLACK;
+use hashferry_packed::bits::{SLACK, low_bits};
 use hashferry_packed::unaligned::{read, write};
 use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 
 use super::first_order::FirstOrder;
 
 pub const TAG_BYTES: usize = 3;
-pub const VISIT_BYTES: usize = 5;
+const VISIT_BYTES: usize = 5;
 pub const VALUE_BYTES: usize = 8;
 pub const VISIT_BITS: u32 = 38;
+
+/// Those of a short visit. Unit tests cannot make so many.
+pub const SHORT_VISIT_BITS: u32 = if cfg!(test) { 12 } else { 32 };
 
 /// The flag of a tag: a block has given the row its value after the stage.
 pub const SETTLED_TAG: u8 = 1;
@@ -39,7 +42,34 @@ impl Form {
     pub const SETTLED: Self = Self(8);
     /// Nor does this. No value is large enough to ask, at any sine that a sweep has met.
     pub const QUIET: Self = Self(16);
+    /// The longest.
     pub const ALL: Self = Self(63);
+    /// The visit lacks its last byte.
+    pub const SHORT_VISIT: Self = Self(64);
+    pub const FOLDED: Self = Self(128);
+    /// The tag lacks as many of its first bytes as these bits say.
+    const SHORT_TAG: Self = Self(3 << 8);
+
+    /// With a tag that lacks so many of its first bytes.
+    pub fn with_tag_less(self, bytes: usize) -> Self {
+        self.with(Self::TAG).with(Self((bytes as u16) << 8))
+    }
+
+    #[inline(always)]
+    pub fn tag_bytes(self) -> usize {
+        usize::from(self.has(Self::TAG)) * TAG_BYTES - usize::from((self.0 & Self::SHORT_TAG.0) >> 8)
+    }
+
+    #[inline(always)]
+    pub fn visit_bytes(self) -> usize {
+        usize::from(self.has(Self::VISIT)) * VISIT_BYTES - usize::from(self.has(Self::SHORT_VISIT))
+    }
+
+    /// The visits that it can hold are below 2 to this power.
+    #[inline(always)]
+    pub fn visit_bits(self) -> u32 {
+        if self.has(Self::SHORT_VISIT) { SHORT_VISIT_BITS } else { 8 * self.visit_bytes() as u32 }
+    }
 
     #[inline(always)]
     pub fn with(self, part: Self) -> Self {
@@ -61,11 +91,7 @@ impl Form {
     #[inline(always)]
     pub fn head_bytes(self) -> usize {
         let of = |part, bytes| usize::from(self.has(part)) * bytes;
-        of(Self::TAG, TAG_BYTES)
-            + of(Self::SUM_OF_PATHS, 8)
-            + of(Self::LARGEST_PATH, 8)
-            + of(Self::VISIT, VISIT_BYTES)
-            + VALUE_BYTES
+        self.tag_bytes() + of(Self::SUM_OF_PATHS, 8) + of(Self::LARGEST_PATH, 8) + self.visit_bytes() + VALUE_BYTES
     }
 }
 
@@ -80,18 +106,19 @@ pub fn set_value(bytes: &mut [u8], place: usize, value: f64) {
 }
 
 #[inline(always)]
-pub fn visit(bytes: &[u8], place: usize) -> u64 {
-    u64::from_le_bytes(read(bytes, place.wrapping_sub(VALUE_BYTES + VISIT_BYTES))) << 24 >> 24
+pub fn visit(bytes: &[u8], place: usize, form: Form) -> u64 {
+    u64::from_le_bytes(read(bytes, place.wrapping_sub(VALUE_BYTES + form.visit_bytes()))) & low_bits(form.visit_bits())
 }
 
+/// It spoils the value, which must be set afterwards.
 #[inline(always)]
-pub fn set_visit(bytes: &mut [u8], place: usize, visit: u64) {
-    write::<VISIT_BYTES>(bytes, place.wrapping_sub(VALUE_BYTES + VISIT_BYTES), read(&visit.to_le_bytes(), 0));
+pub fn set_visit(bytes: &mut [u8], place: usize, form: Form, visit: u64) {
+    write(bytes, place.wrapping_sub(VALUE_BYTES + form.visit_bytes()), visit.to_le_bytes());
 }
 
 #[inline(always)]
 pub fn first_order(bytes: &[u8], place: usize, form: Form) -> FirstOrder {
-    let start = place - form.without(Form::TAG).head_bytes();
+    let start = place + form.tag_bytes() - form.head_bytes();
     let largest = if form.has(Form::LARGEST_PATH) { read(bytes, start + 8) } else { [0; 8] };
     transmute!([read(bytes, start), largest])
 }
@@ -99,7 +126,7 @@ pub fn first_order(bytes: &[u8], place: usize, form: Form) -> FirstOrder {
 #[inline(always)]
 pub fn set_first_order(bytes: &mut [u8], place: usize, form: Form, first_order: FirstOrder) {
     let (start, [sum, largest]): (_, [[u8; 8]; 2]) =
-        (place - form.without(Form::TAG).head_bytes(), transmute!(first_order));
+        (place + form.tag_bytes() - form.head_bytes(), transmute!(first_order));
     write(bytes, start, sum);
     if form.has(Form::LARGEST_PATH) {
         write(bytes, start + 8, largest);

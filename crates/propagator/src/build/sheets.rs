@@ -4,7 +4,7 @@
 //! that moves is never held twice, and no page is given back only to be taken again.
 
 use hashferry_core::engine::require;
-use hashferry_core::{Budget, Buffer, Result, Save, World};
+use hashferry_core::{Budget, Buffer, Result, Save, World, prefetch};
 use hashferry_packed::bits::SLACK;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -81,11 +81,18 @@ pub struct Sheets {
 impl Sheets {
     pub fn new(budget: &Budget, longest_row_bytes: usize) -> Self {
         let sheet_bytes = SHEET_BYTES.max((8 * longest_row_bytes + SLACK).next_multiple_of(64));
-        Self { bytes: Buffer::new(budget), labels: Buffer::new(budget), sheet_bytes, first_free: NONE, rows: 0 }
+        Self {
+            bytes: Buffer::new(budget).read_in_order(),
+            labels: Buffer::new(budget),
+            sheet_bytes,
+            first_free: NONE,
+            rows: 0,
+        }
     }
 
     pub fn restore(&mut self, world: &mut World) -> Result<()> {
-        (self.bytes, self.labels) = (world.restore("sheets of terms")?, world.restore("labels of sheets")?);
+        (self.bytes, self.labels) =
+            (world.restore("sheets of terms")?.read_in_order(), world.restore("labels of sheets")?);
         self.rows = self.labels.iter().map(|label| usize::from(label.rows)).sum();
         Ok(())
     }
@@ -99,6 +106,13 @@ impl Sheets {
         self.rows
     }
 
+    /// Has the start of a sheet brought into the cache.
+    #[inline(always)]
+    pub fn fetch(&self, sheet: usize, bytes: usize) {
+        let (pool, start) = (&self.bytes[..], sheet * self.sheet_bytes);
+        (0..bytes.min(SHEET_BYTES).div_ceil(64)).for_each(|line| prefetch(pool, start + 64 * line));
+    }
+
     pub fn top(&self, pile: Pile) -> Option<usize> {
         (pile.rows > 0).then(|| pile.next / self.sheet_bytes)
     }
@@ -108,7 +122,7 @@ impl Sheets {
     }
 
     /// A pile's sheets, from the top down.
-    pub fn of_pile(&self, pile: Pile) -> impl Iterator<Item = usize> {
+    pub fn of_pile(&self, pile: Pile) -> impl Iterator<Item = usize> + Clone {
         std::iter::successors(self.top(pile), |&sheet| self.below(sheet))
     }
 

@@ -1,7 +1,6 @@
 //! What a recorded build has kept of the observable, and what it has left out.
 
 use hashferry_core::Result;
-use hashferry_packed::key;
 
 use super::lens::Seen;
 use super::reach::Reach;
@@ -25,8 +24,8 @@ impl Build {
                 lens.look(terms, &batch, &mut seen);
                 self.losses += lens.losses(&batch, &mut seen);
                 lens.scale(&mut batch, &seen);
-                for (&place, value) in batch.places.iter().zip(batch.values) {
-                    if key::length(&terms.sheets.bytes[place..], terms.words) > terms.words {
+                for (&length, value) in batch.lengths.iter().zip(batch.values) {
+                    if length as usize > terms.keys.least_bytes() {
                         sum.add((*value / norm).powi(2));
                     }
                 }

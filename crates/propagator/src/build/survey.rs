@@ -88,7 +88,7 @@ impl Tally {
         (self.rows, self.unseen_rows) = (terms.len() as u64, u64::from(stride > 1));
         let (weight, has_first_orders, mut passed) = (stride as u64, terms.has_first_orders(), 0usize);
         // Rows have no order, so a sheet's share is taken from its front, where they are found at once.
-        let shares = terms.fronts().map(|Front { sheet, rows }| {
+        let shares = terms.fronts().map(move |Front { sheet, rows }| {
             passed += rows;
             Front { sheet, rows: passed.div_ceil(stride) - (passed - rows).div_ceil(stride) }
         });

@@ -6,16 +6,18 @@ use hashferry_packed::key::{self, KeyMaps};
 use hashferry_packed::unaligned::read;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use super::arrivals::Piling;
 use super::asking::Asking;
+use super::dealing::Dealer;
 use super::fingerprint::{Fingerprint, tail};
 use super::lens::{Lens, Seen};
-use super::listed::{Batch, GROUP, Listed, Picked};
+use super::listed::{Batch, Listed, Picked, group_sheets};
 use super::losses::Losses;
 use super::mail::Unsent;
 use super::mapper::{Columns, Mapper};
 use super::notice::{Filing, Notice};
-use super::row::{self, Form};
-use super::sheets::Pile;
+use super::row::Form;
+use super::sheets::{Pile, SHEET_BYTES};
 use super::terms::Terms;
 use super::threshold::Threshold;
 use crate::Algebra;
@@ -25,7 +27,8 @@ use crate::limits::{BATCH, fewer_if_wide};
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct Departure {
-    pub class: u32,
+    /// Its rank, and then its place in the frame.
+    pub goal: u32,
     pub bytes: u32,
 }
 
@@ -54,6 +57,8 @@ pub struct Rules<'a> {
     pub fate: Fate<'a>,
     /// If there is none, every term that is acted on leaves.
     pub asking: Option<&'a Asking>,
+    pub piling: Piling,
+    pub dealer: Dealer<'a>,
     /// If not, it pays to pass over the rows that no gate tests.
     pub are_most_acted: bool,
 }
@@ -72,6 +77,8 @@ pub struct Sweep {
     /// Those of the rows that it has scaled, until they are taken.
     pub losses: Losses,
     keys: Buffer<u64>,
+    /// See [`Lens::tested`].
+    tested: Vec<u64>,
 }
 
 impl Sweep {
@@ -85,6 +92,7 @@ impl Sweep {
             leaving_bytes: 0,
             losses: Losses::default(),
             keys: Buffer::new(budget),
+            tested: Vec::new(),
         }
     }
 
@@ -92,6 +100,7 @@ impl Sweep {
         terms.close_gaps();
         (self.sheets, self.staying) = (0..terms.sheets.labels.len(), [Pile::EMPTY; 4]);
         terms.largest_sine = terms.largest_sine.max(lens.sines.for_values(0.0).0);
+        self.tested = lens.tested(terms.keys);
         lens.prepare(terms)
     }
 
@@ -99,17 +108,18 @@ impl Sweep {
         self.sheets.is_empty()
     }
 
-    /// Hands over each row that leaves, with its class, and frees them all.
+    /// Hands over each row that leaves, with its goal, and frees them all.
     #[inline(always)]
     pub fn see_off(&mut self, terms: &mut Terms, mut take: impl FnMut(u32, &[u8])) {
         let (sheets, pile) = (&mut terms.sheets, std::mem::replace(&mut self.leaving, Pile::EMPTY));
         sheets.label_top(pile);
         let mut departures = &self.departures[..];
-        for sheet in sheets.of_pile(pile) {
+        let mut left = Vec::from_iter(sheets.of_pile(pile));
+        while let Some(sheet) = left.pop() {
+            left.last().inspect(|&&next| sheets.fetch(next, SHEET_BYTES));
             let mut rows = &sheets.bytes[sheet * sheets.sheet_bytes..];
-            let first = departures.len() - usize::from(sheets.labels[sheet].rows);
-            for departure in departures.split_off(first..).expect("they add up") {
-                take(departure.class, rows.split_off(..departure.bytes as usize).expect("the row is whole"));
+            for departure in departures.split_off(..usize::from(sheets.labels[sheet].rows)).expect("they add up") {
+                take(departure.goal, rows.split_off(..departure.bytes as usize).expect("the row is whole"));
             }
         }
         sheets.free_pile(pile);
@@ -134,15 +144,12 @@ impl Sweep {
         seen: &mut Seen,
         notices: &mut Unsent,
     ) -> Result<()> {
-        let (mut read, mut count) = ([0; GROUP], 0);
-        let mut fronts = self.sheets.by_ref().map(|sheet| {
-            (read[count], count) = (sheet, count + 1);
-            terms.whole(sheet)
-        });
+        let read = self.sheets.start..self.sheets.end.min(self.sheets.start + group_sheets(terms));
         self.listed.truncate(0);
-        self.listed.add_group(terms, &mut fronts)?;
+        self.listed.add_group(terms, &mut self.sheets.clone().map(|sheet| terms.whole(sheet)))?;
+        self.sheets.start = read.end;
         sweep_listed(self, terms, rules, seen, notices)?;
-        read[..count].iter().rev().for_each(|&sheet| terms.sheets.free(sheet));
+        read.rev().for_each(|sheet| terms.sheets.free(sheet));
         if self.is_done() {
             self.staying.into_iter().for_each(|pile| terms.sheets.label_top(pile));
         }
@@ -150,17 +157,17 @@ impl Sweep {
     }
 }
 
-/// Flags the rows whose keys have a byte that some gate tests.
+/// Flags the rows whose keys have a part that some gate tests.
 #[inline(never)]
-fn find_tested(bytes: &[u8], places: &[usize], tested_bytes: &[u64], flags: &mut [bool]) {
+fn find_tested(bytes: &[u8], places: &[usize], tested: &[u64], flags: &mut [bool]) {
     let rows = flags.iter_mut().zip(places);
-    match *tested_bytes {
+    match *tested {
         [only] => rows.for_each(|(flag, &place)| *flag = u64::from_le_bytes(read(bytes, place)) & only != 0),
         [low, high] => {
             let both = u128::from(high) << 64 | u128::from(low);
             rows.for_each(|(flag, &place)| *flag = u128::from_le_bytes(read(bytes, place)) & both != 0);
         }
-        _ => rows.for_each(|(flag, &place)| *flag = key::has_any_byte(&bytes[place..], tested_bytes)),
+        _ => rows.for_each(|(flag, &place)| *flag = key::has_any_byte(&bytes[place..], tested)),
     }
 }
 
@@ -174,8 +181,9 @@ vectorized! {
         let (plain, summed) = (whole.without(Form::FIRST_ORDER), whole.without(Form::LARGEST_PATH));
         let forms = [plain.with(Form::QUIET), plain, summed.with(Form::QUIET), whole];
         piles.iter_mut().zip(&*batch.values).for_each(|(pile, value)| *pile = u8::from(value.abs() * sine > bar));
+        let largest_share = terms.largest_share.unwrap_or(f64::INFINITY);
         for (pile, own) in piles.iter_mut().zip(&*batch.first_orders) {
-            let is_whole = (own.size() * sine > bar) | !own.needs_only_sum(bar);
+            let is_whole = (own.size() * sine > bar) | !own.needs_only_sum(largest_share, bar);
             *pile |= u8::from(own.size() != 0.0) * (2 + u8::from(is_whole));
         }
         piles.iter_mut().zip(goes).for_each(|(pile, &goes)| *pile |= u8::from(goes) << 2);
@@ -219,7 +227,7 @@ vectorized! {
             let (notices, tails) = notices.extend_by(entries.len())?;
             for (entry, notice) in notices.iter_mut().enumerate() {
                 let images = columns.of(entry);
-                let filing = Filing::new(row::visit(&terms.sheets.bytes, places[entry]), worths[entry] != 0.0);
+                let filing = Filing::new(terms.visit(places[entry]), worths[entry] != 0.0);
                 *notice = Notice::new(Fingerprint::of(images), false, filing);
                 tails.get_mut(entry).into_iter().for_each(|own| *own = tail(&keys[entry * terms.words..][..terms.words]));
             }
@@ -236,7 +244,7 @@ vectorized! {
         seen: &mut Seen,
         notices: &mut Unsent,
     ) -> Result<()> {
-        let Sweep { listed, staying, leaving, departures, leaving_bytes, losses, keys, .. } = sweep;
+        let Sweep { listed, staying, leaving, departures, leaving_bytes, losses, keys, tested, .. } = sweep;
         let least_kept = match rules.fate {
             Fate::Dropped { fades_under } if fades_under > 0.0 => fades_under,
             Fate::Stays => 0.0,
@@ -246,16 +254,20 @@ vectorized! {
             let mut kept = 0;
             for rows in listed.batches(0) {
                 let (batch, bytes, mut is_busy) = (listed.batch(rows.clone()), &terms.sheets.bytes[..], [false; BATCH]);
-                find_tested(bytes, batch.places, &rules.lens.tested_bytes, &mut is_busy);
+                find_tested(bytes, batch.places, tested, &mut is_busy);
                 is_busy.iter_mut().zip(&*batch.values).for_each(|(is_busy, value)| *is_busy |= value.abs() < least_kept);
                 keep(staying, terms, &batch, &is_busy, rules.lens.threshold.bar())?;
                 kept = listed.move_down(rows.start, &Picked::new(is_busy[..rows.len()].iter().copied()), kept);
             }
             listed.truncate(kept);
         }
+        let mut places = [0; BATCH];
         for rows in listed.batches(0) {
             let (len, mut batch) = (rows.len(), listed.batch(rows));
             rules.lens.look(terms, &batch, seen);
+            if let Some(asking) = rules.asking {
+                asking.fetch(&seen.classes[..len], &mut places);
+            }
             *losses += rules.lens.losses(&batch, seen);
             rules.lens.scale(&mut batch, seen);
 
@@ -267,16 +279,19 @@ vectorized! {
             }
             is_called[..len].iter_mut().zip(seen.masks()).for_each(|(is_called, &mask)| *is_called = mask != 0);
             if let Some(asking) = rules.asking {
-                asking.test(&seen.classes[..len], &mut is_called);
+                asking.test(&seen.classes[..len], &mut places, &mut is_called);
             }
             let called = Picked::new(is_called[..len].iter().zip(&is_small).map(|(is_called, is_small)| is_called & !is_small));
             is_called.iter_mut().zip(&is_small).for_each(|(goes, is_small)| *goes |= is_small);
             keep(staying, terms, &batch, &is_called, rules.lens.threshold.bar())?;
 
             let (form, added) = (terms.form().with(Form::TAG), departures.extend_by(called.entries().len())?);
-            terms.copy(&batch, &called, &seen.classes, leaving, form)?;
+            let tags = seen.classes.map(#[inline(always)] |class| rules.piling.tag(class));
+            terms.copy(&batch, &called, &tags, leaving, form)?;
+            rules.dealer.set_ranks(&mut seen.classes[..len]);
+            let head_bytes = form.head_bytes() as u32;
             for (departure, entry) in added.iter_mut().zip(called.iter()) {
-                *departure = Departure { class: seen.classes[entry], bytes: form.head_bytes() as u32 + batch.lengths[entry] };
+                *departure = Departure { goal: seen.classes[entry], bytes: head_bytes + batch.lengths[entry] };
             }
             *leaving_bytes += added.iter().map(|departure| departure.bytes as usize).sum::<usize>();
         }

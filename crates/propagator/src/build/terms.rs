@@ -4,30 +4,35 @@ use std::ops::Range;
 
 use hashferry_core::{Budget, Buffer, Result, Save, World, prefetch};
 use hashferry_packed::batch::Gfni;
-use hashferry_packed::key;
-use hashferry_packed::unaligned::{read, write};
+use hashferry_packed::folded::Keys;
+use hashferry_packed::unaligned::write;
 
 use super::first_order::FirstOrder;
 use super::lens::Numbers;
 use super::listed::{Batch, Front, Listed, Picked};
-use super::row::{self, Form, TAG_BYTES, VALUE_BYTES, VISIT_BYTES};
+use super::row::{self, Form, VALUE_BYTES};
 use super::sheets::{Pile, Sheets};
-use crate::limits::BATCH;
+use crate::limits::{BATCH, MOST_PLAIN_WORDS};
 
 /// While a sweep copies rows, it fetches those that lie so far ahead.
 const AHEAD_BYTES: usize = 16 << 10;
 
 pub struct Terms {
     pub words: usize,
+    pub keys: Keys,
     pub sheets: Sheets,
     /// The numbers that a term has.
     form: Form,
+    /// The bytes that a tag loses as it arrives in this stage.
+    pub implied_tag_bytes: usize,
     /// The terms that have been added since the gaps were last closed.
     made: Pile,
     /// Likewise those that are still due the last stage's cosines.
     due: Pile,
     /// The largest that a sweep has met.
     pub largest_sine: f64,
+    /// The most of a path that any gate of the circuit hands on, once there are first orders.
+    pub largest_share: Option<f64>,
     gfni: Option<Gfni>,
     budget: Budget,
 }
@@ -41,14 +46,22 @@ pub struct NewTerm<'a> {
 
 impl Terms {
     pub fn new(budget: &Budget, words: usize, form: Form) -> Self {
-        let sheets = Sheets::new(budget, Form::ALL.head_bytes() + key::most_bytes(words));
+        Self::of_form(budget, words, if words > MOST_PLAIN_WORDS { form.with(Form::FOLDED) } else { form })
+    }
+
+    fn of_form(budget: &Budget, words: usize, form: Form) -> Self {
+        let keys = if form.has(Form::FOLDED) { Keys::folded(words) } else { Keys::plain(words) };
+        let sheets = Sheets::new(budget, Form::ALL.head_bytes() + keys.most_bytes());
         Self {
             words,
+            keys,
+            implied_tag_bytes: 0,
             sheets,
             form,
             made: Pile::EMPTY,
             due: Pile::EMPTY,
             largest_sine: 0.0,
+            largest_share: None,
             gfni: Gfni::detect(),
             budget: budget.clone(),
         }
@@ -56,7 +69,7 @@ impl Terms {
 
     pub fn restore(world: &mut World, words: usize) -> Result<Self> {
         let form = world.restore::<Form>("form of terms")?.first().copied().unwrap_or(Form::BARE);
-        let mut terms = Self::new(world.budget(), words, form);
+        let mut terms = Self::of_form(world.budget(), words, form);
         terms.largest_sine = world.restore_value("largest sine")?.unwrap_or_default();
         terms.sheets.restore(world).map(|()| terms)
     }
@@ -69,6 +82,17 @@ impl Terms {
     #[inline(always)]
     pub fn form(&self) -> Form {
         self.form
+    }
+
+    /// That of the rows in the piles of this stage.
+    #[inline(always)]
+    pub fn arrived_form(&self) -> Form {
+        self.form.with_tag_less(self.implied_tag_bytes)
+    }
+
+    #[inline(always)]
+    pub fn visit(&self, place: usize) -> u64 {
+        row::visit(&self.sheets.bytes, place, self.form)
     }
 
     #[inline(always)]
@@ -91,13 +115,18 @@ impl Terms {
     }
 
     /// All sheets that have rows.
-    pub fn fronts(&self) -> impl Iterator<Item = Front> {
+    pub fn fronts(&self) -> impl Iterator<Item = Front> + Clone {
         (0..self.sheets.labels.len()).map(|sheet| self.whole(sheet)).filter(|front| front.rows > 0)
     }
 
     /// Adds a term, with its value after the last stage.
     pub fn push(&mut self, key: &[u64], value: f64, visit: u64) -> Result<()> {
-        self.extend([NewTerm { key, numbers: Numbers { value, first_order: FirstOrder::default() }, visit }])
+        self.add(NewTerm { key, numbers: Numbers { value, first_order: FirstOrder::default() }, visit })
+    }
+
+    #[inline(never)]
+    fn add(&mut self, term: NewTerm<'_>) -> Result<()> {
+        self.extend([term])
     }
 
     #[inline(always)]
@@ -120,18 +149,19 @@ impl Terms {
         form: Form,
         terms: impl IntoIterator<Item = NewTerm<'a>>,
     ) -> Result<Pile> {
+        let keys = self.keys;
         let (gfni, mut bytes, head_bytes) = (self.gfni, &mut self.sheets.bytes[..], form.head_bytes());
         for NewTerm { key, numbers, visit } in terms {
-            if !pile.has_room(head_bytes + key::most_bytes(key.len()))
-                && !pile.has_room(head_bytes + key::packed_length(key))
-            {
+            if !pile.has_room(head_bytes + keys.most_bytes()) && !pile.has_room(head_bytes + keys.packed_length(key)) {
                 pile = self.sheets.add_sheet(pile, form)?;
                 bytes = &mut self.sheets.bytes[..];
             }
             let place = pile.next() + head_bytes;
             numbers.write(bytes, place, form, visit);
             let packed = &mut bytes[place..];
-            pile.add(head_bytes + if let Some(gfni) = gfni { gfni.pack(key, packed) } else { key::pack(key, packed) });
+            pile.add(
+                head_bytes + if let Some(gfni) = gfni { gfni.pack(keys, key, packed) } else { keys.pack(key, packed) },
+            );
         }
         self.sheets.label_top(pile);
         Ok(pile)
@@ -143,8 +173,8 @@ impl Terms {
         let bytes = &self.sheets.bytes[..];
         for (key, place) in keys.chunks_exact_mut(self.words).zip(places) {
             match self.gfni {
-                Some(gfni) => gfni.unpack(&bytes[place..], key),
-                None => _ = key::unpack(&bytes[place..], key),
+                Some(gfni) => gfni.unpack(self.keys, &bytes[place..], key),
+                None => self.keys.unpack(&bytes[place..], key),
             }
         }
     }
@@ -155,27 +185,28 @@ impl Terms {
         &mut self,
         batch: &Batch<'_>,
         picked: &Picked,
-        classes: &[u32; BATCH],
+        tags: &[u32; BATCH],
         pile: &mut Pile,
         form: Form,
     ) -> Result<()> {
         let (mut entries, head_bytes, mut starts) = (picked.entries(), form.head_bytes(), [0; BATCH]);
-        let copied_bytes = self.form.without(Form::FIRST_ORDER).head_bytes();
+        let copied_bytes = VALUE_BYTES + form.visit_bytes();
         while let Some(&first) = entries.first() {
             if !pile.has_room(head_bytes + batch.lengths[usize::from(first)] as usize) {
                 *pile = self.sheets.add_sheet(*pile, form)?;
             }
             let (bytes, start) = (&mut self.sheets.bytes[..], pile.next());
-            let (count, used) =
-                fill(bytes, batch, entries, start..start + pile.room(), [head_bytes, copied_bytes], &mut starts);
+            let (count, used) = fill(
+                bytes,
+                (batch, tags),
+                entries,
+                start..start + pile.room(),
+                [head_bytes, copied_bytes],
+                &mut starts,
+            );
             pile.add_all(count, used);
             let copied = entries.split_off(..count).expect("it has copied no more");
             let rows = || copied.iter().zip(&starts).map(|(&entry, &own)| (usize::from(entry), start + own as usize));
-            if form.has(Form::TAG) {
-                rows().for_each(|(entry, start)| {
-                    write::<TAG_BYTES>(bytes, start, read(&classes[entry].to_le_bytes(), 0))
-                });
-            }
             if form.has(Form::FIRST_ORDER) {
                 rows().for_each(|(entry, start)| {
                     row::set_first_order(bytes, start + head_bytes, form, batch.first_orders[entry])
@@ -198,15 +229,30 @@ impl Terms {
 
     /// `rename` sets a key's image, and says whether the value changes its sign. The rows must be settled, with no first orders.
     pub fn rename(&mut self, rename: &dyn Fn(&[u64], &mut [u64]) -> bool) -> Result<()> {
+        self.rewrite(self.form, rename)
+    }
+
+    /// Gives all visits their last byte. No cosines may be due.
+    pub fn lengthen_visits(&mut self) -> Result<()> {
+        self.rewrite(self.form.without(Form::SHORT_VISIT), &|key, image| {
+            image.copy_from_slice(key);
+            false
+        })
+    }
+
+    fn rewrite(&mut self, form: Form, rename: &dyn Fn(&[u64], &mut [u64]) -> bool) -> Result<()> {
         let ([mut key, mut image], mut listed) = ([(); 2].map(|()| vec![0; self.words]), Listed::new(&self.budget));
         self.close_gaps();
+        let old = std::mem::replace(&mut self.form, form);
         for sheet in 0..self.sheets.labels.len() {
             listed.truncate(0);
             listed.add_group(self, &mut std::iter::once(self.whole(sheet)))?;
-            for (&place, &value) in listed.places.iter().zip(listed.values.iter()) {
-                key::unpack(&self.sheets.bytes[place..], &mut key);
-                let value = if rename(&key, &mut image) { -value } else { value };
-                self.push(&image, value, 0)?;
+            let batch = listed.batch(0..listed.len());
+            for (entry, &place) in batch.places.iter().enumerate() {
+                self.keys.unpack(&self.sheets.bytes[place..], &mut key);
+                let (mut numbers, visit) = (Numbers::of(&batch, entry), row::visit(&self.sheets.bytes, place, old));
+                numbers.value *= if rename(&key, &mut image) { -1.0 } else { 1.0 };
+                self.add(NewTerm { key: &image, numbers, visit })?;
             }
             self.sheets.free(sheet);
         }
@@ -249,16 +295,17 @@ impl Terms {
 }
 
 /// Copies rows into some room until it is full, and lists where they start there. Of each head, only the last bytes are
-/// copied. Returns the number of rows, and what they take.
+/// copied, and any before them start with the tag. Returns the number of rows, and what they take.
 #[multiversion::multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
 fn fill<'a>(
     bytes: &mut [u8],
-    batch: &Batch<'a>,
+    rows: (&Batch<'a>, &[u32; BATCH]),
     entries: &[u8],
     room: Range<usize>,
     head: [usize; 2],
     starts: &mut [u32; BATCH],
 ) -> (usize, usize) {
+    let (batch, tags) = rows;
     let (places, lengths, values) =
         (batch.places, &batch.lengths[..batch.places.len()], &batch.values[..batch.places.len()]);
     let mut fill = std::convert::identity(
@@ -272,23 +319,26 @@ fn fill<'a>(
                     return (count, next - room.start);
                 }
                 prefetch(bytes, from + AHEAD_BYTES);
-                row::copy_within(bytes, from.wrapping_sub(copied_bytes), to - copied_bytes, copied_bytes + length);
-                row::set_value(bytes, to, values[usize::from(entry)]);
                 if head_bytes > copied_bytes {
+                    write(bytes, next, tags[usize::from(entry)].to_le_bytes());
+                }
+                if head_bytes > copied_bytes + row::TAG_BYTES {
                     *start = (next - room.start) as u32;
                 }
+                row::copy_within(bytes, from.wrapping_sub(copied_bytes), to - copied_bytes, copied_bytes + length);
+                row::set_value(bytes, to, values[usize::from(entry)]);
                 next = to + length;
             }
             (entries.len(), next - room.start)
         },
     );
-    // With constant sizes the loop keeps all that it needs in registers.
-    const VISITED: usize = VALUE_BYTES + VISIT_BYTES;
+    // With constant sizes the loop keeps all that it needs in registers. These are a value, with or without a short visit and a tag.
     match head {
-        [VALUE_BYTES, _] => fill(VALUE_BYTES, VALUE_BYTES),
-        [VISITED, VISITED] => fill(VISITED, VISITED),
-        [head_bytes, VISITED] => fill(head_bytes, VISITED),
-        [head_bytes, _] => fill(head_bytes, VALUE_BYTES),
+        [8, _] => fill(8, 8),
+        [11, _] => fill(11, 8),
+        [12, _] => fill(12, 12),
+        [15, _] => fill(15, 12),
+        [head_bytes, copied_bytes] => fill(head_bytes, copied_bytes),
     }
 }
 
@@ -317,10 +367,8 @@ mod tests {
             for (entry, &place) in batch.places.iter().enumerate() {
                 let (mut key, Numbers { value, first_order }) = (vec![0; terms.words], Numbers::of(&batch, entry));
                 terms.unpack([place].into_iter(), &mut key);
-                assert_eq!(key::packed_length(&key), batch.lengths[entry] as usize);
-                assert!(
-                    found.insert(row::visit(&terms.sheets.bytes, place), (key, value, first_order.size())).is_none()
-                );
+                assert_eq!(terms.keys.packed_length(&key), batch.lengths[entry] as usize);
+                assert!(found.insert(terms.visit(place), (key, value, first_order.size())).is_none());
             }
             Ok(())
         };

@@ -5,7 +5,7 @@ use hashferry_core::{Buffer, Result, World};
 use hashferry_packed::bits::SLACK;
 use hashferry_packed::unaligned::{read, write};
 
-use super::row::{self, TAG_BYTES};
+use super::row;
 use super::terms::Terms;
 
 /// In place of a distance that two bytes cannot hold. The place itself follows.
@@ -48,6 +48,7 @@ impl UndoLog {
     /// Notes the heads of some rows, each of which may be noted once in a stage, and marks them as settled.
     #[inline(always)]
     pub fn note(&mut self, terms: &mut Terms, places: impl ExactSizeIterator<Item = usize>) -> Result<()> {
+        let tagged_bytes = terms.arrived_form().head_bytes();
         let (head_bytes, rows, start) = (terms.form().head_bytes(), &mut terms.sheets.bytes[..], self.bytes.len());
         let (log, mut end) = (self.bytes.extend_by(places.len() * (10 + head_bytes) + SLACK)?, 0);
         let mut last_place = self.last_place;
@@ -59,7 +60,7 @@ impl UndoLog {
             end += 2 + 8 * usize::from(distance == FAR);
             write::<SLACK>(log, end, read(rows, place - head_bytes));
             end += head_bytes;
-            rows[place - head_bytes - TAG_BYTES] |= row::SETTLED_TAG;
+            rows[place - tagged_bytes] |= row::SETTLED_TAG;
         }
         self.last_place = last_place;
         self.bytes.truncate(start + end);

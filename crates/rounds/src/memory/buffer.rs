@@ -32,6 +32,8 @@ pub struct Buffer<T> {
     /// The elements that the charge covers. Address space beyond them is untouched, and costs nothing.
     paid_len: usize,
     huge: bool,
+    /// If it grows, it gets huge pages from so many bytes on.
+    huge_from_bytes: u32,
     element: PhantomData<T>,
 }
 
@@ -63,8 +65,15 @@ impl<T: Plain> Buffer<T> {
             len: 0,
             paid_len: 0,
             huge: false,
+            huge_from_bytes: HUGE_WHEN_GROWN_BYTES as u32,
             element: PhantomData,
         }
+    }
+
+    /// For a buffer that is mostly read in order. It gets huge pages only once the last of them is a small part of it.
+    #[doc(hidden)]
+    pub fn read_in_order(self) -> Self {
+        Self { huge_from_bytes: 64 * HUGE_PAGE_BYTES as u32, ..self }
     }
 
     /// Moves a buffer that has no memory yet into a box.
@@ -209,7 +218,7 @@ impl<T: Plain> Buffer<T> {
         // Address space is free unless it has a limit.
         let roomy = || old + if address_space_bytes().is_some() { old / 16 / page_size() * page_size() } else { old };
         let mapped = if need > old { need.max(roomy()) } else { old };
-        let huge = if old == 0 { need >= HUGE_FROM_START_BYTES } else { need >= HUGE_WHEN_GROWN_BYTES };
+        let huge = if old == 0 { need >= HUGE_FROM_START_BYTES } else { need >= self.huge_from_bytes as usize };
         // Beside larger pages a huge one is up to 512 MiB, which no budget allows for.
         let huge = huge && page_size() * (page_size() / 8) == HUGE_PAGE_BYTES;
         // The huge page that holds the last element may reach well past it. That is charged whatever room the mapping
