@@ -74,7 +74,8 @@ def series(side: int, cut_off: float, processes: int) -> Contenders:
     def peer() -> str:
         operator = observable
         for _ in range(STEPS):
-            operator = by_pauli_prop(operator, quench(side, side, 1), cut_off)
+            # Given its own result again, it returns some strings twice.
+            operator = by_pauli_prop(operator, quench(side, side, 1), cut_off).simplify(atol=0, rtol=0)
             otocs = 4 * operator.coeffs.real**2 @ operator.paulis.x
         return f"{len(operator)} terms, OTOCs {otocs.sum():.4f}"
 

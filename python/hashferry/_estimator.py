@@ -36,6 +36,13 @@ MOST_SHARED_QUBITS = 1024
 GATES_AT_ONCE = 100_000
 
 
+class SilentJob(PauliJob):
+    """A job warns only once, but each call of an Estimator may have other circuits."""
+
+    def _tell_doubts(self, replies: object, stacklevel: int) -> None:
+        pass
+
+
 class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     """Expectations by Pauli propagation, for code that was written for any other `BaseEstimatorV2`.
 
@@ -69,6 +76,9 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         for (pub, _), result in zip(read, results, strict=True):
             if pub.precision and (error := np.max(result.data.stds, initial=0)) > pub.precision:
                 doubt = f"a value may be off by {error:.2g}, and the precision is {pub.precision}; truncate less"
+                warnings.warn(doubt, AccuracyWarning, stacklevel=2)
+            elif "unknown" in result.metadata["accuracy"]:
+                doubt = "the accuracy of a value is unknown, since the cut-offs drop too much; truncate less"
                 warnings.warn(doubt, AccuracyWarning, stacklevel=2)
         return FinishedJob(PrimitiveResult(results, metadata={"version": 2}))
 
@@ -108,7 +118,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         text = job_text(dict(sorted(fields.items())))
         if self._job is None or text != self._job_text:
             self.close()
-            self._job, self._job_text = PauliJob(fields, self._processes, **self._options), text
+            self._job, self._job_text = SilentJob(fields, self._processes, **self._options), text
         return self._job
 
     def close(self) -> None:

@@ -52,8 +52,12 @@ def test_pubs_broadcast_as_in_qiskit_and_keep_their_ranks_and_bits_through_a_kil
 
 def test_stds_hold_under_a_cut_off_and_a_missed_precision_is_told():
     wanted = StatevectorEstimator().run(pubs()[:1]).result()[0].data.evs
-    with Estimator(2, min_coefficient=3e-3) as estimator, pytest.warns(hashferry.AccuracyWarning, match="precision"):
-        own = estimator.run(pubs()[:1], precision=1e-6).result()[0].data
+    with Estimator(2, min_coefficient=3e-3) as estimator:
+        for _ in range(2):
+            with pytest.warns(hashferry.AccuracyWarning, match="unknown"):
+                estimator.run(pubs()[:1])
+        with pytest.warns(hashferry.AccuracyWarning, match="precision"):
+            own = estimator.run(pubs()[:1], precision=1e-6).result()[0].data
     assert abs(own.evs - wanted).max() > 1e-4 and (abs(own.evs - wanted) <= own.stds + 1e-14).all()
 
 
