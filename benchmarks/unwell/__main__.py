@@ -17,7 +17,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from service import Service, address
+from service import Service, address, second_address
 
 
 @contextmanager
@@ -48,10 +48,11 @@ def strike(service: Service, fault: str, host: int, stack: ExitStack) -> None:
     match fault:
         case "cpu" | "neighbour":
             hog(service, host, 9 * service.ranks_per_host if fault == "cpu" else 1, stack)
-        case "link":
+        case "link" | "interface":
+            source = address(host) if fault == "link" else second_address(host)
             shape = "tc qdisc add dev lo root handle 1: htb"
             shape += " && tc class add dev lo parent 1: classid 1:1 htb rate 100mbit quantum 1500"
-            shape += f" && tc filter add dev lo parent 1: protocol ip u32 match ip src {address(host)} flowid 1:1"
+            shape += f" && tc filter add dev lo parent 1: protocol ip u32 match ip src {source} flowid 1:1"
             stack.enter_context(shell(shape, "tc qdisc del dev lo root"))
         case "loss" | "drips":
             drop(host, 20 if fault == "loss" else 5, stack)
@@ -112,9 +113,8 @@ def rest(service: Service) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary", type=Path)
-    parser.add_argument(
-        "cases", nargs="+", help="with cpu, neighbour, link, loss, drips, disk, drain or destroy; or noise, or idle"
-    )
+    faults = "cpu, neighbour, link, interface, loss, drips, disk, drain or destroy"
+    parser.add_argument("cases", nargs="+", help=f"with {faults}; or noise, or idle")
     parser.add_argument("--example", default="ising-10m")
     parser.add_argument("--hosts", type=int, default=4)
     parser.add_argument("--processes", type=int, default=12)
@@ -125,6 +125,10 @@ def main() -> None:
     if socket.if_nameindex() != [(1, "lo")]:
         parser.error("this changes the loopback, so run it in a network namespace of its own")
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    for host in range(args.hosts if "interface" in "".join(args.cases) else 0):
+        steps = f"link add fast{host} type veth peer name far{host}\nlink set far{host} up\nlink set fast{host} up\n"
+        steps += f"address add {second_address(host)} dev fast{host}\n"
+        subprocess.run(["ip", "-batch", "-"], input=steps, text=True, check=True)
     for case in args.cases:
         with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:
             service = Service(

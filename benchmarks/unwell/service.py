@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shutil
+import socket
 import subprocess
 import threading
 import time
@@ -16,6 +17,10 @@ PATIENCE_S = 120
 
 def address(host: int) -> str:
     return f"127.1.{host // 200}.{host % 200 + 1}"
+
+
+def second_address(host: int) -> str:
+    return address(host).replace("127.1", "198.18")
 
 
 class Service:
@@ -49,8 +54,9 @@ class Service:
 
     def start(self, host: int) -> None:
         stream = subprocess.DEVNULL if host else subprocess.PIPE
+        chosen = [f"--interface={name}" for _, name in socket.if_nameindex() if name == f"fast{host}"]
         self.launchers[host] = subprocess.Popen(
-            [*self.pin(host), *self.command, "--machine", str(host), "--dir", self.state(host)],
+            [*self.pin(host), *self.command, *chosen, "--machine", str(host), "--dir", self.state(host)],
             stdin=stream,
             stdout=stream,
             stderr=stream,
