@@ -41,7 +41,7 @@ STREAMS = ("reader", "queue", "peaks", "one_folder", "own_folders", "synced", "a
 FLIPS = ("flipped", "few_flips", "named_flips")
 # With the statement that their answers are judged under.
 FLEETS = dict.fromkeys((*FLIPS, "bad_link"), 55) | {"neighbours": 57, "two_of_five": 57, "racks": 58}
-FLEETS |= {"spares": 59, "left_out": 60, "drained": 64, "slow_hosts": 65, "lost_pair": 66}
+FLEETS |= {"spares": 59, "left_out": 60, "drained": 64, "slow_hosts": 65, "slow_reader": 65, "lost_pair": 66}
 WALKS = {"shelved": 67, "shelved_lost": 68, "shelved_shared": 68, "shelved_damage": 69, "shelved_power": 70}
 WALKS |= {"shelved_full": 71, "shelved_flips": 55}
 SHELVED = WALKS | {"sent_ahead": 68, "only_copy": 69}

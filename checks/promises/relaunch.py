@@ -389,6 +389,7 @@ SCENARIOS = {
     "spares": (neighbours.shape, neighbours.spares),
     "left_out": (lambda draw: neighbours.shape(draw, fewest=5), neighbours.left_out),
     "slow_hosts": (unwell.shape, unwell.slow_hosts),
+    "slow_reader": (unwell.shape, unwell.slow_reader),
     "lost_pair": (neighbours.shape, unwell.lost_pair),
     "pair_grown": (lambda draw: pairs.on_all_hosts(shapes.growing(draw), draw), pairs.grown),
     "pair_moved": (lambda draw: pairs.on_all_hosts(shapes.movable(draw), draw), pairs.moved),

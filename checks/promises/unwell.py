@@ -16,6 +16,8 @@ from record import address
 from shapes import LONG_TIMEOUT_S, Shape
 from tampering import SYNCS, tampering
 
+CAUSES = ["short of CPU", "packet loss", "slow disk"]
+
 
 def shape(draw: Random) -> Shape:
     return dataclasses.replace(neighbours.shape(draw, fewest=7), timeout_s=LONG_TIMEOUT_S)
@@ -45,18 +47,32 @@ def slowing(cause: str, machine: int, launch: Launch) -> contextlib.AbstractCont
 
 def slow_hosts(case: Case) -> None:
     """Three hosts of seven turn slow, each in its own way and one after the other."""
-    causes = case.random.sample(["short of CPU", "packet loss", "slow disk"], 3)
+    causes = case.random.sample(CAUSES, 3)
     with Fleet(case, 65, [None] * 7) as fleet:
         neighbours.refill(fleet)
         for cause, victim in zip(causes, case.random.sample(fleet.machines[1:], 3), strict=True):
-            host, launch, name = address(victim), fleet.launches[victim], f"host {victim}: {cause}"
-            says = [rf"on {host} is slow .*{cause}", rf"{host} is left out"]
-            never = [rf"on (?!{host} )\S+ is slow", *neighbours.LOSSES]
-            case.recorder.add("fault", name=name)
-            with case.recorder.expecting(65, name, says, never), slowing(cause, victim, launch):
-                await_log(fleet, f"{host} is left out")
-                fleet.await_answers()
+            slow_down(case, fleet, victim, cause)
         fleet.finish()
+
+
+def slow_reader(case: Case) -> None:
+    """The host that leads and reads the points turns slow, and then the one that has taken over rank 0."""
+    causes = case.random.sample(CAUSES, 2)
+    with Fleet(case, 65, [None] * 7) as fleet:
+        neighbours.refill(fleet)
+        for victim, cause in enumerate(causes):
+            slow_down(case, fleet, victim, cause)
+        fleet.finish()
+
+
+def slow_down(case: Case, fleet: Fleet, victim: int, cause: str) -> None:
+    host, launch, name = address(victim), fleet.launches[victim], f"host {victim}: {cause}"
+    says = [rf"on {host} is slow .*{cause}", rf"{host} is left out"]
+    never = [rf"on (?!{host} )\S+ is slow", *neighbours.LOSSES]
+    case.recorder.add("fault", name=name)
+    with case.recorder.expecting(65, name, says, never), slowing(cause, victim, launch):
+        await_log(fleet, f"{host} is left out")
+        fleet.await_answers()
 
 
 def await_log(fleet: Fleet, words: str) -> None:
