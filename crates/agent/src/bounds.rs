@@ -95,6 +95,9 @@ pub const MAX_PROCESS_CHECKS: usize = 2048;
 /// The leader of an idle job reads its links so many times a beat. It then hears of a death 50 ms late at most.
 pub const NAPS_PER_BEAT: u32 = 8;
 
+/// The routers of an idle job test their links at one beat in so many. That is most of what such a job costs a machine.
+pub const IDLE_BEATS_PER_ROUTER_BEAT: u64 = 8;
+
 /// A leader's step reads the reports of all machines. So it lets new ones gather for this long, at most, after each step.
 pub fn pause_between_steps(machines: u16) -> Duration {
     Duration::from_millis(u64::from(machines) / 64)

@@ -252,16 +252,18 @@ impl<'a> Agent<'a> {
 
     /// The machines of one host have the same cores and disk, so none of them is slower than the rest.
     fn measure_strain(&mut self, is_beat: bool, now: Duration) {
-        let (Some(Attempt { epoch, gauge, crew, .. }), Some(mesh)) = (&mut self.attempt, &mut self.mesh) else {
+        let (Some(Attempt { epoch, gauge, crew, routes, .. }), Some(mesh)) = (&mut self.attempt, &mut self.mesh) else {
             return;
         };
         let (is_running, idle_time) = (self.node.directive().is_running(), self.node.directive().commits.idle_time);
         if !is_running || self.fixtures.site.shares_launcher() {
+            routes.note_idle(false);
             return gauge.next_glimpse = None;
         }
         if let Some(view) = self.node.crew(*epoch).filter(|_| is_beat) {
             gauge.start_probes(&self.endpoint, self.config.timeout);
             view.strain = gauge.read(crew, mesh, idle_time, self.config.beat(), now);
+            routes.note_idle(gauge.next_glimpse.is_none());
         }
         if gauge.next_glimpse.is_some_and(|due| now >= due) {
             gauge.glimpse(crew, mesh, self.disk_thread.stall_detector.is_busy(), now);

@@ -11,7 +11,7 @@ use hashferry_store::Epoch;
 
 use super::waits::Wait;
 use super::{Endpoint, Purpose};
-use crate::bounds::MAX_ROUTE_CALLERS;
+use crate::bounds::{IDLE_BEATS_PER_ROUTER_BEAT, MAX_ROUTE_CALLERS};
 use crate::mailbox;
 
 pub struct Routes {
@@ -19,11 +19,13 @@ pub struct Routes {
     routers: Arc<Routers>,
     /// For the machines that do not acknowledge what is sent to them, and for those that send nothing.
     waits: [BTreeMap<u16, Arc<Wait>>; 2],
+    /// For how many beats in a row the job has had nothing to do.
+    idle_beats: u64,
 }
 
 impl Routes {
     pub fn new(endpoint: Arc<Endpoint>, routers: Arc<Routers>) -> Self {
-        Self { endpoint, routers, waits: Default::default() }
+        Self { endpoint, routers, waits: Default::default(), idle_beats: 0 }
     }
 
     /// Opens links in the background. One that cannot be opened is reported like a cut.
@@ -42,11 +44,22 @@ impl Routes {
         let _ = self.routers.attach(place, router, machine, stream);
     }
 
+    /// Call it once a beat, if that is known.
+    pub fn note_idle(&mut self, is_idle: bool) {
+        self.idle_beats = if is_idle { self.idle_beats + 1 } else { 0 };
+    }
+
     /// Call it once a beat. Heartbeats may pass where the ranks' frames do not.
     pub fn look(&mut self) {
+        if !self.idle_beats.is_multiple_of(IDLE_BEATS_PER_ROUTER_BEAT) && self.waits.iter().all(BTreeMap::is_empty) {
+            return;
+        }
+        let (unacknowledged, mut silent) = (self.routers.unacknowledged(), self.routers.beat());
+        // The other routers of an idle job beat as seldom.
+        silent.retain(|_| self.idle_beats == 0);
         let troubles = [
-            (self.routers.unacknowledged(), "an acknowledgement of its ranks' frames"),
-            (self.routers.beat(), "anything on a link between their routers"),
+            (unacknowledged, "an acknowledgement of its ranks' frames"),
+            (silent, "anything on a link between their routers"),
         ];
         for (waits, (machines, what)) in self.waits.iter_mut().zip(troubles) {
             waits.retain(|machine, _| machines.contains(machine));
