@@ -358,6 +358,8 @@ pub struct CrewView {
     pub copies: (u64, Price),
     /// What a commit would have to copy besides its own cut.
     pub uncopied_bytes: u64,
+    /// All that its folder holds for this attempt, with the second copies of others.
+    pub stored_bytes: u64,
     /// How long deposits have held up the ranks.
     pub deposit_time: Duration,
     /// The bytes a second that its disk takes from one thread. It is measured once [`Self::needs_write_speed`].

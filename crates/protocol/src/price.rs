@@ -84,6 +84,12 @@ impl Prices {
         }
     }
 
+    /// The bytes a second of recent second copies, if those were large enough to tell.
+    pub fn copy_speed(&self) -> Option<u64> {
+        let [(bytes, price), _] = self.copies;
+        (bytes >= SAMPLE_CUT_BYTES).then(|| (bytes as f64 / price.latency.as_secs_f64()) as u64)
+    }
+
     /// Whether any cut has shown what a byte takes.
     pub fn is_measured(&self) -> bool {
         self.large.is_some()

@@ -18,6 +18,8 @@ pub struct Relief {
     /// When the accounts were last brought up to date, and the attempt's idle time then.
     last_look: Option<(Duration, Duration)>,
     remedies: BTreeMap<u16, Option<Remedy>>,
+    /// The best that second copies have reached. The latest may have waited for the machine that a move leaves out.
+    copy_speed: Option<u64>,
     /// The members that run only the ranks that cannot leave them.
     pub lightened: Vec<u16>,
     /// The machines whose ranks are to move at the next commit, and when to move them without one.
@@ -104,20 +106,32 @@ impl Leader {
             let (Some(remedy), Some(account)) = (remedy, self.slowness.accounts.get_mut(&machine)) else { continue };
             account.note_saving(remedy.saving(delay), span);
         }
-        let restart = attempt.restart_cost().unwrap_or_default();
+        attempt.relief.copy_speed = attempt.relief.copy_speed.max(self.directive.experience.prices.copy_speed());
+        let restart = attempt.restart_cost().unwrap_or_default() + self.hand_over_time(attempt);
+        let at_risk = attempt.at_risk(now) + self.directive.experience.locally_saved_time;
         for (machine, remedy) in attempt.relief.remedies.clone() {
             let (Some(remedy), Some(account)) = (remedy, self.slowness.accounts.get_mut(&machine)) else { continue };
             let may_join = attempt.relief.moving.as_ref().is_some_and(|(movers, _)| !movers.contains(&machine))
                 && self.directive.slow.iter().any(|it| it.machine == machine);
             if account.is_worth_a_move(restart) || (may_join && account.is_worth_joining_a_move(restart)) {
                 // The commit needs the slow machine too. It is awaited for as long as its work would take to do again.
-                let patience = attempt.at_risk(now).saturating_sub(account.begin_move()).max(MOVE_COMMIT_PATIENCE);
+                let patience = at_risk.saturating_sub(account.begin_move()).max(MOVE_COMMIT_PATIENCE);
                 attempt.relief.moving.get_or_insert((Vec::new(), now + patience)).0.push(machine);
                 attempt.relief.remedies.insert(machine, None);
                 let case = (self.membership.entries[&machine].report.from, remedy.sickness);
                 self.membership.health.put_on_probation(case, self.config.timeout, now);
             }
         }
+    }
+
+    /// The buddy of a machine that leaves sends that one's ranks to the heirs, and its own to a new buddy.
+    fn hand_over_time(&self, attempt: &Attempt) -> Duration {
+        let crews = self.membership.works(&attempt.members, attempt.epoch).map(|(_, work)| &work.crew);
+        let bytes = crews.map(|crew| crew.stored_bytes + crew.uncopied_bytes).max().unwrap_or(0);
+        attempt
+            .relief
+            .copy_speed
+            .map_or(Duration::ZERO, |speed| Duration::from_secs_f64(bytes as f64 / speed.max(1) as f64))
     }
 
     /// A machine is left out if the others can do without it. Otherwise it keeps its vote and its copies.

@@ -9,7 +9,7 @@ use crate::{Event, Pace};
 const MACHINES: u16 = 4;
 
 impl World {
-    fn locally_saved_round(&self) -> u64 {
+    pub fn locally_saved_round(&self) -> u64 {
         let round = |event: &Event| match event {
             Event::Notice(notice) => notice.strip_prefix("local save of round ")?.parse().ok(),
             _ => None,

@@ -7,6 +7,7 @@ use fastrand::Rng;
 use super::schedules::assert_all_pass;
 use super::world::{Checked, TIMEOUT, World, millis};
 use crate::bounds::PROBATION_TIMEOUTS;
+use crate::price::Price;
 use crate::{Event, Fault, Pace, Strain};
 
 const WELL: Strain = Strain {
@@ -173,6 +174,35 @@ fn a_commit_that_the_slow_disk_holds_up_is_not_waited_for() {
     world.strain(seconds(30), &[(2, DISK)]).unwrap();
     assert_eq!(world.members(0).unwrap(), [0, 1, 3, 4]);
     world.commit_more(2);
+}
+
+#[test]
+fn but_it_is_if_minutes_of_work_have_only_local_saves() {
+    let mut world = World::new(1, 5, 10, Pace::Timed);
+    (world.config.timeout, world.work_time) = (30 * TIMEOUT, seconds(12));
+    world.are_copies_dear = Some(|now| now < seconds(120));
+    world.boot_all();
+    world.strain(seconds(120), &[]).unwrap();
+    let saved = world.locally_saved_round();
+    assert!(saved > world.reported_safe_point() + 5);
+    world.hang_disk(2, seconds(50));
+    world.strain(seconds(120), &[(2, DISK)]).unwrap();
+    assert!(world.was_told("host2 is left out"));
+    assert!(world.events.iter().any(|(.., event)| matches!(event, Event::Started { round } if *round >= saved)));
+}
+
+#[test]
+fn a_move_waits_longer_if_the_state_takes_minutes_to_copy() {
+    let mut world = long_job(6, seconds(20), |_| {});
+    for agent in world.agents.iter_mut().flatten() {
+        let view = agent.node.crew(agent.crew.as_ref().unwrap().epoch).unwrap();
+        (view.copies, view.stored_bytes) = ((100 << 20, Price { cost: seconds(1), latency: seconds(1) }), 4000 << 20);
+    }
+    world.strain(seconds(25), &[]).unwrap();
+    world.strain(seconds(80), &[(2, CPU)]).unwrap();
+    assert!(world.was_told("is slow") && world.began.len() == 1);
+    world.strain(seconds(60), &[(2, CPU)]).unwrap();
+    assert_eq!(world.members(0).unwrap(), [0, 1, 3, 4, 5]);
 }
 
 #[test]
