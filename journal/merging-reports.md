@@ -1,6 +1,6 @@
 # What an idle leader costs
 
-**The problem.** Every host's report reaches the leader at every beat. In `30f970d`, the leader of an idle job on 256 hosts took 8% of a core. The aim was 2%, with no deadline or blame getting slower. It now takes 2.2%.
+**The problem.** Every host's report reaches the leader at every beat. In `30f970d`, the leader of an idle job on 256 hosts took 8% of a core. The aim was 2%, with no deadline or blame getting slower. It now takes 1.7 to 2.0%.
 
 **The profile.** I expected the cost to be in reading the reports. But 74% was the agent's own code, most of it the leader's step, which goes over all reports and ran each time that one came. The kernel took 21% for the agent,
 and the host's own router 4%.
@@ -30,7 +30,23 @@ the ages of waits grow, and the leader's own figures come back in them.
 
 With the leader at rest, a fifth of its time was in the scheduler, and the rest was spread thinly. Each report woke it, and found its caches cold. So a resting leader now reads its links only every 50 ms,
 though a request still wakes it at once. No message and no rule of blame changes. Optimised builds took 4.4% of a core before and 2.2% after, in one run each at a load of about 120.
-Any other agent takes 0.9%, which merging could not lower. A busy leader still takes a step for each report.
+Any other agent takes 0.9%, which merging could not lower.
+
+## The routers' beats, and a busy leader
+
+A new profile put 27% of the idle leader's time in its router, which sent a beat on each of 33 links and woke for each that came, and a fifth in copying reports to compare them. I removed the copies first, and could measure no gain.
+Now the routers of an idle job beat an eighth as often. They still find a link that acknowledges nothing, and keep it open through a firewall. One that is silent behind a proxy is found when work comes.
+
+A busy leader took a step for each report, and a step reads all reports. On a thousand one-core machines that would have left the leader's own ranks little. It now lets reports gather for a millisecond for each 64 machines.
+It goes on reading its sockets meanwhile. A nap would have lengthened its own round trips, and had it named for a slow link.
+
+These are shares of a core, with 256 hosts on 8 quiet cores, of which the leader had one. The builds were optimised, without LTO, and were run in turn.
+
+| | idle leader | another idle agent | leader, at 3 answers a second |
+| --- | --- | --- | --- |
+| before | 2.3 to 2.5% | 0.8 to 0.9% | 19 to 21% |
+| no copies, and gathered reports | 2.4 to 2.7% | 0.8 to 1.1% | 14 to 16% |
+| and fewer beats | 1.7 to 2.0% | 0.5% | 15% |
 
 ## Growth past 8,192 processes
 

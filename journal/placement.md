@@ -34,6 +34,10 @@ None of this has been run on separate machines.
 Machines whose partners are away used to pair with the next such machine. After a lost run those are all neighbours, so the take-over itself put both copies side by side. Now they pair only if they are
 far apart, and otherwise copy one way to the far machine that keeps least. So during a take-over some folders hold three machines' ranks.
 
+Working through a lost rack of a ten-billion-term job showed what that costs. The 16 machines that keep three shares would need 1.8 times the disk that `plan` asks for, so the job would wait though the disks together had room.
+Now, once a take-over has proved short of room, each odd machine joins a pair in a ring of three, which needs 1.2 times. It is not the first choice, since it copies one more share and has three fatal pairs instead of two.
+Each lost machine's buddy also sent three shares before the job resumed: to the heirs, to their buddies, and its own. It now sends two, as after a single loss.
+
 **The upgrade.** I expected the move to need no code, since `prepare` fetches whatever a machine lacks. But a store kept all that it had surveyed until its first commit. That is three shares beside a
 commit of two, where `plan` asks for four, and a finished job would have kept them for good. Now, once every member has sealed its store, a folder *sheds* the ranks that have moved away, before
 any cut. Data files mix ranks, so that copies the rest, in four steps.
@@ -48,8 +52,11 @@ since the user may still go back to the old one.
 
 ## Who inherits
 
-The next eight machines took the ranks of a whole lost run: five times their load, for a quarter of 128. Now each lost machine picks the eight with most cores for a rank, and the
-worst has 44 ranks where it had 32. The least possible is 43.
+The next eight machines took the ranks of a whole lost run: five times their load, for a quarter of 128. Then each lost machine picked the eight with most cores for a rank. But after a
+rack of 16 with 16 ranks each, the last two found only machines that had inherited already, and the worst ran 20. Now all lost ranks are counted out together, and the worst runs 19, the least possible.
+
+Evaluations keep about half of their traffic within zones of 16 ranks, so each heir first gets the whole zones that its share holds. After a quarter of 128 machines with 64 ranks each, 96 of the 128 lost zones stay whole.
+We did not raise any share to fit a zone. With 16 ranks a machine, that would double one heir's work to spare eight heirs a few per cent of their bytes. That is arithmetic, and was not timed.
 
 | option | verdict |
 | --- | --- |
@@ -111,11 +118,22 @@ racks or spares, 65 ended so with the new pairs, 73 with the old ones, and 47 on
 
 The cases were written beside the code, not before it. I then switched off racks, sharing by room, shedding and leaving out, and their tests failed. The old pairing stays as a mutation, with a test that it loses data.
 
+## What a review found
+
+Every fault of the first table was run again on real processes, on the same loaded machine, and none changed an answer. With 26 hosts of 24 ranks and memory 95% full, the job resumed 6.4 s after a loss.
+With each host held to 62 or 64 MiB by a cgroup, two lost hosts of 16 were taken over after 5.7 s, by the others in one run and by two spares in another.
+
+- After the loss of several hosts, the leader waited 1.2 s more for all but the one that it had blamed, though they had been silent as long.
+- A full disk that the job had long done without ended any later wait for another host. We had reasoned that waiting mends no disk, but it can mend the other fault. To wait without limit failed three seeds of the random
+  schedules, where the other host never returns, so the wait is ten timeouts at most.
+- Every restart had every host resolve every name, which is a million queries for a thousand hosts. Now only those that have come back are looked up.
+- In the simulation, 16,384 ranks on 1,000 machines start in 1.1 s, and resume 5.0 s after 16 are lost. That charges 100 µs for each message, and nothing for processes, routers or disks.
+
 ## What remains
 
-[Slow hosts](slow-hosts.md) and [building again](building-again.md) have entries of their own.
+[Slow hosts](slow-hosts.md), [the host that reads the points](relaying-points.md) and [building again](building-again.md) have entries of their own.
 
 - **Own shares do not follow cores.** Sharing by room gives the tightest rank the most memory, which can load a large host more than the job needs.
-- A failed disk is not tried again until its launcher is.
+- A failed disk is not tried again until its launcher is. Nor is a full one on the host that leads or reads the points, since a new agent there would end the others' attempt.
 - Sharing by room can open two connections for each lost rank to one machine. That is not counted in an agent's need for files or memory.
 - Reports reach the leader [unmerged](merging-reports.md).

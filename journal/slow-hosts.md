@@ -77,9 +77,9 @@ An earlier build with 12 busy programs, not 27, gave 3.9 times the CPU time and 
 
 | further case | result |
 | --- | --- |
-| 20% loss on one host of seven, and a slow disk on another | named after 7 and 15 s, and left out after 21 and 45 s. The loss hid most of the disk's cost |
+| 20% loss on one host of seven, and a slow disk on another | named after 7 and 15 s, and left out after 21 and 45 s. The loss hid most of the disk's cost. See [below](#a-second-look) |
 | one of seven is short of CPU, and its partner is destroyed | It handed over the only copies, and was left out after 32 s. The rate was then 99% of that without both |
-| the host that reads the points is short of CPU | It kept one of its three ranks. The rate rose from 30% of the calm one to 50% beside 12 busy programs, but only from 14% to 18% beside 27, since the kernel shares a core out by process |
+| the host that reads the points is short of CPU | It kept one of its three ranks. The rate rose from 30% of the calm one to 50% beside 12 busy programs, but only from 14% to 18% beside 27, since the kernel shares a core out by process. It now [gives up all](relaying-points.md) |
 | `ising-200k`, whose rounds are tiny | CPU and loss were named after 9 and 8 s, and left out after 25 and 22. A link of 100 Mbit/s left 57% of the answers and was **not named**, probably because its queue stays too short |
 | 23 bursts of noise in 200 s, of 4 s on average | Two bursts were named, and nothing moved |
 | `zipf-9m` on four hosts that shared 16 overloaded cores, for 4 minutes | Nothing was named |
@@ -91,3 +91,20 @@ An hour of noise and hot keys was run only in the simulation. No run used a cgro
 - At first only the ranks' queueing counted. The independent check then starved a host whose job had next to nothing to compute, and the log blamed its link: the agent's own threads were what queued.
   They now count, and a ping's clock stands still while the agent queues.
 - When two slow hosts kept each other's copies, the rest were too few, and the leader took both back. It now takes them back one at a time, and tries again after the first commit.
+
+## A second look
+
+**Two faults at once** were worse on a second run. The job resumed without the lossy host after 36 s, named the disk after 43, and had not moved it by 55. There were three causes.
+
+- The loss silenced one link, and the log blamed its sound end, which had the higher number. A move waits for any other suspect, so that cost 7 s. Of two equal ends, the one that sends more packets again is now blamed.
+- With one commit in ten seconds, the disk was nearly always idle. Its cost is now held against the time that the worse fault leaves the job. We do that for disks only, since the CPU figure of a nearly idle host is noise.
+- Each host had to earn its own move. A host that has been named now joins one that is made anyway, if it would have saved the one restart of its return.
+
+Together they gave 22 s for both, in one run. They were not timed apart.
+
+**A slow `--interface`** was not seen, since pings took the agents' links, which go by name. The kernel's figures for the routers' sockets have the faults given above. So each agent opens three small connections over each
+interface, with threads of their own, and reports its worst network. At 100 Mbit/s the job used to keep 36% of its answers and name nobody. It now names the host after 8 s, and runs at 95% of the rate without it after 30.
+
+**A move was priced too low for a large job.** The price was three passes over a host's memory at 2 GB/s. But most of such a state lies on shelves, and it crosses the network: 4 GB at 100 MB/s take 40 s, where we reckoned 4.
+The price now includes the stored bytes, at the best speed that second copies have reached in the attempt. The latest speed would be the slow host's own, and would shield it.
+A move also waited for its commit only as long as the work since the last cut, though that cut may be a local save, which is lost with the host. Both were found by reading and shown in the simulation, not on real machines.
