@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from hashferry._descent import Sample, Vector
-from hashferry._driver import PauliJob, PauliResult, job_text
+from hashferry._driver import PauliJob, PauliResult, job_text, result_of
 from hashferry._native import UsageError
 
 LIMITS = ("max_weight", "max_length")
@@ -28,7 +28,7 @@ class MovingJob(PauliJob):
     def result(self, point: Vector) -> PauliResult:
         """It gives no warning, since the walk may yet leave that point."""
         (reply,) = self._ask([self._checked(point)])
-        return self._result(reply)
+        return result_of(reply)
 
 
 class Builds:
