@@ -19,7 +19,7 @@ A correlator took a written operator, a script to unpack it, and a job for each 
 Under `max_length` keys are Majorana strings. They are respelt as Pauli strings a batch at a time, so each readout exists once.
 
 The first overlaps made a pass for each piece. That costs 16 term visits for each string, on every rank and whatever P is: 300,000 strings at 21 stops added 2.8 s at P = 1 and 6.2 s at P = 16, on crowded cores.
-Now a rank first sets one bit in 16 for its terms, and keeps only the strings that hit one. That leaves about a sixteenth of the passes. It was not timed again.
+Now a rank first sets one bit in 16 for its terms, and keeps only the strings that hit one. That leaves about a sixteenth of the passes. The same job then added 0.5 s and 1.6 s, in one run each. The cores were less crowded too, by a factor of 1.4 to 2.5.
 
 The first version also kept a reading at every stop of every series, so as to log it. That charged 512 bytes a stop to jobs with no readout, and is gone.
 
