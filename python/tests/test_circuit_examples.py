@@ -27,6 +27,11 @@ def test_the_magnetisation_decays_at_every_cut_off(tmp_path: Path) -> None:
     assert printed_numbers("magnetisation.py", tmp_path / "lattice.png") == pytest.approx([0.15] * 3, abs=0.05)
 
 
+def test_noise_flattens_the_profile(tmp_path: Path) -> None:
+    clean, noisy, noisier = map(abs, printed_numbers("noisy_profile.py", tmp_path / "profile.png"))
+    assert 1 > clean > noisy > noisier > clean / 4
+
+
 def test_the_manual_reads_an_operator_of_which_some_ranks_have_nothing(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
 ) -> None:
