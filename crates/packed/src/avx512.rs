@@ -15,15 +15,16 @@ const BLOCK: usize = 8 * VECTORS;
 /// The masks whose zeros are left out together.
 const SIEVED: usize = 512;
 
-type Nibbles = [[u64; 32]; 8];
+/// The tables, and the gates of the bytes that need looking up.
+type Nibbles<'a> = (&'a [[u64; 32]; 8], u64);
 
 /// Like `Tables::join` for entries of 8 bytes or, given the neutral entry, like `Tables::look_up`. Returns false, with
 /// nothing done, if the processor cannot.
 #[inline(always)]
-pub fn join<J: Join>(nibbles: &[u8], masks: &[u64], into: &mut [u8], neutral: Option<&[u8]>) -> bool {
+pub fn join<J: Join>((nibbles, used): (&[u8], u64), masks: &[u64], into: &mut [u8], neutral: Option<&[u8]>) -> bool {
     let is_able = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("popcnt");
     if is_able {
-        let nibbles = FromBytes::ref_from_bytes(nibbles).expect("256 entries");
+        let nibbles = (FromBytes::ref_from_bytes(nibbles).expect("256 entries"), used);
         let into = FromBytes::mut_from_bytes(into).expect("whole entries");
         match neutral.map(|bytes| u64::read_from_bytes(bytes).expect("one entry")) {
             // SAFETY: the processor has the features.
@@ -93,24 +94,32 @@ fn eight(words: &mut [u64], at: usize) -> &mut [u64; 8] {
 }
 
 #[target_feature(enable = "avx512f")]
-fn join_all<J: Join>(nibbles: &Nibbles, masks: &[u64], into: &mut [u64]) {
-    let ((masks, last_masks), (into, last)) = (masks.as_chunks::<BLOCK>(), into.as_chunks_mut::<BLOCK>());
-    for (masks, into) in masks.iter().zip(into) {
-        let (words, mut joined): ([__m512i; VECTORS], [__m512i; VECTORS]) = (transmute!(*masks), transmute!(*into));
-        used_bytes(masks).for_each(|byte| join_byte::<J, VECTORS>(nibbles, byte, &words, &mut joined));
-        *into = transmute!(joined);
-    }
-    for (masks, into) in last_masks.chunks(8).zip(last.chunks_mut(8)) {
-        let (words, mut joined) = ([load(masks)], [load(into)]);
-        (0..8).for_each(|byte| join_byte::<J, 1>(nibbles, byte, &words, &mut joined));
-        store(into, joined[0]);
+fn join_all<J: Join>(nibbles: Nibbles<'_>, masks: &[u64], into: &mut [u64]) {
+    for (masks, into) in masks.chunks(SIEVED).zip(into.chunks_mut(SIEVED)) {
+        let used @ 1.. = used_bytes(masks, nibbles.1) else { continue };
+        let ((masks, last_masks), (into, last)) = (masks.as_chunks::<BLOCK>(), into.as_chunks_mut::<BLOCK>());
+        for (masks, into) in masks.iter().zip(into) {
+            let (words, mut joined): ([__m512i; VECTORS], [__m512i; VECTORS]) = (transmute!(*masks), transmute!(*into));
+            set_bits(used).for_each(|bit| join_byte::<J, VECTORS>(nibbles, bit / 8, &words, &mut joined));
+            *into = transmute!(joined);
+        }
+        for (masks, into) in last_masks.chunks(8).zip(last.chunks_mut(8)) {
+            let (words, mut joined) = ([load(masks)], [load(into)]);
+            set_bits(used).for_each(|bit| join_byte::<J, 1>(nibbles, bit / 8, &words, &mut joined));
+            store(into, joined[0]);
+        }
     }
 }
 
 #[inline]
 #[target_feature(enable = "avx512f")]
-fn join_byte<J: Join, const N: usize>(nibbles: &Nibbles, byte: usize, words: &[__m512i; N], joined: &mut [__m512i; N]) {
-    let [low, high]: [[__m512i; 2]; 2] = transmute!(nibbles[byte % 8]);
+fn join_byte<J: Join, const N: usize>(
+    nibbles: Nibbles<'_>,
+    byte: usize,
+    words: &[__m512i; N],
+    joined: &mut [__m512i; N],
+) {
+    let [low, high]: [[__m512i; 2]; 2] = transmute!(nibbles.0[byte % 8]);
     let shift = _mm512_set1_epi64(8 * byte as i64);
     for (joined, &words) in joined.iter_mut().zip(words) {
         let indices = _mm512_srlv_epi64(words, shift);
@@ -122,7 +131,7 @@ fn join_byte<J: Join, const N: usize>(nibbles: &Nibbles, byte: usize, words: &[_
 
 /// Looks up only the masks that are not 0.
 #[target_feature(enable = "avx512f,popcnt")]
-fn look_up<J: Join>(nibbles: &Nibbles, masks: &[u64], into: &mut [u64], neutral: u64) {
+fn look_up<J: Join>(nibbles: Nibbles<'_>, masks: &[u64], into: &mut [u64], neutral: u64) {
     let ([mut sieved, mut found], neutrals) = ([[0; SIEVED + 8]; 2], _mm512_set1_epi64(neutral as i64));
     let ((masks, last_masks), (into, last)) = (masks.as_chunks::<8>(), into.as_chunks_mut::<8>());
     for (masks, into) in masks.chunks(SIEVED / 8).zip(into.chunks_mut(SIEVED / 8)) {
@@ -145,12 +154,12 @@ fn look_up<J: Join>(nibbles: &Nibbles, masks: &[u64], into: &mut [u64], neutral:
     join_all::<J>(nibbles, last_masks, last);
 }
 
-/// The bytes in which some mask has a bit.
+/// The lowest bit of each byte in which some mask has one of the gates.
 #[inline(always)]
-fn used_bytes(masks: &[u64]) -> impl Iterator<Item = usize> + use<> {
-    let used = masks.iter().fold(0, |used, mask| used | mask);
+fn used_bytes(masks: &[u64], gates: u64) -> u64 {
+    let used = masks.iter().fold(0, |used, mask| used | mask) & gates;
     let spread = [4, 2, 1].into_iter().fold(used, |bits, shift| bits | bits >> shift);
-    set_bits(spread & u64::from_le_bytes([1; 8])).map(|bit| bit / 8)
+    spread & u64::from_le_bytes([1; 8])
 }
 
 /// Like `tables::sum_by_gate` for one point. Returns false, with nothing done, if the processor cannot.

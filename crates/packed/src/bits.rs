@@ -2,6 +2,8 @@
 
 use hashferry_core::{Buffer, Result};
 
+use super::unaligned;
+
 /// The bits that `number` takes.
 #[inline]
 pub const fn width_of(number: u64) -> u32 {
@@ -35,9 +37,10 @@ pub fn set_bits(mut word: u64) -> impl Iterator<Item = usize> {
 /// Eight bytes from `at` on. Those past the end read as 0.
 #[inline(always)]
 pub fn load(bytes: &[u8], at: usize) -> u64 {
-    match bytes.get(at..at.wrapping_add(8)).and_then(<[u8]>::first_chunk) {
-        Some(word) => u64::from_le_bytes(*word),
-        None => load_end(bytes, at),
+    if at < bytes.len().saturating_sub(7) {
+        u64::from_le_bytes(unaligned::read(bytes, at))
+    } else {
+        load_end(bytes, at)
     }
 }
 
@@ -116,6 +119,12 @@ impl<'a> Reader<'a> {
         (word & 1 != 0, word >> 1 & low_bits(width))
     }
 
+    /// The bits that were read or passed over.
+    #[inline]
+    pub fn bits_read(&self) -> usize {
+        self.at_bit
+    }
+
     /// The bytes that were read from. Those past the end count too.
     pub fn bytes_read(&self) -> usize {
         self.at_bit.div_ceil(8)
@@ -142,7 +151,7 @@ impl Writer<'_> {
     pub fn put(&mut self, number: u64, width: u32) {
         self.held |= number << self.held_bits;
         self.held_bits += width;
-        self.bytes[self.at..self.at + 8].copy_from_slice(&self.held.to_le_bytes());
+        unaligned::write(self.bytes, self.at, self.held.to_le_bytes());
         self.at += self.held_bits as usize / 8;
         self.held >>= self.held_bits & !7;
         self.held_bits %= 8;

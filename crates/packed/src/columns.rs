@@ -5,7 +5,7 @@
 
 use hashferry_core::{Buffer, Result};
 use multiversion::multiversion;
-use zerocopy::transmute;
+use zerocopy::{IntoBytes, transmute};
 
 use super::bits::{low_bits, width_of};
 
@@ -29,26 +29,28 @@ fn join(mut low: Row, high: Row, combine: impl Fn(u32, u32) -> u32) -> Row {
 }
 
 /// Appends the length, the width and the words.
-#[inline(always)]
+#[multiversion(targets("x86_64+avx2"))]
 pub fn append(bytes: &mut Buffer<u8>, numbers: &[u32]) -> Result<()> {
     let width = width_of(numbers.iter().fold(0, |all, number| all | number).into());
     bytes.extend_from_slice(&(numbers.len() as u32).to_ne_bytes())?;
     bytes.push(width as u8)?;
     let words = bytes.extend_by(size_of::<Words>() * word_count(numbers.len(), width))?;
-    let (mut words, mut held, mut used) = (words.as_chunks_mut().0.iter_mut(), [0; LANES], 0);
-    let ((rows, rest), mut last) = (numbers.as_chunks::<LANES>(), [0; LANES]);
-    last[..rest.len()].copy_from_slice(rest);
-    for index in 0..numbers.len().div_ceil(LANES) {
-        let row = *rows.get(index).unwrap_or(&last);
-        held = join(held, row, |held, number| held | number << used);
-        if used + width >= 32 {
-            let word: &mut Words = words.next().expect("the words were counted");
-            *word = transmute!(held);
-            held = join(held, row, |_, number| number >> 1 >> (31 - used));
+    let round_bytes = size_of::<Words>() * width.max(1) as usize;
+    for (numbers, words) in numbers.chunks(LANES * ROUND_ROWS).zip(words.chunks_mut(round_bytes)) {
+        let mut round = [[0; LANES]; ROUND_ROWS + 1];
+        let ((rows, rest), mut last) = (numbers.as_chunks::<LANES>(), [0; LANES]);
+        let mut add = |bit: usize, row: Row| {
+            let (word, shift) = (bit / 32 % ROUND_ROWS, bit % 32);
+            round[word] = join(round[word], row, |held, number| held | number << shift);
+            round[word + 1] = join(row, row, |_, number| number >> 1 >> (31 - shift));
+        };
+        rows.iter().enumerate().for_each(|(number, &row)| add(number * width as usize, row));
+        if !rest.is_empty() {
+            last[..rest.len()].copy_from_slice(rest);
+            add(rows.len() * width as usize, last);
         }
-        used = (used + width) % 32;
+        words.copy_from_slice(&round.as_bytes()[..words.len()]);
     }
-    words.for_each(|word| *word = transmute!(held));
     Ok(())
 }
 

@@ -3,6 +3,9 @@
 use hashferry_core::{Budget, Buffer, Result};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+/// About half of the bridges close a cycle, which no branch can predict. So those are sifted out of so many at a time.
+const BRIDGES_AT_ONCE: usize = 64;
+
 /// Two visits that a gate rotates into each other: `to` gains the sine times `from`, which loses the sine times `to`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
@@ -95,18 +98,21 @@ impl Forest {
             bridges[count] = number;
             (named, count) = (named.max(high + 1), count + usize::from(!is_new));
         }
-        for &number in &bridges[..count] {
-            let pair = pairs[number as usize];
-            let above = |visit: u32| parents[parents[visit as usize] as usize];
-            if above(pair.from) == above(pair.to) {
-                continue;
+        for bridges in bridges[..count].chunks_mut(BRIDGES_AT_ONCE) {
+            let mut count = 0;
+            for place in 0..bridges.len() {
+                let (number, above) = (bridges[place], |visit: u32| parents[parents[visit as usize] as usize]);
+                bridges[count] = number;
+                count += usize::from(above(pairs[number as usize].from) != above(pairs[number as usize].to));
             }
-            let (from, from_path) = climb::<HAS_PATHS>(parents, paths, pair.from);
-            let (to, to_path) = climb::<HAS_PATHS>(parents, paths, pair.to);
-            let later = std::hint::select_unpredictable(from != to, from.max(to) as usize, visits);
-            parents[later] = from.min(to);
-            if HAS_PATHS {
-                paths[later] = from_path ^ to_path ^ 1 << (pair.gate % 64);
+            for pair in bridges[..count].iter().map(|&number| pairs[number as usize]) {
+                let (from, from_path) = climb::<HAS_PATHS>(parents, paths, pair.from);
+                let (to, to_path) = climb::<HAS_PATHS>(parents, paths, pair.to);
+                let later = std::hint::select_unpredictable(from != to, from.max(to), visits);
+                parents[later] = from.min(to) as u32;
+                if HAS_PATHS {
+                    paths[later] = from_path ^ to_path ^ 1 << (pair.gate % 64);
+                }
             }
         }
         self.roots.truncate(visits);
@@ -131,18 +137,24 @@ fn skip_parent<const HAS_PATHS: bool>(parents: &mut [u32], paths: &mut [u64], vi
     }
 }
 
-/// Makes a visit and its parent children of their root. Returns that, and the visit's path.
+/// Makes a visit's parent a child of their root. Returns that, and the visit's path.
 #[inline(always)]
-fn climb<const HAS_PATHS: bool>(parents: &mut [u32], paths: &mut [u64], visit: u32) -> (u32, u64) {
-    let (visit, parent) = (visit as usize, parents[visit as usize] as usize);
+fn climb<const HAS_PATHS: bool>(parents: &mut [u32], paths: &mut [u64], visit: u32) -> (usize, u64) {
+    let parent = parents[visit as usize] as usize;
+    let (mut root, mut path) = (parent, 0);
     loop {
         // Two steps are nearly always enough, and a step at the root does nothing.
-        skip_parent::<HAS_PATHS>(parents, paths, parent);
-        skip_parent::<HAS_PATHS>(parents, paths, parent);
-        let root = parents[parent];
-        if parents[root as usize] == root {
-            skip_parent::<HAS_PATHS>(parents, paths, visit);
-            return (root, if HAS_PATHS { paths[visit] } else { 0 });
+        for _ in 0..2 {
+            (root, path) = (parents[root] as usize, if HAS_PATHS { path ^ paths[root] } else { 0 });
+        }
+        if parents[root] as usize == root {
+            break;
         }
     }
+    parents[parent] = root as u32;
+    if HAS_PATHS {
+        paths[parent] = path;
+        path ^= paths[visit as usize];
+    }
+    (root, path)
 }

@@ -1,13 +1,24 @@
 //! The values at a list of places. All places are checked at once, by vectors, which halves the time of looking them up.
 #![allow(unsafe_code)]
 
+pub mod avx;
+
+use std::cell::Cell;
 use std::ops::Range;
 
-/// A value for each of some places. Take cells to write to them.
+/// A value for each of some places.
 pub struct Picked<'a, T> {
     /// Each is less than the number of values.
     places: &'a [u32],
     values: &'a [T],
+}
+
+impl<'a, T> Picked<'a, Cell<T>> {
+    /// Like [`new`](Self::new), for values that are to be written.
+    #[inline(always)]
+    pub fn cells(places: &'a [u32], values: &'a mut [T]) -> Self {
+        Self::new(places, Cell::from_mut(values).as_slice_of_cells())
+    }
 }
 
 impl<'a, T> Picked<'a, T> {
@@ -26,14 +37,14 @@ impl<'a, T> Picked<'a, T> {
         self.chunks(0..self.places.len()).map(|[value]| value)
     }
 
-    /// Some of the rows of `N` values each.
+    /// Some of the values, `N` at a time. Any that are left over are left out.
     #[inline(always)]
     pub fn chunks<const N: usize>(
         &self,
-        rows: Range<usize>,
+        some: Range<usize>,
     ) -> impl DoubleEndedIterator<Item = [&'a T; N]> + ExactSizeIterator + use<'a, T, N> {
         let values = self.values;
-        self.places.as_chunks::<N>().0[rows].iter().map(
+        self.places[some].as_chunks::<N>().0.iter().map(
             #[inline(always)]
             move |places| {
                 // SAFETY: `new` has checked every place.

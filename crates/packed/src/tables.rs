@@ -105,6 +105,8 @@ word_joins!(Xor: std::ops::BitXor::bitxor, Or: std::ops::BitOr::bitor, Sum: u64:
 #[repr(align(64))]
 pub struct Tables<J: Join> {
     nibbles: [[[J::Entry; 16]; 2]; 8],
+    /// The gates of the bytes whose tables may change anything.
+    used: u64,
     join: PhantomData<J>,
 }
 
@@ -112,12 +114,20 @@ impl<J: Join> Tables<J> {
     /// Tables that are yet to be [set](Self::set).
     #[inline(always)]
     pub fn empty() -> Self {
-        Self { nibbles: FromZeros::new_zeroed(), join: PhantomData }
+        Self { nibbles: FromZeros::new_zeroed(), used: u64::MAX, join: PhantomData }
     }
 
     /// Fills the tables from the entry of each gate.
     #[inline(always)]
     pub fn set(&mut self, entries: &[J::Entry; 64]) {
+        if J::OPERATION == Operation::Xor {
+            let is_used = |entries: &[J::Entry; 8]| entries.as_bytes().iter().fold(0, |any, byte| any | byte) != 0;
+            self.used = entries
+                .as_chunks()
+                .0
+                .iter()
+                .rfold(0, |used, entries| (used << 8) | (255 * u64::from(is_used(entries))));
+        }
         #[cfg(target_arch = "x86_64")]
         if size_of::<J::Entry>() == 8
             && super::avx512::set::<J>(self.nibbles.as_mut_bytes(), entries.as_bytes(), J::NEUTRAL.as_bytes())
@@ -169,7 +179,7 @@ impl<J: Join> Tables<J> {
         assert_eq!(masks.len(), into.len());
         #[cfg(target_arch = "x86_64")]
         if size_of::<J::Entry>() == 8 {
-            return super::avx512::join::<J>(self.nibbles.as_bytes(), masks, into.as_mut_bytes(), neutral);
+            return super::avx512::join::<J>((self.nibbles.as_bytes(), self.used), masks, into.as_mut_bytes(), neutral);
         }
         false
     }

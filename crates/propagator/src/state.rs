@@ -137,6 +137,10 @@ impl State {
         }
         let run = if is_readable {
             afresh::restore_terms(world, origin.words)?
+        } else if world.saved().has(LAYOUT_REGION)? {
+            // Layout 1 had today's terms, and no layers.
+            engine::discard_journal(world);
+            afresh::restore_terms(world, origin.words)?
         } else {
             drop_work(world)?;
             earlier::restore_terms(world, circuit, heritage)?

@@ -89,8 +89,11 @@ pub fn strengths(processes: u32) -> usize {
 }
 
 /// On more ranks than a zone, a replay runs from both ends at once, in half the rounds, if that takes no rank more memory than
-/// this. Only small ranks come under it, and their time is the latency of their rounds. Their layers also fit one pass together.
-pub const MOST_MEETING_BYTES: usize = 256 << 10;
+/// this: a quarter of what its inputs take. Ranks beyond the upper bound compute for longer than they wait for a round, and
+/// their two layers might not fit one pass.
+pub fn most_meeting_bytes(inputs: usize) -> usize {
+    (2 * inputs).clamp(256 << 10, 1 << 20)
+}
 
 /// With fewer rounds each way, it would gain nothing.
 pub const LEAST_SHARED_ROUNDS: usize = 4;

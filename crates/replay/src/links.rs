@@ -8,13 +8,17 @@ use std::ops::Range;
 
 use hashferry_core::engine::{Shelf, ShelfReader, Shelving};
 use hashferry_core::{Buffer, Result, Save, World};
-use hashferry_packed::bits::{self, Reader, low_bits, width_of};
+use hashferry_packed::bits::{self, Reader, Writer, low_bits, set_bits, width_of};
+use multiversion::multiversion;
 
 use super::limits::ANSWERS_PER_RUN;
 
 const ANSWERS: &str = "the record's answers";
 
-/// Appends the width of a block's ids, and then an optional one for each visit.
+/// The ids that share one mask.
+const ROW: usize = 56;
+
+/// Appends the width of a block's ids, and then their rows.
 #[inline(always)]
 pub fn pack_known(earlier: &[u64], bytes: &mut Buffer<u8>) -> Result<()> {
     let width = width_of(earlier.iter().fold(0, |all, id| all | id));
@@ -24,7 +28,9 @@ pub fn pack_known(earlier: &[u64], bytes: &mut Buffer<u8>) -> Result<()> {
         #[inline(always)]
         |writer| {
             writer.put(width.into(), 8);
-            earlier.iter().for_each(|&id| writer.put_optional(id != 0, id, width));
+            for ids in earlier.chunks(ROW) {
+                put_row(writer, ids, width);
+            }
         },
     )
 }
@@ -34,8 +40,35 @@ pub fn pack_known(earlier: &[u64], bytes: &mut Buffer<u8>) -> Result<()> {
 pub fn take_known(bytes: &mut &[u8], earlier: &mut [u64]) {
     let mut known = Reader::new(bytes);
     let width = known.take(8) as u32;
-    earlier.iter_mut().for_each(|id| *id = known.take_optional(width).1);
+    take_rows(&mut known, earlier, width);
     *bytes = known.rest();
+}
+
+/// A row is a mask of the ids that are not 0, and then those. So no id's place waits for the one before it to be read.
+#[inline(always)]
+fn put_row(writer: &mut Writer<'_>, ids: &[u64], width: u32) {
+    let present = mask_of_present(ids);
+    writer.put(present, ids.len() as u32);
+    for place in set_bits(present) {
+        writer.put(ids[place], width);
+    }
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn take_rows<'a>(reader: &mut Reader<'a>, all: &mut [u64], width: u32) {
+    let mut own = *reader;
+    all.fill(0);
+    for ids in all.chunks_mut(ROW) {
+        for place in set_bits(own.take(ids.len() as u32)) {
+            ids[place] = own.take(width);
+        }
+    }
+    *reader = own;
+}
+
+#[inline(always)]
+fn mask_of_present(ids: &[u64]) -> u64 {
+    ids.iter().enumerate().fold(0, |mask, (place, &id)| mask | u64::from(id != 0) << place)
 }
 
 /// Each string is a *run* of answers for one stage, packed like a block's ids.
@@ -68,8 +101,13 @@ impl Links {
                 #[inline(always)]
                 |writer| {
                     writer.put(width.into(), 8);
-                    for id in answers.by_ref().take(count) {
-                        writer.put_optional(id != 0, id & low_bits(width), width);
+                    let mut row = [0; ROW];
+                    for first in (0..count).step_by(ROW) {
+                        let ids = &mut row[..ROW.min(count - first)];
+                        for (id, answer) in ids.iter_mut().zip(answers.by_ref()) {
+                            *id = answer & low_bits(width);
+                        }
+                        put_row(writer, ids, width);
                     }
                 },
             )?;
@@ -82,7 +120,7 @@ impl Links {
     /// Call when all questions have their answers.
     pub fn reader(&mut self) -> Result<AnswerReader> {
         self.runs.close()?;
-        Ok(AnswerReader { runs: self.runs.reader()?, next_run: 0, run: Run::default() })
+        Ok(AnswerReader { runs: self.runs.reader()?, next_run: 0, run: Run::default(), held: [0; HELD], unused: 0..0 })
     }
 
     /// The runs of a stage with so many questions, which end before the run `end`.
@@ -115,41 +153,53 @@ pub struct AnswerReader {
     runs: ShelfReader,
     next_run: usize,
     run: Run,
+    /// Some rows of the run, unpacked.
+    held: [u64; HELD],
+    unused: Range<usize>,
 }
+
+const HELD: usize = 4 * ROW;
 
 impl AnswerReader {
     /// Starts on the last stage, given its questions and those of the stage before.
     pub fn start(&mut self, links: &Links, [questions, questions_before]: [u64; 2]) {
         let runs = links.runs_before(links.counts.len(), questions);
-        (self.next_run, self.run) = (runs.start, Run::default());
+        (self.next_run, self.run, self.unused) = (runs.start, Run::default(), 0..0);
         self.runs.start(runs, links.runs_before(self.next_run, questions_before));
     }
 
     /// Gives the next answers to a block's visits with no id.
-    #[inline(always)]
-    pub fn fill(&mut self, links: &Links, mut earlier: &mut [u64]) -> Result<()> {
-        loop {
-            let (Run { bytes, mut at_bit, mut answers, width }, mut done) = (self.run, 0);
-            let bytes = self.runs.last_bytes(bytes);
-            for id in earlier.iter_mut() {
-                let is_asked = *id == 0;
-                if (answers == 0) & is_asked {
-                    break;
-                }
-                let word = std::hint::select_unpredictable(is_asked, bits::load(bytes, at_bit / 8) >> (at_bit % 8), 0);
-                let width = width * (word & 1) as u32;
-                *id |= word >> 1 & low_bits(width);
-                at_bit += usize::from(is_asked) + width as usize;
-                (answers, done) = (answers - u32::from(is_asked), done + 1);
-            }
-            earlier = &mut earlier[done..];
-            if earlier.is_empty() {
-                (self.run.at_bit, self.run.answers) = (at_bit, answers);
-                return Ok(());
-            }
+    pub fn fill(&mut self, links: &Links, earlier: &mut [u64]) -> Result<()> {
+        fill(self, links, earlier)
+    }
+
+    /// Unpacks the next answers, and returns how many.
+    fn hold_more(&mut self, links: &Links) -> Result<usize> {
+        if self.run.answers == 0 {
             let run = self.runs.take(std::mem::take)?.expect("every question has its answer");
             self.run = Run { bytes: run.len(), at_bit: 8, answers: links.counts[self.next_run], width: run[0].into() };
             self.next_run += 1;
         }
+        let (mut reader, count) =
+            (Reader::new(self.runs.last_bytes(self.run.bytes)), HELD.min(self.run.answers as usize));
+        reader.skip(self.run.at_bit);
+        take_rows(&mut reader, &mut self.held[..count], self.run.width);
+        (self.run.at_bit, self.run.answers) = (reader.bits_read(), self.run.answers - count as u32);
+        Ok(count)
     }
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn fill(reader: &mut AnswerReader, links: &Links, earlier: &mut [u64]) -> Result<()> {
+    let mut unused = reader.unused.clone();
+    for ids in earlier.chunks_mut(ROW) {
+        for place in set_bits(mask_of_present(ids) ^ low_bits(ids.len() as u32)) {
+            if unused.is_empty() {
+                unused = 0..reader.hold_more(links)?;
+            }
+            (ids[place], unused.start) = (reader.held[unused.start], unused.start + 1);
+        }
+    }
+    reader.unused = unused;
+    Ok(())
 }

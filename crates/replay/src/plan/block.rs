@@ -73,15 +73,20 @@ pub struct Front {
     pub roots: usize,
 }
 
+#[inline(always)]
+pub fn ends_of(pairs: &Range<usize>) -> Range<usize> {
+    2 * pairs.start..2 * pairs.end
+}
+
 /// A block, unpacked.
 pub struct Block {
     /// The numbers of each [`Part`].
     pub parts: Buffer<u32>,
-    /// For each run of pairs that turn by one angle: its gate or its distinct angle, and where it ends.
+    /// For each run of pairs of one gate: that gate or its distinct angle, and where it ends.
     pub runs: Buffer<u32>,
     /// The visit at each end. Pair `p` goes from end `2p` to end `2p + 1`.
     pub ends: Buffer<u32>,
-    /// With keys: each root's visit, and an end of every other visit, whose partner's has come before.
+    /// With keys: the root of each [opener](super::groups), and how many of each run's pairs are of the first three kinds.
     /// With counts: the entry of each end, and of each output.
     pub scaling: [Buffer<u32>; 2],
     /// Those of the outputs that stay. They are packed less their parts' pages.
@@ -196,6 +201,11 @@ impl Block {
         Part::all(&self.parts).last().map_or(0, |part| part.end as usize)
     }
 
+    #[inline(always)]
+    pub fn roots(&self) -> usize {
+        Part::all(&self.parts).last().map_or(0, |part| part.roots as usize)
+    }
+
     /// Each run's gate or distinct angle, and its pairs.
     #[inline(always)]
     pub fn runs(&self) -> impl DoubleEndedIterator<Item = (usize, Range<usize>)> {
@@ -233,6 +243,8 @@ pub struct PackedBlock<'a> {
     /// The bytes from the keys of its roots on.
     pub keys: &'a [u8],
     pub rates: &'a [u8],
+    /// What follows it.
+    pub rest: &'a [u8],
 }
 
 impl<'a> PackedBlock<'a> {
@@ -243,7 +255,7 @@ impl<'a> PackedBlock<'a> {
         let (&lengths, rest) = bytes.split_first_chunk().expect("a block has the lengths of its keys and rates");
         let (rates, keys) = rest.split_at((u64::from_ne_bytes(lengths) >> 32) as usize);
         *bytes = &keys[u64::from_ne_bytes(lengths) as u32 as usize..];
-        Self { columns, first_pair: 0, keys, rates }
+        Self { columns, first_pair: 0, keys, rates, rest: bytes }
     }
 
     #[inline(always)]

@@ -1,7 +1,7 @@
 //! Whether a replay runs from both ends at once, and where the two passes then meet.
 
 use super::{Outputs, Stages};
-use crate::limits::{LEAST_SHARED_ROUNDS, MOST_MEETING_BYTES};
+use crate::limits::{LEAST_SHARED_ROUNDS, most_meeting_bytes};
 
 /// The two halves of a plan, which have equally many rounds, or the later one more.
 #[derive(Clone, Copy)]
@@ -45,8 +45,8 @@ impl Halves {
         })
     }
 
-    /// Whether this rank would hold little more for it.
-    pub fn is_cheap(&self) -> bool {
-        12 * self.straddling + 8 * self.leaving + 16 * self.largest_round <= MOST_MEETING_BYTES
+    /// Whether this rank, which has so many inputs, would hold little more for it.
+    pub fn is_cheap(&self, inputs: usize) -> bool {
+        12 * self.straddling + 8 * self.leaving + 16 * self.largest_round <= most_meeting_bytes(inputs)
     }
 }

@@ -7,13 +7,11 @@ use std::sync::Arc;
 
 use hashferry_core::{Budget, Buffer, Result};
 use hashferry_packed::key;
-use hashferry_packed::picked::Picked;
 use hashferry_packed::tables::{Join, Tables, Xor};
 
-use super::block::{Block, Front};
 use super::turns::{Course, TurnCache, Turns, Wanted};
 use crate::limits::STAGE_GATES;
-use crate::window::{Window, after, before};
+use crate::window::Window;
 
 /// Keys by word: the first word of each, then the second, and so on.
 pub struct Planes {
@@ -34,13 +32,14 @@ impl Planes {
         self.planes.set_len(len * self.words)
     }
 
-    /// Takes keys that lie back to back.
+    /// Takes keys that lie back to back, and returns their bytes.
     #[inline(always)]
-    pub fn unpack(&mut self, packed: &[u8]) {
+    pub fn unpack(&mut self, packed: &[u8]) -> usize {
         let (planes, len, mut at) = (&mut self.planes[..], self.len, 0);
         for place in 0..len {
             at += key::each_word(&packed[at..], self.words, |word, bits| planes[word * len + place] = bits);
         }
+        at
     }
 
     /// Takes the shifts of some of a stage's gates, and 0 for the others.
@@ -73,8 +72,8 @@ pub struct Lookup<J: Join> {
     /// For each word that a gate tests.
     words: Vec<Tables<Xor>>,
     /// What a path changes in a mask, if any changes anything.
-    changes: Tables<Xor>,
-    has_changes: bool,
+    pub(super) changes: Tables<Xor>,
+    pub has_changes: bool,
     pub entries: Tables<J>,
 }
 
@@ -98,7 +97,7 @@ impl<J: Join> Lookup<J> {
 
     /// Sets the masks of the first keys.
     #[inline(always)]
-    fn of_keys(&self, keys: &Planes, masks: &mut [u64]) {
+    pub(super) fn of_keys(&self, keys: &Planes, masks: &mut [u64]) {
         masks.fill(0);
         for ((word, _), tables) in self.turns.window.tests.columns().iter().zip(&self.words) {
             tables.join(&keys.planes[word * keys.len..][..masks.len()], masks);
@@ -167,112 +166,5 @@ impl<'a, J: Join, F: Fn(&Turns, &mut [J::Entry])> Lookups<'a, J, F> {
             self.near[place].move_to(stage, turns, self.shifts);
         }
         Ok(&self.near[place])
-    }
-}
-
-/// The groups of a block with keys.
-pub struct Groups {
-    /// For each visit.
-    roots: Buffer<u32>,
-    paths: Buffer<u64>,
-    /// For each root.
-    keys: Planes,
-    root_masks: Buffer<u64>,
-    /// For each pair.
-    gates: Buffer<u8>,
-}
-
-impl Groups {
-    pub fn new(budget: &Budget, words: usize) -> Self {
-        Self {
-            roots: Buffer::new(budget),
-            paths: Buffer::new(budget),
-            keys: Planes::new(budget, words),
-            root_masks: Buffer::new(budget),
-            gates: Buffer::new(budget),
-        }
-    }
-
-    #[inline(always)]
-    pub fn make_room(&mut self, block: &Block) -> Result<()> {
-        self.roots.set_len(block.visits())?;
-        self.paths.set_len(block.visits())?;
-        self.keys.resize(block.scaling[0].len())?;
-        self.root_masks.set_len(block.scaling[0].len())?;
-        self.gates.set_len(block.pairs().len())
-    }
-
-    /// Finds each visit's root and path.
-    #[inline(always)]
-    pub fn load(&mut self, block: &Block, keys: &[u8]) -> Result<()> {
-        self.make_room(block)?;
-        self.keys.unpack(keys);
-        let (visits, pairs) = (block.visits(), block.pairs());
-        let (roots, paths, gates) =
-            (&mut self.roots[..visits], &mut self.paths[..visits], &mut self.gates[..pairs.len()]);
-        block.runs().for_each(|(gate, run)| gates[run].fill(gate as u8));
-        for (&visit, root) in block.scaling[0].iter().zip(0..) {
-            (roots[visit as usize], paths[visit as usize]) = (root, 0);
-        }
-        for &end in block.scaling[1].iter() {
-            let (pair, side) = (end as usize / 2, end as usize % 2);
-            let (visit, parent) = (pairs[pair][side] as usize, pairs[pair][1 - side] as usize);
-            (roots[visit], paths[visit]) = (roots[parent], paths[parent] ^ 1 << (gates[pair] % 64));
-        }
-        Ok(())
-    }
-
-    /// Takes each visit's root and path as they are given.
-    #[inline(always)]
-    pub fn take(&mut self, block: &Block, keys: &[u8], visits: impl Iterator<Item = (u32, u64)>) -> Result<()> {
-        self.make_room(block)?;
-        self.keys.unpack(keys);
-        self.roots
-            .iter_mut()
-            .zip(self.paths.iter_mut())
-            .zip(visits)
-            .for_each(|((root, path), visit)| (*root, *path) = visit);
-        Ok(())
-    }
-
-    /// Sets the masks of the first visits in a lookup's stage.
-    #[inline(always)]
-    pub fn find_masks<J: Join>(&mut self, lookup: &Lookup<J>, front: Front, masks: &mut [u64]) {
-        let root_masks = &mut self.root_masks[..front.roots];
-        lookup.of_keys(&self.keys, root_masks);
-        let of_roots = Picked::new(&self.roots[..masks.len()], root_masks);
-        masks.iter_mut().zip(of_roots.iter()).for_each(|(mask, &of_root)| *mask = of_root);
-        if lookup.has_changes {
-            lookup.changes.join(&self.paths[..front.visits], masks);
-        }
-    }
-
-    /// Sets the masks of the cosines that are due in the block's own stage: before each end, and then after each
-    /// visit's last.
-    #[inline(always)]
-    pub fn find_due<J: Join>(&mut self, lookup: &Lookup<J>, block: &Block, masks: &mut [u64]) {
-        let (due, masks) = masks.split_at_mut(block.ends.len());
-        self.find_all_masks(lookup, masks);
-        for (gate, run) in block.runs() {
-            take_due(gate, &block.pairs()[run.clone()], masks, &mut due.as_chunks_mut().0[run]);
-        }
-    }
-
-    /// Sets the mask of each visit of the block.
-    #[inline(always)]
-    pub fn find_all_masks<J: Join>(&mut self, lookup: &Lookup<J>, masks: &mut [u64]) {
-        self.find_masks(lookup, Front { visits: masks.len(), roots: self.keys.len }, masks);
-    }
-}
-
-/// Moves the cosines that are due before some pairs of one gate from their visits' masks to their ends.
-#[inline(always)]
-pub fn take_due(gate: usize, pairs: &[[u32; 2]], masks: &mut [u64], due: &mut [[u64; 2]]) {
-    let (before, after) = (before(gate), after(gate));
-    for (pair, due) in pairs.iter().zip(due) {
-        for side in 0..2 {
-            let mask = &mut masks[pair[side] as usize];
-            (due[side], *mask) = (*mask & before, *mask & after);
-        }
     }
 }

@@ -10,7 +10,7 @@
 //! | plan | circuits | a block has | a stage's table has |
 //! | --- | --- | --- | --- |
 //! | with [`counts`] | of few distinct angles | an entry for each end and output | each entry's cosines of each angle |
-//! | with keys | any | one key for each group, which gives its [`masks`] | the shifts of its pairs |
+//! | with keys | any | one key for each group, which gives its [`masks`] | the shifts of its paths |
 //!
 //! Noise scales terms too. A block mostly has the sums of its [`rates`] beside those.
 //!
@@ -18,9 +18,11 @@
 
 pub mod block;
 pub mod counts;
+pub mod groups;
 mod halves;
 pub mod masks;
 pub mod outline;
+pub mod paths;
 pub mod rates;
 mod reader;
 mod stages;
@@ -142,7 +144,8 @@ impl Plan {
         if self.stages.rows().last().is_none_or(|row| row.end_gate > 0) {
             return Ok(());
         }
-        let halves = Halves::of(&self.stages).filter(|halves| world.size() > ZONE_RANKS && halves.is_cheap());
+        let halves =
+            Halves::of(&self.stages).filter(|halves| world.size() > ZONE_RANKS && halves.is_cheap(self.inputs()));
         let mut largest =
             [self.worths.iter().fold(0.0, |largest, worth| worth.abs().max(largest)), halves.is_none().into()];
         world.all_reduce(&mut largest, f64::max)?;

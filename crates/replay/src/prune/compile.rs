@@ -15,7 +15,8 @@ use super::rates::{RateAdder, shares};
 use super::requests::Requests;
 use crate::limits::{MOST_KINDS_OF_RATES, STRING_BYTES};
 use crate::plan::counts::DistinctAngles;
-use crate::plan::masks::{Groups, Lookups, Planes};
+use crate::plan::groups::Groups;
+use crate::plan::masks::{Lookups, Planes};
 use crate::plan::rates::{Kind, stored_kinds};
 use crate::plan::turns::{Course, TurnCache, Turns, Wanted};
 use crate::plan::{Outputs, Plan};
@@ -42,7 +43,7 @@ pub struct Compiler {
     pub exits: Exits,
     /// Those of the stage's blocks so far, if it has any.
     outputs: Option<Outputs>,
-    /// The gates that have pairs in them.
+    /// The gates of their pairs and their paths.
     gates: u64,
     draft: Draft,
     arranger: Arranger,
@@ -66,7 +67,7 @@ impl Compiler {
             outputs: None,
             gates: 0,
             draft: Draft::new(budget, words),
-            arranger: Arranger::new(budget, words),
+            arranger: Arranger::new(budget),
             groups: Groups::new(budget, words),
             shifts: Planes::new(budget, words),
             valued_keys: Buffer::new(budget),
@@ -108,7 +109,6 @@ impl Compiler {
         let bytes = target.plan.table();
         match &self.distinct {
             Some(Some(distinct)) => self.counter.pack(distinct, bytes),
-            // No path has a gate without pairs.
             _ => self.shifts.set_shifts(target.window, self.gates).and_then(|()| self.shifts.pack(bytes)),
         }?;
         Ok(outputs)
@@ -116,7 +116,7 @@ impl Compiler {
 
     pub fn release_scratch(&mut self, budget: &Budget) {
         let words = self.draft.words;
-        (self.arranger, self.groups) = (Arranger::new(budget, words), Groups::new(budget, words));
+        (self.arranger, self.groups) = (Arranger::new(budget), Groups::new(budget, words));
         (self.draft, self.counter) = (Draft::new(budget, words), Counter::new(budget));
         self.adder = RateAdder::new(budget);
         self.valued_keys.release();
@@ -157,7 +157,7 @@ fn write_blocks<'a>(compiler: &mut Compiler, parcels: &mut Buffer<u8>, target: &
     while taken < parcels.len() {
         draft.clear();
         taken += parcel::unpack(&parcels[taken..], context, block_visits, draft)?;
-        let is_large = draft.visits.len() > large_visits;
+        let is_large = draft.users.len() > large_visits;
         if is_large && taken == parcels.len() {
             parcels.release();
         }
@@ -165,22 +165,26 @@ fn write_blocks<'a>(compiler: &mut Compiler, parcels: &mut Buffer<u8>, target: &
         if is_large {
             draft.pairs.release();
         }
-        ends.connect(draft, arranger)?;
+        arranger.find_groups(draft, groups)?;
+        ends.connect(draft, groups, arranger)?;
+        if is_large {
+            draft.earlier.release();
+            draft.users.release();
+            draft.groups.release();
+        }
         *gates = arranger.block.runs().fold(*gates, |gates, (gate, _)| gates | 1 << gate);
         if lookups.is_some() || !of_rates.is_empty() {
-            arranger.find_groups(draft, groups)?;
+            groups.take_keys(&arranger.block, &arranger.keys)?;
         }
         adder.bytes.clear();
         for own in &mut of_rates {
             adder.add((&arranger.block, groups), own, stage, |gate| turns.get(gate).is_some_and(|turn| turn.1))?;
         }
         if let Some(lookups) = &mut lookups {
-            if is_large {
-                draft.visits.release();
-            }
+            arranger.keys.clear();
             counter.count((&mut arranger.block, groups), lookups, stage, &turns)?;
         } else {
-            arranger.find_tree(draft, window)?;
+            *gates |= groups.store(&mut arranger.block, &mut arranger.keys)?;
         }
         arranger.block.pack(&arranger.keys, &adder.bytes, blocks.open())?;
         blocks.seal_from(STRING_BYTES)?;

@@ -1,12 +1,14 @@
 //! Turns blocks with keys into blocks with counts.
 
 use hashferry_core::{Budget, Buffer, Result};
+use hashferry_packed::picked::Picked;
 use hashferry_packed::tables::{Sum, Tables};
 
 use crate::limits::BATCH;
 use crate::plan::block::Block;
 use crate::plan::counts::{Dictionary, DistinctAngles};
-use crate::plan::masks::{Groups, Lookups, take_due};
+use crate::plan::groups::{Groups, take_due};
+use crate::plan::masks::Lookups;
 use crate::plan::turns::Turns;
 
 const PAIRS_AT_ONCE: usize = 2 * BATCH;
@@ -50,7 +52,7 @@ impl Counter {
         }
         block.scaling[1].set_len(self.counts.len())?;
         self.dictionaries[1].look_up(&self.counts, &mut block.scaling[1])?;
-        join_runs(&mut block.runs, turns);
+        block.runs.as_chunks_mut().0.iter_mut().for_each(|[gate, _]| *gate = turns[*gate as usize].0 as u32);
         Ok(())
     }
 
@@ -60,17 +62,20 @@ impl Counter {
         block.scaling[0].set_len(block.ends.len())?;
         let (mut due, mut counts) = ([[0; 2]; PAIRS_AT_ONCE], [0; 2 * PAIRS_AT_ONCE]);
         let (mut runs, mut place) = (block.runs.as_chunks::<2>().0, 0);
-        let all_pairs = block.ends.as_chunks_mut::<2>().0.chunks_mut(PAIRS_AT_ONCE);
+        runs.iter().fold(0, |start, &[gate, end]| {
+            if turns[gate as usize].1 {
+                block.ends.as_chunks_mut::<2>().0[start..end as usize].iter_mut().for_each(|pair| pair.reverse());
+            }
+            end as usize
+        });
+        let all_pairs = block.ends.as_chunks::<2>().0.chunks(PAIRS_AT_ONCE);
         for (pairs, numbers) in all_pairs.zip(block.scaling[0].chunks_mut(2 * PAIRS_AT_ONCE)) {
-            let first = place;
+            let (first, masks) = (place, Picked::cells(pairs.as_flattened(), &mut self.counts));
             while place < first + pairs.len() {
                 let [gate, end] = runs[0].map(|number| number as usize);
                 let some = place - first..pairs.len().min(end - first);
-                if turns[gate].1 {
-                    pairs[some.clone()].iter_mut().for_each(|pair| pair.reverse());
-                }
                 place = first + some.end;
-                take_due(gate, &pairs[some.clone()], &mut self.counts, &mut due[some]);
+                take_due(gate, &masks, some, &mut due);
                 runs = &runs[usize::from(place == end)..];
             }
             let counts = &mut counts[..numbers.len()];
@@ -90,15 +95,4 @@ impl Counter {
     pub fn pack(&mut self, distinct: &DistinctAngles, bytes: &mut Buffer<u8>) -> Result<()> {
         self.dictionaries.iter_mut().try_for_each(|dictionary| dictionary.pack(distinct, bytes))
     }
-}
-
-/// Makes one run of each row of runs whose gates have the same distinct angle.
-fn join_runs(all: &mut Buffer<u32>, turns: &[(usize, bool)]) {
-    let (runs, mut count) = (all.as_chunks_mut::<2>().0, 0);
-    for run in 0..runs.len() {
-        let (angle, end) = (turns[runs[run][0] as usize].0 as u32, runs[run][1]);
-        count += usize::from(count == 0 || runs[count - 1][0] != angle);
-        runs[count - 1] = [angle, end];
-    }
-    all.truncate(2 * count);
 }

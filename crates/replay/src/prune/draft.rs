@@ -1,30 +1,33 @@
 //! Between the record and the plan: the kept groups that become one block.
 
 use hashferry_core::{Budget, Buffer};
-use hashferry_packed::forest::Pair;
-use hashferry_packed::key;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::requests::User;
-use crate::window::Window;
 
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
-#[repr(C, packed(4))]
-pub struct KeptVisit {
-    /// The id of the term's visit before, or 0. In stage 0, the bits of its coefficient.
-    pub earlier: u64,
-    pub user: User,
-    /// The gates that lead to its key from another, and the number of that.
-    pub path: u64,
-    pub key: u32,
+/// What a visit takes, with its path.
+pub const VISIT_BYTES: usize = 28;
+
+#[derive(Clone, Copy, Debug, PartialEq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct KeptPair {
+    pub ends: [u32; 2],
+    /// Four times its gate, plus 1 if its first end has been in a pair before, and 2 if its second has.
+    pub class: u32,
 }
 
-/// The visits of all its groups are numbered as one.
+/// The visits of all its groups are numbered as one, as their pairs first name them.
 pub struct Draft {
     pub words: usize,
-    pub visits: Buffer<KeptVisit>,
+    /// For each visit: the id of the term's visit before, or 0. In stage 0, the bits of its coefficient.
+    pub earlier: Buffer<u64>,
+    pub users: Buffer<User>,
+    pub groups: Buffer<u32>,
     /// Those of each group are in order of gates.
-    pub pairs: Buffer<Pair>,
+    pub pairs: Buffer<KeptPair>,
+    /// The first end of each pair that names two new visits, and the packed paths from their groups' keys.
+    pub openers: Buffer<u32>,
+    pub paths: Buffer<u8>,
     /// A packed key for each group.
     pub keys: Buffer<u8>,
     pub key_starts: Buffer<u32>,
@@ -32,27 +35,23 @@ pub struct Draft {
 
 impl Draft {
     pub fn new(budget: &Budget, words: usize) -> Self {
-        let (keys, key_starts) = (Buffer::new(budget), Buffer::new(budget));
-        Self { words, visits: Buffer::new(budget), pairs: Buffer::new(budget), keys, key_starts }
+        let ([groups, openers, key_starts], [paths, keys]) =
+            ([(); 3].map(|()| Buffer::new(budget)), [(); 2].map(|()| Buffer::new(budget)));
+        let (earlier, users, pairs) = (Buffer::new(budget), Buffer::new(budget), Buffer::new(budget));
+        Self { words, earlier, users, groups, pairs, openers, paths, keys, key_starts }
     }
 
     pub fn clear(&mut self) {
-        self.visits.clear();
+        self.earlier.clear();
+        self.users.clear();
         self.pairs.clear();
-        self.keys.clear();
-        self.key_starts.clear();
+        [&mut self.groups, &mut self.openers, &mut self.key_starts].into_iter().for_each(Buffer::clear);
+        [&mut self.paths, &mut self.keys].into_iter().for_each(Buffer::clear);
     }
 
     /// The bytes from a packed key on.
     #[inline(always)]
     pub fn packed_key(&self, number: u32) -> &[u8] {
         &self.keys[self.key_starts[number as usize] as usize..]
-    }
-
-    #[inline(always)]
-    pub fn copy_key(&self, visit: u32, window: &Window, key: &mut [u64]) {
-        let visit = self.visits[visit as usize];
-        key::unpack(self.packed_key(visit.key), key);
-        window.walk(key, visit.path);
     }
 }

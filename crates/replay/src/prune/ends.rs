@@ -1,6 +1,7 @@
 //! The two ends of a block: its inputs get their slots and ask for their values, and its outputs are told where to go.
 
 use hashferry_core::{Buffer, Result};
+use hashferry_packed::key;
 
 use super::arrange::Arranger;
 use super::draft::Draft;
@@ -10,6 +11,7 @@ use super::requests::Requests;
 use crate::Algebra;
 use crate::limits::fewer_if_wide;
 use crate::plan::Outputs;
+use crate::plan::groups::Groups;
 use crate::window::Window;
 
 /// What the ends of a stage's blocks are added to.
@@ -31,15 +33,22 @@ pub struct Ends<'a> {
 impl Ends<'_> {
     /// Asks for the sorted block's inputs, and notes where its outputs go.
     #[inline(always)]
-    pub fn connect(&mut self, draft: &Draft, Arranger { block, order, .. }: &mut Arranger) -> Result<()> {
+    pub fn connect(
+        &mut self,
+        draft: &Draft,
+        groups: &Groups,
+        Arranger { block, order, .. }: &mut Arranger,
+    ) -> Result<()> {
         let Self { outputs, exits, valued_keys, .. } = self;
-        let (Context { stage, last, ids }, visits, words) = (self.context, &draft.visits[..], draft.words);
-        block.set_slots(|visit| visits[order[visit] as usize].user.input(ids).1)?;
+        let (Context { stage, last, ids }, words) = (self.context, draft.words);
+        let (earlier, users) = (&draft.earlier[..], &draft.users[..]);
+        let order = &order[..];
+        block.set_slots(|visit| users[order[visit] as usize].input(ids).1)?;
         outputs.staying += block.slots.len() as u32;
         for span in block.spans() {
-            let (first, leaving) = (*self.inputs, &order[span.leaving]);
+            let (first, leaving) = (*self.inputs, &order[span.leaving.clone()]);
             *self.inputs += span.fed.len() as u64;
-            let earlier = order[span.fed].iter().map(|&visit| visits[visit as usize].earlier);
+            let earlier = order[span.fed].iter().map(|&visit| earlier[visit as usize]);
             match stage {
                 0 => earlier.map(f64::from_bits).try_for_each(|seed| self.seeds.push(seed))?,
                 _ => self.requests.ask_for_inputs(first as u32, earlier)?,
@@ -47,8 +56,10 @@ impl Ends<'_> {
             outputs.furthest = outputs.furthest.max(span.stage as u32);
             if span.stage == last {
                 outputs.valued += leaving.len() as u32;
-                for &visit in leaving {
-                    draft.copy_key(visit, self.window, valued_keys.extend_by(words)?);
+                for (&visit, place) in leaving.iter().zip(span.leaving) {
+                    let key = valued_keys.extend_by(words)?;
+                    key::unpack(draft.packed_key(draft.groups[visit as usize]), key);
+                    self.window.walk(key, groups.path(place));
                     if valued_keys.len() >= fewer_if_wide(self.algebra.block_terms(), words) * words {
                         find_worths(valued_keys, words, self.algebra, self.worths)?;
                     }
@@ -57,7 +68,7 @@ impl Ends<'_> {
                 outputs.leaving += leaving.len() as u32;
                 let (ranks, slots) = (exits.ranks.extend_by(leaving.len())?, exits.slots.extend_by(leaving.len())?);
                 for (&visit, (rank, slot)) in leaving.iter().zip(ranks.iter_mut().zip(slots)) {
-                    (*rank, *slot) = visits[visit as usize].user.input(ids);
+                    (*rank, *slot) = users[visit as usize].input(ids);
                 }
             }
         }

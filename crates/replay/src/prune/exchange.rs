@@ -7,6 +7,7 @@ use zerocopy::IntoBytes;
 use super::lane::{Counts, Inputs, Lane, LaneWriter, Widths};
 use super::requests::{Request, Requests, User};
 use super::waiting::Waiting;
+use crate::limits::BATCH;
 
 /// What a rank sends in a pass, besides the heads of its lanes. Slots take a third at most, and requests fill the rest.
 const PASS_BYTES: usize = PostedRoute::PASS_ENTRIES * size_of::<Request>();
@@ -40,6 +41,7 @@ pub fn run(
     let Requests { ids, first_slot, own, others } = &*requests;
     let mut inputs_left = Inputs { first_slot: *first_slot, ranks: &own.ranks, visits: &own.requests };
     let (widths, mut rest) = (Widths::of(&exits.slots, inputs_left), 0..0);
+    let mut batch = [Request { visit: 0, user: User::NOBODY }; BATCH];
     targets.clear();
     for pass in 0.. {
         let (owners, slots) = (share(&exits.ranks, pass), share(&exits.slots, pass));
@@ -68,10 +70,14 @@ pub fn run(
             let slots = lane.slots();
             route.arrive(source, slots.len());
             targets.extend_by(slots.len())?.iter_mut().zip(slots).for_each(|(target, slot)| *target = slot);
-            let request =
-                |(visit, slot): (u32, u32)| Request { visit, user: User::on(source, stage, slot.into(), *ids) };
-            waiting.add(lane.own().map(request))?;
-            waiting.add(lane.others.iter().copied())
+            let (mut own, ids, stage) = (lane.own(), *ids, stage);
+            while let count @ 1.. = own.len().min(BATCH) {
+                for (request, (visit, slot)) in batch[..count].iter_mut().zip(&mut own) {
+                    *request = Request { visit, user: User::on(source, stage, slot.into(), ids) };
+                }
+                waiting.add(&batch[..count])?;
+            }
+            waiting.add(lane.others)
         })?;
         route.end_pass(world, most)?;
         if !has_more {

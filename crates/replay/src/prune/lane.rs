@@ -152,7 +152,7 @@ impl<'a> Lane<'a> {
 
     /// The visit and the slot of each of the stage's own requests.
     #[inline(always)]
-    pub fn own(&self) -> impl Iterator<Item = (u32, u32)> {
+    pub fn own(&self) -> impl ExactSizeIterator<Item = (u32, u32)> {
         let Widths { slot_bytes, own_bytes, visit_bits } = self.widths;
         numbers(&self.bytes[self.counts.slots as usize * slot_bytes..], self.counts.own, own_bytes)
             .map(move |both| ((both & low_bits(visit_bits)) as u32, (both >> visit_bits) as u32))

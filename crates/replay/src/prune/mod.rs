@@ -19,7 +19,6 @@ mod requests;
 mod segments;
 mod select;
 mod source;
-mod tree;
 mod waiting;
 mod wish;
 
@@ -70,7 +69,6 @@ pub struct Prune {
     reader: RecordReader,
     plan: Plan,
     waiting: Waiting,
-    /// For each visit of a stage.
     users: Buffer<User>,
     requests: Requests,
     selector: Selector,
@@ -204,11 +202,13 @@ impl Prune {
         let context = Context { stage, last: stage + 1 + plan.stages.len(), ids: Ids::of(world) };
         let (window, large_visits) =
             (&Window::load(circuit, recorded.gates())?, large_block_visits(recorded.first_visit));
-        waiting.take(recorded.first_visit as usize..(recorded.first_visit + recorded.visits) as usize, users)?;
+        let untaken = recorded.first_visit as usize..(recorded.first_visit + recorded.visits) as usize;
+        users.clear();
         let is_small_rank = recorded.first_visit < FEW_VISITS;
         selector.large_visits = large_visits;
         reader.start(record);
-        let (mut selection, inputs) = (Selection { record, reader, users, selector }, &mut position.inputs);
+        let (mut selection, inputs) =
+            (Selection { record, reader, waiting, users, used: 0, untaken, selector }, &mut position.inputs);
         let block_visits = block_visits(position.terms / u64::from(world.size()), circuit.words());
         let large_visits = large_visits.max(block_visits);
         let mut target =

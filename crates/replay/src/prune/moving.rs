@@ -2,10 +2,9 @@
 
 use hashferry_core::{Budget, Buffer, Result, World, engine};
 use hashferry_packed::bits::mix;
-use hashferry_packed::forest::Pair;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::draft::KeptVisit;
+use super::draft::{KeptPair, VISIT_BYTES};
 use super::parcel::{self, Context, Group, Members};
 use super::placement::Placement;
 use super::wish::{Wish, Wisher};
@@ -64,11 +63,10 @@ impl Parcels {
 
     #[inline(always)]
     pub fn push(&mut self, group: &Group<'_>, members: &mut Members<'_>, context: Context) -> Result<()> {
-        let users = group.visits.iter().map(|&visit| members.users[visit as usize]);
-        let wish = self.wisher.wish(users, context, mix(!self.first ^ self.labels.len() as u64));
-        let (start, visits, pairs) = (self.bytes.len(), group.visits.len(), group.pairs.len());
-        parcel::pack(group, members, (context, wish.rank), &mut self.bytes)?;
-        self.draft_bytes += (visits * size_of::<KeptVisit>() + pairs * size_of::<Pair>() + group.key.1) as u64;
+        let (luck, wisher) = (mix(!self.first ^ self.labels.len() as u64), &mut self.wisher);
+        let (start, visits, pairs) = (self.bytes.len(), group.kept.visits as usize, group.kept.pairs as usize);
+        let wish = parcel::pack(group, members, context, (wisher, luck), &mut self.bytes)?;
+        self.draft_bytes += (visits * VISIT_BYTES + pairs * size_of::<KeptPair>() + group.key.1) as u64;
         self.labels.push(Label { bytes: (self.bytes.len() - start) as u32, weight: (visits + pairs) as u32, wish })
     }
 

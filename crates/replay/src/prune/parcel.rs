@@ -2,24 +2,29 @@
 //!
 //! | part | bits |
 //! | --- | --- |
-//! | head | its visits and pairs, the widths of its links, waits and slots, and the rank that it wishes for |
+//! | head | the bytes of its paths, its visits and its pairs |
+//! | each pair | its gate and its ends. Visits are numbered as pairs first name them |
+//! | middle | the widths of its links, waits and slots, and the rank that it wishes for |
 //! | each visit | whether it has a link, a user, and one on another rank than that; then its link, and the user's slot, wait and rank |
-//! | each pair | its gate and its ends; a path, if neither end has been in a pair yet |
-//! | key | packed, from the next byte on |
+//! | paths | from the next byte on, one for each pair that names two new visits |
+//! | key | packed |
 //!
 //! Between machines a byte costs more than all of the work on a visit, so nothing is rounded up to whole bytes.
 
 use std::hint::select_unpredictable;
 
 use hashferry_core::{Buffer, Error, Result};
-use hashferry_packed::bits::{self, Reader, SLACK, Writer, copy_at_least, low_bits, set_bits, width_of};
+use hashferry_packed::bits::{self, Reader, SLACK, Writer, copy_at_least, low_bits, width_of};
 use hashferry_packed::forest::Pair;
-use hashferry_packed::key;
+use hashferry_packed::{key, unaligned};
 use multiversion::multiversion;
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
-use super::draft::{Draft, KeptVisit};
+use super::draft::{Draft, KeptPair};
 use super::requests::{User, rank_bits};
+use super::wish::{Wish, Wisher};
 use crate::limits::{BLOCK_PAIRS_PER_VISIT, STAGE_GATES};
+use crate::plan::paths;
 use crate::record::Ids;
 
 const GATE_BITS: u32 = STAGE_GATES.ilog2();
@@ -31,8 +36,8 @@ const WORD_BITS: u32 = 56;
 /// The widest link, wait and slot.
 const MOST_WIDTHS: [u32; 3] = [48, 24, 32];
 
-/// In place of a visit's key, until a pair has named it.
-const UNNAMED: u32 = u32::MAX;
+/// The number of the paths' bytes is so much wider than that of the visits, of which two at least share a path.
+const PATH_BYTES_BITS: u32 = GATE_BITS - 1;
 
 /// What the two ends of a parcel's way both know.
 #[derive(Clone, Copy)]
@@ -44,10 +49,17 @@ pub struct Context {
 }
 
 /// What is kept of one group of a recorded block.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Kept {
+    pub first_pair: u32,
+    pub pairs: u32,
+    pub visits: u32,
+}
+
 pub struct Group<'a> {
-    /// Its visits and its pairs, by their numbers in the block.
-    pub visits: &'a [u32],
-    pub pairs: &'a [u32],
+    pub root: u32,
+    pub kept: Kept,
     /// The bytes from its root's packed key on, and the length of that.
     pub key: (&'a [u8], usize),
 }
@@ -59,71 +71,110 @@ pub struct Members<'a> {
     /// From the roots.
     pub paths: &'a [u64],
     pub pairs: &'a [Pair],
-    /// Scratch for each visit: twice its place in its group, plus 1 once a pair has named it.
+    /// For each kept pair, the next of its group.
+    pub nexts: &'a [u32],
+    /// For each visit, its place in its group. It is the largest number until a pair has named it.
     pub places: &'a mut [u32],
+    /// Scratch for a group's visits, and for half as many, each with room for one more.
+    pub order: &'a mut [u32],
+    pub openers: &'a mut [u32],
 }
 
-/// Appends a group's parcel.
+/// Appends a group's parcel, and returns its wish.
 #[inline(always)]
 pub fn pack(
     group: &Group<'_>,
     members: &mut Members<'_>,
-    (Context { stage, ids, .. }, wished): (Context, u32),
+    context: Context,
+    (wisher, luck): (&mut Wisher, u64),
     bytes: &mut Buffer<u8>,
-) -> Result<()> {
-    let Members { earlier, users, paths, pairs, ref mut places } = *members;
+) -> Result<Wish> {
+    let [visits, pairs] = [group.kept.visits, group.kept.pairs].map(u64::from);
+    let (count_bits, end_bits) = (width_of(visits | pairs), width_of(visits - 1));
+    let (start, mut opened, mut wish) = (bytes.len(), 0, Wish::new_zeroed());
+    bits::append(
+        bytes,
+        (160 + 160 * visits + u64::from(GATE_BITS + 2 * end_bits) * pairs) as usize,
+        #[inline(always)]
+        |writer| {
+            writer.put(count_bits.into(), WIDTH_BITS + count_bits + PATH_BYTES_BITS);
+            put_long(writer, pairs << count_bits | visits, 2 * count_bits);
+            opened = put_pairs(writer, group, end_bits, members);
+            let (order, users) = (&members.order[..visits as usize], members.users);
+            wish = wisher.wish(order.iter().map(|&visit| users[visit as usize]), context, luck);
+            put_visits(writer, order, (members.earlier, users), (context, wish.rank));
+        },
+    )?;
+    let paths_start = bytes.len();
+    paths::append(members.openers[..opened].iter().map(|&visit| members.paths[visit as usize]), bytes)?;
+    let (key_start, (key, length)) = (bytes.len(), group.key);
+    bytes.extend_by(length + SLACK)?;
+    let all = &mut bytes[..];
+    let head = u64::from_le_bytes(unaligned::read(all, start)) | ((key_start - paths_start) as u64) << WIDTH_BITS;
+    unaligned::write(all, start, head.to_le_bytes());
+    copy_at_least(key, &mut all[key_start..], length);
+    bytes.truncate(key_start + length);
+    Ok(wish)
+}
+
+/// Lists the group's visits in their order, and its openers. Returns how many of those it has.
+#[inline(always)]
+fn put_pairs(writer: &mut Writer<'_>, group: &Group<'_>, end_bits: u32, members: &mut Members<'_>) -> usize {
+    let (pairs, nexts) = (members.pairs, &members.nexts[..members.pairs.len()]);
+    let (places, order, openers) = (&mut *members.places, &mut *members.order, &mut *members.openers);
+    let (mut number, mut named, mut opened) = (group.kept.first_pair as usize, 0, 0);
+    // A group of stage 0 has no pair.
+    order[0] = group.root;
+    for _ in 0..group.kept.pairs {
+        let (Pair { from, to, gate }, mut ends, named_before) = (pairs[number], [0; 2], named);
+        for (end, visit) in ends.iter_mut().zip([from, to]) {
+            let place = places[visit as usize];
+            (*end, order[named as usize]) = (place.min(named), visit);
+            (places[visit as usize], named) = (*end, named + (place >> 31));
+        }
+        writer.put(
+            (u64::from(ends[1]) << end_bits | u64::from(ends[0])) << GATE_BITS | u64::from(gate),
+            GATE_BITS + 2 * end_bits,
+        );
+        openers[opened] = from;
+        (number, opened) = (nexts[number] as usize, opened + (named - named_before) as usize / 2);
+    }
+    opened
+}
+
+#[inline(always)]
+fn put_visits(
+    writer: &mut Writer<'_>,
+    visits: &[u32],
+    (earlier, users): (&[u64], &[User]),
+    (Context { stage, ids, .. }, wished): (Context, u32),
+) {
+    let (users, rank_bits, mut all) = (&users[..earlier.len()], rank_bits(ids), [0; 3]);
     let fields = |visit: u32| {
         let user = users[visit as usize];
         [earlier[visit as usize], user.stage().saturating_sub(stage + 1) as u64, user.input(ids).1.into()]
     };
-    let all = group.visits.iter().map(|&visit| fields(visit)).fold([0; 3], |a, b| [0, 1, 2].map(|at| a[at] | b[at]));
-    let widths @ [link_bits, wait_bits, slot_bits] =
-        [if stage == 0 { 0 } else { all[0] }, all[1], all[2]].map(width_of);
-    let (counts, rank_bits) = ([group.visits.len(), group.pairs.len()].map(|count| count as u64), rank_bits(ids));
-    let (count_bits, end_bits) = (width_of(counts[0] | counts[1]), width_of(counts[0] - 1));
-    // Room is charged, so that of a large group is counted closely.
-    let path_gates = match group.visits.len() {
-        few @ ..64 => few * STAGE_GATES,
-        _ => group.visits.iter().map(|&visit| paths[visit as usize].count_ones() as usize).sum(),
-    };
-    let most_bits = 128 + 160 * group.visits.len() + (7 + 2 * end_bits as usize) * group.pairs.len() + 7 * path_gates;
-    bits::append(
-        bytes,
-        most_bits,
-        #[inline(always)]
-        |writer| {
-            writer.put(u64::from(count_bits) | counts[0] << WIDTH_BITS, WIDTH_BITS + count_bits);
-            writer.put(counts[1], count_bits);
-            let head = widths.iter().rfold(u64::from(wished), |head, &width| head << WIDTH_BITS | u64::from(width));
-            writer.put(head, 3 * WIDTH_BITS + rank_bits);
-            for (&visit, place) in group.visits.iter().zip(0..) {
-                let ([link, wait, slot], user) = (fields(visit), users[visit as usize]);
-                let other = u64::from(select_unpredictable(user == User::NOBODY, 0, user.input(ids).0 ^ wished));
-                let flags = [link != 0, user != User::NOBODY, other != 0].map(u32::from);
-                let [link_bits, user_bits] = bits_present(flags, [link_bits, wait_bits + slot_bits, rank_bits]);
-                writer.put(
-                    (link & low_bits(link_bits)) << 3 | u64::from(flags[0] | flags[1] << 1 | flags[2] << 2),
-                    3 + link_bits,
-                );
-                put_long(writer, (other << wait_bits | wait) << slot_bits | slot, user_bits);
-                if stage == 0 {
-                    put_long(writer, link, u64::BITS);
-                }
-                places[visit as usize] = 2 * place;
-            }
-            for &number in group.pairs {
-                let Pair { from, to, gate } = pairs[number as usize];
-                let [of_from, of_to] = [places[from as usize], places[to as usize]];
-                (places[from as usize], places[to as usize]) = (of_from | 1, of_to | 1);
-                let ends = u64::from(of_to / 2) << end_bits | u64::from(of_from / 2);
-                writer.put(ends << GATE_BITS | u64::from(gate), GATE_BITS + 2 * end_bits);
-                if (of_from | of_to) & 1 == 0 {
-                    put_path(writer, paths[from as usize]);
-                }
-            }
-        },
-    )?;
-    append_key(group.key, bytes)
+    for [link, wait, slot] in visits.iter().map(|&visit| fields(visit)) {
+        all = [all[0] | link, all[1] | wait, all[2] | slot];
+    }
+    let [link_bits, wait_bits, slot_bits] =
+        [if stage == 0 { 0 } else { width_of(all[0]) }, width_of(all[1]), width_of(all[2])];
+    let widths = (slot_bits << WIDTH_BITS | wait_bits) << WIDTH_BITS | link_bits;
+    writer.put(u64::from(wished) << (3 * WIDTH_BITS) | u64::from(widths), 3 * WIDTH_BITS + rank_bits);
+    for &visit in visits {
+        let ([link, wait, slot], user) = (fields(visit), users[visit as usize]);
+        let other = u64::from(select_unpredictable(user == User::NOBODY, 0, user.input(ids).0 ^ wished));
+        let flags = [link != 0, user != User::NOBODY, other != 0].map(u32::from);
+        let [link_bits, user_bits] = bits_present(flags, [link_bits, wait_bits + slot_bits, rank_bits]);
+        writer.put(
+            (link & low_bits(link_bits)) << 3 | u64::from(flags[0] | flags[1] << 1 | flags[2] << 2),
+            3 + link_bits,
+        );
+        put_long(writer, (other << wait_bits | wait) << slot_bits | slot, user_bits);
+        if stage == 0 {
+            put_long(writer, link, u64::BITS);
+        }
+    }
 }
 
 /// Those of a visit's link and of its user, given its three flags and the widths that they stand for.
@@ -150,25 +201,11 @@ fn take_long(reader: &mut Reader<'_>, width: u32) -> u64 {
     }
 }
 
+/// Appends the first bytes of a slice.
 #[inline(always)]
-fn put_path(writer: &mut Writer<'_>, path: u64) {
-    set_bits(path).for_each(|gate| writer.put_optional(true, gate as u64, GATE_BITS));
-    writer.put(0, 1);
-}
-
-#[inline(always)]
-fn take_path(reader: &mut Reader<'_>) -> u64 {
-    let mut path = 0;
-    while let (true, gate) = reader.take_optional(GATE_BITS) {
-        path |= 1 << gate;
-    }
-    path
-}
-
-#[inline(always)]
-fn append_key((key, length): (&[u8], usize), bytes: &mut Buffer<u8>) -> Result<()> {
+fn append_front(from: &[u8], length: usize, bytes: &mut Buffer<u8>) -> Result<()> {
     let start = bytes.len();
-    copy_at_least(key, bytes.extend_by(length + SLACK)?, length);
+    copy_at_least(from, bytes.extend_by(length + SLACK)?, length);
     bytes.truncate(start + length);
     Ok(())
 }
@@ -181,76 +218,79 @@ pub fn unpack(parcels: &[u8], context: Context, most_visits: usize, draft: &mut 
     while !bytes.is_empty() {
         let mut reader = Reader::new(bytes);
         let count_bits = (reader.take(WIDTH_BITS) as u32).min(32);
-        let [visits, pairs] = [(); 2].map(|()| reader.take(count_bits) as usize);
-        check(visits > 0 && 3 * visits + 6 * pairs <= 8 * bytes.len())?;
-        let size = (draft.visits.len() + visits).max((draft.pairs.len() + pairs) / BLOCK_PAIRS_PER_VISIT);
-        if !draft.visits.is_empty() && size > most_visits {
+        let path_bytes = reader.take(count_bits + PATH_BYTES_BITS) as usize;
+        let (visits, pairs) = (reader.take(count_bits) as usize, reader.take(count_bits) as usize);
+        check((1..=1 << 25).contains(&visits) && 3 * visits + 6 * pairs <= 8 * bytes.len())?;
+        let (first, group) = (draft.users.len(), draft.key_starts.len() as u32);
+        if first > 0 && (first + visits).max((draft.pairs.len() + pairs) / BLOCK_PAIRS_PER_VISIT) > most_visits {
             break;
         }
-        let (first, key) = (draft.visits.len() as u32, draft.key_starts.len() as u32);
-        let visits = draft.visits.extend_by(visits)?;
-        take_visits(&mut reader, context, if pairs == 0 { key } else { UNNAMED }, visits)?;
-        take_pairs(&mut reader, (first, key), visits, draft.pairs.extend_by(pairs)?)?;
+        let named = take_pairs(&mut reader, [visits, pairs], draft)?;
+        check(if context.stage == 0 { (visits, pairs) == (1, 0) } else { named == visits })?;
+        take_visits(&mut reader, context, (visits, group), draft)?;
         let rest = bytes.get(reader.bytes_read()..).unwrap_or_default();
-        let length = key::length(rest, draft.words);
-        check(length <= rest.len())?;
+        let key = rest.get(path_bytes..).unwrap_or_default();
+        let length = key::length(key, draft.words);
+        check(length <= key.len())?;
+        append_front(rest, path_bytes, &mut draft.paths)?;
         draft.key_starts.push(draft.keys.len() as u32)?;
-        append_key((rest, length), &mut draft.keys)?;
-        bytes = &rest[length..];
+        append_front(key, length, &mut draft.keys)?;
+        bytes = &key[length..];
     }
     Ok(parcels.len() - bytes.len())
 }
 
 #[inline(always)]
-fn take_visits(reader: &mut Reader<'_>, context: Context, key: u32, visits: &mut [KeptVisit]) -> Result<()> {
+fn take_visits(
+    reader: &mut Reader<'_>,
+    context: Context,
+    (visits, number): (usize, u32),
+    draft: &mut Draft,
+) -> Result<()> {
     let Context { stage, last, ids } = context;
-    let [link_bits, wait_bits, slot_bits] = MOST_WIDTHS.map(|most| most.min(reader.take(WIDTH_BITS) as u32));
-    let (wished, mut is_sound) = (reader.take(rank_bits(ids)), true);
-    for visit in visits {
+    let middle = reader.take(3 * WIDTH_BITS + rank_bits(ids));
+    let width = |at: usize| MOST_WIDTHS[at].min((middle >> (at as u32 * WIDTH_BITS) & low_bits(WIDTH_BITS)) as u32);
+    let [link_bits, wait_bits, slot_bits] = [width(0), width(1), width(2)];
+    let (wished, mut highest_rank, mut longest_wait) = (middle >> (3 * WIDTH_BITS), 0, 0);
+    let (earlier, users) = (draft.earlier.extend_by(visits)?, draft.users.extend_by(visits)?);
+    for ((earlier, user), group) in earlier.iter_mut().zip(users).zip(draft.groups.extend_by(visits)?) {
         let word = reader.peek();
-        let flags = [0, 1, 2].map(|flag| (word >> flag & 1) as u32);
+        let flags = [word & 1, word >> 1 & 1, word >> 2 & 1].map(|flag| flag as u32);
         let [link_bits, user_bits] = bits_present(flags, [link_bits, wait_bits + slot_bits, rank_bits(ids)]);
         reader.skip(3 + link_bits as usize);
-        let (has_user, input) = (flags[1] != 0, take_long(reader, user_bits));
-        let earlier = if stage == 0 { take_long(reader, u64::BITS) } else { word >> 3 & low_bits(link_bits) };
+        let input = take_long(reader, user_bits);
+        *earlier = if stage == 0 { take_long(reader, u64::BITS) } else { word >> 3 & low_bits(link_bits) };
         let (wait, rank) =
             (input >> slot_bits & low_bits(wait_bits), (input >> slot_bits >> wait_bits ^ wished) as u32);
-        let user_stage = stage + 1 + wait as usize;
-        is_sound &= (rank < ids.size) & (user_stage <= last);
-        let user = User::on(rank, user_stage, input & low_bits(slot_bits), ids);
-        *visit = KeptVisit { earlier, user: select_unpredictable(has_user, user, User::NOBODY), path: 0, key };
+        (highest_rank, longest_wait) = (highest_rank.max(rank), longest_wait.max(wait));
+        let named = User::on(rank, stage + 1 + wait as usize, input & low_bits(slot_bits), ids);
+        (*user, *group) = (select_unpredictable(flags[1] != 0, named, User::NOBODY), number);
     }
-    check(is_sound)
+    check(highest_rank < ids.size && stage + (longest_wait as usize) < last)
 }
 
-/// Gives the visits their paths and their `key`. They count from `first` in the draft.
+/// Call it before the group's visits are in the draft. Returns how many of those the pairs name.
 #[inline(always)]
-fn take_pairs(
-    reader: &mut Reader<'_>,
-    (first, key): (u32, u32),
-    visits: &mut [KeptVisit],
-    pairs: &mut [Pair],
-) -> Result<()> {
-    let (end_bits, mut named) = (width_of(visits.len() as u64 - 1), 0);
-    for pair in &mut *pairs {
+fn take_pairs(reader: &mut Reader<'_>, [visits, pairs]: [usize; 2], draft: &mut Draft) -> Result<usize> {
+    let (first, end_bits, opened_before) = (draft.users.len() as u32, width_of(visits as u64 - 1), draft.openers.len());
+    let (openers, mut named, mut opened) = (draft.openers.extend_by(visits / 2 + 1)?, first, 0);
+    for pair in draft.pairs.extend_by(pairs)? {
         let word = reader.take(GATE_BITS + 2 * end_bits);
         let (gate, ends) = ((word & low_bits(GATE_BITS)) as u32, word >> GATE_BITS);
-        let (from, to) = ((ends & low_bits(end_bits)) as usize, (ends >> end_bits) as usize);
-        check(from < visits.len() && to < visits.len() && from != to)?;
-        let are_new = [visits[from].key == UNNAMED, visits[to].key == UNNAMED];
-        let mut path = select_unpredictable(are_new[0], visits[to].path ^ 1 << gate, visits[from].path);
-        if are_new[0] & are_new[1] {
-            path = take_path(reader);
-        }
-        (visits[from].path, visits[from].key, visits[to].path, visits[to].key) = (path, key, path ^ 1 << gate, key);
-        named += usize::from(are_new[0]) + usize::from(are_new[1]);
-        *pair = Pair { from: first + from as u32, to: first + to as u32, gate };
+        let (from, to) = (first + (ends & low_bits(end_bits)) as u32, first + (ends >> end_bits) as u32);
+        let [from_is_old, to_is_old] = [u32::from(from < named), u32::from(to < named)];
+        named += 2 - from_is_old - to_is_old;
+        check(from != to && from.max(to) < named && opened < openers.len())?;
+        openers[opened] = from;
+        opened += usize::from(from_is_old | to_is_old == 0);
+        *pair = KeptPair { ends: [from, to], class: 4 * gate + from_is_old + 2 * to_is_old };
     }
-    check(pairs.is_empty() || named == visits.len())
+    draft.openers.truncate(opened_before + opened);
+    Ok((named - first) as usize)
 }
 
 #[inline(always)]
-fn check(is_sound: bool) -> Result<()> {
+pub fn check(is_sound: bool) -> Result<()> {
     if is_sound { Ok(()) } else { Err(malformed()) }
 }
 
@@ -284,36 +324,52 @@ mod tests {
             flips in vec(any::<prop::sample::Index>(), 1..4),
         ) {
             let (budget, context) = (Budget::unlimited(), context(stage));
+            let edges = &edges[..stage * edges.len()];
             let pairs = Vec::from_iter(edges.iter().map(|&(from, side)| Pair { from, to: from ^ 1 << side, gate: 59 + side }));
-            let visits = Vec::from_iter((0..32).filter(|&visit| pairs.iter().any(|pair| [pair.from, pair.to].contains(&visit))));
+            let (mut visits, mut openers, mut classes) = (vec![7; 1 - stage], Vec::new(), Vec::new());
+            for &Pair { from, to, gate } in &pairs {
+                let are_old = [from, to].map(|end| visits.contains(&end));
+                openers.extend((are_old == [false; 2]).then_some(from));
+                classes.push(KeptPair { ends: [from, to], class: 4 * gate + u32::from(are_old[0]) + 2 * u32::from(are_old[1]) });
+                visits.extend([from, to].iter().zip(are_old).filter(|end| !end.1).map(|end| *end.0));
+            }
             let earlier = Vec::from_iter(fields.iter().map(|field| field.0 >> (field.1 * stage as u32)));
             let users = Vec::from_iter(fields.iter().map(|&(bits, shift, rank, wait)| match wait {
                 0 => User::NOBODY,
                 _ => User::on(rank, stage + wait.pow(14), !bits >> shift >> 6, context.ids),
             }));
-            let paths = Vec::from_iter((0..32).map(|visit| visit << 59));
-            let mut members = Members { earlier: &earlier, users: &users, paths: &paths, pairs: &pairs, places: &mut [0; 32] };
-            let group = Group { visits: &visits, pairs: &Vec::from_iter(0..pairs.len() as u32), key: (&[5, 8, 9, 7], 3) };
+            let (paths, nexts) = (&Vec::from_iter((0..32).map(|visit| visit << 59)), &Vec::from_iter(1..=40));
+            let kept = Kept { first_pair: 0, pairs: pairs.len() as u32, visits: visits.len() as u32 };
             let (mut bytes, mut draft) = (Buffer::new(&budget), Draft::new(&budget, 1));
-            (0..2).for_each(|wished| pack(&group, &mut members, (context, fields[wished].2), &mut bytes).unwrap());
+            for luck in [0, u64::MAX] {
+                let [places, order, openers] = &mut [[u32::MAX; 33]; 3];
+                let mut members = Members { earlier: &earlier, users: &users, paths, pairs: &pairs, nexts, places, order, openers };
+                let group = Group { root: 7, kept, key: (&[5, 8, 9, 7], 3) };
+                pack(&group, &mut members, context, (&mut Wisher::new(), luck), &mut bytes).unwrap();
+            }
 
             unpack(&bytes[..], context, 64, &mut draft).unwrap();
-            prop_assert_eq!((draft.visits.len(), &draft.keys[..]), (2 * visits.len(), &[5, 8, 9, 5, 8, 9][..]));
+            prop_assert_eq!((draft.users.len(), &draft.keys[..]), (2 * visits.len(), &[5, 8, 9, 5, 8, 9][..]));
             let source = |place: u32| visits[place as usize % visits.len()];
-            for (&KeptVisit { earlier: link, user, path, key }, place) in draft.visits.iter().zip(0..) {
-                let visit = source(place) as usize;
-                prop_assert!((link, user, path, key) == (earlier[visit], users[visit], paths[visit], place / visits.len() as u32));
+            for place in 0..draft.users.len() {
+                let (visit, group) = (source(place as u32) as usize, (place / visits.len()) as u32);
+                prop_assert!((draft.earlier[place], draft.users[place], draft.groups[place]) == (earlier[visit], users[visit], group));
             }
-            let read = draft.pairs.iter().map(|&pair| Pair { from: source(pair.from), to: source(pair.to), ..pair });
-            prop_assert_eq!(Vec::from_iter(read), pairs.repeat(2));
+            let read = draft.pairs.iter().map(|&pair| KeptPair { ends: pair.ends.map(source), ..pair });
+            prop_assert_eq!(Vec::from_iter(read), classes.repeat(2));
+            prop_assert_eq!(Vec::from_iter(draft.openers.iter().copied().map(source)), openers.repeat(2));
+            let mut read = vec![0; draft.openers.len()];
+            prop_assert!(paths::unpack(&draft.paths, &mut read));
+            prop_assert!(read.iter().eq(openers.repeat(2).iter().map(|&visit| &paths[visit as usize])));
 
             let length = bytes.len();
             flips.iter().map(|flip| flip.index(8 * length)).for_each(|bit| bytes[bit / 8] ^= 1 << (bit % 8));
             draft.clear();
             if unpack(&bytes[..length + 1 - flips.len()], context, 64, &mut draft).is_ok() {
-                prop_assert!(draft.pairs.iter().all(|pair| (pair.from.max(pair.to) as usize) < draft.visits.len()));
-                prop_assert!(draft.visits.iter().all(|visit| (visit.key as usize) < draft.key_starts.len()));
-                prop_assert!(draft.visits.iter().all(|visit| visit.user.input(context.ids).0 < 70));
+                let mut ends = draft.pairs.iter().flat_map(|pair| &pair.ends).chain(draft.openers.iter());
+                prop_assert!(ends.all(|&end| (end as usize) < draft.users.len()));
+                prop_assert!(draft.groups.iter().all(|&group| (group as usize) < draft.key_starts.len()));
+                prop_assert!(draft.users.iter().all(|user| user.input(context.ids).0 < 70));
             }
         }
     }

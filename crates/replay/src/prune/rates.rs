@@ -7,7 +7,8 @@ use zerocopy::{IntoBytes, transmute_ref};
 
 use crate::plan::block::Block;
 use crate::plan::counts::Dictionary;
-use crate::plan::masks::{Groups, Lookups};
+use crate::plan::groups::Groups;
+use crate::plan::masks::Lookups;
 use crate::plan::rates::{Kind, factor};
 use crate::plan::turns::Turns;
 

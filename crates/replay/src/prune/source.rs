@@ -1,19 +1,25 @@
 //! The kept part of the record's last stage, a pass at a time.
 
-use hashferry_core::Result;
+use std::ops::Range;
+
+use hashferry_core::{Buffer, Result};
 
 use super::moving::Parcels;
 use super::parcel::Context;
 use super::requests::{Requests, User};
 use super::select::Selector;
+use super::waiting::Waiting;
 use crate::record::{Record, RecordReader};
 
 pub struct Selection<'a> {
     pub record: &'a Record,
     /// It has started on the last stage.
     pub reader: &'a mut RecordReader,
-    /// Those of the blocks that are left.
-    pub users: &'a [User],
+    pub waiting: &'a mut Waiting,
+    /// Those of some visits in a row, of which the first have been used. The stage's later visits are untaken.
+    pub users: &'a mut Buffer<User>,
+    pub used: usize,
+    pub untaken: Range<usize>,
     pub selector: &'a mut Selector,
 }
 
@@ -29,11 +35,17 @@ impl Selection<'_> {
         while parcels.held_bytes() < bytes
             && let Some(block) = self.reader.next(self.record, &mut self.selector.earlier)?
         {
-            let users = self.users.split_off(..block.visits).expect("there is a user for each visit");
+            while self.users.len() < self.used + block.visits && !self.untaken.is_empty() {
+                self.users.copy_within(self.used.., 0);
+                self.users.truncate(self.users.len() - std::mem::take(&mut self.used));
+                self.waiting.take(&mut self.untaken, self.users)?;
+            }
+            let users = &self.users[self.used..][..block.visits];
+            self.used += block.visits;
             let keys = self.selector.select(block, users, context.stage == 0, requests)?;
             self.selector.pack(keys, users, context, parcels)?;
         }
-        parcels.has_more = !self.users.is_empty();
+        parcels.has_more = self.used < self.users.len() || !self.untaken.is_empty();
         if !parcels.has_more {
             self.reader.rest();
         }

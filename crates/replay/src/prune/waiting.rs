@@ -13,7 +13,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use super::requests::{Request, User};
 
 /// Five lines of the cache.
-const CHUNK: usize = 32;
+const LEAST_CHUNK: usize = 32;
 
 /// A rank has up to 2^8 buckets, whose tops stay in the cache, unless their visits would be outside this range of bits.
 const BUCKETS_BITS: u32 = 8;
@@ -43,9 +43,20 @@ pub struct Waiting {
     nexts: Buffer<u32>,
 }
 
-#[inline(always)]
-fn prefetch_chunk(pool: &[Entry], end: u32) {
-    (1..CHUNK).step_by(6).for_each(|back| prefetch(pool, (end as usize).next_multiple_of(CHUNK).wrapping_sub(back)));
+impl Shape {
+    /// The entries of a chunk, as a power of two. A bucket that is full has 64 or 128 chunks.
+    #[inline(always)]
+    fn chunk_bits(self) -> u32 {
+        (self.visits_bits - 7).max(LEAST_CHUNK.ilog2())
+    }
+
+    /// Fetches the start of the chunk whose entries end at a place. The processor sees to the rest.
+    #[inline(always)]
+    fn prefetch_chunk(self, pool: &[Entry], nexts: &[u32], end: u32) {
+        let chunk = (end as usize).wrapping_sub(1) >> self.chunk_bits();
+        prefetch(nexts, chunk);
+        (0..LEAST_CHUNK).step_by(6).for_each(|entry| prefetch(pool, chunk << self.chunk_bits() | entry));
+    }
 }
 
 impl Waiting {
@@ -69,59 +80,59 @@ impl Waiting {
             .rewrite("chunks of requests", &self.nexts);
     }
 
-    pub fn add(&mut self, requests: impl IntoIterator<Item = Request>) -> Result<()> {
-        let (bits, mut requests) = (self.shape.visits_bits, requests.into_iter());
-        let mut next = requests.next();
+    pub fn add(&mut self, mut requests: &[Request]) -> Result<()> {
+        let (shape, bits, chunk_bits) = (self.shape, self.shape.visits_bits, self.shape.chunk_bits());
         loop {
             let (pool, tops) = (&mut self.pool[..], &mut self.tops[..]);
             let (nexts, free) = (&mut self.nexts[..], &mut self.shape.free);
-            while let Some(request) = next {
+            while let [request, rest @ ..] = requests {
                 let Some(top) = tops.get_mut((request.visit >> bits) as usize) else {
                     return Err(Error::Malformed("a request names no visit".into()));
                 };
-                if (*top as usize).is_multiple_of(CHUNK) {
-                    let Some(chunk) = (*free as usize / CHUNK).checked_sub(1) else { break };
-                    (*free, nexts[chunk], *top) = (nexts[chunk], *top, (chunk * CHUNK) as u32);
-                    prefetch_chunk(pool, *free);
+                if *top & ((1 << chunk_bits) - 1) == 0 {
+                    let Some(chunk) = (*free as usize >> chunk_bits).checked_sub(1) else { break };
+                    (*free, nexts[chunk], *top) = (nexts[chunk], *top, (chunk << chunk_bits) as u32);
+                    shape.prefetch_chunk(pool, nexts, *free);
                 }
                 let entry = Entry { visit: request.visit as u16, user: request.user };
-                (pool[*top as usize], *top, next) = (entry, *top + 1, requests.next());
+                (pool[*top as usize], *top, requests) = (entry, *top + 1, rest);
             }
-            if next.is_none() {
+            if requests.is_empty() {
                 return Ok(());
             }
-            self.pool.extend_by(CHUNK)?;
+            self.pool.extend_by(1 << chunk_bits)?;
             self.nexts.push(0)?;
             self.shape.free = self.pool.len() as u32;
         }
     }
 
-    /// Sets the users of some visits. Those of all later ones have been taken.
-    pub fn take(&mut self, visits: Range<usize>, users: &mut Buffer<User>) -> Result<()> {
-        users.clear();
-        let bits = self.shape.visits_bits;
+    /// Appends the users of the first visits, up to the end of their bucket, and takes those visits off the range. Those of
+    /// all visits past the range have been taken.
+    pub fn take(&mut self, visits: &mut Range<usize>, users: &mut Buffer<User>) -> Result<()> {
+        let (shape, bits, chunk_bits) = (self.shape, self.shape.visits_bits, self.shape.chunk_bits());
         // The first bucket also has the last visits of the stages before. Those go back a chunk at a time, since no budget
         // counts this list.
-        let mut earlier = Vec::with_capacity(CHUNK);
-        while users.len() < visits.len() {
-            let bucket = (visits.start + users.len()) >> bits;
-            users.resize(visits.end.min((bucket + 1) << bits) - visits.start, User::NOBODY)?;
-            let (mut top, high_bits) = (std::mem::take(&mut self.tops[bucket]), bucket << bits & !0xFFFF);
-            while top > 0 {
-                let (chunk, users) = ((top as usize - 1) / CHUNK, &mut users[..]);
-                let next = std::mem::replace(&mut self.nexts[chunk], self.shape.free);
-                prefetch_chunk(&self.pool, self.nexts[(next as usize).saturating_sub(1) / CHUNK]);
-                for &Entry { visit, user } in &self.pool[chunk * CHUNK..top as usize] {
-                    let visit = high_bits | usize::from(visit);
-                    match users.get_mut(visit.wrapping_sub(visits.start)) {
-                        Some(place) => *place = user,
-                        None => earlier.push(Request { visit: visit as u32, user }),
-                    }
+        let mut earlier = Vec::new();
+        let (first, bucket) = (visits.start, visits.start >> bits);
+        visits.start = visits.end.min((bucket + 1) << bits);
+        let users = users.extend_by(visits.start - first)?;
+        users.fill(User::NOBODY);
+        let (mut top, high_bits) = (std::mem::take(&mut self.tops[bucket]), bucket << bits & !0xFFFF);
+        while top > 0 {
+            let (chunk, pool, nexts) = ((top as usize - 1) >> chunk_bits, &self.pool[..], &mut self.nexts[..]);
+            let next = std::mem::replace(&mut nexts[chunk], self.shape.free);
+            shape.prefetch_chunk(pool, nexts, nexts[(next as usize).saturating_sub(1) >> chunk_bits]);
+            for &Entry { visit, user } in &pool[chunk << chunk_bits..top as usize] {
+                let visit = high_bits | usize::from(visit);
+                match users.get_mut(visit.wrapping_sub(first)) {
+                    Some(place) => *place = user,
+                    None => earlier.push(Request { visit: visit as u32, user }),
                 }
-                (self.shape.free, top) = (((chunk + 1) * CHUNK) as u32, next);
-                if !earlier.is_empty() {
-                    self.add(earlier.drain(..))?;
-                }
+            }
+            (self.shape.free, top) = (((chunk + 1) << chunk_bits) as u32, next);
+            if !earlier.is_empty() {
+                self.add(&earlier)?;
+                earlier.clear();
             }
         }
         Ok(())
@@ -152,8 +163,12 @@ proptest::proptest! {
                     requests.push(Request { visit: visit as u32, user: expected[visit] });
                 }
             }
-            waiting.add(requests).unwrap();
-            waiting.take(left - visits..left, &mut users).unwrap();
+            waiting.add(&requests).unwrap();
+            let mut untaken = left - visits..left;
+            users.clear();
+            while !untaken.is_empty() {
+                waiting.take(&mut untaken, &mut users).unwrap();
+            }
             left -= visits;
             assert!(users[..] == expected[left..][..visits]);
         }

@@ -7,9 +7,10 @@
 use hashferry_core::{Budget, Buffer, Direction, Result};
 use hashferry_packed::tables::Lanes;
 use multiversion::multiversion;
+use zerocopy::IntoBytes;
 
 use super::damping::Damping;
-use super::rotate::{self, ByEnd, Pairs};
+use super::rotate::{self, Ahead, ByEnd, Pairs};
 use super::slopes::Slopes;
 use super::two::{rounded, times};
 use super::users::Users;
@@ -130,10 +131,12 @@ pub fn run<'a, const L: usize, F: Factors<L>>(
                     block.unpack_pairs(&packed.stretch(stretch.clone()))?;
                 }
                 let (cosines, flows) = (factors.of_ends(block), &mut flows[2 * stretch.start..]);
+                let flows = if work.slopes.is_some() { flows } else { &mut [] };
+                let ahead = Ahead { later: users.later, streams: [inputs.as_bytes(), packed.rest] };
                 damping.join(&stretch, &cosines);
                 match damping.of_ends(&stretch) {
-                    Some(factors) => rotate::forward(Pairs { block, turns, factors }, numbers, flows, users.later),
-                    None => rotate::forward(Pairs { block, turns, factors: cosines }, numbers, flows, users.later),
+                    Some(factors) => rotate::forward(Pairs { block, turns, factors }, numbers, flows, ahead),
+                    None => rotate::forward(Pairs { block, turns, factors: cosines }, numbers, flows, ahead),
                 }
             }
             damping.scale_outputs(numbers);

@@ -135,7 +135,7 @@ fn weigh<const L: usize>(flows: &[Lanes<L>], counts: &Picked<'_, [f64; 2]>) -> T
     let weighed = |flow: Lanes<L>, &[first, second]: &[f64; 2]| Two([flow; 2]) * Two([[first; L], [second; L]]);
     // Four sums hide the latency of an addition.
     let ((rows, last), mut sums) = (flows.as_chunks::<4>(), [Two::ZERO; 4]);
-    for (flows, counts) in rows.iter().zip(counts.chunks::<4>(0..rows.len())) {
+    for (flows, counts) in rows.iter().zip(counts.chunks::<4>(0..flows.len())) {
         for index in 0..4 {
             sums[index] = sums[index] + weighed(flows[index], counts[index]);
         }

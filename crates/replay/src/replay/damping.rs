@@ -69,7 +69,7 @@ impl Damping {
             factors
                 .iter_mut()
                 .zip(cosines.of(0..pairs.len()))
-                .for_each(|(own, cosines)| *own = (Two(*own) * cosines).0);
+                .for_each(|(own, cosines)| *own = (Two(*own) * Two(cosines)).0);
         }
     }
 

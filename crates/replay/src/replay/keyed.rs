@@ -3,17 +3,18 @@
 use std::ops::Range;
 
 use hashferry_core::{Budget, Buffer, Result};
-use hashferry_packed::tables::{Lanes, Product, Xor, sum_by_gate};
+use hashferry_packed::tables::{Join, Lanes, Product, Xor, sum_by_gate, zip};
 use multiversion::multiversion;
 
 use super::block::{self, Factors, Scratch, Stage};
 use super::rotate::ByEnd;
 use super::slopes::Slopes;
-use super::two::rounded;
+use super::two::{rounded, times};
 use crate::limits::{BLOCK_VISITS, STAGE_GATES};
 use crate::plan::Contents;
-use crate::plan::block::Block;
-use crate::plan::masks::{Groups, Lookups, Planes};
+use crate::plan::block::{Block, Front};
+use crate::plan::groups::Groups;
+use crate::plan::masks::{Lookup, Lookups, Planes};
 use crate::plan::turns::{ByGate, Course, TurnCache, Turns};
 
 /// The masks of waiting that a block keeps from finding its factors until it sums its flows.
@@ -29,6 +30,8 @@ struct Arrays {
     factors: Buffer<f64>,
     /// The masks in each stage that outputs wait through. When there is no more room, stages take turns at the end.
     waits: Buffer<u64>,
+    /// In a stage where a whole group has one mask, it is scaled as one. Each root has that factor, and then the group's flow.
+    by_root: Buffer<f64>,
     /// The flows of the outputs that wait past the end of the band, in the order of the backward pass.
     far_flows: Buffer<f64>,
 }
@@ -39,6 +42,7 @@ impl Arrays {
         self.groups.make_room(block)?;
         self.masks.set_len(block.ends.len() + block.visits())?;
         self.factors.set_len(self.masks.len() * lanes)?;
+        self.by_root.set_len(block.roots() * lanes)?;
         self.waits.set_len(kept_waits(block) + block.visits())
     }
 }
@@ -53,9 +57,13 @@ impl Keyed {
     pub fn new(budget: &Budget, words: usize) -> Result<Self> {
         let (groups, mut shifts) = (Groups::new(budget, words), Planes::new(budget, words));
         shifts.resize(STAGE_GATES)?;
-        let ([masks, waits], [factors, far_flows]) =
-            ([(); 2].map(|()| Buffer::new(budget)), [(); 2].map(|()| Buffer::new(budget)));
-        Ok(Self { cache: TurnCache::new(budget), shifts, arrays: Arrays { groups, masks, factors, waits, far_flows } })
+        let ([masks, waits], [factors, by_root, far_flows]) =
+            ([(); 2].map(|()| Buffer::new(budget)), [(); 3].map(|()| Buffer::new(budget)));
+        Ok(Self {
+            cache: TurnCache::new(budget),
+            shifts,
+            arrays: Arrays { groups, masks, factors, waits, by_root, far_flows },
+        })
     }
 
     pub fn far_flows(&self) -> &Buffer<f64> {
@@ -73,7 +81,8 @@ impl Keyed {
 
     /// What one point takes, while no pass has had more.
     pub fn lane_bytes(&self) -> u64 {
-        self.arrays.factors.charged_bytes() + self.arrays.far_flows.charged_bytes() + self.cache.lane_bytes()
+        let Arrays { factors, by_root, far_flows, .. } = &self.arrays;
+        factors.charged_bytes() + by_root.charged_bytes() + far_flows.charged_bytes() + self.cache.lane_bytes()
     }
 
     /// On the way back, it leaves the cosines of the stages from `band_end` on to [`sweep`].
@@ -89,7 +98,7 @@ impl Keyed {
         self.shifts.unpack(stage.contents.table);
         let cosines = |turns: &Turns, entries: &mut [Lanes<L>]| entries.copy_from_slice(turns.cosines());
         let lookups = Lookups::new(course, &mut self.cache, &self.shifts, (number, turns.clone()), cosines);
-        let mut loaded = Loaded { arrays: &mut self.arrays, lookups, stage: number, band_end };
+        let mut loaded = Loaded { arrays: &mut self.arrays, lookups, stage: number, band_end, kept: Kept::default() };
         block::run(scratch, stage, &turns, &mut loaded)
     }
 }
@@ -134,15 +143,24 @@ pub fn sweep<'a, 'b, const L: usize>(
     Ok(first_flow)
 }
 
+/// Which masks of waiting are kept: a bit for each of the next stages, and how many masks those have.
+#[derive(Default)]
+struct Kept {
+    by_visit: u64,
+    by_root: u64,
+    masks: usize,
+}
+
 struct Loaded<'a, const L: usize, F> {
     arrays: &'a mut Arrays,
     lookups: Lookups<'a, Product<L>, F>,
     stage: usize,
     band_end: usize,
+    kept: Kept,
 }
 
 impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L, F> {
-    /// A block's tree needs them all.
+    /// Its paths need them all.
     fn stretch_pairs(pairs: usize) -> usize {
         pairs
     }
@@ -150,21 +168,35 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
     #[inline(always)]
     fn find(&mut self, block: &Block, keys: &[u8]) -> Result<()> {
         self.arrays.make_room(block, L)?;
-        let (Arrays { groups, masks, factors, waits, .. }, own) = (&mut *self.arrays, self.lookups.get(self.stage)?);
+        let (Arrays { groups, masks, factors, waits, by_root, .. }, own) =
+            (&mut *self.arrays, self.lookups.get(self.stage)?);
         groups.load(block, keys)?;
         groups.find_due(own, block, masks);
         let used = block.ends.len() + block.waiting_past(0).visits;
         let factors = &mut factors.as_chunks_mut::<L>().0[..used];
         own.entries.look_up(&masks[..used], factors);
-        let mut kept = 0;
-        for (later, front) in block.waits(self.stage) {
-            let masks = &mut waits[kept..][..front.visits];
-            kept = (kept + front.visits).min(kept_waits(block));
-            let Some(lookup) = self.lookups.unless_blank(later)? else { continue };
-            let factors = &mut factors[block.ends.len()..][..front.visits];
-            groups.find_masks(lookup, front, masks);
-            lookup.entries.join(masks, factors);
-            factors.iter_mut().for_each(|factor| *factor = rounded(*factor));
+        let (factors, of_roots) = (&mut factors[block.ends.len()..], by_root.as_chunks_mut::<L>().0);
+        of_roots.fill([1.0; L]);
+        let mut roots_are_scaled = false;
+        self.kept = Kept::default();
+        for ((later, front), wait) in block.waits(self.stage).zip(0..) {
+            if let Some(lookup) = self.lookups.unless_blank(later)? {
+                let masks = find_waiting(groups, lookup, front, &mut waits[self.kept.masks..]);
+                let factors = &mut (if lookup.has_changes { &mut *factors } else { &mut *of_roots })[..masks.len()];
+                lookup.entries.join(masks, factors);
+                factors.iter_mut().for_each(|factor| *factor = rounded(*factor));
+                roots_are_scaled |= !lookup.has_changes;
+                if self.kept.masks + masks.len() <= kept_waits(block) && wait < u64::BITS {
+                    self.kept.masks += masks.len();
+                    *(if lookup.has_changes { &mut self.kept.by_visit } else { &mut self.kept.by_root }) |= 1 << wait;
+                }
+            }
+            if roots_are_scaled {
+                let done = block.waiting_past(later + 1).visits..front.visits;
+                for (factor, &root) in factors[done.clone()].iter_mut().zip(&groups.roots()[done]) {
+                    *factor = times(*factor, of_roots[root as usize]);
+                }
+            }
         }
         Ok(())
     }
@@ -181,24 +213,48 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
 
     #[inline(always)]
     fn add_slopes(&mut self, block: &Block, flows: &[Lanes<L>], gradient: &mut Slopes<'_, L>) -> Result<()> {
-        let (Arrays { groups, masks, waits, far_flows, .. }, own) =
+        let (Arrays { groups, masks, waits, by_root, far_flows, .. }, own) =
             (&mut *self.arrays, self.lookups.turns(self.stage)?);
         add_flows(&own, masks, flows, gradient);
-        let (flows, mut end, room) = (&flows[block.ends.len()..], 0, kept_waits(block));
+        let (flows, of_roots, mut summed) = (&flows[block.ends.len()..], by_root.as_chunks_mut::<L>().0, 0);
         far_flows.extend_from_slice(flows[..block.waiting_past(self.band_end).visits].as_flattened())?;
-        for (later, front) in block.waits(self.stage).take(self.band_end - self.stage - 1) {
-            let masks = &mut waits[room.min(end)..][..front.visits];
-            end += front.visits;
-            let turns = if end <= room {
-                self.lookups.turns(later)?
+        of_roots.fill([0.0; L]);
+        let furthest = block.spans().next().map_or(0, |span| span.stage);
+        for (wait, later) in (self.stage + 1..furthest.min(self.band_end)).enumerate().rev() {
+            let (front, bit) = (block.waiting_past(later), 1u64.checked_shl(wait as u32).unwrap_or(0));
+            let (turns, masks, is_by_visit) = if (self.kept.by_visit | self.kept.by_root) & bit != 0 {
+                let (end, is_by_visit) = (self.kept.masks, self.kept.by_visit & bit != 0);
+                self.kept.masks -= if is_by_visit { front.visits } else { front.roots };
+                (self.lookups.turns(later)?, &waits[self.kept.masks..end], is_by_visit)
             } else {
                 let Some(lookup) = self.lookups.unless_blank(later)? else { continue };
-                groups.find_masks(lookup, front, masks);
-                lookup.turns.clone()
+                (
+                    lookup.turns.clone(),
+                    find_waiting(groups, lookup, front, &mut waits[self.kept.masks..]),
+                    lookup.has_changes,
+                )
             };
-            add_flows(&turns, masks, &flows[..front.visits], gradient);
+            if !is_by_visit {
+                for (&flow, &root) in flows[summed..front.visits].iter().zip(&groups.roots()[summed..]) {
+                    of_roots[root as usize] = zip(of_roots[root as usize], flow, |sum, flow| sum + flow);
+                }
+                summed = front.visits;
+            }
+            add_flows(&turns, masks, &(if is_by_visit { flows } else { &*of_roots })[..masks.len()], gradient);
         }
         Ok(())
+    }
+}
+
+/// The masks of the visits that wait through a stage or, if no path changes those, of their roots.
+#[inline(always)]
+fn find_waiting<'a, J: Join>(groups: &mut Groups, lookup: &Lookup<J>, front: Front, room: &'a mut [u64]) -> &'a [u64] {
+    if lookup.has_changes {
+        groups.find_masks(lookup, front, &mut room[..front.visits]);
+        &room[..front.visits]
+    } else {
+        groups.find_root_masks(lookup, &mut room[..front.roots]);
+        &room[..front.roots]
     }
 }
 

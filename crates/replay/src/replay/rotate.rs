@@ -1,34 +1,42 @@
 //! The loops over a block's pairs. They are functions of their own so that all they need stays in registers.
+//!
+//! No visit is in two pairs of one gate, so those go two at a time.
 
 use std::cell::Cell;
 use std::ops::Range;
 
 use hashferry_core::prefetch;
 use hashferry_packed::picked::Picked;
-use hashferry_packed::tables::{Lanes, zip};
+use hashferry_packed::picked::avx::Avx;
+use hashferry_packed::tables::Lanes;
 use multiversion::multiversion;
+use multiversion::target::target_cfg_f;
 
 use super::slopes::Slopes;
-use super::two::{Two, times};
-use crate::plan::block::Block;
+use super::two::{Four, Two, times};
+use crate::plan::block::{Block, ends_of};
 use crate::plan::turns::Turns;
 
 /// A number for each end of a block's pairs.
 pub trait ByEnd<const L: usize> {
-    fn of(&self, pairs: Range<usize>) -> impl DoubleEndedIterator<Item = Two<L>> + ExactSizeIterator;
+    /// Those of some pairs, `N` ends at a time. Any that are left over are left out.
+    fn of<const N: usize>(&self, pairs: Range<usize>) -> impl ExactSizeIterator<Item = [Lanes<L>; N]>;
 }
 
 impl<const L: usize> ByEnd<L> for &[Lanes<L>] {
     #[inline(always)]
-    fn of(&self, pairs: Range<usize>) -> impl DoubleEndedIterator<Item = Two<L>> + ExactSizeIterator {
-        self.as_chunks().0[pairs].iter().map(|&ends| Two(ends))
+    fn of<const N: usize>(&self, pairs: Range<usize>) -> impl ExactSizeIterator<Item = [Lanes<L>; N]> {
+        self[ends_of(&pairs)].as_chunks().0.iter().copied()
     }
 }
 
 impl<const L: usize> ByEnd<L> for Picked<'_, Lanes<L>> {
     #[inline(always)]
-    fn of(&self, pairs: Range<usize>) -> impl DoubleEndedIterator<Item = Two<L>> + ExactSizeIterator {
-        self.chunks(pairs).map(|[&from, &to]| Two([from, to]))
+    fn of<const N: usize>(&self, pairs: Range<usize>) -> impl ExactSizeIterator<Item = [Lanes<L>; N]> {
+        self.chunks::<N>(ends_of(&pairs)).map(
+            #[inline(always)]
+            |ends| std::array::from_fn(|end| *ends[end]),
+        )
     }
 }
 
@@ -40,25 +48,50 @@ pub struct Pairs<'a, F> {
     pub factors: F,
 }
 
-/// Takes the visits' values to after their last pairs, and sets each end's before its pair.
-///
-/// The slots of the outputs that stay lie all over `later`. Fetching one with each pair hides the wait for them.
+/// The memory that is needed once a block's pairs are done. Fetching a little of it with each pair hides the wait.
+#[derive(Clone, Copy)]
+pub struct Ahead<'a, const L: usize> {
+    /// The slots of the outputs that stay lie all over these.
+    pub later: &'a [Lanes<L>],
+    /// Where the next block's inputs start, and where its bytes most likely do.
+    pub streams: [&'a [u8]; 2],
+}
+
+/// A block has about so many bytes of either for two pairs.
+const STREAM_BYTES: usize = 16;
+
+/// Takes the visits' values to after their last pairs. Unless `of_ends` is empty, it sets each end's before its pair.
 #[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq", "x86_64+avx2"))]
 #[inline(never)]
-pub fn forward<'a, const L: usize, F: ByEnd<L>>(
+pub fn forward<'a, 'b, const L: usize, F: ByEnd<L>>(
     pairs: Pairs<'a, F>,
     values: &mut [Lanes<L>],
     of_ends: &mut [Lanes<L>],
-    later: &[Lanes<L>],
+    ahead: Ahead<'b, L>,
 ) {
-    let (Pairs { block, turns, factors }, of_ends) = (pairs, of_ends.as_chunks_mut().0);
-    let (values, mut slots) = (Picked::new(&block.ends, cells(values)), block.slots.iter());
+    let (Pairs { block, turns, factors }, Ahead { later, streams }, avx) =
+        (pairs, ahead, target_cfg_f!(target_feature = "avx2").then(Avx::expect));
+    let (values, slots, mut step) = (Picked::cells(&block.ends, values), block.slots.as_chunks().0, 0);
     for (gate, run) in block.runs() {
-        let (sin, cos) = rotation(turns, gate);
-        for ((ends, kept), factors) in values.chunks(run.clone()).zip(&mut of_ends[run.clone()]).zip(factors.of(run)) {
-            slots.next().into_iter().for_each(|&slot| prefetch(later, slot as usize));
-            let before = (get(ends) * factors).rounded();
-            *kept = before.0;
+        let ((sin, cos), kept) = (rotation(turns, gate, avx), of_ends.get_mut(ends_of(&run)).unwrap_or_default());
+        let (kept, last_kept) = kept.as_chunks_mut();
+        for (place, (ends, factors)) in values.chunks(ends_of(&run)).zip(factors.of(run.clone())).enumerate() {
+            if let Some(&[first, second]) = slots.get(step) {
+                prefetch(later, first as usize);
+                prefetch(later, second as usize);
+            }
+            prefetch(streams[0], step * STREAM_BYTES * L);
+            prefetch(streams[1], step * STREAM_BYTES);
+            step += 1;
+            let before = (get(ends, avx) * four(factors, avx)).rounded();
+            if let Some(kept) = kept.get_mut(place) {
+                *kept = lanes(before);
+            }
+            set(ends, cos * before + sin * before.swapped());
+        }
+        if let Some((ends, factors)) = odd_pair(&values, &factors, run) {
+            let before = (get(ends, avx) * four(factors, avx)).rounded();
+            last_kept.iter_mut().zip(lanes(before)).for_each(|(kept, before)| *kept = before);
             set(ends, cos * before + sin * before.swapped());
         }
     }
@@ -74,50 +107,72 @@ pub fn backward<'a, 'b, const L: usize, F: ByEnd<L>>(
     of_ends: &mut [Lanes<L>],
     mut slopes: Option<&mut Slopes<'b, L>>,
 ) {
-    let (Pairs { block, turns, factors }, of_ends) = (pairs, of_ends.as_chunks_mut().0);
-    let adjoints = Picked::new(&block.ends, cells(adjoints));
+    let (Pairs { block, turns, factors }, avx) = (pairs, target_cfg_f!(target_feature = "avx2").then(Avx::expect));
+    let (adjoints, of_ends) = (Picked::cells(&block.ends, adjoints), if slopes.is_some() { of_ends } else { &mut [] });
     for (gate, run) in block.runs().rev() {
-        let ((sin, cos), mut slope) = (rotation(turns, gate), [0.0; L]);
-        let turned = adjoints.chunks(run.clone()).zip(factors.of(run.clone())).map(
-            #[inline(always)]
-            |(ends, factors)| {
-                let earlier = cos * get(ends) - sin * get(ends).swapped();
-                set(ends, (earlier * factors).rounded());
-                earlier
-            },
-        );
-        let Some(slopes) = &mut slopes else {
-            turned.rev().for_each(drop);
-            continue;
-        };
-        for (adjoints, values) in turned.zip(&mut of_ends[run]).rev() {
-            let Two([gain, loss]) = adjoints.swapped() * Two(*values);
-            slope = zip(slope, zip(gain, loss, |gain, loss| gain - loss), |sum, net| sum + net);
-            *values = (Two(*values) * adjoints).0;
+        let ((sin, cos), kept) = (rotation(turns, gate, avx), of_ends.get_mut(ends_of(&run)).unwrap_or_default());
+        let ((kept, last_kept), mut sums) = (kept.as_chunks_mut(), Four([Two::ZERO; 2], avx));
+        // What a pair's second end gains, less what its first loses.
+        let net = |products: Four<L>| products - products.swapped();
+        for (place, (ends, factors)) in adjoints.chunks(ends_of(&run)).zip(factors.of(run.clone())).enumerate() {
+            let earlier = cos * get(ends, avx) - sin * get(ends, avx).swapped();
+            set(ends, (earlier * four(factors, avx)).rounded());
+            if let Some(kept) = kept.get_mut(place) {
+                (sums, *kept) = (sums + net(earlier.swapped() * four(*kept, avx)), lanes(four(*kept, avx) * earlier));
+            }
         }
-        slopes.add(turns, gate, slope);
+        let mut slope = sums.0[0] + sums.0[1];
+        if let Some((ends, factors)) = odd_pair(&adjoints, &factors, run) {
+            let earlier = cos * get(ends, avx) - sin * get(ends, avx).swapped();
+            set(ends, (earlier * four(factors, avx)).rounded());
+            if let Some(kept) = last_kept.first_chunk_mut() {
+                let values = Four([Two(*kept); 2], avx);
+                (slope, *kept) = (slope + net(earlier.swapped() * values).0[0], (values * earlier).0[0].0);
+            }
+        }
+        slopes.iter_mut().for_each(|slopes| slopes.add(turns, gate, slope.0[0]));
     }
 }
 
+type Cells<'a, const L: usize> = [&'a Cell<Lanes<L>>; 4];
+
+/// The ends and the factors of a run's last pair, twice over, if that has no other to go with.
 #[inline(always)]
-fn cells<T>(values: &mut [T]) -> &[Cell<T>] {
-    Cell::from_mut(values).as_slice_of_cells()
+fn odd_pair<'a, const L: usize>(
+    numbers: &Picked<'a, Cell<Lanes<L>>>,
+    factors: &impl ByEnd<L>,
+    run: Range<usize>,
+) -> Option<(Cells<'a, L>, [Lanes<L>; 4])> {
+    let odd = run.end - run.len() % 2..run.end;
+    let ([from, to], [of_from, of_to]) = (numbers.chunks(ends_of(&odd)).next()?, factors.of(odd).next()?);
+    Some(([from, to, from, to], [of_from, of_to, of_from, of_to]))
 }
 
 #[inline(always)]
-fn get<const L: usize>([from, to]: [&Cell<Lanes<L>>; 2]) -> Two<L> {
-    Two([from.get(), to.get()])
+fn four<const L: usize>([a, b, c, d]: [Lanes<L>; 4], avx: Option<Avx>) -> Four<L> {
+    Four([Two([a, b]), Two([c, d])], avx)
 }
 
 #[inline(always)]
-fn set<const L: usize>([from, to]: [&Cell<Lanes<L>>; 2], Two(values): Two<L>) {
-    from.set(values[0]);
-    to.set(values[1]);
+fn lanes<const L: usize>(Four([Two([a, b]), Two([c, d])], _): Four<L>) -> [Lanes<L>; 4] {
+    [a, b, c, d]
+}
+
+#[inline(always)]
+fn get<const L: usize>([a, b, c, d]: Cells<'_, L>, avx: Option<Avx>) -> Four<L> {
+    four([a.get(), b.get(), c.get(), d.get()], avx)
+}
+
+#[inline(always)]
+fn set<const L: usize>(ends: Cells<'_, L>, numbers: Four<L>) {
+    for (end, number) in ends.iter().zip(&lanes(numbers)) {
+        end.set(*number);
+    }
 }
 
 /// What each end of a gate's pairs gains of the other, and what it keeps of its own.
 #[inline(always)]
-fn rotation<const L: usize>(turns: &Turns, gate: usize) -> (Two<L>, Two<L>) {
+fn rotation<const L: usize>(turns: &Turns, gate: usize, avx: Option<Avx>) -> (Four<L>, Four<L>) {
     let (sin, cos) = turns.sin_cos::<L>(gate);
-    (Two([times(sin, [-1.0; L]), sin]), Two([cos; 2]))
+    (Four([Two([times(sin, [-1.0; L]), sin]); 2], avx), four([cos; 4], avx))
 }

@@ -1,7 +1,9 @@
-//! Arithmetic on two numbers for each point, such as those at the ends of a pair. For one point they share a register.
+//! Arithmetic on two numbers for each point, such as those at the ends of a pair. For one point they share a register,
+//! and with AVX2 those of two pairs do.
 
 use std::ops::{Add, Mul, Sub};
 
+use hashferry_packed::picked::avx::Avx;
 use hashferry_packed::tables::{Lanes, zip};
 use wide::f64x2;
 
@@ -50,6 +52,39 @@ impl<const L: usize> Two<L> {
     }
 }
 
+/// Those of two pairs.
+#[derive(Clone, Copy)]
+pub struct Four<const L: usize>(pub [Two<L>; 2], pub Option<Avx>);
+
+impl<const L: usize> Four<L> {
+    #[inline(always)]
+    fn vector(self) -> [f64; 4] {
+        let [Two([a, b]), Two([c, d])] = self.0;
+        [a[0], b[0], c[0], d[0]]
+    }
+
+    #[inline(always)]
+    fn with(self, [a, b, c, d]: [f64; 4]) -> Self {
+        Self([Two([[a; L], [b; L]]), Two([[c; L], [d; L]])], self.1)
+    }
+
+    #[inline(always)]
+    pub fn swapped(self) -> Self {
+        match self.1 {
+            Some(avx) if L == 1 => self.with(avx.swapped(self.vector())),
+            _ => Self([self.0[0].swapped(), self.0[1].swapped()], None),
+        }
+    }
+
+    #[inline(always)]
+    pub fn rounded(self) -> Self {
+        match self.1 {
+            Some(avx) if L == 1 => self.with(avx.rounded(self.vector(), [NEGLIGIBLE_IN_REPLAY; 4])),
+            _ => Self([self.0[0].rounded(), self.0[1].rounded()], None),
+        }
+    }
+}
+
 macro_rules! operators {
     ($($name:ident $method:ident),+) => {$(
         impl<const L: usize> $name for Two<L> {
@@ -61,6 +96,18 @@ macro_rules! operators {
                     Self::of_vector(self.vector().$method(other.vector()))
                 } else {
                     Self([zip(self.0[0], other.0[0], f64::$method), zip(self.0[1], other.0[1], f64::$method)])
+                }
+            }
+        }
+
+        impl<const L: usize> $name for Four<L> {
+            type Output = Self;
+
+            #[inline(always)]
+            fn $method(self, other: Self) -> Self {
+                match self.1 {
+                    Some(avx) if L == 1 => self.with(avx.$method(self.vector(), other.vector())),
+                    _ => Self([self.0[0].$method(other.0[0]), self.0[1].$method(other.0[1])], None),
                 }
             }
         }
