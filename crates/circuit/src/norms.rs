@@ -96,6 +96,19 @@ impl Circuit {
         Ok(Angle::gain(rates))
     }
 
+    /// Whether it has noise, and a point has the same angles as another and no lower rate.
+    pub fn only_adds_noise(&self, point: &Point<'_>, other: &Point<'_>) -> Result<bool> {
+        let mut only_adds = self.has_noise();
+        for first in (0..if only_adds { self.gate_count() } else { 0 }).step_by(STAGE_GATES) {
+            let radians = [point.radians(), other.radians()];
+            self.each_gate(first..self.gate_count().min(first + STAGE_GATES), |gate| {
+                let [own, others] = radians.each_ref().map(|radians| radians(gate.angle));
+                only_adds &= own == others || (gate.angle.is_rate() && own > others);
+            })?;
+        }
+        Ok(only_adds)
+    }
+
     /// Visits the θ or the rate of each gate, in order.
     pub fn each_radians(&self, point: &Point<'_>, mut visit: impl FnMut(f64)) -> Result<()> {
         self.each_angle_at(point, |_, radians| visit(radians))

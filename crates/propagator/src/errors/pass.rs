@@ -200,6 +200,7 @@ impl<A: Algebra> Propagator<A> {
             bounds: self.estimator.bounds(),
             findings: self.state.findings,
             is_at_build,
+            has_moved: !is_at_build && !self.circuit.only_adds_noise(point, &self.point)?,
             min_coefficient: self.threshold.least(),
             largest_worth: if self.algebra.is_bounded() { 1.0 } else { largest_worth.max(1.0) },
             evidence: match seen.zip(self.estimator.directions.as_ref()) {

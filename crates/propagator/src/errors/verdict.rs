@@ -38,6 +38,8 @@ pub struct Verdict<'a> {
     pub bounds: &'a Bounds,
     pub findings: Findings,
     pub is_at_build: bool,
+    /// Whether the point may need other pairs than the build's. More noise only shrinks terms, so it needs none.
+    pub has_moved: bool,
     pub min_coefficient: f64,
     pub largest_worth: f64,
     pub evidence: Evidence<'a>,
@@ -114,7 +116,7 @@ impl Verdict<'_> {
             gap + doubt
         })?;
         let error = gap + value_doubt;
-        Ok(match is_off || (!self.is_at_build && error > VAGUE * most) {
+        Ok(match is_off || (self.has_moved && error > VAGUE * most) {
             true => (error, Accuracy::Strayed),
             false if has_unknown_slope => (error, Accuracy::Unknown),
             false => (error, Accuracy::Estimated),
@@ -125,7 +127,7 @@ impl Verdict<'_> {
     fn expected_gaps(&self) -> [f64; 2] {
         let norms = self.bounds.norms;
         let dropped = norms.two * (1.0 - self.findings.kept.unwrap_or(1.0)).sqrt();
-        let least = if self.is_at_build { LARGE_GAP } else { 1e-6 };
+        let least = if self.has_moved { 1e-6 } else { LARGE_GAP };
         let of_value = norms.one * (dropped.max(10.0 * self.min_coefficient) / norms.one).clamp(least, LARGE_GAP);
         let of_slope = of_value.max(norms.largest * (self.min_coefficient / norms.largest).sqrt());
         [of_value, of_slope].map(|gap| self.largest_worth * gap)

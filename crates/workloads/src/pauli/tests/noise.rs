@@ -64,6 +64,21 @@ fn a_negative_rate_lets_a_term_ask_that_was_too_small() {
     }
 }
 
+/// Each of the spins loses the same small term, so the value is off by more than the cut-off leads one to expect.
+#[test]
+fn more_noise_than_the_build_had_is_no_stray_point() {
+    let spins = Vec::from_iter((0..30).map(|qubit| json!({"pauli": format!("Y{qubit}"), "coefficient": 1})));
+    let mut gates = Vec::from_iter((0..900).map(|gate| json!({"pauli": format!("X{}", gate % 30), "angle": 9e-5})));
+    gates.push(json!({"noise": "Z0", "parameter": 0}));
+    let file = json!({
+        "qubits": 30, "observable": spins, "gates": gates, "parameters": [0.1], "evaluate_at": [[0.3], [0]],
+        "min_coefficient": 1e-4,
+    });
+    let answer = solve(&job(file), 1);
+    let found = Vec::from_iter(results(&answer).2.iter().map(|own| own.errors.as_ref().unwrap().accuracy));
+    assert_eq!(found, [Accuracy::Estimated, Accuracy::Estimated, Accuracy::Strayed]);
+}
+
 #[test]
 fn what_noise_takes_is_not_dropped() {
     let gates = json!([{"pauli": "X0", "angle": 1e-3}, {"noise": "X0", "rate": 1}, {"pauli": "X0", "angle": 2e-3}]);
