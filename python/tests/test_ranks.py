@@ -130,10 +130,24 @@ def test_a_job_grows_with_its_state_and_layers(tmp_path: Path) -> None:
     ]
 
 
-def test_ranks_under_mpirun_join_and_resume(tmp_path: Path) -> None:
+def under_mpirun(solver: str, *words: str | Path) -> list[str | Path]:
     mpirun = ["mpirun", "--allow-run-as-root", "--oversubscribe", "-n", "3"]
     mpirun += ["--mca", "btl", "self,vader", "--mca", "oob_tcp_if_include", "lo", "-x", "PYTHONHASHSEED=0"]
-    program = [*mpirun, sys.executable, SOLVERS / "under_mpi.py", tmp_path / "state"]
+    return [*mpirun, sys.executable, SOLVERS / solver, *words]
+
+
+def test_ranks_under_mpirun_take_an_interface_and_an_interval_for_commits(tmp_path: Path) -> None:
+    refused, failed, resumed = (
+        subprocess.run(under_mpirun("paced.py", tmp_path / "state", name), capture_output=True, text=True, timeout=50)
+        for name in ("absent0", "lo", "absent0,lo")
+    )
+    assert "no interface named absent0" in refused.stderr, refused.stderr
+    assert "RuntimeError: saved often enough" in failed.stderr, failed.stderr
+    assert resumed.returncode == 0, resumed.stderr
+
+
+def test_ranks_under_mpirun_join_and_resume(tmp_path: Path) -> None:
+    program = under_mpirun("under_mpi.py", tmp_path / "state")
     failed, resumed = (subprocess.run(program, capture_output=True, text=True, timeout=50) for _ in range(2))
     assert failed.returncode != 0
     assert failed.stderr.count("RuntimeError: out of luck") == 1, failed.stderr

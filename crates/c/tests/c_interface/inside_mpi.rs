@@ -125,6 +125,24 @@ fn a_setting_that_only_one_host_cannot_use_gives_all_ranks_its_error() {
     }
 }
 
+/// At the default pace, so many cuts would outlast the test's limit.
+#[test]
+fn commits_come_at_the_interval_of_the_settings() {
+    let turn = turn();
+    fail(&mut turn.launch("dir=state interval_ms=1 at=5 cuts=100 victim=1 signal=9"));
+    assert_eq!(turn.finish("dir=state interval_ms=3600000"), 5);
+    let (_, log) = fail(&mut turn.launch("interval_ms=1 every=1"));
+    assert!(log.contains("commit_interval contradicts commit_every"), "{log}");
+}
+
+#[test]
+fn each_host_takes_the_interface_of_its_settings() {
+    let turn = turn();
+    assert_eq!(turn.finish("hosts=2 interface=absent0,lo"), 0);
+    let (_, log) = fail(&mut turn.launch("hosts=2 timeout_ms=2000 interface=lo victim=1 own_interface=absent0"));
+    assert!(log.contains("rank 1 cannot join: no interface named absent0"), "{log}");
+}
+
 #[test]
 fn a_changed_input_is_refused_unless_the_settings_accept_it() {
     let turn = turn();

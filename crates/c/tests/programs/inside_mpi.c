@@ -4,6 +4,8 @@
 // ranks out to N loopback addresses, from the one of turn=K on; job=TEXT; and faults. At step `at`, rank `victim`
 // raises `signal`, or with signal=0 gives up. With odd=1 it has other settings than the rest. With gather=K it dies
 // after its K-th all-gather. With own_dir=PATH it has that for dir, and with latin=1 a host that is not UTF-8.
+// The settings interface and interval_ms are passed on too. With cuts=N it takes empty steps before step `at`, until
+// its state has been saved N times.
 // anyway=1 sets accept_changes. With idle=1 the job takes empty steps from step `at` on, until it is stopped.
 
 #include <inttypes.h>
@@ -43,9 +45,11 @@ static int all_gather(void* context, const void* mine, void* all, size_t bytes) 
 // Sixteen numbers a slot make frames that no ring or socket buffer holds, so sends are pending during the collective.
 static uint64_t values[SLOTS][16], step, trail, saved[2];
 static hf_region regions[2];
+static int cuts;
 
 static int prepare(void* context) {
     (void)context;
+    cuts++;
     saved[0] = step, saved[1] = trail;
     regions[0] = (hf_region){"step and trail", saved, sizeof saved, HF_REWRITTEN};
     regions[1] = (hf_region){"values", values, sizeof values, HF_REWRITTEN};
@@ -94,6 +98,8 @@ int main(int argc, char** argv) {
         .machines = (uint16_t)number("machines", 0),
         .host = text("hosts") ? host : NULL,
         .commit_every = (uint64_t)number("every", 0),
+        .commit_interval_ms = (uint64_t)number("interval_ms", 0),
+        .interface = is_victim && text("own_interface") ? text("own_interface") : text("interface"),
         .timeout_ms = (uint64_t)number("timeout_ms", 0),
         .memory_bytes = (uint64_t)number("memory", 0),
         .tcp_only = is_victim && text("odd"),
@@ -113,6 +119,10 @@ int main(int argc, char** argv) {
     }
     const uint64_t first_step = step;
     while (step < STEPS) {
+        while ((int)step == number("at", -1) && cuts < number("cuts", 0)) {
+            check(hf_barrier(world));
+            check(hf_safe_point(world, regions, 2, prepare, NULL));
+        }
         if (is_victim && (int)step == number("at", -1)) {
             if (number("signal", 0) != 0) raise(number("signal", 0));
             else hf_fail(world, HF_ERROR_SOLVER, "the solver gives up"), exit(1);
