@@ -104,6 +104,9 @@ pub const SMALL_COLLECTIVE_BYTES: usize = 4 << 10;
 /// Beyond this many, slices grow. More would add messages, and their holders already lie on all machines of a block.
 pub const MAX_SLICES: usize = 64;
 
+/// Up to so many slices cost a machine's link no more than their message does, so fewer hops are worth more bytes.
+pub const MAX_TRADED_SLICES: usize = 8;
+
 /// The groups that trade small results in one step. A further step costs about as much as four messages.
 pub const REDUCING_RADIX: u32 = 8;
 

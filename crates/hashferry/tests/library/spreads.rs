@@ -168,11 +168,11 @@ fn reductions_follow_the_binomial_tree_at_any_size() {
             half => draw([expected(first, half, size, place), expected(first + half, half, size, place), 0]),
         }
     }
-    for size in [1, 3, 16, 17, 70, 290] {
+    for size in [1, 3, 16, 17, 70, 176, 290] {
         let right: Vec<u64> = (0..40_001).map(|place| expected(0, 512, size, place)).collect();
         local::run(size, |world| {
             let own: Vec<u64> = (u64::from(world.rank())..).take(right.len()).collect();
-            for length in [2, 300, 513, 5000, 40_001] {
+            for length in [2, 300, 513, 2501, 5000, 40_001] {
                 let [mut all, mut first] = [0; 2].map(|_| own[..length].to_vec());
                 world.all_reduce(&mut all, |left, right| draw([left, right, 0]))?;
                 world.reduce(&mut first, |left, right| draw([left, right, 0]))?;

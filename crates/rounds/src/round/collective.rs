@@ -68,7 +68,6 @@ impl Rounds {
     }
 
     fn reduce_for_all<T: Plain>(&mut self, values: &mut [T], combine: Combiner<'_, T>) -> Result<()> {
-        let (rank, size) = (self.rank(), self.size());
         self.links.trace_collective(self.round);
         if size_of_val(values) > SMALL_COLLECTIVE_BYTES {
             return self.all_reduce_in_slices(values, combine);
@@ -77,16 +76,30 @@ impl Rounds {
             return self.all_reduce_at_heads(&runs, values, combine);
         }
         self.reduce_within(GROUP_RANKS, values, combine)?;
-        // The groups' first ranks all work out the rest of the tree, which spares the way back.
-        let mut stride = GROUP_RANKS;
-        while stride < size && rank.is_multiple_of(GROUP_RANKS) {
-            let bits = size.div_ceil(stride).next_power_of_two().ilog2();
-            let radix = 1 << bits.div_ceil(bits.div_ceil(REDUCING_RADIX.ilog2()));
-            let (sources, targets) = counterparts(rank, size, stride, radix);
-            self.merge(values, &sources, &targets, combine)?;
-            stride *= radix;
+        if self.rank().is_multiple_of(GROUP_RANKS) {
+            self.reduce_across_groups(Label::new(self.round, Purpose::Reduce, 0, size_of::<T>()), values, combine)?;
         }
         self.broadcast_within(GROUP_RANKS, 0, size_of::<T>(), values.as_mut_bytes())
+    }
+
+    /// For the rank of each group that holds these values of its result, at the same place in all groups. They all work out
+    /// the rest of the tree, which spares the way back.
+    pub(super) fn reduce_across_groups<T: Plain>(
+        &mut self,
+        label: Label,
+        values: &mut [T],
+        combine: Combiner<'_, T>,
+    ) -> Result<()> {
+        let (place, size, mut stride) = (self.rank() % GROUP_RANKS, self.size(), GROUP_RANKS);
+        while stride < size {
+            let bits = size.div_ceil(stride).next_power_of_two().ilog2();
+            let radix = 1 << bits.div_ceil(bits.div_ceil(REDUCING_RADIX.ilog2()));
+            let (mut sources, mut targets) = counterparts(self.rank() - place, size, stride, radix);
+            sources.iter_mut().chain(&mut targets).for_each(|first| *first += place);
+            self.merge(label, values, [&sources, &targets], combine)?;
+            stride *= radix;
+        }
+        Ok(())
     }
 
     /// Returns once every rank has called it.
@@ -118,20 +131,20 @@ impl Rounds {
     /// Reduces into the first of each `span` ranks.
     fn reduce_within<T: Plain>(&mut self, span: u32, values: &mut [T], combine: Combiner<'_, T>) -> Result<()> {
         let (parent, families) = tree(self.rank(), self.size(), span, size_of_val(values));
-        families.iter().try_for_each(|family| self.merge(values, family, &[], combine))?;
         let label = Label::new(self.round, Purpose::Reduce, 0, size_of::<T>());
+        families.iter().try_for_each(|family| self.merge(label, values, [family, &[]], combine))?;
         self.pass_on(label, values.as_bytes(), &[], parent.as_slice())
     }
 
     /// Sends `values` to `targets`, and replaces them with the combination of those of `sources`, who include this rank.
     fn merge<T: Plain>(
         &mut self,
+        label: Label,
         values: &mut [T],
-        sources: &[u32],
-        targets: &[u32],
+        [sources, targets]: [&[u32]; 2],
         combine: Combiner<'_, T>,
     ) -> Result<()> {
-        self.pass_on(Label::new(self.round, Purpose::Reduce, 0, size_of::<T>()), values.as_bytes(), sources, targets)?;
+        self.pass_on(label, values.as_bytes(), sources, targets)?;
         combine_parts(self.mover.incoming.view_mut(), values, combine);
         Ok(())
     }

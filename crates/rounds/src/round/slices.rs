@@ -2,6 +2,8 @@
 //!
 //! On the way up the tree, the result of each block of ranks is shared out among some of them, its *holders*. It comes
 //! down the same way. So no rank or machine handles much more than the values' size, however wide the tree.
+//!
+//! Values of a few slices go up only to the holders of each group, which then trade as those of a small reduction do.
 
 use std::ops::Range;
 
@@ -10,7 +12,7 @@ use zerocopy::IntoBytes;
 use super::Rounds;
 use super::collective::{Combiner, combine_parts};
 use crate::Result;
-use crate::limits::{GROUP_RANKS, MAX_SLICES, SMALL_COLLECTIVE_BYTES};
+use crate::limits::{GROUP_RANKS, MAX_SLICES, MAX_TRADED_SLICES, SMALL_COLLECTIVE_BYTES};
 use crate::link::{Label, Purpose};
 use crate::memory::Plain;
 
@@ -58,7 +60,9 @@ impl Rounds {
         let slices = size_of_val(values).div_ceil(SMALL_COLLECTIVE_BYTES).min(MAX_SLICES).min(values.len());
         let slicing = Slicing { size, len: values.len(), width, slices };
         let radix = slicing.radix();
-        let strides = std::iter::successors(Some(1), |stride| Some(stride * radix)).take_while(|&stride| stride < size);
+        let trades = slices <= MAX_TRADED_SLICES && radix == GROUP_RANKS && size.is_multiple_of(GROUP_RANKS);
+        let top = if trades { GROUP_RANKS } else { size };
+        let strides = std::iter::successors(Some(1), |stride| Some(stride * radix)).take_while(|&stride| stride < top);
         let strides: Vec<u32> = strides.collect();
         let blocks = |stride: u32| (rank - rank % (stride * radix)..size).step_by(stride as usize).take(radix as usize);
 
@@ -69,6 +73,10 @@ impl Rounds {
             self.trade_slices(Purpose::Reduce, values, sent, parts, after.clone())?;
             let own = &mut values[after.start / width..after.end / width];
             combine_parts(self.mover.incoming.view_mut(), own, combine);
+        }
+        if let Some(own) = trades.then(|| slicing.held_by(rank, top)).filter(|own| !own.is_empty()) {
+            let label = Label::new(self.round, Purpose::Reduce, values.len() as u64, width);
+            self.reduce_across_groups(label, &mut values[own.start / width..own.end / width], combine)?;
         }
         for &stride in strides.iter().rev() {
             let (before, after) = (slicing.held_by(rank, stride * radix), slicing.held_by(rank, stride));
