@@ -7,8 +7,8 @@ use std::time::Instant;
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use crate::limits::ESCORT_TURNS;
-use crate::shared::Tally;
+use crate::limits::{ESCORT_TURN, ESCORT_TURNS};
+use crate::shared::{Bells, Tally};
 
 pub(crate) struct Escort {
     allowed: CpuSet,
@@ -34,9 +34,10 @@ impl Escort {
         self.since = Instant::now();
     }
 
-    /// Gives the rank a turn, and returns whether to poll on. It polls only while the rank does, which knows
-    /// when other programs want the core.
-    pub fn yield_to_rank(&mut self, tally: Tally<'_>) -> bool {
+    /// Gives the rank a turn if it has anything to do, and returns whether to poll on. It polls only while the rank does,
+    /// which knows when other programs want the core.
+    pub fn poll_on(&mut self, bells: &Bells, post: usize) -> bool {
+        let tally = bells.tally(post);
         let core = tally.polling_core().filter(|&core| core < CpuSet::MAX_CPU);
         if std::mem::replace(&mut self.core, core) != core {
             let mut only = CpuSet::new();
@@ -45,7 +46,7 @@ impl Escort {
             let _ = sched_setaffinity(None, if core.is_some() { &only } else { &self.allowed });
         }
         let goes_on = core.is_some() && self.idle_turns < ESCORT_TURNS;
-        if goes_on {
+        if goes_on && (!bells.rank(post).is_armed() || self.since.elapsed() >= ESCORT_TURN) {
             std::thread::yield_now();
             (self.idle_turns, self.since) = (self.idle_turns + 1, Instant::now());
         }

@@ -5,8 +5,9 @@
 
 use std::io::IoSlice;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, fence};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, fence};
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use rustix::io::Errno;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
@@ -25,8 +26,7 @@ pub(crate) struct Exit {
     is_due: AtomicBool,
     /// What has been flushed, and the kernel has not yet taken.
     backlog_bytes: AtomicUsize,
-    /// The flushes so far, and below bit 32 the routers that linger for the next.
-    turn: AtomicU64,
+    flushes: AtomicU32,
 }
 
 #[derive(Default)]
@@ -34,6 +34,8 @@ struct Writer {
     /// `None` until it may be written, and once that has failed.
     socket: Option<Arc<Socket>>,
     outgoing: Outgoing,
+    last_write: Option<Instant>,
+    last_beat: Option<Instant>,
 }
 
 impl Exit {
@@ -45,25 +47,21 @@ impl Exit {
         self.added.lock().expect("nobody panics with it locked").push(record);
     }
 
-    /// Counts a router that has added its records and [lingers](crate::dispatch). Returns the turn in which they leave.
-    pub fn join(&self) -> u32 {
-        (self.turn.fetch_add(1, SeqCst) >> 32) as u32
-    }
-
-    /// The routers that linger for a turn, unless that has come.
-    pub fn joined_in(&self, turn: u32) -> Option<usize> {
-        let now = self.turn.load(SeqCst);
-        ((now >> 32) as u32 == turn).then_some(now as u32 as usize)
+    /// A count that changes once the records added so far are taken on.
+    pub fn flushes(&self) -> u32 {
+        self.flushes.load(SeqCst)
     }
 
     pub fn backlog_bytes(&self) -> usize {
         self.backlog_bytes.load(SeqCst)
     }
 
-    /// Shows that the link works, unless what waits to be written will do that.
+    /// Shows that the link works, unless what waits to be written will do that, or a write in the last quarter beat has.
     pub fn beat(&self) {
         let mut writer = self.writer.lock().expect("nobody panics with it locked");
-        if writer.outgoing.bytes() == 0 {
+        let now = Instant::now();
+        let times = writer.last_beat.replace(now).zip(writer.last_write);
+        if writer.outgoing.bytes() == 0 && times.is_none_or(|(beat, write)| 4 * (now - write) > now - beat) {
             writer.outgoing.push_beat();
         }
         drop(writer);
@@ -81,7 +79,7 @@ impl Exit {
                 return has_moved;
             };
             self.is_due.store(false, SeqCst);
-            self.turn.store((self.turn.load(Relaxed) | u64::from(u32::MAX)).wrapping_add(1), SeqCst);
+            self.flushes.fetch_add(1, SeqCst);
             let mut added = self.added.lock().expect("nobody panics with it locked");
             added.drain(..).for_each(|record| writer.outgoing.unsealed.push(record));
             drop(added);
@@ -105,7 +103,7 @@ impl Writer {
                 // The router that reads the link then finds it closed, and reports that.
                 Err(_) => drop(self.socket.take().map(|socket| socket.shutdown(std::net::Shutdown::Both))),
             }
-            has_moved = true;
+            (self.last_write, has_moved) = (Some(Instant::now()), true);
         }
         has_moved
     }

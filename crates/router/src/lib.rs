@@ -12,6 +12,7 @@
 //! What a rank receives does not depend on where ranks run, or on timing.
 
 mod dispatch;
+mod doze;
 mod escort;
 mod exit;
 mod grid;

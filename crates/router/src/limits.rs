@@ -48,6 +48,9 @@ pub fn credit_bytes(processes: u32) -> u32 {
     ((64 << 20) / processes).clamp(64 << 10, 2 << 20)
 }
 
+/// Once a router owes a rank one part in so many of that, it repays it with the next frame that goes its way.
+pub const ENCLOSED_CREDIT_PARTS: u32 = 8;
+
 /// A rank's boxes: its six buffers for frames, as many while those are replaced, and a few that a failure has left.
 pub const BOXES: usize = 16;
 
@@ -123,9 +126,16 @@ pub const LINGER_PER_WRITE: Duration = Duration::from_micros(15);
 /// It lingers no longer than this in any case.
 pub const LONGEST_LINGER: Duration = Duration::from_micros(200);
 
-/// The least wait before a lost packet is sent again. It is two ticks of the slowest kernel clock, which is the
-/// least that every kernel takes.
-pub const RESEND_AFTER: Duration = Duration::from_millis(20);
+/// The least wait before a packet is sent again. The kernel delays an acknowledgement by less than this, and by 40 ms at
+/// most. So it can ride on the next round's data, where it would be a packet of its own.
+pub const RESEND_AFTER: Duration = Duration::from_millis(60);
+
+/// The same on a network that loses packets. It is two ticks of the slowest kernel clock, which is the least that every
+/// kernel takes.
+pub const LOSSY_RESEND_AFTER: Duration = Duration::from_millis(20);
+
+/// The difference between the two, which each loss costs the whole job, is worth about so many segments' acknowledgements.
+pub const SEGMENTS_PER_LOSS: u64 = 1000;
 
 /// The kernel's structures for one socket, which it does not report: the socket, its inode and its file.
 pub const IDLE_SOCKET_BYTES: u64 = 4 << 10;
@@ -134,9 +144,12 @@ pub const IDLE_SOCKET_BYTES: u64 = 4 << 10;
 /// small ones, and takes little from a rank that computes.
 pub const ROUTER_POLL_TIME: Duration = Duration::from_micros(300);
 
-/// A router that shares a core with its rank polls for so many turns, however long the rank's are. That is about 1 ms
+/// A router that shares a core with its rank polls for so many turns, however long the rank's are. That is about 2 ms
 /// while the rank waits too.
-pub const ESCORT_TURNS: u32 = 256;
+pub const ESCORT_TURNS: u32 = 32;
+
+/// It keeps the core for so long while the rank has no news. Handing it over and getting it back costs about 5 µs.
+pub const ESCORT_TURN: Duration = Duration::from_micros(60);
 
 /// A yield that takes this long has given the core to a task that computes. Sleeping would have cost less.
 pub const LONG_YIELD: Duration = Duration::from_millis(1);

@@ -8,10 +8,12 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
 
 use rustix::event::{EventfdFlags, eventfd};
 use socket2::Socket;
 
+use crate::dispatch::Volleys;
 use crate::exit::Exit;
 use crate::limits::{MAX_ROUTER_LINKS, MAX_ROUTERS, RANKS_PER_ROUTER, credit_bytes};
 use crate::placement::rail_of;
@@ -79,6 +81,7 @@ pub(crate) struct Desk {
     /// The machines from which one of its links has brought nothing lately.
     pub silent: Mutex<Vec<u16>>,
     pub tray: Sender<Handed>,
+    pub volleys: Volleys,
     /// Its links that have sockets, each with the router at its other end, ascending. Known once the routers start.
     exits: OnceLock<Vec<(u32, Exit)>>,
 }
@@ -143,6 +146,8 @@ pub struct Routers {
     unstarted: Mutex<Vec<Receiver<Handed>>>,
     /// Each with the machine at its other end, unless that is this one.
     sockets: Mutex<Vec<(Option<u16>, Arc<Socket>)>>,
+    /// The wait before a resend that so many of those were last given.
+    resending: Mutex<(Duration, usize)>,
     placement: OnceLock<Arc<Placement>>,
 }
 
@@ -177,6 +182,7 @@ impl Routers {
                 is_beat_due,
                 silent,
                 tray,
+                volleys: Volleys::default(),
                 exits,
             });
             unstarted.push(receiver);
@@ -186,7 +192,14 @@ impl Routers {
         let is_tight = may_poll && cores < ranks.len() + layout.places;
         let common =
             Arc::new(Common { layout, bells, doorbells, desks, rails, is_tcp, shared_cores, may_poll, is_tight });
-        Ok(Self { common, file, unstarted: unstarted.into(), sockets: Mutex::default(), placement: OnceLock::new() })
+        Ok(Self {
+            common,
+            file,
+            unstarted: unstarted.into(),
+            sockets: Mutex::default(),
+            resending: Mutex::default(),
+            placement: OnceLock::new(),
+        })
     }
 
     /// What the rank at a post needs to [open](crate::Port::open) its port.
@@ -298,6 +311,7 @@ impl Routers {
     /// Has each router send a beat on its links to other machines. Returns those from which a link brings nothing,
     /// though they do the same. Unlike a lack of acknowledgements, that shows behind a proxy too.
     pub fn beat(&self) -> Vec<u16> {
+        self.fit_resending();
         let mut silent = Vec::new();
         for (rail, desk) in self.common.desks.iter().enumerate() {
             desk.is_beat_due.store(true, Relaxed);
@@ -305,6 +319,15 @@ impl Routers {
             silent.extend(desk.silent.lock().expect("nobody panics with it locked").iter());
         }
         silent
+    }
+
+    fn fit_resending(&self) {
+        let sockets = self.sockets.lock().expect("nobody panics with it locked");
+        let time = socket::resend_time(sockets.iter().map(|(_, socket)| socket::segments(socket)));
+        let fitted = (time, sockets.len());
+        if std::mem::replace(&mut *self.resending.lock().expect("nobody panics with it locked"), fitted) != fitted {
+            sockets.iter().for_each(|(_, socket)| socket::resend_after(socket, time));
+        }
     }
 
     /// For each link to another machine: that machine, and the bytes for it that the kernel has had no room for.

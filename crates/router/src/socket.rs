@@ -5,10 +5,11 @@ use std::ffi::c_int;
 use std::io;
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
 use socket2::Socket;
 
-use crate::limits::{IDLE_SOCKET_BYTES, RESEND_AFTER};
+use crate::limits::{IDLE_SOCKET_BYTES, LOSSY_RESEND_AFTER, RESEND_AFTER, SEGMENTS_PER_LOSS};
 
 /// From Linux 6.15. The `libc` crate does not have it yet.
 const TCP_RTO_MIN_US: c_int = 45;
@@ -29,11 +30,37 @@ pub(crate) fn pair() -> io::Result<(Socket, Socket)> {
 /// Buffer sizes are left to the kernel, which grows them past what a process may ask for.
 pub(crate) fn prepare(socket: &Socket) -> io::Result<()> {
     let _ = socket.set_tcp_nodelay(true);
-    // A message is often one packet, whose loss only a timer can show.
-    let micros = RESEND_AFTER.as_micros() as c_int;
+    resend_after(socket, resend_time([]));
+    socket.set_nonblocking(true)
+}
+
+/// A message is often one packet, whose loss only a timer can show.
+pub(crate) fn resend_after(socket: &Socket, time: Duration) {
+    let micros = time.as_micros() as c_int;
     // SAFETY: the pointer and the length describe `micros`, which the kernel only reads.
     unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MIN_US, (&raw const micros).cast(), 4) };
-    socket.set_nonblocking(true)
+}
+
+/// The segments with data that a socket has sent.
+#[derive(Clone, Copy)]
+pub(crate) struct Segments {
+    sent: u64,
+    /// Sent again, and not reported as duplicates.
+    lost: u64,
+}
+
+pub(crate) fn segments(socket: &Socket) -> Segments {
+    // These words of `tcp_info` are `total_retrans`, `data_segs_out` and `dsack_dups`.
+    let info = get::<55>(socket, libc::IPPROTO_TCP, libc::TCP_INFO);
+    let [resent, sent, duplicates] = [25, 39, 54].map(|word| u64::from(info[word]));
+    Segments { sent, lost: resent.saturating_sub(duplicates) }
+}
+
+/// The wait that suits a machine with these links. A round waits for a loss at any of the machines that they lead to.
+pub(crate) fn resend_time(links: impl IntoIterator<Item = Segments>) -> Duration {
+    let add = |[count, sent, lost]: [u64; 3], link: Segments| [count + 1, sent + link.sent, lost + link.lost];
+    let [count, sent, lost] = links.into_iter().fold([0; 3], add);
+    if lost * count * SEGMENTS_PER_LOSS > sent { LOSSY_RESEND_AFTER } else { RESEND_AFTER }
 }
 
 /// BBR spaces packets out at the rate that it has seen so far. A link that is idle between short bursts shows it far less
@@ -63,4 +90,25 @@ fn get<const WORDS: usize>(socket: &Socket, level: c_int, name: c_int) -> [u32; 
     // SAFETY: the pointer and the length describe `words`, and any bits are valid there.
     unsafe { libc::getsockopt(socket.as_raw_fd(), level, name, words.as_mut_ptr().cast(), &raw mut bytes) };
     words
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn resends_are_hurried_only_where_losses_cost_more_than_acknowledgements() {
+        let with_losses = |lost| {
+            resend_time([Segments { sent: 10_000, lost: 0 }; 30].into_iter().chain([Segments { sent: 10_000, lost }]))
+        };
+        assert_eq!([0, 10, 11].map(with_losses), [RESEND_AFTER, RESEND_AFTER, LOSSY_RESEND_AFTER]);
+    }
+
+    #[test]
+    fn the_kernel_counts_the_segments() {
+        let (near, _far) = pair().unwrap();
+        prepare(&near).unwrap();
+        near.send(b"one").unwrap();
+        assert!(matches!(segments(&near), Segments { sent: 1, lost: 0 }));
+    }
 }

@@ -19,10 +19,11 @@ use socket2::Socket;
 
 use crate::Polling;
 use crate::dispatch::Dispatch;
+use crate::doze::Doze;
 use crate::escort::Escort;
 use crate::limits::{HELD_BYTES, LONGEST_HOLD, QUIET_HOLD, READ_BYTES, ROUTER_POLL_TIME, SILENT_BEATS};
 use crate::machine::{Common, Desk, Handed, Loss};
-use crate::shared::{Reasons, Ring};
+use crate::shared::{Peal, Reasons, Ring};
 use crate::switch::Switch;
 
 const DOORBELL: u64 = u64::MAX;
@@ -56,6 +57,9 @@ pub(crate) struct Router {
     /// When the first and the last of the frames came that wait for others.
     hold: Option<(Instant, Instant)>,
     dispatch: Dispatch,
+    doze: Option<Doze>,
+    /// By port: its ring has just been read.
+    has_room: Vec<bool>,
     report: Arc<dyn Fn(Loss) + Send + Sync>,
 }
 
@@ -80,7 +84,23 @@ impl Router {
             (common.rails(), (0..outlets.neighbours.len()).filter_map(|link| outlets.machine_over(link)));
         let dispatch = Dispatch::new((rail, outlets.router), rails, rails * leaving.count());
         common.desks[rail].awaited.store(switch.awaited(), Relaxed);
-        Ok(Self { common, rail, posts, switch, rings, links, tray, epoll, hold: None, dispatch, report })
+        let doze = common.shared_cores.filter(|_| common.layout.places == 1).map(|cores| Doze::new(cores, posts.len()));
+        let has_room = vec![false; posts.len()];
+        Ok(Self {
+            common,
+            rail,
+            posts,
+            switch,
+            rings,
+            links,
+            tray,
+            epoll,
+            hold: None,
+            dispatch,
+            doze,
+            has_room,
+            report,
+        })
     }
 
     pub fn run(mut self) {
@@ -98,6 +118,7 @@ impl Router {
         let tally = common.bells.tally(self.posts.start);
         let mut escort = (common.is_tight && self.posts.len() == 1).then(Escort::new).flatten();
         while !common.bells.router(places.start).has_left() {
+            self.dispatch.is_polling = tally.polling_core().is_some();
             let was_handed = self.empty_tray()?;
             if desk.is_beat_due.load(Relaxed) {
                 self.beat(desk);
@@ -110,14 +131,23 @@ impl Router {
                 self.write_links()
             };
             let has_written = self.write_ranks()? | has_hurried;
+            let peal = (has_heard | has_read | has_written).then(|| self.gather_peal(&common));
+            // Ranks that will take this router's core are woken after its writes.
+            let peal = peal.filter(|_| self.doze.is_some());
             let patience = self.release_held(has_heard | has_read);
             let has_moved = self.write_links() | has_heard | has_read | has_written;
+            drop(peal);
             if has_moved {
                 desk.steps.fetch_add(1, Relaxed);
                 desk.awaited.store(self.switch.awaited(), Relaxed);
                 polling.restart();
                 escort.iter_mut().for_each(|escort| escort.note_work(tally));
-            } else if self.dispatch.is_lingering() || (!is_armed && self.polls_on(&mut escort, &mut polling)) {
+            } else if (self.dispatch.is_lingering() && self.dispatch.is_polling)
+                || (!is_armed && self.polls_on(&mut escort, &mut polling))
+            {
+                self.poll(&mut events, Some(Duration::ZERO))?;
+                continue;
+            } else if !is_armed && self.doze.as_ref().is_some_and(|doze| doze.take(&common.bells, patience)) {
                 self.poll(&mut events, Some(Duration::ZERO))?;
                 continue;
             } else if !is_armed {
@@ -126,7 +156,7 @@ impl Router {
                 is_armed = true;
                 continue;
             }
-            let timeout = if has_moved { Some(Duration::ZERO) } else { patience };
+            let timeout = if has_moved { Some(Duration::ZERO) } else { patience.or(self.dispatch.patience()) };
             if !has_moved || self.links.iter().any(|link| link.rail.is_none()) {
                 self.poll(&mut events, timeout)?;
             }
@@ -141,7 +171,7 @@ impl Router {
     /// Yields the core once, unless it is time to sleep.
     fn polls_on(&self, escort: &mut Option<Escort>, polling: &mut Polling) -> bool {
         match escort {
-            Some(escort) => escort.yield_to_rank(self.common.bells.tally(self.posts.start)),
+            Some(escort) => escort.poll_on(&self.common.bells, self.posts.start),
             None => self.common.may_poll && polling.yield_within(ROUTER_POLL_TIME),
         }
     }
@@ -215,6 +245,9 @@ impl Router {
             silent.extend((link.silent_beats > SILENT_BEATS).then_some(machine));
             desk.exit_to(outlets.neighbours[index]).beat();
         }
+        // A rank that sleeps on with some of its frames shows a wait for one that may have come.
+        let unread = self.rings.iter().zip(self.posts.clone()).filter(|(ring, _)| ring.is_unread());
+        unread.for_each(|(_, post)| self.common.bells.rank(post).wake_rank(Reasons::DATA));
         *desk.silent.lock().expect("nobody panics with it locked") = silent;
     }
 
@@ -286,10 +319,7 @@ impl Router {
             if has_left {
                 has_read |= self.switch.note_departure(port, ring.available() == 0)?;
             }
-            if is_read {
-                fence(SeqCst);
-                bell.wake_rank(Reasons::ROOM);
-            }
+            self.has_room[port] = is_read;
             has_read |= is_read;
         }
         Ok(has_read)
@@ -298,14 +328,23 @@ impl Router {
     /// Returns whether any ring was written.
     fn write_ranks(&mut self) -> io::Result<bool> {
         let mut has_written = false;
-        for (port, (ring, post)) in self.rings.iter_mut().zip(self.posts.clone()).enumerate() {
-            if self.switch.write_rank(port, |bytes| ring.write(&[bytes]))? {
-                fence(SeqCst);
-                self.common.bells.rank(post).wake_rank(Reasons::DATA);
-                has_written = true;
-            }
+        for (port, ring) in self.rings.iter_mut().enumerate() {
+            has_written |= self.switch.write_rank(port, |bytes| ring.write(&[bytes]))?;
         }
         Ok(has_written)
+    }
+
+    /// The ranks that the news is worth waking for. They count as awake from now on.
+    fn gather_peal<'a>(&mut self, common: &'a Common) -> Peal<'a> {
+        let mut peal = Peal::default();
+        fence(SeqCst);
+        for (port, post) in self.posts.clone().enumerate() {
+            let data = Reasons::DATA.only_if(self.switch.is_worth_waking(port));
+            if peal.add(common.bells.rank(post), data | Reasons::ROOM.only_if(self.has_room[port])) {
+                self.doze.iter_mut().for_each(|doze| doze.note_waking(post));
+            }
+        }
+        peal
     }
 
     /// Decides which links to write. Returns how much longer the others may wait.
@@ -378,7 +417,7 @@ impl Router {
     }
 
     fn write_links(&mut self) -> bool {
-        self.hand_over() | self.dispatch.flush(&self.common.desks)
+        self.hand_over() | self.dispatch.flush(&self.common.desks, self.common.bells.tally(self.posts.start).round())
     }
 
     fn lose(&mut self, link: usize, error: io::Error) {

@@ -219,6 +219,11 @@ impl Head {
         matches!(self.kind(), Some(Kind::Piece | Kind::LastPiece))
     }
 
+    /// Whether this record, on its way to a rank, is the last for one wish that is not for a sheaf.
+    pub fn ends_frame(&self) -> bool {
+        matches!(self.kind(), Some(Kind::LastPiece | Kind::Landed))
+    }
+
     /// Whether the bytes that follow have a seal to themselves.
     pub(crate) fn is_lone(&self) -> bool {
         (BATCHED_RECORD_BYTES as u64..=LONE_RECORD_BYTES as u64).contains(&self.bytes)

@@ -43,7 +43,7 @@ impl Inboxes<'_> {
 impl Links {
     /// Starts to describe an exchange.
     pub fn begin(&mut self, label: Label) {
-        (self.label, self.routed.is_giving) = (label, false);
+        (self.label, self.routed.is_giving, self.routed.awaits_all_loans) = (label, false, false);
         (self.started, self.due, self.first_wish, self.routed.next, self.sheaf_lanes) = Default::default();
         self.exchanges += 1;
         self.sends.clear();
@@ -99,6 +99,12 @@ impl Links {
     /// a box. Up to [`MAX_WAITING_LOANS`](hashferry_router::MAX_WAITING_LOANS) frames may then leave early.
     pub fn give(&mut self, outgoing: &[u8]) {
         self.routed.is_giving = self.port.boxes().is_some_and(|boxes| boxes.span_from(outgoing.as_ptr()).is_some());
+    }
+
+    /// Makes an exchange wait for the loans of one that follows it too, since those are only counted. Its own part of the
+    /// outgoing buffer is then free once it is complete.
+    pub(crate) fn await_all_loans(&mut self) {
+        self.routed.awaits_all_loans = true;
     }
 
     pub(crate) fn is_giving(&self) -> bool {
@@ -180,7 +186,7 @@ impl Links {
                 self.port.wake_others();
             }
             let mut frames = self.receives[..due.receives].iter().chain(&self.sends[..due.sends]);
-            if (self.due.is_some() || !(self.routed.is_busy() || self.has_loans())) && frames.all(Transfer::is_done) {
+            if (self.due.is_some() || !self.routed.is_busy()) && !self.awaits_loans() && frames.all(Transfer::is_done) {
                 break;
             }
             self.wait(&mut patience, moved)?;

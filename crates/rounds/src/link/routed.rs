@@ -31,6 +31,8 @@ pub(super) struct Routed {
     receives: usize,
     /// The record that is being read, with the bytes that it still lacks.
     record: Head,
+    /// The records so far that have ended a frame. It wraps around.
+    ended_frames: u32,
     outbox: Option<Span>,
     /// For this exchange, and the one that follows.
     inboxes: [Option<Span>; 2],
@@ -41,6 +43,7 @@ pub(super) struct Routed {
     /// The router may be using a box.
     pub is_lending: bool,
     pub is_giving: bool,
+    pub awaits_all_loans: bool,
 }
 
 impl Routed {
@@ -85,6 +88,9 @@ impl Links {
         routed.unannounced.sends += sends.clone().count();
         (routed.unannounced.receives, routed.receives) =
             (routed.unannounced.receives + wishes, routed.receives + wishes);
+        if routed.unannounced.sends > 0 {
+            self.port.tally().show_round(self.label.round);
+        }
 
         let Some(boxes) = self.port.boxes() else { return };
         if sends.any(|send| routed.is_giving || send.payload_bytes() >= LENT_BYTES) {
@@ -107,9 +113,22 @@ impl Links {
         }
     }
 
+    /// Tells the router how many frames the exchange lacks, so that it wakes this rank once for all of them.
+    pub(super) fn want_frames(&self) {
+        let is_counted =
+            |one: &&Transfer| one.ring == self.port.router_ring() && one.partner != EVERYONE && one.lanes.is_empty();
+        let lacking = self.receives[..self.due().receives].iter().filter(is_counted).filter(|one| !one.is_done());
+        self.port.tally().want_frames(self.routed.ended_frames.wrapping_add(lacking.count() as u32));
+    }
+
     /// Whether some lent frame has not come back.
     pub(super) fn has_loans(&self) -> bool {
         self.routed.is_lending && self.port.tally().returned() != self.routed.lent
+    }
+
+    /// Whether the exchange must wait for that.
+    pub(super) fn awaits_loans(&self) -> bool {
+        (self.due.is_none() || self.routed.awaits_all_loans) && self.has_loans()
     }
 
     /// For when all frames have arrived, and all loans are back.
@@ -225,6 +244,8 @@ impl Links {
                 break;
             }
             self.routed.record.bytes -= count as u64;
+            let has_ended = self.routed.record.bytes == 0 && record.ends_frame();
+            self.routed.ended_frames = self.routed.ended_frames.wrapping_add(has_ended.into());
             self.routed.receives -= usize::from(self.receives[index].is_done());
             moved = true;
         }

@@ -16,8 +16,10 @@ const LOOKS_PER_CALL: u32 = 256;
 #[derive(Default)]
 pub(super) struct Patience {
     looks: u32,
-    /// What this rank has said that it will sleep for.
-    armed: Reasons,
+    /// This rank has said what it waits for.
+    is_armed: bool,
+    /// It will then yield to its router, and not sleep.
+    is_yielding: bool,
     /// A partner that had left before the last look at the rings.
     departed: Option<u32>,
     /// The board shows a wait.
@@ -34,7 +36,15 @@ impl Links {
             (patience.looks, patience.departed) = (0, None);
             return Ok(());
         }
-        if patience.armed != Reasons::NONE {
+        if std::mem::take(&mut patience.is_yielding) {
+            if self.yield_core() {
+                self.disarm(patience)
+            } else {
+                self.arm(patience)
+            }
+            return Ok(());
+        }
+        if patience.is_armed {
             return self.sleep(patience);
         }
         patience.looks += 1;
@@ -65,14 +75,20 @@ impl Links {
 
     #[inline(never)]
     fn yield_or_arm(&mut self, patience: &mut Patience) {
-        let takes_turns = self.routed.is_idle() && patience.looks <= CROWDED_YIELDS;
-        if (self.own_core || takes_turns) && self.yield_core() {
-            return;
+        let takes_turns = self.own_core || patience.looks <= CROWDED_YIELDS;
+        patience.is_yielding = self.own_core && !self.routed.is_idle();
+        if !(takes_turns && self.routed.is_idle() && self.yield_core()) {
+            self.arm(patience);
         }
+    }
+
+    fn arm(&self, patience: &mut Patience) {
         let is_writing = self.routed.is_writing() || pending(&self.sends).next().is_some();
-        let lacks_only_loans = !is_writing && pending(&self.receives).next().is_none();
-        patience.armed = Reasons::DATA | Reasons::ROOM.only_if(is_writing) | Reasons::RETURN.only_if(lacks_only_loans);
-        self.port.arm(patience.armed);
+        let has_all_frames = pending(&self.receives[..self.due().receives]).next().is_none();
+        let reasons = Reasons::DATA | Reasons::ROOM.only_if(is_writing) | Reasons::RETURN.only_if(has_all_frames);
+        self.want_frames();
+        self.port.arm(reasons | Reasons::YIELDING.only_if(patience.is_yielding));
+        patience.is_armed = true;
     }
 
     fn sleep(&mut self, patience: &mut Patience) -> Result<()> {
@@ -89,7 +105,7 @@ impl Links {
         drop(all_pending);
         if patience.departed.is_none() {
             self.show_wait(patience);
-            if let (false, Some(supervisor)) = (self.port.sleep(patience.armed, HOLD_CHECK), &self.supervisor) {
+            if let (false, Some(supervisor)) = (self.port.sleep(HOLD_CHECK), &self.supervisor) {
                 supervisor.check()?;
             }
             self.disarm(patience);
@@ -107,7 +123,8 @@ impl Links {
     }
 
     fn disarm(&self, patience: &mut Patience) {
-        if std::mem::take(&mut patience.armed) != Reasons::NONE {
+        patience.is_yielding = false;
+        if std::mem::take(&mut patience.is_armed) {
             self.port.arm(Reasons::NONE);
         }
     }

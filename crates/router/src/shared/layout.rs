@@ -4,8 +4,9 @@
 
 use std::fs::File;
 use std::io;
+use std::num::NonZeroU32;
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use hashferry_control::{SharedMemory, address_space_bytes, memory_file};
 use rustix::param::page_size;
@@ -17,7 +18,9 @@ use crate::limits::{BOX_BYTES, BOXES, LEAST_PORT_BYTES, MAX_PAIRED_RANKS, MAX_RO
 
 /// A cache line, so that the bells of all paired ranks share a page.
 const BELL_BYTES: usize = 64;
-const MACHINE_STARTS: usize = 960;
+const CHIME: usize = 60;
+const MACHINE_STARTS: usize = 896;
+const NAPS: usize = 960;
 const ROUTER_BELLS: usize = 1024;
 
 const _: () = assert!(size_of::<Layout>() <= MACHINE_STARTS && ROUTER_BELLS + MAX_ROUTERS * BELL_BYTES <= 4096);
@@ -142,11 +145,16 @@ pub(crate) struct Bells {
 
 impl Bells {
     pub fn router(&self, place: usize) -> Bell<'_> {
-        bell(&self.routers, ROUTER_BELLS + place * BELL_BYTES)
+        bell(&self.routers, ROUTER_BELLS, place)
     }
 
     pub fn rank(&self, post: usize) -> Bell<'_> {
-        bell(&self.ranks, (post - self.first_post) * BELL_BYTES)
+        bell(&self.ranks, 0, post - self.first_post)
+    }
+
+    /// How often the machine's ranks have fallen asleep, and the count at which a router that [dozes](crate::doze) wakes.
+    pub fn naps(&self) -> [&AtomicU32; 2] {
+        [NAPS, NAPS + 4].map(|offset| self.routers.half_word(offset))
     }
 
     /// See [`Port::machine_starts`](super::Port::machine_starts).
@@ -159,6 +167,8 @@ impl Bells {
     }
 }
 
-fn bell(memory: &SharedMemory, offset: usize) -> Bell<'_> {
-    Bell { reasons: memory.half_word(offset), has_left: memory.half_word(offset + 4) }
+fn bell(memory: &SharedMemory, start: usize, index: usize) -> Bell<'_> {
+    let (word, bit) = (|index, offset| memory.half_word(start + index * BELL_BYTES + offset), index % 32);
+    let (chime, bit) = (word(index - bit, CHIME), NonZeroU32::new(1 << bit).expect("a bit is set"));
+    Bell { reasons: word(index, 0), has_left: word(index, 4), chime, bit }
 }

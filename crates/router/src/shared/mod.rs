@@ -8,8 +8,8 @@ mod port;
 mod ring;
 mod tally;
 
-pub(crate) use bell::Bell;
 pub use bell::Reasons;
+pub(crate) use bell::{Bell, Peal};
 pub use boxes::{Boxes, SharedBox};
 pub(crate) use layout::{Bells, Layout};
 pub(crate) use loan::{Lender, Loan, Owner, Receipt, Stretch};

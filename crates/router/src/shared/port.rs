@@ -12,6 +12,7 @@ use super::{Bells, Boxes, Layout, Reasons, Ring, Tally};
 /// A rank's rings, numbered by the post of the rank at their other end. Its own post leads to its router.
 pub struct Port {
     post: usize,
+    posts: usize,
     place: usize,
     /// Empty if there is only the ring to the router, which is then the first.
     paired_ranks: Vec<u32>,
@@ -35,7 +36,7 @@ impl Port {
         };
         let (rings, bells) = (posts.clone().map(ring).collect::<io::Result<_>>()?, layout.bells(&file, posts)?);
         let (place, boxes) = (layout.place_of(post), layout.boxes_offset(post).map(|offset| Boxes::new(file, offset)));
-        Ok(Self { post, place, paired_ranks, rings, bells, doorbell, boxes, written: 0, read: 0 })
+        Ok(Self { post, posts: layout.posts, place, paired_ranks, rings, bells, doorbell, boxes, written: 0, read: 0 })
     }
 
     /// This rank's boxes, if the ranks of this machine have any.
@@ -138,9 +139,14 @@ impl Port {
     }
 
     /// Sleeps until one of the reasons that were armed may have come about. Returns false if the time ran out.
-    pub fn sleep(&self, reasons: Reasons, most: Duration) -> bool {
-        self.wake(self.router_ring(), Reasons::NAP);
-        self.bells.rank(self.post).sleep(reasons, most)
+    pub fn sleep(&self, most: Duration) -> bool {
+        let [naps, goal] = self.bells.naps();
+        let count = naps.fetch_add(1, SeqCst).wrapping_add(1);
+        // A goal further ahead than there are ranks is an old one.
+        if !(1..=self.posts).contains(&(goal.load(SeqCst).wrapping_sub(count) as usize)) {
+            self.bells.router(self.place).report_nap(&self.doorbell);
+        }
+        self.bells.rank(self.post).sleep(most)
     }
 
     /// Whether the rank or the router at the other end has left. What it wrote before can still be read.

@@ -13,6 +13,8 @@ const CLAIMED_BYTES: usize = 16;
 const ROUTER_NANOS: usize = 24;
 const CORE: usize = 32;
 const AWAITED: usize = 36;
+const WANTED_FRAMES: usize = 40;
+const ROUND: usize = 48;
 
 /// One rank's words.
 #[derive(Clone, Copy)]
@@ -56,6 +58,25 @@ impl<'a> Tally<'a> {
 
     pub(crate) fn note_awaited(self, rank: Option<u32>) {
         self.half_word(AWAITED).store(rank.map_or(0, |rank| rank.wrapping_add(1)), Relaxed);
+    }
+
+    /// Asks not to be woken for frames until so many have [ended](crate::wire::Head::ends_frame) in the ring from the
+    /// router. The count runs from the attempt's start, and wraps around.
+    pub fn want_frames(self, count: u32) {
+        self.half_word(WANTED_FRAMES).store(count, Relaxed);
+    }
+
+    pub(crate) fn is_content_with(self, frames: u32) -> bool {
+        frames.wrapping_sub(self.half_word(WANTED_FRAMES).load(Relaxed)) as i32 >= 0
+    }
+
+    /// Shows the router which round the next frames belong to.
+    pub fn show_round(self, round: u64) {
+        self.word(ROUND).store(round, Relaxed);
+    }
+
+    pub(crate) fn round(self) -> u64 {
+        self.word(ROUND).load(Relaxed)
     }
 
     /// Shows the router on which core the rank polls, or that it does not.

@@ -13,7 +13,7 @@ use super::mail::{Mail, Way, Wish};
 use super::sheaves::SmallFrame;
 use super::spare::Spare;
 use super::{Outlets, Record, defaults};
-use crate::limits::{PIECE_BYTES, SHEAF_BYTES, USED_MAIL, USED_MAIL_PIECES};
+use crate::limits::{ENCLOSED_CREDIT_PARTS, PIECE_BYTES, SHEAF_BYTES, USED_MAIL, USED_MAIL_PIECES};
 use crate::shared::Stretch;
 use crate::wire::{Head, Kind, Sheaf, malformed, take};
 
@@ -30,6 +30,8 @@ pub(super) struct Frames {
     spent_bytes: Vec<Vec<u32>>,
     /// By sender.
     debts: Vec<Debt>,
+    /// The senders whose credit goes back with the next frame for their router, each after that router.
+    repayable: BTreeSet<(u32, u32)>,
     /// By port and sender.
     mail: Vec<BTreeMap<u32, Mail>>,
     /// Empty ones, whose queues have their memory already.
@@ -47,6 +49,7 @@ impl Frames {
             credit_bytes,
             spent_bytes: vec![vec![0; outlets.placement.routers.len()]; outlets.ranks.len()],
             debts: defaults(outlets.placement.router_of.len()),
+            repayable: BTreeSet::new(),
             mail: defaults(outlets.ranks.len()),
             used_mail: Vec::new(),
             spares: defaults(outlets.ranks.len()),
@@ -72,6 +75,7 @@ impl Frames {
             *spent_bytes += count as u32;
             let kind = if count == missing { Kind::LastPiece } else { Kind::Piece };
             outlets.forward(router, piece(Head::new(kind, outlets.ranks[port], to, 0, count)));
+            self.enclose_credit(outlets, router);
         }
         Ok(count)
     }
@@ -88,6 +92,7 @@ impl Frames {
         }
         (*spent_bytes, *sheaf) = (*spent_bytes + part.credit_bytes() as u32, rest);
         outlets.forward(router, part.record(outlets.ranks[port]).into());
+        self.enclose_credit(outlets, router);
         Ok(part.lanes.len())
     }
 
@@ -266,10 +271,25 @@ impl Frames {
         (*waiting_bytes, *taken_bytes) = (*waiting_bytes - bytes, *taken_bytes + bytes);
         let is_spent = *waiting_bytes + *taken_bytes + SHEAF_BYTES as u32 > self.credit_bytes;
         if *taken_bytes >= self.credit_bytes / 2 || (is_spent && *taken_bytes > 0) {
-            let credit = Head::new(Kind::Credit, outlets.router, sender, std::mem::take(taken_bytes), 0);
             outlets.is_urgent |= is_spent;
-            outlets.forward(outlets.placement.router_of[sender as usize], credit.into());
+            self.send_credit(outlets, sender);
+        } else if (*taken_bytes - bytes..*taken_bytes).contains(&(self.credit_bytes / ENCLOSED_CREDIT_PARTS)) {
+            self.repayable.insert((outlets.placement.router_of[sender as usize], sender));
         }
+    }
+
+    /// Credit that travels with a frame costs no packet of its own.
+    fn enclose_credit(&mut self, outlets: &mut Outlets, router: u32) {
+        while let Some(&(_, sender)) = self.repayable.range((router, 0)..=(router, u32::MAX)).next() {
+            self.send_credit(outlets, sender);
+        }
+    }
+
+    fn send_credit(&mut self, outlets: &mut Outlets, sender: u32) {
+        let router = outlets.placement.router_of[sender as usize];
+        let bytes = std::mem::take(&mut self.debts[sender as usize].taken_bytes);
+        self.repayable.remove(&(router, sender));
+        outlets.forward(router, Head::new(Kind::Credit, outlets.router, sender, bytes, 0).into());
     }
 
     /// Drops all that waits for a rank that has left.

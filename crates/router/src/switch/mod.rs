@@ -118,10 +118,21 @@ enum Presence {
     Gone,
 }
 
+/// What a rank has been written.
+#[derive(Clone, Copy, Default)]
+struct Written {
+    /// The frames that have ended. It wraps around.
+    frames: u32,
+    /// Since it was last considered for waking: anything, and anything that is no part of those frames.
+    has_any: bool,
+    has_other: bool,
+}
+
 pub(crate) struct Switch {
     pub outlets: Outlets,
     intakes: Vec<Intake>,
     presences: Vec<Presence>,
+    written: Vec<Written>,
     /// By link.
     pub from_links: Vec<Incoming>,
     /// Empty between calls.
@@ -158,6 +169,7 @@ impl Switch {
         Self {
             intakes: defaults(outlets.ranks.len()),
             presences: defaults(outlets.ranks.len()),
+            written: defaults(outlets.ranks.len()),
             from_links: defaults(outlets.neighbours.len()),
             arrivals: Vec::new(),
             frames: Frames::new(&outlets, credit_bytes),
@@ -214,12 +226,23 @@ impl Switch {
     pub fn write_rank(&mut self, port: usize, mut write: impl FnMut(&[u8]) -> usize) -> io::Result<bool> {
         let mut has_moved = false;
         while let Some(count) = self.outlets.to_ranks[port].front().map(&mut write).filter(|&count| count > 0) {
-            has_moved = true;
+            (self.written[port].has_any, has_moved) = (true, true);
             if let Some(record) = self.outlets.to_ranks[port].advance_front(count) {
+                let (head, written) = (record.head(), &mut self.written[port]);
+                written.frames = written.frames.wrapping_add(head.ends_frame().into());
+                written.has_other |= !head.ends_frame() && !head.is_piece();
                 self.frames.note_taken(&mut self.outlets, &record);
             }
         }
         self.settle().map(|()| has_moved)
+    }
+
+    /// Whether what a rank has been written is worth waking it for: it is all that the rank waits for, or fills its ring.
+    pub fn is_worth_waking(&mut self, port: usize) -> bool {
+        let Written { frames, has_any, has_other } = self.written[port];
+        self.written[port] = Written { frames, ..Written::default() };
+        let is_full = self.outlets.to_ranks[port].bytes() > 0;
+        has_other || is_full || (has_any && self.outlets.lenders[port].tally().is_content_with(frames))
     }
 
     /// A rank has left. Once its ring is drained, whoever still needs it is told. Returns whether this was news.

@@ -14,7 +14,8 @@ use super::{Outgoing, Queue, Switch};
 use crate::Placement;
 use crate::shared::{Layout, Lender, Owner};
 
-const CREDIT_BYTES: u32 = 400;
+/// Just enough for a sheaf, or for two.
+const CREDITS_BYTES: [u32; 2] = [crate::limits::SHEAF_BYTES as u32, 400];
 
 struct World {
     rng: Rng,
@@ -24,6 +25,9 @@ struct World {
     sockets: Vec<Vec<Outgoing>>,
     /// Links within a machine are sockets too.
     is_tcp: bool,
+    /// Routers write their frames to the sockets of other rails.
+    shares_sockets: bool,
+    credit_bytes: u32,
     ranks: Vec<Rank>,
     exchanges: Vec<Exchange>,
     /// Flips one bit in so many of the portions that move, after which nothing is checked but that no switch panics.
@@ -59,16 +63,18 @@ impl World {
 
     fn with(mut rng: Rng, placement: Arc<Placement>, exchanges: Vec<Exchange>) -> Self {
         let (ranks, routers) = (0..placement.ranks(), 0..placement.routers.len() as u32);
-        let lender = lenders(placement.ranks());
+        let (lender, credit_bytes) = (lenders(placement.ranks()), CREDITS_BYTES[rng.usize(..2)]);
         let switch = |router| {
             let served = ranks.clone().filter(|&rank| placement.router_of[rank as usize] == router);
-            Switch::new(placement.clone(), router, CREDIT_BYTES, served.map(&lender).collect())
+            Switch::new(placement.clone(), router, credit_bytes, served.map(&lender).collect())
         };
         Self {
             exchanges,
             switches: routers.clone().map(switch).collect(),
             sockets: routers.map(|router| super::defaults(placement.neighbours(router).len())).collect(),
             is_tcp: rng.u8(..4) == 0,
+            shares_sockets: rng.bool(),
+            credit_bytes,
             ranks: ranks.clone().map(|rank| Rank::new(rank, lender(rank))).collect(),
             damage_one_in: None,
             crossed_bits: 0,
@@ -112,6 +118,11 @@ impl World {
         self.most_queued_bytes = self.most_queued_bytes.max(queued_bytes);
         if !self.is_tcp && outlets.machine_over(link).is_none() {
             let Some(record) = outlets.to_links[link].pop() else { return Ok(false) };
+            if let Some(parallel) = outlets.parallel_link(record.head()).filter(|_| self.shares_sockets) {
+                let next = outlets.neighbours[parallel] + other as u32 - router as u32;
+                self.sockets[other][self.switches[other].outlets.link_to(next)].unsealed.push(record);
+                return Ok(true);
+            }
             let back = self.switches[other].outlets.link_to(router as u32);
             return self.switches[other].take_record(back, record).map(|()| true);
         }
@@ -154,17 +165,23 @@ impl World {
         let read = switch.read_rank(port, &rank.ring[..rank.ring.len().min(self.rng.usize(1..250))])?;
         rank.ring.drain(..read);
         has_moved |= rank.has_left && switch.note_departure(port, rank.ring.is_empty())?;
-        let mut room = if is_active { self.rng.usize(1..300) } else { 0 };
+        let mut room = if is_active { self.rng.usize(1..300).min(600 - rank.unread.len()) } else { 0 };
         has_moved |= switch.write_rank(port, |bytes| {
             let bytes = &bytes[..bytes.len().min(room)];
             room -= bytes.len();
             match self.damage_one_in {
-                None => rank.hear(bytes),
+                None => rank.unread.extend(bytes),
                 Some(_) if !bytes.is_empty() => rank.stop_waiting(),
                 Some(_) => {}
             }
             bytes.len()
         })?;
+        rank.is_asleep &= !switch.is_worth_waking(port);
+        if !rank.is_asleep {
+            has_moved |= !rank.unread.is_empty();
+            rank.hear();
+            rank.fall_asleep_if(self.rng.bool());
+        }
         Ok(has_moved || count > 0 || read > 0)
     }
 

@@ -25,7 +25,8 @@ pub struct Exchange {
 
 impl Exchange {
     pub fn random(rng: &mut Rng, ranks: u32, is_spread: bool) -> Self {
-        let (one_in, longest) = (rng.u32(1..2 * ranks + 1), [rng.usize(2..30), rng.usize(2..400)][rng.usize(..2)]);
+        let (one_in, longest) = (rng.u32(1..2 * ranks + 1), [30, 30, 400, 400, 900][rng.usize(..5)]);
+        let longest = rng.usize(2..longest);
         let passes = if is_spread { 1 } else { rng.u32(1..3) };
         let mut messages = Vec::new();
         for (from, to) in (0..passes * ranks).flat_map(|from| (0..ranks).map(move |to| (from % ranks, to))) {
@@ -52,6 +53,8 @@ struct Due {
     /// What it still lacks.
     bytes: Vec<u8>,
     place: Option<Place>,
+    /// It is no sheaf and no spread.
+    is_plain: bool,
 }
 
 pub struct Rank {
@@ -63,6 +66,11 @@ pub struct Rank {
     pub unwritten: VecDeque<u8>,
     /// What it has written, and its router has not read.
     pub ring: Vec<u8>,
+    /// What its router has written, and it has not read.
+    pub unread: Vec<u8>,
+    /// It reads nothing until its router wakes it.
+    pub is_asleep: bool,
+    ended_frames: u32,
     heard: Vec<u8>,
     due: Vec<Due>,
     /// Of the outbox and the inbox.
@@ -88,6 +96,9 @@ impl Rank {
             begun,
             unwritten,
             ring,
+            unread: Vec::new(),
+            is_asleep: false,
+            ended_frames: 0,
             heard,
             due,
             used_bytes,
@@ -133,8 +144,11 @@ impl Rank {
             if let Some((sheaf, lanes)) = self.sheaf(Kind::WantSheaf, due).filter(|_| may_bind_wishes && rng.bool()) {
                 let payloads = due.split_off(..lanes).unwrap().iter().map(|(_, frame)| &frame[FRAME_HEADER_BYTES..]);
                 let payloads = payloads.collect::<Vec<_>>().concat();
-                self.due
-                    .push(Due { bytes: [&frame_header(&terms, payloads.len()), &payloads[..]].concat(), place: None });
+                self.due.push(Due {
+                    bytes: [&frame_header(&terms, payloads.len()), &payloads[..]].concat(),
+                    place: None,
+                    is_plain: false,
+                });
                 wishes.extend(sheaf);
             } else {
                 wishes.extend(self.wish(*from, frame.clone(), room, rng));
@@ -175,7 +189,7 @@ impl Rank {
         let is_sized = is_offered && from != EVERYONE && rng.bool();
         let place = is_sized.then(|| self.take_place(INBOX, frame.len() - FRAME_HEADER_BYTES, rng));
         let (rank, number) = (self.number, self.due.len() as u32);
-        self.due.push(Due { bytes: frame, place });
+        self.due.push(Due { bytes: frame, place, is_plain: from != EVERYONE });
         let record = |kind, body: &[u8]| [Head::new(kind, from, rank, number, body.len()).as_bytes(), body].concat();
         match place {
             Some(place) => record(Kind::WantAt, place.as_bytes()),
@@ -215,13 +229,20 @@ impl Rank {
         self.boxes.stretch(span).unwrap()
     }
 
+    pub fn fall_asleep_if(&mut self, is_tired: bool) {
+        let lacking = self.due.iter().filter(|due| !due.bytes.is_empty());
+        self.is_asleep = is_tired && self.unwritten.is_empty() && self.later.is_empty() && lacking.clone().count() > 0;
+        self.boxes.tally().want_frames(self.ended_frames + lacking.filter(|due| due.is_plain).count() as u32);
+    }
+
     /// Compares each byte that it is given, or is told of, with what was sent.
-    pub fn hear(&mut self, bytes: &[u8]) {
-        self.heard.extend(bytes);
+    pub fn hear(&mut self) {
+        self.heard.append(&mut self.unread);
         while let Some((head, _)) =
             Head::read_from_prefix(&self.heard).ok().filter(|(head, rest)| head.bytes <= rest.len() as u64)
         {
             let mut got: Vec<u8> = self.heard.drain(..HEAD_BYTES + head.bytes as usize).skip(HEAD_BYTES).collect();
+            self.ended_frames += u32::from(head.ends_frame());
             if head.kind() == Some(Kind::Gone) {
                 self.mourns = Some(head.from);
                 continue;

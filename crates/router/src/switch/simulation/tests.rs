@@ -5,14 +5,14 @@ use hashferry_control::seal::{Chain, Damaged};
 use zerocopy::IntoBytes;
 
 use super::rank::{Exchange, Habit};
-use super::{CREDIT_BYTES, World, lenders};
+use super::{World, lenders};
 use crate::Placement;
 use crate::limits::{BOX_BYTES, BOXES};
 use crate::wire::{FRAME_HEADER_BYTES, Span};
 
 #[test]
 fn every_frame_and_segment_arrives_once_and_in_order_wherever_ranks_run() {
-    for seed in 0..400 {
+    for seed in 0..800 {
         let mut world = World::new(seed, 3);
         let paused = world.rng.usize(..world.ranks.len());
         for is_paused in [true, false] {
@@ -38,7 +38,7 @@ fn a_paused_rank_holds_up_only_those_who_need_it_and_little_waits_for_it() {
         assert!((2..world.ranks.len()).all(|rank| world.has_finished(rank)));
         let sender = &world.ranks[1];
         let held_back =
-            if sender.habit == Habit::Copies { FRAME_HEADER_BYTES + 1000 - CREDIT_BYTES as usize } else { 0 };
+            if sender.habit == Habit::Copies { FRAME_HEADER_BYTES + 1000 - world.credit_bytes as usize } else { 0 };
         assert_eq!((sender.begun, sender.unwritten.len() + sender.ring.len()), (1, held_back));
         assert_eq!(sender.boxes.tally().returned(), 0);
     }
