@@ -71,6 +71,22 @@ impl World {
         self.prepare_replay(layer, direction, width)?.begin(gather)
     }
 
+    /// [`begin_wide`](Self::begin_wide) and [`finish`](Replay::finish) in one call, with the same results. All ranks must
+    /// replay the layer, in either way.
+    ///
+    /// The two closures take turns, so `scatter` must change nothing that `gather` reads. A large layer then need not lie in
+    /// a buffer whole, which saves memory and time.
+    pub fn replay<V: Value>(
+        &mut self,
+        layer: Layer,
+        direction: Direction,
+        width: usize,
+        gather: impl Fn(Entries<'_>, &mut [V]) + Sync,
+        scatter: impl FnMut(Entries<'_>, &[V]),
+    ) -> Result<()> {
+        self.prepare_replay(layer, direction, width)?.run(gather, scatter)
+    }
+
     pub(crate) fn prepare_replay<V: Value>(
         &mut self,
         layer: Layer,

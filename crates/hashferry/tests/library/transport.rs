@@ -1,10 +1,12 @@
 //! Large frames that stay in their rank's boxes, and small ones that travel in sheaves.
 
 use std::sync::Barrier;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hashferry::local::{self, Transport};
-use hashferry::{Combine, Direction, Ends, Error, Layer, Records, Result, World, first_hash};
+use hashferry::{Combine, Direction, Ends, Entries, Error, Layer, Records, Result, World, first_hash};
 
 use crate::model::*;
 
@@ -43,6 +45,54 @@ fn many_uneven_passes_arrive_whole_whether_or_not_ranks_work_between_the_halves(
                 replay(world, layer, direction, salt, || {
                     std::thread::sleep(Duration::from_millis(20 * u64::from(works)))
                 })?;
+            }
+            Ok(())
+        })
+        .unwrap();
+    }
+}
+
+/// In the third replay of each kind, partners differ in their ways.
+#[test]
+fn a_replay_in_one_call_has_the_bits_of_one_in_halves_and_takes_turns() {
+    const KEYS: usize = 200_000;
+    for (transport, combine) in
+        [(Transport::Rings, Combine::Equal), (Transport::Sockets, Combine::No), (Transport::Tcp, Combine::Equal)]
+    {
+        local::run_with(4, over(transport), |world| {
+            let (rank, mut arrived) = (u64::from(world.rank()), Vec::<u32>::new());
+            let keys: Vec<u32> =
+                (0..rank * 150_000).map(|index| (draw([rank, index, 3]) % KEYS as u64) as u32).collect();
+            let hashes: Vec<u32> =
+                keys.iter().map(|key| first_hash((key % 6).saturating_sub(2), 4) as u32 + key).collect();
+            let route = world.open_round(Records::fixed(&hashes, &keys, 1), combine, |new| {
+                arrived.extend(new.elements::<u32>());
+                Ok(())
+            })?;
+            let layer = world.retain(&route, Ends::new(&keys), Ends::new(&arrived))?;
+            let values: Vec<f64> = (0..3 * KEYS as u64).map(|slot| 1.0 / draw([rank, slot, 4]) as f64).collect();
+            for (direction, width) in
+                [(Direction::Forward, 1), (Direction::Backward, 3), (Direction::Both, 1), (Direction::Forward, 3)]
+            {
+                let mut all_sums = [(); 3].map(|()| vec![0.0; values.len()]);
+                for (sums, is_one_call) in all_sums.iter_mut().zip([false, true, rank % 2 == width as u64 / 2]) {
+                    let (has_scattered, took_turns) = (AtomicBool::new(false), AtomicBool::new(false));
+                    let gather = |from: Entries<'_>, sent: &mut [f64]| {
+                        took_turns.store(has_scattered.load(Relaxed), Relaxed);
+                        from.read(width, &values, sent);
+                    };
+                    let scatter = |to: Entries<'_>, arrived: &[f64]| {
+                        has_scattered.store(true, Relaxed);
+                        to.add(width, arrived, sums);
+                    };
+                    match is_one_call {
+                        true => world.replay(layer, direction, width, gather, scatter)?,
+                        false => world.begin_wide(layer, direction, width, gather)?.finish(scatter)?,
+                    }
+                    assert!(rank < 3 || took_turns.into_inner() == (is_one_call && direction != Direction::Both));
+                }
+                assert!(all_sums.iter().all(|sums| *sums == all_sums[0]), "{direction:?}");
+                assert!(rank == 0 || all_sums[0].iter().any(|&sum| sum > 0.0));
             }
             Ok(())
         })

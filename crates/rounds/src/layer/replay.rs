@@ -11,8 +11,9 @@ use super::noted::Visitor;
 use super::{Arena, Entries, Layer, Layers, record};
 use crate::error::require;
 use crate::limits::BLOCK;
-use crate::memory::{Budget, Reservation};
-use crate::round::{Direction, Rounds, Route, Value, ValueKind};
+use crate::memory::{Budget, Buffer, Reservation};
+use crate::round::route::Pass;
+use crate::round::{Direction, Lanes, Rounds, Route, Stream, Value, ValueKind};
 use crate::{Rank, Result};
 
 /// The layer that is being replayed, unpacked as far as it needs to be.
@@ -125,7 +126,7 @@ impl Layers {
         if notes_bytes != notes_charge.bytes() {
             notes_charge.resize(notes_bytes)?;
         }
-        rounds.mover.prepare(route, direction, kind, round, layer.0)?;
+        rounds.mover.describe(direction, kind, round, layer.0);
         Ok(Unfinished {
             layer,
             lists,
@@ -184,25 +185,14 @@ impl<V: Value> Replay<'_, V> {
             links.leave_round();
             return Ok(self);
         }
+        mover.make_room(route)?;
         let (record, bytes) = (record_of(arena, layer, self.packed)?, width * size_of::<V>());
         if !mover.ahead.is_empty() {
-            let (mut cursor, mut rest) = (Cursor::new(record, sources, 0, blocks), mover.ahead.view_mut::<V>());
+            let mut sources = End { cursor: Cursor::new(record, sources, 0, blocks), width, notes };
+            let mut rest = mover.ahead.view_mut::<V>();
             for pass in &route.passes {
                 let room = rest.split_off_mut(..pass.sent * width).expect("sized for the route");
-                let Some(mut lanes) = route.source_lanes(pass, bytes) else {
-                    cursor.take(pass.sent, |entries, run| gather(entries, &mut room[widen(run, width)], notes));
-                    continue;
-                };
-                // Each run is dealt while it is in the first-level cache.
-                mover.outgoing.set_len(BLOCK.min(pass.sent) * bytes)?;
-                cursor.take(pass.sent, |entries, run| {
-                    if let Some(place) = lanes.skip_if_in_one_lane(run.len()) {
-                        return gather(entries, &mut room[widen(place, width)], notes);
-                    }
-                    let values = &mut mover.outgoing.view_mut::<V>()[..run.len() * width];
-                    gather(entries, values, notes);
-                    lanes.deal(values.as_bytes(), room.as_mut_bytes());
-                });
+                sources.gather(room, route.source_lanes(pass, bytes), &mut mover.outgoing, gather)?;
             }
         }
         if !mover.behind.is_empty() {
@@ -234,28 +224,122 @@ impl<V: Value> Replay<'_, V> {
             return Ok(());
         }
         let (record, bytes) = (record_of(arena, layer, self.packed)?, width * size_of::<V>());
-        let mut sources = Cursor::new(record, sources, 0, source_blocks);
-        let mut targets = Cursor::new(record, targets, targets_from, target_blocks);
+        let mut sources = End { cursor: Cursor::new(record, sources, 0, source_blocks), width, notes };
+        let mut targets = End { cursor: Cursor::new(record, targets, targets_from, target_blocks), width, notes };
         mover.finish(links, route, &mut |mover, pass| {
-            let mut hand_out = |cursor: &mut Cursor<'_>, values: &mut [V]| {
-                cursor
-                    .take(values.len() / width, |entries, run| scatter(entries, &mut values[widen(run, width)], notes));
-            };
-            match (!mover.behind.is_empty()).then(|| route.source_lanes(pass, bytes)).flatten() {
-                None => hand_out(&mut sources, mover.behind.view_mut()),
-                Some(mut lanes) => {
-                    let end = sources.position + pass.sent;
-                    while sources.position < end {
-                        let count = (end - sources.position).min(BLOCK - sources.position % BLOCK);
-                        mover.outgoing.set_len(count * bytes)?;
-                        lanes.collect(&mut mover.outgoing, &mover.behind);
-                        hand_out(&mut sources, mover.outgoing.view_mut());
-                    }
-                }
+            if !mover.behind.is_empty() {
+                sources.scatter(
+                    mover.behind.view_mut(),
+                    route.source_lanes(pass, bytes),
+                    &mut mover.outgoing,
+                    scatter,
+                )?;
             }
-            hand_out(&mut targets, mover.ahead.view_mut());
+            targets.visit(mover.ahead.view_mut(), scatter);
             Ok(())
         })
+    }
+
+    /// The whole replay of a layer without notes. Where it can, it gathers each pass just before that leaves.
+    #[doc(hidden)]
+    pub fn run(
+        self,
+        mut gather: impl FnMut(Entries<'_>, &mut [V]),
+        mut scatter: impl FnMut(Entries<'_>, &[V]),
+    ) -> Result<()> {
+        let Some(stream) = self.rounds.mover.stream_by_turns(&self.rounds.links, &self.layers.replay.route) else {
+            return self.begin(gather)?.finish(scatter);
+        };
+        super::check_is_no_wave(self.unfinished.layer, self.notes())?;
+        self.run_by_turns(stream, &mut |entries, values, _| gather(entries, values), &mut |entries, values, _| {
+            scatter(entries, values)
+        })
+    }
+
+    fn run_by_turns(self, stream: Stream, gather: Visitor<'_, V>, scatter: Visitor<'_, V>) -> Result<()> {
+        let Unfinished { layer, lists: [sources, targets, _], width, .. } = self.unfinished;
+        let (Layers { arena, replay, .. }, Rounds { mover, links, .. }) = (self.layers, self.rounds);
+        let ReplayScratch { route, notes, blocks: [source_blocks, target_blocks], .. } = replay;
+        let (record, bytes) = (record_of(arena, layer, self.packed)?, width * size_of::<V>());
+        let sources = End { cursor: Cursor::new(record, sources, 0, source_blocks), width, notes };
+        let targets = End { cursor: Cursor::new(record, targets, 0, target_blocks), width, notes };
+        let is_forward = stream.direction == Direction::Forward;
+        let (mut from, mut to) = if is_forward { (sources, targets) } else { (targets, sources) };
+        let lanes = |pass: &Pass, is_source: bool| is_source.then(|| route.source_lanes(pass, bytes)).flatten();
+        mover.move_by_turns(
+            (links, route, stream),
+            &mut |pass, values, place, scratch| {
+                let room = &mut values.view_mut()[place.start / size_of::<V>()..place.end / size_of::<V>()];
+                from.gather(room, lanes(pass, is_forward), scratch, gather)
+            },
+            &mut |mover, pass| {
+                let values = if is_forward { &mut mover.ahead } else { &mut mover.behind };
+                to.scatter(values.view_mut(), lanes(pass, !is_forward), &mut mover.outgoing, scatter)
+            },
+        )
+    }
+}
+
+/// A walk along the sources or the targets of a layer.
+struct End<'a> {
+    cursor: Cursor<'a>,
+    width: usize,
+    notes: &'a [Vec<u32>],
+}
+
+impl End<'_> {
+    /// Shows the solver the next entries, with their values.
+    fn visit<V: Value>(&mut self, values: &mut [V], visitor: Visitor<'_, V>) {
+        let Self { cursor, width, notes } = self;
+        cursor.take(values.len() / *width, |entries, run| visitor(entries, &mut values[widen(run, *width)], notes));
+    }
+
+    /// Fills the room of one pass, whose values lie in `lanes` if they are not in the order of their entries.
+    fn gather<V: Value>(
+        &mut self,
+        room: &mut [V],
+        lanes: Option<Lanes<'_>>,
+        scratch: &mut Buffer<u8>,
+        gather: Visitor<'_, V>,
+    ) -> Result<()> {
+        let (width, notes, count) = (self.width, self.notes, room.len() / self.width);
+        let Some(mut lanes) = lanes else {
+            self.visit(room, gather);
+            return Ok(());
+        };
+        // Each run is dealt while it is in the first-level cache.
+        scratch.set_len(BLOCK.min(count) * width * size_of::<V>())?;
+        self.cursor.take(count, |entries, run| {
+            if let Some(place) = lanes.skip_if_in_one_lane(run.len()) {
+                return gather(entries, &mut room[widen(place, width)], notes);
+            }
+            let values = &mut scratch.view_mut::<V>()[..run.len() * width];
+            gather(entries, values, notes);
+            lanes.deal(values.as_bytes(), room.as_mut_bytes());
+        });
+        Ok(())
+    }
+
+    /// Hands out the values of one pass, which lie likewise.
+    fn scatter<V: Value>(
+        &mut self,
+        values: &mut [V],
+        lanes: Option<Lanes<'_>>,
+        scratch: &mut Buffer<u8>,
+        scatter: Visitor<'_, V>,
+    ) -> Result<()> {
+        let Some(mut lanes) = lanes else {
+            self.visit(values, scatter);
+            return Ok(());
+        };
+        let end = self.cursor.position + values.len() / self.width;
+        while self.cursor.position < end {
+            let count = (end - self.cursor.position).min(BLOCK - self.cursor.position % BLOCK);
+            scratch.set_len(count * self.width * size_of::<V>())?;
+            lanes.collect(scratch, values.as_bytes());
+            self.visit(scratch.view_mut(), scatter);
+        }
+        Ok(())
     }
 }
 

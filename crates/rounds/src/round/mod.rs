@@ -34,6 +34,8 @@ pub use self::posted::PostedRoute;
 pub use self::records::{Arrivals, Combine, Records, RoundKind};
 pub use self::route::Route;
 pub use self::shift::DirectShifts;
+pub(crate) use self::sort::Lanes;
+pub(crate) use self::stream::Stream;
 pub(crate) use self::value::ValueKind;
 pub use self::value::{Summand, Value};
 use crate::Result;

@@ -79,6 +79,9 @@ pub(crate) struct Mover {
 
 type Deliver<'a> = &'a mut dyn FnMut(&mut Mover, &Pass) -> Result<()>;
 
+/// Writes a pass's values to some bytes of a buffer. On the way forward, it may use the other buffer as scratch.
+type Fill<'a> = &'a mut dyn FnMut(&Pass, &mut Buffer<u8>, Range<usize>, &mut Buffer<u8>) -> Result<()>;
+
 impl Mover {
     pub fn new(budget: &Budget, links: &Links) -> Self {
         let buffer = || links.frame_buffer(budget);
@@ -110,8 +113,19 @@ impl Mover {
         round: u64,
         layer: u64,
     ) -> Result<()> {
+        self.describe(direction, kind, round, layer);
+        self.make_room(route)
+    }
+
+    /// The first half of [`prepare`](Self::prepare).
+    pub fn describe(&mut self, direction: Direction, kind: ValueKind, round: u64, layer: u64) {
         (self.kind, self.direction, self.round, self.layer) = (kind, direction, round, layer);
         (self.is_check, self.news, self.stream) = (false, News::default(), None);
+    }
+
+    /// The second half.
+    pub fn make_room(&mut self, route: &Route) -> Result<()> {
+        let (direction, kind) = (self.direction, self.kind);
         if route.passes.len() > 1 {
             // Only these two buffers ever hold a whole large layer, or all six would grow as large in turn.
             self.swap_waiting();
@@ -230,6 +244,42 @@ impl Mover {
             mem::swap(current, next);
             stream.post(links, route, values, next)?;
         }
+        Ok(())
+    }
+
+    /// The stream of a whole route whose passes can be [gathered by turns](Stream::by_turns), if they can.
+    pub fn stream_by_turns(&self, links: &Links, route: &Route) -> Option<Stream> {
+        let first = (!links.is_journaled() && !route.passes.is_empty()).then_some(Position { pass: 0, offset: 0 })?;
+        Stream::new(route, first, self.direction, self.kind)?.by_turns(links, route)
+    }
+
+    /// Carries out the whole move of such a stream. It needs no room to be made.
+    pub fn move_by_turns(
+        &mut self,
+        (links, route, mut stream): (&mut Links, &Route, Stream),
+        fill: Fill<'_>,
+        deliver: Deliver<'_>,
+    ) -> Result<()> {
+        self.clear_unused_side();
+        self.stream_buffers()[0].set_len(stream.slot_bytes.iter().flatten().sum())?;
+        links.begin(self.label());
+        links.await_all_loans();
+        for number in 0..=route.passes.len() {
+            if let Some(pass) = route.passes.get(number) {
+                let values = &mut self.waiting[usize::from(!self.direction.is_forward())];
+                fill(pass, values, stream.next_place(route), &mut self.incoming)?;
+                let [values, _, next] = self.stream_buffers();
+                stream.post(links, route, values, next)?;
+            }
+            if let Some(last) = number.checked_sub(1) {
+                let [values, current, next] = self.stream_buffers();
+                links.complete_first(values, [current, next])?;
+                deliver(self, &route.passes[last])?;
+            }
+            let [_, current, next] = self.stream_buffers();
+            mem::swap(current, next);
+        }
+        links.leave_round();
         Ok(())
     }
 
