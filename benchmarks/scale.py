@@ -37,6 +37,7 @@ def plans(args: argparse.Namespace) -> Iterator[Plan]:
                 args.loss,
                 str(binary),
                 str(args.switch.resolve()),
+                args.packet_us,
                 ["--memory", BUDGET, "--timeout", args.timeout],
             )
             if args.step == "faults":
@@ -63,6 +64,7 @@ def parse_arguments() -> argparse.Namespace:
         step.add_argument("-n", "--processes", nargs="+", type=int, default=processes, help="values of P")
         step.add_argument("--machines", type=int, help=f"in place of one for {RANKS_PER_MACHINE} processes")
         step.add_argument("--round-trip", type=float, default=0.2, metavar="MS", help="added by the switch")
+        step.add_argument("--packet-us", type=int, default=0, metavar="N", help="of its sender's core for each packet")
         step.add_argument("--loss", type=float, default=0.0, metavar="PERCENT", help="of the packets, each way")
         step.add_argument("--timeout", default="30s", help="hashferry's")
         step.add_argument("--limit", type=float, default=600, metavar="SECONDS", help="for each run")

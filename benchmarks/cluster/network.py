@@ -77,7 +77,7 @@ class Network:
         subprocess.run(["mount", "--bind", names, "/etc/hosts"], check=True)
 
         devices = [machine.device for machine in self.machines]
-        arguments = [round(plan.round_trip_ms * 500), plan.loss_percent, *devices]
+        arguments = [round(plan.round_trip_ms * 500), plan.packet_us, plan.loss_percent, *devices]
         # A switch that queued for a core behind the ranks would add their time slices to the delay.
         command = ["chrt", "--fifo", "1", plan.switch, *map(str, arguments)]
         pipe = subprocess.PIPE

@@ -20,6 +20,8 @@ class Plan:
     loss_percent: float
     binary: str
     switch: str
+    # What each packet costs its sender's core.
+    packet_us: int = 0
     # hashferry's options besides the cluster's.
     options: list[str] = field(default_factory=list)
     # Cuts a `synthetic` job to this many layers and one evaluation.

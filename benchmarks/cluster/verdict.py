@@ -9,12 +9,12 @@ import memory
 from .plan import OURS, Record
 
 JOIN_LIMIT_SECONDS = 60
-KIND = ("step", "job", "layers", "processes", "machines", "program", "round_trip_ms", "loss_percent")
+KIND = ("step", "job", "layers", "processes", "machines", "program", "round_trip_ms", "loss_percent", "packet_us")
 
 
 def latest(records: list[Record]) -> list[Record]:
     """The last run of each kind, in the order of the tables."""
-    by_kind = {(*(r["plan"][name] or 0 for name in KIND), *r["plan"]["victims"]): r for r in records}
+    by_kind = {(*(r["plan"].get(name) or 0 for name in KIND), *r["plan"]["victims"]): r for r in records}
     return [by_kind[kind] for kind in sorted(by_kind)]
 
 

@@ -1,13 +1,14 @@
 //! Passes IPv4 packets between TUN devices, late or not at all. It stands in for netem, which not every kernel has.
 //!
-//! usage: `slow-switch DELAY_MICROSECONDS LOSS_PERCENT DESCRIPTOR...`
+//! usage: `slow-switch DELAY_MICROSECONDS PACKET_MICROSECONDS LOSS_PERCENT DESCRIPTOR...`
 //!
 //! The devices are inherited, non-blocking, and have virtio headers, so that a burst of up to 64 KiB passes as one
 //! packet with no checksum. The last 16 bits of port K's address are K + 1. A line `plug K` or `unplug K` on standard
 //! input is echoed once it holds. The end of the input ends the program.
 //!
 //! Port K is served on core K of those allowed, counted round and round. So a machine that is pinned by the same rule
-//! pays for its own traffic, and no core is slowed more than the others.
+//! pays for its own traffic, and no core is slowed more than the others. Each packet keeps that core busy for
+//! `PACKET_MICROSECONDS` more, as in a tunnel between virtual machines.
 
 use std::collections::VecDeque;
 use std::error::Error;
@@ -45,6 +46,7 @@ struct Packet<'a> {
 struct Switch {
     ports: Vec<Port>,
     delay: Duration,
+    packet_cost: Duration,
     loss_share: f64,
 }
 
@@ -73,7 +75,7 @@ impl Switch {
             let wait = next_due.map(|_| Timespec::default());
             rustix::io::retry_on_intr(|| epoll::wait(&poll, spare_capacity(&mut events), wait.as_ref()))?;
             // One time for all, so that they leave after one sleep.
-            let due = Instant::now() + self.delay;
+            let mut due = Instant::now() + self.delay;
             for event in events.drain(..) {
                 let from = &self.ports[event.data.u64() as usize];
                 for _ in 0..PACKETS_PER_TURN {
@@ -81,6 +83,11 @@ impl Switch {
                         Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                         length => &buffer[..length?],
                     };
+                    let paid = Instant::now() + self.packet_cost;
+                    while Instant::now() < paid {
+                        std::hint::spin_loop();
+                    }
+                    due += self.packet_cost;
                     let passes = from.is_plugged.load(Relaxed) && random.f64() >= self.loss_share;
                     if let Some(to) = self.destination(bytes).filter(|_| passes) {
                         on_the_way.push_back(Packet { due, to, bytes: bytes.into() });
@@ -99,8 +106,8 @@ impl Switch {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = env::args().skip(1).collect();
-    let [delay_microseconds, loss_percent, descriptors @ ..] = &arguments[..] else {
-        return Err("usage: slow-switch DELAY_MICROSECONDS LOSS_PERCENT DESCRIPTOR...".into());
+    let [delay_microseconds, packet_microseconds, loss_percent, descriptors @ ..] = &arguments[..] else {
+        return Err("usage: slow-switch DELAY_MICROSECONDS PACKET_MICROSECONDS LOSS_PERCENT DESCRIPTOR...".into());
     };
     let mut ports = Vec::new();
     for descriptor in descriptors {
@@ -111,7 +118,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         ports.push(Port { device, is_plugged: AtomicBool::new(true) });
     }
     let delay = Duration::from_micros(delay_microseconds.parse()?);
-    let switch = &*Box::leak(Box::new(Switch { ports, delay, loss_share: loss_percent.parse::<f64>()? / 100.0 }));
+    let packet_cost = Duration::from_micros(packet_microseconds.parse()?);
+    let loss_share = loss_percent.parse::<f64>()? / 100.0;
+    let switch = &*Box::leak(Box::new(Switch { ports, delay, packet_cost, loss_share }));
 
     let allowed = sched_getaffinity(None)?;
     let stride = allowed.count() as usize;
