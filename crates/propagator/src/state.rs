@@ -130,11 +130,7 @@ impl State {
             engine::commits_mut(world).forget_saved_regions();
         }
         let heritage = Heritage::restore(world)?;
-        let is_readable = world.saved().has(LAYOUT_REGION)?;
-        if is_readable && layout != Some(LAYOUT) {
-            // Layout 1 differs only in what a build's rounds carry.
-            engine::discard_journal(world);
-        }
+        let is_readable = world.saved().has(LAYOUT_REGION)? && layout == Some(LAYOUT);
         let run = if is_readable {
             afresh::restore_terms(world, origin.words)?
         } else if world.saved().has(LAYOUT_REGION)? {
