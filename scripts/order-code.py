@@ -3,8 +3,8 @@
 
     scripts/order-code.py target/release/hashferry target/debug/hashferry > order && mv order crates/cli/code-order.txt
 
-It runs a few small jobs with a breakpoint on every function of some ranks. That needs x86-64, nm, and leave to trace one's
-own children. The list serves any processor. A function that it lacks costs a rank a page at most.
+It runs a few small jobs with a breakpoint on every function of some ranks. That needs x86-64, nm, and leave to trace
+one's own children. The list serves any processor. A function that it lacks costs a rank a page at most.
 """
 
 import ctypes
