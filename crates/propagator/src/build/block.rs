@@ -133,12 +133,17 @@ impl Block {
             + self.made.charged_bytes() as usize / size_of::<u32>()
     }
 
-    /// Keeps only what the record takes: the pairs, the terms of their visits, and the keys.
-    pub fn free_all_but_pairs(&mut self) {
-        [&mut self.woken, &mut self.classes, &mut self.visits, &mut self.all_askers]
-            .into_iter()
-            .for_each(Buffer::release);
+    /// Frees what only the gates need, before its results take their memory.
+    pub fn free_search(&mut self) {
+        [&mut self.classes, &mut self.all_askers].into_iter().for_each(Buffer::release);
         [&mut self.sleeping_masks, &mut self.masks].into_iter().for_each(Buffer::release);
+        self.handed.release();
+        self.index.release_slots();
+    }
+
+    /// After that, keeps only what the record takes: the pairs, the terms of their visits, and the keys.
+    pub fn free_all_but_pairs(&mut self) {
+        [&mut self.woken, &mut self.visits].into_iter().for_each(Buffer::release);
         self.index.release();
         self.values.release();
         self.first_orders.release();

@@ -74,6 +74,8 @@ impl Exchange {
         let notice_bytes = cargo.packing.most_bytes();
         let most_notices = pass_bytes / notice_bytes + BATCH;
         let (mut seen, mut sent) = (Seen::EMPTY, 0);
+        self.cursors.set_len(world.size() as usize)?;
+        self.counts.set_len(world.size() as usize)?;
         loop {
             sent = cargo.mail.unsent.refill(sent, most_notices)?;
             let mut is_swept = true;
@@ -94,7 +96,7 @@ impl Exchange {
                 cargo.arrivals.finish(cargo.terms);
                 if is_lean(world.size()) {
                     engine::trim_posts(world);
-                    self.answers.discard();
+                    [&mut self.cursors, &mut self.counts].into_iter().for_each(Buffer::discard);
                     cargo.mail.free_spare();
                 }
                 return cargo.mail.zeros.seal();
@@ -119,6 +121,8 @@ impl Exchange {
         write_rows(self, cargo.terms, post.frame());
         if is_lean {
             self.sweep.departures.discard();
+            cargo.mail.owed.discard();
+            post.free_when_sent();
         }
         if notices.end == cargo.mail.unsent.len() {
             cargo.mail.unsent.clear();
@@ -139,7 +143,11 @@ impl Exchange {
             return Err(malformed());
         }
         cargo.mail.flush(cargo.packing)?;
-        record_answers(self, cargo, awaited).map(|()| goes_on)
+        record_answers(self, cargo, awaited)?;
+        if is_lean {
+            self.answers.discard();
+        }
+        Ok(goes_on)
     }
 
     pub fn age(&mut self) {

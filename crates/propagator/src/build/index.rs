@@ -63,6 +63,11 @@ impl Index {
         self.slots.age();
     }
 
+    /// It can then find nothing, but still has its [`prints`](Self::prints).
+    pub fn release_slots(&mut self) {
+        self.slots.release();
+    }
+
     pub fn release(&mut self) {
         self.entries.release();
         self.slots.release();

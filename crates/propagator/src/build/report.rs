@@ -192,11 +192,17 @@ vectorized! {
         sink: &mut Sink<'b>,
         spare: Spare,
     ) -> Result<()> {
+        if spare == Spare::Freed {
+            block.free_search();
+        }
         let threshold = gates.threshold;
         block.values.iter_mut().for_each(|value| *value = threshold.rounded(*value));
         block.first_orders.iter_mut().for_each(|first_order| *first_order = threshold.rounded_first_order(*first_order));
         settle(reporter, block, sink)?;
         add_made(reporter, block, sink)?;
+        if spare == Spare::Freed {
+            reporter.listed.release();
+        }
         sink.losses += block.losses;
         sink.pairs += block.pair_count as u64;
         if sink.keeping == Keeping::Values {
@@ -209,7 +215,7 @@ vectorized! {
         }
         if spare == Spare::Freed {
             block.free_all_but_pairs();
-            reporter.listed.release();
+            reporter.worths.release();
         }
         let (visits, keys, words) = (&block.visited[..], &block.keys[..], block.words);
         let key_of = |visit: usize| &keys[visits[visit] as usize * words..][..words];

@@ -99,6 +99,9 @@ impl Work {
             (taken, grown) = (taken + own.len(), grown + self.block.terms());
             largest = largest.max(self.largest_class(largest.max(bounds.aimed_terms >> HALVINGS))?);
             let spare = if bounds.is_lean && self.is_swollen(bounds) { Spare::Freed } else { Spare::Kept };
+            if spare == Spare::Freed {
+                self.suspects.release();
+            }
             self.reporter.report(&mut self.block, gates, algebra, sink, spare)?;
         }
         Ok(largest)

@@ -25,16 +25,21 @@ impl<T: FromBytes + IntoBytes + Immutable + Copy + 'static> Plain for T {}
 ///
 /// It takes a page at least, so keep a few large ones and reuse them.
 pub struct Buffer<T> {
+    room: Room,
+    len: usize,
+    element: PhantomData<T>,
+}
+
+/// A buffer's memory. It is told the size of an element, so that its code serves all types.
+struct Room {
     /// Dropped first, so that the budget can still see the pages.
     charge: Reservation,
     pages: Pages,
-    len: usize,
     /// The elements that the charge covers. Address space beyond them is untouched, and costs nothing.
     paid_len: usize,
     huge: bool,
     /// If it grows, it gets huge pages from so many bytes on.
     huge_from_bytes: u32,
-    element: PhantomData<T>,
 }
 
 impl<T: Plain> Buffer<T> {
@@ -59,33 +64,27 @@ impl<T: Plain> Buffer<T> {
 
     /// An empty array, which a refusal names by `purpose`.
     pub fn named(budget: &Budget, purpose: &'static str) -> Self {
-        Self {
-            pages: Pages::none(),
-            charge: budget.empty(purpose),
-            len: 0,
-            paid_len: 0,
-            huge: false,
-            huge_from_bytes: HUGE_WHEN_GROWN_BYTES as u32,
-            element: PhantomData,
-        }
+        let (charge, huge_from_bytes) = (budget.empty(purpose), HUGE_WHEN_GROWN_BYTES as u32);
+        let room = Room { charge, pages: Pages::none(), paid_len: 0, huge: false, huge_from_bytes };
+        Self { room, len: 0, element: PhantomData }
     }
 
     /// For a buffer that is mostly read in order. It gets huge pages only once the last of them is a small part of it.
     #[doc(hidden)]
     pub fn read_in_order(self) -> Self {
-        Self { huge_from_bytes: 64 * HUGE_PAGE_BYTES as u32, ..self }
+        Self { room: Room { huge_from_bytes: 64 * HUGE_PAGE_BYTES as u32, ..self.room }, ..self }
     }
 
     /// Moves a buffer that has no memory yet into a box.
     pub(crate) fn in_box(self, shared: SharedBox) -> Self {
-        Self { pages: Pages::in_box(shared), ..self }
+        Self { room: Room { pages: Pages::in_box(shared), ..self.room }, ..self }
     }
 
     /// Sets the length without writing. New elements hold zero, or whatever the buffer held there before.
     #[inline]
     pub fn set_len(&mut self, len: usize) -> Result<()> {
-        if len > self.paid_len {
-            self.grow(len)?;
+        if len > self.room.paid_len {
+            self.room.grow(len, size_of::<T>())?;
         }
         self.len = len;
         Ok(())
@@ -135,27 +134,13 @@ impl<T: Plain> Buffer<T> {
 
     /// Returns the pages beyond the length to the system.
     pub fn shrink_to_fit(&mut self) {
-        let bytes = (self.len * size_of::<T>()).next_multiple_of(page_size());
-        if bytes < self.pages.bytes() {
-            self.charge.lower_to(bytes as u64);
-            // Pages that the kernel would not take back stay mapped, and are charged again when they are used.
-            let _ = self.pages.resize(bytes);
-            self.paid_len = self.paid_len.min(bytes / size_of::<T>());
-        }
+        self.room.shrink_to(self.len, size_of::<T>());
     }
 
     /// Like [`shrink_to_fit`](Self::shrink_to_fit), for a buffer that will grow again. It keeps a few pages, and the
     /// addresses of the others, since mapping those anew would take longer than their faults.
     pub fn trim(&mut self) {
-        let bytes = (self.len * size_of::<T>()).next_multiple_of(page_size());
-        if self.huge || address_space_bytes().is_some() {
-            self.shrink_to_fit();
-        } else if self.charge.bytes() > (bytes + UNTRIMMED_BYTES) as u64 {
-            self.charge.lower_to(bytes as u64);
-            // As above, pages that stay are charged again when they are used.
-            let _ = self.pages.discard_from(bytes);
-            self.paid_len = self.paid_len.min(bytes / size_of::<T>());
-        }
+        self.room.trim_to(self.len, size_of::<T>());
     }
 
     /// Empties the buffer, and [trims](Self::trim) it.
@@ -167,35 +152,35 @@ impl<T: Plain> Buffer<T> {
     /// Empties the buffer and returns its pages, but keeps their charge, so that there is room to take them again.
     pub fn rest(&mut self) {
         self.clear();
-        if self.paid_len > 0 {
+        if self.room.paid_len > 0 {
             // Pages that stay do no harm.
-            let _ = self.pages.discard_from(0);
+            let _ = self.room.pages.discard_from(0);
         }
     }
 
     /// Returns the pages that it has not reached since the last call. Scratch that is aged now and then keeps what it
     /// uses again and again, which spares the faults of taking that anew.
     pub fn age(&mut self) {
-        let len = std::mem::replace(&mut self.len, self.paid_len);
+        let len = std::mem::replace(&mut self.len, self.room.paid_len);
         self.trim();
-        (self.len, self.paid_len) = (len, len);
+        (self.len, self.room.paid_len) = (len, len);
     }
 
     /// Maps all of its pages in one call, which is quicker than a fault for each.
     #[doc(hidden)]
     pub fn populate(&mut self) {
         // Without that, they come as they are touched.
-        let _ = self.pages.populate();
+        let _ = self.room.pages.populate();
     }
 
     /// Empties two buffers, and gives each the other's memory.
     pub fn trade<U: Plain>(&mut self, other: &mut Buffer<U>) {
-        let paid_bytes = [self.paid_len * size_of::<T>(), other.paid_len * size_of::<U>()];
-        std::mem::swap(&mut self.charge, &mut other.charge);
-        std::mem::swap(&mut self.pages, &mut other.pages);
-        std::mem::swap(&mut self.huge, &mut other.huge);
-        (self.len, self.paid_len) = (0, paid_bytes[1] / size_of::<T>());
-        (other.len, other.paid_len) = (0, paid_bytes[0] / size_of::<U>());
+        let paid_bytes = [self.room.paid_len * size_of::<T>(), other.room.paid_len * size_of::<U>()];
+        std::mem::swap(&mut self.room.charge, &mut other.room.charge);
+        std::mem::swap(&mut self.room.pages, &mut other.room.pages);
+        std::mem::swap(&mut self.room.huge, &mut other.room.huge);
+        (self.len, self.room.paid_len) = (0, paid_bytes[1] / size_of::<T>());
+        (other.len, other.room.paid_len) = (0, paid_bytes[0] / size_of::<U>());
     }
 
     /// Empties the buffer, and returns all of its memory.
@@ -206,12 +191,38 @@ impl<T: Plain> Buffer<T> {
 
     /// What the buffer charges, which is at least what it has resident.
     pub fn charged_bytes(&self) -> u64 {
-        self.charge.bytes()
+        self.room.charge.bytes()
+    }
+}
+
+impl Room {
+    #[inline(never)]
+    fn shrink_to(&mut self, len: usize, width: usize) {
+        let bytes = (len * width).next_multiple_of(page_size());
+        if bytes < self.pages.bytes() {
+            self.charge.lower_to(bytes as u64);
+            // Pages that the kernel would not take back stay mapped, and are charged again when they are used.
+            let _ = self.pages.resize(bytes);
+            self.paid_len = self.paid_len.min(bytes / width);
+        }
+    }
+
+    #[inline(never)]
+    fn trim_to(&mut self, len: usize, width: usize) {
+        let bytes = (len * width).next_multiple_of(page_size());
+        if self.huge || address_space_bytes().is_some() {
+            self.shrink_to(len, width);
+        } else if self.charge.bytes() > (bytes + UNTRIMMED_BYTES) as u64 {
+            self.charge.lower_to(bytes as u64);
+            // As above, pages that stay are charged again when they are used.
+            let _ = self.pages.discard_from(bytes);
+            self.paid_len = self.paid_len.min(bytes / width);
+        }
     }
 
     #[cold]
-    fn grow(&mut self, len: usize) -> Result<()> {
-        let exact = len.checked_mul(size_of::<T>()).filter(|&bytes| bytes < isize::MAX as usize / 2);
+    fn grow(&mut self, len: usize, width: usize) -> Result<()> {
+        let exact = len.checked_mul(width).filter(|&bytes| bytes < isize::MAX as usize / 2);
         let Some(exact) = exact else { return Err(self.charge.budget().refuse("an array", u64::MAX)) };
         let need = exact.next_multiple_of(page_size());
         let old = self.pages.bytes();
@@ -226,7 +237,7 @@ impl<T: Plain> Buffer<T> {
         let charge = (need + if huge && old > 0 { HUGE_PAGE_BYTES } else { 0 }) as u64;
         if charge < self.charge.bytes() && need <= old {
             // It has aged, and still has the pages.
-            self.paid_len = need / size_of::<T>();
+            self.paid_len = need / width;
             return Ok(());
         }
         self.charge.resize(charge)?;
@@ -239,7 +250,7 @@ impl<T: Plain> Buffer<T> {
         }
         peak::note_growth();
         self.huge = huge;
-        self.paid_len = need / size_of::<T>();
+        self.paid_len = need / width;
         Ok(())
     }
 }
@@ -254,16 +265,24 @@ fn unmappable(bytes: usize, error: io::Error) -> Error {
 }
 
 impl Buffer<u8> {
+    /// Says that so many of the first bytes will not be read again, so that their pages can go. The charge stays.
+    pub(crate) fn give_up_first(&mut self, bytes: usize) {
+        if bytes > UNTRIMMED_BYTES && !self.room.huge {
+            // Pages that stay do no harm.
+            let _ = self.room.pages.discard_private_to(bytes / page_size() * page_size());
+        }
+    }
+
     /// The bytes as values, which they are aligned for. A partial value at the end is left out.
     #[inline]
     pub(crate) fn view<V: Plain>(&self) -> &[V] {
-        self.pages.slice(self.len / size_of::<V>())
+        self.room.pages.slice(self.len / size_of::<V>())
     }
 
     /// As [`view`](Self::view), for writing.
     #[inline]
     pub(crate) fn view_mut<V: Plain>(&mut self) -> &mut [V] {
-        self.pages.slice_mut(self.len / size_of::<V>())
+        self.room.pages.slice_mut(self.len / size_of::<V>())
     }
 }
 
@@ -272,14 +291,14 @@ impl<T: Plain> Deref for Buffer<T> {
 
     #[inline]
     fn deref(&self) -> &[T] {
-        self.pages.slice(self.len)
+        self.room.pages.slice(self.len)
     }
 }
 
 impl<T: Plain> DerefMut for Buffer<T> {
     #[inline]
     fn deref_mut(&mut self) -> &mut [T] {
-        self.pages.slice_mut(self.len)
+        self.room.pages.slice_mut(self.len)
     }
 }
 
@@ -306,6 +325,14 @@ mod tests {
         assert!(matches!(buffer.set_len(usize::MAX), Err(Error::Budget(_))));
         drop(buffer);
         assert_eq!((budget.used_bytes(), budget.peak_bytes()), (0, 1 << 20));
+    }
+
+    #[test]
+    fn only_whole_pages_of_the_first_bytes_are_given_up() {
+        let (mut bytes, page) = (Buffer::<u8>::new(&Budget::unlimited()), page_size());
+        bytes.resize(5 * page, 7).unwrap();
+        bytes.give_up_first(4 * page - 1);
+        assert_eq!((bytes[3 * page - 1], &bytes[3 * page..]), (0, &vec![7; 2 * page][..]));
     }
 
     #[test]

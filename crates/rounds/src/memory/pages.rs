@@ -73,6 +73,17 @@ impl Pages {
         unsafe { advise(self.start.add(offset), self.bytes - offset, Advice::Discard) }
     }
 
+    /// The same for those before an offset, unless they are in a box.
+    pub fn discard_private_to(&mut self, offset: usize) -> io::Result<()> {
+        assert!(offset <= self.bytes);
+        if self.shared.is_some() {
+            return Ok(());
+        }
+        peak::before_unmapping();
+        // SAFETY: the range lies in the mapping, and `&mut self` rules out borrows of it.
+        unsafe { advise(self.start, offset, Advice::Discard) }
+    }
+
     pub fn populate(&mut self) -> io::Result<()> {
         // SAFETY: this advice leaves the contents alone.
         unsafe { advise(self.start, self.bytes, Advice::Populate) }

@@ -22,6 +22,7 @@ pub struct Post<'a> {
     frame_bytes: usize,
     /// The late lanes, with their sizes as counts. They follow the frame in this order, and then the lane that stays.
     late: Vec<Lane>,
+    frees_frame: bool,
 }
 
 impl Rounds {
@@ -71,7 +72,7 @@ impl Rounds {
             sizes[lane.rank as usize] = outgoing.len() as u32;
             outgoing.extend_by(lane.count)?;
         }
-        Ok(Post { rounds: self, frame_bytes, late })
+        Ok(Post { rounds: self, frame_bytes, late, frees_frame: false })
     }
 
     /// Frees the memory of posts that none has used since the last call.
@@ -98,6 +99,12 @@ impl Post<'_> {
     /// The buffer that holds the lanes, at any alignment. Write every byte of each lane, and none between them.
     pub fn frame(&mut self) -> &mut [u8] {
         &mut self.rounds.mover.outgoing
+    }
+
+    /// Has the frame's pages returned before any lane is shown, since reading those may take memory. The next post faults
+    /// them in again.
+    pub fn free_when_sent(&mut self) {
+        self.frees_frame = true;
     }
 
     /// Like [`send`](Self::send), but the lanes land in memory that the caller has to spare, which is left empty.
@@ -130,9 +137,11 @@ impl Post<'_> {
         let label = Label::new(rounds.next_round()?, Purpose::Post, 0, 0);
         let Rounds { links, mover: Mover { outgoing, incoming, ahead, behind, .. }, .. } = rounds;
         let (rank, carrier) = (links.rank, Carrier::of_posts(links.size));
-        let (frame, rest) = outgoing.split_at(frame_bytes);
-        let (late_bytes, mut staying) = rest.split_at(late.iter().map(|lane| lane.count).sum());
-        let (news, mut offers) = carrier.exchange(links, label, frame, incoming)?;
+        let (news, mut offers) = carrier.exchange(links, label, &outgoing[..frame_bytes], incoming)?;
+        if self.frees_frame {
+            outgoing.give_up_first(frame_bytes);
+        }
+        let (late_bytes, mut staying) = outgoing[frame_bytes..].split_at(late.iter().map(|lane| lane.count).sum());
 
         let (mut awaited, mut windows) = (Vec::new(), 0);
         if news.has_late_lanes != 0 {
