@@ -4,7 +4,7 @@
 //! bytes of its tag.
 
 use hashferry_core::engine::{number_bytes, put_number, take_number};
-use hashferry_core::{Budget, Buffer, Error, Result, World, engine, prefetch};
+use hashferry_core::{Budget, Buffer, Error, Plain, Result, World, engine, prefetch};
 use hashferry_packed::bits::{load, low_bits};
 use multiversion::multiversion;
 
@@ -91,11 +91,10 @@ impl Exchange {
             let end = cargo.mail.unsent.len().min(sent + most_notices);
             let has_more = !is_swept || end < cargo.mail.unsent.len();
             let goes_on = self.pass(world, cargo, sent..end, has_more)?;
-            sent = if cargo.mail.unsent.is_empty() { 0 } else { end };
+            sent = if cargo.mail.unsent.is_empty() || is_lean(world.size()) { 0 } else { end };
             if !goes_on {
                 cargo.arrivals.finish(cargo.terms);
                 if is_lean(world.size()) {
-                    engine::trim_posts(world);
                     [&mut self.cursors, &mut self.counts].into_iter().for_each(Buffer::discard);
                     cargo.mail.free_spare();
                 }
@@ -126,6 +125,9 @@ impl Exchange {
         }
         if notices.end == cargo.mail.unsent.len() {
             cargo.mail.unsent.clear();
+        } else if is_lean {
+            free_first(&mut cargo.mail.unsent.notices, notices.end);
+            free_first(&mut cargo.mail.unsent.tails, notices.end);
         }
 
         let mut answers =
@@ -145,6 +147,7 @@ impl Exchange {
         cargo.mail.flush(cargo.packing)?;
         record_answers(self, cargo, awaited)?;
         if is_lean {
+            engine::trim_posts(world);
             self.answers.discard();
         }
         Ok(goes_on)
@@ -154,6 +157,14 @@ impl Exchange {
         self.sweep.departures.age();
         self.answers.age();
     }
+}
+
+/// Makes room for what is about to arrive.
+fn free_first<T: Plain>(items: &mut Buffer<T>, count: usize) {
+    let count = count.min(items.len());
+    items.copy_within(count.., 0);
+    items.truncate(items.len() - count);
+    items.trim();
 }
 
 #[cold]
