@@ -58,24 +58,24 @@ fn a_lost_machine_costs_seconds_whether_or_not_it_leads() {
     }
 }
 
-fn starts_and_outlives_a_rack_in_seconds(machines: u16, processes: u32) {
+fn starts_and_outlives_a_rack_in_seconds(machines: u16, processes: u32, slack: Duration) {
     let mut world = with_defaults(1, machines, |world| {
         (world.config.processes, world.message_cost) = (processes, Duration::from_micros(100));
     });
     assert!(world.now < seconds(3), "{:?}", world.now);
     (16..32).for_each(|victim| world.destroy(victim));
     let time = world.time_to_start();
-    assert!(time < LEAST_PATIENCE + SLACK, "{time:?}");
+    assert!(time < LEAST_PATIENCE + slack, "{time:?}");
 }
 
 #[test]
 fn so_does_a_lost_rack() {
-    starts_and_outlives_a_rack_in_seconds(128, 2048);
+    starts_and_outlives_a_rack_in_seconds(128, 2048, SLACK / 2);
 }
 
 #[test]
 fn and_one_among_a_thousand_machines() {
-    starts_and_outlives_a_rack_in_seconds(1000, 16_384);
+    starts_and_outlives_a_rack_in_seconds(1000, 16_384, SLACK);
 }
 
 #[test]

@@ -87,3 +87,25 @@ fn a_host_that_has_none_of_the_interfaces_says_which_it_has() {
     let Some(network) = hosts(&scratch) else { return };
     start(&network, "a", "--interface ib0").finish().expect(2, &["no interface named ib0", "fast1 (203.0.113.1)"]);
 }
+
+#[test]
+fn a_host_that_loses_packets_only_on_its_chosen_interface_is_named() {
+    let scratch = scratch();
+    let Some(network) = Namespace::new(&scratch) else { return };
+    let mut hosts = [1, 2, 3, 4].map(|host| {
+        network.run(&format!("ip link add fast{host} type veth peer name far{host} && ip link set far{host} up"));
+        network.run(&format!("ip address add 198.51.100.{host} dev fast{host} && ip link set fast{host} up"));
+        network.run(&format!("until ip link show fast{host} | grep -q 'state UP'; do :; done"));
+        let place = format!("--hosts 127.0.0.[1-4] --machine {} --dir disk-{host} --interface fast{host}", host - 1);
+        let solve = format!("solve ising-ring.json -n 4 --points - {place}");
+        network.start_after("export HASHFERRY_SECRET='a secret of the tests'", &solve)
+    });
+    assert_eq!(hosts[0].next_json()["ready"], true);
+    network.run(
+        "nft 'add table ip lossy; add chain ip lossy in { type filter hook input priority 0; }; \
+         add rule ip lossy in ip saddr 198.51.100.3 numgen inc mod 4 == 0 drop'",
+    );
+    (0..1000).for_each(|number| hosts[0].send_line(&format!("[0.1, {number}]")));
+    hosts[0].wait_for_log("on 127.0.0.3 is slow");
+    hosts.into_iter().for_each(Running::kill_all);
+}
