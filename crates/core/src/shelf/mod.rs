@@ -131,6 +131,10 @@ impl Shelf {
         read(self.tail_start, &mut self.tail)
     }
 
+    pub(crate) fn inherit(&mut self, old: Self) {
+        self.stock.lock().inherit(&mut old.stock.lock());
+    }
+
     pub(crate) fn index(&self) -> &[Sealed] {
         &self.index[..self.len]
     }

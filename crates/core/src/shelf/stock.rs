@@ -56,6 +56,8 @@ pub struct Stock {
     pub stream: Option<Stream>,
     shelving: Shelving,
     volumes: Vec<Volume>,
+    /// Memory of an earlier shelf, for the next volumes. It is borrowed like theirs, and is the first to be given back.
+    spare: Vec<Buffer<u8>>,
     /// The shelf was closed before it had filled a volume. That one is charged like any buffer, and never leaves.
     is_small: bool,
     pub has_disk: bool,
@@ -86,6 +88,7 @@ impl SharedStock {
                 has_used_disk: false,
                 shelving,
                 volumes: Vec::new(),
+                spare: Vec::new(),
                 is_small: false,
                 ample_disk_bytes: disk.as_ref().map_or(0, |disk| disk.ample_bytes),
                 claim: Claim::new(budget, name, disk.is_some().then(|| me.clone() as Weak<dyn Borrower>)),
@@ -113,6 +116,11 @@ impl Borrower for SharedStock {
         // A stock that is locked is the one that grows, and makes its own room.
         let Ok(mut stock) = self.0.try_lock() else { return };
         let mut given_bytes = 0;
+        while given_bytes < bytes
+            && let Some(spare) = stock.take_spare()
+        {
+            given_bytes += spare.charged_bytes();
+        }
         while given_bytes < bytes
             && let Some(number) = stock.next_to_leave()
             && stock.evict(number)
@@ -151,6 +159,22 @@ impl Stock {
         self.has_used_disk
     }
 
+    /// Keeps the memory of another stock's volumes, if that was borrowed.
+    pub fn inherit(&mut self, old: &mut Self) {
+        let lends = self.has_disk && !old.is_small;
+        while let Some(volume) = old.volumes.pop_if(|_| lends) {
+            let paged_bytes = volume.paged_bytes();
+            let Some(memory) = volume.memory.and_then(Arc::into_inner) else { continue };
+            old.claim.add_resident(-(paged_bytes as i64));
+            self.claim.add_resident(memory.charged_bytes() as i64);
+            self.spare.push(memory);
+        }
+    }
+
+    fn take_spare(&mut self) -> Option<Buffer<u8>> {
+        self.spare.pop().inspect(|spare| self.claim.add_resident(-(spare.charged_bytes() as i64)))
+    }
+
     /// Takes the buffer of a shelf that is too small to be worth a file.
     pub fn keep_only(&mut self, tail: &mut Buffer<u8>, tail_start: &mut u64) {
         let mut bytes = std::mem::replace(tail, Buffer::named(self.claim.budget(), self.name));
@@ -187,7 +211,7 @@ impl Stock {
 
     fn add(&mut self, bytes: &[u8]) -> Result<()> {
         let number = self.push(bytes.len() as u64)?;
-        let paged_bytes = self.volumes[number].paged_bytes();
+        let (paged_bytes, spare) = (self.volumes[number].paged_bytes(), self.take_spare());
         let is_for_disk = self.shelving == Shelving::Disk && self.catch_up(number)?;
         if is_for_disk {
             self.deposit(number, bytes)?;
@@ -201,7 +225,7 @@ impl Stock {
             self.evict(other);
         }
         let stays = (prefers_memory && self.budget().can_lend(paged_bytes)) || !self.write(number, bytes);
-        if stays { self.keep(number, bytes) } else { Ok(()) }
+        if stays { self.keep(number, bytes, spare) } else { Ok(()) }
     }
 
     /// Deposits the volumes before this one, for as long as the disk has room and time to spare. Returns whether it has
@@ -225,10 +249,15 @@ impl Stock {
     }
 
     /// Puts a copy of a volume's bytes in memory.
-    fn keep(&mut self, number: usize, bytes: &[u8]) -> Result<()> {
-        let mut memory = Buffer::new(&self.own_account);
+    fn keep(&mut self, number: usize, bytes: &[u8], spare: Option<Buffer<u8>>) -> Result<()> {
+        let mut memory = spare.unwrap_or_else(|| Buffer::new(&self.own_account));
+        let is_fresh = memory.is_empty();
         memory.set_len(bytes.len())?;
-        memory.populate();
+        if is_fresh {
+            memory.populate()
+        } else {
+            memory.shrink_to_fit()
+        }
         memory.copy_from_slice(bytes);
         self.claim.add_resident(self.volumes[number].paged_bytes() as i64);
         self.volumes[number].memory = Some(Arc::new(memory));
@@ -348,7 +377,7 @@ impl Stock {
         }
         let copy = self.copy_some(bytes.start, room)?;
         if !is_resident && self.shelving == Shelving::MemoryIfRoom && self.budget().can_lend(paged_bytes) {
-            self.keep(number, copy)?;
+            self.keep(number, copy, None)?;
         }
         Ok((Fetched::Copied, bytes))
     }

@@ -40,6 +40,26 @@ fn read_all(shelf: &Shelf) -> Result<()> {
     Ok(())
 }
 
+#[test]
+fn a_renewed_shelf_writes_to_its_old_pages_and_gives_up_those_that_are_needed() {
+    let folder = tempfile::tempdir().unwrap();
+    let world = world(64 * MIB, Some(folder.path()));
+    let (mut shelf, budget) = (filled(&world, Shelving::MemoryIfRoom).unwrap(), world.budget());
+    let full_bytes = budget.borrowed_bytes();
+    shelf.renew(&world, Shelving::MemoryIfRoom);
+    assert!(shelf.is_empty() && budget.borrowed_bytes() == full_bytes && full_bytes >= 4 * MIB);
+    for number in 0..200 {
+        shelf.open().extend_from_slice(&string(number, 10_486)).and_then(|()| shelf.seal()).unwrap();
+    }
+    shelf.close().unwrap();
+    assert!(budget.borrowed_bytes() <= full_bytes);
+    read_all(&shelf).unwrap();
+    let all = budget.reserve(63 * MIB).unwrap();
+    assert_eq!(budget.borrowed_bytes(), 0);
+    drop(all);
+    read_all(&shelf).unwrap();
+}
+
 /// The one file that this process has open in a folder.
 fn nameless_file(folder: &Path) -> Option<File> {
     let links = fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().path());

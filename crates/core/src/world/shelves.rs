@@ -15,6 +15,15 @@ impl Shelf {
         )
     }
 
+    /// Starts afresh as a new shelf, which writes to the pages of the old one. Taking them anew costs more than all its other work.
+    pub fn renew(&mut self, world: &World, shelving: Shelving) {
+        if self.is_empty() {
+            return self.open().release();
+        }
+        let old = std::mem::replace(self, Self::new(world, self.name, shelving));
+        self.inherit(old);
+    }
+
     /// The shelf of this name that the last commit [holds](Self::save). It is open, whether that one was or not.
     pub fn restore(world: &mut World, name: &'static str, shelving: Shelving) -> Result<Self> {
         let (budget, disk) = (world.budget().clone(), world.admission.shelf_disk.clone());

@@ -28,13 +28,13 @@ const LARGE_PILE_TERMS: u64 = 8192;
 const MOST_PILES: usize = 1024;
 
 /// A rank that is sent fewer terms keeps their whole tags. On a larger one, two classes that pass for one still have room.
-const LEAST_TERMS_FOR_SHORT_TAGS: u64 = 1 << 19;
+const LEAST_TERMS_FOR_SHORT_TAGS: u64 = if cfg!(test) { 64 } else { 1 << 19 };
 
 /// How the rows of a stage are dealt into piles. All ranks have the same.
 #[derive(Clone, Copy)]
 pub struct Piling {
     piles: usize,
-    /// Whether only the terms of classes that ask are sent.
+    /// Whether nearly all terms that are sent are of classes that ask.
     are_called: bool,
     /// A tag's first bytes choose its pile, where it need only tell apart a few classes. So it loses this many of them.
     implied_bytes: usize,
@@ -96,6 +96,8 @@ pub struct Arrivals {
     is_empty: bool,
     piling: Piling,
     piles_taken: usize,
+    /// The terms of all those, less the ones whose classes were seen not to ask.
+    pub all_taken: u64,
     /// The terms of the last piles that were taken, and room to sort them.
     pub taken: Buffer<Arrival>,
     spare: Buffer<Arrival>,
@@ -105,12 +107,12 @@ impl Arrivals {
     pub fn new(budget: &Budget) -> Self {
         let piles = Buffer::new(budget);
         let (taken, spare, asking) = (Buffer::new(budget), Buffer::new(budget), Asking::new(budget));
-        Self { asking, piles, is_empty: true, piling: Piling::NO_ROWS, piles_taken: 0, taken, spare }
+        Self { asking, piles, is_empty: true, piling: Piling::NO_ROWS, piles_taken: 0, all_taken: 0, taken, spare }
     }
 
     /// Drops the last stage's.
     pub fn start(&mut self, terms: &mut Terms, piling: Piling) -> Result<()> {
-        (self.piling, self.piles_taken, self.is_empty) = (piling, 0, true);
+        (self.piling, self.piles_taken, self.all_taken, self.is_empty) = (piling, 0, 0, true);
         terms.implied_tag_bytes = piling.implied_bytes;
         self.piles.clear();
         self.piles.resize(piling.piles, Pile::EMPTY)
@@ -174,6 +176,7 @@ impl Arrivals {
             }
             self.piles_taken += 1;
         }
+        self.all_taken += self.taken.len() as u64;
         if 2 * self.taken.len() <= 3 * wanted {
             parts.extend(Some(0..self.taken.len()).filter(|all| !all.is_empty()));
         } else {

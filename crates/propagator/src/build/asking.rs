@@ -1,6 +1,7 @@
 //! The classes that have a term which can ask. The others make no pair, so their terms need not move.
 
 use hashferry_core::{Budget, Buffer, Result, World, prefetch};
+use serde::{Deserialize, Serialize};
 
 use super::classes::bucket;
 use super::lens::{Lens, Numbers, Seen};
@@ -22,18 +23,59 @@ const LEAST_TERMS: u64 = 64;
 /// A filter of this size stays in the second cache while rows stream through it.
 const CACHED_BYTES: usize = 128 << 10;
 
-/// A set of classes, which has a few in a hundred of the others too, by chance.
-pub struct Asking(Buffer<u32>);
+/// If fewer than one row in so many asks, a filter is worth having even with under two bits for each of them.
+const FEW_ASK_ONE_IN: u64 = 8;
+const MOST_ASKERS_PER_BYTE: u64 = 6;
+
+/// A filter is futile if it holds back fewer than one row in so many.
+const FUTILE_ONE_IN: u64 = 8;
+
+/// Where classes are large, nearly all of them ask. So after futile filters in a row, ever more stages go without one.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Backoff {
+    futile_filters: u32,
+    stages_without: u32,
+}
+
+impl Backoff {
+    pub fn is_waiting(self) -> bool {
+        self.stages_without > 0
+    }
+
+    pub fn note_no_filter(&mut self) {
+        self.stages_without = self.stages_without.saturating_sub(1);
+    }
+
+    /// It has let so many of the rows through that were acted on.
+    pub fn note_filter(&mut self, sent: u64, acted: u64) {
+        let is_futile = FUTILE_ONE_IN * acted.saturating_sub(sent) < acted;
+        self.futile_filters = if is_futile { self.futile_filters + 1 } else { 0 };
+        self.stages_without = (2 * self.futile_filters.saturating_sub(1)).min(8);
+    }
+}
+
+/// A set of classes, which has some of the others too, by chance. Those are a few in a hundred unless it is crowded.
+pub struct Asking {
+    words: Buffer<u32>,
+    /// A class then has one bit of its word, and otherwise three.
+    is_crowded: bool,
+}
 
 impl Asking {
     pub fn new(budget: &Budget) -> Self {
-        Self(Buffer::new(budget))
+        Self { words: Buffer::new(budget), is_crowded: false }
     }
 
     /// Empties it, and makes room: a byte for each term that asks, since a class mostly has several.
     pub fn start(&mut self, askers: u64) -> Result<()> {
-        self.0.clear();
-        self.0.resize((askers.max(FREE_BYTES) / 4).min(u32::MAX.into()) as usize, 0)
+        self.clear();
+        self.words.resize((askers.max(FREE_BYTES) / 4).min(u32::MAX.into()) as usize, 0)
+    }
+
+    /// Leaves it with no words.
+    pub fn clear(&mut self) {
+        self.words.clear();
+        self.is_crowded = false;
     }
 
     /// Sets it to those of all ranks. If that is not worth a reduction, it is left with no words. All ranks must call it.
@@ -46,17 +88,20 @@ impl Asking {
         listed: &mut Listed,
     ) -> Result<()> {
         let own_share = survey.acted.max(survey.rows / 16) / u64::from(world.size());
-        let is_small = survey.askers <= FREE_BYTES.max(BYTES_PER_TERM * own_share);
+        let bytes = survey.askers.min(FREE_BYTES.max(BYTES_PER_TERM * own_share));
+        let crowding = if FEW_ASK_ONE_IN * survey.askers < survey.acted { MOST_ASKERS_PER_BYTE } else { 1 };
+        let is_small = survey.askers <= crowding * bytes;
         if survey.may_pair && (2 * survey.askers > survey.acted || own_share < LEAST_TERMS || !is_small) {
-            self.0.clear();
+            self.clear();
             return Ok(());
         }
-        self.start(survey.askers)?;
+        self.start(bytes)?;
+        self.is_crowded = survey.askers > 3 * bytes;
         if survey.may_pair {
             lens.prepare(terms)?;
             add_own(self, terms, lens, listed)?;
             // A reduction holds its words twice.
-            for words in self.0.chunks_mut(pass_bytes(survey.terms, world.size()) / size_of::<u32>()) {
+            for words in self.words.chunks_mut(pass_bytes(survey.terms, world.size()) / size_of::<u32>()) {
                 world.all_reduce(words, |a, b| a | b)?;
             }
         }
@@ -64,38 +109,42 @@ impl Asking {
     }
 
     pub fn if_gathered(&self) -> Option<&Self> {
-        (!self.0.is_empty()).then_some(self)
+        (!self.words.is_empty()).then_some(self)
     }
 
     /// Whether it was gathered, and no term of any rank asks.
     pub fn calls_none(&self) -> bool {
-        self.if_gathered().is_some() && self.0.iter().all(|&word| word == 0)
+        self.if_gathered().is_some() && self.words.iter().all(|&word| word == 0)
     }
 
     /// For other use, once the rows have moved.
     pub fn memory(&mut self) -> &mut Buffer<u32> {
-        &mut self.0
+        &mut self.words
     }
 
     pub fn discard(&mut self) {
-        self.0.discard();
+        self.words.discard();
     }
 
     pub fn age(&mut self) {
-        self.0.age();
+        self.words.age();
     }
 
     #[inline(always)]
-    fn bits(class: u32) -> u32 {
-        let hash = class.wrapping_mul(0x85EB_CA6B);
-        1 << (hash >> 27) | 1 << (hash >> 22 & 31) | 1 << (hash >> 17 & 31)
+    fn bits(&self) -> impl Fn(u32) -> u32 + use<> {
+        let step = if self.is_crowded { 0 } else { 5 };
+        #[inline(always)]
+        move |class| {
+            let hash = class.wrapping_mul(0x85EB_CA6B);
+            1 << (hash >> 27) | 1 << (hash << step >> 27) | 1 << (hash << (2 * step) >> 27)
+        }
     }
 
     /// Finds the words of up to a batch of classes, and has them fetched. They are seldom in the cache, so it pays to do other
     /// work before they are used.
     #[inline(always)]
     pub fn fetch(&self, classes: &[u32], places: &mut [u32; BATCH]) {
-        let words = &self.0[..];
+        let words = &self.words[..];
         places.iter_mut().zip(classes).for_each(|(place, &class)| *place = bucket(class, words.len()) as u32);
         if size_of_val(words) > CACHED_BYTES {
             places[..classes.len()].iter().for_each(|&place| prefetch(words, place as usize));
@@ -105,9 +154,9 @@ impl Asking {
     /// Adds those of some classes that ask, given the places of their words.
     #[inline(always)]
     pub fn add(&mut self, classes: &[u32], places: &[u32; BATCH], asks: &[bool]) {
-        let (words, mut bits) = (&mut self.0[..], [0; BATCH]);
+        let (bits_of, words, mut bits) = (self.bits(), &mut self.words[..], [0; BATCH]);
         for ((bits, &class), &asks) in bits.iter_mut().zip(classes).zip(asks) {
-            *bits = Self::bits(class) * u32::from(asks);
+            *bits = bits_of(class) * u32::from(asks);
         }
         places.iter().zip(&bits[..classes.len()]).for_each(|(&place, bits)| words[place as usize] |= bits);
     }
@@ -115,10 +164,10 @@ impl Asking {
     /// Likewise clears the flags of those that it lacks. It spoils the places.
     #[inline(always)]
     pub fn test(&self, classes: &[u32], places: &mut [u32; BATCH], flags: &mut [bool]) {
-        let (words, found) = (&self.0[..], &mut places[..classes.len()]);
+        let (bits_of, words, found) = (self.bits(), &self.words[..], &mut places[..classes.len()]);
         found.iter_mut().for_each(|found| *found = words[*found as usize]);
         for ((flag, &class), &found) in flags.iter_mut().zip(classes).zip(&*found) {
-            *flag &= Self::bits(class) & !found == 0;
+            *flag &= bits_of(class) & !found == 0;
         }
     }
 }
@@ -160,4 +209,18 @@ vectorized! {
         }
         Ok(())
     }
+}
+
+#[test]
+fn futile_filters_grow_rare_and_one_that_helps_ends_the_wait() {
+    let (mut backoff, mut filtered) = (Backoff::default(), Vec::new());
+    for stage in 0..28 {
+        if backoff.is_waiting() {
+            backoff.note_no_filter();
+        } else {
+            backoff.note_filter(if stage < 20 { 95 } else { 40 }, 100);
+            filtered.push(stage);
+        }
+    }
+    assert_eq!(filtered, [0, 1, 4, 9, 16, 25, 26, 27]);
 }

@@ -59,7 +59,9 @@ impl Unsent {
 
     /// Takes back shelved ones until more than `wanted` follow the first `sent`. It may drop those, and returns how many are left of them.
     pub fn refill(&mut self, sent: usize, wanted: usize) -> Result<usize> {
-        let Some(overflow) = self.overflow.as_mut().filter(|_| self.notices.len() - sent <= wanted) else {
+        let Some(overflow) =
+            self.overflow.as_mut().filter(|overflow| overflow.len > 0 && self.notices.len() - sent <= wanted)
+        else {
             return Ok(sent);
         };
         let (left, sent_tails) = (self.notices.len() - sent, sent.min(self.tails.len()));
@@ -70,7 +72,9 @@ impl Unsent {
         while overflow.len > 0 && self.notices.len() <= wanted {
             overflow.give_back(&mut self.notices, &mut self.tails)?;
         }
-        self.overflow.take_if(|overflow| overflow.len == 0);
+        if overflow.len == 0 {
+            overflow.clear();
+        }
         Ok(0)
     }
 
@@ -86,7 +90,7 @@ impl Unsent {
     pub fn clear(&mut self) {
         self.notices.clear();
         self.tails.clear();
-        self.overflow = None;
+        self.overflow.iter_mut().for_each(Overflow::clear);
     }
 
     #[inline(always)]
@@ -159,7 +163,8 @@ impl Mail {
 
     /// Comes before the blocks of a stage that files.
     pub fn await_blocks(&mut self, world: &World) {
-        self.unsent.overflow = Some(Overflow::new(world, LEAST_KEPT.max(self.zeros.len() / FILED_PER_KEPT)));
+        let kept = LEAST_KEPT.max(self.zeros.len() / FILED_PER_KEPT);
+        self.unsent.overflow.get_or_insert_with(|| Overflow::new(world, kept)).renew(world, kept);
     }
 
     pub fn end_blocks(&mut self) -> Result<()> {

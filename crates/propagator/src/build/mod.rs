@@ -56,6 +56,8 @@ mod squares;
 mod survey;
 mod sweep;
 mod terms;
+#[cfg(test)]
+mod tests;
 mod threshold;
 mod undo;
 mod work;
@@ -69,7 +71,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::FromZeros;
 
 use self::arrivals::{Arrivals, Piling};
-use self::asking::Asking;
+use self::asking::{Asking, Backoff};
 use self::dealing::Dealer;
 use self::exchange::{Cargo, Exchange};
 use self::fingerprint::{Fingerprint, Width};
@@ -173,6 +175,7 @@ pub struct Build {
     losses: Losses,
     /// Whether those have all leaks since the first gate.
     counts_leaks: bool,
+    backoff: Backoff,
     scratch: Scratch,
 }
 
@@ -206,6 +209,7 @@ impl Build {
             has_heavy_term: false,
             losses: Losses::default(),
             counts_leaks: false,
+            backoff: Backoff::default(),
             scratch: Scratch {
                 lens,
                 has_looked_ahead: false,
@@ -244,7 +248,14 @@ impl Build {
         let squares = world.saved().optional_value("losses of squares")?.unwrap_or(0.0);
         let leaks: Option<f64> = world.saved().optional_value("leaks")?;
         let (losses, counts_leaks) = (Losses { squares, leaks: leaks.unwrap_or_default() }, leaks.is_some());
-        Ok(Some(Self { has_heavy_term, losses, counts_leaks, ..Self::new(world, position, terms, mail, record)? }))
+        let backoff = world.saved().optional_value("stages without a filter")?.unwrap_or_default();
+        Ok(Some(Self {
+            backoff,
+            has_heavy_term,
+            losses,
+            counts_leaks,
+            ..Self::new(world, position, terms, mail, record)?
+        }))
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
@@ -253,7 +264,7 @@ impl Build {
         if self.counts_leaks {
             save.value("leaks", &self.losses.leaks);
         }
-        self.record.save(save);
+        self.record.save(save.value("stages without a filter", &self.backoff));
     }
 
     pub fn own_terms(&self) -> usize {
@@ -324,7 +335,12 @@ impl Build {
         }
         let Scratch { filter, lens, exchange, .. } = &mut self.scratch;
         lens.classes.go_home = survey.room.for_rows;
-        filter.gather(world, &survey, &self.terms, lens, &mut exchange.sweep.listed)?;
+        if self.backoff.is_waiting() && survey.may_pair && !survey.has_flood {
+            filter.clear();
+        } else {
+            filter.gather(world, &survey, &self.terms, lens, &mut exchange.sweep.listed)?;
+        }
+        let has_filter = filter.if_gathered().is_some();
         // The classes of one gate are its pairs, so that always goes through.
         if survey.has_flood && extent.gates > 1 && !self.scratch.filter.calls_none() {
             self.position.reach.shorten(extent, &self.scratch.lens.next);
@@ -337,7 +353,7 @@ impl Build {
         if self.position.files_zeros {
             self.mail.await_blocks(world);
         }
-        self.scratch.undo_log.trade(self.scratch.filter.memory());
+        self.scratch.undo_log.trade(world, self.scratch.filter.memory());
         let (own, losses) = self.run_blocks(world, setting, bounds, algebra)?;
         self.mail.end_blocks()?;
 
@@ -354,6 +370,11 @@ impl Build {
             self.terms.lengthen_visits()?;
         } else {
             self.losses += losses;
+            if has_filter {
+                self.backoff.note_filter(all.taken, survey.acted)
+            } else {
+                self.backoff.note_no_filter()
+            }
             self.confirm(world, setting, extent, [&own, &all], bounds)?;
         }
         self.free_scratch(world, bounds);
@@ -404,7 +425,7 @@ impl Build {
     /// Frees the memory that the last few stages have not used, and on many ranks that of this stage too.
     fn free_scratch(&mut self, world: &mut World, bounds: Bounds) {
         self.terms.close_gaps();
-        self.scratch.undo_log.trade(self.scratch.filter.memory());
+        self.scratch.undo_log.trade(world, self.scratch.filter.memory());
         if limits::is_lean(world.size()) {
             self.terms.sheets.bytes.trim();
             self.scratch.filter.discard();
@@ -471,7 +492,7 @@ impl Build {
             _ => Fate::Stays,
         };
         exchange.sweep.start(&mut self.terms, lens)?;
-        let piling = Piling::new(survey.acted / u64::from(world.size()), asking.is_some());
+        let piling = Piling::new(survey.acted / u64::from(world.size()), asking.is_some() || self.backoff.is_waiting());
         let dealer = Dealer { dealing: survey.dealing.as_ref(), processes: world.size() };
         let mut rules = sweep::Rules {
             lens,

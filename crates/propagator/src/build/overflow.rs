@@ -27,6 +27,18 @@ impl Overflow {
         Self { shelf: Shelf::new(world, SHELF, Shelving::MemoryIfRoom), reader: None, len: 0, kept }
     }
 
+    /// The same as a new one, but with this one's pages.
+    pub fn renew(&mut self, world: &World, kept: usize) {
+        self.clear();
+        self.shelf.renew(world, Shelving::MemoryIfRoom);
+        self.kept = kept;
+    }
+
+    /// It must be renewed before it takes any more.
+    pub fn clear(&mut self) {
+        (self.reader, self.len) = (None, 0);
+    }
+
     pub fn restore(world: &mut World) -> Result<Option<Self>> {
         let Some(len) = world.saved().optional_value(COUNT)? else { return Ok(None) };
         let shelf = Shelf::restore(world, SHELF, Shelving::MemoryIfRoom)?;

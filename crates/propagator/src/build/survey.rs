@@ -25,6 +25,8 @@ fn stride(own_rows: usize) -> usize {
 pub struct Tally {
     pub visits: u64,
     pub pairs: u64,
+    /// The rows that came to blocks.
+    pub taken: u64,
     /// The notices that wait for the next pass, and the answers.
     pub notices: u64,
     pub answers: u64,
@@ -142,6 +144,7 @@ impl Tally {
         Self {
             visits: a.visits + b.visits,
             pairs: a.pairs + b.pairs,
+            taken: a.taken + b.taken,
             notices: a.notices + b.notices,
             answers: a.answers + b.answers,
             filed: a.filed + b.filed,

@@ -35,14 +35,11 @@ impl UndoLog {
     }
 
     /// Empties the log and a buffer, and gives each the other's memory.
-    pub fn trade(&mut self, other: &mut Buffer<u32>) {
+    pub fn trade(&mut self, world: &World, other: &mut Buffer<u32>) {
         self.bytes.trade(other);
         self.last_place = 0;
         self.ends.clear();
-        if !self.earlier.is_empty() {
-            self.earlier.truncate(0);
-            self.earlier.open().release();
-        }
+        self.earlier.renew(world, Shelving::MemoryIfRoom);
     }
 
     /// Notes the heads of some rows, each of which may be noted once in a stage, and marks them as settled.

@@ -1,0 +1,60 @@
+//! Whole builds that cross the limits at which rows change their form.
+
+use hashferry_core::{Result, World, local};
+
+use super::row::{Form, SHORT_VISIT_BITS};
+use crate::{Algebra, Angle, CircuitWriter, Gate, Phase, Propagator};
+
+const TURNED_BITS: u32 = 14;
+
+/// Each gate turns one bit of every key by itself. Only the key with all of those has a worth.
+struct Bits {
+    words: usize,
+}
+
+impl Algebra for Bits {
+    fn signs(&mut self, shift: &[u64], keys: &[u64], is_negative: &mut [bool]) -> Result<()> {
+        for (sign, key) in is_negative.iter_mut().zip(keys.chunks(self.words)) {
+            *sign = key.iter().zip(shift).any(|(word, shift)| word & shift != 0);
+        }
+        Ok(())
+    }
+
+    fn worth(&mut self, keys: &[u64], worths: &mut [f64]) -> Result<()> {
+        for (worth, key) in worths.iter_mut().zip(keys.chunks(self.words)) {
+            *worth = f64::from(key.iter().map(|word| word.count_ones()).sum::<u32>() == 1 + TURNED_BITS);
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn a_build_whose_visits_outgrow_their_bytes_keeps_every_link() {
+    const { assert!(TURNED_BITS > SHORT_VISIT_BITS) };
+    for (words, processes, first_angle) in [(1, 1, 0.5), (13, 3, 0.5), (20, 2, 1e-5)] {
+        let solve = |world: &mut World| {
+            let mut circuit = CircuitWriter::new(words, 2);
+            circuit.term(&[0], 1.0)?;
+            for gate in 0..2 * TURNED_BITS {
+                let shift = vec![1 + gate % TURNED_BITS * 4 * words as u32];
+                let angle = Angle::Parameter { index: gate / TURNED_BITS, scale: 1.0 };
+                circuit.gate(&Gate { shift, test: vec![0], angle })?;
+            }
+            let mut propagator =
+                Propagator::new(world, circuit.finish(), Bits { words }, &[first_angle, 0.7], Some(1e-200))?;
+            let mut are_short = Vec::new();
+            while !propagator.is_built() {
+                propagator.step(world)?;
+                let Phase::Building(build) = &propagator.state.phase else { continue };
+                are_short.push(build.terms.form().has(Form::SHORT_VISIT));
+            }
+            are_short.dedup();
+            propagator.state.progress.build = propagator.digest();
+            propagator.set_errors(crate::ErrorMode::Off);
+            Ok((are_short, propagator.evaluate(world, &[0.6, 0.8])?.value))
+        };
+        let (are_short, value) = local::run(processes, solve).unwrap().remove(0);
+        assert!((value - 1.4f64.sin().powi(TURNED_BITS as i32)).abs() < 1e-13, "{value} for {words} words");
+        assert_eq!(are_short, [true, false]);
+    }
+}
