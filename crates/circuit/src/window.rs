@@ -100,9 +100,18 @@ impl Tests {
 impl Window {
     /// Reads some of a circuit's gates.
     pub fn load(circuit: &Circuit, gates: Range<usize>) -> Result<Self> {
-        let (angles, shift_ends) = (Vec::with_capacity(gates.len()), Vec::with_capacity(gates.len()));
+        Self::load_some(circuit, gates, |_| true)
+    }
+
+    /// Reads those of them that are wanted, which must be 64 at most.
+    pub fn load_some(circuit: &Circuit, gates: Range<usize>, is_wanted: fn(Angle) -> bool) -> Result<Self> {
+        let most = gates.len().min(64);
+        let (angles, shift_ends) = (Vec::with_capacity(most), Vec::with_capacity(most));
         let mut window = Self { angles, shift_ends, ..Self::default() };
         circuit.each_gate_and_block(gates, |gate, block| {
+            if !is_wanted(gate.angle) {
+                return;
+            }
             let (number, start) = (window.angles.len(), window.shift_words.len());
             add_bits(&mut window.tests.0, 0, &gate.test, |columns, bit| columns[bit] ^= 1 << number);
             add_bits(&mut window.shift_words, start, &gate.shift, |word, bit| *word ^= 1 << bit);

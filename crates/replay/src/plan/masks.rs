@@ -75,6 +75,9 @@ pub struct Lookup<J: Join> {
     pub(super) changes: Tables<Xor>,
     pub has_changes: bool,
     pub entries: Tables<J>,
+    /// If it is a [leg's](super::legs): its first stage that is waited through, and the gates from there to each later one.
+    first_stage: usize,
+    passed: Vec<u64>,
 }
 
 impl<J: Join> Lookup<J> {
@@ -89,9 +92,19 @@ impl<J: Join> Lookup<J> {
         (self.stage, self.turns) = (stage, turns);
         let mut changes = [0; STAGE_GATES];
         self.of_keys(shifts, &mut changes[..shifts.len]);
-        self.has_changes = changes != [0; STAGE_GATES];
+        self.has_changes = changes != [0; STAGE_GATES] || !self.passed.is_empty();
         if self.has_changes {
             self.changes.set(&changes);
+        }
+    }
+
+    /// Leaves in the masks of a block's outputs only those of a leg's gates that each waits through.
+    #[inline(always)]
+    pub fn cut_at_users(&self, block: &super::block::Block, masks: &mut [u64]) {
+        let Some(all) = self.passed.last() else { return };
+        for span in block.spans().take_while(|span| span.stage > self.first_stage) {
+            let passed = self.passed.get(span.stage - self.first_stage - 1).unwrap_or(all);
+            masks[span.leaving.start..span.staying.end].iter_mut().for_each(|mask| *mask &= passed);
         }
     }
 
@@ -129,25 +142,39 @@ impl<'a, J: Join, F: Fn(&Turns, &mut [J::Entry])> Lookups<'a, J, F> {
         Self { course, cache, shifts, stage, own, near, set_entries }
     }
 
+    /// How many lookups come before a stage's, and the number under which the cache has its turns.
+    #[inline(always)]
+    fn locate(&self, stage: usize) -> (usize, usize) {
+        match self.cache.legs.as_ref().filter(|_| stage > self.stage) {
+            Some(legs) => (1 + legs.leg(stage) - legs.leg(self.stage + 1), self.course.last + legs.leg(stage)),
+            None => (stage - self.stage, stage),
+        }
+    }
+
     #[inline(always)]
     pub fn turns(&mut self, stage: usize) -> Result<Arc<Turns>> {
-        match self.near.get(stage - self.stage) {
+        let (place, stage) = self.locate(stage);
+        match self.near.get(place) {
             Some(lookup) if lookup.stage == stage => Ok(lookup.turns.clone()),
             _ if stage == self.stage => Ok(self.own.clone()),
             _ => self.cache.get(self.course, stage),
         }
     }
 
-    /// Nothing for a stage none of whose gates acts on any term.
+    /// Nothing for a stage none of whose gates acts on any term, or whose leg has come with an earlier stage.
     #[inline(always)]
     pub fn unless_blank(&mut self, stage: usize) -> Result<Option<&Lookup<J>>> {
-        let is_blank = !matches!(self.cache.wanted, Wanted::All) && self.cache.is_known_blank(stage);
+        let is_blank = match self.cache.legs {
+            Some(_) => self.locate(stage) == self.locate(stage - 1),
+            None => !matches!(self.cache.wanted, Wanted::All) && self.cache.is_known_blank(stage),
+        };
         if is_blank { Ok(None) } else { Ok(Some(self.get(stage)?).filter(|lookup| !lookup.turns.is_blank())) }
     }
 
     #[inline(always)]
     pub fn get(&mut self, stage: usize) -> Result<&Lookup<J>> {
-        let place = (stage - self.stage).min(self.cache.near_stages);
+        let (place, number) = self.locate(stage);
+        let place = place.min(self.cache.near_stages);
         while self.near.len() <= place {
             let (turns, changes, entries) = (self.own.clone(), Tables::empty(), Tables::empty());
             self.near.push(Lookup {
@@ -157,13 +184,18 @@ impl<'a, J: Join, F: Fn(&Turns, &mut [J::Entry])> Lookups<'a, J, F> {
                 changes,
                 has_changes: false,
                 entries,
+                first_stage: 0,
+                passed: Vec::new(),
             });
         }
-        if self.near[place].stage != stage {
+        if self.near[place].stage != number {
+            let legs = self.cache.legs.iter().filter(|_| number != stage);
+            self.near[place].passed = legs.flat_map(|legs| legs.masks_from(stage)).collect();
+            self.near[place].first_stage = stage;
             let (turns, mut entries) = (self.turns(stage)?, [J::NEUTRAL; STAGE_GATES]);
             (self.set_entries)(&turns, &mut entries[..turns.window.len()]);
             self.near[place].entries.set(&entries);
-            self.near[place].move_to(stage, turns, self.shifts);
+            self.near[place].move_to(number, turns, self.shifts);
         }
         Ok(&self.near[place])
     }

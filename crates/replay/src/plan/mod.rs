@@ -20,6 +20,7 @@ pub mod block;
 pub mod counts;
 pub mod groups;
 mod halves;
+pub mod legs;
 pub mod masks;
 pub mod outline;
 pub mod paths;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use hashferry_core::{Budget, Reservation, Result};
 use hashferry_packed::tables::{Lanes, Tables, Xor};
 
+use super::legs::Legs;
 use super::{Outputs, Stages};
 use crate::limits::{STAGE_GATES, WINDOW_BYTES_PER_WAIT, WINDOW_CACHE_BYTES};
 use crate::window::{Tests, Window};
@@ -117,6 +118,8 @@ impl Wanted {
 pub struct TurnCache {
     /// It must be set before the first stage is read.
     pub wanted: Wanted,
+    /// If there are any, their numbers follow those of the stages.
+    pub legs: Option<Legs>,
     /// In order of stages.
     kept: Vec<(usize, Arc<Turns>)>,
     kept_bytes: u64,
@@ -135,6 +138,7 @@ impl TurnCache {
         let charge = budget.empty("the gates that terms wait through");
         Self {
             wanted: Wanted::All,
+            legs: None,
             kept: Vec::new(),
             kept_bytes: 0,
             room_bytes: 0,
@@ -189,8 +193,14 @@ impl TurnCache {
             Ok(place) => return Ok(self.kept[place].1.clone()),
             Err(place) => place,
         };
-        let gates = course.stages.get(course.last - 1 - stage).gates();
-        let (first_gate, window) = (gates.start, Window::load(course.circuit, gates)?);
+        let gates = |stage: usize| course.stages.get(course.last - 1 - stage).gates();
+        let (first_gate, window) = match self.legs.as_ref().zip(stage.checked_sub(course.last)) {
+            None => (gates(stage).start, Window::load(course.circuit, gates(stage))?),
+            Some((legs, leg)) => {
+                let all = gates(legs.stages(leg).start).start..gates(legs.stages(leg).end - 1).end;
+                (all.start, Window::load_some(course.circuit, all, |angle| !angle.is_rate())?)
+            }
+        };
         let turns = Arc::new(Turns { first_gate, ..self.wanted.of(window.angles, window.tests, course.points) });
         if self.kept_bytes + turns.memory_bytes() <= self.room_bytes {
             self.kept_bytes += turns.memory_bytes();

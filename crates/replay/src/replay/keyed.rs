@@ -181,7 +181,7 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
         self.kept = Kept::default();
         for ((later, front), wait) in block.waits(self.stage).zip(0..) {
             if let Some(lookup) = self.lookups.unless_blank(later)? {
-                let masks = find_waiting(groups, lookup, front, &mut waits[self.kept.masks..]);
+                let masks = find_waiting((block, groups), lookup, front, &mut waits[self.kept.masks..]);
                 let factors = &mut (if lookup.has_changes { &mut *factors } else { &mut *of_roots })[..masks.len()];
                 lookup.entries.join(masks, factors);
                 factors.iter_mut().for_each(|factor| *factor = rounded(*factor));
@@ -230,7 +230,7 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
                 let Some(lookup) = self.lookups.unless_blank(later)? else { continue };
                 (
                     lookup.turns.clone(),
-                    find_waiting(groups, lookup, front, &mut waits[self.kept.masks..]),
+                    find_waiting((block, groups), lookup, front, &mut waits[self.kept.masks..]),
                     lookup.has_changes,
                 )
             };
@@ -248,9 +248,15 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
 
 /// The masks of the visits that wait through a stage or, if no path changes those, of their roots.
 #[inline(always)]
-fn find_waiting<'a, J: Join>(groups: &mut Groups, lookup: &Lookup<J>, front: Front, room: &'a mut [u64]) -> &'a [u64] {
+fn find_waiting<'a, J: Join>(
+    (block, groups): (&Block, &mut Groups),
+    lookup: &Lookup<J>,
+    front: Front,
+    room: &'a mut [u64],
+) -> &'a [u64] {
     if lookup.has_changes {
         groups.find_masks(lookup, front, &mut room[..front.visits]);
+        lookup.cut_at_users(block, room);
         &room[..front.visits]
     } else {
         groups.find_root_masks(lookup, &mut room[..front.roots]);

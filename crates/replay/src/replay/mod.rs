@@ -35,6 +35,7 @@ use self::term_values::TermValues;
 use super::dealt::{self, Dealt};
 use super::limits::{BAND_GATES, MOST_DISTINCT_ANGLES, STAGE_GATES, WHOLE_PARAMETERS, stretch_pairs};
 use super::plan::counts::DistinctAngles;
+use super::plan::legs::Legs;
 use super::plan::rates::stored_kinds;
 use super::plan::turns::{Course, Wanted};
 use super::plan::{Plan, PlanReader, PlannedStage};
@@ -113,6 +114,10 @@ impl Replay {
         };
         if let (Scaling::Keyed(keyed), false) = (&mut scaling, kinds.is_empty()) {
             keyed.cache.wanted = Wanted::Rotations;
+            // A long gradient is summed by gate, and a leg does not know its gates' numbers.
+            if circuit.parameters() <= WHOLE_PARAMETERS {
+                keyed.cache.legs = Legs::of(budget, circuit, plan)?;
+            }
         }
         // The outputs of a band that wait through a later one.
         let (mut band_end, mut band_flows, mut most_far_flows) = (0, 0, 0);

@@ -38,6 +38,22 @@ proptest! {
     }
 }
 
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 12, rng_seed: RngSeed::Fixed(48), ..Default::default() })]
+
+    /// Their outputs wait through several legs.
+    #[test]
+    fn jobs_with_dense_noise_match_the_reference(mut job in jobs(12, 300), channels in 3..16usize, processes in 1..4u32) {
+        let plain = std::mem::take(&mut job.gates);
+        for (number, gate) in plain.iter().enumerate() {
+            let channel = |step: usize| Gate { angle: Angle::Rate(1e-4 * step as f64), ..plain[step * number % plain.len()].clone() };
+            job.gates.extend([gate.clone()].into_iter().chain((1..=channels).map(channel)));
+        }
+        job.max_weight = Some(3);
+        assert_matches_reference(&job, processes);
+    }
+}
+
 #[test]
 fn noise_among_clifford_gates_and_majorana_strings_matches_the_reference() {
     for seed in (0..70).filter(|seed| seed % 7 < 3) {
