@@ -154,6 +154,23 @@ fn assert_owns_up(claim: Claim, distance: f64) {
     assert!((claim.distance / distance - 1.0).abs() < 0.05 && claim.error >= claim.distance, "{claim:?}");
 }
 
+/// The last gate drops `Y0`, which the negative rate would have enlarged 55 times.
+#[test]
+fn the_error_covers_what_a_negative_rate_makes_of_a_dropped_term() {
+    for (has_gradient, noise) in [(true, json!({"parameter": 0})), (false, json!({"rate": -2}))] {
+        let gates = [
+            json!({"pauli": "X0", "angle": 1}),
+            with(json!({"noise": "Z0"}), noise),
+            json!({"pauli": "X0", "angle": 1e-4}),
+        ];
+        let file = json!({
+            "qubits": 1, "observable": terms(&[("Z0", 1.0)]), "gates": gates, "parameters": [-2], "min_coefficient": 0.1,
+            "gradient": has_gradient,
+        });
+        assert_owns_up(solved(&file, 1)[0][0], 1e-4 * 4f64.exp() * 1f64.sin());
+    }
+}
+
 fn tilted_spin(observable: &str, parameters: &[f64]) -> Value {
     let turns = (0..parameters.len()).map(|index| json!({"pauli": "Z0", "parameter": index}));
     json!({
