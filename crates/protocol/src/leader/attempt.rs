@@ -67,6 +67,9 @@ pub struct Attempt {
     recap: Option<Recap>,
     /// The ledgers name a commit at this P, beside which local saves can stand.
     has_fallback: bool,
+    /// The round of a lost local save, if that was all that its attempt had saved. Disks may go on being lost as often, so
+    /// until a commit has reached it, each cut is a commit.
+    lost_round: Option<u64>,
     resumed_from_round: u64,
     resumed_from_safe_point: u64,
     /// An earlier attempt or launch has been cut short, or at least has run.
@@ -113,6 +116,7 @@ impl Attempt {
             loss: None,
             recap,
             has_fallback: false,
+            lost_round: None,
             resumed_from_round: 0,
             resumed_from_safe_point: 0,
             is_restart: false,
@@ -348,7 +352,10 @@ impl Attempt {
                 if self.is_restart {
                     let fruitless = directive.failures_in_a_row().max(self.fruitless);
                     self.pacer.hurry(fruitless, directive.experience.respite);
-                    if directive.failures_in_a_row() <= 1 && directive.experience.has_committed {
+                    if directive.failures_in_a_row() <= 1
+                        && directive.experience.has_committed
+                        && self.lost_round.is_none()
+                    {
                         self.pacer.mind_the_cost();
                     }
                     self.pacer.brace(&directive.experience, [restarts, fruitless], self.resumed_from_safe_point);
@@ -467,6 +474,8 @@ impl Attempt {
                     Some(Beside::End(error)) => return Err(Turn::End(Err(error))),
                     Some(Beside::Gone { next: Some(next) }) => return Ok(self.survey(commit, Some(next))),
                     Some(Beside::Gone { next: None }) if commit.processes == self.config.processes => {
+                        let lost = survey::named_beside(&self.config, commit, works).max();
+                        self.lost_round = lost.filter(|save| save.epoch != commit.epoch).map(|save| save.round);
                         let round = commit.round;
                         directive
                             .notices
@@ -516,7 +525,9 @@ impl Attempt {
             directive.notices.push(notice);
         }
         self.carries_the_job |= directive.commits.committed.is_some() || crews.iter().any(|crew| crew.is_idle);
-        self.pacer.may_save_locally = self.has_fallback && !crews.iter().any(|crew| crew.is_disk_tight);
+        self.pacer.may_save_locally = self.has_fallback
+            && self.lost_round <= Some(directive.progress.committed_round)
+            && !crews.iter().any(|crew| crew.is_disk_tight);
         self.pacer.note_fault(directive.waiting.is_some(), now);
         self.pacer.step(&mut directive.commits, &crews, is_urgent, now);
         directive.experience.gain = self.pacer.gain();

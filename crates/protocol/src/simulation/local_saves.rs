@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use super::schedules::{assert_all_pass, run_adjusted};
-use super::world::{TIMEOUT, World, folder_of, millis};
+use fastrand::Rng;
+
+use super::schedules::{assert_all_pass, assert_pass, run_adjusted};
+use super::world::{Checked, TIMEOUT, World, folder_of, millis};
 use crate::{Event, Pace};
 
 const MACHINES: u16 = 4;
@@ -78,6 +80,20 @@ fn a_lost_machine_or_a_damaged_save_goes_back_to_the_commit() {
 }
 
 #[test]
+fn a_job_that_keeps_losing_disks_still_gets_further() {
+    for seed in 0..20 {
+        let (mut world, committed, _) = saved(seed, TIMEOUT);
+        for machine in 1..MACHINES {
+            world.destroy(machine);
+            world.boot(machine);
+            world.next_start();
+            world.wait(millis(5000)).unwrap();
+        }
+        assert!(world.reported_safe_point() > committed, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_stop_gives_a_resumed_local_save_its_second_copies() {
     for seed in 0..20 {
         let (mut world, _, saved) = saved(seed, TIMEOUT);
@@ -108,4 +124,54 @@ fn random_schedules_with_local_saves_keep_every_promise() {
             world.are_copies_dear = Some(|now| now.as_secs() % 11 < 9);
         })
     });
+}
+
+/// Each fault waits for a new local save. A disk is harmed only while every machine has caught up.
+fn run_relaunches(seed: u64) -> Checked {
+    let mut rng = Rng::with_seed(seed);
+    let mut world = World::new(rng.u64(..), rng.u16(3..7), rng.u32(2..12), Pace::Timed);
+    world.are_copies_dear = Some(|_| true);
+    (world.work_time, world.config.resize) = (millis(1000), true);
+    let mut changed = Duration::ZERO;
+    for _ in 0..rng.u32(5..20) {
+        world.boot_all();
+        let saved = world.locally_saved_round();
+        world.run_until(millis(8000), |world| world.locally_saved_round() != saved)?;
+        let machine = rng.u16(world.all());
+        match rng.u8(..10) {
+            0 => world.kill_rank(machine),
+            1 | 2 => {
+                world.black_out();
+                world.boot_all();
+                world.light_fuse(machine, rng.u64(..40), true);
+            }
+            3 => world.light_fuse(machine, rng.u64(..20), true),
+            4 => world.agent(machine).into_iter().for_each(|agent| agent.node.ask_to_leave()),
+            5 => {
+                world.black_out();
+                world.endings.clear();
+                world.config.processes ^= 1;
+            }
+            _ if world.whole_since <= Some(changed) => {}
+            harm => {
+                changed = world.now;
+                match harm {
+                    6 => world.rearrange(&mut rng),
+                    7 => world.destroy(machine),
+                    _ => {
+                        let files = folder_of(machine).join("data");
+                        world.files.lock().unwrap().flip_bits(&files.to_string_lossy(), &mut rng);
+                        world.kill(machine);
+                    }
+                }
+                world.config.pace = Pace::Timed;
+            }
+        }
+    }
+    world.finish(None)?.map(drop).map_err(|error| error.message)
+}
+
+#[test]
+fn random_drains_resizes_and_new_lists_after_local_saves_lose_no_commit() {
+    assert_pass(0..100, run_relaunches);
 }

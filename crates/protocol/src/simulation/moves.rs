@@ -14,7 +14,7 @@ const MOST_MACHINES: u16 = 10;
 
 impl World {
     /// Ends the launch. The next has other racks and spares, and perhaps more hosts or another order.
-    fn rearrange(&mut self, rng: &mut Rng) {
+    pub fn rearrange(&mut self, rng: &mut Rng) {
         self.black_out();
         self.endings.clear();
         self.set_machines(MOST_MACHINES.min(self.config.machines() + [0, 0, 1, 2][rng.usize(..4)]));

@@ -133,12 +133,16 @@ fn random_schedules_with_a_long_timeout_keep_every_promise() {
 }
 
 pub fn assert_all_pass(run: fn(u64) -> Checked) {
+    assert_pass(QUICK_SEEDS, run);
+}
+
+pub fn assert_pass(usual_seeds: Range<u64>, run: fn(u64) -> Checked) {
     let chosen = std::env::var("HASHFERRY_SEEDS").ok().map(|text| {
         let (from, to) = text.split_once("..").expect("HASHFERRY_SEEDS is a range, such as 0..10000");
         from.parse().unwrap()..to.parse().unwrap()
     });
     let (seeds, threads) =
-        (chosen.unwrap_or(QUICK_SEEDS), std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8)));
+        (chosen.unwrap_or(usual_seeds), std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8)));
     let failure = |seed: u64| {
         let why = catch_unwind(|| run(seed)).unwrap_or(Err("it panicked".into())).err()?;
         Some(format!("HASHFERRY_SEEDS={seed}..{} repeats this: {why}", seed + 1))
