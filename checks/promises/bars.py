@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from random import Random
 
 import pools
+from matrices import FIELDS, flat
 from models import Job
 from record import Event, logged, of_kind, periods, printed
 from shapes import Shape
@@ -80,12 +81,13 @@ def answers(case: list[Event]) -> Iterator[tuple[Job, Job]]:
 
 def numbers(reply: Job, right: Job) -> Iterator[tuple[str, float, float, float, float]]:
     """The field, the number, its error, the truth, and how far from 0 the truth can be. A missing error is NaN."""
-    for field in ("value", "fresh_value", "values", "gradient", "slopes"):
+    for field in ("value", "fresh_value", "values", "gradient", "slopes", *FIELDS):
         if (given := reply.get(field)) is not None:
             errors, truth = reply.get(f"{field}_error"), field.removeprefix("fresh_")
             if isinstance(given, list):
-                errors = errors if errors and len(errors) == len(given) else [math.nan] * len(given)
-                columns = zip(given, errors, right[truth], right["reach"][truth], strict=False)
+                given, errors = flat(given), flat(errors or [])
+                errors = errors if len(errors) == len(given) else [math.nan] * len(given)
+                columns = zip(given, errors, flat(right[truth]), right["reach"][truth], strict=False)
                 yield from ((field, *column) for column in columns)
             else:
                 yield field, given, math.nan if errors is None else errors, right[truth], right["reach"][truth]

@@ -11,7 +11,10 @@ from collections.abc import Callable
 import bars
 import flips
 import judge
+import ladders
+import local_saves
 import loss
+import matrices
 import saving
 import vectors
 from judge import Record
@@ -44,7 +47,9 @@ FLEETS = dict.fromkeys((*FLIPS, "bad_link"), 55) | {"neighbours": 57, "two_of_fi
 FLEETS |= {"spares": 59, "left_out": 60, "drained": 64, "slow_hosts": 65, "slow_reader": 65, "lost_pair": 66}
 WALKS = {"shelved": 67, "shelved_lost": 68, "shelved_shared": 68, "shelved_damage": 69, "shelved_power": 70}
 WALKS |= {"shelved_full": 71, "shelved_flips": 55}
-SHELVED = WALKS | {"sent_ahead": 68, "only_copy": 69}
+LOCAL = ("local_kills", "local_losses", "local_stops")
+SHELVED = WALKS | {"large_copies": 68, "only_copy": 69} | dict.fromkeys(LOCAL, 73)
+FITTED = ("fitted", "fitted_hosts")
 GROWN = ("both_ends", "grown_bars")
 FORGERIES: dict[str, list[tuple[int, Forgery]]] = {}
 
@@ -869,11 +874,72 @@ def last_file_never_written(record: Record) -> None:
     record.events.remove(of_kind(record.events, "written")[-1])
 
 
+@forges(73, *LOCAL)
+def local_save_passed_over(record: Record) -> None:
+    reword(record, local_saves.LOCAL_SAVE.pattern, "] local save of round 1000000")
+
+
+@forges(73, *LOCAL)
+def local_saves_in_silence(record: Record) -> None:
+    reword(record, local_saves.WARNING.pattern, "")
+
+
+def after_a_lost_save(record: Record, *texts: str) -> None:
+    loss = of_kind(record.events, "save lost")[0]
+    at = record.events.index(loss) + 1
+    record.events[at:at] = [line(text, loss["time"]) | {"launch": loss["launch"]} for text in texts]
+
+
+@forges(2, "local_losses")
+def commit_lost_with_the_save(record: Record) -> None:
+    after_a_lost_save(record, "started")
+
+
+@forges(74, "local_losses")
+def save_lost_in_silence(record: Record) -> None:
+    after_a_lost_save(record, "resumed from round 1")
+    reword(record, local_saves.GOING_BACK.pattern, "")
+
+
+@forges(75, "local_losses")
+def no_commit_after_a_lost_save(record: Record) -> None:
+    after_a_lost_save(record, "resumed from round 1", "local save of round 2")
+
+
+forges(76, *FITTED)(last_bit_of("value"))
+forges(76, *FITTED)(last_bit_of("value_error"))
+forges(2, *FITTED)(relaunched_behind_a_commit)
+
+
+@forges(77, *FITTED)
+def first_rung_climbed_again(record: Record) -> None:
+    lines = of_kind(periods(record.events, "case")[-1], "stderr")
+    record.events.append(next(event for event in lines if logged([event], ladders.RUNG)) | {"launch": 0})
+
+
+@forges(77, *FITTED)
+def logged_rung_taken_back(record: Record) -> None:
+    reword(record, r"(\d) terms", r"\g<1>0 terms")
+
+
+@forges(7, "noisy_rings")
+def last_of_a_list_out_of_tolerance(record: Record) -> None:
+    answer = of_kind(record.events, "calm")[-1]["result"]["evaluations"][-1]
+    answer["term_values" if "term_values" in answer else "otocs"][-1] += 1e-9
+
+
+@forges(61, "noisy")
+def truth_beyond_the_error_of_a_list(record: Record) -> None:
+    reply, right = next(bars.answers(periods(record.events, "case")[0]))
+    field = next(field for field in matrices.FIELDS if field in reply)
+    right[field][0] = reply[field][0] + 1.001 * reply[f"{field}_error"][0] + 1e-10
+
+
 def verdicts(record: Record, kind: str) -> dict[str, bool]:
     """Whether each forgery for this kind of record is caught. The record itself must break no statement."""
     clean, caught = pickle.dumps(record), {}
     # A stream's result has no evaluations to forge.
-    is_stream = kind in (*STREAMS, *FLEETS, *SHELVED, *GROWN)
+    is_stream = kind in (*STREAMS, *FLEETS, *SHELVED, *GROWN, *FITTED)
     shared = FORGERIES["relaunch"] if record.trial["workload"] == "relaunch" and not is_stream else []
     for statement, forgery in FORGERIES.get(kind, []) + shared:
         forged = pickle.loads(clean)

@@ -11,7 +11,10 @@ from pathlib import Path
 
 import bars
 import flips
+import ladders
+import local_saves
 import loss
+import matrices
 import models
 import neighbours
 import saving
@@ -323,6 +326,9 @@ def agrees(job: Event, given: Event, right: Event) -> bool:
         if "values_of_last" in job:
             pairs += [("value", a, b) for a, b in zip(given["values"], right["values"], strict=True)]
         pairs += [("value", given["fresh_value"], right["fresh_value"])] if job.get("check") else []
+        for field in matrices.FIELDS:
+            lists = (matrices.flat(each.get(field, [])) for each in (given, right))
+            pairs += [(field, a, b) for a, b in itertools.zip_longest(*lists, fillvalue=math.inf)]
     return all(abs(a - b) <= tolerance(job, field, right) for field, a, b in pairs)
 
 
@@ -334,7 +340,8 @@ def relaunches(record: Record) -> Violations:
         streams = {event["launch"] for event in of_kind(events, "stream")}
         if len(results) < sum(e["status"] == 0 and e["launch"] not in streams for e in of_kind(events, "exit")):
             yield 7, f"{where}: a launcher succeeded and printed no result"
-        for result in [*results, *calm.values()]:
+        # A ladder's result is that of another job, and has a judge of its own.
+        for result in [*(result for result in results if "ladder" not in result), *calm.values()]:
             for count in ("terms", "contributions", "pairs"):
                 if result.get(count) != reference.get(count):
                     yield 1, f"{where}: {result[count]} {count}, not {reference[count]}"
@@ -380,13 +387,18 @@ def overtaken_commits(events: list[Event]) -> Iterator[str]:
 
 def steps_back(events: list[Event]) -> Iterator[str]:
     """Hosts print with different delays, so what another has reported binds a launch only from its start or restart."""
-    highest = before_fault = 0
+    highest = before_fault = committed = 0
     floors: dict[int | None, int] = {}
     yield from overtaken_commits(events)
     for event in events:
         launch = event.get("launch")
         if event["kind"] in ("resize", "loss", "afresh"):
-            highest = before_fault = 0
+            highest = before_fault = committed = 0
+        committed = max([committed, *(int(round_) for _, round_ in logged([event], SAVED))])
+        if event["kind"] == "save lost":
+            # An attempt that began at a local save binds the next no longer.
+            highest = before_fault = committed
+            floors = {each: min(floor, committed) for each, floor in floors.items()}
         if event["kind"] == "loss":
             floors.clear()
         if event["kind"] in ("fault", "launch"):
@@ -477,6 +489,12 @@ def flipped_bits(record: Record) -> Violations:
 
 def shelved_bytes(record: Record) -> Violations:
     yield from shelves.violations(record.events)
+
+
+def saves_and_ladders(record: Record) -> Violations:
+    for case in periods(record.events, "case"):
+        yield from local_saves.violations(case)
+        yield from ladders.violations(case)
 
 
 def places(record: Record) -> Violations:
@@ -598,6 +616,7 @@ JUDGES = {
         error_bars,
         flipped_bits,
         shelved_bytes,
+        saves_and_ladders,
         places,
         hit_resizes,
     ],

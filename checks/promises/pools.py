@@ -2,6 +2,7 @@
 
 import math
 import time
+from collections.abc import Callable
 from random import Random
 from typing import Any
 
@@ -80,7 +81,7 @@ def another_size(case: Case) -> None:
     case.recorder.add("resize")
 
 
-def solve(case: Case) -> None:
+def solve(case: Case, model: Callable[[Job, list[float]], Job] = vectors.evaluate) -> None:
     """The job is hit after a commit, again and again. Half of the jobs change P on the way."""
     is_resized, options = case.random.random() < 0.5, f"--dir state --machines {case.any_machines()}"
     options = "--dir state --resize" if is_resized else options
@@ -100,7 +101,7 @@ def solve(case: Case) -> None:
     if is_resized:
         case.run_calmly(case.processes)
     for point in [case.job["parameters"], *case.job["evaluate_at"]]:
-        case.recorder.add("exact", point=point, right=vectors.evaluate(case.job, point))
+        case.recorder.add("exact", point=point, right=model(case.job, point))
 
 
 def adapt(case: Case, end_share: float = 0) -> None:

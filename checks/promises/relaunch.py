@@ -16,7 +16,10 @@ import costs
 import flips
 import growth
 import hounding
+import ladders
+import local_saves
 import neighbours
+import noisy
 import operators
 import pairs
 import pools
@@ -398,11 +401,18 @@ SCENARIOS = {
     "shelved": (shelves.shape, shelves.killed),
     "shelved_lost": (shelves.shape, shelves.lost),
     "shelved_shared": (shelves.shape, lambda case: shelves.lost(case, "state")),
-    "sent_ahead": (shelves.large, shelves.sent_ahead),
+    "large_copies": (shelves.large, shelves.large_copies),
     "shelved_damage": (shelves.shape, shelves.damaged),
     "only_copy": (shelves.deep, shelves.damaged_alone),
     "shelved_power": (shelves.shape, shelves.without_power),
     "shelved_full": (shelves.shape, shelves.filled),
+    "local_kills": (local_saves.shape, local_saves.killed),
+    "local_losses": (local_saves.shape, local_saves.lost),
+    "local_stops": (local_saves.shape, local_saves.stopped),
+    "fitted": (ladders.shape, ladders.on_machines),
+    "fitted_hosts": (ladders.shape, ladders.on_hosts),
+    "noisy": (noisy.small, noisy.solve),
+    "noisy_rings": (noisy.ring, budgets.stages),
 }
 
 

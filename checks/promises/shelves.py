@@ -24,8 +24,6 @@ LOSSES = ["builds again", "--accept-loss", "undone"]
 # The reference would take several times as long as the trial.
 STAND_IN = "solve job.json -n 1 --no-commit"
 MOST_HITS = 16
-# After so long, second copies travel ahead of their cut.
-AHEAD_S = 60
 LARGE_READ_BYTES = 8 << 10
 
 
@@ -44,7 +42,7 @@ def shape(draw: Random) -> Shape:
 
 
 def large(draw: Random) -> Shape:
-    """Each of five hosts deposits several times the 16 MiB that travel at once."""
+    """Each of five hosts deposits tens of megabytes."""
     job = with_points(draw, narrow_circuit(draw, 9, draw.randint(450, 550)), 1)
     return Shape(job, 5, None, LONG_TIMEOUT_S, STAND_IN)
 
@@ -238,15 +236,12 @@ def lost(case: Case, shared: str | None = None) -> None:
         fleet.finish()
 
 
-def sent_ahead(case: Case) -> None:
-    """The attempt is a minute old before it has deposited much. Two hosts then go, after a stop or after the build."""
-    with ShelvedFleet(case, 68, 5) as fleet, case.recorder.expecting(68, "copies sent ahead", never=LOSSES):
+def large_copies(case: Case) -> None:
+    """One commit must copy many deposits. Two hosts then go, after a stop or after the build."""
+    with ShelvedFleet(case, 68, 5) as fleet, case.recorder.expecting(68, "large copies", never=LOSSES):
         fleet.options = "--count count"
         with fleet.until_begun():
             fleet.refill(case.random.choice([fleet.least, 2 * fleet.ample]))
-        for rank in fleet.ranks():
-            with suspended([rank]):
-                time.sleep(AHEAD_S / case.processes + 0.2)
         fleet.let_work(case.random.uniform(0.2, 0.7))
         first = case.random.randint(1, 3)
         if case.random.random() < 0.6:
