@@ -4,11 +4,16 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Whether stored bytes may stay in the page cache.
+/// The unit of the store's checksums and of its copying. Each costs 32 bytes of index, and each busy thread holds one in memory.
+pub const BLOCK_BYTES: usize = 128 << 10;
+
+/// How stored bytes use the page cache.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Caching {
-    /// For as long as the kernel likes.
-    Allowed,
+    /// They may be freed before any cut needs them, so they are synced only if one does.
+    WriteBack,
+    /// A cut is expected to need them, so the disk starts on them at once.
+    WriteThrough,
     /// The rank has no room for them, so they leave once they are synced or read.
     Avoided,
 }

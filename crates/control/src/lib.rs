@@ -23,7 +23,7 @@ pub mod wire;
 pub use address_space::address_space_bytes;
 pub use adopt::{Adoption, AgentAddress, Settings};
 pub use board::{Board, Forecast, Level, Order, Post, Reading, Wait};
-pub use deposits::{Caching, deposit_allowance};
+pub use deposits::{BLOCK_BYTES, Caching, deposit_allowance};
 pub use exposure::{Exposure, MAX_EXPOSURE};
 pub use identity::{Code, CodeKind, Listing, Stamp, path_from};
 pub use limit::limit_behind;

@@ -7,6 +7,7 @@
 //! rank's business.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +93,18 @@ pub enum ToAgent {
     ReadDeposited(String, Range<u64>, Caching),
     /// Asks for the [`ToRank::Places`] of so many of such a stream's first bytes.
     Locate(String, u64),
+    /// Asks for a *plot*, which is room in a file for the deposits that a stream expects. It lasts until the stream's next such
+    /// question or `Deposit`.
+    AskPlot(Edit, Caching),
+    /// Like `Deposit`, but the rank has written the bytes to its plot, after any earlier ones.
+    Plotted {
+        /// It keeps the whole stream.
+        edit: Edit,
+        /// The CRC-32 of each [`BLOCK_BYTES`](crate::BLOCK_BYTES).
+        checksums: Vec<u32>,
+        /// How long the write took.
+        time: Duration,
+    },
 }
 
 /// What is known of a job's size.
@@ -153,6 +166,8 @@ pub enum ToRank {
     Data,
     /// The answer to [`ToAgent::Locate`].
     Places(Places),
+    /// The answer to [`ToAgent::AskPlot`]. A byte follows, which brings the file if that can be shared.
+    Plot(Range<u64>),
     /// The id of the oldest request, and its length with those of a few that follow it, or `None` when no more will
     /// come. Their bytes lie back to back in the machine's file of requests, until the rank asks again.
     Request(Option<(u64, Vec<u64>)>),

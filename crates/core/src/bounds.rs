@@ -52,3 +52,9 @@ pub const VOLUME_BYTES: std::ops::RangeInclusive<u64> = 32 << 10..=512 << 10;
 /// back for its kernel, and no more than a disk needs to stay busy.
 pub const ROOM_PER_SHELF_WINDOW: u64 = 64;
 pub const SHELF_WINDOW_BYTES: u64 = 16 << 20;
+
+/// A stream of this length writes to the store's files by itself. A shorter one's volumes fit in the socket.
+pub const PLOTTED_STREAM_BYTES: u64 = 1 << 20;
+
+/// It asks for room for one part in so many of its length at a time. What it leaves of the last is a hole in the file.
+pub const STREAM_PER_PLOT: u64 = 16;

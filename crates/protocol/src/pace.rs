@@ -355,7 +355,10 @@ impl Pacer {
         let (price, is_paid) = (self.next_price(), self.is_paid_for(crews, now) == Some(true));
         let is_due = (is_paid && has_run) || (self.is_hurried(now) && is_affordable(price));
         // The first large cut has no price, so it is made while the state is still small.
-        let is_sample = !self.prices.is_measured() && !self.has_sampled && would_sample(forecast);
+        let is_sample = !self.prices.is_measured()
+            && !self.has_sampled
+            && would_sample(forecast)
+            && (self.committed == 0 || age >= LEAST_EARLY_INTERVAL);
         let least_age = (RUN_PER_TRIFLING_STALL * price.cost).max(RUN_PER_STALL * self.forced_latency);
         let is_trifle = forecast.any_cut_bytes.is_some() && age >= least_age.max(LEAST_EARLY_INTERVAL);
         let is_due = is_due || (is_trifle && is_affordable(price) && !Mutation::SkipTrifles.is_active());

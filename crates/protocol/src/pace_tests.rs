@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashferry_control::{Exposure, Forecast, MAX_EXPOSURE};
+use hashferry_control::{Exposure, Forecast, Level, MAX_EXPOSURE};
 use hashferry_store::Point;
 
 use super::message::{Commits, CrewView, Experience, HeldBack};
 use super::pace::Pacer;
-use crate::Pace;
 use crate::mutation::{Mutation, plant};
+use crate::{Pace, Price};
 
 const MB: u64 = 1_000_000;
 
@@ -28,6 +28,10 @@ struct Step {
     slow_tenths: u64,
     /// What the rank is seen to hold.
     memory_bytes: u64,
+    /// What it deposits.
+    deposited_bytes: u64,
+    /// How fast the second copies of a commit at its end travel, while the rank stands still.
+    copied_per_tenth: Option<u64>,
     is_cheap: bool,
 }
 
@@ -40,6 +44,8 @@ fn step(tenths: u64, bytes: u64) -> Step {
         late_tenths: 0,
         slow_tenths: 0,
         memory_bytes: 0,
+        deposited_bytes: 0,
+        copied_per_tenth: None,
         is_cheap: false,
     }
 }
@@ -56,10 +62,20 @@ struct Run {
     was_waived: bool,
     /// The steps at whose ends it cut.
     cuts: Vec<usize>,
+    /// Those of them that were commits with second copies.
+    copied: Vec<usize>,
 }
 
 fn time(tenths: u64) -> Duration {
     Duration::from_millis(100 * tenths)
+}
+
+/// Returns how long the second copies take.
+fn copy(crew: &mut CrewView, cut_bytes: u64, bytes_per_tenth: u64) -> u64 {
+    let bytes = cut_bytes + std::mem::take(&mut crew.uncopied_bytes);
+    let cost = time(1).mul_f64(bytes as f64 / bytes_per_tenth as f64);
+    crew.copies = (crew.copies.0 + bytes, crew.copies.1.plus(Price { cost, latency: cost }));
+    bytes.div_ceil(bytes_per_tenth)
 }
 
 fn run(mut pacer: Pacer, steps: &[Step], is_near_budget: bool) -> Run {
@@ -69,6 +85,7 @@ fn run(mut pacer: Pacer, steps: &[Step], is_near_budget: bool) -> Run {
     let (mut passed, mut step_tenths, mut work, mut safe_work, mut busy_until) = (0, 0, 0, 0, 0);
     let mut cut: Option<(u64, Point, u64)> = None;
     let (mut now, mut suspended_tenths) = (0, 0);
+    pacer.may_save_locally = true;
     loop {
         now += 1 + std::mem::take(&mut suspended_tenths);
         let Some(step) = steps.get(passed) else { break };
@@ -87,6 +104,7 @@ fn run(mut pacer: Pacer, steps: &[Step], is_near_budget: bool) -> Run {
         let waits = has_arrived && exposure.must_wait(committed, order, obeyed) && !commits.is_waived;
         crew.held_back = Arc::new(Vec::from_iter(waits.then_some(HeldBack { rank: 0, safe_point, age: time(0) })));
         if has_arrived && !waits {
+            crew.uncopied_bytes += step.deposited_bytes;
             let Forecast { any_cut_bytes, cheap_cut_bytes, .. } = &mut crew.forecast;
             *(if step.is_cheap { cheap_cut_bytes } else { any_cut_bytes }) = Some(step.bytes + step.checked_bytes);
             let is_ordered =
@@ -94,14 +112,20 @@ fn run(mut pacer: Pacer, steps: &[Step], is_near_budget: bool) -> Run {
             if is_ordered && order.most_bytes.is_some_and(|bytes| step.bytes + step.checked_bytes > bytes) {
                 (obeyed, crew.forecast.declined_order) = (order.number, Some(order.number));
             } else if is_ordered {
-                let tenths = step.bytes / BYTES_PER_TENTH + step.slow_tenths;
+                let level = order.level_at(safe_point);
+                let copying_tenths = step
+                    .copied_per_tenth
+                    .filter(|_| level == Level::Commit)
+                    .map(|speed| copy(&mut crew, step.bytes, speed));
+                run.copied.extend(copying_tenths.map(|_| passed));
+                let tenths = step.bytes / BYTES_PER_TENTH + step.slow_tenths + copying_tenths.unwrap_or(0);
                 (obeyed, crew.last_cut, busy_until) = (order.number, safe_point, now + 1 + tenths);
                 suspended_tenths = step.suspended_tenths;
                 (crew.stall, crew.cut_bytes) =
                     (crew.stall + time(tenths + suspended_tenths), crew.cut_bytes + step.bytes);
                 cut = Some((
                     now + 1 + 2 * tenths + step.late_tenths,
-                    Point { safe_point, obeyed, ..Point::default() },
+                    Point { safe_point, obeyed, level, ..Point::default() },
                     work,
                 ));
                 exposure.note_cut(safe_point);
@@ -424,4 +448,31 @@ fn a_chosen_interval_is_kept_whatever_cuts_cost_and_ranks_wait_for_no_commit() {
     assert_eq!(cuts(0, &[step(10, 4000 * MB); 150]), [60, 101, 142]);
     [5, 70].into_iter().for_each(|cheap| steps[cheap].is_cheap = true);
     assert_eq!(cuts(0, &steps), [70, 146]);
+}
+
+/// One of 32 machines with 1.16 billion terms: 50 stages of 3 s, whose record is 1.5 GB.
+#[test]
+fn a_build_whose_copies_are_dear_loses_a_quarter_at_most_and_pays_a_tenth() {
+    let build = |copied_per_tenth| {
+        let stage =
+            |number: u64| Step { deposited_bytes: 30 * MB, copied_per_tenth, ..step(30, 25 * MB * number.min(10)) };
+        undisturbed(&Vec::from_iter((1..=50).map(stage)))
+    };
+    let run = build(Some(5 * MB));
+    let longest_gap = [&[0], &run.cuts[..], &[49]].concat().windows(2).map(|pair| pair[1] - pair[0]).max();
+    assert!(longest_gap <= Some(11) && run.lost_tenths <= 150 && run.copied.last() < Some(&5), "{run:?}");
+    let quick = build(Some(500 * MB));
+    assert_eq!(quick.cuts, quick.copied);
+}
+
+#[test]
+fn local_saves_leave_enough_credit_for_a_commit_now_and_then() {
+    for megabytes in [100, 400, 1000] {
+        let steps = vec![Step { copied_per_tenth: Some(2 * MB), ..step(10, megabytes * MB) }; 3 * megabytes as usize];
+        let run = undisturbed(&steps);
+        // The first commit has no price.
+        let (lost_tenths, work_tenths) = (run.lost_tenths - megabytes / 2, work_tenths(&steps) + run.lost_tenths);
+        assert!(run.copied.len() >= 3 && run.cuts.len() > 5 * run.copied.len(), "{megabytes}: {run:?}");
+        assert!(10 * lost_tenths <= work_tenths, "{megabytes}: {run:?}");
+    }
 }

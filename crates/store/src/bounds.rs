@@ -2,15 +2,14 @@
 
 use std::time::Duration;
 
-/// The unit of checksums and of copying. Each costs 32 bytes of index, and each busy thread holds one in memory.
-pub const BLOCK_BYTES: usize = 128 << 10;
+pub use hashferry_control::BLOCK_BYTES;
 
 /// Unsynced data past this is flushed before its cut is whole, so that the disk works while ranks still send.
 pub const EARLY_FLUSH_BYTES: u64 = 16 << 20;
 
-/// Freeing a gigabyte takes a core a tenth of a second, and the rank on that core holds up the rest. So from this
-/// size on, files are removed all at once.
-pub const SLOW_REMOVAL_BYTES: u64 = 64 << 20;
+/// Syncing or freeing a gigabyte takes a core over a tenth of a second, and the rank on that core holds up the rest. So from this
+/// size on, each file gets a thread.
+pub const HEAVY_FILE_WORK_BYTES: u64 = 64 << 20;
 
 /// Less garbage or index growth than this is not worth the syncs of a tidy-up.
 pub const TIDY_SLACK_BYTES: u64 = 256 << 10;

@@ -95,6 +95,7 @@ impl State {
             self.live_bytes -= deposited.tail_bytes;
             self.dead_bytes += deposited.shorten(parcel.rank, edit)?;
             (edit.keep, edit.append_bytes) = (0..deposited.kept_bytes, deposited.tail_bytes + edit.append_bytes);
+            deposited.tail.iter().for_each(|extent| extent.segment.note_cut());
             parcel.appended.extend(segment::slice(&brought, copied_bytes..start).into_iter().chain(deposited.tail));
             copied_bytes = start;
         }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::os::fd::BorrowedFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -12,9 +13,8 @@ use rustix::fs::Advice;
 
 use super::error::{at, damaged, is_limit, proves_damage};
 use super::real_disk::NoDisk;
-use super::shares::in_shares;
 use super::stall_detector::DiskCalls;
-use crate::bounds::{BLOCK_BYTES, MAX_IO_THREADS, SLOW_REMOVAL_BYTES};
+use crate::bounds::BLOCK_BYTES;
 
 /// The files by which a folder is known to hold a job.
 pub const LEDGER: &str = "ledger";
@@ -63,6 +63,10 @@ pub trait DiskFile: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// A hint for the page cache.
     fn advise(&self, _range: Range<u64>, _advice: Advice) {}
+    /// For another process to write to.
+    fn share(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
 }
 
 /// A file's `mtime` and `ctime`.
@@ -222,15 +226,6 @@ impl Folder {
         self.calls.others.call(&path, || self.disk.rename(&self.path.join(from), &path))
     }
 
-    /// Removes files that hold about so many bytes together.
-    pub fn remove_all(&self, names: &[&String], bytes: u64) -> io::Result<()> {
-        let remove = |names: &[&String]| names.iter().try_for_each(|name| self.remove(name));
-        if bytes < SLOW_REMOVAL_BYTES {
-            return remove(names);
-        }
-        in_shares(names, MAX_IO_THREADS, remove).into_iter().collect()
-    }
-
     /// Makes this folder's own name durable, and those above it. Whoever copied it here may not have.
     pub fn sync_name(&self) -> io::Result<()> {
         self.calls.syncs.call(&self.job_dir, || self.disk.sync_parents(&self.path))
@@ -307,6 +302,10 @@ impl NamedFile {
 
     pub fn advise(&self, range: Range<u64>, advice: Advice) {
         self.calls.others.count(|| self.file.advise(range, advice));
+    }
+
+    pub fn share(&self) -> Option<BorrowedFd<'_>> {
+        self.file.share()
     }
 
     pub fn shorten(&self, bytes: u64) -> io::Result<()> {

@@ -35,7 +35,7 @@ pub(super) enum Lane {
 
 impl Lane {
     pub fn caching(self) -> Caching {
-        if let Self::Deposited { caching, .. } = self { caching } else { Caching::Allowed }
+        if let Self::Deposited { caching, .. } = self { caching } else { Caching::WriteThrough }
     }
 }
 

@@ -5,7 +5,7 @@
 //! | exports | what they are |
 //! | --- | --- |
 //! | [`JobRunner`], [`Job`], [`Done`] | the work that the protocol asks of a disk, in order |
-//! | [`Store`], [`CutWriter`], [`Parcel`], [`Extent`] | one attempt's streams: cuts and deposits go in, and copies and reads come out |
+//! | [`Store`], [`CutWriter`], [`Plot`], [`Parcel`], [`Extent`] | one attempt's streams: cuts and deposits go in, and copies and reads come out |
 //! | [`Inventory`], [`Findings`] | what a machine has of a commit, and whether it is whole |
 //! | [`Ledger`], [`Record`], [`Commit`], [`Epoch`] | a machine's promises, and the last commit that it knows |
 //! | [`Folder`], [`Disk`], [`RealDisk`] | the files, behind a trait so that a simulation can lose writes |
@@ -36,6 +36,7 @@ mod local_save;
 mod mutation;
 mod origin;
 mod parcel;
+mod plot;
 mod provisional;
 #[cfg(any(test, feature = "simulation"))]
 mod random_streams;
@@ -67,6 +68,7 @@ pub use lineage::Lineage;
 pub use live::{Point, Store, misuse, uneven_safe_points};
 pub use local_save::LocalSave;
 pub use parcel::{Kind, Parcel};
+pub use plot::Plot;
 pub use provisional::{Provisional, number_beside};
 pub use real_disk::{NoDisk, RealDisk};
 pub use recap::Recap;

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::JoinHandle;
 
 use hashferry_control::{Cut, Edit, Level, Resume};
 use serde::{Deserialize, Serialize};
@@ -20,8 +21,10 @@ use super::parcel::{Kind, Parcel};
 use super::provisional::number_beside;
 use super::record::{Commit, Epoch};
 use super::segment::{self, Block, Extent, Segment, SegmentId, Streams};
+use crate::bounds::{HEAVY_FILE_WORK_BYTES, MAX_IO_THREADS};
 use crate::deposits::Deposited;
 use crate::mutation::Mutation;
+use crate::shares::in_shares;
 
 /// Where the ranks cut.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -112,6 +115,8 @@ pub struct Store {
     /// The last number given to a segment. It is held while one is made, and the state is not, since a disk may hang.
     pub(super) last_segment: Mutex<u64>,
     pub(super) written_bytes: Arc<AtomicU64>,
+    /// The thread that frees the files which the last checkpoint has removed.
+    pub(super) freeing: Mutex<Option<JoinHandle<()>>>,
 }
 
 /// The error for a rank that has broken the contract.
@@ -152,6 +157,7 @@ impl Store {
             local_save,
             state,
             last_segment: Mutex::default(),
+            freeing: Mutex::default(),
             written_bytes,
         }
     }
@@ -285,13 +291,18 @@ impl Store {
         self.state().parts.keys().copied().collect()
     }
 
-    /// Makes durable every block that has been written, and the names of the segments.
+    /// Makes durable every block that a cut has or is expected to need, and the names of the segments.
     pub(super) fn sync_data(&self) -> io::Result<()> {
         let (segments, has_unsynced_names) = {
             let mut state = self.state();
             (state.segments.values().cloned().collect::<Vec<_>>(), std::mem::take(&mut state.has_unsynced_names))
         };
-        segments.iter().try_for_each(|segment| segment.sync())?;
+        let due: Vec<_> = segments.into_iter().filter(|segment| segment.needs_sync()).collect();
+        let sync = |segments: &[Arc<Segment>]| segments.iter().try_for_each(|segment| segment.sync());
+        match due.iter().map(|segment| segment.bytes()).sum::<u64>() < HEAVY_FILE_WORK_BYTES {
+            true => sync(&due)?,
+            false => in_shares(&due, MAX_IO_THREADS, sync).into_iter().collect::<io::Result<()>>()?,
+        }
         if has_unsynced_names { self.folder.sync() } else { Ok(()) }
     }
 
@@ -368,15 +379,16 @@ impl Store {
 
     /// Room for a block that is yet to be written.
     pub(super) fn reserve(&self, lane: Lane, bytes: u32, alignment: u64) -> io::Result<Extent> {
-        let segment = match self.segment_of(lane)? {
-            Some(segment) => segment,
-            None => self.open_lane(lane)?,
-        };
+        let segment = self.segment_for(lane)?;
         self.written_bytes.fetch_add(bytes.into(), Relaxed);
         Ok(Extent {
             block: Block { offset: segment.reserve(bytes, alignment), bytes, checksum: 0, used: 0..0 },
             segment,
         })
+    }
+
+    pub(super) fn segment_for(&self, lane: Lane) -> io::Result<Arc<Segment>> {
+        self.segment_of(lane)?.map_or_else(|| self.open_lane(lane), Ok)
     }
 
     fn segment_of(&self, lane: Lane) -> io::Result<Option<Arc<Segment>>> {

@@ -4,6 +4,7 @@ use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io;
 use std::num::NonZero;
 use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
@@ -153,6 +154,10 @@ impl DiskFile for File {
 
     fn advise(&self, range: Range<u64>, advice: Advice) {
         let _ = fadvise(self, range.start, NonZero::new(range.end - range.start), advice);
+    }
+
+    fn share(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.as_fd())
     }
 }
 

@@ -40,7 +40,7 @@ pub struct Segment {
     pub(super) file: NamedFile,
     end: AtomicU64,
     unsynced: AtomicBool,
-    caching: Caching,
+    pub(super) caching: Caching,
 }
 
 impl Segment {
@@ -58,7 +58,7 @@ impl Segment {
     /// Whoever wrote the file, such as `cp`, may never have synced it.
     pub fn open(folder: &Folder, id: SegmentId) -> io::Result<Self> {
         let file = folder.open(&id.name(), false)?;
-        Ok(Self { id, end: file.bytes()?.into(), file, unsynced: true.into(), caching: Caching::Allowed })
+        Ok(Self { id, end: file.bytes()?.into(), file, unsynced: true.into(), caching: Caching::WriteThrough })
     }
 
     pub fn bytes(&self) -> u64 {
@@ -73,12 +73,23 @@ impl Segment {
     }
 
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.file.write_at(bytes, offset)?;
-        self.unsynced.store(true, SeqCst);
-        Ok(())
+        self.file.write_at(bytes, offset).map(|()| self.note_write())
     }
 
-    /// Makes durable every write that has returned.
+    pub fn note_write(&self) {
+        self.unsynced.fetch_or(self.caching != Caching::WriteBack, SeqCst);
+    }
+
+    /// A cut has taken in some of its deposits.
+    pub fn note_cut(&self) {
+        self.unsynced.fetch_or(self.caching == Caching::WriteBack, SeqCst);
+    }
+
+    pub fn needs_sync(&self) -> bool {
+        self.unsynced.load(SeqCst)
+    }
+
+    /// Makes durable every write that has returned, if a cut may need one.
     pub fn sync(&self) -> io::Result<()> {
         if self.unsynced.swap(false, SeqCst) {
             self.file.sync()?;
@@ -149,11 +160,16 @@ pub fn places(extents: &[Extent]) -> Places {
             places.paths.push(path.into_os_string().into_encoded_bytes());
             places.paths.len() as u32 - 1
         });
-        places.pieces.push(Piece {
-            file,
-            offset: block.offset + u64::from(block.used.start),
-            bytes: block.used.len() as u32,
-        });
+        let (offset, bytes) = (block.offset + u64::from(block.used.start), block.used.len() as u32);
+        // Longer pieces take fewer calls, and the kernel drops only those pages that lie wholly within one.
+        let is_just_before = |last: &&mut Piece| {
+            (last.file, last.offset + u64::from(last.bytes)) == (file, offset)
+                && last.bytes.checked_add(bytes).is_some()
+        };
+        match places.pieces.last_mut().filter(is_just_before) {
+            Some(last) => last.bytes += bytes,
+            None => places.pieces.push(Piece { file, offset, bytes }),
+        }
     }
     places
 }

@@ -290,7 +290,7 @@ fn deposits_are_written_once_and_give_their_disk_back_when_no_commit_needs_them(
     let mut edit = |safe_point, kept_bytes, append_bytes| {
         for rank in 0..RANKS {
             let edits = vec![Edit { stream: "shelf".into(), keep: 0..kept_bytes, append_bytes }];
-            let kind = if safe_point == 0 { Kind::Deposit(Caching::Allowed) } else { Kind::Cut };
+            let kind = if safe_point == 0 { Kind::Deposit(Caching::WriteThrough) } else { Kind::Cut };
             let cut = Cut { safe_point, round: 0, edits, awaited: false, obeyed: 0 };
             let mut writer = CutWriter::of_kind(kind, store.clone(), rank, cut);
             let parcel = writer.write(&vec![1; append_bytes as usize]).map(|()| writer.finish()).unwrap();
@@ -338,6 +338,35 @@ fn local_saves_free_each_other_and_the_next_commit_copies_only_what_is_left_of_t
 }
 
 #[test]
+fn what_a_rank_has_written_to_its_plot_is_synced_only_once_a_cut_needs_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let (folder, bytes) = (folder_in(dir.path()), Vec::from_iter((0..300_000_u32).map(|at| (at % 251) as u8)));
+    let mut attempt = Attempt::begin(&folder);
+    let (store, len) = (attempt.store.clone(), bytes.len() as u64);
+    let edit = |kept, append_bytes| Edit { stream: "shelf".into(), keep: 0..kept, append_bytes };
+    let checksums = Vec::from_iter(bytes.chunks(BLOCK_BYTES).map(crc32fast::hash));
+    for rank in 0..RANKS {
+        let mut plot = store.plot(rank, &edit(0, 2 * len - 1), Caching::WriteBack).unwrap();
+        assert_eq!(rustix::io::pwrite(plot.file().unwrap(), &bytes, plot.free.start), Ok(bytes.len()));
+        assert!(plot.take(&store, rank, edit(0, len), &checksums[1..]).is_err());
+        plot.take(&store, rank, edit(0, len), &checksums).unwrap();
+        assert!(plot.take(&store, rank, edit(len, len), &checksums).is_err());
+    }
+    let needs_sync = || store.locate_deposited(0, "shelf", 0..1).unwrap()[0].segment.needs_sync();
+    assert!(!needs_sync());
+    for rank in 0..RANKS {
+        let cut = Cut { safe_point: 1, round: 0, edits: vec![edit(len, 0)], awaited: false, obeyed: 0 };
+        store.add_cut(store.epoch, CutWriter::new(store.clone(), rank, cut).finish()).unwrap();
+    }
+    assert!(needs_sync());
+    attempt.safe_point = 1;
+    attempt.commit_cuts();
+    assert!(!needs_sync());
+    let store = Attempt::begin(&folder).store;
+    assert!((0..RANKS).all(|rank| restore(&store, rank).unwrap()["shelf"] == bytes));
+}
+
+#[test]
 fn deposits_and_cuts_of_any_shape_are_refused_or_leave_streams_of_their_length() {
     let (dir, mut rng) = (tempfile::tempdir().unwrap(), Rng::with_seed(6));
     let (folder, mut taken) = (Folder::new(Arc::new(NoDisk), dir.path(), 0, [7; 32]), 0);
@@ -352,7 +381,7 @@ fn deposits_and_cuts_of_any_shape_are_refused_or_leave_streams_of_their_length()
             let edits: Vec<_> = (0..1 + safe_point % 3 / 2).map(edit).collect();
             let cut = Cut { safe_point, round: 0, edits: edits.clone(), awaited: false, obeyed: 0 };
             let bytes = [
-                hashferry_control::wire::encode(&(0u32, cut, [0u8, 1, 1, 1, 9][rng.usize(..5)], Caching::Allowed)),
+                hashferry_control::wire::encode(&(0u32, cut, [0u8, 1, 1, 1, 9][rng.usize(..5)], Caching::WriteThrough)),
                 vec![1; 16],
             ]
             .concat();
@@ -462,6 +491,25 @@ fn many_short_attempts_leave_few_files() {
         streams.insert(stream, bytes);
         assert!(data_files(&folder).len() < 80);
     }
+}
+
+#[test]
+fn many_files_of_deposits_make_no_tidy_up_copy_a_commit() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut attempt = Attempt::begin(&folder_in(dir.path()));
+    attempt.write("table", &[1; 100 << 10]);
+    attempt.commit_cuts();
+    let mut attempt = Attempt::begin(&folder_in(dir.path()));
+    let store = attempt.store.clone();
+    for stream in 0..60 {
+        let edit = Edit { stream: stream.to_string(), keep: 0..0, append_bytes: 300 << 10 };
+        let mut writer = CutWriter::of_deposit(store.clone(), 0, edit, Caching::WriteBack);
+        store.add_cut(store.epoch, writer.write(&[2; 300 << 10]).map(|()| writer.finish()).unwrap()).unwrap();
+    }
+    let file = || store.locate(0, false, "table", 0..1).unwrap()[0].segment.id;
+    let before = file();
+    attempt.runner.tidy().unwrap();
+    assert_eq!(file(), before);
 }
 
 #[test]

@@ -2,14 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::thread::{Builder, JoinHandle};
 
 use super::garbage;
 use super::index::{Entry, IndexWriter};
 use super::lanes::Lane;
 use super::live::Store;
 use super::segment::{self, Extent, Segment, SegmentId};
-use crate::bounds::{BLOCK_BYTES, MIN_MERGE_EXTENTS, SMALL_EXTENT_BYTES, TIDY_SLACK_BYTES, TINY_EXTENT_BYTES};
+use crate::bounds::{
+    BLOCK_BYTES, HEAVY_FILE_WORK_BYTES, MAX_IO_THREADS, MIN_MERGE_EXTENTS, SMALL_EXTENT_BYTES, TIDY_SLACK_BYTES,
+    TINY_EXTENT_BYTES,
+};
+use crate::shares::in_shares;
 
 /// Each attempt begins files of its own, and each file takes a descriptor. Past so many, the small ones are merged.
 const SPARE_SEGMENTS: usize = 48;
@@ -28,7 +33,7 @@ impl Store {
         let state = self.state();
         let least_bytes = TIDY_SLACK_BYTES.max(index.snapshot_bytes);
         // Until the attempt's first commit, the files that it began with must stay.
-        let is_crowded = state.origin.is_empty() && state.segments.len() > state.tidy_segments + SPARE_SEGMENTS;
+        let is_crowded = state.origin.is_empty() && state.segments.len() > state.tidy_segments + SPARE_SEGMENTS / 2;
         // Earlier tidy-ups have passed over their garbage, and forgotten it.
         let spent_bytes =
             state.lanes.iter().filter(|(lane, segment)| is_spent(lane, segment)).map(|lane| lane.1.bytes());
@@ -99,7 +104,7 @@ impl Store {
         Ok(())
     }
 
-    /// The segments that no lane fills any more, and that are over half garbage, or small and too many.
+    /// The segments that no lane fills any more, and that are over half garbage, or the smallest of too many.
     fn sparse_segments(&self) -> BTreeSet<SegmentId> {
         let state = self.state();
         let mut live_bytes = BTreeMap::<SegmentId, u64>::new();
@@ -114,15 +119,12 @@ impl Store {
         for extent in fallbacks.flat_map(|fallback| fallback.streams.values().flatten()) {
             live_bytes.remove(&extent.segment.id);
         }
-        let is_open = |id: &SegmentId| state.lanes.values().any(|segment| segment.id == *id);
-        // At most half of that many are larger, and moving the others costs little.
-        let is_small = |bytes: u64| {
-            state.segments.len() > SPARE_SEGMENTS && bytes * (SPARE_SEGMENTS as u64 / 2) < state.live_bytes
-        };
-        let is_sparse = |(id, bytes): &(SegmentId, u64)| {
-            !is_open(id) && (2 * bytes < state.segments[id].bytes() || is_small(*bytes))
-        };
-        live_bytes.into_iter().filter(is_sparse).map(|(id, _)| id).collect()
+        state.lanes.values().for_each(|segment| _ = live_bytes.remove(&segment.id));
+        let is_sparse = |(id, bytes): &(SegmentId, u64)| 2 * bytes < state.segments[id].bytes();
+        let (sparse, mut rest): (Vec<_>, Vec<_>) = live_bytes.into_iter().partition(is_sparse);
+        rest.sort_by_key(|(_, bytes)| *bytes);
+        rest.truncate(if rest.len() > SPARE_SEGMENTS { rest.len() - SPARE_SEGMENTS / 2 } else { 0 });
+        sparse.into_iter().chain(rest).map(|(id, _)| id).collect()
     }
 
     fn compact_stream(
@@ -204,9 +206,23 @@ impl Store {
         drop((state, making));
         let is_garbage =
             |(name, id): &(&String, _)| unused.contains_key(id) || garbage::is_own_segment(&self.folder, name);
-        let garbage: Vec<_> = spare.into_iter().filter(is_garbage).map(|(name, _)| name).collect();
-        let bytes = unused.into_values().map(|segment| segment.bytes()).sum();
-        self.folder.remove_all(&garbage, bytes)?;
+        let mut garbage = spare.into_iter().filter(is_garbage).map(|(name, _)| name).collect::<Vec<_>>().into_iter();
+        // A file that is open loses its name at once, and its blocks when it is closed.
+        let is_heavy = unused.values().map(|segment| segment.bytes()).sum::<u64>() >= HEAVY_FILE_WORK_BYTES;
+        let open = is_heavy.then_some(unused);
+        garbage.try_for_each(|name| self.folder.remove(name))?;
+        open.into_iter().for_each(|segments| self.close_apart(segments.into_values()));
         Ok(index)
+    }
+
+    /// Closes files on other threads, so that the next commit need not wait for that.
+    fn close_apart(&self, segments: impl Iterator<Item = Arc<Segment>>) {
+        let segments = Vec::from_iter(segments.map(|segment| Mutex::new(Some(segment))));
+        let close =
+            |share: &[Mutex<Option<_>>]| share.iter().for_each(|one| drop(one.lock().map(|mut one| one.take())));
+        let mut freeing = self.freeing.lock().expect("only the disk thread takes it");
+        drop(freeing.take().map(JoinHandle::join));
+        // If no thread can be had, they are dropped here.
+        *freeing = Builder::new().spawn(move || drop(in_shares(&segments, MAX_IO_THREADS, close))).ok();
     }
 }

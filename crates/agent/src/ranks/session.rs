@@ -1,6 +1,6 @@
 //! The agent's end of one rank's socket.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use hashferry_control::{Caching, Cut, PROTOCOL_VERSION, ToAgent, ToRank, Welcome, wire};
-use hashferry_store::{BLOCK_BYTES, CutWriter, Extent, Kind, Store, extend_annex, misuse};
+use hashferry_store::{BLOCK_BYTES, CutWriter, Extent, Kind, Plot, Store, extend_annex, misuse};
 use mio::net::UnixStream;
 
 use super::rank_listener;
@@ -52,6 +52,8 @@ enum Outgoing {
     /// Read from the disk only when the socket has room.
     Stored(Extent),
     Deposited(Extent, Caching),
+    /// That of this stream's plot.
+    File(String),
 }
 
 pub struct Session {
@@ -64,6 +66,8 @@ pub struct Session {
     frames: Frames,
     /// The cut or deposit whose bytes are arriving, and since when.
     cut: Option<(CutWriter, Instant)>,
+    /// By stream.
+    plots: BTreeMap<String, Plot>,
     /// The safe points of its cuts that are not yet committed, and whether it awaits each, and their bytes.
     uncommitted: VecDeque<(u64, bool, u64)>,
     uncommitted_bytes: u64,
@@ -90,6 +94,7 @@ impl Session {
             terms: None,
             frames: Frames::default(),
             cut: None,
+            plots: BTreeMap::new(),
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
             annex_bytes: 0,
@@ -192,13 +197,19 @@ impl Session {
             Outgoing::Message(message, sent) => &message[*sent..],
             Outgoing::Stored(extent) => extent.read(buffer)?,
             Outgoing::Deposited(extent, _) => self.shared.time_deposit(|| extent.read(buffer))?,
+            Outgoing::File(stream) => {
+                // The rank waits for this, so the socket has room.
+                wire::send_files(&self.socket, self.plots.get(stream).and_then(Plot::file).as_slice())?;
+                self.outgoing.pop_front();
+                return Ok(!self.outgoing.is_empty());
+            }
         };
         let count = match self.socket.write(bytes) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
             count => count?,
         };
         match (count == bytes.len(), next) {
-            (true, _) => {
+            (true, _) | (_, Outgoing::File(_)) => {
                 if let Some(Outgoing::Deposited(extent, Caching::Avoided)) = self.outgoing.pop_front() {
                     extent.uncache();
                 }
@@ -306,23 +317,14 @@ impl Session {
                 self.outgoing.extend(extents.into_iter().map(Outgoing::Stored));
                 return Ok(());
             }
-            (ToAgent::Deposit(edit, caching), Some(terms)) => {
-                self.cut = Some((CutWriter::of_deposit(terms.store.clone(), rank, edit, caching), Instant::now()));
-                return Ok(());
-            }
-            (ToAgent::ReadDeposited(stream, range, caching), Some(terms)) => {
-                let extents = terms.store.locate_deposited(rank, &stream, range.clone());
-                let extents =
-                    extents.ok_or_else(|| misuse(format!("rank {rank} has no bytes {range:?} in {stream:?}")))?;
-                self.say(&ToRank::Data);
-                self.outgoing.extend(extents.into_iter().map(|extent| Outgoing::Deposited(extent, caching)));
-                return Ok(());
-            }
-            (ToAgent::Locate(stream, bytes), Some(terms)) => {
-                let extents = terms.store.locate_deposited(rank, &stream, 0..bytes).unwrap_or_default();
-                self.say(&ToRank::Places(hashferry_store::places(&extents)));
-                return Ok(());
-            }
+            (
+                message @ (ToAgent::Deposit(..)
+                | ToAgent::ReadDeposited(..)
+                | ToAgent::Locate(..)
+                | ToAgent::AskPlot(..)
+                | ToAgent::Plotted { .. }),
+                Some(terms),
+            ) => return self.handle_deposits(message, rank, terms.store.clone()),
             (ToAgent::NextRequest, _) => {
                 self.wants_request = true;
                 News::WantsRequest
@@ -358,6 +360,40 @@ impl Session {
             }
         };
         self.shared.tell(post, news);
+        Ok(())
+    }
+
+    fn handle_deposits(&mut self, message: ToAgent, rank: u32, store: Arc<Store>) -> io::Result<()> {
+        match message {
+            ToAgent::Deposit(edit, caching) => {
+                self.plots.remove(&edit.stream);
+                self.cut = Some((CutWriter::of_deposit(store, rank, edit, caching), Instant::now()));
+            }
+            ToAgent::AskPlot(expected, caching) => {
+                let plot = store.plot(rank, &expected, caching)?;
+                self.say(&ToRank::Plot(plot.free.clone()));
+                self.outgoing.push_back(Outgoing::File(expected.stream.clone()));
+                self.plots.insert(expected.stream, plot);
+            }
+            ToAgent::Plotted { edit, checksums, time } => {
+                let plot =
+                    self.plots.get_mut(&edit.stream).ok_or_else(|| misuse(format!("rank {rank} has no plot")))?;
+                plot.take(&store, rank, edit, &checksums)?;
+                self.shared.note_plotting(time);
+            }
+            ToAgent::ReadDeposited(stream, range, caching) => {
+                let extents = store.locate_deposited(rank, &stream, range.clone());
+                let extents =
+                    extents.ok_or_else(|| misuse(format!("rank {rank} has no bytes {range:?} in {stream:?}")))?;
+                self.say(&ToRank::Data);
+                self.outgoing.extend(extents.into_iter().map(|extent| Outgoing::Deposited(extent, caching)));
+            }
+            ToAgent::Locate(stream, bytes) => {
+                let extents = store.locate_deposited(rank, &stream, 0..bytes).unwrap_or_default();
+                self.say(&ToRank::Places(hashferry_store::places(&extents)));
+            }
+            _ => unreachable!("the caller has picked these"),
+        }
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hashferry_control::{Board, Failure, Sizing, Stats};
 use hashferry_protocol::Entry;
@@ -83,6 +83,11 @@ impl Shared {
         let (began, outcome) = (Instant::now(), work());
         self.board.add_deposit_time(began.elapsed() / self.io_threads as u32);
         outcome
+    }
+
+    /// A rank has taken so long to write a deposit by itself. The others write theirs at the same time.
+    pub fn note_plotting(&self, time: Duration) {
+        self.board.add_deposit_time(time / self.ranks.len() as u32);
     }
 
     /// Writes a part of a cut.

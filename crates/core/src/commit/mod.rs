@@ -125,14 +125,16 @@ impl Commits {
     ) -> Self {
         let resume = welcome.and_then(|welcome| welcome.resume.as_ref());
         let depot = agent.clone().filter(|_| welcome.is_some_and(|welcome| welcome.commits));
+        let folder_is_kept = welcome.is_some_and(|welcome| welcome.commits && welcome.folder_is_kept);
+        let resumed_from = resume.map_or(0, |resume| resume.safe_point);
         Self {
-            depot: depot.map(|agent| Arc::new(Depot::new(agent, resume.map_or(0, |resume| resume.safe_point)))),
+            depot: depot.map(|agent| Arc::new(Depot::new(agent, resumed_from, folder_is_kept))),
             rank,
             size,
             budget: budget.clone(),
             agent,
             enabled: welcome.is_some_and(|welcome| welcome.commits),
-            folder_is_kept: welcome.is_some_and(|welcome| welcome.commits && welcome.folder_is_kept),
+            folder_is_kept,
             every_rounds: welcome.and_then(|welcome| welcome.commit_every),
             resumed_round: resume.map(|resume| resume.round),
             may_drop_journal: welcome.is_some_and(|welcome| welcome.may_drop_journal),

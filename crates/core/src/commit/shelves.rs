@@ -38,6 +38,6 @@ impl Commits {
             return Ok(empty(self.new_shelf_stream()));
         };
         let mut shelf = empty(depot.map(|depot| depot.stream(stream.clone(), saved.stream_len(&stream))));
-        shelf.refill(index, &volume_ends, |first, into| saved.read_stream(&stream, first, into)).map(|()| shelf)
+        shelf.refill(index, &volume_ends).map(|()| shelf)
     }
 }

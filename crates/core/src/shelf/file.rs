@@ -58,10 +58,7 @@ impl ShelfFile {
 
     fn try_write(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let range = pages(offset, bytes.len());
-        // The kernel would answer with a signal that ends the process.
-        if getrlimit(Resource::Fsize).current.is_some_and(|most_bytes| range.end > most_bytes) {
-            return Err(io::Error::new(io::ErrorKind::FileTooLarge, "it would be larger than ulimit -f allows"));
-        }
+        check_size_limit(range.end)?;
         let file = match &self.file {
             Some(file) => file,
             None => self.file.insert(tempfile::tempfile_in(&self.folder).inspect(|file| {
@@ -119,6 +116,14 @@ impl ShelfFile {
         // A file that cannot be shortened only takes more of the disk.
         let is_longer = |file: &&File| file.metadata().is_ok_and(|file| file.len() > bytes);
         self.file.iter().filter(is_longer).for_each(|file| _ = file.set_len(bytes));
+    }
+}
+
+/// The kernel would answer a write past it with a signal that ends the process.
+pub fn check_size_limit(end: u64) -> io::Result<()> {
+    match getrlimit(Resource::Fsize).current.is_some_and(|most_bytes| end > most_bytes) {
+        true => Err(io::Error::new(io::ErrorKind::FileTooLarge, "it would be larger than ulimit -f allows")),
+        false => Ok(()),
     }
 }
 

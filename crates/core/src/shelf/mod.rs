@@ -5,11 +5,12 @@
 //! | [`Shelf`] | takes the strings, gives each a checksum, and gathers them into *volumes* |
 //! | `stock` | keeps each volume in memory or on the disk |
 //! | `stream` | is the disk of a job that commits: a stream in the agent's store, which commits share |
-//! | `shortcut` | reads such a stream without the agent |
+//! | `plot`, `shortcut` | write and read such a stream without the agent |
 //! | `file` | is that of any other job, and keeps the page cache small |
 //! | [`ShelfReader`] | fetches volumes, and checks each string as it is used |
 
 mod file;
+mod plot;
 mod reader;
 mod shortcut;
 mod stock;
@@ -35,6 +36,8 @@ pub enum Shelving {
     Disk,
     /// In memory as far as the budget has room to spare, and for as long as it has.
     MemoryIfRoom,
+    /// The same, for strings that last until the next commit. If one is expected, they also go to the disk at once.
+    Lasting,
 }
 
 /// The disk that a rank has for its shelves.
@@ -110,13 +113,8 @@ impl Shelf {
         Self::volume_bytes(shelf_bytes) + 2 * string_bytes + shelf_bytes / string_bytes * size_of::<Sealed>() as u64
     }
 
-    /// Fills an empty shelf whose stream has the strings. `read` gives those that belong in memory, from an offset on.
-    pub(crate) fn refill(
-        &mut self,
-        index: Buffer<Sealed>,
-        volume_ends: &[u64],
-        mut read: impl FnMut(u64, &mut [u8]) -> Result<()>,
-    ) -> Result<()> {
+    /// Fills an empty shelf whose stream has the strings. It reads only those that belong in memory.
+    pub(crate) fn refill(&mut self, index: Buffer<Sealed>, volume_ends: &[u64]) -> Result<()> {
         (self.len, self.index) = (index.len(), Arc::new(index));
         for end in volume_ends {
             if self.stock.lock().add_unread(end - self.tail_start)? {
@@ -124,11 +122,11 @@ impl Shelf {
                 continue;
             }
             self.tail.set_len((end - self.tail_start) as usize)?;
-            read(self.tail_start, &mut self.tail)?;
+            self.stock.lock().read_stream(self.tail_start, &mut self.tail)?;
             self.end_volume()?;
         }
         self.tail.set_len(self.sealed_tail_bytes())?;
-        read(self.tail_start, &mut self.tail)
+        self.stock.lock().read_stream(self.tail_start, &mut self.tail)
     }
 
     pub(crate) fn inherit(&mut self, old: Self) {

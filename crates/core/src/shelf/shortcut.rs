@@ -45,6 +45,14 @@ impl Shortcut {
         self.valid_bytes
     }
 
+    /// Takes all that it knows of out of the page cache, from this byte on.
+    pub fn uncache_from(&mut self, from: u64) {
+        self.each_piece(from..self.valid_bytes, |file, range| {
+            advise(file, range, Advice::DontNeed);
+            Some(())
+        });
+    }
+
     pub fn truncate(&mut self, bytes: u64) {
         self.valid_bytes = self.valid_bytes.min(bytes);
         self.open.clear();

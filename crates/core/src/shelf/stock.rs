@@ -200,6 +200,11 @@ impl Stock {
         Ok(is_for_disk)
     }
 
+    pub fn read_stream(&mut self, from: u64, into: &mut [u8]) -> Result<()> {
+        let (caching, stream) = (self.caching(), self.stream.as_mut().filter(|_| !into.is_empty()));
+        stream.map_or(Ok(()), |stream| stream.read(from, into, caching))
+    }
+
     /// Adds a volume that lies nowhere yet, and returns its number.
     fn push(&mut self, len: u64) -> Result<usize> {
         let (start, file_offset) = self.volumes.last().map_or((0, 0), |last| (last.bytes.end, last.file_range().end));
@@ -212,11 +217,11 @@ impl Stock {
     fn add(&mut self, bytes: &[u8]) -> Result<()> {
         let number = self.push(bytes.len() as u64)?;
         let (paged_bytes, spare) = (self.volumes[number].paged_bytes(), self.take_spare());
-        let is_for_disk = self.shelving == Shelving::Disk && self.catch_up(number)?;
+        let is_for_disk = (self.shelving == Shelving::Disk || self.expects_cut()) && self.catch_up(number)?;
         if is_for_disk {
             self.deposit(number, bytes)?;
         }
-        let prefers_memory = self.shelving == Shelving::MemoryIfRoom || !is_for_disk;
+        let prefers_memory = self.shelving != Shelving::Disk || !is_for_disk;
         if prefers_memory
             && !self.budget().can_lend(paged_bytes)
             && let Some(other) = self.next_to_leave()
@@ -265,8 +270,21 @@ impl Stock {
         Ok(())
     }
 
+    /// Whether one is likely to need the bytes that are added now.
+    fn expects_cut(&self) -> bool {
+        self.stream.as_ref().is_some_and(|stream| match self.shelving {
+            Shelving::Disk => stream.has_seen_cut(),
+            Shelving::MemoryIfRoom => false,
+            Shelving::Lasting => stream.has_seen_cut() || stream.folder_is_kept(),
+        })
+    }
+
     fn caching(&self) -> Caching {
-        if self.budget().has_room_for_shelves() { Caching::Allowed } else { Caching::Avoided }
+        match (self.budget().has_room_for_shelves(), self.expects_cut()) {
+            (false, _) => Caching::Avoided,
+            (true, true) => Caching::WriteThrough,
+            (true, false) => Caching::WriteBack,
+        }
     }
 
     /// A stream has no gaps, so the volumes before this one go first. They stay in memory, and no cut need write them.
@@ -376,7 +394,7 @@ impl Stock {
             return Ok((Fetched::InPlace(memory.clone()), bytes));
         }
         let copy = self.copy_some(bytes.start, room)?;
-        if !is_resident && self.shelving == Shelving::MemoryIfRoom && self.budget().can_lend(paged_bytes) {
+        if !is_resident && self.shelving != Shelving::Disk && self.budget().can_lend(paged_bytes) {
             self.keep(number, copy, None)?;
         }
         Ok((Fetched::Copied, bytes))

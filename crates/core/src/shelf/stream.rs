@@ -5,11 +5,13 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
-use hashferry_control::{Caching, Edit, ToAgent, ToRank, deposit_allowance};
+use hashferry_control::{BLOCK_BYTES, Caching, Edit, ToAgent, ToRank, deposit_allowance};
 use rustix::fs::Advice;
 
+use super::plot::Plot;
 use super::shortcut::Shortcut;
 use crate::agent::Agent;
+use crate::bounds::{PLOTTED_STREAM_BYTES, STREAM_PER_PLOT};
 use crate::link::Supervisor;
 use crate::{Error, Result};
 
@@ -18,6 +20,7 @@ pub(crate) struct Depot {
     agent: Arc<Agent>,
     /// No stream of the last commit was named after that commit's own safe point.
     resumed_from: u64,
+    folder_is_kept: bool,
     names: Mutex<Names>,
     opened: Instant,
     /// A forked child shares the socket, and must not speak for the rank.
@@ -31,8 +34,15 @@ struct Names {
 }
 
 impl Depot {
-    pub fn new(agent: Arc<Agent>, resumed_from: u64) -> Self {
-        Self { agent, resumed_from, names: Mutex::default(), opened: Instant::now(), process: std::process::id() }
+    pub fn new(agent: Arc<Agent>, resumed_from: u64, folder_is_kept: bool) -> Self {
+        Self {
+            agent,
+            resumed_from,
+            folder_is_kept,
+            names: Mutex::default(),
+            opened: Instant::now(),
+            process: std::process::id(),
+        }
     }
 
     fn names(&self) -> MutexGuard<'_, Names> {
@@ -53,7 +63,7 @@ impl Depot {
     /// One that has so many bytes in the last commit.
     pub fn stream(self: &Arc<Self>, name: String, bytes: u64) -> Stream {
         self.names().in_use.push(name.clone());
-        Stream { depot: self.clone(), name, bytes, shortcut: Some(Shortcut::default()) }
+        Stream { depot: self.clone(), name, bytes, shortcut: Some(Shortcut::default()), plot: None, may_plot: true }
     }
 }
 
@@ -63,6 +73,9 @@ pub(crate) struct Stream {
     /// It has so many of the shelf's first bytes.
     pub bytes: u64,
     shortcut: Option<Shortcut>,
+    plot: Option<Plot>,
+    /// No plot has failed.
+    may_plot: bool,
 }
 
 impl Stream {
@@ -75,14 +88,41 @@ impl Stream {
         self.depot.agent.post.deposit_time() > deposit_allowance(self.depot.opened.elapsed())
     }
 
+    /// Whether the job is one that lasts long enough to be cut.
+    pub fn has_seen_cut(&self) -> bool {
+        self.depot.resumed_from > 0 || self.depot.agent.post.committed() > 0
+    }
+
+    pub fn folder_is_kept(&self) -> bool {
+        self.depot.folder_is_kept
+    }
+
     /// Deposits what it lacks of the bytes that end at `end`. It must have all before them.
     pub fn extend_to(&mut self, end: u64, bytes: &[u8], caching: Caching) -> Result<()> {
-        let lacking = &bytes[bytes.len() - end.saturating_sub(self.bytes) as usize..];
-        if !lacking.is_empty() {
-            self.depot.agent.tell(&ToAgent::Deposit(self.edit(lacking.len() as u64), caching), &[lacking])?;
-            self.bytes = end;
+        while self.bytes < end {
+            let lacking = &bytes[bytes.len() - (end - self.bytes) as usize..];
+            match self.write_to_plot(lacking, caching) {
+                Some(written) => self.bytes += written,
+                None => {
+                    self.depot.agent.tell(&ToAgent::Deposit(self.edit(end - self.bytes), caching), &[lacking])?;
+                    self.bytes = end;
+                }
+            }
         }
         Ok(())
+    }
+
+    fn write_to_plot(&mut self, bytes: &[u8], caching: Caching) -> Option<u64> {
+        if !self.may_plot || self.bytes < PLOTTED_STREAM_BYTES {
+            return None;
+        }
+        let (agent, len) = (&self.depot.agent, bytes.len() as u64);
+        let wanted_bytes = len.max(self.bytes / STREAM_PER_PLOT).next_multiple_of(BLOCK_BYTES as u64);
+        let known = self.plot.take().filter(|plot| plot.has_room_for(caching));
+        let mut plot = known.or_else(|| Plot::ask(agent, self.edit(wanted_bytes), caching));
+        let written = plot.as_mut().and_then(|plot| plot.write(agent, self.edit(len), bytes));
+        (self.plot, self.may_plot) = (written.and(plot), written.is_some());
+        written
     }
 
     pub fn read(&mut self, from: u64, into: &mut [u8], caching: Caching) -> Result<()> {
@@ -119,9 +159,13 @@ impl Stream {
 
     pub fn truncate(&mut self, bytes: u64) {
         if bytes < self.bytes && std::process::id() == self.depot.process {
-            self.bytes = bytes;
+            (self.bytes, self.plot) = (bytes, None);
+            if self.has_seen_cut() {
+                // A commit keeps their files for now, and their pages can serve whatever is written next.
+                self.shortcut.iter_mut().for_each(|shortcut| shortcut.uncache_from(bytes));
+            }
             self.shortcut.iter_mut().for_each(|shortcut| shortcut.truncate(bytes));
-            self.depot.agent.mention(&ToAgent::Deposit(self.edit(0), Caching::Allowed));
+            self.depot.agent.mention(&ToAgent::Deposit(self.edit(0), Caching::WriteThrough));
         }
     }
 

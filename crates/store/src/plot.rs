@@ -1,0 +1,62 @@
+//! Room in a data file that a rank fills by itself, which spares its deposits the way through the agent.
+//!
+//! No other writer ever gets that room, in this attempt or a later one. So a rank that lingers can harm no commit.
+
+use std::io;
+use std::ops::Range;
+use std::os::fd::BorrowedFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use hashferry_control::{BLOCK_BYTES, Caching, Edit};
+
+use crate::live::{Store, misuse};
+use crate::parcel::{Kind, Parcel, without_point};
+use crate::segment::{Block, Extent, Segment};
+
+pub struct Plot {
+    segment: Arc<Segment>,
+    /// What is left of it, in that file.
+    pub free: Range<u64>,
+}
+
+impl Store {
+    /// For the bytes that a stream expects to append.
+    pub fn plot(&self, rank: u32, expected: &Edit, caching: Caching) -> io::Result<Plot> {
+        let segment = self.segment_for(self.lane_of_deposit(rank, expected, caching))?;
+        let bytes = expected.append_bytes.try_into().unwrap_or(u32::MAX);
+        let start = segment.reserve(bytes, BLOCK_BYTES as u64);
+        Ok(Plot { segment, free: start..start + u64::from(bytes) })
+    }
+}
+
+impl Plot {
+    /// The open file itself, since a rank may see another file under its name.
+    pub fn file(&self) -> Option<BorrowedFd<'_>> {
+        self.segment.file.share()
+    }
+
+    /// Adds the deposit that the rank has written at the start of what was free, given the checksum of each block.
+    pub fn take(&mut self, store: &Store, rank: u32, edit: Edit, checksums: &[u32]) -> io::Result<()> {
+        let Range { start, end: last } = self.free;
+        if edit.append_bytes > last - start || edit.append_bytes.div_ceil(BLOCK_BYTES as u64) != checksums.len() as u64
+        {
+            return Err(misuse(format!("a deposit of rank {rank} does not fit its plot")));
+        }
+        let (segment, end) = (&self.segment, start + edit.append_bytes);
+        let extent = |(offset, &checksum): (u64, &u32)| {
+            let bytes = (end - offset).min(BLOCK_BYTES as u64) as u32;
+            Extent { segment: segment.clone(), block: Block { offset, bytes, checksum, used: 0..bytes } }
+        };
+        let appended = (start..end).step_by(BLOCK_BYTES).zip(checksums).map(extent).collect();
+        self.free.start = end;
+        segment.note_write();
+        store.written_bytes.fetch_add(edit.append_bytes, Relaxed);
+        store.state().add_deposit(Parcel {
+            kind: Kind::Deposit(segment.caching),
+            rank,
+            cut: without_point(vec![edit]),
+            appended,
+        })
+    }
+}
