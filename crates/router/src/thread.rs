@@ -143,11 +143,8 @@ impl Router {
                 polling.restart();
                 escort.iter_mut().for_each(|escort| escort.note_work(tally));
             } else if (self.dispatch.is_lingering() && self.dispatch.is_polling)
-                || (!is_armed && self.polls_on(&mut escort, &mut polling))
+                || (!is_armed && (self.polls_on(&mut escort, &mut polling) || self.dozes(patience)))
             {
-                self.poll(&mut events, Some(Duration::ZERO))?;
-                continue;
-            } else if !is_armed && self.doze.as_ref().is_some_and(|doze| doze.take(&common.bells, patience)) {
                 self.poll(&mut events, Some(Duration::ZERO))?;
                 continue;
             } else if !is_armed {
@@ -168,12 +165,16 @@ impl Router {
         Ok(())
     }
 
-    /// Yields the core once, unless it is time to sleep.
+    /// Returns false if it is time to sleep. It may yield the core.
     fn polls_on(&self, escort: &mut Option<Escort>, polling: &mut Polling) -> bool {
         match escort {
             Some(escort) => escort.poll_on(&self.common.bells, self.posts.start),
             None => self.common.may_poll && polling.yield_within(ROUTER_POLL_TIME),
         }
+    }
+
+    fn dozes(&self, patience: Option<Duration>) -> bool {
+        self.doze.as_ref().is_some_and(|doze| doze.take(&self.common.bells, patience))
     }
 
     fn poll(&mut self, events: &mut Vec<epoll::Event>, timeout: Option<Duration>) -> io::Result<()> {

@@ -30,6 +30,17 @@ fn a_killed_rank_changes_no_bit() {
     assert_eq!(killed["result"], calm["result"]);
 }
 
+/// Each iteration has a small sum, whose way depends on how many ranks each machine has.
+#[test]
+fn the_number_of_machines_changes_no_bit() {
+    let (scratch, pagerank) = (Scratch::new(), example("pagerank"));
+    let [one, others @ ..] = [1, 2, 3, 5, 8].map(|machines| {
+        let words = format!("run -n 11 --machines {machines} --json --no-commit -- {pagerank} 5000 20");
+        scratch.run(&words).json()["result"].clone()
+    });
+    assert!(!one.is_null() && others.iter().all(|other| *other == one), "{one} and {others:?}");
+}
+
 #[test]
 fn the_declared_budget_holds_and_memory_falls_in_spite_of_hubs() {
     let (scratch, pagerank, job) = (Scratch::new(), example("pagerank"), "1000000 3");
