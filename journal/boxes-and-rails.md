@@ -72,9 +72,9 @@ Multiples of Open MPI's time, before and now, from the medians of three runs in 
 For 24 MiB on two machines that is 7 ms of 25. The rank's own loops take about 11, and the rest is waiting for the slowest core. Polling in that wait is what takes the routers from 0.6 s a GB to 0.9.
 
 The prototype's 0.55 at 24 MiB came from gathering each pass just before it left, so that no frame ever reached main memory. `begin` cannot do that, since `finish` may add to the very
-array that `begin` reads. It would take a call that is given both closures, for solvers whose two arrays differ. That was not built.
+array that `begin` reads. It would take a call that is given both closures, for solvers whose two arrays differ. That was [built later](fewer-wakes-and-packets.md#a-replay-in-one-call).
 
-**The empty round is slower than it was.** It now waits for a turn of eight routers, each with a write of its own, where two did it all.
+**The empty round is slower than it was.** It now waits for a turn of eight routers, each with a write of its own, where two did it all. That guess was [wrong](fewer-wakes-and-packets.md#a-core-for-each-rank).
 
 ## Whole jobs
 
