@@ -138,6 +138,12 @@ impl Keys {
         }
     }
 
+    /// A byte for each of a key's first eight parts, whose top bit is set unless the part can be passed over.
+    #[inline(always)]
+    pub(crate) fn first_parts(self, packed: &[u8]) -> u64 {
+        key::nonzero_bytes(if self.are_folded() { load(packed, 0) } else { u64::MAX })
+    }
+
     /// Starts to read a key, eight words at a time.
     #[inline(always)]
     pub(crate) fn parts(self, packed: &[u8]) -> Parts {

@@ -32,12 +32,17 @@ pub fn length(packed: &[u8], words: usize) -> usize {
     length
 }
 
+/// The top bit of each byte that is not 0.
+#[inline(always)]
+pub(crate) fn nonzero_bytes(word: u64) -> u64 {
+    const LOW_SEVENS: u64 = u64::from_le_bytes([0x7F; 8]);
+    (((word & LOW_SEVENS) + LOW_SEVENS) | word) & !LOW_SEVENS
+}
+
 /// The [`length`] that a key would have if it were packed.
 #[inline(always)]
 pub fn packed_length(key: &[u64]) -> usize {
-    const LOW_SEVENS: u64 = u64::from_le_bytes([0x7F; 8]);
-    let nonzero_bytes = |word: u64| ((((word & LOW_SEVENS) + LOW_SEVENS) | word) & !LOW_SEVENS).count_ones() as usize;
-    key.len() + key.iter().map(|&word| nonzero_bytes(word)).sum::<usize>()
+    key.len() + key.iter().map(|&word| nonzero_bytes(word).count_ones() as usize).sum::<usize>()
 }
 
 /// Whether a packed key has any of some bytes. `places` has a bit for each, 64 to a word.
@@ -179,11 +184,12 @@ impl KeyMaps {
     /// Gives the images of packed keys.
     #[inline(always)]
     pub fn of_packed(&self, keys: Keys) -> impl Fn(&[u8]) -> Images + Copy {
-        let tables = &self.tables[..];
+        let (tables, tabled_parts) = (&self.tables[..], present(&[u8::MAX; 8], 0, self.tables.len().div_ceil(64)));
         #[inline(always)]
         move |packed| {
             let (mut images, mut parts) = ([0; MAPS], keys.parts(packed));
-            for (part, tables) in tables.chunks(64).enumerate() {
+            for part in set_bits(keys.first_parts(packed) & tabled_parts).map(|bit| bit / 8) {
+                let tables = &tables[64 * part..];
                 let (mut present, start) = parts.take(keys, packed, part);
                 for &byte in &packed[start..parts.bytes] {
                     let [low, high] = &tables[present.trailing_zeros() as usize];

@@ -227,8 +227,8 @@ fn walk(terms: &Terms, fronts: &[Front], abreast: &mut Buffer<[usize; ABREAST]>)
         abreast: &mut [[usize; ABREAST]],
     ) {
         for places in abreast {
+            *places = nexts;
             for side in 0..ABREAST {
-                places[side] = nexts[side];
                 nexts[side] += steps[side] + length(nexts[side]);
             }
         }

@@ -22,7 +22,7 @@ const GROWN_PERCENT: usize = 91;
 /// A table with fewer slots doubles, since it will soon grow again and weighs little.
 const FEW_SLOTS: usize = 2048;
 
-/// Growing fetches the table so far before where it is.
+/// A pass over the whole table fetches so far ahead.
 const BYTES_AHEAD: usize = 4096;
 
 pub struct Zeros {
@@ -74,6 +74,7 @@ impl Zeros {
     pub fn filings(&self) -> impl Iterator<Item = Filing> {
         let (shape, bytes) = (&self.shape, &self.bytes[..]);
         (0..shape.buckets).flat_map(move |bucket| {
+            prefetch_bucket(bytes, shape.start(bucket) + BYTES_AHEAD);
             (0..shape.head(bytes, bucket).len()).map(move |slot| shape.filing(bytes, shape.bit(bucket, slot)))
         })
     }
@@ -212,7 +213,12 @@ fn add(shape: &Shape, bytes: &mut [u8], terms: &[Delivered]) -> Vec<Delivered> {
 
 #[inline(always)]
 fn prefetch_before(shape: &Shape, bytes: &[u8], bucket: u32) {
-    (0..8).for_each(|line| prefetch(bytes, (shape.start(bucket) + 64 * line).wrapping_sub(BYTES_AHEAD)));
+    prefetch_bucket(bytes, shape.start(bucket).saturating_sub(BYTES_AHEAD));
+}
+
+#[inline(always)]
+fn prefetch_bucket(bytes: &[u8], start: usize) {
+    (0..8).for_each(|line| prefetch(bytes, start + 64 * line));
 }
 
 /// Moves the buckets apart, for more slots in each.
