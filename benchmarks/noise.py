@@ -118,7 +118,7 @@ CASES: dict[str, Callable[[], Contenders]] = {
     "few-angles": partial(evaluations, "ising-10m", True),
     "many-angles": partial(evaluations, "ising-10m", False),
     "value-small": partial(value, 3, 1e-3),
-    "value": partial(value, 7, 1e-5),
+    "value": partial(value, 7, 2e-4),
     "profile-small": partial(profile, 1, 1e-6),
     "profile": partial(profile, 8, 2e-4),
 }
