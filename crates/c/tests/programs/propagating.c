@@ -22,7 +22,7 @@ static int worth(void* context, const uint64_t* keys, size_t count, double* wort
 
 static bool is_near(double got, double right) { return fabs(got - right) < 1e-14; }
 
-// Its angles add up to 0.25 + 2 * point[0]. Its noise halves the coefficient of 6, since the rates with a parameter cancel.
+// Its angles add up to 0.25 + 2 * point[0]. Its noise halves the coefficient at any point.
 static hf_circuit* write_circuit(void) {
     hf_circuit* circuit;
     REFUSED(hf_circuit_new(0, 1, &circuit), "from 1 to");
