@@ -30,6 +30,21 @@ fn the_smallest_job_is_within_its_plan() {
     assert!(solved["max"].as_u64().unwrap() <= planned.as_u64().unwrap(), "{solved} is over {planned}");
 }
 
+/// It takes 1.5 MiB, and over 2 with its functions in the compiler's order. If this fails, run `scripts/order-code.py`.
+#[test]
+fn the_order_of_code_keeps_a_small_rank_small() {
+    let plan = Scratch::new().json("plan three-qubits.json -n 2").to_string();
+    let is_lean = cfg!(ordered_code) && !plan.contains("shared libraries") && rustix::param::page_size() == 4096;
+    if !is_lean {
+        hashferry_testing::skip(
+            "the size of ordered code, which needs a static C library, LLD or GNU ld, and small pages",
+        );
+    } else if code_is_mapped_by_page() {
+        let peaks = &Scratch::new().json("solve three-qubits.json -n 2")["exact_peak_rss_bytes"];
+        assert!(peaks["max"].as_u64().unwrap() < 1800 << 10, "{peaks}");
+    }
+}
+
 #[test]
 fn a_job_keeps_to_the_planned_budget_on_a_kernel_that_maps_code_in_blocks() {
     let scratch = Scratch::new();
