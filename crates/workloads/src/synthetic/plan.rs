@@ -38,6 +38,12 @@ const MOST_HOT_LANES: f64 = 15.0;
 /// A held contribution's slot and step or its value, and its place in the lists of those that a wave holds and releases.
 const HELD_BYTES: f64 = 24.0;
 
+/// What this solver may run beyond the code of a bare rank, in a build with no link-time optimisation.
+const CODE_BYTES: u64 = 384 << 10;
+
+/// Rounds are allowed all of their buffers at their largest at once. One part in so many of that serves for the code.
+const SPARE_ROUND_PARTS: u64 = 4;
+
 /// The need of the worst process at any P, from the job's fields alone.
 pub fn plan(job: &SyntheticJob) -> impl Fn(u32) -> Prediction + use<> {
     let (sends, job) = (Sends::of(job), *job);
@@ -45,6 +51,9 @@ pub fn plan(job: &SyntheticJob) -> impl Fn(u32) -> Prediction + use<> {
         let job = &job;
         let mut phases = vec![sorting(job, processes), loading(job, processes)];
         phases.extend(building_and_evaluating(job, &sends, processes));
+        for phase in &mut phases {
+            phase.parts[0].1 += CODE_BYTES.saturating_sub(phase.part_bytes(Prediction::ROUNDS) / SPARE_ROUND_PARTS);
+        }
         let most = |field: fn(&Prediction) -> u64| phases.iter().map(field).max().unwrap_or(0);
         let (disk_bytes, links) = (most(|phase| phase.disk_bytes), most(|phase| phase.links));
         // An image rewrites only the values, and only during an evaluation, which may not be the largest phase.
