@@ -53,13 +53,30 @@ functions on 204 KiB of pages. Seventeen of those were `Buffer::grow`, which is 
 
 This lowers the figure that budgets are held against, and not what a machine holds. It still lets a machine take more terms, because `plan` asks 640 KiB less for each rank of a program that was linked so.
 Without that, a prediction came to 1.59 times its peak.
+With it alone, another fell 3 KiB short in a test build: a synthetic job at P = 2, which fills its rings and has next to no rounds. Such jobs now get up to 384 KiB back, less a quarter of what their rounds are allowed. That quarter is fitted, not derived.
 
 **The start.** In a test build, a tiny job's peak was that of the C library's start, up to 2,388 KiB, since each page brings its neighbours until `main`. Tests subtract that floor, so it hid real growth. We guessed at a huge page
 in the page cache, and `smaps` showed none. The first order was no help, because it spread the C library among the phases. With all that runs before `main` in one place, the floor is 1,440.
 
 ## Results
 
-RESULTS
+The worst rank in MiB, from single runs with link-time optimisation and default commits, on one host under a load of 100 to 480. The later builds also have the build's shorter rows.
+
+| job | P | before | after | the later build |
+| --- | --: | --: | --: | --- |
+| `ising-91m` | 512 | 9.38 | 8.75 | `538acb2f` |
+| the same at the least budget | 512 | about 9 | 7.84 | the first four changes, with the census and the old floor |
+| the least budget itself | 512 | 10.43 | 9.77 | `538acb2f` |
+| `ising-10m`, with the large job's share at 4,096 | 512 | 3.15, with the census | 2.67 | all changes but the last, with a stale list |
+| the same, with its share at 16,384 | 2,048 | | 2.09 | the same |
+| `lattice-large`, as 32 machines | 512 | 3.75, on separate machines | 3.46 | the first four changes, with the census |
+| `zipf-9m`, as 32 machines | 512 | 3.01, on separate machines | 2.71 | `538acb2f` |
+
+A machine's total for each rank fell less: from 2,260 to 2,047 KiB in the fourth row, of which about 20 were the census's own.
+
+So the aims at P = 512 are missed. The plan and the inputs alone are 6.7 MiB there. What could still go is about 0.1 in the last pages of the plan's volumes, 0.3 of frames and 0.1 of rings.
+At the least budget, shelves borrow whatever the account has spare, so the peak follows the budget and not the need. The large job was not run again at P = 1,024 or more.
+At 16,384 its tables of length P would add about 0.25 MiB to the fifth row, by arithmetic.
 
 ## Tried or weighed, and left
 
