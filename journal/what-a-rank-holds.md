@@ -69,7 +69,7 @@ The worst rank in MiB, from single runs with link-time optimisation and default 
 | the least budget itself | 512 | 10.43 | 9.77 | `538acb2f` |
 | `ising-10m`, with the large job's share at 4,096 | 512 | 3.15, with the census | 2.67 | all changes but the last, with a stale list |
 | the same, with its share at 16,384 | 2,048 | | 2.09 | the same |
-| `lattice-large`, as 32 machines | 512 | 3.75, on separate machines | 3.46 | the first four changes, with the census |
+| `lattice-large`, as 32 machines | 512 | 3.75, on separate machines | 3.40 | `538acb2f` |
 | `zipf-9m`, as 32 machines | 512 | 3.01, on separate machines | 2.71 | `538acb2f` |
 
 A machine's total for each rank fell less: from 2,260 to 2,047 KiB in the fourth row, of which about 20 were the census's own.
