@@ -377,8 +377,13 @@ impl Attempt {
         let commit = self.provisional.or(recorded);
         let fallback = recorded.filter(|recorded| recorded.processes == self.config.processes);
         self.has_fallback = fallback.is_some();
-        if fallback.and(self.provisional).is_none() {
-            directive.experience.locally_saved_time = Duration::ZERO;
+        match fallback.zip(self.provisional) {
+            Some((Commit { round, .. }, save)) => {
+                directive
+                    .notices
+                    .push(format!("round {} is a local save; the last commit is of round {round}", save.round));
+            }
+            None => directive.experience.locally_saved_time = Duration::ZERO,
         }
         let continued = commit.filter(|commit| commit.processes == self.config.processes);
         self.resumed_from_safe_point = continued.map_or(0, |commit| commit.safe_point);
