@@ -80,9 +80,15 @@ pub const DOUBTFUL_COST: Duration = Duration::from_millis(1800);
 /// A cut that the bound does not call for waits until it costs half of that share.
 pub const RUN_PER_EARLY_STALL: u32 = 2 * RUN_PER_STALL;
 
-/// A local save may take all of the credit once it adds one part in so many to the time since the last commit. Such saves
-/// grow rarer, and so leave enough for a commit in the end.
+/// Local saves take a quarter of the credit, and leave the rest to commits.
+pub const RUN_PER_LOCAL_STALL: u32 = 4 * RUN_PER_STALL;
+
+/// One may take more once a crash would lose one part in so many of the work so far. Such saves grow ever rarer.
 pub const LOCAL_SAVE_PARTS: u32 = 6;
+
+/// A build's copies can grow dear faster than its credit grows. A lost machine should not cost hours, so after this much
+/// work they are made at any cost.
+pub const LONGEST_UNCOPIED: Duration = Duration::from_secs(15 * 60);
 
 /// Nobody knows how long the next step will take, so any safe point will do once a cut costs this small a share.
 pub const RUN_PER_TRIFLING_STALL: u32 = 100;

@@ -80,6 +80,8 @@ pub struct Experience {
     pub prices: Prices,
     /// The running time that only local saves hold, and that a take-over would lose.
     pub locally_saved_time: Duration,
+    /// The user has been told what they mean.
+    pub has_saved_locally: bool,
     /// The job has run with this much memory for each rank. If it fails with less, it waits for better machines.
     pub proven_budget_bytes: u64,
     pub has_committed: bool,
@@ -369,6 +371,7 @@ pub struct CrewView {
     pub is_disk_tight: bool,
     /// So it would, and the ranks are building, which can do without cuts.
     pub lacks_disk: bool,
+    pub is_building: bool,
     /// The memory of all its ranks, going by the last sample.
     pub private_bytes: u64,
     /// Rank 0 waits for a request, and there is none.

@@ -12,8 +12,9 @@ use super::strides::Strides;
 use super::waiver::Waiver;
 use crate::bounds::{
     ASSUMED_BYTES_PER_SECOND, CUTS_PER_FAILURE, DOUBTFUL_COST, FIRST_CUT_AFTER_FAILURE, FIRST_WAIT,
-    LEAST_EARLY_INTERVAL, LOCAL_SAVE_PARTS, LONG_STEP, LOSS_TARGET, PROGRESS_SETTLING, RUN_PER_EARLY_STALL,
-    RUN_PER_STALL, RUN_PER_TRIFLING_STALL, SAMPLE_CUT_BYTES, SHORT_LIFE, STATE_GROWTH, STEP_GROWTH, WAIVER_DUE, beat,
+    LEAST_EARLY_INTERVAL, LOCAL_SAVE_PARTS, LONG_STEP, LONGEST_UNCOPIED, LOSS_TARGET, PROGRESS_SETTLING,
+    RUN_PER_EARLY_STALL, RUN_PER_LOCAL_STALL, RUN_PER_STALL, RUN_PER_TRIFLING_STALL, SAMPLE_CUT_BYTES, SHORT_LIFE,
+    STATE_GROWTH, STEP_GROWTH, WAIVER_DUE, beat,
 };
 use crate::mutation::Mutation;
 use crate::{Pace, Progress};
@@ -52,6 +53,8 @@ pub struct Pacer {
     /// The safe point of the last commit or local save, and which that was.
     committed: u64,
     level: Level,
+    /// The solver has waited for that commit.
+    was_awaited: bool,
     /// The last commit could not wait for a cheap safe point.
     was_forced: bool,
     /// What the last such commit took. Cheap ones since say nothing of the next.
@@ -132,6 +135,7 @@ impl Pacer {
             saved_bytes: 0,
             committed: 0,
             level: Level::Commit,
+            was_awaited: false,
             was_forced: false,
             forced_latency: Duration::ZERO,
             progress: None,
@@ -231,7 +235,8 @@ impl Pacer {
     pub fn unbounded_loss(&self, now: Duration) -> Duration {
         let price = self.next_price();
         let latency = self.latency.max(price.latency).max(now - self.cutting_since.unwrap_or(now));
-        let interval = latency.max(RUN_PER_STALL * price.cost) + STEP_GROWTH * self.steps.longest();
+        let run_per_stall = if self.local_price.is_some() { RUN_PER_LOCAL_STALL } else { RUN_PER_STALL };
+        let interval = latency.max(run_per_stall * price.cost) + STEP_GROWTH * self.steps.longest();
         (latency + interval).max(self.at_risk(now)).max(MAX_EXPOSURE)
     }
 
@@ -287,17 +292,29 @@ impl Pacer {
         // The credit is short where local saves stand in, so it pays for no precaution.
         let lead = if self.local_price.is_some() { self.steps.longest() } else { self.lead() };
         is_due(lead).then(|| match (self.local_price, is_due(self.steps.longest())) {
-            (Some(price), _) => self.is_local_save_paid_for(price, now),
+            (Some(price), _) => self.is_local_save_paid_for(price, crews, now),
             (None, true) => self.credit.covers_need(self.price.cost, self.hoped_cost),
             (None, false) => self.credit.covers_precaution(self.price.cost),
         })
     }
 
-    /// Local saves leave half of the credit to the next commit, unless a crash would then lose a large part of the work.
-    fn is_local_save_paid_for(&self, Price { cost, .. }: Price, now: Duration) -> bool {
+    fn is_local_save_paid_for(&self, Price { cost, .. }: Price, crews: &[&CrewView], now: Duration) -> bool {
         let age = now - self.safe_since;
-        let is_much = age >= LOSS_TARGET / 2 && LOCAL_SAVE_PARTS * age >= self.locally_saved_time + age;
-        self.credit.covers(cost) && (is_much || age >= (RUN_PER_EARLY_STALL * cost).max(LEAST_EARLY_INTERVAL))
+        let work = (now - self.began).saturating_sub(self.idle.total).max(self.locally_saved_time + age);
+        // Such work, like an evaluation, ends in a cut that makes this one useless.
+        let is_in_pieces = self.was_awaited || forecast(crews).cheap_cut_bytes.is_some();
+        let is_lasting = !is_in_pieces || crews.iter().any(|crew| crew.is_building);
+        let is_much = is_lasting && age >= LOSS_TARGET / 2 && LOCAL_SAVE_PARTS * age >= work;
+        self.credit.covers(cost) && (is_much || age >= (RUN_PER_LOCAL_STALL * cost).max(LEAST_EARLY_INTERVAL))
+    }
+
+    fn are_copies_overdue(&self, now: Duration) -> bool {
+        !self.locally_saved_time.is_zero() && self.locally_saved_time + (now - self.safe_since) >= LONGEST_UNCOPIED
+    }
+
+    /// Nothing shows that the job needs early cuts, and its credit is short.
+    fn is_unhurried(&self) -> bool {
+        self.minds_cost && self.local_price.is_some()
     }
 
     /// The price of a local save of so many bytes, if that spares most of what their commit would cost.
@@ -320,7 +337,7 @@ impl Pacer {
 
     fn is_hurried(&self, now: Duration) -> bool {
         let saved_time = self.restored.map_or(Duration::ZERO, |restored| self.safe_since.saturating_sub(restored));
-        self.first_interval.is_some_and(|first| now - self.safe_since >= first.max(saved_time))
+        !self.is_unhurried() && self.first_interval.is_some_and(|first| now - self.safe_since >= first.max(saved_time))
     }
 
     fn is_due_after_failure(&self, now: Duration) -> bool {
@@ -365,7 +382,10 @@ impl Pacer {
         let any =
             is_due || self.is_due_after_failure(now) || ((forecast.is_near_budget || is_sample) && is_slight(price));
         let any = any && !lacks_disk(crews);
-        let (_, cheap_price) = self.cheap_cut(crews);
+        let (cheap_level, cheap_price) = self.cheap_cut(crews);
+        if cheap_level == Level::LocalSave {
+            return (any, any || self.is_local_save_paid_for(cheap_price, crews, now));
+        }
         let is_near = age >= interval / if self.was_forced { 4 } else { 2 } && is_affordable(cheap_price);
         let is_early = forecast.cheap_cut_bytes.is_some() && age >= LEAST_EARLY_INTERVAL && is_slight(cheap_price);
         (any, any || is_near || is_early)
@@ -408,7 +428,8 @@ impl Pacer {
         };
         // When some ranks have cut without being forced to, the others cannot know that the cut is near.
         let is_awaited = self.is_cutting() && crews.iter().any(|crew| !crew.held_back.is_empty());
-        let wants_any = (is_urgent && !self.has_caught_up()) || is_awaited || is_any_due;
+        let is_overdue = self.are_copies_overdue(now) && !self.is_cutting() && !lacks_disk(crews);
+        let wants_any = (is_urgent && !self.has_caught_up()) || is_overdue || is_awaited || is_any_due;
         let wants_cheap = wants_any || is_cheap_due;
 
         // With a second cut, the strides of later attempts grow however slow commits are.
@@ -417,9 +438,10 @@ impl Pacer {
         let goal = strides.map(|strides| self.resumed_from + strides.goal(self.gain));
 
         let is_worth_any_cost = self.pace != Pace::Timed || (self.is_due_after_failure(now) && !self.minds_cost);
-        let is_forced = is_urgent || is_awaited || goal.is_some() || is_worth_any_cost;
+        let is_forced = is_urgent || is_overdue || is_awaited || goal.is_some() || is_worth_any_cost;
         let (prices, most_cost) = (self.prices, self.most_cost(is_any_due, crews, now));
-        let any_level = if self.local_price.is_some() && !is_urgent { Level::LocalSave } else { Level::Commit };
+        let any_level =
+            if self.local_price.is_some() && !is_urgent && !is_overdue { Level::LocalSave } else { Level::Commit };
         let (is_obeyed, cheap_level) = (is_order_done(commits, crews), self.cheap_cut(crews).0);
         let most_bytes = |order: Order| {
             let level = if order.any_from == u64::MAX { order.cheap_level } else { order.any_level };
@@ -498,6 +520,7 @@ impl Pacer {
         }
         let earlier = std::mem::replace(&mut self.safe_since, self.cutting_since.take().unwrap_or(now));
         self.level = commits.committed.map_or(Level::Commit, |point| point.level);
+        self.was_awaited = commits.committed.is_some_and(|point| point.is_awaited);
         self.locally_saved_time = match self.level {
             Level::Commit => Duration::ZERO,
             Level::LocalSave => self.locally_saved_time + self.safe_since.saturating_sub(earlier),
@@ -505,7 +528,7 @@ impl Pacer {
         let ran_until = (self.running_since + MAX_EXPOSURE).clamp(self.safe_since, now);
         self.running_since = self.safe_since + if commits.is_waived { Duration::ZERO } else { now - ran_until };
         (self.latency, self.saved_bytes) = (now - self.safe_since, fullest_bytes(crews));
-        if (self.is_awaiting && !commits.is_waived) || commits.committed.is_some_and(|point| point.is_awaited) {
+        if (self.is_awaiting && !commits.is_waived) || self.was_awaited {
             // The ranks have done little since the cut.
             (self.safe_since, self.running_since) = (now, now);
         }

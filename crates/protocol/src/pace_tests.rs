@@ -476,3 +476,22 @@ fn local_saves_leave_enough_credit_for_a_commit_now_and_then() {
         assert!(10 * lost_tenths <= work_tenths, "{megabytes}: {run:?}");
     }
 }
+
+#[test]
+fn a_long_build_whose_copies_outgrow_its_credit_is_still_committed_every_quarter_of_an_hour() {
+    let run =
+        undisturbed(&[Step { deposited_bytes: 30 * MB, copied_per_tenth: Some(5 * MB), ..step(30, 100 * MB) }; 1000]);
+    let gaps = Vec::from_iter(run.copied.windows(2).map(|pair| pair[1] - pair[0]));
+    assert!(gaps.len() >= 3 && gaps.iter().all(|gap| (200..=300).contains(gap)), "{gaps:?}");
+}
+
+#[test]
+fn an_evaluation_gets_no_local_save_unless_it_is_long_beside_one() {
+    let saves_within = |steps: usize| {
+        let within = Step { copied_per_tenth: Some(5 * MB), ..step(10, 240 * MB) };
+        let evaluation = [vec![Step { is_cheap: true, bytes: 1000, ..within }], vec![within; steps]].concat();
+        let run = undisturbed(&evaluation.repeat(5));
+        run.cuts.len() - run.copied.len()
+    };
+    assert!(saves_within(28) == 0 && saves_within(280) > 0);
+}

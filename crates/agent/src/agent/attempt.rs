@@ -286,7 +286,8 @@ impl Attempt {
         }
         // After a failure, cuts may come before the first beat.
         view.is_disk_tight = !self.has_room_to_spare(fixtures, view);
-        view.lacks_disk = view.is_disk_tight && self.crew.is_building();
+        view.is_building = self.crew.is_building();
+        view.lacks_disk = view.is_disk_tight && view.is_building;
     }
 
     fn stalled_rank(&mut self, site: &Site, view: &CrewView, now: Duration) -> Option<(Culprit, Duration)> {

@@ -603,7 +603,7 @@ impl Attempt {
             commits.is_count = works.iter().any(|(_, work)| is_in_trial(&work.crew));
             (experience.has_committed, progress.committed_round) = (true, point.round);
             self.has_fallback |= point.safe_point > commits.provisional_until;
-        } else if !notices.iter().any(|notice| notice == LOCAL) {
+        } else if !std::mem::replace(&mut experience.has_saved_locally, true) {
             notices.push(LOCAL.into());
         }
     }

@@ -111,7 +111,8 @@ fn a_stop_gives_a_resumed_local_save_its_second_copies() {
 #[test]
 fn a_silent_machine_is_waited_for_as_long_as_its_local_save_has_taken() {
     let (mut world, ..) = saved(1, 60 * TIMEOUT);
-    world.save_more(6);
+    world.work_time = millis(2000);
+    world.save_more(2);
     world.pause(2, millis(6500));
     assert_eq!(world.verdict().unwrap().unwrap().restarts, 0);
 }
