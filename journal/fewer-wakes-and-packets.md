@@ -22,6 +22,7 @@ This is what the first of 32 machines did for one operation at P = 512, before a
 | an empty round | 15.3, 16.1 | 19.5, 11.2 | 2.1, 1.4 | 593, 579 | 10.8, 13.4 |
 
 On 16 machines with a core each, the three took 6.5, 9.6 and 6.0 ms before, and take 5.7, 7.5 and 5.1, as medians of three. The worst runs were 10.3, 14.9 and 9.2, and are 6.1, 9.1 and 5.5.
+The system calls of a router and its 16 ranks fell from 78 to 55 in a sum, and from 61 to 46 in an empty round.
 **So the smallest rounds gain little.** What remains on 16 machines is two delays, 2.2 ms, the packets, 0.8, and one turn of each process, 1.1. Only fewer rounds can cut that much further.
 
 | change | what it gains by itself |
@@ -38,7 +39,9 @@ The kernel delays an acknowledgement by less than its least wait before a resend
 It still acknowledges every second segment, so messages that cross keep costing about half a packet more.
 
 On 32 machines at P = 512, `zipf-9m` sent 13,000 segments a machine with `30f970d`, 14,500 before, and 10,600 now. Its evaluation took 4.2, 5.5 and 4.4 s, in one run each with default commits.
-On 8 machines it took 2.3 to 2.6, 2.3 to 2.8 and 2.1 s in two runs.
+On 8 machines it took 2.3 to 2.6, 2.3 to 2.8 and 2.1 s in two runs. On 16 without commits it took 2.9, 3.3 and 3.1 s, as medians of three, with 14,900, 16,900 and 12,600 segments. Only `30f970d` had link-time optimisation.
+One run there with commits sent 16,500 segments against 15,800 before, but the rules for commits had changed too. With 0.1% of the packets lost, an evaluation took 4.2 s before and 3.4 now, in one run.
+With 256 ranks on one machine of 8 cores, it fell from 2.2 to 2.3 s to 1.9 to 2.0.
 
 ## A core for each rank
 
@@ -58,8 +61,6 @@ By the trace, its roofline is about 30 µs: a write takes 8 to 12, and the rest 
 **On busy cores** the kernel packs a machine's threads on one core, where a lingering router kept away the very ones that it waited for. There it now sleeps, and the last to come writes all rails.
 Beside a busy loop on every core, 1,000 tiny exchanges took 0.72 to 0.89 s with `30f970d`, 0.83 to 0.91 before, 0.81 to 0.88 with no lingering, and 0.76 to 0.91 now.
 
-**A sum on 4 machines** waited for three writes in a row by each machine's first rank. Its first few ranks now share them.
-
 **Whole jobs** are still slower than with the direct sockets of `0d72736`. Seconds for the build and an evaluation on 2 machines of 4, as medians of three with default commits:
 
 | job | `0d72736` | before | now |
@@ -67,6 +68,7 @@ Beside a busy loop on every core, 1,000 tiny exchanges took 0.72 to 0.89 s with 
 | `uniform-9m` | 0.72, 0.34 | 1.01, 0.40 | 0.91, 0.40 |
 | `xor-9m` | 0.42, 0.23 | 0.66, 0.30 | 0.58, 0.26 |
 | `zipf-9m` | 0.55, 0.21 | 0.80, 0.26 | 0.65, 0.26 |
+| `hot-keys-large` | 1.74, 0.87 | 2.44, 1.00 | 2.37, 1.01 |
 
 The wrong guess was that all of this is the transport's. On one machine, with no router at all, `xor-9m` built in 0.49 to 0.52 s against 0.35 to 0.40. In its profile, [lookups that are right](lookups-that-are-right.md) take half as long again as the old ones.
 One loss was the stream's: it merged combined entries into a pass that had left the cache, which took 3.6 times as long as in `0d72736`. It now fetches the pass in order first, and merging fell from 2.7 to 1.7% of a job with hot keys.
@@ -87,9 +89,12 @@ refuses one that shares an array or a cell with `scatter`. Otherwise the answer 
 
 That is 0.74 of Open MPI's time on two machines, and was 0.81 and 0.93 in an earlier set. On four it is 1.0 to 1.2. The outgoing buffer holds two passes, under 1 MiB, in place of 24.
 
+At 1.5 MiB the routers now take 1.1 core-seconds a GB, since all waiting is theirs. By a profile's symbols, 0.7 of that is work.
+
 ## What gained nothing
 
 - **Sending without a copy.** For frames of 48 KiB over loopback, `send` took 0.22 to 0.25 core-seconds a GB, `MSG_ZEROCOPY` 0.29 to 0.32, and `sendfile` 0.23. At 16 and 128 KiB both lost. Loopback copies for `MSG_ZEROCOPY` all the same, so a real card may differ.
+- **Sharing a sum's writes.** On 4 machines each one's first rank makes three writes in a row. With a second rank making one of them, a sum took 44 to 64 µs against 41 to 51, and Open MPI 35 to 39. Why is not known.
 - **A first window of 512 KiB,** through `SO_RCVLOWAT`. The guess was that window updates were the extra packets. `zipf-9m` sent as many with it on 32 machines, and 14% more on 8.
 - **Time slices of 0.1 ms** for threads on busy cores: 0.76 to 0.79 s against 0.76 to 0.91 in one trial, and no difference in two others.
 - **Cache lines of their own** for the words that lingering routers poll: 37 to 47 µs against 36 to 44.
