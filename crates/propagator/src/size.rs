@@ -110,7 +110,9 @@ pub(super) fn round_bytes(world: &mut World, own_entries: u64, point: &Point<'_>
     let mut most = [own_entries];
     world.all_reduce(&mut most, u64::max)?;
     let sizes = Sizes { largest_round: most[0] * u64::from(world.size()), value_bytes: 8, ..Sizes::default() };
-    Ok(sizes.predict(world.size()).part_bytes(Prediction::ROUNDS) + point.pass_bytes())
+    // That allows for values to wait at both ends of a large layer, but these go only one way at a time.
+    let spared_bytes = if most[0] > engine::PostedRoute::PASS_ENTRIES as u64 { 8 * most[0] } else { 0 };
+    Ok(sizes.predict(world.size()).part_bytes(Prediction::ROUNDS) - spared_bytes + point.pass_bytes())
 }
 
 impl<A: Algebra> Propagator<A> {

@@ -7,8 +7,11 @@ pub use hashferry_packed::batch::BATCH;
 /// The visits that a small rank's replay takes through a stage together, unless one group has more. They take 100 to 250 KiB.
 pub const BLOCK_VISITS: usize = 2048;
 
-/// For each visit that it may have, a block of several groups may have so many pairs.
-pub const BLOCK_PAIRS_PER_VISIT: usize = 4;
+/// The pairs that a block of several groups may have, if it may have so many visits. The fullest block sets the size of a replay's
+/// scratch, so larger blocks get fewer for each visit.
+pub fn block_pairs(visits: usize) -> usize {
+    visits + 3 * visits.min(BLOCK_VISITS)
+}
 
 /// A string of a shelf ends with the block that takes it to this size. The next one is then in the cache when its checksum is
 /// verified, since unpacking fetches that far ahead.
@@ -89,11 +92,9 @@ pub fn strengths(processes: u32) -> usize {
 }
 
 /// On more ranks than a zone, a replay runs from both ends at once, in half the rounds, if that takes no rank more memory than
-/// this: a quarter of what its inputs take. Ranks beyond the upper bound compute for longer than they wait for a round, and
-/// their two layers might not fit one pass.
-pub fn most_meeting_bytes(inputs: usize) -> usize {
-    (2 * inputs).clamp(256 << 10, 1 << 20)
-}
+/// this. With 800 KiB, `ising-91m` would do so at P = 512, and its worst rank would grow by 8%. See
+/// `journal/meeting-in-the-middle.md`. Up to 1 MiB, the two layers of a round fit one pass together.
+pub const MOST_MEETING_BYTES: usize = 256 << 10;
 
 /// With fewer rounds each way, it would gain nothing.
 pub const LEAST_SHARED_ROUNDS: usize = 4;

@@ -1,5 +1,6 @@
 //! What an evaluation sends: few of its values leave their ranks, and on small ranks its two passes share their rounds.
 
+use std::f64::consts::FRAC_PI_2;
 use std::fs;
 
 use serde_json::{Value, json};
@@ -65,5 +66,36 @@ fn a_class_whose_pairs_are_unpacked_in_stretches_has_the_right_slopes() {
     let right = scratch.json("reference job.json");
     for processes in [1, 17] {
         assert_close(&job, &right, &scratch.json(&format!("solve job.json -n {processes} --no-commit")));
+    }
+}
+
+/// The cut-off leaves groups whose keys belong to pruned terms, and whose paths have gates with no kept pair. The chain is long
+/// enough for outputs to wait through stages that treat a whole group alike.
+#[test]
+fn truncated_circuits_with_an_angle_for_each_gate_are_right_at_odd_process_counts() {
+    let (scratch, mut state) = (Scratch::new(), 7u64);
+    let mut draw = |below: usize| {
+        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        (state >> 33) as usize % below
+    };
+    for (processes, qubits, gates) in [(1, 8, 150), (3, 14, 300), (19, 40, 900)] {
+        let gate = |number: usize| {
+            let first = draw(qubits);
+            let string = Vec::from_iter(
+                (0..=draw(3)).map(|at| format!("{}{}", ['X', 'Y', 'Z'][draw(3)], (first + at) % qubits)),
+            );
+            json!({"pauli": string.join(" "), "parameter": number})
+        };
+        let gates = Vec::from_iter((0..gates).map(gate));
+        let mut angle = || if draw(8) == 0 { FRAC_PI_2 } else { (draw(1001) as f64 - 500.0) / 1103.0 };
+        let [built, other] = [(); 2].map(|()| Vec::from_iter(gates.iter().map(|_| angle())));
+        let job = json!({
+            "kind": "pauli", "qubits": qubits, "gates": gates, "parameters": built, "evaluate_at": [other],
+            "observable": [{"pauli": "Z0", "coefficient": 0.6}, {"pauli": "Z5 Z6", "coefficient": 0.4}],
+            "min_coefficient": 1.1e-3, "errors": false,
+        });
+        scratch.write("job.json", job.to_string());
+        let result = scratch.json(&format!("solve job.json -n {processes} --no-commit"));
+        assert_close(&job, &scratch.json("reference job.json"), &result);
     }
 }

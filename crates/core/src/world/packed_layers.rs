@@ -27,7 +27,8 @@ pub fn show_packed_layers(world: &mut World, sizes: LayerSizes) {
     world.layers.packed_sizes = sizes;
 }
 
-/// [`World::begin`] and then `finish`, for a layer that was [packed](pack_layer). All ranks must give the same `label`.
+/// Replays a layer that was [packed](pack_layer). All ranks must give the same `label`. Calls of `gather` and `scatter` may
+/// alternate, so the one must not read what the other writes.
 pub fn replay_packed_layer<V: Value>(
     world: &mut World,
     (bytes, label): (&[u8], u64),
@@ -36,7 +37,7 @@ pub fn replay_packed_layer<V: Value>(
     scatter: impl FnMut(Entries<'_>, &[V]),
 ) -> Result<()> {
     let replay = world.layers.prepare_replay_of::<V>(&mut world.rounds, (Layer(label), Some(bytes)), direction, 1)?;
-    replay.begin(gather)?.finish(scatter)
+    replay.run(gather, scatter)
 }
 
 /// Replays one [packed](pack_layer) layer forward and another backward, in a single round. Either may have no bytes.

@@ -1,7 +1,7 @@
 //! Whether a replay runs from both ends at once, and where the two passes then meet.
 
 use super::{Outputs, Stages};
-use crate::limits::{LEAST_SHARED_ROUNDS, most_meeting_bytes};
+use crate::limits::{LEAST_SHARED_ROUNDS, MOST_MEETING_BYTES};
 
 /// The two halves of a plan, which have equally many rounds, or the later one more.
 #[derive(Clone, Copy)]
@@ -13,8 +13,8 @@ pub struct Halves {
     pub later_slots: usize,
     /// Those of them that the earlier half fills.
     pub straddling: usize,
-    /// The later half's outputs that leave this rank.
-    pub leaving: usize,
+    /// The later half's outputs that leave this rank, beyond as many as arrive in the same round.
+    pub unparked: usize,
     /// The rows of the earlier half.
     pub earlier_rows: usize,
     /// No round of both halves together sends or brings more entries.
@@ -39,14 +39,14 @@ impl Halves {
             middle_gate: end_gate,
             later_slots,
             straddling: later_slots - sum(|outputs| outputs.staying + outputs.arriving),
-            leaving: sum(|outputs| outputs.leaving),
+            unparked: sum(|outputs| outputs.leaving.saturating_sub(outputs.arriving)),
             earlier_rows: earlier.len(),
             largest_round: largest_rounds.iter().sum(),
         })
     }
 
-    /// Whether this rank, which has so many inputs, would hold little more for it.
-    pub fn is_cheap(&self, inputs: usize) -> bool {
-        12 * self.straddling + 8 * self.leaving + 16 * self.largest_round <= most_meeting_bytes(inputs)
+    /// Whether this rank would hold little more for it.
+    pub fn is_cheap(&self) -> bool {
+        12 * self.straddling + 8 * self.unparked + 16 * self.largest_round <= MOST_MEETING_BYTES
     }
 }

@@ -145,8 +145,7 @@ impl Plan {
         if self.stages.rows().last().is_none_or(|row| row.end_gate > 0) {
             return Ok(());
         }
-        let halves =
-            Halves::of(&self.stages).filter(|halves| world.size() > ZONE_RANKS && halves.is_cheap(self.inputs()));
+        let halves = Halves::of(&self.stages).filter(|halves| world.size() > ZONE_RANKS && halves.is_cheap());
         let mut largest =
             [self.worths.iter().fold(0.0, |largest, worth| worth.abs().max(largest)), halves.is_none().into()];
         world.all_reduce(&mut largest, f64::max)?;

@@ -23,7 +23,7 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 use super::draft::{Draft, KeptPair};
 use super::requests::{User, rank_bits};
 use super::wish::{Wish, Wisher};
-use crate::limits::{BLOCK_PAIRS_PER_VISIT, STAGE_GATES};
+use crate::limits::{STAGE_GATES, block_pairs};
 use crate::plan::paths;
 use crate::record::Ids;
 
@@ -214,7 +214,7 @@ fn append_front(from: &[u8], length: usize, bytes: &mut Buffer<u8>) -> Result<()
 /// many bytes it took.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
 pub fn unpack(parcels: &[u8], context: Context, most_visits: usize, draft: &mut Draft) -> Result<usize> {
-    let mut bytes = parcels;
+    let (mut bytes, most_pairs) = (parcels, block_pairs(most_visits));
     while !bytes.is_empty() {
         let mut reader = Reader::new(bytes);
         let count_bits = (reader.take(WIDTH_BITS) as u32).min(32);
@@ -222,7 +222,7 @@ pub fn unpack(parcels: &[u8], context: Context, most_visits: usize, draft: &mut 
         let (visits, pairs) = (reader.take(count_bits) as usize, reader.take(count_bits) as usize);
         check((1..=1 << 25).contains(&visits) && 3 * visits + 6 * pairs <= 8 * bytes.len())?;
         let (first, group) = (draft.users.len(), draft.key_starts.len() as u32);
-        if first > 0 && (first + visits).max((draft.pairs.len() + pairs) / BLOCK_PAIRS_PER_VISIT) > most_visits {
+        if first > 0 && (first + visits > most_visits || draft.pairs.len() + pairs > most_pairs) {
             break;
         }
         let named = take_pairs(&mut reader, [visits, pairs], draft)?;

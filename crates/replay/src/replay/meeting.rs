@@ -63,8 +63,8 @@ impl Straddling {
 pub struct Meeting {
     pub halves: Halves,
     pub straddling: Straddling,
-    /// Those of the later half's outputs that leave the rank, with the earliest stage's on top.
-    pub adjoints: Buffer<f64>,
+    /// Those of the later half's outputs that leave the rank and are not [parked](Self::park), with the earliest stage's on top.
+    adjoints: Buffer<f64>,
     pub layers: OpposedLayers,
 }
 
@@ -79,14 +79,49 @@ impl Meeting {
             starts: Buffer::zeroed(budget, 2 * halves.earlier_rows)?,
             next: 0,
         };
-        let (adjoints, layers) = (Buffer::zeroed(budget, halves.leaving)?, OpposedLayers::new(world.rank(), budget));
+        let (adjoints, layers) = (Buffer::zeroed(budget, halves.unparked)?, OpposedLayers::new(world.rank(), budget));
         Ok(Self { halves, straddling, adjoints, layers })
     }
 
     /// What it holds for each point, and what beside that.
     pub fn bytes(&self) -> [u64; 2] {
-        let Halves { straddling, leaving, earlier_rows, .. } = self.halves;
-        [8 * (straddling + leaving) as u64, 4 * (straddling + 2 * earlier_rows) as u64]
+        let Halves { straddling, unparked, earlier_rows, .. } = self.halves;
+        [8 * (straddling + unparked) as u64, 4 * (straddling + 2 * earlier_rows) as u64]
+    }
+
+    /// Keeps the adjoints that the round of a later stage has brought, until the forward pass comes by. The slots whose own adjoints
+    /// have left in that round are idle for just as long, so they take as many as they can.
+    pub fn park<const L: usize>(
+        &mut self,
+        world: &mut World,
+        route: &[u8],
+        adjoints: &[Lanes<L>],
+        inputs: &mut [Lanes<L>],
+    ) -> Result<()> {
+        let mut adjoints = adjoints.iter();
+        self.layers.each_target(world, route, &mut |entries| {
+            entries.slots.iter().zip(&mut adjoints).for_each(|(&slot, &adjoint)| inputs[slot as usize] = adjoint);
+        })?;
+        self.adjoints.extend_from_slice(adjoints.as_slice().as_flattened())
+    }
+
+    /// Takes back those that were parked last.
+    pub fn unpark<const L: usize>(
+        &mut self,
+        world: &mut World,
+        route: &[u8],
+        adjoints: &mut [Lanes<L>],
+        inputs: &[Lanes<L>],
+    ) -> Result<()> {
+        let mut adjoints = adjoints.iter_mut();
+        self.layers.each_target(world, route, &mut |entries| {
+            entries.slots.iter().zip(&mut adjoints).for_each(|(&slot, adjoint)| *adjoint = inputs[slot as usize]);
+        })?;
+        let others = adjoints.into_slice().as_flattened_mut();
+        let rest = self.adjoints.len() - others.len();
+        others.copy_from_slice(&self.adjoints[rest..]);
+        self.adjoints.truncate(rest);
+        Ok(())
     }
 
     pub fn clear(&mut self) {

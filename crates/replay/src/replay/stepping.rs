@@ -78,7 +78,7 @@ impl Replay {
         self.outputs.set_len((first.outputs.handed_on() + second.outputs.handed_on()) * L)?;
         if let Some(number) = ahead {
             self.touch(0..plan.inputs_through(first) * L);
-            self.go_forward::<L>(plan, course, number)?;
+            self.go_forward::<L>(world, plan, course, number)?;
         }
         reader(&mut self.readers, Direction::Backward).expect(stages[1]);
         if let Some(meeting) = &mut self.meeting
@@ -105,20 +105,27 @@ impl Replay {
         // On the way back, a stage writes only its own slots.
         let end = if second.has_blocks() { plan.inputs_through(second) } else { 0 };
         self.touch(second.first_input as usize * L..end * L);
-        self.go_backward::<L>(plan, course, number)
+        self.go_backward::<L>(world, plan, course, number)
     }
 
     /// Leaves a stage's outputs at the start of `outputs`, and adds those for the value to it.
-    fn go_forward<const L: usize>(&mut self, plan: &Plan, course: Course<'_>, number: usize) -> Result<()> {
+    fn go_forward<const L: usize>(
+        &mut self,
+        world: &mut World,
+        plan: &Plan,
+        course: Course<'_>,
+        number: usize,
+    ) -> Result<()> {
         let stage = plan.stage(number);
         match &mut self.meeting {
             _ if !stage.has_row() => return Ok(()),
             Some(meeting) if number < meeting.halves.middle => meeting.straddling.push_start()?,
             Some(meeting) => {
-                let leaving = &mut self.outputs[stage.outputs.valued as usize * L..stage.outputs.handed_on() * L];
-                let rest = meeting.adjoints.len() - leaving.len();
-                leaving.copy_from_slice(&meeting.adjoints[rest..]);
-                meeting.adjoints.truncate(rest);
+                let route = reader(&mut self.readers, Direction::Forward)
+                    .route(plan.stage_and_next(number, Direction::Forward))?;
+                let leaving =
+                    &mut self.outputs.as_chunks_mut::<L>().0[stage.outputs.valued as usize..stage.outputs.handed_on()];
+                meeting.unpark(world, route, leaving, self.inputs.as_chunks().0)?;
             }
             None => {}
         }
@@ -132,14 +139,23 @@ impl Replay {
     }
 
     /// The adjoints of the stage's outputs that leave have come.
-    fn go_backward<const L: usize>(&mut self, plan: &Plan, course: Course<'_>, number: usize) -> Result<()> {
+    fn go_backward<const L: usize>(
+        &mut self,
+        world: &mut World,
+        plan: &Plan,
+        course: Course<'_>,
+        number: usize,
+    ) -> Result<()> {
         let stage = plan.stage(number);
         match &mut self.meeting {
             _ if !stage.has_row() => return Ok(()),
             Some(meeting) if number < meeting.halves.middle => meeting.straddling.pop_start(),
             Some(meeting) => {
-                let leaving = stage.outputs.valued as usize * L..stage.outputs.handed_on() * L;
-                meeting.adjoints.extend_from_slice(&self.outputs[leaving])?;
+                let route = reader(&mut self.readers, Direction::Backward)
+                    .route(plan.stage_and_next(number, Direction::Backward))?;
+                let leaving =
+                    &self.outputs.as_chunks::<L>().0[stage.outputs.valued as usize..stage.outputs.handed_on()];
+                meeting.park(world, route, leaving, self.inputs.as_chunks_mut().0)?;
             }
             None => {}
         }

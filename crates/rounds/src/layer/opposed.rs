@@ -9,12 +9,12 @@ use zerocopy::IntoBytes;
 
 use super::cursor::Cursor;
 use super::{Entries, Layers, record};
-use crate::Result;
 use crate::error::require;
 use crate::limits::{BLOCK, PASS_UNITS};
 use crate::memory::{Budget, Buffer};
 use crate::round::route::{Hop, Lane, Way};
 use crate::round::{Direction, Rounds, Route, Value, ValueKind};
+use crate::{Rank, Result};
 
 /// The scratch of such replays.
 pub struct OpposedLayers {
@@ -29,6 +29,20 @@ impl OpposedLayers {
     pub fn new(rank: u32, budget: &Budget) -> Self {
         let route = || Route::new(rank, budget);
         Self { routes: [route(), route()], joined: route(), values: Buffer::named(budget, "a round's frames") }
+    }
+
+    /// Shows the targets of a packed layer, in their usual order. It involves no other rank.
+    pub fn each_target(
+        &mut self,
+        world: &mut impl Rank,
+        packed: &[u8],
+        visit: &mut dyn FnMut(Entries<'_>),
+    ) -> Result<()> {
+        let ((rounds, layers), route) = (world.as_parts(), &mut self.routes[0]);
+        let [_, targets, _] = record::read(packed, rounds.size(), route, &mut Vec::new())?;
+        Cursor::new(packed, targets, 0, &mut layers.replay.blocks[0])
+            .take(route.arrived(), |entries, _| visit(entries));
+        Ok(())
     }
 
     /// Takes the first of two packed layers forward, and the second backward.

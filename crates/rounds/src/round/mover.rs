@@ -121,6 +121,11 @@ impl Mover {
     pub fn describe(&mut self, direction: Direction, kind: ValueKind, round: u64, layer: u64) {
         (self.kind, self.direction, self.round, self.layer) = (kind, direction, round, layer);
         (self.is_check, self.news, self.stream) = (false, News::default(), None);
+        // Moves that go one way share one buffer for their waiting values.
+        let own = usize::from(!direction.is_forward());
+        if direction != Direction::Both && self.waiting[own].charged_bytes() < self.waiting[1 - own].charged_bytes() {
+            self.waiting.swap(0, 1);
+        }
     }
 
     /// The second half.
