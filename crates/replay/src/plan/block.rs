@@ -113,7 +113,7 @@ impl Block {
     #[inline(always)]
     pub fn pack(&mut self, keys: &[u8], rates: &[u8], bytes: &mut Buffer<u8>) -> Result<()> {
         for column in self.columns() {
-            columns::append(bytes, column)?;
+            columns::append_by_rounds(bytes, column)?;
         }
         bytes.extend_from_slice(&(keys.len() as u64 | (rates.len() as u64) << 32).to_ne_bytes())?;
         bytes.extend_from_slice(rates)?;

@@ -60,6 +60,8 @@ impl Counter {
     #[inline(always)]
     fn count_ends(&mut self, block: &mut Block, entries: &Tables<Sum>, turns: &[(usize, bool)]) -> Result<()> {
         block.scaling[0].set_len(block.ends.len())?;
+        // Long runs of ends have no cosine due. As entry 0 they take no room.
+        self.dictionaries[0].look_up(&[0], &mut [0])?;
         let (mut due, mut counts) = ([[0; 2]; PAIRS_AT_ONCE], [0; 2 * PAIRS_AT_ONCE]);
         let (mut runs, mut place) = (block.runs.as_chunks::<2>().0, 0);
         runs.iter().fold(0, |start, &[gate, end]| {
