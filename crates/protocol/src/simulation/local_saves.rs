@@ -110,9 +110,11 @@ fn a_stop_gives_a_resumed_local_save_its_second_copies() {
 
 #[test]
 fn a_silent_machine_is_waited_for_as_long_as_its_local_save_has_taken() {
-    let (mut world, ..) = saved(1, 60 * TIMEOUT);
-    world.work_time = millis(2000);
-    world.save_more(2);
+    let mut world = World::new(1, MACHINES, 8, Pace::Timed);
+    (world.config.timeout, world.work_time) = (60 * TIMEOUT, millis(1000));
+    world.are_copies_dear = Some(|_| true);
+    world.boot_all();
+    assert!(world.run_until(millis(60_000), |world| world.locally_saved_round() >= 12).unwrap());
     world.pause(2, millis(6500));
     assert_eq!(world.verdict().unwrap().unwrap().restarts, 0);
 }
