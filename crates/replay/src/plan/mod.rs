@@ -89,8 +89,8 @@ impl Plan {
         let budget = world.budget();
         Self {
             stages: Stages::new(budget),
-            blocks: Shelf::new(world, BLOCKS, Shelving::MemoryIfRoom),
-            routes: Shelf::new(world, ROUTES, Shelving::MemoryIfRoom),
+            blocks: Shelf::new(world, BLOCKS, Shelving::Lasting),
+            routes: Shelf::new(world, ROUTES, Shelving::Lasting),
             route_sizes: LayerSizes::default(),
             worths: Buffer::new(budget),
             worth_unit: 1.0,
@@ -104,8 +104,8 @@ impl Plan {
     pub fn restore(world: &mut World) -> Result<Self> {
         let mut plan = Self {
             stages: Stages::restore(world)?,
-            blocks: Shelf::restore(world, BLOCKS, Shelving::MemoryIfRoom)?,
-            routes: Shelf::restore(world, ROUTES, Shelving::MemoryIfRoom)?,
+            blocks: Shelf::restore(world, BLOCKS, Shelving::Lasting)?,
+            routes: Shelf::restore(world, ROUTES, Shelving::Lasting)?,
             route_sizes: world.restore_value("sizes of planned routes")?.unwrap_or_default(),
             worths: world.restore("planned worths")?,
             worth_unit: 1.0,
