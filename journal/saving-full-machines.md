@@ -5,6 +5,8 @@
 With 1.16 billion terms on 32 one-core machines, `30f970d` made no commit between 7.5 and 216 s of a build of 237. A destroyed machine made an answer of 24 s take 90: 4 s to notice, 15 to resume, and 54 for an
 evaluation that was cut three times. The aims were to lose at most a quarter of the build with commits taking 15%, and for a lost machine to add one evaluation and 15 s. **No run has met the first, and the second is met only just.**
 
+Copies no longer travel ahead. [Local saves](local-saves.md) have replaced that.
+
 ## The floor
 
 On those machines a byte on the wire costs CPU. Saving sends the record (30 bytes a term), the zeros' fingerprints (13) and the plan (21) once, and about 9 for each cut. To lose a quarter takes three cuts,
