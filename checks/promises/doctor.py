@@ -928,6 +928,17 @@ def last_of_a_list_out_of_tolerance(record: Record) -> None:
     answer["term_values" if "term_values" in answer else "otocs"][-1] += 1e-9
 
 
+@forges(78, "noisy_rings")
+def logged_value_taken_back(record: Record) -> None:
+    """The last job may have had no series."""
+    of_kind(record.events, "case")[-1]["job"] |= {"otocs": [], "values_of_last": [1]}
+    case = periods(record.events, "case")[-1]
+    calm = of_kind(case, "calm")[0]
+    for evaluation in calm["result"]["evaluations"] + case[0]["reference"]["evaluations"]:
+        evaluation["values"] = [0.5]
+    record.events = [record.trial, case[0], calm, line("evaluation 0, last 1 gates: value 0.5000000000000001", 0)]
+
+
 @forges(61, "noisy")
 def truth_beyond_the_error_of_a_list(record: Record) -> None:
     reply, right = next(bars.answers(periods(record.events, "case")[0]))

@@ -17,6 +17,7 @@ import loss
 import matrices
 import models
 import neighbours
+import noisy
 import saving
 import scribe
 import shelves
@@ -497,6 +498,11 @@ def saves_and_ladders(record: Record) -> Violations:
         yield from ladders.violations(case)
 
 
+def series(record: Record) -> Violations:
+    for case in periods(record.events, "case"):
+        yield from noisy.violations(case)
+
+
 def places(record: Record) -> Violations:
     for case in periods(record.events, "case"):
         yield from neighbours.violations(case)
@@ -617,6 +623,7 @@ JUDGES = {
         flipped_bits,
         shelved_bytes,
         saves_and_ladders,
+        series,
         places,
         hit_resizes,
     ],

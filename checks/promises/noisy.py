@@ -1,5 +1,7 @@
 """Jobs with noise among their gates, and with the values of their terms or with readouts."""
 
+import re
+from collections.abc import Iterator
 from random import Random
 
 import matrices
@@ -7,9 +9,11 @@ import pools
 import shapes
 from case import Case
 from models import Job
+from record import Event, of_kind
 from shapes import LONG_TIMEOUT_S, Shape
 
 QUBITS = 5
+PASSED = re.compile(r"evaluation (\d+), last (\d+) gates: value ([^ ,]+)")
 
 
 def with_noise(draw: Random, job: Job, most_rate: float) -> Job:
@@ -62,9 +66,23 @@ def small(draw: Random) -> Shape:
 
 
 def ring(draw: Random) -> Shape:
-    job = with_lists(draw, with_noise(draw, shapes.kicked_ring(draw), 0.004)) | {"min_coefficient": 5e-4}
+    job = with_lists(draw, with_noise(draw, shapes.kicked_ring(draw), 0.004))
+    # The reference takes far longer to propagate afresh at random points.
+    job["min_coefficient"] = 5e-4 if "term_values" in job else 4e-3
     return Shape(job, draw.choice([2, 3, 4, 7, 16, 66]), draw.choice([None, 1, 5, 20]), LONG_TIMEOUT_S)
 
 
 def solve(case: Case) -> None:
     pools.solve(case, matrices.evaluate)
+
+
+def violations(case: list[Event]) -> Iterator[tuple[int, str]]:
+    """After a resize, the bits may be those of neither P."""
+    if of_kind(case, "resize") or "otocs" not in case[0]["job"] or of_kind(case, "ladder"):
+        return
+    calm, counts = of_kind(case, "calm")[0]["result"]["evaluations"], case[0]["job"]["values_of_last"]
+    if not (lines := [found for event in of_kind(case, "stderr") if (found := PASSED.search(event["line"]))]):
+        yield 78, "no value of the series was logged"
+    for found in lines:
+        if float(found[3]) != (right := calm[int(found[1])]["values"][counts.index(int(found[2]))]):
+            yield 78, f"{found[0]} was logged, and an undisturbed run gives {right}"

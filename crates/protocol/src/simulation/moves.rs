@@ -97,6 +97,10 @@ fn run_moves_with(seed: u64, size_machines: fn(&mut World, &mut Rng)) -> Checked
         }
     }
     world.cuts.clear();
+    finish_after_moves(&mut world, first_machines, lost_disks)
+}
+
+pub fn finish_after_moves(world: &mut World, first_machines: u16, lost_disks: u32) -> Checked {
     let Err(Error { message, .. }) = world.finish(None)? else { return Ok(()) };
     // Folders that were away or added may have no vote. The user's word then suffices, and no commit may go.
     // That takes a lost disk besides the new folder, whether that replaced another or was added.
