@@ -69,3 +69,8 @@ The example first warned that its higher rates had strayed from the build. They 
 
 A Pauli error's strings span a group. One Walsh-Hadamard transform of its chances gives the fidelities, and another of their logarithms gives the rates, some of which may be negative.
 That is exact, and costs by the group's size and not by the qubits. Nine qubits with 1,800 generators agreed with Aer's density matrix to 3e-15.
+
+## A rate is no angle
+
+A propagation afresh takes any angle near a multiple of π/2 for that multiple. It did the same to a rate, so a channel at π/2 became a quarter turn, and one at 2π did nothing. The answer was called exact.
+A model that wrote none of the code found that with a dense reference of its own, by drawing special angles as rates. The tests had drawn rates from an interval, on the guess that no rate is special.

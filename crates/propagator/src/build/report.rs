@@ -144,9 +144,11 @@ vectorized! {
 
 vectorized! {
     /// Gives rows to the terms that were made.
-    fn add_made<'a>(reporter: &mut Reporter, block: &Block, sink: &mut Sink<'a>) -> Result<()> {
+    fn add_made<'a, 'b>(reporter: &mut Reporter, block: &Block, gates: &Gates<'a>, sink: &mut Sink<'b>) -> Result<()> {
         let ((numbers, id), keys, words) = (results(block, sink), &block.keys[..], block.words);
-        let (keeps_zeros, has_first_orders) = (sink.keeping == Keeping::Rows, sink.terms.has_first_orders());
+        // Where zeros may ask, the next sweep tells which of them must stay.
+        let keeps_zeros = sink.keeping == Keeping::Rows || gates.threshold.lets_zeros_ask();
+        let has_first_orders = sink.terms.has_first_orders();
         reporter.listed.clear();
         reporter.list(block.made.iter().map(|&term| [term, NONE]), |term| keeps_zeros | !numbers(term).is_zero(has_first_orders))?;
         sink.terms.extend(reporter.listed.iter().map(#[inline(always)] |&[term, _]| {
@@ -199,7 +201,7 @@ vectorized! {
         block.values.iter_mut().for_each(|value| *value = threshold.rounded(*value));
         block.first_orders.iter_mut().for_each(|first_order| *first_order = threshold.rounded_first_order(*first_order));
         settle(reporter, block, sink)?;
-        add_made(reporter, block, sink)?;
+        add_made(reporter, block, gates, sink)?;
         if spare == Spare::Freed {
             reporter.listed.release();
         }

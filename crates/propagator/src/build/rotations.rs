@@ -63,7 +63,7 @@ impl Rotations {
         };
         // A term that a quarter turn empties must come to exactly 0. A recorded build is for other points too.
         let zeros_ask = threshold.lets_zeros_ask();
-        for (turn, &angle) in turns.iter_mut().zip(&window.angles) {
+        for (turn, &angle) in turns.iter_mut().zip(&window.angles).filter(|(_, angle)| !angle.is_rate()) {
             let exact = if threshold.is_afresh { Angle::Fixed(radians(angle)) } else { angle }.quarter_turns();
             *turn = exact.filter(|&(_, cos)| cos != 0.0 || !threshold.has_heavy_term || zeros_ask).unwrap_or(*turn);
         }

@@ -61,6 +61,30 @@ fn noise_among_clifford_gates_and_majorana_strings_matches_the_reference() {
     }
 }
 
+#[test]
+fn a_rate_is_never_taken_for_a_quarter_turn() {
+    for rate in [0.0, 2.0, 4.0, 6.0, 8.0].map(|eighths| eighths * FRAC_PI_4) {
+        for channel in [json!({"noise": "X0", "rate": rate}), json!({"noise": "X0", "parameter": 0})] {
+            let observable = terms(&[("Z0", 1.0)]);
+            let file = json!({"qubits": 1, "observable": observable, "gates": [channel], "parameters": [rate]});
+            assert_matches_reference(&job(with(file.clone(), json!({"absorb": true, "min_coefficient": 1e-9}))), 1);
+            afresh_tests::assert_matches_reference(&job(with(file, json!({"gradient": false}))), 1);
+        }
+    }
+}
+
+/// The block makes a long string and empties it again. Only that string can pair the last two gates.
+#[test]
+fn an_emptied_string_of_a_block_still_asks_after_stages_of_idle_noise() {
+    let turns = |angle: f64| vec![json!({"pauli": "X0 X1", "angle": angle}); 2];
+    for idle in [0, 200] {
+        let noise = vec![json!({"noise": "X0", "rate": 0}); idle];
+        let gates = [turns(0.5), noise, vec![json!({"block": turns(2.0 * FRAC_PI_4)})]].concat();
+        let file = json!({"qubits": 2, "observable": terms(&[("Z0", 1.0)]), "gates": gates, "max_weight": 1});
+        afresh_tests::assert_matches_reference(&job(with(file, json!({"check": true}))), 2);
+    }
+}
+
 /// Of 4,096 terms, only those with Y on the first three qubits grow enough to ask at the last gate. They do so within a stage,
 /// or by the cosines that are due from the stage before.
 #[test]
