@@ -101,7 +101,8 @@ impl State {
         self.save_results(save);
         self.afresh.save_terms(save);
         if self.is_serving || self.is_build_spare {
-            Spare::save(save, &self.budget, self.is_build_spare);
+            let lent_bytes = if let Phase::Ready(_, pass) = &self.phase { pass.replay.lent_bytes } else { 0 };
+            Spare::save(save, self.budget.used_bytes() + lent_bytes, self.is_build_spare);
         }
         match &self.phase {
             Phase::Unbuilt => {}

@@ -124,6 +124,36 @@ fn a_crash_repeats_one_rung_at_most_and_a_finished_ladder_stays() {
 }
 
 #[test]
+fn a_ladder_leaves_room_for_the_results_of_all_points() {
+    let point = |number: u32| [vec![0.6 + 1e-3 * f64::from(number)], vec![0.4; 6000]].concat();
+    let scratch = quench(16, 9, json!({"parameters": point(0), "evaluate_at": Vec::from_iter((1..64).map(point))}));
+    let finished = scratch.run("solve job.json -n 1 --fit --memory 10MiB --json");
+    assert_eq!(finished.json()["evaluations"].as_array().unwrap().len(), 64);
+}
+
+#[test]
+fn a_finished_rung_is_given_up_if_a_smaller_budget_has_no_room_for_its_other_points() {
+    let scratch = quench(16, 9, json!({"evaluate_at": [[0.61, 0.4]]}));
+    let solve = "solve job.json -n 1 --fit --dir state --json";
+    let mut run = scratch.start(&format!("{solve} --memory 200MiB"));
+    // The rung before the last is then committed.
+    run.wait_for("seven rungs", |run| (run.stderr().matches("% of the memory").count() >= 7).then_some(()));
+    run.crash();
+    let fitted = scratch.run(&format!("{solve} --memory 7MiB")).json();
+    scratch.vary("job.json", "plain.json", json!({"min_coefficient": fitted["min_coefficient"]}));
+    assert_eq!(result_bits(&fitted), result_bits(&scratch.json("solve plain.json -n 1")));
+}
+
+/// When the build is saved, its probe has had the room of its inputs. A rank that reads it back needs that again.
+#[test]
+fn a_finished_ladder_answers_under_a_budget_that_is_too_small_for_its_build() {
+    let scratch = quench(16, 9, json!({"min_coefficient": 2e-4, "error_terms": 50_000}));
+    let solve = "solve job.json -n 1 --fit --dir state --commit-interval 10min";
+    let first = result_bits(&scratch.json(&format!("{solve} --memory 200MiB")));
+    assert_eq!(result_bits(&scratch.json(&format!("{solve} --memory 9MiB"))), first);
+}
+
+#[test]
 fn a_ladder_ends_when_its_time_is_up() {
     let fitted = quench(16, 9, json!({})).json("solve job.json -n 3 --fit --within 1us");
     assert_eq!((cut_offs(&fitted), &fitted["limited_by"]), (vec![0.05], &json!("time")));

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::Commits;
 use crate::admission::Admission;
 use crate::round::Rounds;
-use crate::{Budget, Result, Save};
+use crate::{Result, Save};
 
 const REGION: &str = "spare work";
 
@@ -21,16 +21,16 @@ const MARGIN_BYTES: u64 = 256 << 10;
 /// What an image says of such work. Terms that were propagated afresh are always part of it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Spare {
-    /// All that the rank had charged.
+    /// All that the rank had charged, and what it had freed only for a while.
     used_bytes: u64,
     /// The engine's build is part of it too, and so are the layers.
     pub has_build: bool,
 }
 
 impl Spare {
-    /// Marks the image as holding such work, with or without the layers.
-    pub fn save(save: &mut Save<'_>, budget: &Budget, has_build: bool) {
-        save.value(REGION, &Self { used_bytes: budget.used_bytes(), has_build });
+    /// Marks the image as holding such work, with or without the layers. A rank that reads it back has `used_bytes` charged.
+    pub fn save(save: &mut Save<'_>, used_bytes: u64, has_build: bool) {
+        save.value(REGION, &Self { used_bytes, has_build });
     }
 }
 

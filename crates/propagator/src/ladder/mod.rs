@@ -87,30 +87,41 @@ impl<A: Algebra> Propagator<A> {
     /// with that one. With `seconds`, it begins no rung that is expected to end later.
     ///
     /// `work` is called at each cut-off. It may [propagate once](Self::propagate_once) at any points, and
-    /// [record](Self::record) one evaluation. It returns what it found; the cut-off and the time are filled in. Those
-    /// calls then give the last rung's results at once. All ranks must call this, before any other work.
+    /// [record](Self::record) one evaluation. It returns what it found; the cut-off and the time are filled in. `finish` is
+    /// called at the last cut-off, and may record that evaluation and more. If those do not fit, that rung is given up too.
+    ///
+    /// The same calls then give the last rung's results at once. All ranks must call this, before any other work.
     pub fn fit(
         &mut self,
         world: &mut World,
         seconds: Option<f64>,
         work: &mut dyn FnMut(&mut World, &mut Self) -> Result<Rung>,
+        finish: &mut dyn FnMut(&mut World, &mut Self) -> Result<()>,
     ) -> Result<Ladder> {
         let (finest, warns) = (self.threshold.least(), std::mem::take(&mut self.estimator.warns));
         let seconds = world.broadcast_value(&seconds)?;
         self.take_up_ladder(world)?;
+        let unit = self.circuit.largest_sum().filter(|&sum| sum > 0.0).unwrap_or(1.0);
         let bound = loop {
-            let (unit, climbing) = (self.circuit.largest_sum().filter(|&sum| sum > 0.0), self.climbing());
-            let next =
-                climbing.bound.map_or_else(|| climbing.climb.next(unit.unwrap_or(1.0), finest, seconds), Next::End);
+            let climbing = self.climbing();
+            let next = climbing.bound.map_or_else(|| climbing.climb.next(unit, finest, seconds), Next::End);
             // Hosts may round a power differently.
             match world.broadcast_value(&next)? {
                 Next::Try(cut_off) => self.climb_to(world, cut_off, Some(cut_off.to_bits()), work)?,
                 Next::Need(cut_off) => self.climb_to(world, cut_off, None, work)?,
-                Next::End(bound) => break *self.climbing().bound.insert(bound),
+                Next::End(bound) => break bound,
             }
         };
         let rungs: Vec<_> = self.climbing().climb.finished.iter().map(|finished| finished.rung).collect();
-        self.set_cut_off(rungs[rungs.len() - 1].min_coefficient)?;
+        let last = rungs[rungs.len() - 1].min_coefficient;
+        self.set_cut_off(last)?;
+        if self.climbing().bound.is_none() {
+            self.state.log.ask_from(0);
+            engine::admission(world).name_optional_work((last <= unit).then_some(last.to_bits()));
+            finish(world, self)?;
+            engine::admission(world).name_optional_work(None);
+            self.climbing().bound = Some(bound);
+        }
         self.state.log.ask_from(0);
         self.estimator.warns = warns;
         Ok(Ladder { rungs, bound })
@@ -130,6 +141,7 @@ impl<A: Algebra> Propagator<A> {
         let outgrown = engine::admission(world).outgrown_work();
         let Some(failed) = world.broadcast_value(&outgrown)?.map(f64::from_bits) else { return Ok(()) };
         self.climbing().climb.too_fine = Some(failed);
+        self.climbing().climb.finished.retain(|finished| finished.rung.min_coefficient > failed);
         engine::notify(world, &format!("min_coefficient {failed:e} does not fit"))
     }
 

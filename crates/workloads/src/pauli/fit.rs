@@ -4,6 +4,7 @@ use hashferry::{Propagator, Result, Rung, World};
 
 use super::afresh::Reader;
 use super::circuit::Payload;
+use super::sizing::Sizer;
 use super::strings::Strings;
 use super::{replayed, session};
 use crate::Answer;
@@ -12,16 +13,29 @@ use crate::job::{Fit, Method};
 /// Climbs the ladder, and answers as a job with the last rung's cut-off does.
 pub fn solve(world: &mut World, payload: &Payload, mut propagator: Propagator<Strings>, fit: Fit) -> Result<Answer> {
     let reader = Reader::new(world, payload, &mut propagator)?;
-    let ladder =
-        propagator.fit(world, fit.seconds, &mut |world, propagator| rung(world, payload, &reader, propagator))?;
-    propagator.expect(payload.header.points as u64);
+    let ladder = propagator.fit(
+        world,
+        fit.seconds,
+        &mut |world, propagator| rung(world, payload, &reader, propagator),
+        &mut |world, propagator| finish(world, payload, &reader, propagator),
+    )?;
     match payload.header.method {
         Method::Replayed => replayed::solve(world, payload, propagator, Some(ladder)),
         _ => session::solve(world, payload, &reader, propagator, Some(ladder)),
     }
 }
 
-/// Does all that might not fit. One evaluation takes as much memory as any other, but one propagation does not.
+/// Does the rest of what might not fit. After a finer rung has failed, the last one's build or terms are made again for it.
+fn finish(world: &mut World, payload: &Payload, reader: &Reader, propagator: &mut Propagator<Strings>) -> Result<()> {
+    propagator.expect(payload.header.points as u64);
+    match payload.header.method {
+        Method::Afresh if reader.operator().is_none() => Ok(()),
+        Method::Afresh => reader.propagate_all(world, payload, propagator),
+        _ => replayed::record_all(world, payload, propagator),
+    }
+}
+
+/// One evaluation takes as much memory as any other, but one propagation does not.
 fn rung(world: &mut World, payload: &Payload, reader: &Reader, propagator: &mut Propagator<Strings>) -> Result<Rung> {
     let (method, point) = (payload.header.method, payload.point(0)?);
     if method != Method::Replayed {
@@ -41,6 +55,9 @@ fn rung(world: &mut World, payload: &Payload, reader: &Reader, propagator: &mut 
             ..Rung::default()
         });
     }
+    propagator.build(world)?;
+    // The last evaluation must fit beside the results of all others.
+    let _results = world.budget().reserve(Sizer::of_header(&payload.header).recorded_bytes(world.size()))?;
     propagator.record(world, &[point])?;
     let summary = propagator.summary(world)?;
     let (mut all, latest) = (propagator.recorded().gather(), propagator.recorded().len() - 1);

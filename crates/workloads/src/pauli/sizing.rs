@@ -37,12 +37,22 @@ impl Sizer {
         Self { points: if method == Method::Afresh { 0 } else { points }, parameters, has_errors: errors.are_wanted }
     }
 
+    /// For the ranks, which have no job.
+    pub(super) fn of_header(header: &Header) -> Self {
+        Self::of(header.method, header.points, header.parameters + header.term_values, header.errors)
+    }
+
+    /// What the results of all evaluations take in the worst of so many processes.
+    pub(super) fn recorded_bytes(&self, processes: u32) -> u64 {
+        let errors = if self.has_errors { ErrorMode::On } else { ErrorMode::Off };
+        Evaluations::recorded_bytes(self.points as u64, self.parameters, errors, processes)
+    }
+
     /// The need of the worst of so many processes.
     pub fn need(&self, count: &Count, processes: u32) -> Prediction {
         let mut need = count.need(processes);
-        let (errors, slope_bytes) = if self.has_errors { (ErrorMode::On, 16) } else { (ErrorMode::Off, 8) };
-        let recorded_bytes = Evaluations::recorded_bytes(self.points as u64, self.parameters, errors, processes);
-        need.parts.push(("results".to_owned(), recorded_bytes + Letter::MOST_BYTES));
+        let slope_bytes = if self.has_errors { 16 } else { 8 };
+        need.parts.push(("results".to_owned(), self.recorded_bytes(processes) + Letter::MOST_BYTES));
         need.disk_bytes += slope_bytes * self.points as u64 * self.parameters as u64;
         need
     }
@@ -91,8 +101,7 @@ pub fn try_out(
     if header.mode.only_counts {
         return Ok(false);
     }
-    let need = Sizer::of(header.method, header.points, header.parameters + header.term_values, header.errors)
-        .need(&count, world.size());
+    let need = Sizer::of_header(header).need(&count, world.size());
     let need_bytes = world.as_launched(need).with_libraries().peak_bytes();
     propagator.accept(world, need_bytes).map(|()| true)
 }
