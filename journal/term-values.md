@@ -30,3 +30,8 @@ Ten steps of an Ising quench on 64 sites, on 4 cores of a busy machine, in turn:
 
 A third pair of the larger job is left out, since the machine's load halved between its runs. The evaluation and the peak memory do not change.
 The price of staying near a tenth is wide errors on deep circuits. `error_terms` buys narrower ones.
+
+## From Qiskit
+
+The converter added equal strings together and dropped those with a coefficient of 0, which had never mattered. It shortened the list of values, and so moved each later site of a profile.
+With `term_values` it now hands on every string.

@@ -26,6 +26,13 @@ def terms(observable: Observable) -> list[dict[str, Any]]:
     return [{"pauli": string(*entry[:2]), "coefficient": own} for entry, own in zip(entries, numbers, strict=True)]
 
 
+def unmerged_terms(operator: SparsePauliOp) -> list[dict[str, Any]]:
+    """One for each of the operator's strings, in its order, even if they repeat or have a coefficient of 0."""
+    # Once this has found the sum Hermitian, the imaginary parts are known to cancel.
+    terms(operator)
+    return [{"pauli": string(*entry[:2]), "coefficient": float(entry[2].real)} for entry in operator.to_sparse_list()]
+
+
 def paulis(observable: Observable) -> SparsePauliOp:
     """Equal strings are not added up. The Estimator's own coercion would drop small coefficients."""
     if isinstance(observable, str) and re.fullmatch(r"( *[XYZ]\d+)+", observable):

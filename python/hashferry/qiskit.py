@@ -18,7 +18,7 @@ from hashferry._native import InputError
 from hashferry._qiskit_noise import Model
 from hashferry._qiskit_steps import CLIFFORDS as CLIFFORDS
 from hashferry._qiskit_steps import Named, Noise, Rotation, Step, steps
-from hashferry._qiskit_terms import Observable, paulis, terms
+from hashferry._qiskit_terms import Observable, paulis, terms, unmerged_terms
 from hashferry._start import GuardedQubits
 from hashferry._strings import real, string
 
@@ -84,7 +84,7 @@ def job(
     return {
         "kind": "pauli",
         "qubits": qubits if any(vars(qubits).values()) else int(qubits),
-        "observable": terms(observable),
+        "observable": unmerged_terms(observable) if fields.get("term_values") else terms(observable),
         "gates": own,
         "parameters": point,
         **fields,

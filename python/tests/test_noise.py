@@ -59,6 +59,15 @@ def test_a_noisy_circuit_has_the_values_of_aer_before_and_after_a_kill() -> None
     np.testing.assert_equal(vars(again), vars(result))
 
 
+def test_term_values_line_up_with_strings_that_repeat_or_have_no_weight() -> None:
+    places = [0, 1, 0, 1]
+    observable = SparsePauliOp(OBSERVABLE.paulis[places], [0, 1 + 1j, 0, 2 - 1j])
+    fields = hashferry.qiskit.job(circuit(), observable, [0.5], noise=model(), term_values=True)
+    with hashferry.PauliJob(fields, 2) as job:
+        result, right = job.evaluate(), np.array(simulated(0.5))
+    assert np.r_[result.term_values, result.value] == pytest.approx(np.r_[right[places], 3 * right[1]], abs=1e-13)
+
+
 def test_a_noise_factor_is_a_last_parameter_that_scales_every_rate() -> None:
     flipped = QuantumCircuit(1)
     flipped.append(noise.pauli_error([("X", 0.1), ("I", 0.9)]), [0])
