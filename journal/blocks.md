@@ -53,3 +53,23 @@ So a block buys the symmetry, and here no more accuracy than a longer limit give
 - With no cut-off, a long string exists only if a sum has failed to cancel exactly, and a later single rotation can tell whether it does. So in a job with both, no zero rests.
   Steps that bring the first block, or the first single rotation, do not switch that on. Such a job's value can then depend on rounding, within its error.
 - A build wraps the algebra to note its refusals, and the wrapper fell back on the plain rule. Counts against the reference showed it.
+- A propagation afresh dropped a string that was made and emptied within one stage, though no zero was to rest. So the value depended on where the stages ended, within its error.
+  The rule for zeros had been written for the observable's own heavy terms, which no stage makes. The tests' circuits all fitted one stage.
+
+## What a released program pays
+
+`openfermion.rotations` now makes blocks unasked. These are 60 doubles at small angles under a `max_length` of 6, with a gradient, on three processes:
+
+| modes | `min_coefficient` | terms with single gates | with blocks | MiB of the worst process |
+| --: | --: | --: | --: | --: |
+| 12 | none | 69,186 | 1,965,463 | 5, 51 |
+| 12 | 1e-6 | 68,011 | 419,997 | 5, 12 |
+| 16 | none | 442,103 | 39,769,959 | 9, 435 |
+| 16 | 1e-6 | 296,568 | 2,784,116 | 8, 38 |
+
+No rule that looks at one string can do much better, if a string that enters within the limit is not to be tested. It must pass all that the block's generators can make of such a string.
+Those of a double generate the extended Hamming code, whose cosets have a member of length 0, 1 or 2. So for even strings and an even limit, every string that passes by its length outside can be reached from one within the limit.
+Only removal would help. The break stands since it ends the drift of the number of particles, and `block=False` gives the old job.
+
+The converter first joined all gates that share a mode. A layer of XX couplings on a chain then became one block over all qubits, which `max_weight` did not truncate at all.
+It now joins only strings that flip the same modes and agree elsewhere. A charge that is a sum over modes commutes with each such part if it commutes with the whole, so nothing is lost, and that layer is the job that it was.

@@ -14,7 +14,7 @@ from openfermion import (
 )
 
 from hashferry._native import InputError
-from hashferry._strings import first_clash, qubits_of, real_parts, string
+from hashferry._strings import first_clash, real_parts, string
 
 __all__ = ["preparation", "rotations", "terms"]
 
@@ -50,8 +50,8 @@ def rotations(
 ) -> list[Entry]:
     """The gates of `exp(-iθG/2)`, where θ is an `angle` or the job's `parameter` of that number.
 
-    G is Hermitian, and its strings commute, as those of a hop or of an excitation `i(T - T†)` do. Gates that share
-    modes come as one block, which `max_length` does not cut into, so that the number of particles is kept. With
+    G is Hermitian, and its strings commute, as those of a hop or of an excitation `i(T - T†)` do. An excitation's
+    gates come as one block, which `max_length` does not cut into, so that the number of particles is kept. With
     `block=False` they come one by one, which takes far fewer terms and is less accurate.
     """
     if (angle is None) == (parameter is None):
@@ -66,21 +66,16 @@ def rotations(
 
 
 def in_blocks(gates: list[Entry]) -> list[Entry]:
-    """A wide block would hardly be truncated. So parts that share no mode get a block each.
+    """A wide block would hardly be truncated, so these are as small as they can be.
 
-    Gates that flip no mode need none, nor do those of a hop, which change no string's length.
+    Strings belong together if they flip the same modes and agree on all others. If the whole generator conserves a
+    number of particles, so does each such part. Those of a hop need no block, since they change no string's length.
     """
-    loose: list[Entry] = []
-    parts: list[tuple[set[int], list[Entry]]] = []
-    for gate in gates:
-        modes = qubits_of(gate)
-        if len(gate.get("majorana", ())) in (2, 2 * len(modes)) or gate.get("pauli", "").count("Z") == len(modes):
-            loose.append(gate)
-            continue
-        met = [part for part in parts if not modes.isdisjoint(part[0])]
-        parts = [part for part in parts if modes.isdisjoint(part[0])]
-        parts.append((modes.union(*(own for own, _ in met)), [one for _, own in met for one in own] + [gate]))
-    return loose + [{"block": own} if len(own) > 1 else own[0] for _, own in parts]
+    parts: dict[object, list[Entry]] = {}
+    for place, gate in enumerate(gates):
+        modes = tuple(index // 2 for index in gate.get("majorana", ()))
+        parts.setdefault(place if len(modes) == 2 else modes or gate["pauli"].replace("Y", "X"), []).append(gate)
+    return [{"block": own} if len(own) > 1 else own[0] for own in parts.values()]
 
 
 def preparation(state: FermionOperator) -> list[Entry]:

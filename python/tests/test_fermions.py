@@ -104,6 +104,24 @@ def test_blocks_keep_the_number_of_particles_under_a_limit_that_single_gates_bre
         assert (np.r_[value, gradient] == pytest.approx([3, 0, 0, 0, 0, 0], abs=1e-12)) == block
 
 
+def test_a_layer_of_couplings_is_truncated_gate_by_gate() -> None:
+    layer = sum((openfermion.QubitOperator(f"X{site} X{site + 1}") for site in range(9)), openfermion.QubitOperator())
+    assert rotations(layer, angle=0.3) == rotations(layer, angle=0.3, block=False)
+
+
+@pytest.mark.filterwarnings("ignore::hashferry.AccuracyWarning")
+@pytest.mark.parametrize("is_pauli", [False, True])
+def test_the_smallest_blocks_still_keep_the_number_of_particles(is_pauli: bool) -> None:
+    spelling = openfermion.jordan_wigner if is_pauli else lambda operator: operator
+    raised = FermionOperator("4^ 4 2^ 0", 1j) + FermionOperator("4^ 4 3^ 1", 0.7)
+    gates = rotations(spelling(raised + hermitian_conjugated(raised)), angle=1.3)
+    assert {len(gate["block"]) for gate in gates if "block" in gate} == {2}
+    fields = {"kind": "pauli", "qubits": 5, "initial_state": [0, 1, 3, 4], "gates": gates}
+    fields |= {"max_weight": 1} if is_pauli else {"max_length": 2}
+    with hashferry.PauliJob(fields | {"observable": terms(openfermion.number_operator(5))}, 2) as job:
+        assert job.evaluate().value == pytest.approx(4, abs=1e-12)
+
+
 def test_a_generator_that_is_not_one_gate_is_refused() -> None:
     with pytest.raises(hashferry.InputError, match="must be real"):
         rotations(FermionOperator("1^ 0") - FermionOperator("0^ 1"), parameter=0)
