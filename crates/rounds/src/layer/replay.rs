@@ -127,6 +127,9 @@ impl Layers {
             notes_charge.resize(notes_bytes)?;
         }
         rounds.mover.describe(direction, kind, round, layer.0);
+        if packed.is_some() && direction != Direction::Both {
+            rounds.mover.take_larger_buffer();
+        }
         Ok(Unfinished {
             layer,
             lists,

@@ -121,9 +121,12 @@ impl Mover {
     pub fn describe(&mut self, direction: Direction, kind: ValueKind, round: u64, layer: u64) {
         (self.kind, self.direction, self.round, self.layer) = (kind, direction, round, layer);
         (self.is_check, self.news, self.stream) = (false, News::default(), None);
-        // Moves that go one way share one buffer for their waiting values.
-        let own = usize::from(!direction.is_forward());
-        if direction != Direction::Both && self.waiting[own].charged_bytes() < self.waiting[1 - own].charged_bytes() {
+    }
+
+    /// Gives the move that was described the larger buffer for its waiting values. Moves that each go one way then need only one.
+    pub fn take_larger_buffer(&mut self) {
+        let own = usize::from(!self.direction.is_forward());
+        if self.waiting[own].charged_bytes() < self.waiting[1 - own].charged_bytes() {
             self.waiting.swap(0, 1);
         }
     }
