@@ -21,7 +21,8 @@ The two routes are joined when they are replayed, so the plan is the same either
 ## What it holds
 
 Both passes write to a slot that the earlier half fills for the later one, so its value waits in a list, at 12 bytes. The later half also keeps the adjoints of
-its outputs that leave the rank, at 8. A second array of slots would have been simpler, and about twice as large.
+its outputs that leave the rank. Those lie in the slots whose own adjoints left in the same round, which are idle for just as long. Only the surplus takes 8 bytes each, and that is about a tenth of them.
+A second array of slots would have been simpler, and about twice as large.
 
 Memory comes before speed, so passes meet only if that takes no rank over 256 KiB. At P = 512, `ising-10m` takes 128 KiB, and the hub would take 285. A rank
 of the first has about the share that one of `ising-91m` has at 4,096. Gradients by bands never meet, since bands are added up in the order of the backward pass.
@@ -37,6 +38,22 @@ of the first has about the share that one of `ising-91m` has at 4,096. Gradients
 | and passes that meet | 5.3 | 3.4 |
 
 A test holds `ising-200k` under 60 rounds at P = 19 and 70. `ising-91m` has 59 stages, and **was not run at 4,096**.
+
+## On larger ranks
+
+On 32 one-core machines a round took 20 to 40 ms whatever it carried, so the rounds are nearly all of an evaluation of `ising-91m` at P = 512. One of its ranks has 382,000 inputs. At the middle
+it has 30,000 straddling values and a joined round of up to 12,000, which come to 550 KiB. A split at stage 46 of 59 would take 220 KiB, and spare a fifth of the rounds.
+
+[An experiment](../experiments/meeting-on-larger-ranks) allows a quarter of the inputs' bytes, and moves the split if that is not enough. These are single runs at P = 512 with `--machines 32`,
+no commits and no link-time optimisation. Each cell is without and with meeting. The host's load was 250 to 550, so times are left out.
+
+| job | rounds of a build and six evaluations | MB between machines in one | worst rank, KiB |
+| --- | --- | --- | --- |
+| `ising-91m` | 901, 570 | 799, 737 | 9,124, 9,880 |
+| lattice, seed 8803 | 679, 502 | 359, 316 | 3,404, 3,740 |
+
+The worst rank grows by 8% to 10%, and memory comes first, so the limit stays. **An evaluation at P = 512 therefore has as many rounds as it had.** The growth shows only where the plan
+is in memory. With the plan on disk, that rank charged 6,169 KiB in an evaluation that met, and 8,224 in its build. But meeting changes the last bits, so the budget cannot decide.
 
 ## Wrong guesses
 
