@@ -52,11 +52,25 @@ fn order_code(folder: &Path) -> io::Result<()> {
     let argument = format!("-T{}", script.display());
     if can_link_with(&argument, folder)? {
         link_with(&argument);
-        println!("cargo::rustc-cfg=ordered_code");
+        if is_built_as_traced(folder)? {
+            println!("cargo::rustc-cfg=ordered_code");
+        }
     } else {
         println!("cargo::warning=this linker cannot order code, so each rank takes about 0.5 MiB more");
     }
     Ok(())
+}
+
+/// Only then may `plan` count on the order. Other profiles inline otherwise, and another mangling matches no name.
+fn is_built_as_traced(folder: &Path) -> io::Result<bool> {
+    let settings = ["LTO", "CODEGEN_UNITS", "OPT_LEVEL"];
+    let overrides = ["RELEASE", "DEV"].map(|profile| settings.map(|name| format!("CARGO_PROFILE_{profile}_{name}")));
+    overrides.iter().flatten().for_each(|name| println!("cargo::rerun-if-env-changed={name}"));
+    // A packaged crate has lost the workspace's profiles.
+    let has_own_profile =
+        overrides.iter().flatten().all(|name| env::var_os(name).is_none()) && !Path::new("Cargo.toml.orig").exists();
+    let (sample, name) = (fs::read(folder.join("empty"))?, b"_ZN5empty4main17h");
+    Ok(has_own_profile && sample.windows(name.len()).any(|bytes| bytes == name))
 }
 
 /// LLD and GNU ld can add to their own layout. Gold and mold cannot.

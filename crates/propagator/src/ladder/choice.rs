@@ -12,7 +12,7 @@ const FINEST: f64 = 1e-16;
 
 /// The last rung aims at the first share of the room, and any from the second on ends the ladder.
 const AIM: f64 = 0.88;
-const ENOUGH: f64 = 0.74;
+const ENOUGH: f64 = 0.7;
 
 /// A rung has about so many times the terms of the one before. The last has fewer, so that it hits its aim.
 const GROWTH: f64 = 4.0;
