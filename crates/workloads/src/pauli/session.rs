@@ -46,7 +46,7 @@ pub(super) fn solve(
     ladder: Option<Ladder>,
 ) -> Result<Answer> {
     let is_checked = payload.header.method == Method::Checked;
-    if is_checked && !propagator.has_finished(payload.header.points) {
+    if is_checked && ladder.is_none() && !propagator.has_finished(payload.header.points) {
         // A trial had the same order, and so the same memory.
         propagator.build(world)?;
     }
