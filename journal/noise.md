@@ -74,3 +74,8 @@ That is exact, and costs by the group's size and not by the qubits. Nine qubits 
 
 A propagation afresh takes any angle near a multiple of π/2 for that multiple. It did the same to a rate, so a channel at π/2 became a quarter turn, and one at 2π did nothing. The answer was called exact.
 A model that wrote none of the code found that with a dense reference of its own, by drawing special angles as rates. The tests had drawn rates from an interval, on the guess that no rate is special.
+
+## `kept` was too high
+
+A noisy build said that it had kept 0.87 where it had kept 0.58. A block added up the squares of its unpaired terms only afresh, or while leaks were counted, and a coarse build stops counting those.
+It showed as a `kept` that differed after a kill, since a resumed rank stops one stage sooner. The only test of it had three gates.

@@ -170,7 +170,7 @@ impl Block {
         let (sine, bar) = sines.for_values(least);
         let sums = match gates.threshold {
             threshold if threshold.counts_leaks => Sums::Both,
-            threshold if threshold.is_afresh => Sums::Squares,
+            threshold if threshold.counts_squares => Sums::Squares,
             _ => Sums::None,
         };
         let scan =

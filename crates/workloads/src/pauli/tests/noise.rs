@@ -134,3 +134,21 @@ fn what_noise_takes_is_not_dropped() {
     };
     assert!((evaluations[0].dropped - lost.sqrt()).abs() < 1e-17, "{evaluations:?}");
 }
+
+/// It leaks so much that the build soon stops counting that.
+#[test]
+fn a_coarse_build_keeps_what_a_propagation_afresh_does() {
+    let site = |qubit: usize| {
+        let (own, bond) = (format!("X{qubit}"), format!("Z{qubit} Z{}", (qubit + 1) % 8));
+        let turns = [(&own, 0.7), (&bond, 0.9), (&format!("Z{qubit}"), 0.4)];
+        let turns = turns.map(|(string, angle)| json!({"pauli": string, "angle": angle}));
+        turns.into_iter().chain([json!({"noise": own, "rate": 1e-3})])
+    };
+    let gates = Vec::from_iter((0..80).flat_map(|number| site(number % 8)));
+    let file = json!({"qubits": 8, "observable": terms(&[("Z0", 1.0)]), "gates": gates, "min_coefficient": 0.01});
+    let kept = results(&solve(&job(file.clone()), 2)).2[0].errors.as_ref().unwrap().kept.unwrap();
+    let Results::Fresh { evaluations, .. } = solve(&job(with(file, json!({"gradient": false}))), 2).results else {
+        panic!("nothing was propagated afresh")
+    };
+    assert!((kept + evaluations[0].dropped.powi(2) - 1.0).abs() < 1e-12, "{kept} for {evaluations:?}");
+}
