@@ -13,7 +13,7 @@ use rustix::param::page_size;
 use rustix::thread::{futex, gettid};
 use serde::{Deserialize, Serialize};
 
-use crate::{SharedMemory, memory_file};
+use crate::{SharedMemory, Step, memory_file};
 
 // The first page is the agent's.
 const HELD: usize = 0;
@@ -32,8 +32,8 @@ const MOST_BYTES: usize = 80;
 const CHEAP_LEVEL: usize = 88;
 const ANY_LEVEL: usize = 96;
 
-// A post has two cache lines to itself, since processors fetch them in pairs.
-const POST_BYTES: usize = 128;
+// A post has four cache lines to itself, since processors fetch them in pairs.
+const POST_BYTES: usize = 256;
 const SAFE_POINT: usize = 0;
 const ROUND: usize = 8;
 const STEPS: usize = 16;
@@ -47,6 +47,7 @@ const CHEAP_CUT_BYTES: usize = 72;
 const NEAR_BUDGET: usize = 80;
 const BUILDING: usize = 88;
 const DECLINED_ORDER: usize = 96;
+const PROPAGATOR_STEP: usize = 128;
 
 /// What a cut is to become.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,6 +184,8 @@ pub struct Reading {
     pub work_done: u64,
     /// 0 if the solver has not said.
     pub work_total: u64,
+    /// What its propagator is at, if it has one.
+    pub step: Option<Step>,
     /// Of its next cut.
     pub forecast: Forecast,
 }
@@ -289,6 +292,7 @@ impl Board {
             terms: field(TERMS),
             work_done: field(WORK_DONE),
             work_total: field(WORK_TOTAL),
+            step: Step::decode(std::array::from_fn(|word| field(PROPAGATOR_STEP + 8 * word))),
             forecast: Forecast {
                 any_cut_bytes: field(ANY_CUT_BYTES).checked_sub(1),
                 cheap_cut_bytes: field(CHEAP_CUT_BYTES).checked_sub(1),
@@ -393,10 +397,13 @@ impl Post {
     }
 
     /// Shows the solver's own account of its progress.
-    pub fn show_progress(&self, terms: u64, work_done: u64, work_total: u64) {
+    pub fn show_progress(&self, terms: u64, work_done: u64, work_total: u64, step: Option<Step>) {
         self.show(TERMS, terms);
         self.show(WORK_DONE, work_done);
         self.show(WORK_TOTAL, work_total);
+        for (word, bits) in step.map(Step::encode).unwrap_or_default().into_iter().enumerate() {
+            self.show(PROPAGATOR_STEP + 8 * word, bits);
+        }
     }
 
     /// Shows what a cut would write here.

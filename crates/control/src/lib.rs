@@ -16,6 +16,7 @@ mod message;
 pub mod seal;
 mod secret;
 mod shared;
+mod step;
 mod streams;
 pub mod trace;
 pub mod wire;
@@ -32,10 +33,11 @@ pub use message::{
 };
 pub use secret::{Secret, random_bytes};
 pub use shared::{SharedMemory, memory_file};
+pub use step::{Step, Task};
 pub use streams::{Blocking, make_durable, write_whole};
 
 /// Changes whenever a message or the board does, so that a rank and an agent of different builds refuse each other.
-pub const PROTOCOL_VERSION: u32 = 11;
+pub const PROTOCOL_VERSION: u32 = 12;
 
 /// The most processes in one job.
 pub const MAX_PROCESSES: u32 = 1 << 20;

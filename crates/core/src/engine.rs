@@ -15,10 +15,11 @@
 //! | save less | [`Seal`] for arrays that no longer change, [`Spare`] for work that a restart can do without |
 //! | steer the journal of `--commit-every` | [`take_up_journal`], [`abandon_journal`], [`discard_journal`] |
 //! | go to another P | [`read_old_ranks`], [`cannot_move`], [`spares_old_commit`], [`report_old_commit_stays`] |
-//! | tell the user | [`notify`] |
+//! | tell the user | [`notify`], [`show_step`] |
 
 use std::ops::Range;
 
+pub use hashferry_control::{Step, Task};
 pub use hashferry_router::wire::{number_bytes, put_number, take_number};
 
 pub use crate::admission::Admission;
@@ -152,6 +153,11 @@ pub fn save_work<'a>(world: &mut World, save: impl FnOnce(&mut Save<'a>)) -> Res
 /// first safe point, carries on from the commit.
 pub fn saved_for_first<'a>(world: &'a mut World, kind: &'static str) -> Saved<'a> {
     world.commits.saved_for_first(kind)
+}
+
+/// Like [`World::show_progress`], and tells the display what a propagator is at.
+pub fn show_step(world: &World, keys: u64, [work_done, work_total]: [u64; 2], step: Step) {
+    world.agent.iter().for_each(|agent| agent.post.show_progress(keys, work_done, work_total, Some(step)));
 }
 
 /// While this is so, no cut is ordered that would take the room on the disk which later commits need.

@@ -135,6 +135,11 @@ impl Afresh {
         self.run.is_some()
     }
 
+    /// The latest propagation's terms, and the values at its stops so far.
+    pub fn under_way(&self) -> Option<(&Build, &[f64])> {
+        self.run.as_ref().map(|(position, build)| (&**build, &position.values[..]))
+    }
+
     pub fn results_bytes(&self) -> u64 {
         self.results.charged_bytes()
     }
@@ -287,6 +292,7 @@ impl<A: Algebra> Propagator<A> {
             errors: (self.estimator.mode == ErrorMode::On).then_some(errors),
             earlier_rules,
         };
+        self.showing.value = Some(value);
         self.warn_of_propagation(world, &found).map(|()| found)
     }
 
@@ -426,7 +432,8 @@ impl<A: Algebra> Propagator<A> {
                 }
                 position.seconds += std::mem::replace(&mut self.clock, Instant::now()).elapsed().as_secs_f64();
                 self.growth.note(world, build.gates_done() as f64 / gates as f64);
-                world.show_progress(build.own_terms() as u64, build.gates_done() as u64, gates as u64);
+                let lost = gauge.lost(build.losses());
+                self.show_propagation(world, gates, lost);
                 world.safe_point(|save| self.state.save(save))?;
             } else if stop.is_some() {
                 let terms = build.settle(setting, &mut self.algebra)?;

@@ -175,9 +175,11 @@ impl<A: Algebra> Propagator<A> {
         if super::limits::is_lean(world.size()) {
             pass.replay.rest(points.len());
         }
-        self.count_evaluations(kept);
+        self.showing.value = pass.results.own_last_value();
         self.pace.note(world, seconds / kept as f64)?;
-        self.add_errors(world, &points[..kept])
+        self.add_errors(world, &points[..kept])?;
+        self.count_evaluations(kept);
+        Ok(())
     }
 }
 

@@ -27,6 +27,7 @@ mod pass;
 mod rebuilt;
 mod results;
 mod retracing;
+mod showing;
 mod size;
 mod state;
 mod summaries;
@@ -58,6 +59,7 @@ use self::pace::Pace;
 use self::pass::Pass;
 pub use self::results::{Evaluation, Evaluations, Gathering};
 use self::retracing::Retracing;
+use self::showing::Showing;
 pub use self::size::Size;
 use self::state::{Origin, Phase, Progress, State};
 
@@ -87,6 +89,7 @@ pub struct Propagator<A> {
     estimator: Estimator,
     pace: Pace,
     growth: Growth,
+    showing: Showing,
     retracing: Retracing,
     /// The program has been given stored results that were then dropped.
     has_stale_results: bool,
@@ -143,6 +146,7 @@ impl<A: Algebra> Propagator<A> {
             state,
             pace: Pace::default(),
             growth: Growth::default(),
+            showing: Showing::default(),
             retracing: Retracing::default(),
             has_stale_results: false,
             has_told_of_earlier_rules: false,
@@ -427,14 +431,6 @@ impl<A: Algebra> Propagator<A> {
     fn pass(&mut self, world: &mut World, work: f64) -> Result<()> {
         self.show(world, work);
         world.safe_point(|save| self.state.save(save))
-    }
-
-    fn show(&mut self, world: &World, work: f64) {
-        let (progress, now) = (&mut self.state.progress, Instant::now());
-        progress.seconds += (now - std::mem::replace(&mut self.clock, now)).as_secs_f64();
-        let ([done, to_come], scale) = (self.evaluations.map(|count| count as f64), 1000.0);
-        let total = (BUILD_WORK + PRUNE_WORK + done + to_come).max(work);
-        world.show_progress(progress.own_terms, (scale * work) as u64, (scale * total) as u64);
     }
 }
 

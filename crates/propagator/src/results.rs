@@ -108,6 +108,12 @@ impl Evaluations {
         Gathering { all: self, piece: 0..0, numbers: Vec::new() }
     }
 
+    /// The last point's value, on a rank that holds it. It involves no other.
+    pub(super) fn own_last_value(&mut self) -> Option<f64> {
+        let row = self.rows.len().checked_sub(self.width)?;
+        self.rows.get_mut(row + VALUE).copied()
+    }
+
     pub(super) fn row(&self, point: usize) -> Result<Range<u64>> {
         require!(point < self.len(), "there is no evaluation {point} among {}", self.len());
         Ok(point as u64 * self.width..(point as u64 + 1) * self.width)

@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use hashferry_control::Stats;
+use hashferry_control::{Stats, Step};
 use serde::{Deserialize, Serialize};
 
 /// Something that happened. With several hosts, each launcher gets all of them but the other hosts' `Output`.
@@ -84,6 +84,9 @@ pub struct Progress {
     pub work_total: u64,
     /// The largest resident size seen in a sample of the ranks.
     pub rss_bytes: u64,
+    /// What the solver's propagator is at, if it has one.
+    #[serde(default)]
+    pub step: Option<Step>,
 }
 
 impl Progress {
@@ -94,6 +97,7 @@ impl Progress {
             round: self.round.min(other.round),
             terms: self.terms.saturating_add(other.terms),
             rss_bytes: self.rss_bytes.max(other.rss_bytes),
+            step: self.step.into_iter().chain(other.step).reduce(Step::merge),
             ..slower
         }
     }

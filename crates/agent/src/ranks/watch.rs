@@ -106,8 +106,9 @@ impl Watch {
             }
             sighting.rearmost = sighting.rearmost.into_iter().chain([(safe_point, rank)]).min();
             sighting.forecast = sighting.forecast.merge(reading.forecast, u64::saturating_add);
-            let Reading { round, terms, work_done, work_total, .. } = reading;
-            let own = Progress { round, committed_round: 0, terms, work_done, work_total, rss_bytes: self.rss_bytes };
+            let Reading { round, terms, work_done, work_total, step, .. } = reading;
+            let own =
+                Progress { round, committed_round: 0, terms, work_done, work_total, rss_bytes: self.rss_bytes, step };
             sighting.progress = Some(sighting.progress.map_or(own, |progress| progress.merge(own)));
         }
         let Forecast { any_cut_bytes, cheap_cut_bytes, .. } = &mut sighting.forecast;

@@ -111,7 +111,12 @@ impl Gauge {
 
     /// From the sum of all ranks' [losses](Build::losses).
     pub fn kept(&self, losses: f64) -> f64 {
-        if losses > 0.0 { (1.0 - (losses.sqrt() * (self.unit / self.norms.two)).powi(2)).max(0.0) } else { 1.0 }
+        (1.0 - self.lost(losses)).max(0.0)
+    }
+
+    /// The share of the squared norm that these losses are.
+    pub fn lost(&self, losses: f64) -> f64 {
+        if losses > 0.0 { (losses.sqrt() * (self.unit / self.norms.two)).powi(2) } else { 0.0 }
     }
 
     /// The most that truncation has changed a value so far. Once that says nothing, the build counts no more leaks,

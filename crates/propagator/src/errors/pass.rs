@@ -155,6 +155,7 @@ impl<A: Algebra> Propagator<A> {
         let Position { points: count, done, allowance, .. } = self.estimating().position;
         for (number, point) in points.iter().enumerate().take(count).skip(done) {
             (self.estimating().position.done, self.clock) = (number, Instant::now());
+            self.show_errors(world, number, count);
             let sighting = allowance.map_or(Ok(None), |allowance| self.probe(world, point, allowance))?;
             if self.circuit.term_values() > 0 {
                 self.judge_terms(world, (number, point), allowance)?;

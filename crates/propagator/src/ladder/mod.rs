@@ -168,7 +168,9 @@ impl<A: Algebra> Propagator<A> {
         let (start, has_rung) = (Instant::now(), !self.climbing().climb.finished.is_empty());
         self.state.log.ask_from(has_rung.into());
         engine::admission(world).name_optional_work(name);
+        self.showing.rung = self.climbing().climb.finished.len() as u16 + 1;
         let found = work(world, self)?;
+        self.showing.rung = 0;
         let mut shares = engine::admission(world).shares_used();
         world.all_reduce(&mut shares, f64::max)?;
         let seconds = found.seconds.max(start.elapsed().as_secs_f64());

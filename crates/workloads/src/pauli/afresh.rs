@@ -107,10 +107,13 @@ impl Reader {
             return propagator.propagate(world, payload.point(0)?, stops, slopes).map(drop);
         }
         let points = if payload.header.mode.serve { 1 } else { payload.header.points };
-        (0..points).try_for_each(|number| {
+        for number in 0..points {
             self.sums.iter().for_each(|sums| sums.begin_point(number));
-            propagator.propagate_once(world, payload.point(number)?, stops, slopes).map(drop)
-        })
+            propagator.count_propagations(number, points);
+            propagator.propagate_once(world, payload.point(number)?, stops, slopes)?;
+        }
+        propagator.count_propagations(points, points);
+        Ok(())
     }
 
     /// What [`propagate_all`](Self::propagate_all) has found at a point, in a job that writes no operator.
