@@ -61,6 +61,22 @@ CPU milliseconds of an evaluation at P = 1, the least and the median of twelve i
 - Two pairs share a register. The small program gained 15% by that, and the profiles show nothing.
 - A cosine that both ends have is left for later. Taking the due cosines rose by 120 ms and their lookups fell by as much. It stays since more ends then have nothing due, which the plan stores in no bits.
 
+## Where it stands
+
+The release and this ran in turn on 16 reserved cores, three times each, with default commits. Each cell has the median and the worst run, the release first. An evaluation is the median of
+five after the first. Builds include that day's changes to the forward pass. The load was 70 to 270.
+
+| job | evaluation, ms | gain | build, s | worst rank, MiB |
+| --- | --- | --: | --- | --- |
+| `ising-91m` | 652 (1,221) to 494 (868) | 1.32 | 11.6 (14.0) to 10.8 (21.7) | 311 to 219 |
+| lattice | 204 (208) to 150 (155) | 1.36 | 1.63 (1.66) to 1.46 (1.48) | 48 to 43 |
+| hub | 72 (78) to 55 (65) | 1.31 | 0.90 (1.00) to 0.76 (0.76) | 38 to 21 |
+| scrambling | 83 (91) to 69 (71) | 1.20 | 1.97 (1.99) to 1.32 (1.42) | 60 to 26 |
+| Hubbard | 129 (130) to 111 (114) | 1.16 | 2.63 (2.78) to 2.38 (2.40) | 51 to 44 |
+| wide | 290 (291) to 219 (287) | 1.32 | 2.85 (4.90) to 2.92 (3.33) | 90 to 54 |
+
+**Every evaluation misses 1.4.** Beyond the wide circuit's, the gain over "before" is within this machine's noise.
+
 ## Memory
 
 | change | job | before | after |
@@ -69,6 +85,8 @@ CPU milliseconds of an evaluation at P = 1, the least and the median of twelve i
 | a width for every 256 numbers of a column | Hubbard at P = 8, the same | 82.8 | 80.5 |
 | one buffer for both ways of a round, and fewer pairs in large blocks | lattice at P = 8, what `plan` asks in MiB | 46.8 | 45.5 |
 | those, and a cache of gates that reserves no more than it can use | lattice at seed 5501, least memory in bytes a term | 35.4 | 34.4 |
+
+The widths cost time: at P = 1, evaluations with counts took up to an eighth longer in three trials. Keeping one width where several spare little might win that back, and has not been measured.
 
 The last row has that day's changes to the build too, and **misses** its aim of 34. A rank's evaluation holds 32 MiB of inputs there, 1.3 for one stage's outputs, as much again on their way, and 2 in frames.
 
