@@ -10,7 +10,15 @@ use super::rotations::{Rotations, Sines};
 use super::terms::Terms;
 use super::threshold::Threshold;
 use crate::Algebra;
-use crate::limits::fewer_if_wide;
+use crate::limits::{BLOCK_TERMS, fewer_if_wide};
+
+/// All that so many askers touch stays in the first cache, from one loop over them to the next.
+const CACHED_ASKERS: usize = 128;
+
+/// An algebra asks for large blocks because its calls are dear, so it is shown many keys at once.
+fn shown_terms(block_terms: usize) -> usize {
+    if block_terms > BLOCK_TERMS { block_terms.div_ceil(2) } else { block_terms.div_ceil(2).min(CACHED_ASKERS) }
+}
 
 pub struct Gates<'a> {
     pub rotations: &'a Rotations,
@@ -60,7 +68,7 @@ impl<'a> Gates<'a> {
             maps,
             sines: &lens.own_sines,
             largest_sines: lens.sines,
-            shown_terms: fewer_if_wide(algebra.block_terms().div_ceil(2), words),
+            shown_terms: fewer_if_wide(shown_terms(algebra.block_terms()), words),
         })
     }
 
