@@ -43,6 +43,9 @@ Direct writes alone, before the tidy-up was mended, gained nothing that could be
 
 ## Left
 
+- **Writes to the page cache can be slow.** Timers in the ranks of `wide-large` showed 0.05 to 0.10 s in writes, 0.01 in asking for plots and 0.01 in reads, of a build of 3.4 s. In one run of 8.7 s, which was long enough to be cut,
+  twice as many writes took 0.8 s. On `ising-91m` the three were 0.6, 0.17 and 0.03 s of 20. So reads do not wait. My guess for the writes is fresh pages, which a virtual machine must get from its host.
+  Sixteen files for each doubling in place of four, so that ranks share no file's lock, showed no gain in two runs. Direct I/O would need no fresh pages, and was not built.
 - **The first evaluation** of `ising-91m` takes 0.8 to 0.95 s, and later ones 0.5. It is the same with no commits and no disk, so what is left is the first touch of its inputs' pages.
 - **A plan on the disk.** At P = 4 under a cgroup, `ising-10m` takes 0.26 to 0.31 s against 0.15 to 0.22 from memory, and the lattice 0.41 to 0.66 against 0.49 to 0.60. Nothing here changed that.
   The former reads 0.4 GB, which takes this disk 0.2 s. At 200 MB/s it would take 2 s, by arithmetic.
