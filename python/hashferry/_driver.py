@@ -82,6 +82,10 @@ class PauliResult:
     term_values: NDArray[np.float64] | None = None
     """With `term_values`, the value of each entry of the observable, without its coefficient."""
     term_values_error: NDArray[np.float64] | None = None
+    most_terms: int | None = None
+    """With `max_terms`, the most terms that were counted at one time."""
+    min_coefficient: float | None = None
+    """With `max_terms`, the cut-off at the end."""
 
 
 class Standing:

@@ -26,7 +26,7 @@ from hashferry._qiskit_terms import paulis, terms
 Entry = dict[str, Any]
 
 OPTIONS = [name for name, own in inspect.signature(PauliJob).parameters.items() if own.kind is own.KEYWORD_ONLY]
-FIELDS = ["min_coefficient", "max_weight", "max_length", "errors", "noise"]
+FIELDS = ["min_coefficient", "max_weight", "max_length", "max_terms", "errors", "noise"]
 
 # A key has room for a multiple of so many qubits, so the same ranks serve narrower circuits at no cost.
 WORD_QUBITS = 32

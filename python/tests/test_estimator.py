@@ -111,3 +111,18 @@ def test_openqasm_3_is_read_as_it_is_saved_and_its_mistakes_have_a_place(tmp_pat
         path.write_text(f"{own_gate}\n{mistake}")
         with pytest.raises(hashferry.InputError, match=r"circuit\.qasm:L?5"):
             load(path)
+
+
+def test_max_terms_holds_each_value_to_so_many_terms():
+    circuit = efficient_su2(5, reps=2)
+    circuit.assign_parameters(np.random.default_rng(6).uniform(-0.2, 0.2, circuit.num_parameters), inplace=True)
+    exact = StatevectorEstimator().run([(circuit, "ZIIII")]).result()[0].data.evs
+    with Estimator(2, max_terms=30) as estimator:
+        own = estimator.run([(circuit, "ZIIII")]).result()[0].data
+    assert 1e-12 < abs(own.evs - exact) <= own.stds < 0.2
+    fields = hashferry.qiskit.job(circuit, SparsePauliOp("ZIIII"), gradient=False, max_terms=30)
+    with hashferry.PauliJob(fields, 2) as job:
+        result = job.evaluate()
+    assert 15 < result.most_terms <= 30 and result.min_coefficient > 0 and abs(result.value - own.evs) < 1e-14
+    with pytest.raises(hashferry.InputError, match="has 2 terms"), Estimator(1, max_terms=1) as estimator:
+        estimator.run([(circuit, SparsePauliOp(["ZIIII", "IZIII"]))])

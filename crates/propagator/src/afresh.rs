@@ -26,7 +26,7 @@ use self::remembered::Remembered;
 use super::build::{Build, OwnTerms, Setting, Threshold};
 use super::earlier::Heritage;
 use super::limits::{self, NEGLIGIBLE_IN_BUILD};
-use super::{Algebra, Circuit, CompensatedSum, ErrorMode, Phase, Point, Propagator, log};
+use super::{Algebra, Capping, Circuit, CompensatedSum, ErrorMode, Phase, Point, Propagator, log};
 
 /// The result of a propagation at one point, with the pairs of that point.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -54,6 +54,9 @@ pub struct Propagation {
     /// With a [readout](Propagator::set_readout), one for each of the stops, and one for the end.
     #[serde(skip)]
     pub readings: Vec<Reading>,
+    /// Under [`max_terms`](Propagator::set_max_terms).
+    #[serde(skip)]
+    pub capping: Option<Capping>,
 }
 
 /// In place of a request's digest, which is odd. The circuit's digests are then the part's name.
@@ -245,7 +248,8 @@ impl<A: Algebra> Propagator<A> {
         read: impl FnOnce(&mut A, OwnTerms<'_>) -> Result<Vec<f64>>,
     ) -> Result<Propagation> {
         let (threshold, earlier_rules) = (self.fresh_threshold(), self.state.afresh.has_earlier_terms());
-        let least = self.with_margin(threshold.least());
+        let cap = self.state.afresh.run.as_ref().and_then(|(_, build)| build.cap());
+        let least = self.with_margin(cap.map_or(threshold.least(), |cap| cap.cut_off));
         let run = self.state.afresh.run.as_mut().filter(|(position, _)| position.passed.is_some());
         let (position, build) = run.ok_or_else(|| Error::Usage("no terms have passed their gates".into()))?;
         // They are settled, so this needs no gate.
@@ -274,7 +278,7 @@ impl<A: Algebra> Propagator<A> {
         errors.kept = Some(gauge.kept(losses));
         let mut readings = position.readings.clone();
         if let Some(readout) = self.state.afresh.readout.as_deref().filter(|readout| readout.has_sums()) {
-            let distance = gauge.distance(value, truncation, losses, position.ledger.turning);
+            let distance = gauge.distance(value, truncation, losses, position.ledger.turning + thinnings(build));
             let (sums, _) = engine::all_or_fail(world, "a propagation", |world| {
                 readings::sums(world, readout, build.settle(setting, &mut self.algebra)?, 0.0)
             })?;
@@ -291,6 +295,10 @@ impl<A: Algebra> Propagator<A> {
             seconds: position.seconds + self.clock.elapsed().as_secs_f64(),
             errors: (self.estimator.mode == ErrorMode::On).then_some(errors),
             earlier_rules,
+            capping: cap.map(|cap| Capping {
+                most_terms: cap.highest_count,
+                min_coefficient: if cap.cut_off > threshold.least() { cap.cut_off } else { self.threshold.least() },
+            }),
         };
         self.showing.value = Some(value);
         self.warn_of_propagation(world, &found).map(|()| found)
@@ -352,11 +360,13 @@ impl<A: Algebra> Propagator<A> {
     }
 
     fn fresh_threshold(&self) -> Threshold {
-        self.threshold.afresh(&self.circuit)
+        let plain = self.threshold.afresh(&self.circuit);
+        self.max_terms.map_or(plain, |most| plain.capped(&self.circuit, most))
     }
 
     fn request(&self, point: &Point<'_>, stops: &[usize]) -> u64 {
-        log::digest(xxh3_64_with_seed(stops.as_bytes(), self.threshold.least().to_bits()), point)
+        let plain = xxh3_64_with_seed(stops.as_bytes(), self.threshold.least().to_bits());
+        log::digest(self.max_terms.map_or(plain, |most| xxh3_64_with_seed(most.as_bytes(), plain)), point)
     }
 
     fn check_shape(&self, circuit: &Circuit) -> Result<()> {
@@ -447,7 +457,7 @@ impl<A: Algebra> Propagator<A> {
                     let own_losses = build.losses();
                     let (sums, losses) =
                         readings::sums(world, readout, build.settle(setting, &mut self.algebra)?, own_losses)?;
-                    let distance = gauge.distance(sum[0], truncation, losses, turning);
+                    let distance = gauge.distance(sum[0], truncation, losses, turning + thinnings(build));
                     position.readings.push(Reading { sums, distance });
                 }
                 let number = position.values.len() - 1;
@@ -487,6 +497,11 @@ fn start(
 
 fn setting<'a>(circuit: &'a Circuit, point: &'a Point<'a>, threshold: Threshold, end: usize) -> Setting<'a> {
     Setting { circuit, point, threshold, is_recorded: false, end, fades_under: 0.0 }
+}
+
+/// Each drops a vector, as a gate does, and so adds 1 to the turning by which a [distance](Gauge::distance) counts those.
+fn thinnings(build: &Build) -> f64 {
+    build.cap().map_or(0.0, |cap| cap.thinnings as f64)
 }
 
 fn value(algebra: &mut impl Algebra, terms: OwnTerms<'_>) -> Result<f64> {

@@ -13,6 +13,7 @@
 
 mod afresh;
 mod build;
+mod capping;
 mod earlier;
 mod errors;
 mod evaluation;
@@ -47,6 +48,7 @@ use serde::{Deserialize, Serialize};
 pub use self::afresh::{Distance, Propagation, PropagationErrors, Reading, Readout, Stop};
 pub use self::build::OwnTerms;
 use self::build::{Build, Setting, Threshold};
+pub use self::capping::Capping;
 use self::earlier::Names;
 pub use self::errors::{Accuracy, ErrorMode, Errors, LEAST_KEPT, Norms};
 use self::errors::{Estimator, Findings};
@@ -84,6 +86,7 @@ pub struct Propagator<A> {
     point: Point<'static>,
     point_room: Reservation,
     threshold: Threshold,
+    max_terms: Option<std::num::NonZero<u64>>,
     earlier_names: Names,
     state: State,
     estimator: Estimator,
@@ -142,6 +145,7 @@ impl<A: Algebra> Propagator<A> {
             point: Vec::new().into(),
             point_room: world.budget().reserve(0)?,
             threshold,
+            max_terms: None,
             earlier_names: Names::default(),
             state,
             pace: Pace::default(),

@@ -84,6 +84,17 @@ pub const NEGLIGIBLE_IN_BUILD: f64 = 4.0 * f64::EPSILON;
 /// cut-off but for rounding, which depends on P. The margin is far over that rounding, and puts the edge at no round number.
 pub const TIE_MARGIN: f64 = 1e-9;
 
+/// Under `max_terms`, sizes up to this share of the observable's largest, 2^-44, are taken for 0. A sum that cancels leaves
+/// less, and whether it leaves anything depends on P.
+pub const DUST: f64 = 256.0 * f64::EPSILON;
+
+/// Under `max_terms`, the rows past which a rank gives up a stage. A term that a quarter turn moves has two until the next
+/// sweep, and a small share may come as a few large classes.
+pub fn capped_rows(max_terms: u64, processes: u32, words: usize) -> u64 {
+    let classes = 2 * FLOOD_CLASSES as u64 * class_limit(max_terms, processes, words);
+    (2 * max_terms.div_ceil(processes.into()) + classes).min(2 * max_terms)
+}
+
 /// A recorded build shrinks larger coefficients to about this, 2^900, so that no sum of them overflows.
 pub const LARGEST_UNIT_IN_BUILD: f64 = f64::from_bits((1023 + 900) << 52);
 

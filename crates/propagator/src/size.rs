@@ -59,6 +59,12 @@ pub struct Size {
 impl Size {
     pub(super) const WORDS: usize = size_of::<Self>() / size_of::<u64>();
 
+    /// One by which no rank charges more than `bytes`.
+    pub(super) fn of_formula(processes: u32, bytes: u64, commit_bytes: u64) -> Self {
+        let each = Spread { fullest_bytes: bytes, mean_bytes: bytes };
+        Self { processes: processes.into(), with_disk: each, without_disk: each, commit_bytes, ..Self::default() }
+    }
+
     /// Whether [`need`](Self::need) is a measurement at this P. Otherwise it is an estimate, on which no job should be
     /// accepted.
     pub fn is_exact_at(&self, processes: u32) -> bool {

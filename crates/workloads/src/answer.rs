@@ -1,7 +1,7 @@
 //! What a job computes. Rank 0 publishes an [`Answer`], encoded with postcard.
 
 use hashferry::PropagationErrors;
-pub use hashferry::{Accuracy, Ladder, LadderBound, Rung};
+pub use hashferry::{Accuracy, Capping, Ladder, LadderBound, Rung};
 use serde::{Deserialize, Serialize};
 
 /// A finished job's result, and the time that it took.
@@ -140,6 +140,8 @@ pub struct Fresh {
     pub errors: Option<Errors>,
     /// If the job has readouts, one for each of its cuts, and one for the whole circuit.
     pub readings: Vec<Reading>,
+    /// If the job has `max_terms`.
+    pub capping: Option<Capping>,
     /// What the build's pairs give at that point, if there is a build.
     pub replayed: Option<Expectation>,
 }

@@ -17,7 +17,10 @@ impl Sizer {
     pub fn new(job: &Job) -> Self {
         match job {
             Job::Synthetic(job) => Self::Formula(Box::new(synthetic::plan(job))),
-            Job::Pauli(job) => Self::Pauli(pauli::Sizer::new(job)),
+            Job::Pauli(job) => match pauli::Sizer::formula(job) {
+                Some(need) => Self::Formula(Box::new(need)),
+                None => Self::Pauli(pauli::Sizer::new(job)),
+            },
         }
     }
 

@@ -98,6 +98,10 @@ fn read_job(arguments: &Solve) -> Result<Job> {
         let Job::Pauli(job) = &mut job else {
             return Err(usage(format!("--fit needs a pauli job, which {} is not", arguments.job.display())));
         };
+        if job.additions.max_terms.is_some() {
+            let file = arguments.job.display();
+            return Err(usage(format!("--fit and the \"max_terms\" of {file} both choose the cut-off; leave one out")));
+        }
         job.additions.fit = Some(Fit { seconds: arguments.within.map(|time| time.as_secs_f64()) });
     }
     Ok(job)

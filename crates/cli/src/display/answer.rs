@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use hashferry_workloads::Answer;
-use hashferry_workloads::answer::{self, Outcome};
+use hashferry_workloads::answer::{self, Capping, Outcome};
 use serde::Serialize;
 
 use super::ladder::Fitted;
@@ -24,6 +24,9 @@ pub struct Results {
     operator: Option<String>,
     #[serde(flatten)]
     fitted: Option<Fitted>,
+    /// That of the first point, like the counts.
+    #[serde(flatten)]
+    capping: Option<Capping>,
 }
 
 /// As its files are stamped.
@@ -96,6 +99,7 @@ impl Results {
             None => Ok(Self {
                 terms: answer.terms,
                 count,
+                capping: if let Some(Evaluation::Pauli(first)) = evaluations.first() { first.capping } else { None },
                 evaluations,
                 operator,
                 fitted: answer.ladder.clone().map(Fitted::from),

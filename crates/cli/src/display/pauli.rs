@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use hashferry_workloads::answer::{Accuracy, Errors, Expectation, Fresh, Outcome};
+use hashferry_workloads::answer::{Accuracy, Capping, Errors, Expectation, Fresh, Outcome};
 use serde::Serialize;
 
 use super::answer::list;
@@ -28,6 +28,8 @@ pub struct Pauli {
     fresh_value_error: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     dropped: Option<f64>,
+    #[serde(flatten)]
+    pub(super) capping: Option<Capping>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     values: Vec<f64>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -69,6 +71,7 @@ impl From<Outcome> for Pauli {
                 slopes,
                 errors,
                 readings,
+                capping,
                 replayed: None,
                 earlier_rules,
             }) => {
@@ -82,6 +85,7 @@ impl From<Outcome> for Pauli {
                     dropped: Some(dropped),
                     values,
                     values_error,
+                    capping,
                     slopes,
                     slopes_error,
                     readings,
@@ -140,6 +144,9 @@ impl fmt::Display for Pauli {
         if let Some(dropped) = self.dropped {
             let fresh = self.fresh_value.map(|value| format!("fresh {}, ", with_error(value, self.fresh_value_error)));
             write!(f, " ({}dropped {dropped:.2e})", fresh.unwrap_or_default())?;
+        }
+        if let Some(Capping { most_terms, min_coefficient }) = self.capping {
+            write!(f, " (at most {} terms, last cut-off {min_coefficient:.2e})", super::Count(most_terms))?;
         }
         if let Some(gradient) = &self.gradient {
             write!(f, ", gradient [{}]", slopes(gradient, self.gradient_error.as_deref().unwrap_or_default()))?;

@@ -19,6 +19,7 @@ mod grown;
 mod late_commits;
 mod launch_mistakes;
 mod launchers;
+mod max_terms;
 mod memory;
 mod moved_inputs;
 mod noise;

@@ -46,7 +46,7 @@ impl Remembered {
         self.index.extend(&[[digest, self.bytes.len()]])?;
         self.next = self.index.len().into();
         self.bytes.extend(
-            &postcard::to_stdvec(&(found, &found.errors, found.earlier_rules, &found.readings))
+            &postcard::to_stdvec(&(found, &found.errors, found.earlier_rules, &found.readings, found.capping))
                 .expect("plain numbers serialise"),
         )
     }
@@ -94,7 +94,9 @@ impl Remembered {
             // Earlier releases stored nothing after the result.
             let bare = ((None, self.heritage.has_earlier_rules), &[][..]);
             let ((errors, earlier_rules), rest) = postcard::take_from_bytes(rest).unwrap_or(bare);
-            Propagation { errors, earlier_rules, readings: postcard::from_bytes(rest).unwrap_or_default(), ..found }
+            let (readings, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+            let capping = postcard::from_bytes(rest).unwrap_or_default();
+            Propagation { errors, earlier_rules, readings, capping, ..found }
         };
         Ok(postcard::take_from_bytes(&self.bytes.read(world, entries[0][1]..end)?).ok().map(complete))
     }

@@ -12,6 +12,7 @@ use hashferry_packed::forest::Pair;
 use hashferry_packed::key;
 
 use super::arrivals::Arrival;
+use super::cap::new_terms;
 use super::fingerprint::{Fingerprint, MASK};
 use super::first_order::FirstOrder;
 use super::gates::Gates;
@@ -50,6 +51,8 @@ pub struct Block {
     /// Those of them that did not arrive.
     pub made: Buffer<u32>,
     pub pair_count: usize,
+    /// Under a [cap](super::cap), gates and what they have added to its count.
+    pub new_terms: Vec<(usize, u64)>,
     pub losses: Losses,
     /// Only if it is recorded: each active term's visit or `NONE`, each visit's term, and the pairs. Visits are numbered as
     /// pairs first name them.
@@ -94,6 +97,7 @@ impl Block {
             acting: 0,
             made,
             pair_count: 0,
+            new_terms: Vec::new(),
             losses: Losses::default(),
             visits,
             visited,
@@ -459,6 +463,7 @@ vectorized! {
         [&mut block.woken, &mut block.visits, &mut block.visited, &mut block.made].into_iter().for_each(Buffer::clear);
         [&mut block.sleeping_masks, &mut block.masks].into_iter().for_each(Buffer::clear);
         block.pairs.clear();
+        block.new_terms.clear();
         block.index.clear();
         block.woken.resize(sleepers, NONE)?;
         block.visits.resize(active.len(), NONE)?;
@@ -521,6 +526,10 @@ vectorized! {
                 block.find_signs(gates.shift(gate), algebra)?;
                 if gates.has_first_orders {
                     block.rotate_first_orders(gate, gates);
+                }
+                // A quarter turn only moves terms.
+                if let Some(dust) = gates.threshold.dust().filter(|_| gates.rotations.turns[gate].1 != 0.0) {
+                    block.new_terms.push((gate, new_terms(&block.values, &block.partners[..block.askers.len()], dust)));
                 }
                 block.rotate(gate, gates);
                 if !gates.threshold.is_afresh {

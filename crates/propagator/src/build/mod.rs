@@ -8,7 +8,7 @@
 //! | agree on the outcome, and look at the next stage | `survey` | one |
 //!
 //! A stage that proves too long is undone, and tried again with fewer gates. Its terms stay where they have gone.
-//! The one whose visits outgrow four bytes is tried again too.
+//! The one whose visits outgrow four bytes is tried again too, and so is one that passes a `cap` on the terms.
 
 /// Compiles a function for AVX-512, for AVX2 and for any processor, and chooses at run time.
 macro_rules! vectorized {
@@ -27,6 +27,7 @@ mod blind_spots;
 mod block;
 mod buckets;
 mod by_byte;
+mod cap;
 mod classes;
 mod dealing;
 mod exchange;
@@ -72,6 +73,7 @@ use zerocopy::FromZeros;
 
 use self::arrivals::{Arrivals, Piling};
 use self::asking::{Asking, Backoff};
+use self::cap::Cap;
 use self::dealing::Dealer;
 use self::exchange::{Cargo, Exchange};
 use self::fingerprint::{Fingerprint, Width};
@@ -176,6 +178,7 @@ pub struct Build {
     /// Whether those have all leaks since the first gate.
     counts_leaks: bool,
     backoff: Backoff,
+    cap: Option<Cap>,
     scratch: Scratch,
 }
 
@@ -210,6 +213,7 @@ impl Build {
             losses: Losses::default(),
             counts_leaks: false,
             backoff: Backoff::default(),
+            cap: None,
             scratch: Scratch {
                 lens,
                 has_looked_ahead: false,
@@ -235,6 +239,7 @@ impl Build {
         let (mut terms, mut record) = (Terms::new(world.budget(), setting.circuit.words(), form), Record::new(world));
         seeds::sow(world, setting, &mut terms, &mut record)?;
         Ok(Self {
+            cap: Cap::new(setting)?,
             has_heavy_term,
             ..Self::new(world, Position::START, terms, Mail::new(world, Width::Narrow)?, record)?
         })
@@ -251,6 +256,7 @@ impl Build {
         let backoff = world.saved().optional_value("stages without a filter")?.unwrap_or_default();
         Ok(Some(Self {
             backoff,
+            cap: world.saved().optional_value("cap on terms")?,
             has_heavy_term,
             losses,
             counts_leaks,
@@ -263,6 +269,9 @@ impl Build {
         self.mail.save(save.value("losses of squares", &self.losses.squares));
         if self.counts_leaks {
             save.value("leaks", &self.losses.leaks);
+        }
+        if let Some(cap) = &self.cap {
+            save.value("cap on terms", cap);
         }
         self.record.save(save.value("stages without a filter", &self.backoff));
     }
@@ -302,6 +311,7 @@ impl Build {
     fn complete<'a>(&self, mut setting: Setting<'a>) -> Setting<'a> {
         setting.threshold.has_heavy_term = self.has_heavy_term;
         setting.threshold.counts_leaks = self.counts_leaks;
+        self.cap.iter().for_each(|cap| setting.threshold.raise_to(cap.cut_off));
         setting
     }
 
@@ -312,7 +322,8 @@ impl Build {
 
     /// Builds the next stage, or finds out that it must be shorter.
     pub fn step(&mut self, world: &mut World, setting: Setting<'_>, algebra: &mut dyn Algebra) -> Result<()> {
-        let setting = self.complete(setting);
+        let end = self.make_room(world, setting, algebra)?;
+        let setting = self.complete(Setting { end, ..setting });
         let (first, stages, words) = (self.gates_done(), self.stages(), self.terms.words);
         self.draw_fingerprints(world, setting)?;
         if !(std::mem::take(&mut self.scratch.has_looked_ahead) && self.scratch.lens.is_within(self.position.reach)) {
@@ -354,6 +365,9 @@ impl Build {
             self.mail.await_blocks(world);
         }
         self.scratch.undo_log.trade(world, self.scratch.filter.memory());
+        if let Some(cap) = &self.cap {
+            self.scratch.work.additions = cap.begin_stage(world, extent.gates, words);
+        }
         let (own, losses) = self.run_blocks(world, setting, bounds, algebra)?;
         self.mail.end_blocks()?;
 
@@ -368,6 +382,10 @@ impl Build {
         } else if setting.is_recorded && all.largest_visit >> self.terms.form().visit_bits() != 0 {
             self.undo()?;
             self.terms.lengthen_visits()?;
+        } else if let Some(cap) = &mut self.cap
+            && !cap.accepts(world, first, &self.scratch.work.additions, self.terms.len())?
+        {
+            self.undo()?;
         } else {
             self.losses += losses;
             if has_filter {

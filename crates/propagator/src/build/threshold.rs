@@ -1,11 +1,13 @@
 //! When a term asks for its partner.
 
+use std::num::NonZero;
+
 use hashferry_core::Result;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::first_order::FirstOrder;
 use super::slopes::SlopeFloor;
-use crate::limits::{LARGEST_UNIT_IN_BUILD, NEGLIGIBLE_IN_BUILD, TIE_MARGIN};
+use crate::limits::{DUST, LARGEST_UNIT_IN_BUILD, NEGLIGIBLE_IN_BUILD, TIE_MARGIN};
 use crate::{Circuit, Point};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -27,6 +29,8 @@ pub struct Threshold {
     bar: f64,
     /// Smaller coefficients become 0.
     negligible: f64,
+    /// Afresh, the most terms that may be held, and the size that their [count](super::cap) takes for 0.
+    cap: Option<(NonZero<u64>, f64)>,
 }
 
 impl Threshold {
@@ -42,6 +46,7 @@ impl Threshold {
             shrink: 1.0,
             bar: 0.0,
             negligible: 0.0,
+            cap: None,
         }
     }
 
@@ -76,6 +81,27 @@ impl Threshold {
         let per_unit = circuit.unit().recip();
         let plain = Self { is_afresh: true, counts_squares: true, per_unit, ..Self::new(self.min_coefficient) };
         Self { bar: Self::with_margin(plain.least()), ..plain }
+    }
+
+    /// Holds a build [afresh](Self::afresh) to so many terms.
+    pub fn capped(mut self, circuit: &Circuit, max_terms: NonZero<u64>) -> Self {
+        let dust = (DUST * circuit.largest_sum().unwrap_or(circuit.unit())).max(f64::MIN_POSITIVE);
+        self.raise_to(self.least().max(dust));
+        Self { cap: Some((max_terms, dust)), ..self }
+    }
+
+    /// Only afresh.
+    pub(super) fn raise_to(&mut self, cut_off: f64) {
+        (self.min_coefficient, self.bar) = (Some(cut_off), Self::with_margin(cut_off));
+    }
+
+    pub(super) fn max_terms(self) -> Option<u64> {
+        self.cap.map(|(max_terms, _)| max_terms.get())
+    }
+
+    #[inline(always)]
+    pub fn dust(self) -> Option<f64> {
+        self.cap.map(|(_, dust)| dust)
     }
 
     pub fn with_margin(least: f64) -> f64 {

@@ -7,6 +7,7 @@ use hashferry_core::{Budget, Buffer, Result};
 use super::Setting;
 use super::arrivals::{Arrival, Arrivals};
 use super::block::{Block, Room};
+use super::cap::Additions;
 use super::classes::bucket;
 use super::gates::Gates;
 use super::listed::Listed;
@@ -55,11 +56,17 @@ pub struct Work {
     reporter: Reporter,
     /// The classes of the terms that may be in large ones.
     suspects: Buffer<u32>,
+    pub additions: Additions,
 }
 
 impl Work {
     pub fn new(budget: &Budget, words: usize) -> Self {
-        Self { block: Block::new(budget, words), reporter: Reporter::new(budget), suspects: Buffer::new(budget) }
+        Self {
+            block: Block::new(budget, words),
+            reporter: Reporter::new(budget),
+            suspects: Buffer::new(budget),
+            additions: Additions::NONE,
+        }
     }
 
     /// Returns the terms of the largest class, or 0 if that is small. It gives up once one has too many.
@@ -75,7 +82,7 @@ impl Work {
         // The terms that blocks have taken and those that they grew to, from a first guess of four for one.
         let (mut taken, mut grown) = (1, 4);
         let (mut parts, mut largest) = (Vec::new(), 0);
-        while largest <= bounds.class_terms {
+        while largest <= bounds.class_terms && sink.terms.len() <= self.additions.most_rows {
             let Some(places) = parts.pop() else {
                 match arrivals.take_some(
                     (sink.terms, listed),
@@ -102,6 +109,7 @@ impl Work {
             if spare == Spare::Freed {
                 self.suspects.release();
             }
+            self.additions.add(&self.block.new_terms);
             self.reporter.report(&mut self.block, gates, algebra, sink, spare)?;
         }
         Ok(largest)

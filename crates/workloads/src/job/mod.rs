@@ -62,6 +62,7 @@ impl Additions {
         let named = [
             (!self.preparation.is_empty()).then(|| encoded(&("preparation", &self.preparation))),
             self.fit.map(|_| encoded(&"fit")),
+            self.max_terms.map(|most| encoded(&("max_terms", most))),
             self.slope_floor.map(|floor| encoded(&("slope_floor", floor))),
             (!self.term_values.is_empty()).then(|| encoded(&("term_values", &self.term_values))),
             (!self.blocks.is_empty()).then(|| encoded(&("blocks", &self.blocks))),

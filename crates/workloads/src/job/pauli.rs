@@ -1,5 +1,6 @@
 //! The `pauli` job.
 
+use std::num::NonZero;
 use std::ops::Range;
 
 pub use hashferry::Angle;
@@ -74,6 +75,9 @@ pub struct Additions {
     /// The budget chooses the cut-off, and `min_coefficient` is only the finest that it may. No file says this.
     #[serde(skip)]
     pub fit: Option<Fit>,
+    /// For [`Method::Afresh`] alone: the most terms that are held, and no fewer than the observable has.
+    #[serde(skip)]
+    pub max_terms: Option<NonZero<u64>>,
 }
 
 /// The terms of a search for the finest cut-off that fits.

@@ -72,7 +72,8 @@ impl Reader {
     /// Gives a propagation the errors of its pool. The result names no operator.
     pub fn complete(&self, found: Propagation) -> Result<Found> {
         let readings = self.sums.iter().flat_map(|sums| found.readings.iter().map(|own| sums.complete(own))).collect();
-        let Propagation { value, dropped, terms, pairs, values, sums: slopes, errors, earlier_rules, .. } = found;
+        let Propagation { value, dropped, terms, pairs, values, sums: slopes, errors, earlier_rules, capping, .. } =
+            found;
         let errors = errors.map(|own| self.pool.norms(self.words).map(|norms| Errors::afresh(&own, &slopes, norms)));
         Ok(Found {
             value,
@@ -85,6 +86,7 @@ impl Reader {
             errors: errors.transpose()?,
             earlier_rules,
             readings,
+            capping,
         })
     }
 

@@ -4,6 +4,7 @@
 //! the rows of its sums, the pool's rows, and the library's circuit.
 
 use std::fs::File;
+use std::num::NonZero;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
@@ -35,6 +36,7 @@ pub struct Header {
     pool_bytes: u64,
     pub min_coefficient: Option<f64>,
     pub slope_floor: Option<f64>,
+    max_terms: Option<NonZero<u64>>,
     pub method: Method,
     pub errors: ErrorFields,
     pub fit: Option<Fit>,
@@ -70,6 +72,7 @@ pub fn payload(job: &PauliJob, mode: Mode) -> Vec<u8> {
         pool_bytes: pool.as_bytes().len() as u64,
         min_coefficient: job.min_coefficient,
         slope_floor: job.additions.slope_floor,
+        max_terms: job.additions.max_terms,
         method: job.additions.method,
         errors: job.additions.errors,
         fit: job.additions.fit,
@@ -154,6 +157,7 @@ impl Payload {
         propagator.never_retrace();
         propagator.set_errors(self.header.error_mode(true));
         propagator.set_error_terms(self.header.errors.terms);
+        propagator.set_max_terms(self.header.max_terms);
         slope_floor.map_or(Ok(()), |floor| propagator.set_slope_floor(floor))?;
         Ok(propagator)
     }

@@ -45,7 +45,7 @@ pub fn write_fresh(
     found.errors.map_or(Ok(()), |errors| write_lists(world, letter, [errors.values, errors.slopes]))?;
     letter.write_value(world, &found.readings.len())?;
     write_lists(world, letter, found.readings.into_iter().flat_map(|own| [own.numbers, own.errors]).flatten())?;
-    letter.write_value(world, &replayed.is_some())?;
+    letter.write_value(world, &(found.capping, replayed.is_some()))?;
     replayed.map_or(Ok(()), |(all, point)| write_expectation(world, letter, all, point))
 }
 

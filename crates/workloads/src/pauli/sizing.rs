@@ -4,6 +4,8 @@ use hashferry::{ErrorMode, Evaluations, Letter, Prediction, Propagator, Result, 
 
 use super::afresh::Reader;
 use super::circuit::{Header, Payload};
+use super::layout::Layout;
+use super::readouts::{STOP_BYTES, SUM_BYTES};
 use super::strings::Strings;
 use crate::job::{ErrorFields, Method, PauliJob};
 
@@ -12,6 +14,12 @@ pub type Count = hashferry::Size;
 
 /// Names the layout and the meaning of a [`Count`]. A count is believed only by the program that made it.
 pub const COUNT_FORMAT: &str = "hashferry pauli count 4";
+
+/// A stored propagation without its lists.
+const RESULT_BYTES: u64 = 192;
+
+/// The least pieces in which a pool or a readout is read, or the operator written.
+const PIECE_BYTES: u64 = 256 << 10;
 
 /// What it takes to predict a job's need, without the job.
 pub struct Sizer {
@@ -31,6 +39,31 @@ impl Sizer {
             job.parameters.len() + job.additions.term_values.len(),
             job.additions.errors,
         )
+    }
+
+    /// The need at any P of a job with `max_terms`, which takes no count.
+    pub fn formula(job: &PauliJob) -> Option<impl Fn(u32) -> Prediction + use<>> {
+        let (max_terms, sizer, added) = (job.additions.max_terms?.get(), Self::new(job), &job.additions);
+        let words = Layout::new(job).words() as u64;
+        let (key_bits, point_bytes) = ((64 * words).min(2 * u64::from(job.qubits)), 16 * job.parameters.len() as u64);
+        let sums = added.readouts.counts(job.qubits).iter().sum::<usize>() as u64;
+        let (stops, candidates) = (added.cuts.len() as u64 + 1, added.pool.len() as u64);
+        // Every rank holds one point's numbers in several forms, and its share of all points' in under a quarter of that.
+        let own_bytes = stops * ((sums + 2) * SUM_BYTES + sums.min(1) * STOP_BYTES) + candidates * SUM_BYTES;
+        let stored_bytes = job.points().count() as u64 * (own_bytes / 4 + RESULT_BYTES);
+        let reads_pieces = sums + candidates > 0 || added.operator.is_some();
+        let has_strings = candidates > 0 || !added.readouts.overlaps.is_empty();
+        let piece_bytes = u64::from(reads_pieces) * (PIECE_BYTES + 8 * u64::from(job.qubits) + (16 << 10) * words);
+        Some(move |processes: u32| {
+            let share = |all: u64| Prediction::grown(all.div_ceil(processes.into()));
+            // A pool and the overlaps come in pieces that grow with the rank's terms.
+            let string_bytes = u64::from(has_strings) * share(max_terms * (16 + 2 * words));
+            let mut need = sizer.need(&Count::with_max_terms(max_terms, key_bits, processes), processes);
+            let bytes = point_bytes + own_bytes + share(stored_bytes) + piece_bytes + string_bytes;
+            need.parts.push(("points and readouts".to_owned(), bytes));
+            need.disk_bytes += stored_bytes + u64::from(processes) * own_bytes / 4;
+            need
+        })
     }
 
     fn of(method: Method, points: usize, parameters: usize, errors: ErrorFields) -> Self {

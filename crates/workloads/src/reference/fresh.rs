@@ -1,15 +1,18 @@
 //! A `pauli` job that is propagated at a point with that point's own pairs.
 
+use super::cap::Cap;
 use super::frame::without_cliffords;
-use super::pauli::{Circuit, anticommute, bar, product, worth};
+use super::pauli::{Circuit, anticommute, product, worth};
 use super::{CarefulSum, TooLarge, readouts};
-use crate::answer::Fresh;
+use crate::answer::{Capping, Fresh};
 use crate::job::{Angle, Cut, PauliJob, PauliString, Term};
 
 struct Operator {
     terms: Vec<(PauliString, f64)>,
     pairs: u64,
     dropped: f64,
+    bar: f64,
+    capping: Option<Capping>,
 }
 
 /// After the gates that a cut leaves.
@@ -31,7 +34,13 @@ fn operator(
     }
     let job = without_cliffords(&job);
     let circuit = Circuit::build(&job, false, fits)?;
-    Ok(Operator { terms: circuit.built_terms().collect(), pairs: circuit.pairs(), dropped: circuit.dropped })
+    Ok(Operator {
+        terms: circuit.built_terms().collect(),
+        pairs: circuit.pairs(),
+        dropped: circuit.dropped,
+        bar: circuit.bar(),
+        capping: circuit.cap.as_ref().map(Cap::outcome),
+    })
 }
 
 /// With the counts of terms and pairs.
@@ -47,7 +56,8 @@ pub fn propagate(
         values.push(value(&terms));
         readings.extend(readouts::read(job, &terms));
     }
-    let Operator { terms, pairs, dropped } = operator(job, point, Cut { rotations: 0, cliffords: 0 }, fits)?;
+    let Operator { terms, pairs, dropped, bar, capping } =
+        operator(job, point, Cut { rotations: 0, cliffords: 0 }, fits)?;
     readings.extend(readouts::read(job, &terms));
 
     let slope = |generator: &Term| {
@@ -59,7 +69,7 @@ pub fn propagate(
     };
     let pool = without_cliffords(job).additions.pool;
     let slopes = pool.iter().map(|candidate| CarefulSum::of(candidate.iter().map(slope))).collect();
-    let count = terms.iter().filter(|term| term.1.abs() > bar(job)).count();
+    let count = terms.iter().filter(|term| term.1.abs() > bar).count();
     let fresh = Fresh {
         value: value(&terms),
         dropped,
@@ -67,6 +77,7 @@ pub fn propagate(
         slopes,
         readings,
         errors: None,
+        capping,
         replayed: None,
         earlier_rules: false,
     };

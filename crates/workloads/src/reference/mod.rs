@@ -1,6 +1,7 @@
 //! Each job solved by its definition, in one process. Nothing here is shared with the workloads or the library.
 
 mod blocks;
+mod cap;
 mod frame;
 mod fresh;
 mod pauli;

@@ -6,6 +6,7 @@
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
+use super::cap::Cap;
 use super::{CarefulSum, TooLarge, blocks};
 use crate::answer::Expectation;
 use crate::job::{Angle, Axis, Factor, Gate, PauliJob, Term};
@@ -169,8 +170,8 @@ fn mark(values: &mut [f64], anticommuting: &[usize], pairs: &[Pair], (sin, cos):
 }
 
 /// What a contribution must exceed. One that equals the cut-off but for rounding does not.
-pub fn bar(job: &PauliJob) -> f64 {
-    job.min_coefficient.unwrap_or(0.0) * (1.0 + 1e-9)
+pub fn with_margin(cut_off: f64) -> f64 {
+    cut_off * (1.0 + 1e-9)
 }
 
 /// What each term would gain if one small gate on a path to it had its sine raised to the slope floor.
@@ -238,6 +239,7 @@ pub struct Circuit<'a> {
     built: Vec<f64>,
     /// The root of the sum of the squares of the contributions that had no pair, unless it is for replays.
     pub dropped: f64,
+    pub cap: Option<Cap>,
 }
 
 impl<'a> Circuit<'a> {
@@ -247,16 +249,22 @@ impl<'a> Circuit<'a> {
         is_for_replays: bool,
         fits: impl Fn(u64) -> Result<(), TooLarge>,
     ) -> Result<Self, TooLarge> {
-        let mut circuit =
-            Self { job, strings: Strings::default(), layers: Vec::new(), built: Vec::new(), dropped: 0.0 };
+        let mut circuit = Self {
+            job,
+            strings: Strings::default(),
+            layers: Vec::new(),
+            built: Vec::new(),
+            dropped: 0.0,
+            cap: Cap::new(job),
+        };
         for term in &job.observable {
             circuit.strings.number(&term.pauli);
         }
         let (mut values, mut first_orders, mut layer_bytes) = (circuit.observable(), FirstOrders::default(), 0);
-        let (floor, only_marks) = (FirstOrders::floor(job), is_for_replays && bar(job) == 0.0);
-        let all_zeros_ask = bar(job) == 0.0 && job.has_loose_rotations_and_blocks();
+        let (floor, only_marks) = (FirstOrders::floor(job), is_for_replays && circuit.bar() == 0.0);
+        let all_zeros_ask = circuit.bar() == 0.0 && job.has_loose_rotations_and_blocks();
         let has_heavy_term =
-            all_zeros_ask || bar(job) == 0.0 && job.observable.iter().any(|term| !is_kept(job, &term.pauli));
+            all_zeros_ask || circuit.bar() == 0.0 && job.observable.iter().any(|term| !is_kept(job, &term.pauli));
         let (unit, mut lost) =
             (values.iter().fold(f64::MIN_POSITIVE, |most, value| value.abs().max(most)), CarefulSum::default());
         // Afresh, these ask whatever they hold. Under a cut-off of 0, one that starts as 0 never does.
@@ -280,16 +288,25 @@ impl<'a> Circuit<'a> {
                 turn = (f64::from(turn.0 != 0.0), f64::from(turn.1 != 0.0));
             }
             let (anticommuting, sine) = (circuit.strings.anticommuting(gate, values.len()), turn.0.abs());
-            let offer = |term: usize| match always_asks.get(term) == Some(&true) {
-                true => sine,
-                false => (sine.max(raise.0) * values[term].abs()).max(sine * first_orders.size(term)),
+            let pairs = loop {
+                let offer = |term: usize| match always_asks.get(term) == Some(&true) {
+                    true => sine,
+                    false => (sine.max(raise.0) * values[term].abs()).max(sine * first_orders.size(term)),
+                };
+                let bar = circuit.bar();
+                let pairs = circuit.find_pairs(job.gates.len() - 1 - number, &anticommuting, |term| offer(term) > bar);
+                values.resize(circuit.strings.by_number.len(), 0.0);
+                // A quarter turn only moves terms.
+                let Some(cap) = circuit.cap.as_mut().filter(|_| turn.1 != 0.0) else { break pairs };
+                if cap.admits(pairs.iter().map(|pair| values[pair.first].abs().min(values[pair.second].abs()))) {
+                    break pairs;
+                }
+                cap.thin_out(&mut values, |value| lost.add((value / unit).powi(2)));
             };
-            let pairs = circuit.find_pairs(job.gates.len() - 1 - number, &anticommuting, |term| offer(term) > bar(job));
             if all_zeros_ask && !is_for_replays {
                 always_asks.resize(circuit.strings.by_number.len(), false);
                 pairs.iter().for_each(|pair| (always_asks[pair.first], always_asks[pair.second]) = (true, true));
             }
-            values.resize(circuit.strings.by_number.len(), 0.0);
             if !is_for_replays {
                 let paired = HashSet::<usize>::from_iter(pairs.iter().flat_map(|pair| [pair.first, pair.second]));
                 let unpaired = anticommuting.iter().filter(|term| !paired.contains(term));
@@ -306,6 +323,11 @@ impl<'a> Circuit<'a> {
             circuit.layers.push(Layer { gate, terms: values.len(), pairs });
         }
         Ok(Self { built: values, dropped: lost.total().sqrt() * unit, ..circuit })
+    }
+
+    /// What a contribution must exceed by now.
+    pub fn bar(&self) -> f64 {
+        with_margin(self.cap.as_ref().map(Cap::cut_off).or(self.job.min_coefficient).unwrap_or(0.0))
     }
 
     fn find_pairs(&mut self, number: usize, anticommuting: &[usize], asks: impl Fn(usize) -> bool) -> Vec<Pair> {

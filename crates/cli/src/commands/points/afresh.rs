@@ -48,8 +48,10 @@ pub struct Grown {
 }
 
 fn answer(steps: usize, found: Found) -> super::Reply {
-    let (operator, Found { value, dropped, values, slopes, terms, pairs, errors, readings, earlier_rules, .. }) =
-        (found.operator.map(operator_name), found);
+    let (
+        operator,
+        Found { value, dropped, values, slopes, terms, pairs, errors, readings, earlier_rules, capping, .. },
+    ) = (found.operator.map(operator_name), found);
     let evaluation = Evaluation::from(Outcome::Fresh(Fresh {
         value,
         dropped,
@@ -57,6 +59,7 @@ fn answer(steps: usize, found: Found) -> super::Reply {
         slopes,
         errors,
         readings,
+        capping,
         replayed: None,
         earlier_rules,
     }));

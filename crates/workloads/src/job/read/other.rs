@@ -1,7 +1,7 @@
 //! A line that asks a job with no gradient for the value of another observable, after another circuit.
 
 use super::node::Node;
-use super::pauli::{Strings, check_size, gates, largest_scales, observable, point};
+use super::pauli::{Strings, check_size, check_terms, gates, largest_scales, observable, point};
 use super::{JobError, text};
 use crate::job::{Additions, PauliJob, limits};
 
@@ -33,6 +33,7 @@ impl PauliJob {
             ..self.additions.clone()
         };
         let other = Self { observable, gates, parameters, evaluate_at: Vec::new(), additions, ..*self };
+        check_terms(object.required("observable")?, &other)?;
         check_size(object.required("gates")?, &other).map(|()| other)
     }
 }

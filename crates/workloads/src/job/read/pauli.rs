@@ -1,6 +1,7 @@
 //! The fields of a `pauli` job.
 
 use std::collections::{HashMap, HashSet};
+use std::num::NonZero;
 
 use super::JobError;
 use super::blocks::{self, Blocks};
@@ -37,6 +38,7 @@ const FIELDS: &[&str] = &[
     "states",
     "weights",
     "term_values",
+    "max_terms",
 ];
 
 pub fn job(object: Object<'_>) -> Result<Job, JobError> {
@@ -84,7 +86,23 @@ pub fn job(object: Object<'_>) -> Result<Job, JobError> {
     }
     job.additions.readouts = super::sums::read(&object, &mut strings, &job)?;
     job.additions.errors = error_fields(&object, job.additions.method)?;
+    if let Some(node) = object.optional("max_terms") {
+        job.additions.max_terms = NonZero::new(node.whole(1..=limits::TERMS)?);
+        if job.additions.method != Method::Afresh {
+            return Err(node.error("only a job with \"gradient\": false takes this field; with a gradient, use --fit"));
+        }
+        check_terms(node, &job)?;
+    }
     Ok(Job::Pauli(job))
+}
+
+pub fn check_terms(node: Node<'_>, job: &PauliJob) -> Result<(), JobError> {
+    match (job.observable.len() as u64, job.additions.max_terms) {
+        (count, Some(most)) if count > most.get() => {
+            Err(node.error(format!("the observable has {count} terms, but \"max_terms\" is {most}")))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn term_values(object: &Object<'_>, strings: &mut Strings, job: &PauliJob) -> Result<Vec<Term>, JobError> {

@@ -22,8 +22,8 @@ use crate::answer::{Passed, Reading};
 use crate::job::{Factor, PauliJob};
 
 /// What a rank holds of each sum at each stop, and of the stop itself: in the propagation, its result, and the answer.
-const SUM_BYTES: u64 = 64;
-const STOP_BYTES: u64 = 512;
+pub const SUM_BYTES: u64 = 64;
+pub const STOP_BYTES: u64 = 512;
 
 /// How the readouts lie in the payload. Its rows are the overlaps' strings, then the OTOCs', and then the states.
 #[derive(Clone, Serialize, Deserialize)]

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::renaming::Renaming;
-use crate::answer::{Errors, Reading};
+use crate::answer::{Capping, Errors, Reading};
 use crate::pauli::operator::OperatorName;
 
 /// The most bytes of notes in one order or report.
@@ -33,6 +33,8 @@ pub struct Found {
     pub earlier_rules: bool,
     /// See [`Fresh::readings`](crate::answer::Fresh::readings).
     pub readings: Vec<Reading>,
+    /// If the job has `max_terms`.
+    pub capping: Option<Capping>,
 }
 
 impl Found {
@@ -81,6 +83,7 @@ pub enum Order {
 }
 
 #[derive(Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "there is one at a time")]
 pub enum Report {
     Done,
     Notes {

@@ -41,7 +41,7 @@ fn claims(file: &Value, point: &[f64], [value, values, slopes]: [&[f64]; 3], err
 }
 
 /// Those of each point.
-fn solved(file: &Value, processes: u32) -> Vec<Vec<Claim>> {
+pub(super) fn solved(file: &Value, processes: u32) -> Vec<Vec<Claim>> {
     let job = job(file.clone());
     match solve(&job, processes).results {
         Results::Pauli { evaluations, .. } => Vec::from_iter(
@@ -59,7 +59,7 @@ fn solved(file: &Value, processes: u32) -> Vec<Vec<Claim>> {
 }
 
 /// Those of the reply to each line.
-fn grown(mut file: Value, lines: &[Value], processes: u32) -> Vec<Vec<Claim>> {
+pub(super) fn grown(mut file: Value, lines: &[Value], processes: u32) -> Vec<Vec<Claim>> {
     let job = job(file.clone());
     let claims = |(line, reply): (&Value, Reply)| {
         let (own, new) = (list(&file["gates"]), list(&line["grow"]));
