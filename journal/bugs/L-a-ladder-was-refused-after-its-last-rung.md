@@ -12,6 +12,6 @@
 
 **Weighed and dropped.** Evaluating every point at every rung needs no last step. But it repeats all evaluations at each rung, and holds two rungs' results at once.
 
-**Left.** Results count as memory that is used. So if they alone take 74% of the budget, the ladder ends at its first rung.
+**Left.** Results count as memory that is used. So if they alone take 70% of the budget, the ladder ends at its first rung.
 
 **Tests.** Each case has one in `crates/cli/tests/end_to_end/fit.rs`.
