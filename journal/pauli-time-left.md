@@ -32,3 +32,84 @@ earlier. Extrapolating each part moves it back, but not far enough on the lattic
 - A job that a bound or one generation of terms settles has no such weights. On `chemistry-large` the estimate is 0.2 to
   0.5 of the truth.
 - A replay's layers are still taken to be alike.
+
+# The step, and a share that follows the work
+
+## The problem
+
+The pilots above are gone, and the bar again took all gates to be alike, with weights of 5, 2 and 1 for the build, the
+pruning and each evaluation. A build of a billion terms on a cluster showed 15% after 125 s of 412. Three propagations
+afresh went from 0 to 100% three times. The line did not say what the job was at, and a build's terms went up and down.
+
+## The design
+
+A rank writes five more words on the board at each stage: its task, gate, point, pairs, latest value and its part of the
+lost norm. The agents add the losses as they add terms. That takes no round and no look at a term. The cost was not timed,
+since it is a few stores a stage. Rounds and bits were the same as before on `chemistry-large`, with and without a gradient, and on `hub-large`.
+
+The launcher makes the estimate, in `display/outlook.rs`. The ranks' own `work_done` and `work_total` stay, because the pace
+of commits reads them, and starts afresh whenever the total changes. A guess at growth must not decide what a crash loses.
+
+## Options for a build or a propagation
+
+Eleven recorded runs of the large shapes and `ising-10m`, at P = 2 under a load of over 100, were played through each rule. An error
+is the share shown less the share of the run's time, in points. The figures are means over the runs.
+
+| the time for the remaining gates | mean error | worst error of a run | worst of `ising-10m` afresh |
+| --- | --: | --: | --: |
+| the old weights | 15.1 | 28.2 | -26 |
+| the mean pace so far | 14.9 | 27.7 | -25 |
+| the pace of the last 40% of the time | 10.6 | 25.4 | -23 |
+| that per term, with the terms' slope carried to the last gate | 10.1 | 21.2 | -36 |
+| with the slope carried only as far again as the gates passed | 9.8 | 20.9 | -31 |
+| **that, and a time that grows as the fourth root of the gates** | 9.0 | 20.4 | -19 |
+
+Plain terms times gates made the Ising circuit worse than before: its terms reach their peak in the first third of the gates, and ever fewer
+then pass the cut-off. The fourth root mends that, and costs `deep`, whose gates really are alike.
+A share that only flows on, by the time passed over the time left, had a mean error 4 to 7 points larger under each of the first three new rules.
+
+## Before and after
+
+Single runs at P = 4 on cores of their own, with default commits, while the machine had a load of 110 to 180. Both rules saw the same
+sights, 0.4 s apart. The shapes are the large ones of `benchmarks/shapes.py`, at two other seeds than above. A range is wrong if the true time left is outside it.
+
+| job | s | old error: mean, worst | new | old ranges: shown, wrong | new |
+| --- | --: | --: | --: | --: | --: |
+| `ising-91m` | 57 | 12, -24 | 8, -21 | 41, 14 | 46, 0 |
+| `ising-91m` afresh | 12 | 9, -17 | 3, -11 | 0, 0 | 10, 0 |
+| `ising-10m`, 40 points | 8 | 27, -51 | 11, -26 | 0, 0 | 0, 0 |
+| `lattice` | 12 | 8, -13 | 7, -13 | 9, 1 | 3, 0 |
+| `lattice` afresh | 5 | 10, +22 | 11, -17 | 0, 0 | 0, 0 |
+| `lattice` afresh, 3 points | 14 | 23, +71 | 11, +22 | 0, 0 | 14, 0 |
+| `wide` | 20 | 12, +28 | 6, +17 | 0, 0 | 3, 0 |
+| `wide` afresh | 7 | 33, +49 | 5, +28 | 0, 0 | 0, 0 |
+| `wide` afresh, 3 points | 21 | 36, +71 | 3, +8 | 0, 0 | 28, 0 |
+| `scrambling` | 6 | 14, -27 | 13, -25 | 0, 0 | 0, 0 |
+| `scrambling` afresh, 3 points | 12 | 31, +71 | 5, +9 | 0, 0 | 14, 0 |
+| `hub` | 4 | 7, +15 | 4, -9 | 0, 0 | 0, 0 |
+| `hub`, 40 points | 12 | 24, -46 | 10, -34 | 1, 0 | 5, 2 |
+| `hub` afresh, 3 points | 8 | 30, +59 | 10, -15 | 0, 0 | 10, 0 |
+| `deep` | 10 | 5, -9 | 7, +12 | 17, 0 | 8, 0 |
+| `deep` afresh | 1 | 3, -16 | 11, -21 | 0, 0 | 0, 0 |
+| `chemistry` | 1 | 18, -53 | 18, -53 | 0, 0 | 0, 0 |
+| `one-coset` | 1 | 12, -43 | 20, -53 | 0, 0 | 0, 0 |
+| all 27 runs | | 17.6, 35 | 9.0, 22 | 68, 15 | 145, 3 |
+
+No run is wholly held out. The rule for the share was fixed before the last ten runs, on which its mean error is 7.7 against 18.6. On those,
+11 of 50 ranges were wrong with a factor of 1.5 around timed points, so it became 2.
+
+## Wrong guesses
+
+- That the share should never fall. `wide` passes half of its gates in 0.4 s, and then stood at 37% for a quarter of its run. At a finer
+  cut-off that could be an hour. It now falls once it leads the estimate by 10 points.
+- That the first evaluation tells the pace of the rest. It has a pass to itself and later ones share theirs, so 37 of 38 ranges of one run were too long.
+  The timing now starts again when passes get wider.
+- That pruning takes 0.4 of any build. In `deep`, with 1,400 pairs a term, it takes longer than the build. Such a build now gives no time.
+
+## Left open
+
+- A build without noise does not count its lost squares as it goes, so its norm is shown only after its last gate. Counting them is
+  more work in the innermost loops, whose cost was not measured.
+- There is no value between stops. It would take a pass over all terms.
+- While the terms grow no time is shown, and in `wide` or `scrambling` that is the whole build.
+- The longest run judged took 57 s, on one machine.

@@ -78,7 +78,12 @@ impl<A: Algebra> Propagator<A> {
         Step {
             rung: self.showing.rung,
             points_done: narrow(done),
-            points: if to_come > 0 { narrow(done.saturating_add(to_come)) } else { 0 },
+            // With propagations still to come, the evaluations are not all that is left.
+            points: if to_come > 0 && self.showing.propagations == [0; 2] {
+                narrow(done.saturating_add(to_come))
+            } else {
+                0
+            },
             lost: self.state.findings.kept.map(|kept| ((1.0 - kept) / f64::from(world.size())) as f32),
             value: self.showing.value,
             ..Step::default()

@@ -5,7 +5,7 @@ use hashferry_agent::{Fault, State};
 use serde::Serialize;
 
 use crate::args::Status;
-use crate::display::{Count, Report, Table, print};
+use crate::display::{Count, Report, Table, print, step_text};
 use crate::error::Result;
 
 #[derive(Serialize)]
@@ -19,6 +19,7 @@ struct Seen {
     terms: u64,
     work_done: u64,
     work_total: u64,
+    step: Option<String>,
     rss_bytes: u64,
     disk_bytes: u64,
     epoch: u64,
@@ -65,9 +66,13 @@ impl Report for Seen {
         table.row("state", self.state);
         table.row("processes", self.processes);
         table.row("machines", self.machines);
-        match (100 * u128::from(self.work_done)).checked_div(self.work_total.into()) {
+        // A propagator's gates differ too much for their count to be a share of its work.
+        match (100 * u128::from(self.work_done)).checked_div(self.work_total.into()).filter(|_| self.step.is_none()) {
             Some(percent) => table.row("round", format_args!("{} ({percent}% done)", self.round)),
             None => table.row("round", self.round),
+        }
+        if let Some(step) = &self.step {
+            table.row("step", step);
         }
         table.row(
             if self.is_count { "count saved" } else { "last commit" },
@@ -94,7 +99,7 @@ pub fn status(arguments: &Status) -> Result<()> {
     // The ranks are seen only now and then, so the last sight of them may be older than the last commit.
     status.progress.round = status.progress.round.max(status.progress.committed_round);
     if status.state == State::Finished {
-        status.progress.work_done = status.progress.work_total;
+        (status.progress.work_done, status.progress.step) = (status.progress.work_total, None);
     }
     let seen = Seen {
         state: match status.state {
@@ -111,6 +116,7 @@ pub fn status(arguments: &Status) -> Result<()> {
         terms: status.progress.terms,
         work_done: status.progress.work_done,
         work_total: status.progress.work_total,
+        step: status.progress.step.map(step_text),
         rss_bytes: status.progress.rss_bytes,
         disk_bytes: status.disk_bytes,
         epoch: status.epoch,

@@ -3,9 +3,11 @@
 mod answer;
 mod ladder;
 mod monitor;
+mod outlook;
 mod pauli;
 mod readings;
 mod series;
+mod step;
 mod streams;
 mod time_left;
 mod usage;
@@ -18,6 +20,7 @@ pub use answer::{Evaluation, Results, Seconds, operator_name};
 pub use indicatif::HumanCount as Count;
 pub use monitor::Monitor;
 pub use series::Series;
+pub use step::step_text;
 pub use streams::{finish_printing, has_copy, is_unread, keep_copy_in, print, print_bytes, print_json, say};
 pub use usage::Usage;
 

@@ -7,11 +7,13 @@ use bytesize::ByteSize;
 use hashferry_agent::{Culprit, Event, Progress};
 use indicatif::{ProgressBar, ProgressState, ProgressStyle};
 
+use super::outlook::Outlook;
 use super::time_left::{self, Course};
-use super::{Count, say, streams};
+use super::{Count, say, step_text, streams};
 use crate::error::Error;
 use crate::limits;
 
+const BAR: &str = "[{bar:12}] {left}{wide_msg}";
 const BAR_STEPS: u64 = 1000;
 
 /// The bar drops its time left once the job has been silent for so long.
@@ -29,7 +31,10 @@ pub struct Monitor {
     stdout_is_taken: bool,
     launched: Instant,
     last_line: Instant,
+    /// Of a solver that counts its own work.
     course: Course,
+    /// Of a propagator.
+    outlook: Outlook,
     estimate: Estimate,
     last_progress: Progress,
     holdup: Option<u32>,
@@ -42,21 +47,16 @@ pub struct Monitor {
 impl Monitor {
     pub fn new(place_in_log: u16, stdout_is_taken: bool) -> Self {
         let estimate = Estimate::default();
-        let shown = estimate.clone();
-        let write_left = move |_: &ProgressState, line: &mut dyn std::fmt::Write| {
-            let shown = shown.lock().unwrap_or_else(PoisonError::into_inner);
-            shown.iter().filter(|(_, since)| since.elapsed() < SILENCE).for_each(|(text, _)| _ = line.write_str(text));
-        };
-        let style = ProgressStyle::with_template("[{bar:12}] {left}{wide_msg}").expect("the template is valid");
         let bar = if place_in_log == 0 { ProgressBar::new(BAR_STEPS) } else { ProgressBar::hidden() };
         let now = Instant::now();
         Self {
-            bar: bar.with_style(style.with_key("left", write_left).progress_chars("=> ")).with_message("starting"),
+            bar: bar.with_style(style(BAR, &estimate)).with_message("starting"),
             place_in_log,
             stdout_is_taken,
             launched: now,
             last_line: now,
             course: Course::default(),
+            outlook: Outlook::default(),
             estimate,
             last_progress: Progress::default(),
             holdup: None,
@@ -85,6 +85,7 @@ impl Monitor {
             Event::Started { round } => {
                 // The ranks have yet to say where they are.
                 (self.course, self.holdup, self.last_line) = (Course::default(), None, Instant::now());
+                self.outlook = if *round == 0 { Outlook::default() } else { Outlook::resumed() };
                 match round {
                     0 if !self.has_committed => self.log("started".into()),
                     _ => self.line(format!("resumed from round {round}")),
@@ -127,16 +128,23 @@ impl Monitor {
         if progress.round > std::mem::replace(&mut self.last_progress, progress).round {
             self.holdup = None;
         }
-        let mut text = position(&progress);
-        self.course.note(self.launched.elapsed(), &progress);
+        let (share, left, terms) = if let Some(step) = progress.step {
+            self.outlook.note(self.launched.elapsed(), &progress, step);
+            (self.outlook.share(), self.outlook.time_left(), self.outlook.terms())
+        } else {
+            self.course.note(self.launched.elapsed(), &progress);
+            (share_done(&progress), self.course.time_left(), progress.terms)
+        };
+        let (mut text, step) = (position(&Progress { terms, ..progress }), progress.step.map(step_text));
         if let Some(rank) = self.holdup {
             text += &format!(", waiting for rank {rank}");
         }
-        let left = self.course.time_left().filter(|_| self.holdup.is_none());
+        let left = left.filter(|_| self.holdup.is_none());
         let left = left.map(|range| format!("{} left, ", time_left::text(&range)));
         if self.last_line.elapsed() >= limits::LOG_PERIOD {
             self.last_line = Instant::now();
-            self.log(format!("{:.0}%, {}{text}", 100.0 * share_done(&progress), left.as_deref().unwrap_or_default()));
+            let step = step.as_ref().map(|step| format!("; {step}")).unwrap_or_default();
+            self.log(format!("{:.0}%, {}{text}{step}", 100.0 * share, left.as_deref().unwrap_or_default()));
         }
         let has_estimate = left.is_some();
         let latest = left.map(|text| (text, Instant::now()));
@@ -144,7 +152,11 @@ impl Monitor {
         if has_estimate && earlier.is_none() && !self.bar.is_hidden() {
             self.bar.enable_steady_tick(SILENCE / 8);
         }
-        self.bar.set_position((share_done(&progress) * BAR_STEPS as f64) as u64);
+        if step.is_some() && self.bar.prefix().is_empty() {
+            self.bar.set_style(style(&format!("{BAR}\n{{prefix}}"), &self.estimate));
+        }
+        self.bar.set_prefix(step.unwrap_or_default());
+        self.bar.set_position((share * BAR_STEPS as f64) as u64);
         self.bar.set_message(text);
     }
 }
@@ -153,6 +165,16 @@ impl Drop for Monitor {
     fn drop(&mut self) {
         self.bar.finish_and_clear();
     }
+}
+
+fn style(template: &str, estimate: &Estimate) -> ProgressStyle {
+    let shown = estimate.clone();
+    let write_left = move |_: &ProgressState, line: &mut dyn std::fmt::Write| {
+        let shown = shown.lock().unwrap_or_else(PoisonError::into_inner);
+        shown.iter().filter(|(_, since)| since.elapsed() < SILENCE).for_each(|(text, _)| _ = line.write_str(text));
+    };
+    let style = ProgressStyle::with_template(template).expect("the template is valid");
+    style.with_key("left", write_left).progress_chars("=> ")
 }
 
 fn share_done(progress: &Progress) -> f64 {

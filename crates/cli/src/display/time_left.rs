@@ -10,10 +10,10 @@ use std::time::Duration;
 use hashferry_agent::Progress;
 
 /// Work counts toward the pace if the terms were then within this share of what they are now.
-const TERMS_DRIFT: f64 = 0.05;
+pub const TERMS_DRIFT: f64 = 0.05;
 
 /// The least time from which a pace is judged.
-const LEAST_SECONDS: f64 = 3.0;
+pub const LEAST_SECONDS: f64 = 3.0;
 
 /// That time is cut in so many parts, and the slowest may take `MOST_SPREAD` times as long for its work as the fastest.
 const PARTS: usize = 3;
@@ -28,7 +28,7 @@ const LEAST_REACH: f64 = 4.0;
 const SECONDS_PER_REACH: f64 = 10.0;
 
 /// A last commit or a long step would outlast any shorter time.
-const SHORTEST: Duration = Duration::from_secs(5);
+pub const SHORTEST: Duration = Duration::from_secs(5);
 
 /// With more, every other one is dropped.
 const MOST_SIGHTS: usize = 1024;

@@ -41,6 +41,34 @@ fn a_solvers_output_is_labelled_and_its_failure_ends_the_job() {
 }
 
 #[test]
+fn status_shows_the_step_with_the_value_and_the_norm_of_the_answer_also_after_a_kill() {
+    let scratch = Scratch::new();
+    // Each of ten terms keeps its cosine and loses its sine, since that is under the cut-off. The later gates commute with all.
+    let gate = |pauli: String| json!({"pauli": pauli, "parameter": 0});
+    let gates: Vec<_> =
+        (0..200).map(|_| "Z0".into()).chain((0..10).map(|qubit| format!("X{qubit}"))).map(gate).collect();
+    let terms: Vec<_> = (0..10).map(|qubit| json!({"pauli": format!("Z{qubit}"), "coefficient": 3.0})).collect();
+    let job = json!({"kind": "pauli", "qubits": 10, "observable": terms, "gates": gates, "parameters": [0.3], "min_coefficient": 1.0});
+    scratch.write("built.json", job.to_string());
+    scratch.vary("built.json", "afresh.json", json!({"gradient": false, "values_of_last": [10], "preparation": []}));
+    let (value, kept) = (30.0 * 0.3_f64.cos(), 100.0 * 0.3_f64.cos().powi(2));
+    for (job, task) in [("built", "errors of evaluation"), ("afresh", "propagation, 210 of 210 gates")] {
+        let mut run = scratch.start(&format!("solve {job}.json -n 4 --machines 2 --points - --dir {job}"));
+        run.next_json();
+        run.rank(1).signal(Signal::KILL);
+        run.wait_for_log("restart 1");
+        run.send_line("[-0.3]");
+        run.next_json();
+        let end = format!("last value {value:.6}, {kept:.1}% of the squared norm kept");
+        eventually(task, || {
+            let status = scratch.json(&format!("status --dir {job}"));
+            status["step"].as_str().filter(|step| step.starts_with(task) && step.ends_with(&end)).map(drop)
+        });
+        run.finish().expect(0, &[]);
+    }
+}
+
+#[test]
 fn status_follows_a_job_from_running_to_stuck_to_stopped_to_finished() {
     let scratch = Scratch::new();
     let in_state = |state: &str| {

@@ -169,8 +169,10 @@ impl<A: Algebra> Propagator<A> {
         self.state.log.ask_from(has_rung.into());
         engine::admission(world).name_optional_work(name);
         self.showing.rung = self.climbing().climb.finished.len() as u16 + 1;
+        // A rung's evaluation is not one of the job's.
+        let evaluations = std::mem::take(&mut self.evaluations);
         let found = work(world, self)?;
-        self.showing.rung = 0;
+        (self.showing.rung, self.evaluations) = (0, evaluations);
         let mut shares = engine::admission(world).shares_used();
         world.all_reduce(&mut shares, f64::max)?;
         let seconds = found.seconds.max(start.elapsed().as_secs_f64());

@@ -56,6 +56,7 @@ fn answer(world: &mut World) -> Result<Option<Answer>> {
         propagator.distrust_earlier_build(world)?;
     }
     propagator.expect(if header.mode.only_counts { 0 } else { header.points as u64 });
+    propagator.count_propagations(0, if header.method == Method::Replayed { 0 } else { header.points });
     let reader = Reader::new(world, &payload, &mut propagator)?;
     let counts_first = header.method != Method::Afresh || header.mode.only_counts;
     if world.is_on_trial() && counts_first && !sizing::try_out(world, &payload, &reader, &mut propagator)? {
