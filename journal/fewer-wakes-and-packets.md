@@ -106,3 +106,11 @@ When frames got headers, its credit went from 96 bytes to 400 while frames staye
 was not modelled. It now draws a credit of 180 or 400, frames of up to 900 bytes and shared sockets, and its main test has twice the seeds.
 
 Its ranks also sleep until the switch says to wake them. That found a bug in the first form of the new rule: a ring that was filled to the last byte, with nothing queued yet, never woke its rank.
+
+## A bell that stayed armed
+
+Another model found this by reading. A lingering router now arms its bell if its rank does not poll. If the rank then began to poll, the router went back to polling, and still took itself for armed.
+A late waker, whose news had been read already, could clear the bell meanwhile, and the poll used up its ring. The router would then sleep with a clear bell, deaf to its rank until a packet or the next beat came.
+The wrong guess was that no poll can follow the arming, which held only while a lingering router never slept. It now disarms before it polls.
+
+A counter showed such a poll in real runs, but never the lost ring, and no test forces it: the simulation covers the switch, and not the thread's loop.

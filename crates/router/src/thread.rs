@@ -145,6 +145,10 @@ impl Router {
             } else if (self.dispatch.is_lingering() && self.dispatch.is_polling)
                 || (!is_armed && (self.polls_on(&mut escort, &mut polling) || self.dozes(patience)))
             {
+                // This may use up the doorbell's one ring, so the bell must be armed anew before any sleep.
+                if std::mem::take(&mut is_armed) {
+                    arm(Reasons::NONE);
+                }
                 self.poll(&mut events, Some(Duration::ZERO))?;
                 continue;
             } else if !is_armed {
