@@ -8,6 +8,7 @@ use std::io;
 use rustix::process::Signal;
 
 use super::namespace::{Namespace, both_ways, from};
+use super::stalls::{PORT, filter, shipment_from};
 use super::{
     Log, TIMEOUT, copy_folder, damage, flip_bits, kill_everything, processes_on, signal_all, wait_for_attempt,
     wait_for_news,
@@ -114,14 +115,24 @@ fn a_machine_is_cut_off_for_good() {
     Log(&assert_resumed(&scratch, "", run)).assert_blames_only("rank 4 on machine-2 is cut off");
 }
 
+/// Returns what starts one of so many hosts, each with a launcher and a disk of its own.
+fn hosts<'a>(
+    scratch: &'a Scratch,
+    port: &'a Port,
+    count: u16,
+    options: &'a str,
+) -> impl Fn(u16) -> Running + Copy + 'a {
+    scratch.write("secret", format!("the secret of {}", scratch.path("").display()));
+    move |machine| {
+        let hosts = format!("--hosts 127.0.1.[1-{count}] --port {port} --secret-file secret");
+        scratch.start(&job(&format!("{hosts} --machine {machine} --dir disk-{machine} {options}")))
+    }
+}
+
 #[test]
 fn a_host_is_lost_with_its_disk_and_a_spare_comes() {
     let (scratch, port) = (Scratch::new(), Port::claim());
-    scratch.write("secret", format!("the secret of {}", scratch.path("").display()));
-    let boot = |machine: u16| {
-        let hosts = format!("--hosts 127.0.1.[1-2] --port {port} --secret-file secret");
-        scratch.start(&job(&format!("{hosts} --machine {machine} --dir disk-{machine}")))
-    };
+    let boot = hosts(&scratch, &port, 2, "");
     let [leader, witness] = [0, 1].map(boot).map(under_way);
     let reported = Log(&kill_everything(leader)).committed_round();
     fs::remove_dir_all(scratch.path("disk-0")).unwrap();
@@ -130,6 +141,60 @@ fn a_host_is_lost_with_its_disk_and_a_spare_comes() {
     Log(&log).assert_blames_only("rank 0 on 127.0.1.1 is dead");
     assert!(Log(&log).starts().last() >= Some(reported), "round {reported} was lost:\n{log}");
     spare.finish().expect(0, &[]);
+}
+
+#[test]
+fn the_leader_is_drained_and_its_disk_is_then_not_needed() {
+    let (scratch, port) = (Scratch::new(), Port::claim());
+    let [leader, other, mut witness] = [0, 1, 2].map(hosts(&scratch, &port, 3, "")).map(under_way);
+    scratch.run("drain --dir disk-0").expect(0, &["has left the job"]);
+    leader.finish().expect(75, &["has been drained"]);
+    fs::remove_dir_all(scratch.path("disk-0")).unwrap();
+    wait_for_attempt(&mut witness, 2);
+    let log = assert_resumed(&scratch, "", witness);
+    assert!(Log(&log).restarts().is_empty(), "{log}");
+    other.finish().expect(0, &[]);
+}
+
+/// Four sound folders of five would take over, and undo a commit that only the first host still has.
+#[test]
+fn folders_that_were_put_back_have_no_vote() {
+    let (scratch, port) = (Scratch::new(), Port::claim());
+    let boot = |options| hosts(&scratch, &port, 5, options);
+    let old_log = [0, 1, 2, 3, 4].map(boot("")).map(under_way).map(kill_everything).concat();
+    let backups = [["disk-1", "backup-1"], ["disk-2", "backup-2"]];
+    backups.iter().for_each(|[disk, backup]| copy_folder(&scratch, disk, backup));
+    let mut majority = [0, 1, 2].map(boot("--take-over"));
+    let old_round = Log(&old_log).committed_round();
+    majority[0].wait_for("a newer commit", |run| (run.committed_round() > old_round).then_some(()));
+    let [log, ..] = majority.map(kill_everything);
+    backups.iter().for_each(|[disk, backup]| copy_folder(&scratch, backup, disk));
+
+    let impatient = format!("{TIMEOUT} --max-restarts 0");
+    for finished in [1, 2, 3, 4].map(boot(&impatient)).map(Running::finish) {
+        let refusal = finished.expect(75, &["were copied or put back from a backup"]).stderr;
+        assert_eq!(Log(&refusal).starts().count(), 0, "{refusal}");
+    }
+    let [first, others @ ..] = [0, 1, 2, 3, 4].map(boot(""));
+    assert_resumed(&scratch, &log, first);
+    others.into_iter().for_each(|run| _ = run.finish().expect(0, &[]));
+}
+
+#[test]
+fn the_connection_for_second_copies_stalls() {
+    let scratch = Scratch::new();
+    let Some(network) = Namespace::new(&scratch) else { return };
+    let boot = |machine: u16| {
+        let place = format!("--hosts 127.0.0.[1-2] --port {PORT} --machine {machine} --dir disk-{machine} {TIMEOUT}");
+        network.start_after("export HASHFERRY_SECRET='a secret of the tests'", &job(&place))
+    };
+    let [leader, mut witness] = [0, 1].map(boot).map(under_way);
+    filter(&network, &format!("ip saddr . tcp sport {{ {} }} drop;", shipment_from("127.0.0.1", &network, &scratch)));
+    wait_for_attempt(&mut witness, 2);
+    let log = assert_resumed(&scratch, "", witness);
+    Log(&log).assert_blames_only("rank 4 on 127.0.0.2 is cut off");
+    assert!(log.contains("127.0.0.2 hears 127.0.0.1, but waits for second copies"), "{log}");
+    leader.finish().expect(0, &[]);
 }
 
 #[test]

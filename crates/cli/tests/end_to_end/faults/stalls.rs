@@ -6,7 +6,7 @@ use super::{
 };
 use crate::support::{Running, Scratch};
 
-const PORT: u16 = 7431;
+pub const PORT: u16 = 7431;
 
 /// Returns after the first commit.
 fn start_hosts(network: &Namespace<'_>, hosts: u16, options: &str) -> Vec<Running> {
@@ -19,7 +19,7 @@ fn start_hosts(network: &Namespace<'_>, hosts: u16, options: &str) -> Vec<Runnin
     runs
 }
 
-fn filter(network: &Namespace<'_>, rules: &str) {
+pub fn filter(network: &Namespace<'_>, rules: &str) {
     network.run(&format!("nft 'table ip stall {{ chain input {{ type filter hook input priority 0; {rules} }}; }}'"));
 }
 
@@ -39,7 +39,7 @@ fn calls(network: &Namespace<'_>, scratch: &Scratch) -> Vec<(String, u64)> {
 }
 
 /// The calling end of the connection that carries a host's second copies. Nothing but the handshake comes back on it.
-fn shipment_from(host: &str, network: &Namespace<'_>, scratch: &Scratch) -> String {
+pub fn shipment_from(host: &str, network: &Namespace<'_>, scratch: &Scratch) -> String {
     let calls = calls(network, scratch).into_iter().filter(|(end, _)| end.starts_with(&format!("{host} ")));
     calls.min_by_key(|(_, received)| *received).unwrap().0
 }
