@@ -123,9 +123,12 @@ impl State {
             layout <= Some(LAYOUT),
             "a later release of hashferry has written this folder; resume it with that one"
         );
-        if let Some((spare, false)) = engine::commits(world).spare_work() {
-            forget_spare_work(world, spare)?;
-        }
+        // Rust 1.95 miscompiles one pattern for both flags. See `journal/a-flag-that-was-2.md`.
+        let is_build_spare = match engine::commits(world).spare_work() {
+            Some((spare, true)) => spare.has_build,
+            Some((spare, false)) => forget_spare_work(world, spare).map(|()| false)?,
+            None => false,
+        };
         let (origin, saved) = (Origin::of(circuit), common_value::<Origin>(world, engine::ORIGIN_REGION)?);
         if saved.is_some_and(|saved| (saved.words, saved.derivatives) != (origin.words, origin.derivatives)) {
             engine::commits_mut(world).forget_saved_regions();
@@ -153,7 +156,7 @@ impl State {
             afresh: Afresh::restore(world, run, heritage)?,
             climbing: Climbing::restore(world)?,
             is_serving: false,
-            is_build_spare: matches!(engine::commits(world).spare_work(), Some((Spare { has_build: true, .. }, true))),
+            is_build_spare,
             has_earlier_rules: heritage.has_earlier_rules,
             budget: world.budget().clone(),
         };
