@@ -28,15 +28,17 @@ pub struct Cap {
     pub highest_count: u64,
     pub cut_off: f64,
     pub thinnings: u64,
+    /// Since the last of those.
+    gates_passed: usize,
     pause: Option<Pause>,
 }
 
-/// A gate before which stages end, since one that went further was undone.
+/// A gate before which stages end.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Pause {
     /// It would take the count too high.
     Full(usize),
-    /// Some rank had no room for the longer stage.
+    /// Some rank had no room for a longer stage, or one would probably be undone.
     Crowded(usize),
 }
 
@@ -89,7 +91,15 @@ impl Cap {
         let Some(max_terms) = threshold.max_terms() else { return Ok(None) };
         let count = circuit.term_count() as u64;
         require!(count <= max_terms, "the observable has {count} terms, and max_terms is {max_terms}");
-        Ok(Some(Self { max_terms, count, highest_count: count, cut_off: threshold.least(), thinnings: 0, pause: None }))
+        Ok(Some(Self {
+            max_terms,
+            count,
+            highest_count: count,
+            cut_off: threshold.least(),
+            thinnings: 0,
+            gates_passed: 0,
+            pause: None,
+        }))
     }
 
     /// For a stage of so many gates. One gate cannot be shortened, and at most doubles the rows that have arrived.
@@ -112,6 +122,7 @@ impl Cap {
         self.pause = Some(match (too_far, all[STAGE_GATES] > 0) {
             (None, false) => {
                 (self.count, self.highest_count) = (count, self.highest_count.max(count));
+                self.gates_passed += gates;
                 return Ok(true);
             }
             (Some(gate), false) | (Some(gate @ 0), true) => Pause::Full(first + gate),
@@ -137,17 +148,23 @@ impl Build {
     ) -> Result<usize> {
         let Some(mut cap) = self.cap else { return Ok(setting.end) };
         match cap.pause.take() {
-            Some(Pause::Full(gate) | Pause::Crowded(gate)) if gate > self.gates_done() => return Ok(gate),
+            Some(Pause::Full(gate) | Pause::Crowded(gate)) if gate > self.gates_done() => {
+                return Ok(gate.min(setting.end));
+            }
             Some(Pause::Full(_)) => {
                 self.settle(setting, algebra)?;
                 (cap.cut_off, cap.count) = self.choose_cut_off(world, cap)?;
                 self.empty_up_to(cap.cut_off, setting.threshold.per_unit)?;
                 cap.thinnings += 1;
+                // The next is about as far off as the last was, and all that a stage does past it is wasted.
+                let gates = std::mem::take(&mut cap.gates_passed);
+                cap.pause = Some(Pause::Crowded(self.gates_done() + gates + gates / 4 + 2));
             }
             _ => {}
         }
         self.cap = Some(cap);
-        Ok(setting.end)
+        // A stage looks ahead to the next, which a resumed one has not done. So both must know of the same pause.
+        Ok(if let Some(Pause::Crowded(gate)) = cap.pause { gate.min(setting.end) } else { setting.end })
     }
 
     /// The lowest that leaves three quarters of the count at most, and the terms that it leaves.
