@@ -32,3 +32,24 @@ A thinning drops a vector, as a gate does. It adds to the squares and to the lea
 
 The formula allows for a rank that is at that limit and is then sent its share of the next stage, with keys that have no empty byte. Shares come from a hash, so the bound
 on the fullest is one of chance, with a wide margin.
+
+Six circuits were run under exactly the budget that `plan` gave, at K from 50 to 4 million and P from 1 to 48, and seven more jobs with pools, readouts, 3,000 points or 20,000 qubits.
+None ran out. Those that reached K took 31% to 73% of it, and dense strings on 1,500 qubits took 92% at P = 1.
+
+## The cost
+
+K is 2 million, on 4 processes with cores of their own, with default commits and errors. The machine's load was 77 to 113. Each figure is the range of three runs, made in turn.
+
+| circuit | first form | stages end near the next thinning | the job at the last cut-off | its pairs, against ours |
+| --- | --- | --- | --- | --- |
+| `ising-10m`, with no other cut-off | 6.5 to 7.2 s | 6.4 to 6.6 s, 30 MiB | 2.5 to 2.6 s, 45 MiB | 141 and 163 million |
+| 12 steps of a 6 x 6 quench | 4.6 to 4.7 s | 4.3 to 4.4 s, 26 MiB | 0.30 to 0.33 s, 17 MiB | 10 and 66 million |
+
+The quench is full from its early gates on, at a finer cut-off, so it does more work. A `min_coefficient` beside `max_terms` spares that. For each pair, both take 2.1 times as long.
+
+I guessed that most of this went on gates past the thinning, in stages that were then undone. So after a thinning, stages now end a quarter past the last interval.
+That gained only 7%. Each thinning still takes a stage that is undone, and three passes over the terms. A rule that thins before it must could spare the first. It was not tried.
+
+That change first set its end only from the second stage on, after the first had looked ahead past it. A resumed job has not looked ahead, so its last bits differed, which the test with kills caught.
+
+Of 5,265 numbers from 400 drawn jobs, 3,215 were off by over 1e-6, and none by more than its error.
