@@ -133,7 +133,7 @@ import hashferry
 with hashferry.join("moving") as world:
     circuit = hashferry.Circuit(1, 1)
     circuit.term(1 << 40, 1.0)
-    for bit in range(22):
+    for bit in range(23):
         circuit.gate(1 << bit, 1 << 40, parameter=0)
     rules = {"is_negative": lambda shift, keys: keys[:, 0] & shift[0] != 0, "worth": lambda keys: keys[:, 0] == 1 << 40}
     propagator = hashferry.Propagator(world, circuit, [0.0], min_coefficient=1e-12, slope_floor=0, **rules)
@@ -153,7 +153,7 @@ def test_a_move_that_does_not_fit_stops_the_job_and_more_memory_resumes_it(tmp_p
     short, ample = (run_ranks(f"-n 2 --dir {tmp_path}/state --memory {size}", program) for size in ("80MiB", "1GiB"))
     assert short.returncode == 3 and "a larger --memory" in short.stderr and not short.stdout
     assert "resumed from round" in ample.stderr
-    assert [float(word) for word in ample.stdout.split()[-2:]] == pytest.approx([1, np.cos(0.7) ** 22])
+    assert [float(word) for word in ample.stdout.split()[-2:]] == pytest.approx([1, np.cos(0.7) ** 23])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: a later build has no size at the start")
