@@ -4,8 +4,6 @@
 // to another key, which is created if it is new. A sweep replays all layers forward, and then backward.
 #pragma once
 
-#include <sys/resource.h>
-
 #include <cinttypes>
 #include <cstdint>
 #include <cstdio>
@@ -86,10 +84,14 @@ inline uint64_t weighted_sum(const KeyIndex& index, const std::vector<uint64_t>&
     return sum;
 }
 
+// `getrusage` would give the launcher's size if that is more, since it counts from before `exec`.
 inline uint64_t peak_rss_bytes() {
-    rusage usage{};
-    getrusage(RUSAGE_SELF, &usage);
-    return uint64_t(usage.ru_maxrss) * 1024;
+    uint64_t kib = 0;
+    if (FILE* status = std::fopen("/proc/self/status", "r")) {
+        for (char line[256]; std::fgets(line, sizeof line, status);) std::sscanf(line, "VmHWM: %" SCNu64, &kib);
+        std::fclose(status);
+    }
+    return kib * 1024;
 }
 
 inline void print_answer(uint64_t keys, uint64_t walks, uint64_t peak_bytes) {
