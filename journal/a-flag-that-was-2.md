@@ -15,4 +15,14 @@ by what the rank's stack had held.
 The first guesses were a race over whether a commit is too dear, and regions that outlive their commit. Crossing two binaries with each other's folders showed that one launch
 of the bad binary was enough, whether it came first or second, and the disassembly showed the rest.
 
-A `match` with three arms now tests for `None` first, as the disassembly confirms, and the test passes. The case was not reduced to a small program.
+A `match` with three arms now tests for `None` first, as the disassembly confirms, and the test passes.
+
+The bad code loaded the bytes at offsets 8 and 16 of the result with `movzbl`, and stored their `and` with no mask. Two small programs with the same pattern compile correctly,
+so the pass that goes wrong is not known.
+
+## Where else
+
+A search of the sources for patterns with literal flags found one more on two flags in an `Option`, in `Commits::resume`. It only branches, and in the same kind of build
+it tests the lowest bit of each, which is right for `None` too. It was left as it is. The search would miss flags that are joined by `&&`.
+
+Release `30f970d` has the pattern in its source. Its binary, built with LTO, passed the three launches in one try. It was not disassembled.
