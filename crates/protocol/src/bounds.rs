@@ -34,6 +34,10 @@ pub const SLOW_CPU_RATIO: f32 = 1.5;
 /// The same for links and disks, which are only sampled, and differ more among sound machines.
 pub const SLOW_DEVICE_RATIO: f32 = 3.0;
 
+/// One that is short of CPU must also be busy so many times as long as any sound machine. With less, an heir's extra
+/// ranks would leave a move no more than `NEGLIGIBLE_DELAY` to save.
+pub const OUTSTANDING_BUSY_RATIO: f32 = 1.25;
+
 /// These are added to both sides of such a ratio, so that one tiny figure is not taken for many times another.
 pub const HARMLESS_ROUND_TRIP: Duration = Duration::from_micros(300);
 pub const HARMLESS_LOSS: f32 = 0.01;
@@ -44,6 +48,15 @@ pub const DISK_ALLOWANCE_LIFE: Duration = Duration::from_secs(60);
 
 /// A machine that costs the job less than this share of its time is let be, and a move must save more.
 pub const NEGLIGIBLE_DELAY: f32 = 0.1;
+
+/// A move that would save this share is beyond doubt, so all of it counts, whatever earlier moves have brought.
+pub const GRAVE_DELAY: f32 = 0.5;
+
+/// Whether a move has paid is judged by so much of the job's work before it, and after it.
+pub const MOVE_TRIAL: Duration = Duration::from_secs(20);
+
+/// Each move that has not paid doubles the wait for the next, so many times at most.
+pub const MOST_UNPAID_MOVES: u8 = 3;
 
 /// A slow machine is named once it has cost this much. One hiccup shows for a whole `STRAIN_SPAN`, so it is longer.
 pub const NOTABLE_DELAY: Duration = Duration::from_secs(5);

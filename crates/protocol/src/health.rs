@@ -38,7 +38,14 @@ struct Probation {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sentence {
     length: Duration,
-    pub is_served: bool,
+    /// What is left of it, at most.
+    rest: Duration,
+}
+
+impl Sentence {
+    pub fn is_served(&self) -> bool {
+        self.rest.is_zero()
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,15 +103,21 @@ impl Health {
         (now < until).then_some(length)
     }
 
+    /// One that is not yet served is given whole, or every beat would bring news.
     pub fn sentences(&self, now: Duration) -> BTreeMap<(Ident, Sickness), Sentence> {
-        let sentence = |&Probation { until, length }| Sentence { length, is_served: now >= until };
+        let mut sentences = self.exact_sentences(now);
+        sentences.values_mut().filter(|it| !it.is_served()).for_each(|sentence| sentence.rest = sentence.length);
+        sentences
+    }
+
+    pub fn exact_sentences(&self, now: Duration) -> BTreeMap<(Ident, Sickness), Sentence> {
+        let sentence = |&Probation { until, length }| Sentence { length, rest: until.saturating_sub(now) };
         self.probations.iter().map(|(case, probation)| (*case, sentence(probation))).collect()
     }
 
-    /// Takes on an earlier leader's sentence. One that is not yet served begins again.
-    pub fn inherit(&mut self, case: (Ident, Sickness), Sentence { length, is_served }: Sentence, now: Duration) {
-        let until = if is_served { now } else { now.saturating_add(length) };
-        self.probations.entry(case).or_insert(Probation { until, length });
+    /// Takes on an earlier leader's sentence.
+    pub fn inherit(&mut self, case: (Ident, Sickness), Sentence { length, rest }: Sentence, now: Duration) {
+        self.probations.entry(case).or_insert(Probation { until: now.saturating_add(rest), length });
     }
 
     /// Why a machine is on probation, if it is.

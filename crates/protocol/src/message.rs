@@ -135,6 +135,8 @@ pub struct Directive {
     pub slow: Vec<Culprit>,
     /// The leader is one of those, and another is to take its place.
     pub has_resigned: bool,
+    /// Why the latest attempt does without machines that are there.
+    pub excuses: BTreeMap<u16, String>,
     /// Of this attempt.
     pub notices: Vec<String>,
     pub progress: Progress,
@@ -148,7 +150,7 @@ impl Directive {
 
     /// Whether a machine is to be left out for being slow.
     pub fn is_slow(&self, machine: u16) -> bool {
-        let mut running = self.probations.iter().filter(|(_, sentence)| !sentence.is_served);
+        let mut running = self.probations.iter().filter(|(_, sentence)| !sentence.is_served());
         running.any(|((agent, sickness), _)| (agent.machine, *sickness) == (machine, Sickness::Slow))
     }
 

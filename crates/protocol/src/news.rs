@@ -1,5 +1,6 @@
 //! Turns the changes between directives into events for the user.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hashferry_control::Level;
@@ -26,6 +27,7 @@ pub struct News {
     notices: usize,
     turned_away: Vec<Ident>,
     slow: Vec<Culprit>,
+    excuses: BTreeMap<u16, String>,
 }
 
 impl News {
@@ -55,6 +57,12 @@ impl News {
             let new = directive.slow.iter().filter(|culprit| !self.slow.contains(culprit));
             new.for_each(|culprit| tell(Event::Notice(format!("warning: {culprit}"))));
             self.slow.clone_from(&directive.slow);
+        }
+        if directive.epoch.is_some() && directive.excuses != self.excuses {
+            for (machine, why) in directive.excuses.iter().filter(|(it, why)| self.excuses.get(it) != Some(why)) {
+                tell(Event::Notice(format!("warning: {} is left out: {why}", config.host(*machine))));
+            }
+            self.excuses.clone_from(&directive.excuses);
         }
         for notice in directive.notices.iter().skip(self.notices) {
             self.notices += 1;

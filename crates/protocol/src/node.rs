@@ -397,7 +397,7 @@ impl Node {
 
     /// Whether this machine is on probation for being slow, so that any other should lead.
     fn is_slow(&self) -> bool {
-        self.member.report.probations.get(&Sickness::Slow).is_some_and(|sentence| !sentence.is_served)
+        self.member.report.probations.get(&Sickness::Slow).is_some_and(|sentence| !sentence.is_served())
     }
 
     /// Reports go back the way that directives come, so a slow onlooker passes those on only at its beats.

@@ -6,7 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::bounds::{DISK_ALLOWANCE_LIFE, LEAST_MOVE_COST, NEGLIGIBLE_DELAY, NOTABLE_DELAY, STRAIN_SPAN};
+use crate::bounds::{
+    DISK_ALLOWANCE_LIFE, GRAVE_DELAY, LEAST_MOVE_COST, MOST_UNPAID_MOVES, MOVE_TRIAL, NEGLIGIBLE_DELAY, NOTABLE_DELAY,
+    STRAIN_SPAN,
+};
 use crate::strain::{Cause, Delay, Gauged, Typical};
 
 /// Times are in seconds.
@@ -34,8 +37,11 @@ impl Account {
     }
 
     /// `saved` is the share of this span that a move would have saved, which may be less than none.
-    pub fn note_saving(&mut self, saved: f32, span: Duration) {
-        self.regret = (self.regret + (saved - NEGLIGIBLE_DELAY) * span.as_secs_f32()).max(0.0);
+    pub fn note_saving(&mut self, saved: f32, span: Duration, payoff: &Payoff) {
+        let beyond_noise = saved - NEGLIGIBLE_DELAY;
+        let doubted = beyond_noise.min(beyond_noise / f32::from(payoff.unpaid_moves).exp2());
+        let counted = if saved >= GRAVE_DELAY { saved } else { doubted };
+        self.regret = (self.regret + counted * span.as_secs_f32()).max(0.0);
     }
 
     /// The machine must also be tried again later, so a move takes two restarts.
@@ -54,9 +60,55 @@ impl Account {
     }
 }
 
+/// The CPU time that the job has used in a time in which it had work. Rounds differ too much to serve as its speed.
+#[derive(Clone, Copy, Default)]
+struct Output {
+    cpu_seconds: f32,
+    seconds: f32,
+}
+
+/// Finds out whether moves make the job faster.
+#[derive(Default)]
+pub struct Payoff {
+    /// In this attempt, with most weight on the latest.
+    output: Output,
+    /// For how long the attempt has had work.
+    age: Duration,
+    before_move: Option<Output>,
+    /// Less those that have paid since.
+    unpaid_moves: u8,
+}
+
+impl Payoff {
+    pub fn begin_move(&mut self) {
+        self.before_move = Some(self.output);
+    }
+
+    pub fn begin_attempt(&mut self) {
+        (self.output, self.age) = Default::default();
+    }
+
+    /// Call it unless a move is under way, with the time for which the job has had work since the last call.
+    pub fn note(&mut self, members: &[Gauged], span: Duration) {
+        let (fading, seconds) = ((-2.0 * span.div_duration_f32(MOVE_TRIAL)).exp(), span.as_secs_f32());
+        let cpu_seconds = seconds * members.iter().map(|member| member.strain.total_run).sum::<f32>();
+        let output = Output {
+            cpu_seconds: fading * self.output.cpu_seconds + cpu_seconds,
+            seconds: fading * self.output.seconds + seconds,
+        };
+        (self.output, self.age) = (output, self.age + span);
+        if let Some(before) = self.before_move.take_if(|_| self.age >= MOVE_TRIAL) {
+            let [before, after] = [before, output].map(|output| output.cpu_seconds / output.seconds);
+            let change = if before < (1.0 - NEGLIGIBLE_DELAY) * after { -1 } else { 1 };
+            self.unpaid_moves = self.unpaid_moves.saturating_add_signed(change).min(MOST_UNPAID_MOVES);
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Slowness {
     pub accounts: BTreeMap<u16, Account>,
+    pub payoff: Payoff,
     /// The share of the last few seconds in which the job had nothing to do.
     idle: f32,
 }

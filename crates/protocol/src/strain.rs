@@ -2,10 +2,13 @@
 //!
 //! A machine is slow if the same work takes it much longer than the typical one. So more work, as the owner of a hot key
 //! has, is no slowness, and nor is noise that hits all alike. It costs the job only the time for which all others wait.
+//! So among machines of many speeds, the slowest costs little.
 
 use serde::{Deserialize, Serialize};
 
-use crate::bounds::{HARMLESS_DISK_SHARE, HARMLESS_LOSS, HARMLESS_ROUND_TRIP, SLOW_CPU_RATIO, SLOW_DEVICE_RATIO};
+use crate::bounds::{
+    HARMLESS_DISK_SHARE, HARMLESS_LOSS, HARMLESS_ROUND_TRIP, OUTSTANDING_BUSY_RATIO, SLOW_CPU_RATIO, SLOW_DEVICE_RATIO,
+};
 
 /// One machine's last few seconds. Times are shares of that span, unless they name a unit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -57,6 +60,23 @@ pub struct Delay {
 }
 
 impl Delay {
+    /// The most that a figure could cost, if it matters for the share `in_use` of the time.
+    fn of(cause: Cause, own: f32, typical: f32, in_use: f32) -> Option<Self> {
+        let (harmless, least_ratio) = match cause {
+            Cause::Cpu => (0.0, SLOW_CPU_RATIO),
+            Cause::Disk => (HARMLESS_DISK_SHARE, SLOW_DEVICE_RATIO),
+            Cause::Loss => (HARMLESS_LOSS, SLOW_DEVICE_RATIO),
+            Cause::Link => (HARMLESS_ROUND_TRIP.as_secs_f32(), SLOW_DEVICE_RATIO),
+        };
+        let ratio = (own + harmless) / (typical + harmless);
+        let most_share = 1.0 - 1.0 / ratio;
+        (ratio >= least_ratio).then(|| Self { cause, own, typical, share: in_use.min(1.0) * most_share, most_share })
+    }
+
+    fn at_most(self, share: f32) -> Self {
+        Self { share: self.share.min(share).max(0.0), ..self }
+    }
+
     /// As it would be if a worse machine, which leaves the job only this share of its time, were gone.
     pub fn uncovered(self, time_left: f32) -> Self {
         Self { share: (self.share / time_left).min(self.most_share), ..self }
@@ -119,38 +139,35 @@ impl Typical {
         }
     }
 
-    /// The most that a machine could cost, going by its own figures.
-    fn suspect(&self, member: &Gauged) -> Option<Delay> {
-        let strain = member.strain;
-        let compare = |cause, own: f32, typical: f32, harmless: f32, in_use: f32| {
-            let ratio = (own + harmless) / (typical + harmless);
-            let least_ratio = if cause == Cause::Cpu { SLOW_CPU_RATIO } else { SLOW_DEVICE_RATIO };
-            let most_share = 1.0 - 1.0 / ratio;
-            (ratio >= least_ratio).then(|| Delay {
-                cause,
-                own,
-                typical,
-                share: in_use.min(1.0) * most_share,
-                most_share,
-            })
+    /// What a lack of CPU costs on each member, beyond what the busiest sound one would cost anyway. Those that stand out
+    /// are judged as if all of them left, or two sick machines would hide each other.
+    fn cpu_delays(&self, members: &[Gauged]) -> Vec<Option<Delay>> {
+        let suspect = |member: &Gauged| {
+            // Ranks that share a core queue at the same time, so their sum alone would make an idle machine seem busy.
+            let Strain { waiting, longest_runnable, total_runnable, .. } = member.strain;
+            let in_use = total_runnable.min(1.0 - waiting + longest_runnable);
+            Delay::of(Cause::Cpu, cpu_price(member, self.cores)?, self.cpu_price, in_use)
         };
+        let busiest = |delays: &[_]| sound(members, delays).map(|strain| strain.longest_runnable).fold(0.0, f32::max);
+        let mut delays: Vec<_> = members.iter().map(suspect).collect();
+        let outstanding = OUTSTANDING_BUSY_RATIO * busiest(&delays);
+        for (member, delay) in members.iter().zip(&mut delays) {
+            delay.take_if(|_| member.strain.longest_runnable < outstanding);
+        }
+        let next = busiest(&delays);
+        let beyond_next = |(member, delay): (&Gauged, Option<Delay>)| {
+            Some(delay?.at_most(1.0 - next / member.strain.longest_runnable))
+        };
+        members.iter().zip(delays).map(beyond_next).collect()
+    }
+
+    /// The cause that could cost most on a machine.
+    fn suspect(&self, strain: Strain, cpu: Option<Delay>) -> Option<Delay> {
         let delays = [
-            compare(
-                Cause::Cpu,
-                cpu_price(member, self.cores).unwrap_or(1.0),
-                self.cpu_price,
-                0.0,
-                strain.total_runnable,
-            ),
-            compare(Cause::Disk, strain.disk_busy, self.disk_busy, HARMLESS_DISK_SHARE, strain.disk_busy),
-            compare(Cause::Loss, strain.resent, self.resent, HARMLESS_LOSS, strain.waiting),
-            compare(
-                Cause::Link,
-                strain.round_trip_seconds,
-                self.round_trip_seconds,
-                HARMLESS_ROUND_TRIP.as_secs_f32(),
-                strain.waiting,
-            ),
+            cpu,
+            Delay::of(Cause::Disk, strain.disk_busy, self.disk_busy, strain.disk_busy),
+            Delay::of(Cause::Loss, strain.resent, self.resent, strain.waiting),
+            Delay::of(Cause::Link, strain.round_trip_seconds, self.round_trip_seconds, strain.waiting),
         ];
         // A lack of CPU slows all else too, and lost packets slow the link. So a later cause must cost far more.
         delays.into_iter().flatten().reduce(|first, later| if later.share > 2.0 * first.share { later } else { first })
@@ -158,10 +175,14 @@ impl Typical {
 
     /// For each member. `idle` is the share of the time in which the job had no request to work on.
     pub fn delays(&self, members: &[Gauged], idle: f32) -> Vec<Option<Delay>> {
-        let mut delays: Vec<_> = members.iter().map(|member| self.suspect(member)).collect();
-        let sound = members.iter().zip(&delays).filter(|(_, delay)| delay.is_none());
-        let others_wait = sound.map(|(member, _)| member.strain.waiting).fold(1.0, f32::min) - idle;
-        delays.iter_mut().flatten().for_each(|delay| delay.share = delay.share.min(others_wait).max(0.0));
-        delays
+        let causes = members.iter().zip(self.cpu_delays(members));
+        let delays: Vec<_> = causes.map(|(member, cpu)| self.suspect(member.strain, cpu)).collect();
+        let others_wait = sound(members, &delays).map(|strain| strain.waiting).fold(1.0, f32::min) - idle;
+        delays.into_iter().map(|delay| Some(delay?.at_most(others_wait))).collect()
     }
+}
+
+/// The strains of the members that have no delay.
+fn sound(members: &[Gauged], delays: &[Option<Delay>]) -> impl Iterator<Item = Strain> {
+    members.iter().zip(delays).filter(|(_, delay)| delay.is_none()).map(|(member, _)| member.strain)
 }

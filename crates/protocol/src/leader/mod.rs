@@ -387,10 +387,10 @@ impl Leader {
             Ruling::Found | Ruling::Resume(_) if too_few.is_none() && has_waited => {
                 if self.should_resign(&machines, now) {
                     self.directive.has_resigned = true;
+                    self.directive.probations = self.membership.health.exact_sentences(now);
                     return Turn::Stay;
                 }
-                let notice = |(machine, why)| format!("warning: {} is left out: {why}", config.host(machine));
-                self.directive.notices.extend(excused.into_iter().map(notice));
+                self.directive.excuses = excused;
                 return self.plan(&here, recap, now);
             }
             _ => {}

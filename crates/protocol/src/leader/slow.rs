@@ -26,21 +26,25 @@ pub struct Relief {
     moving: Option<(Vec<u16>, Duration)>,
 }
 
-#[derive(Clone, Copy)]
 struct Remedy {
     sickness: Sickness,
     /// The share of its ranks that the machine would keep.
     kept: f32,
     /// How many times as long the job would take as it does when all are well.
     crowding: f32,
+    /// The machines that would get more ranks, and how many times as long each would then be busy.
+    heirs: BTreeMap<u16, f32>,
 }
 
 impl Remedy {
-    /// The share of the job's time that it would save.
-    fn saving(&self, delay: Delay) -> f32 {
+    /// The share of the job's time that it would save. `staying` has the share for which each sound machine is busy.
+    fn saving(&self, delay: Delay, staying: &BTreeMap<u16, f32>) -> f32 {
+        let busiest = staying.values().copied().fold(f32::MIN_POSITIVE, f32::max);
+        let heirs = self.heirs.iter().filter_map(|(heir, growth)| Some(growth * staying.get(heir)? / busiest));
+        let crowding = heirs.fold(self.crowding, f32::max);
         // Every member's disk takes part in every commit, and one lost packet holds up a round.
         let is_in_vain = self.sickness == Sickness::SlowButNeeded && matches!(delay.cause, Cause::Disk | Cause::Loss);
-        1.0 - ((1.0 - delay.share) * self.crowding).max(if is_in_vain { 1.0 } else { self.kept })
+        1.0 - ((1.0 - delay.share) * crowding).max(if is_in_vain { 1.0 } else { self.kept })
     }
 }
 
@@ -54,9 +58,14 @@ impl Leader {
             && then < now
             && now - then <= self.config.lull()
         {
-            self.slowness.note(&self.gauged(&attempt), now - then, idle_time.saturating_sub(idle_before));
+            let (members, span, idle_time) = (self.gauged(&attempt), now - then, idle_time.saturating_sub(idle_before));
+            self.slowness.note(&members, span, idle_time);
+            if attempt.relief.moving.is_none() {
+                self.slowness.payoff.note(&members, span.saturating_sub(idle_time));
+            }
             self.name_the_slow(&attempt, now);
-            self.weigh_moves(&mut attempt, now - then, now);
+            self.note_savings(&mut attempt, &members, span, now);
+            self.weigh_moves(&mut attempt, now);
         }
         self.attempt = Some(attempt);
     }
@@ -71,7 +80,8 @@ impl Leader {
         self.membership.works(&attempt.members, attempt.epoch).map(gauged).collect()
     }
 
-    /// A machine keeps its first description, or every beat would bring news. It stays named during its probation.
+    /// A machine keeps its first description, or every beat would bring news. It stays named during its probation,
+    /// unless a member needs its place.
     fn name_the_slow(&mut self, attempt: &Attempt, now: Duration) {
         let (accounts, named) = (&mut self.slowness.accounts, &mut self.directive.slow);
         accounts.retain(|machine, _| attempt.layout.members.binary_search(machine).is_ok());
@@ -80,10 +90,13 @@ impl Leader {
                 || self.membership.slowness_of(culprit.machine, now).is_some()
         });
         for (&machine, account) in accounts.iter().filter(|(_, account)| account.is_notable()) {
-            if let Some(delay) = account.delay
-                && named.len() < MAX_SLOW_MACHINES
-                && named.iter().all(|culprit| culprit.machine != machine)
+            let Some(delay) = account.delay.filter(|_| named.iter().all(|it| it.machine != machine)) else { continue };
+            if named.len() == MAX_SLOW_MACHINES
+                && let Some(oldest) = named.iter().position(|it| !accounts.contains_key(&it.machine))
             {
+                named.remove(oldest);
+            }
+            if named.len() < MAX_SLOW_MACHINES {
                 let detail = format!(
                     "its machine {}. That costs the job about {:.0}% of its time",
                     delay.describe(),
@@ -95,22 +108,31 @@ impl Leader {
         }
     }
 
-    fn weigh_moves(&mut self, attempt: &mut Attempt, span: Duration, now: Duration) {
+    fn note_savings(&mut self, attempt: &mut Attempt, members: &[Gauged], span: Duration, now: Duration) {
         let accounts = self.slowness.accounts.iter();
         let mut delays: Vec<_> = accounts.filter_map(|(machine, account)| Some((*machine, account.delay?))).collect();
         delays.sort_by(|(_, one), (_, other)| other.share.total_cmp(&one.share));
+        let mut staying: BTreeMap<_, _> = members.iter().map(|it| (it.machine, it.strain.longest_runnable)).collect();
+        delays.iter().for_each(|(machine, _)| _ = staying.remove(machine));
         for (machine, delay) in delays.into_iter().take(MAX_SLOW_MACHINES) {
-            let remedy =
-                attempt.relief.remedies.get(&machine).copied().unwrap_or_else(|| self.remedy(attempt, machine, now));
-            attempt.relief.remedies.insert(machine, remedy);
+            if !attempt.relief.remedies.contains_key(&machine) {
+                let remedy = self.remedy(attempt, machine, now);
+                attempt.relief.remedies.insert(machine, remedy);
+            }
+            let remedy = &attempt.relief.remedies[&machine];
             let (Some(remedy), Some(account)) = (remedy, self.slowness.accounts.get_mut(&machine)) else { continue };
-            account.note_saving(remedy.saving(delay), span);
+            account.note_saving(remedy.saving(delay, &staying), span, &self.slowness.payoff);
         }
+    }
+
+    fn weigh_moves(&mut self, attempt: &mut Attempt, now: Duration) {
         attempt.relief.copy_speed = attempt.relief.copy_speed.max(self.directive.experience.prices.copy_speed());
         let restart = attempt.restart_cost().unwrap_or_default() + self.hand_over_time(attempt);
         let at_risk = attempt.at_risk(now) + self.directive.experience.locally_saved_time;
-        for (machine, remedy) in attempt.relief.remedies.clone() {
-            let (Some(remedy), Some(account)) = (remedy, self.slowness.accounts.get_mut(&machine)) else { continue };
+        let remedies = attempt.relief.remedies.iter();
+        let cases: Vec<_> = remedies.filter_map(|(machine, it)| Some((*machine, it.as_ref()?.sickness))).collect();
+        for (machine, sickness) in cases {
+            let Some(account) = self.slowness.accounts.get_mut(&machine) else { continue };
             let may_join = attempt.relief.moving.as_ref().is_some_and(|(movers, _)| !movers.contains(&machine))
                 && self.directive.slow.iter().any(|it| it.machine == machine);
             if account.is_worth_a_move(restart) || (may_join && account.is_worth_joining_a_move(restart)) {
@@ -118,7 +140,8 @@ impl Leader {
                 let patience = at_risk.saturating_sub(account.begin_move()).max(MOVE_COMMIT_PATIENCE);
                 attempt.relief.moving.get_or_insert((Vec::new(), now + patience)).0.push(machine);
                 attempt.relief.remedies.insert(machine, None);
-                let case = (self.membership.entries[&machine].report.from, remedy.sickness);
+                let case = (self.membership.entries[&machine].report.from, sickness);
+                self.slowness.payoff.begin_move();
                 self.membership.health.put_on_probation(case, self.config.timeout, now);
             }
         }
@@ -152,7 +175,13 @@ impl Leader {
         let relieved = place(config, &rest, self.sharing);
         let kept = relieved.ranks_of(machine).len() as f32 / layout.ranks_of(machine).len().max(1) as f32;
         let crowding = most_ranks_a_core(&relieved, &all) / most_ranks_a_core(layout, &all);
-        (relieved != *layout).then_some(Remedy { sickness, kept, crowding: crowding.max(1.0) })
+        let loads = layout.loads();
+        let growth = |(heir, load): (u16, u32)| {
+            let ranks_a_core = |load: u32| (load as f32 / all[&heir].cores as f32).max(1.0);
+            loads.get(&heir).filter(|old| **old < load).map(|old| (heir, ranks_a_core(load) / ranks_a_core(*old)))
+        };
+        let heirs = relieved.loads().into_iter().filter_map(growth).collect();
+        (relieved != *layout).then_some(Remedy { sickness, kept, crowding: crowding.max(1.0), heirs })
     }
 
     /// Every commit passes through the leader, so one that is left out for being slow must not go on leading.
@@ -163,6 +192,7 @@ impl Leader {
 
     /// Call it as an attempt begins.
     pub(super) fn note_slow_members(&mut self, attempt: &mut Attempt, now: Duration) {
+        self.slowness.payoff.begin_attempt();
         for member in &attempt.members {
             let host = self.config.host(member.machine);
             match self.membership.slowness_of(member.machine, now) {

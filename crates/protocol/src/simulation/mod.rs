@@ -14,6 +14,7 @@ mod late_copies;
 mod local_saves;
 mod moves;
 mod neighbours;
+mod noisy_fleet;
 mod oracle;
 mod outages;
 mod ranks;

@@ -197,10 +197,8 @@ fn a_machine_whose_links_keep_damaging_bytes_is_left_out() {
         });
         world.damage_bytes(is_bad);
         assert!(world.verdict().unwrap().unwrap().restarts <= 3 + 2 * sick.len() as u32);
-        let notices = &world.last_directive.as_ref().unwrap().notices;
-        let is_out =
-            |machine: &u16| notices.iter().any(|notice| notice.contains(&format!("host{machine} is left out")));
-        assert_eq!(Vec::from_iter(world.all().filter(is_out)), sick);
+        assert_eq!(Vec::from_iter(world.last_directive.as_ref().unwrap().excuses.keys().copied()), sick);
+        assert!(sick.iter().all(|machine| world.was_told(&format!("host{machine} is left out"))));
     }
 }
 

@@ -6,7 +6,7 @@ use fastrand::Rng;
 
 use super::schedules::assert_all_pass;
 use super::world::{Checked, TIMEOUT, World, millis};
-use crate::bounds::PROBATION_TIMEOUTS;
+use crate::bounds::{MAX_SLOW_MACHINES, PROBATION_TIMEOUTS};
 use crate::price::Price;
 use crate::{Event, Fault, Pace, Strain};
 
@@ -39,12 +39,12 @@ const DISK: Strain = Strain { disk_busy: 0.95, ..WAITING };
 const CAUSES: [(Strain, &str); 4] =
     [(CPU, "short of CPU"), (LINK, "slow link"), (LOSS, "packet loss"), (DISK, "slow disk")];
 
-fn seconds(count: u64) -> Duration {
+pub fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
 /// A job with the default timeout, whose steps take so long.
-fn long_job(machines: u16, step: Duration, adjust: impl FnOnce(&mut World)) -> World {
+pub fn long_job(machines: u16, step: Duration, adjust: impl FnOnce(&mut World)) -> World {
     let mut world = World::new(1, machines, 4 * u32::from(machines), Pace::EveryRounds(1));
     world.config.timeout = 30 * TIMEOUT;
     adjust(&mut world);
@@ -74,7 +74,7 @@ impl World {
         Ok(())
     }
 
-    fn times_told(&self, listener: u16, words: &str) -> usize {
+    pub fn times_told(&self, listener: u16, words: &str) -> usize {
         let told = self.events.iter().filter(|(_, machine, _)| *machine == listener);
         told.filter(|(.., event)| matches!(event, Event::Notice(notice) if notice.contains(words))).count()
     }
@@ -118,6 +118,33 @@ fn it_is_tried_again_after_a_probation_that_doubles() {
         assert_eq!(world.members(1).unwrap(), [0, 1, 2, 3]);
     }
     assert!(world.agent(1).unwrap().node.directive().slow.is_empty());
+}
+
+#[test]
+fn a_leader_that_resigns_does_not_lengthen_the_probation_of_others() {
+    let mut world = long_job(6, seconds(30), |_| {});
+    world.strain(seconds(200), &[(4, CPU)]).unwrap();
+    world.strain(seconds(30), &[(0, CPU)]).unwrap();
+    assert_eq!(world.members(1).unwrap(), [1, 2, 3, 5]);
+    world.strain(seconds(160), &[]).unwrap();
+    assert_eq!(world.members(1).unwrap(), [1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn each_of_many_in_turn_is_named_and_is_said_to_be_left_out_once() {
+    let mut world = long_job(21, seconds(30), |_| {});
+    let slow = 0..=MAX_SLOW_MACHINES as u16;
+    slow.clone().for_each(|machine| world.strain(seconds(30), &[(machine, DISK)]).unwrap());
+    let told = |machine| ["slow", "left out"].map(|what| world.times_told(20, &format!("host{machine} is {what}")));
+    assert_eq!(Vec::from_iter(slow.map(told)), [[1, 1]; MAX_SLOW_MACHINES + 1]);
+}
+
+#[test]
+fn a_loss_that_takes_over_half_of_the_time_is_left_within_half_a_minute() {
+    let mut world = long_job(10, seconds(3), |world| world.config.processes = 160);
+    let strain = |machine| Strain { waiting: 0.6, ..if machine == 2 { LOSS } else { WAITING } };
+    world.strain(seconds(31), &Vec::from_iter(world.all().map(|machine| (machine, strain(machine))))).unwrap();
+    assert!(world.was_told("host2 is left out"));
 }
 
 #[test]
