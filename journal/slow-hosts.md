@@ -108,3 +108,43 @@ interface, with threads of their own, and reports its worst network. At 100 Mbit
 **A move was priced too low for a large job.** The price was three passes over a host's memory at 2 GB/s. But most of such a state lies on shelves, and it crosses the network: 4 GB at 100 MB/s take 40 s, where we reckoned 4.
 The price now includes the stored bytes, at the best speed that second copies have reached in the attempt. The latest speed would be the slow host's own, and would shield it.
 A move also waited for its commit only as long as the work since the last cut, though that cut may be a local save, which is lost with the host. Both were found by reading and shown in the simulation, not on real machines.
+
+## Machines that differ by nature
+
+The first run on 32 separate one-core machines had one fault each minute. Their speeds were spread over a factor of 2.5, and wandered. In twelve minutes, seven hosts with no fault were left out, three of them twice.
+Two of those moves plainly paid: an answer went from 10 s to 4.9 without a host that took 5 times as long, and from 6 s to 3.2 without one at 3.5 times. The one that can be judged alone at 1.9 times did not: 4.4 s before, 4.6 after.
+
+**The wrong guess** was that hosts are either alike or sick. A host's cost was held against the median, and every host above 1.5 times the median was taken to be gone too. But a round then waits for the next slowest.
+No earlier test could show that, since the simulation had one fixed strain for all sound hosts. In `noisy_fleet.rs` the strains follow from speeds and from the layout. There the old rule gave 17 to 23 warnings
+and 7 to 11 new attempts in ten minutes, much like the real run. The job did 76 to 83% of the work that it would have done with no move, though moves were taken as free.
+
+There are two changes:
+
+- **Against the next slowest.** A host that is short of CPU must be busy a quarter longer than any sound one, and costs only the difference. Heirs count with their own busy time.
+  Holding each host against the very next one fell on paper: two sick hosts would hide each other. So all that stand out are judged as if they left together.
+- **By results.** The leader compares the CPU time that the job uses in a second before a move and 20 s after it. A gain of under a tenth doubles the wait for the next move, three times at most.
+  Rounds in a second would be the plainer measure, but a build's rounds differ too much.
+
+Each figure is the work done against that with no move, as the mean of six fresh seeds of ten simulated minutes. In brackets is how often a host was left out in all six. Speeds are even from 0.4 to 1, and jitter by a tenth.
+In the last two rows, one draw in forty is from 0.14 to 0.34. The first column is the new code with both changes switched off.
+
+| speeds | neither | by results | against the next | both |
+| --- | --: | --: | --: | --: |
+| fixed | 1.03 (29) | 1.02 (26) | 1 (0) | 1 (0) |
+| drawn anew each minute | 0.87 (94) | 0.88 (64) | 1 (0) | 1 (0) |
+| some very slow, for ten minutes | 1.46 (71) | 1.46 (62) | 1.42 (16) | 1.42 (16) |
+| some very slow, for a minute | 0.99 (145) | 1.03 (112) | 1.10 (34) | 1.10 (30) |
+
+The first change does nearly all of it. The second stays as a guard against costs that the model lacks. The last row's worst seed gave 0.93, since a host may recover just after its move. So some moves still fail to pay.
+A host at a tenth of the usual speed is given up after 19 s, against 20 before. None of this has yet run on separate machines.
+
+| also in that log | cause | now |
+| --- | --- | --- |
+| a slow disk was moved, but never named | Only eight hosts are named at once, and seven places were held by hosts on probation. | The oldest of those gives way. |
+| 20% loss was left after 40 s | It cost about 58% of the time, and a tenth of the time was taken off the saving as noise. | A saving of over half counts whole. In the simulation such a host leaves within 31 s. |
+| a link of 100 Mbit/s was not named | It cost next to nothing: 4.7 s for an answer, against 4.4 to 4.9 just before. | the same |
+| the first host stayed out for 600 s, not 300 | A leader that resigned began every probation again. | It hands on what is left of each. |
+| each restart repeated who was out | | Only changes are told. |
+
+The new simulation also took a lossy host with a core at half speed for one that is short of CPU. Its 16 ranks queue at the same time, so the sum of their waits made it seem always busy.
+That sum is now capped by the time in which any of them computes, and that of one thread.
