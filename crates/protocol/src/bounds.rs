@@ -38,6 +38,10 @@ pub const SLOW_DEVICE_RATIO: f32 = 3.0;
 /// ranks would leave a move no more than `NEGLIGIBLE_DELAY` to save.
 pub const OUTSTANDING_BUSY_RATIO: f32 = 1.25;
 
+/// A machine is taken to be busy at most so many times as long as its busiest thread. Ranks that share a core queue at
+/// the same time, so their sum would make a nearly idle machine seem busy.
+pub const MOST_BUSY_PER_THREAD: f32 = 3.0;
+
 /// These are added to both sides of such a ratio, so that one tiny figure is not taken for many times another.
 pub const HARMLESS_ROUND_TRIP: Duration = Duration::from_micros(300);
 pub const HARMLESS_LOSS: f32 = 0.01;

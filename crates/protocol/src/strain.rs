@@ -7,7 +7,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{
-    HARMLESS_DISK_SHARE, HARMLESS_LOSS, HARMLESS_ROUND_TRIP, OUTSTANDING_BUSY_RATIO, SLOW_CPU_RATIO, SLOW_DEVICE_RATIO,
+    HARMLESS_DISK_SHARE, HARMLESS_LOSS, HARMLESS_ROUND_TRIP, MOST_BUSY_PER_THREAD, OUTSTANDING_BUSY_RATIO,
+    SLOW_CPU_RATIO, SLOW_DEVICE_RATIO,
 };
 
 /// One machine's last few seconds. Times are shares of that span, unless they name a unit.
@@ -143,9 +144,7 @@ impl Typical {
     /// are judged as if all of them left, or two sick machines would hide each other.
     fn cpu_delays(&self, members: &[Gauged]) -> Vec<Option<Delay>> {
         let suspect = |member: &Gauged| {
-            // Ranks that share a core queue at the same time, so their sum alone would make an idle machine seem busy.
-            let Strain { waiting, longest_runnable, total_runnable, .. } = member.strain;
-            let in_use = total_runnable.min(1.0 - waiting + longest_runnable);
+            let in_use = member.strain.total_runnable.min(MOST_BUSY_PER_THREAD * member.strain.longest_runnable);
             Delay::of(Cause::Cpu, cpu_price(member, self.cores)?, self.cpu_price, in_use)
         };
         let busiest = |delays: &[_]| sound(members, delays).map(|strain| strain.longest_runnable).fold(0.0, f32::max);

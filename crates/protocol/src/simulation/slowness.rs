@@ -148,6 +148,15 @@ fn a_loss_that_takes_over_half_of_the_time_is_left_within_half_a_minute() {
 }
 
 #[test]
+fn a_starved_machine_whose_ranks_mostly_exchange_leaves_as_promptly() {
+    let mut world = long_job(4, seconds(3), |_| {});
+    world
+        .strain(seconds(22), &[(3, Strain { waiting: 0.88, longest_runnable: 0.6, total_runnable: 2.7, ..CPU })])
+        .unwrap();
+    assert!(world.was_told("host3 is left out"));
+}
+
+#[test]
 fn two_are_left_out_at_once_and_in_turn_if_they_keep_each_others_copies() {
     for (slow, rest) in [([1, 2], [0, 3, 4, 5]), ([1, 4], [0, 2, 3, 5]), ([0, 3], [1, 2, 4, 5]), ([0, 1], [2, 3, 4, 5])]
     {
