@@ -149,3 +149,4 @@ A host at a tenth of the usual speed is given up after 19 s, against 20 before. 
 The new simulation also took a lossy host with a core at half speed for one that is short of CPU. Its 16 ranks queue at the same time, so the sum of their waits made it seem always busy.
 That sum is now capped at three times the busiest thread's share. The first cap was the time in which any rank computes, plus that thread's. It passed the simulation and lost on real processes, whose ranks mostly queue
 while they exchange: a starved host's cost fell from 86% to 67%, and its move came after 29 s in one run and not within 50 in another, against 25 s before.
+With the present cap, the job resumed without that host after 23 s, against 26 and 27 for the old rule. The new build had debug checks, and the old had none. The table of seeds above was made with the first cap.
