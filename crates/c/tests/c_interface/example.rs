@@ -48,7 +48,7 @@ fn peak_memory_falls_at_every_doubling() {
         json(&output)["peak_rss_bytes"].as_f64().unwrap()
     };
     let peaks = [2, 4, 8, 16, 32].map(peak);
-    assert!(peaks.windows(2).all(|pair| pair[0] >= 1.25 * pair[1]), "{peaks:?}");
+    assert!(peaks.windows(2).all(|pair| pair[0] > 1.25 * pair[1]), "{peaks:?}");
 }
 
 #[test]
