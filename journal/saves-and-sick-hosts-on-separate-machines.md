@@ -37,3 +37,34 @@ The run also showed what no simulation had. Hosts with no fault were left out on
 
 1. Does the changed pace bring the large build's cost under 15%? That takes the same 32 machines.
 2. How long does an evaluation of `ising-91m` take at P = 4,096, beside the release's? On one host, 128 ranks share each core, so time says nothing there. The target is set for 256 machines.
+
+## The second answer: `b530d25` against `30f970d`
+
+Each question had other machines, and both kinds were steadier than the first.
+
+1. Yes, in one run each way. The build took 223 s without commits and 239 s with them, which is 7%. A crash could lose 57 s, or 24%. **A destroyed machine would still have lost 98%,** since a commit is forced only
+   after 15 minutes. The release lost seven eighths. An answer took 9.0 s (8.5 to 11.3), and 30 with a frozen machine: 3.7 s to notice, 7 to resume, and a slower evaluation.
+2. Half as long. The builds are still slower than the release's. Each cell has the release first, and errors are off.
+
+| machines | P | runs | build, s | evaluation, s | worst rank, MiB |
+| --: | --: | --: | --- | --- | --- |
+| 32 | 512 | 3 | 28.5 (24.5–52) to **31.8** (28.4–33.1) | 3.59 (3.46–3.89) to 2.14 (1.72–2.34) | 10.88 to 8.71 |
+| 256 | 4,096 | 2 | 17.1 and 18.2 to **18.3 and 22.3** | 3.55 and 4.02 to 1.69 and 2.05 | 3.32 to 2.82 |
+
+## One idle host: `ff9d107` against `30f970d`
+
+They ran in turn, three times each, at P = 16 on 16 cores, with default commits and errors off. The shapes have seed 9241.
+
+| job | build, s | evaluation, s | worst rank, MiB |
+| --- | --- | --- | --- |
+| `ising-91m` | 17.5 (16.4–19.8) to **18.0** (18.0–18.2) | 1.12 (1.02–1.13) to 0.73 (0.71–0.74) | 311 to 219 |
+| `lattice-large` | 2.17 (2.17–2.22) to **2.50** (2.47–2.51) | 0.51 (0.48–0.52) to 0.44 (0.43–0.46) | 49 to 42 |
+| `hub-large` | 1.04 (1.04–1.06) to 0.97 (0.94–0.97) | 0.17 (0.16–0.17) to 0.16 | 35 to 20 |
+| `scrambling-large` | 2.45 (2.41–2.49) to 1.82 (1.81–1.84) | 0.22 to 0.21 (0.20–0.21) | 56 to 25 |
+| `wide-large` | 3.51 (3.46–3.55) to **4.37** (4.36–4.38) | 0.60 (0.59–0.60) to 0.46 (0.46–0.47) | 90 to 53 |
+
+In one more run, default errors changed no build by over 3%, and their own time was 0.03 s at most. These circuits drop so much that little is estimated.
+The worst rank of `ising-91m` was 8.67, 5.20 and 3.72 MiB at P = 512, 1,024 and 2,048, in one run each. At `938a364` it had been 9.38, 5.72 and 3.91, and 3.38 at 4,096.
+
+On a long-used and busy host, the same builds were 1.0 to 1.4 times as fast as the release's. The three that lose here are those with large records. A fresh virtual machine pays much for each new page of its
+page cache, which would explain that, but it is not shown. Direct I/O is the next thing to try.
