@@ -36,6 +36,8 @@ twice that rung's time, and went on only because 74% was then asked for. The bou
 
 Chemistry is a staircase: 3.1 million terms from 1.3e-5 to 9.5e-6, and 13.6 million at 1.4e-6. No slope foresees that, and bisection pays for it in failed rungs.
 
+Ranks first passed their budget by 1 to 4%. A counted job is accepted with a margin for what no account holds, chiefly its code, and a rung had none. The ladder now reserves the same margin.
+
 Two endless loops came from a cut-off of 0 that had failed: no multiple of it is any coarser.
 
 On a 5 x 5 quench, the largest change over the last four rungs covered the true error at 87 of 90 points, and the last change alone at 40. On the Ising circuit, rungs agree with each other and are wrong.

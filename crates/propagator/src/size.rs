@@ -111,6 +111,11 @@ impl Size {
     }
 }
 
+/// What a counted job's need has beyond its charges. Work that has no count must keep as much free itself.
+pub(super) fn margin_bytes(world: &World) -> u64 {
+    CODE_BYTES + engine::admission(world).room_bytes() / RESUME_PARTS
+}
+
 /// What rounds take in an evaluation of one point, if no rank has more entries than this in one. All ranks must call it.
 pub(super) fn round_bytes(world: &mut World, own_entries: u64, point: &Point<'_>) -> Result<u64> {
     let mut most = [own_entries];

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use self::choice::{Climb, Finished, Next};
 use crate::state::common_value;
-use crate::{Algebra, Propagator};
+use crate::{Algebra, Propagator, size};
 
 const REGION: &str = "ladder of cut-offs";
 
@@ -100,6 +100,7 @@ impl<A: Algebra> Propagator<A> {
     ) -> Result<Ladder> {
         let (finest, warns) = (self.threshold.least(), std::mem::take(&mut self.estimator.warns));
         let seconds = world.broadcast_value(&seconds)?;
+        let _margin = world.budget().reserve(size::margin_bytes(world))?;
         self.take_up_ladder(world)?;
         let unit = self.circuit.largest_sum().filter(|&sum| sum > 0.0).unwrap_or(1.0);
         let bound = loop {
