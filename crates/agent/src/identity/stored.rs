@@ -62,4 +62,7 @@ fn a_damaged_list_never_decodes() {
         (0..random.usize(1..8)).for_each(|_| damaged[random.usize(..annex.len())] = random.u8(..));
         assert!(damaged == annex || decode(&damaged).is_none());
     }
+    // A list grows by whole items, so only a cut between two of them leaves one.
+    let shorter: Vec<_> = (0..annex.len()).filter_map(|end| decode(&annex[..end])).collect();
+    assert_eq!(shorter, [&items[..0], &items[..1]]);
 }

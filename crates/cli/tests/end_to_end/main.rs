@@ -16,6 +16,7 @@ mod first_host;
 mod fit;
 mod growing;
 mod grown;
+mod lasting_list;
 mod late_commits;
 mod launch_mistakes;
 mod launchers;

@@ -5,34 +5,40 @@ use std::fs;
 use crate::own_solvers::example;
 use crate::support::{Port, Running, Scratch};
 
-const RESUMED: &str = "resumed from round";
-const EVERYONE: &[u8] = &[0, 1, 2];
+pub const RESUMED: &str = "resumed from round";
+pub const EVERYONE: &[u8] = &[0, 1, 2];
 
 /// Three hosts, each with its own folder and its own copies of the inputs.
-struct Cluster {
-    scratch: Scratch,
+pub struct Cluster {
+    pub scratch: Scratch,
     port: Port,
+    /// The hosts as `--hosts` lists them.
+    pub order: [u8; 3],
+    pub processes: u32,
 }
 
 impl Cluster {
-    fn new(wrapper: &str, solver: &str) -> Self {
+    pub fn new(wrapper: &str, solver: &str) -> Self {
         let scratch = Scratch::new();
         scratch.write("solver.sh", wrapper.replace("SOLVER", &example(solver)));
         EVERYONE.iter().for_each(|host| fs::create_dir(scratch.path(&format!("host-{host}"))).unwrap());
-        let cluster = Self { scratch, port: Port::claim() };
+        let cluster = Self { scratch, port: Port::claim(), order: [0, 1, 2], processes: 3 };
         cluster.write("rate", "1\n");
         cluster
     }
 
-    fn write(&self, name: &str, text: &str) {
+    pub fn write(&self, name: &str, text: &str) {
         EVERYONE.iter().for_each(|host| self.scratch.write(&format!("host-{host}/{name}"), text));
     }
 
-    fn start(&self, hosts: &[u8], options: &str) -> Vec<Running> {
+    pub fn start(&self, hosts: &[u8], options: &str) -> Vec<Running> {
         let start = |host| {
-            let place = format!("--hosts 127.0.4.[1-3] --port {} --machine {host} --dir state", self.port);
-            let pace = if options.contains("--no-commit") { "" } else { "--commit-every 5" };
-            let command = format!("run -n 3 {pace} --timeout 3s {place} {options} -- sh ../solver.sh rate");
+            let list = self.order.map(|host| format!("127.0.4.{}", host + 1)).join(",");
+            let machine = self.order.iter().position(|other| other == host).unwrap();
+            let place = format!("--hosts {list} --port {} --machine {machine} --dir state", self.port);
+            let pace = if options.contains("-commit") { "" } else { "--commit-every 5" };
+            let command =
+                format!("run -n {} {pace} --timeout 3s {place} {options} -- sh ../solver.sh rate", self.processes);
             // As under `mpirun`, only a host that has the file `stdin` gets any.
             let shell = format!(
                 "export HASHFERRY_SECRET='a secret of the tests'; cd host-{host}; [ -e stdin ] && exec < stdin"
@@ -42,11 +48,19 @@ impl Cluster {
         hosts.iter().map(start).collect()
     }
 
-    fn expect(&self, hosts: &[u8], options: &str, status: i32, text: &str) {
+    pub fn expect(&self, hosts: &[u8], options: &str, status: i32, text: &str) {
         self.start(hosts, options).into_iter().for_each(|host| drop(host.finish().expect(status, &[text])));
     }
 
-    fn lose_folder(&self, host: u8) {
+    pub fn crash_after_commit(&self, hosts: &[u8], options: &str) {
+        let mut hosts = self.start(hosts, options);
+        hosts[0].wait_for_log("committed round");
+        // Otherwise the last two may take over, or end, while the first is being killed.
+        hosts.iter().for_each(|host| host.launcher().signal(rustix::process::Signal::STOP));
+        hosts.into_iter().for_each(Running::kill_all);
+    }
+
+    pub fn lose_folder(&self, host: u8) {
         fs::remove_dir_all(self.scratch.path(&format!("host-{host}/state"))).unwrap();
     }
 }
@@ -124,7 +138,7 @@ fn rank_0_reads_its_input_on_no_other_host() {
 }
 
 /// Only rank 0 loads `own.so`. Each host's is a system library with its mark at the end.
-fn cluster_with_library(marks: [u8; 3]) -> Option<Cluster> {
+pub fn cluster_with_library(marks: [u8; 3]) -> Option<Cluster> {
     let maps = fs::read_to_string("/proc/self/maps").unwrap();
     let Some(library) = maps.split_whitespace().find(|word| word.contains("/libgcc_s.so")) else {
         hashferry_testing::skip("a host's own library, which needs dynamic linking");
@@ -137,7 +151,7 @@ fn cluster_with_library(marks: [u8; 3]) -> Option<Cluster> {
     Some(cluster)
 }
 
-fn mend_library(cluster: &Cluster, host: u8) {
+pub fn mend_library(cluster: &Cluster, host: u8) {
     let name = format!("host-{host}/own.so");
     cluster.scratch.write(&name, [fs::read(cluster.scratch.path(&name)).unwrap(), vec![9]].concat());
 }
@@ -158,11 +172,7 @@ fn so_is_its_old_checkout_after_an_accepted_change() {
         if !options.is_empty() {
             mend_library(&cluster, 0);
         }
-        let mut hosts = cluster.start(EVERYONE, options);
-        hosts[0].wait_for_log("committed round");
-        // Otherwise the last two may take over, or end, while the first is being killed.
-        hosts.iter().for_each(|host| host.launcher().signal(rustix::process::Signal::STOP));
-        hosts.into_iter().for_each(Running::kill_all);
+        cluster.crash_after_commit(EVERYONE, options);
     }
     cluster.expect(&[1, 2], "--take-over", 2, "own.so has changed");
 }

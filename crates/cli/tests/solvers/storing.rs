@@ -1,4 +1,6 @@
 //! A short solver that is sure to leave a commit. One without a checkpoint can finish before a slow disk has stored any.
+//!
+//! If the file `store-again` exists, it makes a second checkpoint at its end, as a resize needs to take hold.
 
 use hashferry::{Combine, Records, Variable, World};
 
@@ -12,6 +14,9 @@ fn main() -> std::process::ExitCode {
         world.steps(10, step)?;
         world.checkpoint()?;
         world.steps(190, step)?;
+        if std::fs::exists("store-again")? {
+            world.checkpoint()?;
+        }
         let rounds = world.once(|_| Ok(rounds.get()))?;
         if world.rank() == 0 {
             println!("{rounds} rounds");

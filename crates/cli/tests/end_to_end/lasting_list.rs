@@ -1,0 +1,244 @@
+//! A job's list still binds after a host's absence, another order of the hosts, and a change of P or of the machines.
+
+use std::fs;
+
+use crate::moved_inputs::{Cluster, EVERYONE, RESUMED, cluster_with_library, mend_library};
+use crate::own_solvers::example;
+use crate::support::{Finished, Running, Scratch};
+
+const ACCEPT: &str = "--accept-changes";
+const ACCEPT_AS_HEIRS: &str = "--accept-changes --take-over";
+const SHARDS: &str = "--host-input rate";
+/// Only the early checkpoint is committed, so a resize has safe points left at which to commit.
+const SHARDS_AND_ONE_COMMIT: &str = "--host-input rate --commit-every 5000";
+
+fn shell(scratch: &Scratch, line: &str) {
+    Running::start(scratch.program("sh").args(["-ec", line])).finish().expect(0, &[]);
+}
+
+/// Leaves host 0 with its folder and its files from before a change that the job has since accepted and committed.
+fn restore_host_from_before(cluster: &Cluster, options: &str, change: impl FnOnce()) {
+    cluster.crash_after_commit(EVERYONE, options);
+    shell(&cluster.scratch, "cp -a host-0 backup");
+    change();
+    cluster.crash_after_commit(EVERYONE, options);
+    shell(&cluster.scratch, "rm -r host-0; mv backup host-0");
+}
+
+#[test]
+fn accepting_a_change_does_not_let_hosts_differ_later() {
+    let cluster = Cluster::new("exec SOLVER", "plodding");
+    cluster.crash_after_commit(EVERYONE, "");
+    cluster.write("rate", "2\n");
+    restore_host_from_before(&cluster, ACCEPT, || cluster.write("rate", "3\n"));
+    cluster.expect(EVERYONE, "", 2, "on 127.0.4.1, rate has changed");
+    cluster.expect(EVERYONE, ACCEPT, 2, "rate differs between");
+    cluster.write("rate", "3\n");
+    cluster.crash_after_commit(EVERYONE, "");
+}
+
+#[test]
+fn no_option_covers_changes_that_a_host_has_missed() {
+    let cluster = Cluster::new("exec SOLVER", "storing");
+    cluster.expect(EVERYONE, "", 0, "started");
+    for rate in ["2\n", "3\n"] {
+        ["host-0/rate", "host-1/rate"].iter().for_each(|name| cluster.scratch.write(name, rate));
+        cluster.expect(&[0, 1], ACCEPT_AS_HEIRS, 0, RESUMED);
+    }
+    cluster.expect(EVERYONE, "", 2, "rate ");
+    cluster.expect(EVERYONE, ACCEPT, 2, "rate differs between");
+    cluster.lose_folder(2);
+    cluster.expect(EVERYONE, ACCEPT, 2, "rate differs between");
+    cluster.write("rate", "3\n");
+    cluster.expect(EVERYONE, ACCEPT, 0, RESUMED);
+}
+
+#[test]
+fn an_old_record_of_an_input_does_not_outweigh_the_commit() {
+    let cluster = Cluster::new("exec SOLVER", "plodding");
+    let change = || cluster.scratch.write("host-0/rate", "2\n");
+    restore_host_from_before(&cluster, &format!("{SHARDS} {ACCEPT}"), change);
+    cluster.expect(EVERYONE, SHARDS, 2, " of 3) has changed");
+    change();
+    cluster.crash_after_commit(EVERYONE, SHARDS);
+}
+
+#[test]
+fn nor_does_one_of_a_library() {
+    let Some(cluster) = cluster_with_library([0; 3]) else { return };
+    let wrapper = fs::read_to_string(cluster.scratch.path("solver.sh")).unwrap();
+    cluster.scratch.write("solver.sh", wrapper.replace(&example("storing"), &example("plodding")));
+    restore_host_from_before(&cluster, ACCEPT, || mend_library(&cluster, 0));
+    cluster.expect(EVERYONE, "", 2, "on 127.0.4.1, own.so has changed");
+    mend_library(&cluster, 0);
+    cluster.crash_after_commit(EVERYONE, "");
+}
+
+#[test]
+fn a_host_that_returns_with_an_old_library_is_refused_though_no_other_loads_it() {
+    let Some(cluster) = cluster_with_library([0; 3]) else { return };
+    cluster.expect(EVERYONE, "", 0, "started");
+    [1, 2].into_iter().for_each(|host| mend_library(&cluster, host));
+    cluster.expect(&[1, 2], ACCEPT_AS_HEIRS, 0, RESUMED);
+    cluster.expect(EVERYONE, "", 2, "own.so ");
+    mend_library(&cluster, 0);
+    cluster.expect(EVERYONE, ACCEPT, 0, RESUMED);
+}
+
+#[test]
+fn a_change_that_was_undone_bars_no_spare() {
+    let cluster = Cluster::new("exec SOLVER", "plodding");
+    let wrapper = fs::read_to_string(cluster.scratch.path("solver.sh")).unwrap();
+    for comment in ["", " # changed", ""] {
+        cluster.scratch.write("solver.sh", format!("{wrapper}{comment}"));
+        cluster.crash_after_commit(EVERYONE, ACCEPT);
+    }
+    cluster.lose_folder(2);
+    cluster.crash_after_commit(EVERYONE, "");
+}
+
+#[test]
+fn a_change_can_be_undone_in_a_take_over() {
+    let cluster = Cluster::new("exec SOLVER", "plodding");
+    cluster.crash_after_commit(EVERYONE, "");
+    cluster.write("rate", "2\n");
+    cluster.crash_after_commit(EVERYONE, ACCEPT);
+    cluster.write("rate", "1\n");
+    cluster.expect(&[0, 1], "--take-over", 2, "rate has changed");
+    cluster.crash_after_commit(&[0, 1], ACCEPT_AS_HEIRS);
+}
+
+fn finished_job_with_shards() -> Cluster {
+    let cluster = Cluster::new("exec SOLVER", "storing");
+    cluster.scratch.write("host-2/rate", "2\n");
+    cluster.expect(EVERYONE, SHARDS_AND_ONE_COMMIT, 0, "started");
+    cluster
+}
+
+#[test]
+fn no_rank_moves_to_another_hosts_shard() {
+    let mut cluster = finished_job_with_shards();
+    let moved = " of 3) has changed";
+    // A resume must not make the hosts forget.
+    for (order, status, text) in [([0, 2, 1], 2, moved), ([0, 1, 2], 0, RESUMED), ([2, 1, 0], 2, moved)] {
+        cluster.order = order;
+        cluster.expect(EVERYONE, SHARDS_AND_ONE_COMMIT, status, text);
+    }
+}
+
+#[test]
+fn hosts_keep_their_shards_through_a_resize() {
+    let mut cluster = finished_job_with_shards();
+    cluster.processes = 6;
+    cluster.write("store-again", "");
+    for options in [&format!("{SHARDS_AND_ONE_COMMIT} --resize"), SHARDS_AND_ONE_COMMIT] {
+        for (rate, status, text) in [("3\n", 2, " of 3) has changed"), ("2\n", 0, "finished")] {
+            cluster.scratch.write("host-2/rate", rate);
+            cluster.expect(EVERYONE, options, status, text);
+        }
+    }
+}
+
+fn launch(scratch: &Scratch, shell: &str, options: &str, program: &str) -> Finished {
+    let command = format!("run --dir state {options} -- {program}");
+    Running::start(&mut scratch.command_after(shell, &command)).finish()
+}
+
+#[test]
+fn inputs_are_checked_in_a_resize_and_after_it() {
+    for (old, new) in [(2, 4), (4, 2)] {
+        let scratch = Scratch::new();
+        let solver = example("storing");
+        let run = |size, options| {
+            launch(&scratch, ":", &format!("-n {size} --input settings --input parts-{size} {options}"), &solver)
+        };
+        ["settings", "parts-2", "parts-4"].iter().for_each(|name| scratch.write(name, "A"));
+        run(old, "").expect(0, &[]);
+        scratch.write("store-again", "");
+        run(new, "--resize").expect(2, &[&format!("parts-{old} is gone, or is no longer named")]);
+        run(new, "--resize --accept-changes").expect(0, &[]);
+        for name in ["settings", &format!("parts-{new}")] {
+            scratch.write(name, "B");
+            run(new, "").expect(2, &[&format!("{name} has changed")]);
+            scratch.write(name, "A");
+            assert_eq!(run(new, "").expect(0, &[RESUMED]).stdout, "[rank 0] 200 rounds\n");
+        }
+    }
+}
+
+/// Runs a job in which the given ranks load `own.so` from one of two checkouts, `old` and `new`.
+fn job_with_checkouts() -> Option<impl Fn(&str, &str, &str) -> Finished> {
+    let scratch = cluster_with_library([0, 1, 0])?.scratch;
+    shell(&scratch, "mv host-0 old; mv host-1 new");
+    let load = "case $LOADERS in *$HASHFERRY_RANK*) export LD_PRELOAD=$PWD/$CHECKOUT/own.so; esac";
+    scratch.write("solver.sh", format!("{load}; exec {}", example("storing")));
+    Some(move |checkout: &str, ranks: &str, options: &str| {
+        if options.contains("--resize") {
+            scratch.write("store-again", "");
+        }
+        launch(&scratch, &format!("export CHECKOUT={checkout} LOADERS={ranks}"), options, "sh solver.sh")
+    })
+}
+
+#[test]
+fn the_code_of_the_last_rank_stays_on_the_list_through_a_resize() {
+    for size in [2, 5] {
+        let Some(run) = job_with_checkouts() else { return };
+        run("old", "2", "-n 3 --machines 2").expect(0, &[]);
+        for resize in ["--resize", ""] {
+            let options = format!("-n {size} --machines 2 {resize}");
+            run("new", "1", &options).expect(2, &["new/own.so has changed"]);
+            run("old", "", &options).expect(0, &[]);
+        }
+    }
+}
+
+#[test]
+fn an_old_checkout_does_not_replace_a_newer_record_on_any_number_of_machines() {
+    for machines in 1..=3 {
+        let Some(run) = job_with_checkouts() else { return };
+        run("old", "012", "-n 3 --machines 3").expect(0, &[]);
+        run("new", "0", "-n 3 --machines 3 --accept-changes").expect(0, &[RESUMED]);
+        let options = format!("-n 3 --machines {machines}");
+        run("old", "0", &options).expect(2, &["old/own.so has changed"]);
+        run("new", "0", &options).expect(0, &[RESUMED]);
+    }
+}
+
+#[test]
+fn ranks_of_different_programs_may_come_together_on_one_machine() {
+    let scratch = Scratch::new();
+    shell(&scratch, &format!("for k in 0 1; do cp {} own-$k; echo $k >> own-$k; done", example("storing")));
+    scratch.write("solver.sh", "exec ./own-$HASHFERRY_RANK");
+    for (machines, text) in [(2, "started"), (1, RESUMED)] {
+        launch(&scratch, ":", &format!("-n 2 --machines {machines}"), "sh solver.sh").expect(0, &[text]);
+    }
+}
+
+/// The folders `first` and `second` each have their own script `go`.
+fn scratch_with_two_programs() -> Scratch {
+    let scratch = Scratch::new();
+    scratch.write("script", format!("#!/bin/sh\nexec {}\n", example("storing")));
+    shell(&scratch, "for k in first second; do mkdir $k; cp script $k/go; echo : $k >> $k/go; chmod +x $k/go; done");
+    scratch
+}
+
+#[test]
+fn a_program_in_a_folder_that_cannot_be_searched_is_not_the_one_on_the_list() {
+    let scratch = scratch_with_two_programs();
+    // Without a map of users, even root is bound by a folder's mode.
+    if !scratch.program("unshare").args(["-U", "true"]).status().is_ok_and(|status| status.success()) {
+        return hashferry_testing::skip("a closed folder, which needs user namespaces");
+    }
+    shell(&scratch, "mkdir private; mv first private");
+    let run = || {
+        let enter = "PATH=$PWD/private/first:$PWD/second:$PATH; cd private/first; chmod 0 ..; set -- unshare -U \"$@\"";
+        let command = format!("run -n 1 --dir {} -- go", scratch.path("state").display());
+        let finished = Running::start(&mut scratch.command_after(enter, &command)).finish();
+        shell(&scratch, "chmod 700 private");
+        finished
+    };
+    run().expect(0, &[]);
+    shell(&scratch, "echo >> second/go");
+    run().expect(2, &["second/go has changed"]);
+}
