@@ -189,7 +189,11 @@ fn find_program(program: &OsStr) -> Option<PathBuf> {
     }
     let folders = std::env::var_os("PATH").unwrap_or_else(|| "/bin:/usr/bin".into());
     let paths = || std::env::split_paths(&folders).map(|folder| folder.join(program));
-    let found = paths().find(|path| access(path, Access::EXEC_OK).is_ok() && !path.is_dir());
+    let is_program = |path: &Path| {
+        access(path, Access::EXEC_OK)?;
+        Ok(path.metadata()?.is_file())
+    };
+    let found = paths().find(|path| patiently(|| is_program(path)).unwrap_or(false));
     // A folder that fails may hold it.
     found.or_else(|| {
         paths().find(|path| access(path, Access::EXEC_OK).is_err_and(|error| !shows_absence(&error.into())))

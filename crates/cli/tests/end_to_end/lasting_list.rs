@@ -223,6 +223,10 @@ fn scratch_with_two_programs() -> Scratch {
     scratch
 }
 
+fn launch_from_path(scratch: &Scratch, wrapper: &str) -> Finished {
+    launch(scratch, &format!("PATH=$PWD/first:$PWD/second:$PATH; set -- {wrapper} \"$@\""), "-n 1", "go")
+}
+
 #[test]
 fn a_program_in_a_folder_that_cannot_be_searched_is_not_the_one_on_the_list() {
     let scratch = scratch_with_two_programs();
@@ -241,4 +245,27 @@ fn a_program_in_a_folder_that_cannot_be_searched_is_not_the_one_on_the_list() {
     run().expect(0, &[]);
     shell(&scratch, "echo >> second/go");
     run().expect(2, &["second/go has changed"]);
+}
+
+#[test]
+fn one_failed_look_does_not_pick_a_later_program_of_the_path() {
+    for calls in ["statx", "/access"] {
+        let scratch = scratch_with_two_programs();
+        if !crate::operator_files::can_trace(&scratch) {
+            return;
+        }
+        let spoiled = || {
+            let strace = format!("strace -o trace -P $PWD/first/go -e inject={calls}:error=ESTALE:when=1");
+            let finished = launch_from_path(&scratch, &strace);
+            assert!(fs::read_to_string(scratch.path("trace")).unwrap().contains("INJECTED"));
+            finished
+        };
+        launch_from_path(&scratch, "").expect(0, &[]);
+        shell(&scratch, "cp first/go second; echo >> first/go");
+        spoiled().expect(2, &["first/go has changed"]);
+
+        shell(&scratch, "rm -r state");
+        spoiled().expect(0, &[]);
+        launch_from_path(&scratch, "").expect(0, &[RESUMED]);
+    }
 }
