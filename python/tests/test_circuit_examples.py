@@ -40,6 +40,7 @@ def test_the_manual_reads_an_operator_of_which_some_ranks_have_nothing(
 
     section = (ROOT / "docs/circuits.md").read_text(encoding="utf-8").partition("## The operator")[2]
     fields = {"kind": "pauli", "qubits": 2, "observable": [{"pauli": "X1", "coefficient": -2}], "gates": []}
+    fields["gradient"] = False
     monkeypatch.chdir(tmp_path)
     exec(section.split("```")[1].removeprefix("python"), {"hashferry": hashferry, "fields": fields})
     printed = capsys.readouterr().out
