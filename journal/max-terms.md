@@ -5,7 +5,7 @@ it may hold, and the cut-off follows. The rule had to give the same answer at an
 
 ## The rule
 
-It is in [the manual](../docs/fitting.md#a-limit-on-the-terms). These are the choices behind it. The options that lost were reasoned through, and not built.
+It is in [the exact rules](../crates/workloads/DESIGN.md#max_terms). These are the choices behind it. The options that lost were reasoned through, and not built.
 
 | question | option | verdict |
 | --- | --- | --- |

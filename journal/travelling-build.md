@@ -24,7 +24,7 @@ differ by 10 to 20%, so smaller gains were judged by a function's samples in a p
 
 ## The design
 
-[The manual](../docs/stages.md#the-build) describes it. These are the questions that the first probe left open, and how each was settled.
+[The design](../crates/propagator/DESIGN.md#the-build) describes it. These are the questions that the first probe left open, and how each was settled.
 
 | question | answer | why not the other way |
 | --- | --- | --- |
