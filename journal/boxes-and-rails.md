@@ -56,7 +56,7 @@ The host's load was about 200 on its other 24 cores, and the same work took up t
 
 ## Against Open MPI
 
-Multiples of Open MPI's time, before and now, from the medians of three runs in turn, all with Cubic. [The manual](../docs/transport.md#speed-on-a-fast-network) has the times.
+Multiples of Open MPI's time, before and now, from the medians of three runs in turn, all with Cubic. [A later entry](fewer-wakes-and-packets.md#the-times-after-these-changes) has newer times.
 
 | measure | 2 machines | 4 machines | target |
 | --- | --- | --- | --: |

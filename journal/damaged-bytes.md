@@ -34,7 +34,7 @@ would have been named very often by then, so CRC-64 was not worth its cost on sm
 
 ## The framing
 
-There is one, in `control/src/seal.rs`, and [the manual](../docs/transport.md#checksums-between-machines) gives its format. The alternatives below were weighed on paper, and not built.
+There is one, in `control/src/seal.rs`, and [the router's design](../crates/router/DESIGN.md#checksums-between-machines) gives its format. The alternatives below were weighed on paper, and not built.
 
 - **A seal beside the bytes, not fields in a record's head.** The head is shared with the ranks' rings, which need no check. A seal takes its body as a list of slices, at
   both ends, so a router could send from the ranks' own memory and receive into it. It must then hold back its word to the rank until the check has passed.

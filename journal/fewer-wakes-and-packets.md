@@ -114,3 +114,25 @@ A late waker, whose news had been read already, could clear the bell meanwhile, 
 The wrong guess was that no poll can follow the arming, which held only while a lingering router never slept. It now disarms before it polls.
 
 A counter showed such a poll in real runs, but never the lost ring, and no test forces it: the simulation covers the switch, and not the thread's loop.
+
+## The times after these changes
+
+8 processes on 8 cores of an AMD EPYC, in network namespaces that a bridge joins, with Cubic. Open MPI uses shared memory within a machine and the same TCP between them,
+with no checksums of its own. These are medians of three to five runs of [`benchmarks/rounds`](../benchmarks/rounds/README.md), built without link-time optimisation.
+The host's other cores were busy, and single runs differ by up to a half.
+
+| measure | 2 machines | Open MPI | 4 machines | Open MPI |
+| --- | --: | --: | --: | --: |
+| a sum of 8 bytes, µs | 23 | 21 | 48 | 38 |
+| an empty open round, µs | 31 | 55 | 58 | 77 |
+| `replay` of 1.5 MiB a rank, ms | 1.5 | 2.1 | 2.1 | 1.8 |
+| the same, uneven | 1.8 | 3.1 | 2.1 | 2.0 |
+| `replay` of 24 MiB a rank, ms | 29 | 39 | 34 | 34 |
+| the same, uneven | 31 | 43 | 48 | 40 |
+| `begin` and `finish` of 24 MiB, even | 31 | 39 | 38 | 34 |
+
+The routers take 1.0 to 1.3 core-seconds for each GB that leaves. That includes their polling, for as long as their ranks wait.
+
+On links of 2 Gbit/s, a replay of 16 MiB a rank takes 142 ms, and with 120 ms of local work between its halves 151 (one run).
+
+At P = 1,024 on 16 machines of one core, a layer with four values between every two ranks replays in 25 ms, or in 38 if one rank is idle (one run).

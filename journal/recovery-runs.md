@@ -138,4 +138,4 @@ Of 695 faults, 566 landed before the last commit, at least one in each schedule.
 | links are cut, one way or both, for as long | 121 |
 | a machine comes back without its folder | 76 |
 
-Power loss and failed syncs are in [the simulation](../docs/recovery.md#testing), not in these tests.
+Power loss and failed syncs are in [the simulation](../crates/protocol/DESIGN.md#testing), not in these tests.

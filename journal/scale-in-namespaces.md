@@ -84,7 +84,7 @@ was struck. Both jobs ended with the bits of their runs without faults.
 
 | column | meaning |
 | --- | --- |
-| dropped | how much shorter the machine's files were after the power cut. Little or nothing was unsynced in these two, so unsynced data is tested by [the simulation](../docs/recovery.md#testing) and [smaller runs](cluster-on-one-host.md#losing-power) |
+| dropped | how much shorter the machine's files were after the power cut. Little or nothing was unsynced in these two, so unsynced data is tested by [the simulation](../crates/protocol/DESIGN.md#testing) and [smaller runs](cluster-on-one-host.md#losing-power) |
 | memory, of the peak | the largest rank that `status` had seen in that attempt, against the peak of the run without faults |
 | work lost | the time that the lost rounds took in the run without faults |
 | redone in | from resuming until `status` is past the round of the fault. It includes opening the links again |
