@@ -39,7 +39,7 @@ impl Teardown {
 pub struct Crew {
     pub(super) shared: Arc<Shared>,
     pub rank_listener: RankListener,
-    rank_io: Mailbox<Task>,
+    pub(super) rank_io: Mailbox<Task>,
     /// `None` if another launcher has started the ranks.
     pub(super) spawner: Option<Arc<Spawner>>,
     output: Option<Arc<Output>>,
@@ -106,7 +106,7 @@ impl Crew {
             children,
         };
         let spawner = self.spawner.insert(Arc::new(spawner));
-        let output = self.output.insert(Arc::new(Output::start(&self.shared, outbox)?));
+        let output = self.output.insert(Arc::new(Output::start(&self.shared, outbox, self.rank_io.clone())?));
         let last = Arc::new(Mutex::new(last));
         let all_slots = (0..workers).map(|_| StdioSlots::new()).collect::<io::Result<Vec<_>>>()?;
         all_slots.into_iter().enumerate().try_for_each(|(first, slots)| {

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::io::{self, Read};
+use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use mio::unix::pipe;
 use mio::{Interest, Registry, Token};
 
+use super::rank_io::Task;
 use super::shared::{News, Shared};
 use crate::bounds::{LAST_WORDS_BYTES, MAX_UNFINISHED_BYTES, UNCUT_LINE_BYTES};
 use crate::mailbox::{self, EventQueue, Mailbox};
@@ -34,12 +36,12 @@ enum Mail {
 pub struct Output(Mailbox<Mail>);
 
 impl Output {
-    pub fn start(shared: &Arc<Shared>, outbox: Outbox) -> io::Result<Self> {
+    pub fn start(shared: &Arc<Shared>, outbox: Outbox, rank_io: Mailbox<Task>) -> io::Result<Self> {
         let (mailbox, queue) = Mailbox::new()?;
         let waker = mailbox.clone();
         outbox.wake_with(move || waker.send(Mail::LinesHavePassed));
         let (pipes, last_words, exits) = Default::default();
-        let reader = Reader { shared: shared.clone(), outbox, pipes, unfinished_bytes: 0, last_words, exits };
+        let reader = Reader { shared: shared.clone(), outbox, rank_io, pipes, unfinished_bytes: 0, last_words, exits };
         mailbox::spawn("output", move || reader.run(queue)).map(|()| Self(mailbox))
     }
 
@@ -62,6 +64,7 @@ impl Drop for Output {
 struct Reader {
     shared: Arc<Shared>,
     outbox: Outbox,
+    rank_io: Mailbox<Task>,
     /// By twice the post, plus one for standard error. Each has the line that it is in the middle of.
     pipes: HashMap<usize, (pipe::Receiver, Vec<u8>)>,
     /// Of those lines together.
@@ -121,6 +124,10 @@ impl Reader {
         let exit = News::Exited(status, String::from_utf8_lossy(&last_words).trim().into());
         if status.success() {
             self.exits.push_back((self.outbox.mark(), post, exit));
+        } else if status.code().is_some() || status.signal() == Some(libc::SIGABRT) {
+            // It may have told the agent why it gave up. If its death came first, the job would be restarted for a crash.
+            let shared = self.shared.clone();
+            self.rank_io.send(Task::HearOut(post, Box::new(move || shared.tell(post, exit))));
         } else {
             self.shared.tell(post, exit);
         }

@@ -14,6 +14,8 @@ use crate::mailbox::{self, EventQueue, Mailbox};
 pub enum Task {
     Serve(Box<Session>),
     Call(Call),
+    /// The rank at this post has ended. The function reports that, once what the rank had sent has been heard.
+    HearOut(usize, Box<dyn FnOnce() + Send>),
 }
 
 struct IoThread {
@@ -25,14 +27,15 @@ struct IoThread {
     /// Further I/O threads, started as ranks prove busy. A job that moves little never pays for them.
     helpers: Vec<Mailbox<Task>>,
     most_helpers: usize,
-    handed_on: usize,
+    /// The helper of each post that has one.
+    handed_on: BTreeMap<usize, usize>,
 }
 
 /// Starts an I/O thread, which ends at [`Call::Abort`].
 pub fn start(most_helpers: usize) -> io::Result<Mailbox<Task>> {
     let (mailbox, queue) = Mailbox::new()?;
-    let (sessions, ready, helpers) = Default::default();
-    let rank_io = IoThread { queue, sessions, ready, taken: 0, helpers, most_helpers, handed_on: 0 };
+    let (sessions, ready, helpers, handed_on) = Default::default();
+    let rank_io = IoThread { queue, sessions, ready, taken: 0, helpers, most_helpers, handed_on };
     mailbox::spawn("rank-io", move || rank_io.run()).map(|()| mailbox)
 }
 
@@ -45,6 +48,10 @@ impl IoThread {
                 let call = match task {
                     Task::Serve(session) => {
                         self.take(session);
+                        continue;
+                    }
+                    Task::HearOut(post, report) => {
+                        self.hear_out(post, report, &mut buffer);
                         continue;
                     }
                     Task::Call(call) => call,
@@ -91,17 +98,26 @@ impl IoThread {
         }
     }
 
+    fn hear_out(&mut self, post: usize, report: Box<dyn FnOnce() + Send>, buffer: &mut Vec<u8>) {
+        if let Some(&place) = self.handed_on.get(&post) {
+            return self.helpers[place].send(Task::HearOut(post, report));
+        }
+        self.sessions.retain(|_, (session, _)| session.post() != Some(post) || session.hear_out(buffer).is_some());
+        report();
+    }
+
     /// If no helper can be started, the rank stays here.
     fn hand_on(&mut self, key: usize) {
         if self.helpers.len() < self.most_helpers {
             self.helpers.extend(start(0));
         }
-        if let Some(place) = self.handed_on.checked_rem(self.helpers.len())
+        if let Some(place) = self.handed_on.len().checked_rem(self.helpers.len())
             && let btree_map::Entry::Occupied(mut entry) = self.sessions.entry(key)
+            && let Some(post) = entry.get().0.post()
             && self.queue.registry().deregister(&mut entry.get_mut().0.socket).is_ok()
         {
             self.helpers[place].send(Task::Serve(entry.remove().0));
-            self.handed_on += 1;
+            self.handed_on.insert(post, place);
         }
     }
 }

@@ -187,11 +187,22 @@ impl Session {
         self.is_broken.then_some(false)
     }
 
+    pub fn post(&self) -> Option<usize> {
+        self.post
+    }
+
+    /// Serves a rank that has ended until its socket is empty, or it is held back. Returns `None` if the session is over.
+    pub fn hear_out(&mut self, buffer: &mut Vec<u8>) -> Option<()> {
+        while self.serve(buffer)? {}
+        Some(())
+    }
+
     fn say(&mut self, message: &ToRank) {
         self.outgoing.push_back(Outgoing::Message(wire::encode(message).into(), 0));
     }
 
     fn write(&mut self, buffer: &mut Vec<u8>) -> io::Result<bool> {
+        let is_held_back = self.is_held_back();
         let Some(next) = self.outgoing.front_mut() else { return Ok(false) };
         let bytes = match next {
             Outgoing::Message(message, sent) => &message[*sent..],
@@ -206,6 +217,11 @@ impl Session {
         };
         let count = match self.socket.write(bytes) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+            // The rank has gone, but may have said why. Reading finds that, and then the end.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe && !is_held_back => {
+                self.outgoing.clear();
+                return Ok(false);
+            }
             count => count?,
         };
         match (count == bytes.len(), next) {
