@@ -57,6 +57,8 @@ pub mod env {
     pub const TOKEN: &str = "HASHFERRY_TOKEN";
     /// Set by `hashferry test-resume`: the safe points after which to stop or 0, a space, and a folder for traces.
     pub const REHEARSAL: &str = "HASHFERRY_REHEARSAL";
+    /// Set by tests: a named pipe, from which rank 0 must read a byte at each safe point for as long as it has a writer.
+    pub const LEASH: &str = "HASHFERRY_TEST_LEASH";
     /// A user sets it to 1 to vouch that nothing has changed which the builds of 94b79f1 or earlier have read.
     pub const TRUST_BUILDS: &str = "HASHFERRY_TRUST_BUILDS";
     /// Where a user may put the job's secret. Ranks do not inherit it, since a solver may log its environment.

@@ -15,7 +15,7 @@ fn assert_kills_change_nothing(changes: Value, written: &[&str]) {
     let files: Vec<_> = written.iter().map(take).collect();
     for (fifths, count) in (1..4).flat_map(|fifths| [(fifths, ""), (fifths, "--count count")]) {
         let round = whole["rounds"].as_u64().unwrap() * fifths / 5;
-        let mut run = scratch.start(&format!("solve job.json -n 3 {count} --commit-every 3 --json"));
+        let mut run = scratch.start_on_leash(&format!("solve job.json -n 3 {count} --commit-every 3 --json"));
         run.hold_after_commit(round).signal(Signal::KILL);
         let resumed = run.finish().json();
         assert_eq!((result_bits(&resumed), &resumed["restarts"]), (result_bits(&whole), &json!(1)));
@@ -78,7 +78,7 @@ fn a_growth_that_is_cut_short_is_applied_once() {
     let (grown, expected) = (&answers[answers.len() - 1], &scratch.json("reference whole.json")["evaluations"][0]);
     assert!((grown["value"].as_f64().unwrap() - expected["value"].as_f64().unwrap()).abs() < 1e-12, "{grown}");
     for fifths in 1..4 {
-        let mut run = scratch.start(command);
+        let mut run = scratch.start_on_leash(command);
         run.hold_after_commit(summary["rounds"].as_u64().unwrap() * fifths / 5).signal(Signal::KILL);
         let (resumed, resumed_answers) = split(run.finish());
         assert_eq!((&resumed_answers, &resumed["restarts"]), (&answers, &json!(1)));

@@ -95,11 +95,11 @@ fn an_answer_that_overflows_is_an_error() {
 fn a_stopped_or_finished_job_carries_on_at_another_process_count() {
     let scratch = Scratch::new();
     for (job, processes) in [("ising-ring.json", 13), ("shifts.json", 16), ("hot-keys.json", 13)] {
-        let mut run = scratch.start(&format!("solve {job} -n 8 --dir stopped-{job} --commit-every 4"));
+        let mut run = scratch.start_on_leash(&format!("solve {job} -n 8 --dir stopped-{job} --commit-every 4"));
         run.hold_after_commit(1);
         run.kill_all();
         // A `pauli` job's first commits are those of its count. This stop comes after them.
-        let mut run = scratch.start(&format!("solve {job} -n 8 --dir admitted-{job} --commit-every 4"));
+        let mut run = scratch.start_on_leash(&format!("solve {job} -n 8 --dir admitted-{job} --commit-every 4"));
         run.hold_once_admitted();
         run.kill_all();
         scratch.json(&format!("solve {job} -n 8 --dir finished-{job}"));

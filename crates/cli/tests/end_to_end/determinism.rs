@@ -44,9 +44,11 @@ fn random_pauses_do_not_change_the_bits() {
     let (scratch, mut random) = (scratch(), TestRng::deterministic_rng(RngAlgorithm::ChaCha));
     for job in JOBS {
         let bits = result_bits(&scratch.run(&solve(job)).json());
-        let mut run = scratch.start(&format!("{} --commit-every 20", solve(job)));
+        let mut run = scratch.start_on_leash(&format!("{} --commit-every 20", solve(job)));
         let ranks = run.ranks(0..PROCESSES);
         let mut paused = ranks[0];
+        paused.signal(Signal::STOP);
+        run.let_go();
         // Each pause begins before the last one ends, so the job cannot slip through between them.
         while !run.has_ended() {
             let next = ranks[(random.next_u32() % PROCESSES) as usize];
@@ -91,11 +93,11 @@ fn survives_kills(job: &str) {
     let (bits, build, backward) = phases(&scratch, job);
     for (phase, dir) in [(&build, "build"), (&backward, "backward")] {
         let command = format!("{} --commit-every 4", solve("phases.json"));
-        let mut run = scratch.start(&command);
+        let mut run = scratch.start_on_leash(&command);
         run.hold_within(phase).signal(Signal::KILL);
         assert_resumed_within(&run.finish().expect(0, &["restart 1: rank 1 on "]).json(), phase, &bits);
 
-        let mut run = scratch.start(&format!("{command} --dir {dir}"));
+        let mut run = scratch.start_on_leash(&format!("{command} --dir {dir}"));
         run.hold_within(phase);
         run.kill_all();
         assert_resumed_within(&scratch.run(&format!("{} --dir {dir}", solve("phases.json"))).json(), phase, &bits);
@@ -128,7 +130,7 @@ fn deferred_contributions_survive_kills_in_every_phase() {
     // The last few waves of a pass only mend the others, so each kill comes well inside one.
     for passes_left in 1..=3 {
         let first = end - passes_left * waves + 1;
-        let mut run = scratch.start("solve large.json -n 2 --json --commit-every 12");
+        let mut run = scratch.start_on_leash("solve large.json -n 2 --json --commit-every 12");
         run.hold_after_commit(first).signal(Signal::KILL);
         let result = run.finish().expect(0, &["restart 1: rank 1 on "]).json();
         assert_resumed_within(&result, &(first..first + waves - 8), &bits);

@@ -10,14 +10,8 @@ use crate::support::{Scratch, assert_close};
 /// Stops a job of 8 processes soon after a round, and carries on with each new P from a copy of its folder.
 fn grow(scratch: &Scratch, job: &str, stop_after_round: u64) {
     let right = scratch.json(&format!("reference {job}"));
-    let mut run = scratch.start(&format!("solve {job} -n 8 --dir old --commit-every 5"));
-    let rank = run.rank(1);
-    run.wait_for("the round", |run| {
-        rank.signal(Signal::CONT);
-        std::thread::sleep(std::time::Duration::from_micros(100));
-        rank.signal(Signal::STOP);
-        (run.committed_round() >= stop_after_round).then_some(())
-    });
+    let mut run = scratch.start_on_leash(&format!("solve {job} -n 8 --dir old --commit-every 5"));
+    run.hold_after_commit(stop_after_round);
     run.processes().into_iter().for_each(|process| process.signal(Signal::KILL));
     run.finish();
 
@@ -53,7 +47,7 @@ fn a_resize_fits_the_budget_that_plan_gives_and_says_what_it_kept() {
     scratch.write("job.json", job.to_string());
     let right = scratch.json("solve job.json -n 2 --no-commit");
     for (old, new) in [(2, 32), (32, 3)] {
-        let mut run = scratch.start(&format!("solve job.json -n {old} --dir from-{old} --commit-every 50"));
+        let mut run = scratch.start_on_leash(&format!("solve job.json -n {old} --dir from-{old} --commit-every 50"));
         run.hold_after_commit(400);
         run.kill_all();
         let need = scratch.json(&format!("plan job.json -n {new}"))["peak_rss_bytes"].as_u64().unwrap();
@@ -105,7 +99,7 @@ fn a_pauli_job_keeps_its_evaluations_through_resizes_and_a_crash_in_the_new_buil
     // With all of its results kept, the job builds again only to serve.
     scratch.write("points", "[0.1, 0.2]");
     for (processes, next) in [(5, 5), (3, 12)] {
-        let mut run = scratch.start(&format!(
+        let mut run = scratch.start_on_leash(&format!(
             "solve ising-ring.json -n {processes} --dir state --resize --commit-every 5 --points points"
         ));
         run.hold_after_commit(5);
@@ -151,7 +145,7 @@ fn a_resized_job_goes_on_from_what_it_saved_before_it_was_known_to_fit() {
     scratch.write("job.json", scratch.run("example ising-200k").stdout);
     let solve = |options: &str| format!("solve job.json --dir state --machines 2 --commit-every 2 {options}");
     let stop_after = |options: &str, round: u64| {
-        let mut run = scratch.start(&solve(options));
+        let mut run = scratch.start_on_leash(&solve(options));
         run.hold_after_commit(round);
         let (round, log) = (run.committed_round(), run.stderr());
         run.kill_all();

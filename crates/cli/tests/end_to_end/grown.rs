@@ -213,7 +213,7 @@ fn a_file_goes_on_after_a_crash_part_of_the_way_through_it_also_at_another_proce
     let (scratch, steps) = ring();
     let lines = vec![&steps[0]; 60];
     scratch.write("lines", lines.iter().map(|line| format!("{line}\n")).collect::<String>());
-    let mut run = scratch.start(&format!("{SERVE} lines"));
+    let mut run = scratch.start_on_leash(&format!("{SERVE} lines"));
     let answered = [run.next_json(), run.next_json()];
     run.crash();
 

@@ -78,7 +78,7 @@ fn it_fits_its_formula_holds_its_error_and_keeps_its_bits_through_kills() {
     assert_eq!(own["accuracy"], "estimated");
 
     for fifths in 2..5 {
-        let mut run = scratch.start("solve job.json -n 3 --commit-every 3 --json");
+        let mut run = scratch.start_on_leash("solve job.json -n 3 --commit-every 3 --json");
         run.hold_after_commit(whole["rounds"].as_u64().unwrap() * fifths / 5).signal(Signal::KILL);
         let resumed = run.finish().json();
         assert_eq!((result_bits(&resumed), &resumed["restarts"]), (result_bits(&whole), &json!(1)));

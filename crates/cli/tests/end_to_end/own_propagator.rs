@@ -10,7 +10,7 @@ use crate::support::Scratch;
 fn a_descent_keeps_its_bits_through_a_kill_and_ends_where_the_reference_says() {
     let (scratch, solver) = (Scratch::new(), example("kicked_ring"));
     let undisturbed = scratch.run(&format!("run -n 3 -- {solver}")).expect(0, &[]).stdout;
-    let mut run = scratch.start(&format!("run -n 3 --commit-every 1 -- {solver}"));
+    let mut run = scratch.start_on_leash(&format!("run -n 3 --commit-every 1 -- {solver}"));
     run.hold_after_commit(300).signal(Signal::KILL);
     assert_eq!(run.finish().expect(0, &["restart 1: rank 1"]).stdout, undisturbed);
 

@@ -51,7 +51,7 @@ fn the_first_solver_has_at_most_forty_lines_and_is_right() {
 fn the_tutorials_solver_keeps_its_bits_through_a_kill() {
     let (scratch, heat) = (Scratch::new(), example("heat"));
     let expected = printed(scratch.run(&format!("run -n 3 -- {heat}")));
-    let mut run = scratch.start(&format!("run -n 3 --commit-every 2 -- {heat}"));
+    let mut run = scratch.start_on_leash(&format!("run -n 3 --commit-every 2 -- {heat}"));
     wait_for_round(&mut run, 100);
     run.rank(0).signal(Signal::KILL);
     assert_eq!(printed(run.finish().expect(0, &["restart 1: rank 0"])), expected);
@@ -63,7 +63,8 @@ fn dropped_layers_free_their_disk_and_a_kill_changes_nothing() {
     let expected = printed(scratch.run(&format!("run -n 1 --no-commit -- {window} 10000")));
     // Ranks run up to 256 cuts ahead of the commit, so the job must outlast that, or a slow disk lets it end unharmed.
     for pace in [1, 200] {
-        let mut run = scratch.start(&format!("run -n 4 --dir state-{pace} --commit-every {pace} -- {window} 10000"));
+        let mut run =
+            scratch.start_on_leash(&format!("run -n 4 --dir state-{pace} --commit-every {pace} -- {window} 10000"));
         for (round, restart) in [(2000, "restart 1: "), (9000, "restart 2: ")] {
             wait_for_round(&mut run, round);
             run.rank(2).signal(Signal::KILL);
@@ -84,7 +85,7 @@ fn layers_are_split_when_a_job_grows() {
     let expected = printed(scratch.run(&format!("run -n 1 --no-commit -- {window} 3000")));
     for processes in [16, 13] {
         let command = |options: &str| format!("run {options} --dir to-{processes} --commit-every 50 -- {window} 3000");
-        let mut run = scratch.start(&command("-n 8"));
+        let mut run = scratch.start_on_leash(&command("-n 8"));
         wait_for_round(&mut run, 1000);
         run.launcher().signal(Signal::TERM);
         run.finish().expect(75, &[]);

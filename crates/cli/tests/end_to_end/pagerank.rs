@@ -22,8 +22,7 @@ fn a_killed_rank_changes_no_bit() {
     let calm = scratch.run(&format!("run -n 5 --json --no-commit -- {pagerank} {job}")).json();
     assert_matches_serial(&scratch, &pagerank, job, &calm);
 
-    // On one machine the launcher is the agent, so the job cannot end while its ranks are being looked for.
-    let mut run = scratch.start(&format!("run -n 5 --json --commit-every 1 -- {pagerank} {job}"));
+    let mut run = scratch.start_on_leash(&format!("run -n 5 --json --commit-every 1 -- {pagerank} {job}"));
     run.hold_after_commit(20).signal(Signal::KILL);
     let killed = run.finish().expect(0, &["restart 1: rank 1 "]).json();
     assert!(killed["resumed_from_round"].as_u64().unwrap() >= 20);

@@ -56,10 +56,11 @@ fn sigterm_to_busy_ranks_changes_nothing_in_any_pass() {
     let scratch = Scratch::new();
     scratch.write("job.json", scratch.run("example ising-200k").stdout);
     let command = "solve job.json -n 4 --machines 2 --max-restarts 0 --commit-every 5 --json";
-    let mut run = scratch.start(command);
+    let mut run = scratch.start_on_leash(command);
     run.hold_after_commit(1);
     let ranks = run.ranks(0..4);
     ranks[1].signal(Signal::CONT);
+    run.let_go();
     eventually("the job to end", || {
         ranks.iter().for_each(|rank| rank.signal(Signal::TERM));
         run.has_ended().then_some(())
@@ -80,7 +81,7 @@ fn a_pass_of_eight_points_resumes_within_the_budget_of_one() {
     let whole = scratch.json("solve job.json -n 2");
     assert!(whole["peak_rss_bytes"]["max"].as_u64().unwrap() > need_bytes, "the points should share a pass");
 
-    let mut run = scratch.start(&format!("solve {options} --dir state"));
+    let mut run = scratch.start_on_leash(&format!("solve {options} --dir state"));
     let last_round = whole["rounds"].as_u64().unwrap();
     run.hold_after_commit(last_round - 80);
     assert!(run.committed_round() < last_round);

@@ -37,7 +37,7 @@ fn a_build_with_small_angles_keeps_its_bits_through_a_crash() {
     assert_close(&scratch.read_json("job.json"), &scratch.json("reference job.json"), &whole);
 
     let (command, rounds) = ("solve job.json -n 3 --commit-every 1 --dir state", whole["rounds"].as_u64().unwrap());
-    let mut run = scratch.start(command);
+    let mut run = scratch.start_on_leash(command);
     run.hold_after_commit(rounds / 8);
     run.kill_all();
     let resumed = scratch.json(command);

@@ -126,6 +126,7 @@ impl SafePoint<'_> {
         let commits = &mut *self.commits;
         let Some(agent) = &commits.agent else { return Ok(None) };
         agent.post.show_near_budget(is_near_budget);
+        commits.leash.wait_for_slack();
         // What a resumed rank does before its first safe point is mostly reading its state back.
         if is_first && commits.resumed_round.is_some() {
             commits.rest();

@@ -12,6 +12,7 @@ mod forecast;
 mod image;
 mod inherit;
 mod kept;
+mod leash;
 mod peak;
 mod rehearsal;
 mod restore;
@@ -31,6 +32,7 @@ pub use self::contents::Untyped;
 pub(crate) use self::cut::{Occasion, Onward, SafePoint};
 use self::forecast::Forecasts;
 use self::image::Stored;
+use self::leash::Leash;
 use self::peak::Peak;
 use self::rehearsal::Rehearsal;
 use self::result::Publication;
@@ -84,6 +86,7 @@ pub struct Commits {
     pub(crate) has_moved_layers: bool,
     has_reported_kept: bool,
     pub(crate) rehearsal: Option<Rehearsal>,
+    leash: Leash,
     pub(crate) safe_point: u64,
     last_cut_round: u64,
     /// In this attempt, or 0. Local saves do not count.
@@ -154,6 +157,7 @@ impl Commits {
             has_moved_layers: false,
             has_reported_kept: false,
             rehearsal: None,
+            leash: Leash::of_rank(rank),
             obeyed_order: 0,
             most_cut_bytes: None,
             level: Level::Commit,

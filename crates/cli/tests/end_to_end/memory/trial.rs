@@ -116,7 +116,7 @@ fn a_folder_keeps_its_count() {
 #[test]
 fn a_job_is_counted_once_in_a_launch_that_restarts() {
     let scratch = Scratch::new();
-    let mut run = scratch.start("solve ising-ring.json -n 2 --commit-every 4 --json");
+    let mut run = scratch.start_on_leash("solve ising-ring.json -n 2 --commit-every 4 --json");
     run.hold_once_admitted().signal(Signal::KILL);
     let finished = run.finish().expect(0, &["restart 1"]);
     assert_eq!(finished.stderr.matches(ON_TRIAL).count(), 1, "{}", finished.stderr);

@@ -68,7 +68,7 @@ fn so_does_one_that_runs_much_of_the_code() {
     scratch.write("job.json", include_str!("much_code.json"));
     let job = "job.json -n 7 --machines 3 --commit-every 5 --count count";
     let budget = scratch.json(&format!("plan {job}"))["peak_rss_bytes"].as_u64().unwrap();
-    let mut run = scratch.start(&format!("solve {job} --dir state"));
+    let mut run = scratch.start_on_leash(&format!("solve {job} --dir state"));
     run.wait_for("a commit in the build", |run| {
         run.stderr().lines().filter_map(committed_round).find(|round| *round >= 20)
     });

@@ -145,7 +145,7 @@ fn files_of_the_users_in_a_machines_folder_stay() {
     fs::remove_file(scratch.path("state/machine-0/origin")).unwrap();
 
     let job = "solve shifts.json -n 2 --dir state --commit-every 20";
-    let mut run = scratch.start(&format!("{job} --machines 2"));
+    let mut run = scratch.start_on_leash(&format!("{job} --machines 2"));
     run.hold_after_commit(1);
     run.kill_all();
     scratch.run(job).expect(0, &["resumed"]);

@@ -2,6 +2,7 @@
 
 mod answers;
 mod cgroup;
+mod leash;
 mod port;
 mod processes;
 mod rehearsal;
@@ -105,6 +106,11 @@ impl Scratch {
 
     pub fn start(&self, arguments: &str) -> Running {
         Running::start(&mut self.command(arguments))
+    }
+
+    /// See [`Running::start_on_leash`].
+    pub fn start_on_leash(&self, arguments: &str) -> Running {
+        Running::start_on_leash(&mut self.command(arguments))
     }
 
     pub fn run(&self, arguments: &str) -> Finished {

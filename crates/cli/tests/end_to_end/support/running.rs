@@ -12,6 +12,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use super::eventually;
+use super::leash::Leash;
 use super::processes::{MARK_VARIABLE, Process};
 
 /// The round in a line of the log that reports a commit, of a count or of a job that is known to fit.
@@ -25,14 +26,29 @@ pub struct Running {
     /// Holds the run's output. Its path is the mark of the run's processes.
     logs: TempDir,
     lines_taken: usize,
+    leash: Option<Leash>,
 }
 
 impl Running {
+    /// For a job that must still be running when the test acts. It moves on only while [`wait_for`](Self::wait_for)
+    /// looks in vain, a few safe points for each look, until it is let go.
+    pub fn start_on_leash(command: &mut Command) -> Self {
+        let leash = Leash::put_on(command);
+        let mut run = Self::start(command);
+        run.leash = Some(leash);
+        run
+    }
+
+    /// [`finish`](Self::finish) does this too.
+    pub fn let_go(&mut self) {
+        self.leash = None;
+    }
+
     pub fn start(command: &mut Command) -> Self {
         let logs = TempDir::new().unwrap();
         let log = |name| fs::File::create(logs.path().join(name)).unwrap();
         command.env(MARK_VARIABLE, logs.path()).stdin(Stdio::piped()).stdout(log("stdout")).stderr(log("stderr"));
-        Self { child: command.spawn().unwrap(), logs, lines_taken: 0 }
+        Self { child: command.spawn().unwrap(), logs, lines_taken: 0, leash: None }
     }
 
     /// The whole lines so far.
@@ -55,6 +71,9 @@ impl Running {
         eventually(what, || {
             let (ended, found) = (self.has_ended(), look(self));
             assert!(found.is_some() || !ended, "the run ended before {what}:\n{}", self.log("stderr"));
+            if found.is_none() {
+                self.leash.iter().for_each(Leash::give_slack);
+            }
             found
         })
     }
@@ -99,12 +118,16 @@ impl Running {
     /// Waits until the ranks exist. The launcher is held during each search, or a short job could outrun it.
     #[track_caller]
     pub fn ranks(&mut self, ranks: Range<u32>) -> Vec<Process> {
-        self.wait_for("the ranks' start", |run| {
+        // They start without any slack.
+        let leash = self.leash.take();
+        let found = self.wait_for("the ranks' start", |run| {
             run.launcher().signal(Signal::STOP);
             let found = run.family();
             run.launcher().signal(Signal::CONT);
             ranks.clone().map(|rank| found.iter().copied().find(|process| process.rank == Some(rank))).collect()
-        })
+        });
+        self.leash = leash;
+        found
     }
 
     #[track_caller]
@@ -174,6 +197,7 @@ impl Running {
     /// Ends its input and waits for it. Fails if any of its processes stays behind.
     #[track_caller]
     pub fn finish(mut self) -> Finished {
+        self.let_go();
         drop(self.child.stdin.take());
         let status = eventually("the run to end", || self.child.try_wait().unwrap()).code();
         eventually("the run's processes to end", || self.processes().is_empty().then_some(()));

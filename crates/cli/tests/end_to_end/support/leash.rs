@@ -1,0 +1,33 @@
+//! The test's end of the pipe that [`LEASH`] names.
+
+use std::fs::File;
+use std::io::Write;
+use std::process::Command;
+
+use hashferry_control::env::LEASH;
+use rustix::fs::{CWD, Mode, mkfifoat};
+use tempfile::TempDir;
+
+/// The most safe points that a job passes between two looks.
+const SLACK: usize = 4;
+
+/// Dropping it lets the job go.
+pub struct Leash {
+    pipe: File,
+    _folder: TempDir,
+}
+
+impl Leash {
+    pub fn put_on(command: &mut Command) -> Self {
+        let folder = TempDir::new().unwrap();
+        let path = folder.path().join("leash");
+        mkfifoat(CWD, &path, Mode::RUSR | Mode::WUSR).unwrap();
+        command.env(LEASH, &path);
+        Self { pipe: File::options().read(true).write(true).open(path).unwrap(), _folder: folder }
+    }
+
+    pub fn give_slack(&self) {
+        let left = rustix::io::ioctl_fionread(&self.pipe).unwrap() as usize;
+        (&self.pipe).write_all(&[0; SLACK][left..]).unwrap();
+    }
+}
