@@ -74,6 +74,10 @@ impl<A: Algebra> Propagator<A> {
         let other_bytes = self.error_bytes(world, MOST_POINTS) + plan_bytes;
         let lanes = most_lanes(world, &self.ready().1.replay, self.state.progress, &choices, other_bytes)?;
         self.narrow_if_short_of_room(world, lanes)?;
+        // Each width has its own code, and results that have squeezed out the wider passes will only grow.
+        if std::mem::replace(&mut self.last_lanes, lanes) > lanes && choices.first() > Some(&lanes) {
+            world.budget().shed_finished_code();
+        }
         // Another launch may have other points or another budget, so no journal may reach back past here.
         engine::abandon_journal(world);
         let (taken, (circuit, plan, pass)) = (fill_lanes(points, lanes), self.ready_mut());

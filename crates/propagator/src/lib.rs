@@ -91,6 +91,8 @@ pub struct Propagator<A> {
     state: State,
     estimator: Estimator,
     pace: Pace,
+    /// How many points shared the last pass of this attempt, or 0.
+    last_lanes: usize,
     growth: Growth,
     showing: Showing,
     retracing: Retracing,
@@ -149,6 +151,7 @@ impl<A: Algebra> Propagator<A> {
             earlier_names: Names::default(),
             state,
             pace: Pace::default(),
+            last_lanes: 0,
             growth: Growth::default(),
             showing: Showing::default(),
             retracing: Retracing::default(),
