@@ -14,3 +14,14 @@ mistake must still never become a wrong commit.
 
 These were decided on paper, and only the last was built both ways. Its figures are in
 [the benchmark's page](../benchmarks/bindings/README.md).
+
+## Memory of the ported example
+
+The worst rank's peak resident size for `hashferry run -n P -- build/walks 6000000 40 1`, with commits on, in single
+runs of 0.1.0 on one x86-64 virtual machine. A test of today's code asserts that each doubling lowers it at least 1.25 times.
+
+| P | 2 | 4 | 8 | 16 | 32 |
+| --- | --: | --: | --: | --: | --: |
+| MiB | 79.2 | 39.9 | 21.3 | 13.8 | 7.8 |
+
+With 1,000 keys at P = 32, it peaked at 2.7 MiB when linked to the shared library, 2.4 to the static one and 0.9 standalone. Before Linux 6.7 those were 0.4 to 0.7 MiB more.

@@ -106,9 +106,37 @@ With all three changes, the manual's 600 evaluations have 162 unknown ones in pl
 
 ## Checks
 
-Besides the figures in [the manual](../docs/propagator.md#errors), 989 fresh circuits of nine families on two ranks had 3,028 wrong values and 68,986 wrong slopes, and none was missed.
+Besides the figures [below](#widths-and-costs), 989 fresh circuits of nine families on two ranks had 3,028 wrong values and 68,986 wrong slopes, and none was missed.
 The median error was 1.1 times the true one for values, 2.0 for a gradient's largest, and 40 for single slopes. The accuracy of 870 of 3,767 evaluations was unknown.
 
 A probe of 300,000 terms on three ranks kept its bits through five kills under default commits, and through seven under `--commit-every 25`. `ising-10m` has the bits of the release. Its errors took 17 µs, and one rank grew by 92 KiB of 495 MiB.
 
 Two costs miss the aim. With rules in numpy a probe calls Python for each gate, which took 0.5 s beside an evaluation of 0.04 s. A probe that gives up, as on `ising-ring.json`, takes 45 to 65 ms under load. And results that fill a rank, as thousands of long gradients do, take twice the room with their errors.
+
+## Widths and costs
+
+```sh
+benchmarks/errors.py widths target/release/hashferry 1 --seed 5511    # it needs numpy
+benchmarks/errors.py costs target/release/hashferry 4 --seed 6203
+```
+
+The first holds 600 evaluations of circuits on 6 to 11 qubits against state vectors. The accuracy of 162 was unknown, and the ratios leave those out.
+
+| | wrong | with too small an error | error over true error: median | ninth decile |
+| --- | --: | --: | --: | --: |
+| values | 459 | 0 | 2.6 | 130 |
+| the largest in each gradient | 465 | 0 | 19 | 2,300 |
+| single slopes | 6,339 | 0 | 280 | 16,000 |
+
+The second gives the worst of three runs at P = 4, here on a virtual machine with three times as much work as it has cores. Each observable has a 1-norm of 1, and the nearby point is up to a tenth away.
+
+| job | terms | an evaluation, ms | its errors, ms | worst rank without and with them, MiB | value's error at the build | nearby |
+| --- | --: | --: | --: | --: | --: | --: |
+| `lattice-small` | 27,176 | 13 | 52 | 3.5, 3.8 | 0.07 | 0.1 |
+| `lattice-large` | 155,061 | 10 | 24 | 5.7, 6.0 | 0.03 | 0.1 |
+| `wide-small` | 59,625 | 69 | 90 | 5.2, 5.6 | 1e-3 | 0.9 |
+| `wide-large` | 162,083 | 106 | 102 | 8.3, 8.7 | 8e-5 | 0.9 |
+| `chemistry-small` | 2,938,659 | 6 | 20 | 34.4, 34.4 | unknown | unknown |
+| `scrambling-large` | 16,729,487 | 1,640 | 134 | 273.2, 273.3 | unknown | unknown |
+
+So away from its build a large job mostly needs `error_terms`. With 300,000 of them, a job like `wide-small` has an error of 3e-5 there, which takes 3 s.

@@ -53,3 +53,26 @@ These were decided on paper, and only the chosen side was built.
 - Two propagators in one job were accepted, and saved their state under the same names. The second is now refused.
 - Nothing checked that a point is finite, since a job file cannot hold any other. An optimiser can, so it is refused, before
   any rank has sent anything.
+
+## Against the bundled solver at `94b79f1`
+
+```sh
+benchmarks/propagators.py --python python                             # an interpreter that has the package
+benchmarks/propagators.py -n 32 --python python -- --hosts 'n[1-32]'  # on each of the hosts
+```
+
+It runs the three in turn with default commits, and checks that their answers agree. The C++ example is linked against
+the shared library. Figures are medians of three runs at P = 8, on a busy AMD EPYC virtual machine. They are of the release `94b79f1`,
+not of today's code.
+
+| job | solver | build, s | an evaluation, s | private memory a rank, MiB |
+| --- | --- | --: | --: | --: |
+| `ising-10m` | bundled | 3.16 | 0.24 | 70.5 |
+| | C++ | 2.74 | 0.23 | 70.7 |
+| | Python | 4.99 | 0.33 | 99.2 |
+| `ising-91m` | bundled | 32.0 | 1.63 | 577 |
+| | C++ | 31.7 | 1.89 | 577 |
+| | Python | 49.1 | 1.91 | 629 |
+
+Evaluations run the same code in all three, and differ by up to a half between runs. Half of what Python adds to a build is the example's
+own numpy code. Its memory includes the interpreter, numpy and the parsed job.

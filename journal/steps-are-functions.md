@@ -137,3 +137,8 @@ Ten faults were planted together, one in each rule, and each rule's test failed.
 The first fix for a build that had listed layers which were later dropped kept a note of that in every commit. Folders of earlier releases have no such note, so their resizes could still
 go wrong. The rule now needs no record. Handles count up, so the place alone says whether any earlier layer is not built again, and a build that then asks for `layers` as it runs again refuses the resize.
 That also refuses a build whose earlier layers had all been dropped before it. It can keep the handles that it needs instead.
+
+## What a step costs
+
+A step costs 0.2 to 0.4 µs with commits on, and the most if it changes a shared variable. That is `hashferry run -n 1 -- time-steps 2000000`, with a table, a column
+and two variables, on a busy AMD EPYC virtual machine.

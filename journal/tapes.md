@@ -73,7 +73,7 @@ I had guessed that balance ends most stages. In the heavy middle of the circuit 
 memory comes first.
 
 **Against layer by layer.** The rival in `benchmarks/tape` has the same kernel, is as lazy, and skips the same pairs, which
-leaves it 1,542 of 3,520 layers. [The figures](../docs/tape.md#measured) are 6 to 8 times apart, and not the 47 times of
+leaves it 1,542 of 3,520 layers. [The figures](#measured) are 6 to 8 times apart, and not the 47 times of
 the exchanges: on that network an exchange among all 32 machines takes about 20 ms, and one with a partner 3 ms. One run
 in four of the tape met a slow spell, in which its build took 86 s in place of about 33, and an evaluation 3.3 s.
 
@@ -82,3 +82,38 @@ in four of the tape met a slow spell, in which its build took 86 s in place of a
 - A tape does not move to another P. It could be recorded again in a `build`, but most commits fall within a pass, and the values
   in the middle of a wave or a stage mean nothing at another P.
 - Recording pairs is layer by layer, and takes most of the example's time on separate machines.
+
+## Measured
+
+These figures are of the release `752b25e`, not of today's code.
+
+### Stages on 32 machines
+
+`own_index 8 20 2.5e-4 N` has 2.25 million terms, 3,520 layers and 10.7 million pairs. Its rival,
+[`layer_by_layer.cpp`](../benchmarks/tape/layer_by_layer.cpp), has the same kernel and skips the same pairs. Both ran with
+`--no-commit` on 32 virtual machines of one core, joined by a software tunnel that is far slower than a real network. Speeds
+there differ by over twice between runs.
+
+| P | replay | exchanges in a pass | value and gradient, s: median and range | evaluations | worst rank, MiB |
+| --: | --- | --: | --- | --: | --: |
+| 32 | in stages | 33 | 1.5 (0.8 to 4.5) | 16 | 22.1 |
+| 32 | layer by layer | 1,542 | 9.1 (8.1 to 11.1) | 6 | 42.8 |
+| 512 | in stages | 30 | 2.2 (1.6 to 2.2) | 3 | 4.0 |
+| 512 | layer by layer | 1,542 | 17.2 (16.8 to 17.6) | 2 | 4.6 |
+
+With commits on, the first row took 1.1 to 2.1 s. Recording and compiling took 29 to 86 s.
+
+### Waves on one machine
+
+`sparse_layers 9000000 5000 500 8` solves the job `uniform-9m`. These are seconds for a forward and a backward pass with
+`--no-commit`, on 8 cores of a shared AMD EPYC virtual machine: the median and the range of 6 runs at P = 8, and of 2 at P = 64.
+
+| solver | P = 8 | P = 64 | worst rank at P = 8, MiB |
+| --- | --- | --- | --: |
+| `hashferry solve` | 0.21 (0.15 to 0.27) | 0.92 (0.91 to 0.93) | 64 |
+| C, `-O3 -march=native` | 0.23 (0.20 to 0.29) | 1.23 (1.20 to 1.26) | 73 |
+| C, `-O2` | 0.34 (0.26 to 0.37) | 1.31 (1.28 to 1.34) | 73 |
+| Python, the replays alone | 0.23 (0.16 to 0.30) | 1.04 (0.99 to 1.08) | 215 |
+
+All but Python hash each weight as they go, and their times include drawing the values and summing the results. Python
+stores 8 bytes for each weight.
