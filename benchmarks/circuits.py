@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times what the `pauli` solver and monoprop both do, on the same cores, and checks that their values agree.
+"""Times what the `pauli` solver and monoprop both do, on the same cores, and checks that their answers agree.
 
 It needs `pip install monoprop==0.9.2`. Each line gives the median seconds of each side, the memory of all of its
 processes, and how many times faster hashferry is. Its seconds include reading the job and starting the ranks, and it
@@ -33,6 +33,7 @@ FEATURES = ["gradient", "value", "steps", "operator"]
 
 class Timing(NamedTuple):
     value: float
+    gradient: list[float]
     terms: int
     seconds: list[float]
     memory_bytes: int
@@ -78,8 +79,9 @@ def with_hashferry(command: list[str], job: Job, feature: str, steps: int) -> Ti
     *replies, result = map(json.loads, run.stdout.splitlines())
     took = result["seconds"]
     seconds = [took["build"], took["evaluations"][-1]] if feature == "gradient" else [took["total"]]
-    value = (replies or result["evaluations"])[-1]["value"]
-    return Timing(value, result["terms"], seconds, result["peak_rss_bytes"]["median"] * result["processes"])
+    last = (replies or result["evaluations"])[-1]
+    memory_bytes = result["peak_rss_bytes"]["median"] * result["processes"]
+    return Timing(last["value"], last.get("gradient", []), result["terms"], seconds, memory_bytes)
 
 
 def monoprop_parts(job: Job) -> tuple[list[Any], Callable[[], Any]]:
@@ -113,12 +115,14 @@ def with_monoprop(job: Job, feature: str, steps: int) -> Timing:
     circuit = monoprop.Circuit(step, job["qubits"], job["parameters"], job.get("initial_state", []))
     peer = new_propagator()
 
-    laps = [time.perf_counter()]
+    laps, gradient = [time.perf_counter()], []
     if feature == "gradient":
         peer.build_graph(circuit)
         evaluate = peer.expectation_value_and_gradient_functional(pare_threshold=0.0)
-        laps.append(time.perf_counter())
-        value, _ = evaluate(job["evaluate_at"][-1])
+        # The first evaluation is slower than the rest, so it is not the one that counts.
+        for _ in range(2):
+            laps.append(time.perf_counter())
+            value, gradient = evaluate(job["evaluate_at"][-1])
     else:
         for _ in range(repeats):
             peer.propagate(circuit)
@@ -126,7 +130,9 @@ def with_monoprop(job: Job, feature: str, steps: int) -> Timing:
         if feature == "operator":
             peer.evolved_operator([], atol=job["min_coefficient"])
     seconds = [end - start for start, end in itertools.pairwise([*laps, time.perf_counter()])]
-    return Timing(value, peer.size(), seconds, resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10)
+    del seconds[1:-1]
+    memory_bytes = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
+    return Timing(value, list(map(float, gradient)), peer.size(), seconds, memory_bytes)
 
 
 def named_job(name: str, binary: str, seed: int) -> Job:
@@ -136,21 +142,32 @@ def named_job(name: str, binary: str, seed: int) -> Job:
     return job
 
 
-def compare(name: str, job: Job, feature: str, command: list[str], repeats: int) -> bool:
-    """Runs the two in turn, and returns whether their values agree."""
+def distance(ours: Timing, peer: Timing) -> float:
+    """The largest difference in the value or in a slope."""
+    pairs = zip([ours.value, *ours.gradient], [peer.value, *peer.gradient], strict=True)
+    return max(abs(own - other) for own, other in pairs)
+
+
+def compare(name: str, job: Job, feature: str, given: argparse.Namespace) -> bool:
+    """Runs the two in turn, and returns whether their answers agree every time."""
+    command = [given.hashferry, "solve", "--json", "-n", given.processes]
     steps, runs = STEPS.get(name.partition("-")[0], 1), []
-    for _ in range(repeats):
+    for _ in range(given.repeats):
         ours = with_hashferry(command, job, feature, steps)
         with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as process:
             peer = process.submit(with_monoprop, job, feature, steps).result()
         runs.append((ours, peer))
+        with given.json.open("a") as file:
+            sides = {"hashferry": ours._asdict(), "monoprop": peer._asdict()}
+            print(json.dumps({"job": name, "feature": feature, **sides}), file=file)
     labels = [f"build of {ours.terms:,} terms", feature] if feature == "gradient" else [feature]
     for lap, label in enumerate(labels):
         own, other = (statistics.median(run[side].seconds[lap] for run in runs) for side in (0, 1))
         memory = f"{ours.memory_bytes >> 20} and {peer.memory_bytes >> 20} MiB"
         print(f"{name} {label}: {own:.3f} and {other:.3f} s, {memory}, {other / own:.2f}x", flush=True)
-    if not (agree := abs(ours.value - peer.value) <= 1e-10):
-        print(f"{name} {feature}: the values differ: {ours.value} and {peer.value}")
+    distances = list(itertools.starmap(distance, runs))
+    if not (agree := all(each <= 1e-10 for each in distances)):
+        print(f"{name} {feature}: the answers differ by {distances}")
     return agree
 
 
@@ -163,15 +180,16 @@ def main() -> None:
     parser.add_argument("--only", nargs="+", choices=FEATURES, default=FEATURES, help="gradient times the build too")
     parser.add_argument("--seed", type=int, default=907, help="of the shapes")
     parser.add_argument("--repeats", type=int, default=1)
+    parser.add_argument("--json", type=Path, default=os.devnull, metavar="FILE", help="gets a line for every run")
     given = parser.parse_args()
     os.environ["monoprop_NUM_THREADS"] = given.processes  # noqa: SIM112
-    command, agree = [given.hashferry, "solve", "--json", "-n", given.processes], True
+    agree = True
     for name in given.jobs:
         job = named_job(name, given.hashferry, given.seed)
         # Only the Ising circuits and the quenches are made of equal steps.
         known = FEATURES if name.partition("-")[0] in STEPS else ["gradient", "value"]
         for feature in (feature for feature in given.only if feature in known):
-            agree &= compare(name, job, feature, command, given.repeats)
+            agree &= compare(name, job, feature, given)
     raise SystemExit(0 if agree else 1)
 
 

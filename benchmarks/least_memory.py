@@ -120,6 +120,24 @@ def search(command: list[str], limit: str, first_bytes: int, precision: float) -
             return runs
 
 
+def time_in_turn(name: str, command: list[str], limit: str, bytes_a_term: float) -> None:
+    """Prints three runs with no limit, each followed by one under this one."""
+    for _ in range(3):
+        ample = run(command) or sys.exit(f"{name} fails with no limit")
+        limit_bytes = round(bytes_a_term * ample.terms)
+        tight = run([*shlex.split(limit.format(bytes=limit_bytes)), *command]) or sys.exit(f"{name} does not fit")
+        show(name, math.inf, ample)
+        show(name, limit_bytes, tight)
+        if tight.bits != ample.bits:
+            sys.exit(f"{name} has other bits under the limit")
+
+
+def show(name: str, limit_bytes: float, found: Run) -> None:
+    memory, disk, read = (size / found.terms for size in (limit_bytes, found.disk_bytes, found.read_bytes))
+    seconds = f"{found.build_seconds:7.1f}  {found.evaluation_seconds:12.2f}"
+    print(f"{name:16} {found.terms / 1e6:5.1f}M  {memory:7.1f} {disk:5.0f} {read:5.0f}  {seconds}", flush=True)
+
+
 def job_text(name: str, seed: int, hashferry: str) -> str:
     """Of a shape, a file or a named job."""
     rng = random.Random(f"{seed} {name}")
@@ -140,6 +158,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--limit", default=SYSTEMD, help="what runs a command in a cgroup of {bytes}: %(default)s")
     parser.add_argument("--precision", type=float, default=0.03)
+    parser.add_argument("--at", type=float, metavar="BYTES", help="do not search: time this limit a term against none")
     args = parser.parse_args()
     print(f"seed {args.seed}\njob               terms   memory  disk  read  build s  evaluation s")
     for name in args.jobs:
@@ -147,13 +166,14 @@ def main() -> None:
             path = Path(folder, "job.json")
             path.write_text(job_text(name, args.seed, args.hashferry))
             job = [str(path), "-n", str(args.n)]
+            if args.at:
+                time_in_turn(name, [args.hashferry, "solve", *job], args.limit, args.at)
+                continue
             plan = subprocess.run([args.hashferry, "plan", *job, "--json"], capture_output=True, check=True)
             first_bytes = round(1.05 * args.n * json.loads(plan.stdout)["peak_rss_bytes"]) + (24 << 20)
             runs = search([args.hashferry, "solve", *job], args.limit, first_bytes, args.precision)
         least = runs[min(runs)]
-        memory, disk, read = (size / least.terms for size in (min(runs), least.disk_bytes, least.read_bytes))
-        seconds = f"{least.build_seconds:7.1f}  {least.evaluation_seconds:12.2f}"
-        print(f"{name:16} {least.terms / 1e6:5.1f}M  {memory:7.1f} {disk:5.0f} {read:5.0f}  {seconds}", flush=True)
+        show(name, min(runs), least)
         if any(found.bits != least.bits for found in runs.values()):
             sys.exit(f"{name} has other bits under other limits")
 

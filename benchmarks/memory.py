@@ -3,6 +3,9 @@
 
 Each run replaces its own point in memory.json and leaves the others, so the points can be taken a few at a time.
 The exit status is 1 if an answer is wrong or any point on file misses a limit.
+
+The programs `dense` and `sparse` are the MPI baseline. `least` is hashferry under the least budget that `plan` gives
+for each P. `fixed` keeps one budget at every P: the largest that `least` has on file.
 """
 
 import argparse
@@ -27,6 +30,8 @@ BYTES_PER_TERM = {"ising-91m": 130, "xor-90m": 110, "uniform-90m": 110, "zipf-90
 FLOOR_BYTES = 3 * MIB
 LEAST_FALL = 1.25
 OURS = "hashferry"
+BUDGETS = ["least", "fixed"]
+MPI_MODES = ["dense", "sparse"]
 
 
 def right_answer(name: str) -> Result:
@@ -39,7 +44,7 @@ def ceiling_bytes(name: str, processes: int) -> float:
     return FLOOR_BYTES + BYTES_PER_TERM[name] * float(right_answer(name)["terms"]) / processes
 
 
-def measure(args: argparse.Namespace, name: str, program: str, processes: int) -> dict[str, Any]:
+def measure(args: argparse.Namespace, points: Points, name: str, program: str, processes: int) -> dict[str, Any]:
     job, answer = contenders.named_job(args.hashferry, name), right_answer(name)
     if program == OURS:
         result = contenders.hashferry(args.hashferry, "--timeout", "5min").solve(job, processes)
@@ -48,6 +53,15 @@ def measure(args: argparse.Namespace, name: str, program: str, processes: int) -
         # Planning a pauli job takes as long as building it.
         if job["kind"] == "synthetic":
             point["predicted_bytes"] = contenders.predicted_bytes(args.hashferry, job, processes)
+    elif program in BUDGETS:
+        if program == "least":
+            budget = contenders.predicted_bytes(args.hashferry, job, processes)
+        elif "least" in points[name]:
+            budget = max(least["budget_bytes"] for least in points[name]["least"].values())
+        else:
+            raise RunError("run the program `least` first")
+        solver = contenders.hashferry(args.hashferry, "--timeout", "5min", "--memory", str(budget))
+        result, point = solver.solve(job, processes), {"budget_bytes": budget}
     else:
         # A second evaluation takes no more memory than the first.
         job["evaluations"], answer["evaluations"] = 1, answer["evaluations"][:1]
@@ -89,10 +103,25 @@ def report(points: Points) -> bool:
                     f"{point['machine_bytes_per_rank']['total'] / MIB:.2f}",
                     f"{point['routing_bytes'] / point['traffic_bytes']:.2f}",
                 ]
-            theirs = (programs.get(mode, {}).get(str(processes)) for mode in ("dense", "sparse"))
+            theirs = (programs.get(mode, {}).get(str(processes)) for mode in MPI_MODES)
             cells += [f"{peer['peak_rss_bytes'] / MIB:.0f}" if peer else "" for peer in theirs]
             print(f"| {name} | {processes:,} | {' | '.join(cells)} | {'; '.join(missed)} |")
             all_hold &= not missed
+    return all_hold
+
+
+def report_budgets(points: Points) -> bool:
+    """Prints a table in MiB, and returns whether every peak is within its budget and falls as P doubles."""
+    print("\n| job | budget | P | its size | worst rank | |\n| --- | --- | --: | --: | --: | --- |")
+    all_hold = True
+    for name, budget in itertools.product(points, BUDGETS):
+        by_count = {int(count): point for count, point in points[name].get(budget, {}).items()}
+        for processes, point in sorted(by_count.items()):
+            size, peak, half = point["budget_bytes"], point["peak_rss_bytes"], by_count.get(processes // 2)
+            holds = peak <= size and (not half or peak < half["peak_rss_bytes"])
+            cells = f"{size / MIB:.2f} | {peak / MIB:.2f} | {'' if holds else 'miss'}"
+            print(f"| {name} | {budget} | {processes:,} | {cells} |")
+            all_hold &= holds
     return all_hold
 
 
@@ -100,23 +129,23 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--hashferry", default=contenders.RELEASE_BUILD, metavar="PROGRAM")
     parser.add_argument("--mpi", metavar="PROGRAM", help="the MPI baseline, for the programs dense and sparse")
-    parser.add_argument("--programs", nargs="*", default=[OURS], choices=[OURS, "dense", "sparse"], help="or none")
+    parser.add_argument("--programs", nargs="*", default=[OURS], choices=[OURS, *BUDGETS, *MPI_MODES], help="or none")
     parser.add_argument("--jobs", nargs="+", default=list(BYTES_PER_TERM), choices=BYTES_PER_TERM)
     parser.add_argument("-n", "--processes", nargs="+", type=int, default=PROCESSES)
     parser.add_argument("--data", type=Path, default=HERE / "memory.json", metavar="FILE")
     parser.add_argument("--plot", type=Path, metavar="FILE", help="such as docs/memory.svg; needs matplotlib")
     args = parser.parse_args()
-    if not args.mpi and set(args.programs) - {OURS}:
+    if not args.mpi and set(args.programs) & set(MPI_MODES):
         parser.error("dense and sparse need --mpi")
 
     points: Points = {name: {} for name in BYTES_PER_TERM}
     points |= json.loads(args.data.read_text()) if args.data.exists() else {}
     has_failed = False
     for processes, name, program in itertools.product(args.processes, args.jobs, args.programs):
-        if program != OURS and name.startswith("ising"):
+        if program in MPI_MODES and name.startswith("ising"):
             continue
         try:
-            point = measure(args, name, program, processes)
+            point = measure(args, points, name, program, processes)
         except RunError as error:
             print(f"{name}, {program}, P = {processes}: {error}", file=sys.stderr)
             has_failed = True
@@ -128,7 +157,7 @@ def main() -> int:
         import memory_plot  # Only this needs matplotlib.
 
         memory_plot.draw(points, ceiling_bytes, args.plot)
-    return int(not report(points) or has_failed)
+    return int(not all([report(points), report_budgets(points)]) or has_failed)
 
 
 if __name__ == "__main__":
