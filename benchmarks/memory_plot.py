@@ -31,8 +31,10 @@ def draw(points: dict[str, dict[str, dict[str, Any]]], ceiling_bytes: Callable[[
     figure, panels = plt.subplots(2, 2, figsize=(9, 6.5), sharex=True, sharey=True, layout="constrained")
     for panel, (name, programs) in zip(panels.flat, points.items(), strict=True):
         panel.plot(TICKS, [ceiling_bytes(name, count) / MIB for count in TICKS], ":", color="grey")
-        for program, by_count in programs.items():
-            colour, counts = PROGRAMS[program][1], sorted(map(int, by_count))
+        for program, (_, colour) in PROGRAMS.items():
+            if not (by_count := programs.get(program)):
+                continue
+            counts = sorted(map(int, by_count))
             peaks = [by_count[str(count)]["peak_rss_bytes"] / MIB for count in counts]
             panel.plot(counts, peaks, "o-", color=colour, markersize=5)
             last = counts[-1]
@@ -42,7 +44,7 @@ def draw(points: dict[str, dict[str, dict[str, Any]]], ceiling_bytes: Callable[[
                 panel.plot(counts, peaks, "o--", color=colour, markersize=5, markerfacecolor="white", zorder=1)
             label = f"{peaks[-1]:.3g}"
             panel.annotate(label, (counts[-1], peaks[-1]), (7, -3), textcoords="offset points", color=colour)
-        panel.set(title=name, xscale="log", yscale="log", xlim=(52, 6800), ylim=(2, 600))
+        panel.set(title=name, xscale="log", yscale="log", xlim=(52, 6800), ylim=(1.7, 600))
         panel.set_xticks(TICKS, [f"{count:,}" for count in TICKS])
         panel.set_yticks([3, 10, 30, 100, 300], ["3", "10", "30", "100", "300"])
         panel.minorticks_off()
