@@ -111,6 +111,9 @@ fn map<const WORDS: usize>(
     for (part, places) in places.chunks(KEYS).enumerate() {
         for ((matrices, inputs), first) in matrices.chunks(64).zip(inputs).zip((0..).step_by(8)) {
             let used = match WORDS {
+                8 if packing.are_folded() && words.div_ceil(8) == 2 => {
+                    unpack_one_of_two_parts(first / 8, (bytes, places), keys.as_mut_bytes())
+                }
                 8 => unpack_part(packing, first / 8, (bytes, places), &mut taken, keys.as_mut_bytes()),
                 _ => unpack_short::<WORDS>(words, (bytes, places), keys.as_mut_bytes()),
             };
@@ -175,6 +178,29 @@ fn unpack_part(
         let (present, start) = taken.take_by(|word, present| spread(word, present), packing, &bytes[place..], part);
         key.copy_from_slice(expanded(&bytes[place + start..], present).as_bytes());
         used |= present;
+    }
+    used
+}
+
+/// The same for folded keys of two parts. All of their masks fit one vector, so nothing is carried from part to part.
+#[inline(never)]
+#[target_feature(enable = "avx512bw,avx512vl,avx512vbmi2,bmi1,bmi2,popcnt")]
+fn unpack_one_of_two_parts(part: usize, (bytes, places): (&[u8], &[usize]), keys: &mut [u8]) -> u64 {
+    if places.iter().all(|&place| bytes[place + part] == 0) {
+        return 0;
+    }
+    // Finding a key's bytes takes a long chain of steps. In a loop of their own, those of many keys overlap.
+    let (mut found, mut used) = ([(0, 0); KEYS], 0);
+    for (found, &place) in found.iter_mut().zip(places) {
+        let head = read::<18>(bytes, place);
+        let folds = u16::from_le_bytes(read(&head, 0));
+        let [low, high]: [u64; 2] = transmute!(_mm_maskz_expand_epi8(folds, transmute!(read::<16>(&head, 2))));
+        let start = place + 2 + folds.count_ones() as usize;
+        *found = if part == 0 { (low, start) } else { (high, start + low.count_ones() as usize) };
+        used |= found.0;
+    }
+    for (key, &(present, start)) in keys.chunks_exact_mut(64).zip(&found).take(places.len()) {
+        key.copy_from_slice(expanded(&bytes[start..], present).as_bytes());
     }
     used
 }

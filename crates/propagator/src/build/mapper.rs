@@ -97,7 +97,8 @@ mod tests {
     #[test]
     fn every_way_gives_the_images_of_the_keys_bits() {
         let budget = Budget::unlimited();
-        for (seed, words) in (1..=36).zip([1, 2, 3, 4, 5, 8, 9, 13, 32].into_iter().cycle()) {
+        for (seed, words) in (1..=36).zip([1, 2, 3, 4, 5, 8, 9, 13, 32].into_iter().cycle()).chain([(37, 16), (38, 17)])
+        {
             let bits = 64 * words as u32;
             // Each map is sparser than the one before.
             let image = |map: usize, bit: u32| {
