@@ -52,7 +52,7 @@ and 7.1 s at every 100. Four stay.
 | Wait a quarter | 8.1 GB. Chosen. |
 | Start a cut early by what the last commit took | After a cheap commit the next dear one is late: 12.1 s at risk in a test of the pacer. The last dear one now counts too. |
 
-The figures of the product are in [the docs](../docs/speed.md#the-cost-of-commits). Other work moved equal runs
+The figures of the product are in [the docs](../docs/speed.md#what-features-cost). Other work moved equal runs
 by a fifth, so the choices rest on bytes and profiles more than on times.
 
 What happens when a commit is late all the same is in [bounding-the-loss.md](bounding-the-loss.md).
