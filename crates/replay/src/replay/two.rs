@@ -28,7 +28,7 @@ impl<const L: usize> Two<L> {
 
     #[inline(always)]
     fn vector(self) -> f64x2 {
-        f64x2::new([self.0[0][0], self.0[1][0]])
+        f64x2::from([self.0[0][0], self.0[1][0]])
     }
 
     #[inline(always)]
