@@ -28,6 +28,12 @@ several cuts ahead of another. So a cut takes whatever no cut at its own or an e
 A finished job makes no new commit, so `--accept-changes` would be needed at each later launch. The file `accepted` covers that one case. It names its commit,
 and losing it costs only the option.
 
+At first that file held only its host's part of the list, and replaced the annexes of whatever ranks the host ran later. On fewer machines, a library that only
+another machine's ranks had loaded fell off the list, and could change unnoticed. Letting the file replace only its own ranks' annexes is not enough: a commit made
+on one machine has rank 2's library in rank 0's annex. So each host now stores the list of all hosts, once they have agreed on it at the job's end. Any one file then binds
+every name, and a host without one offers the commit's digests, which can only bring a refusal. Hosts do not exchange places, so code that was accepted elsewhere
+and is not loaded again is sought where the commit had it. There it must be either what was accepted or what was committed.
+
 ## Comparing hosts
 
 Agents exchange whole states at every beat.

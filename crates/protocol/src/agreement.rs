@@ -109,6 +109,11 @@ impl ListCopy {
         std::mem::take(&mut self.committed)
     }
 
+    /// What all hosts have listed, as far as this one has heard.
+    pub fn agreed(&self) -> Vec<Entry> {
+        self.agreed.iter().map(|(name, digest)| Entry { name: name.clone(), digest: *digest }).collect()
+    }
+
     /// Call before each report. Returns whether there was anything to do.
     pub fn update(&mut self, config: &Config, directive: &Directive, offer: &mut Offer) -> bool {
         let (leader, tail) = (directive.leader.machine, &directive.list);

@@ -174,6 +174,7 @@ impl Attempt {
             CrewOrder::ShowDear(is_dear) => crew.show_dear(is_dear),
             CrewOrder::Idled(time) => crew.show_idle_time(time),
             CrewOrder::Finish => {
+                crew.conclude(self.list.agreed());
                 crew.say(&ToRank::Release);
                 view.result = fixtures.result.clone().filter(|_| crew.ranks().first() == Some(&0));
                 (view.disk_bytes, view.agent_peak_rss_bytes) =

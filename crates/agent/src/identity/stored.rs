@@ -15,6 +15,9 @@ pub const HEADING: &[u8] = b"hashferry list 1";
 /// The file with a list that was accepted for a finished job, which makes no new commit to hold it.
 const ACCEPTED: &str = "accepted";
 
+/// A file without it holds only one host's part of the list, and is passed over.
+const ACCEPTED_HEADING: &[u8] = b"hashferry accepted 2";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Item {
     /// Code has its place, so that it can be checked though a resumed rank does not load it.
@@ -33,19 +36,27 @@ pub fn decode(annex: &[u8]) -> Option<Vec<Item>> {
     std::iter::from_fn(|| (!rest.is_empty()).then(|| Chain::default().pop(&mut rest))).collect()
 }
 
-pub fn write_accepted(folder: &Folder, commit: Commit, items: &[Item]) -> io::Result<()> {
-    let mut bytes = Vec::new();
-    Chain::default().push(&mut bytes, &(commit, items));
+/// The list of all hosts, since it stands in for the annexes of whatever ranks this host runs later.
+#[derive(Serialize, Deserialize)]
+pub struct Accepted {
+    /// Those that this host ran. Only their code has places, and only rank 0 has a standard input.
+    pub ranks: Vec<u32>,
+    pub items: Vec<Item>,
+}
+
+pub fn write_accepted(folder: &Folder, commit: Commit, accepted: &Accepted) -> io::Result<()> {
+    let mut bytes = ACCEPTED_HEADING.to_vec();
+    Chain::default().push(&mut bytes, &(commit, accepted));
     folder.replace(ACCEPTED, |file| file.write_at(&bytes, 0)).map(drop)
 }
 
 /// If it cannot be read, the commit's own list holds, and the change must be accepted again.
-pub fn read_accepted(folder: &Folder, commit: Commit) -> Option<Vec<Item>> {
+pub fn read_accepted(folder: &Folder, commit: Commit) -> Option<Accepted> {
     let file = folder.open(ACCEPTED, false).ok()?;
     let mut bytes = vec![0; file.bytes().ok()?.min(hashferry_control::wire::MAX_MESSAGE_BYTES as u64) as usize];
     file.read_at(&mut bytes, 0).ok()?;
-    let (accepted_for, items): (Commit, _) = Chain::default().pop(&mut &bytes[..])?;
-    (accepted_for == commit).then_some(items)
+    let (accepted_for, accepted): (Commit, _) = Chain::default().pop(&mut bytes.strip_prefix(ACCEPTED_HEADING)?)?;
+    (accepted_for == commit).then_some(accepted)
 }
 
 #[test]

@@ -166,6 +166,11 @@ impl Crew {
         self.call(Call::Welcome(Arc::new(terms)));
     }
 
+    /// The ranks of all hosts have finished, with this list of the job's files.
+    pub fn conclude(&self, list: Vec<hashferry_protocol::Entry>) {
+        self.call(Call::Conclude(list.into()));
+    }
+
     /// To every rank.
     pub fn say(&self, message: &ToRank) {
         self.call(Call::Say(wire::encode(message).into()));

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use hashferry_control::{Caching, Cut, PROTOCOL_VERSION, ToAgent, ToRank, Welcome, wire};
+use hashferry_protocol::Entry;
 use hashferry_store::{BLOCK_BYTES, CutWriter, Extent, Kind, Plot, Store, extend_annex, misuse};
 use mio::net::UnixStream;
 
@@ -43,6 +44,8 @@ pub enum Call {
     /// An encoded request, for the rank that waits for one.
     Request(Arc<[u8]>),
     Committed(u64),
+    /// The job's whole list, at its end.
+    Conclude(Arc<[Entry]>),
     Abort(String),
 }
 
@@ -141,6 +144,9 @@ impl Session {
                 self.uncommitted_bytes -= self.uncommitted.range(..count).map(|(.., bytes)| bytes).sum::<u64>();
                 let awaited = self.uncommitted.drain(..count).filter(|(_, is_awaited, _)| *is_awaited).count();
                 (0..awaited).for_each(|_| self.say(&ToRank::Committed));
+            }
+            Call::Conclude(list) => {
+                self.terms.iter().flat_map(|terms| &terms.check).for_each(|check| check.conclude(list))
             }
             Call::Abort(_) => {}
         }

@@ -166,10 +166,10 @@ fn inputs_are_checked_in_a_resize_and_after_it() {
     }
 }
 
-/// Runs a job in which the given ranks load `own.so` from one of two checkouts, `old` and `new`.
+/// Runs a job in which the given ranks load `own.so` from one of three checkouts: `old`, `new` and `third`.
 fn job_with_checkouts() -> Option<impl Fn(&str, &str, &str) -> Finished> {
     let scratch = cluster_with_library([0, 1, 0])?.scratch;
-    shell(&scratch, "mv host-0 old; mv host-1 new");
+    shell(&scratch, "mv host-0 old; mv host-1 new; cp -r new third; echo >> third/own.so");
     let load = "case $LOADERS in *$HASHFERRY_RANK*) export LD_PRELOAD=$PWD/$CHECKOUT/own.so; esac";
     scratch.write("solver.sh", format!("{load}; exec {}", example("storing")));
     Some(move |checkout: &str, ranks: &str, options: &str| {
@@ -202,6 +202,47 @@ fn an_old_checkout_does_not_replace_a_newer_record_on_any_number_of_machines() {
         let options = format!("-n 3 --machines {machines}");
         run("old", "0", &options).expect(2, &["old/own.so has changed"]);
         run("new", "0", &options).expect(0, &[RESUMED]);
+    }
+}
+
+#[test]
+fn a_record_of_a_checkout_that_another_machine_has_left_is_refused() {
+    for first_loaders in ["012", "0"] {
+        let Some(run) = job_with_checkouts() else { return };
+        run("old", first_loaders, "-n 3 --machines 3").expect(0, &[]);
+        run("new", "2", "-n 3 --machines 3 --accept-changes").expect(0, &[RESUMED]);
+        run("old", "0", "-n 3").expect(2, &["old/own.so has changed"]);
+        run("new", "0", "-n 3 --accept-changes").expect(0, &[RESUMED]);
+        run("new", "0", "-n 3").expect(0, &[RESUMED]);
+    }
+}
+
+#[test]
+fn a_change_after_an_accepted_one_is_refused_on_any_number_of_machines() {
+    for [committing, accepting, last] in [[3, 3, 1], [3, 3, 2], [1, 3, 1], [3, 2, 3]] {
+        let Some(run) = job_with_checkouts() else { return };
+        run("old", "2", &format!("-n 3 --machines {committing}")).expect(0, &[]);
+        run("new", "2", &format!("-n 3 --machines {accepting} {ACCEPT}")).expect(0, &[RESUMED]);
+        run("third", "2", &format!("-n 3 --machines {last}")).expect(2, &["own.so "]);
+    }
+}
+
+#[test]
+fn so_it_is_in_a_take_over() {
+    for is_loaded in [true, false] {
+        let Some(cluster) = cluster_with_library([0; 3]) else { return };
+        let wrapper = fs::read_to_string(cluster.scratch.path("solver.sh")).unwrap();
+        cluster.scratch.write("solver.sh", wrapper.replace("exec ", "[ -e skip ] && unset LD_PRELOAD; exec "));
+        cluster.expect(EVERYONE, "", 0, "started");
+        (0..3).for_each(|host| mend_library(&cluster, host));
+        cluster.expect(EVERYONE, ACCEPT, 0, RESUMED);
+        if !is_loaded {
+            cluster.write("skip", "");
+        }
+        shell(&cluster.scratch, "for k in 1 2; do echo >> host-$k/own.so; done");
+        cluster.expect(&[1, 2], "--take-over", 2, "own.so has changed");
+        shell(&cluster.scratch, "for k in 1 2; do cp host-0/own.so host-$k; done");
+        cluster.expect(&[1, 2], "--take-over", 0, RESUMED);
     }
 }
 

@@ -50,6 +50,11 @@ fn do_lists_agree(works: &Works<'_>) -> bool {
     works.iter().all(|(_, work)| work.crew.offer.is_settled())
 }
 
+/// Whether each member has also heard all that the others have listed.
+fn have_whole_list(works: &Works<'_>, directive: &Directive) -> bool {
+    do_lists_agree(works) && works.iter().all(|(_, work)| work.crew.offer.has_heard(&directive.list))
+}
+
 pub struct Attempt {
     config: Arc<Config>,
     pub epoch: Epoch,
@@ -294,7 +299,7 @@ impl Attempt {
         let crews_are = |stage| works.iter().all(|(_, work)| work.crew.stage >= stage);
         let restarts = directive.setback.as_ref().map_or(0, |setback| setback.count);
         // Hosts compare their files with the whole of the commit's list, and no rank starts before they agree.
-        if !do_lists_agree(works) || works.iter().any(|(_, work)| !work.crew.offer.has_heard(&directive.list)) {
+        if !have_whole_list(works, directive) {
             return Err(Turn::Stay);
         }
         Ok(match directive.phase {
@@ -546,7 +551,7 @@ impl Attempt {
         if directive.commits.is_waived {
             self.explain_waiver(works, &mut directive.notices, now);
         }
-        if crews.iter().all(|crew| crew.stage >= CrewStage::Done) && do_lists_agree(works) {
+        if crews.iter().all(|crew| crew.stage >= CrewStage::Done) && have_whole_list(works, directive) {
             return Ok(Phase::Finish);
         }
         let is_quiet = !self.pacer.is_cutting();

@@ -92,6 +92,11 @@ impl Check {
             Item::Entry(entry, Some(place)) if !state.loaded.contains_key(&entry.name) => {
                 self.find_unloaded(state, entry.digest, place)
             }
+            // What was accepted may lie in another checkout, and then the commit's file is as it was.
+            Item::Entry(entry, None) if !state.loaded.contains_key(&entry.name) => {
+                let Some((old, place)) = state.earlier_code.get(&entry.name) else { return Ok(()) };
+                self.find_unloaded(state, entry.digest, place).or_else(|_| self.find_unloaded(state, *old, place))
+            }
             _ => Ok(()),
         })
     }

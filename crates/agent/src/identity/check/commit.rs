@@ -10,7 +10,7 @@ use super::{Check, State};
 use crate::Error;
 use crate::identity::inputs::Role;
 use crate::identity::place::Place;
-use crate::identity::stored::{self, Item};
+use crate::identity::stored::{self, Accepted, Item};
 use crate::identity::{ABSENT, Entry, Name};
 
 impl Check {
@@ -74,6 +74,18 @@ impl Check {
         Ok(annex)
     }
 
+    /// Stores the list of all hosts if it replaces a commit's, since the job may have made no new one.
+    pub fn conclude(&self, list: &[Entry]) {
+        let mut state = self.state();
+        let Some(commit) = state.accepted.take() else { return };
+        let others = list.iter().filter(|entry| state.digest(&entry.name).is_none());
+        let mut items: Vec<_> = others.map(|entry| Item::Entry(entry.clone(), None)).collect();
+        items.extend(state.items.iter().cloned().chain(state.final_stdin.map(Item::Stdin)));
+        drop(state);
+        // Without the file, the change must only be accepted again.
+        let _ = stored::write_accepted(&self.folder, commit, &Accepted { ranks: self.ranks.clone(), items });
+    }
+
     /// After a change of P, an old rank goes to the new one of the same remainder.
     fn own<'a>(&self, annexes: &'a [Annex]) -> impl Iterator<Item = &'a Annex> {
         annexes.iter().filter(|annex| self.ranks.binary_search(&(annex.rank % self.config.processes)).is_ok())
@@ -85,9 +97,23 @@ impl Check {
         annexes: impl Iterator<Item = &'a Annex>,
     ) -> io::Result<Result<Vec<Entry>, Error>> {
         let state = &mut *self.state();
+        let read_annexes = || annexes.map(|annex| Ok(stored::decode(&annex.read()?))).collect::<io::Result<Vec<_>>>();
         let parts = match commit.and_then(|commit| stored::read_accepted(&self.folder, commit)) {
-            Some(items) => vec![Some(items)],
-            None => annexes.map(|annex| Ok(stored::decode(&annex.read()?))).collect::<io::Result<_>>()?,
+            Some(Accepted { ranks, items }) if ranks == self.ranks => vec![Some(items)],
+            Some(Accepted { ranks, mut items }) => {
+                // Hosts tell each other neither places nor the standard input, so the commit's stand for those of others.
+                for item in read_annexes()?.into_iter().flatten().flatten() {
+                    match item {
+                        Item::Entry(old, Some(place)) if !self.inputs.is_output(place.path.as_ref()) => {
+                            state.earlier_code.insert(old.name, (old.digest, place));
+                        }
+                        Item::Stdin(_) if !ranks.contains(&0) => items.push(item),
+                        _ => {}
+                    }
+                }
+                vec![Some(items)]
+            }
+            None => read_annexes()?,
         };
         if state.accepted.is_none() && parts.contains(&None) {
             return Ok(Err(self.refuse().earlier_release()));
@@ -107,6 +133,8 @@ impl Check {
                 }
                 Item::Entry(old, _) if state.accepted.is_some() => _ = state.replaced.insert(old.name, old.digest),
                 Item::Stdin(_) if state.accepted.is_some() => {}
+                // Another annex may have given its place.
+                Item::Entry(entry, None) if state.digest(&entry.name) == Some(&entry.digest) => {}
                 Item::Entry(entry, place) => state.add(entry, place),
                 Item::Stdin(taken) => _ = self.committed_stdin.set(taken),
             }

@@ -21,7 +21,7 @@ use super::inputs::{HASH_SEED, Input, Inputs, Role};
 use super::place::{Place, SearchPath};
 use super::refusals::Refusals;
 use super::stdin::{Feed, Taken};
-use super::stored::{self, Item};
+use super::stored::Item;
 use super::way::Renames;
 use super::{Digest, Entry, Name, lock};
 use crate::site::Site;
@@ -46,7 +46,8 @@ impl Memory {
 }
 
 /// An attempt calls `preview` and `inherit`, then `note_code` and `note_ready` for each rank, `annex` and `check_inputs`
-/// for each commit, and `note_done`. They may wait for a disk, so the agent's loop makes no call but `new`.
+/// for each commit, and at last `note_done` and `conclude`.
+/// They may wait for a disk, so the agent's loop makes no call but `new`.
 pub struct Check {
     inputs: Arc<Inputs>,
     config: Arc<Config>,
@@ -88,7 +89,10 @@ struct State {
     loaded: HashMap<Name, Stamp>,
     /// Those that the ranks have joined with, each with a process that has it.
     search_paths: HashMap<SearchPath, u32>,
+    /// The commit's record of code that was accepted on another host, whose place there is not known.
+    earlier_code: HashMap<Name, (Digest, Place)>,
     saved_stdin: Option<Taken>,
+    final_stdin: Option<Taken>,
     ready_ranks: usize,
     done_ranks: usize,
 }
@@ -174,14 +178,9 @@ impl Check {
         if state.done_ranks < self.ranks.len() {
             return Ok(());
         }
-        let taken = self.taken_stdin()?.map(Item::Stdin);
-        let accepted =
-            state.accepted.map(|commit| (commit, state.items.iter().cloned().chain(taken).collect::<Vec<_>>()));
+        state.final_stdin = self.taken_stdin()?;
         drop(state);
-        self.check_inputs()?;
-        // Without the file, the change must only be accepted again.
-        let _ = accepted.map(|(commit, items)| stored::write_accepted(&self.folder, commit, &items));
-        Ok(())
+        self.check_inputs()
     }
 
     /// Fails if rank 0 has read a standard input that must not count. That may lie behind a rank's own error.
