@@ -65,3 +65,9 @@ ranks build 2.3 to 2.9 times as fast as one, and on LiH's first build hardly fas
 waiting, H6 would take about 1.0 s.
 
 Jobs of a few thousand terms lose to monoprop, which runs in the caller's process. A launch takes about 30 ms, and an answer crosses two pipes and all ranks.
+
+## The log
+
+A model that wrote none of this ran 84 drawn noisy jobs through 137 kills, and held each logged step against a dense matrix. The callback, the history and the bits were right.
+Five of 200 lines had an error that fell short of the truth, such as `± 0.01` for 0.0102. The guess had been that errors are so wide that rounding them cannot matter, but a probe that
+drops nothing makes them tight. They are now rounded up, and a rung's error is logged whole. The 200 steps also stood among 5,847 lines, so they have a logger of their own.

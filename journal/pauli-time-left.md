@@ -113,3 +113,19 @@ No run is wholly held out. The rule for the share was fixed before the last ten 
 - There is no value between stops. It would take a pass over all terms.
 - While the terms grow no time is shown, and in `wide` or `scrambling` that is the whole build.
 - The longest run judged took 57 s, on one machine.
+
+## On other jobs
+
+A model that wrote none of this watched quenches on 7 by 7 spins, of 30 to 47 s at P = 4 on a loaded machine, one run each. The last norm and value shown agreed with the result.
+
+| job | share shown, at the share of the time |
+| --- | --- |
+| a series afresh | 22 at 27, 43 at 52, 76 at 78 |
+| a build and three points | 43 at 32, 56 at 64, 97 at 96 |
+| that series, killed at 37 | 32 at 26, 28 at 65, 88 at 91 |
+| noise with `check` | 33 at 21, 76 at 42, 28 at 63, 87 at 85 |
+
+Only one of those 13 lines had a time left, and that was right. A quench's terms grow until its last gate, so it seldom gets one.
+
+In a larger run a kill raised the share from 11% to 31%, since a resumed attempt started from the share of the gates. It now starts no higher than the attempt before.
+In the third row the share seems to have started again from 0 after the kill, and the cause was not found.

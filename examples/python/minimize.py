@@ -5,4 +5,4 @@ import sys
 import hashferry
 
 best = hashferry.minimize(sys.argv[1], processes=int(sys.argv[2]))
-print(f"the least value is {best.value:.9f} ± {best.value_error:.1g}, at {best.parameters}, after {best.builds} builds")
+print(f"the least value is {best.value} ± {best.value_error}, at {best.parameters}, after {best.builds} builds")

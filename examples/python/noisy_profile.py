@@ -22,7 +22,8 @@ chain = {
     "gates": step * STEPS,
     # Noise only shrinks terms, so a build without it serves every rate.
     "parameters": [0],
-    "min_coefficient": 1e-4,
+    # This is coarse, so that the error bars are large enough to see.
+    "min_coefficient": 2e-3,
 }
 
 with hashferry.PauliJob(chain, processes=4) as job:

@@ -2,6 +2,8 @@
 
 import contextlib
 import dataclasses
+import decimal
+import logging
 import math
 import os
 import warnings
@@ -13,9 +15,14 @@ import numpy as np
 from hashferry._builds import Builds
 from hashferry._descent import Curvature, Sample, Vector, descend, dot
 from hashferry._driver import Accuracy
-from hashferry._launcher import LOG
 from hashferry._native import AccuracyWarning, BudgetError
 from hashferry._surroundings import TURN, Promise, Surroundings, largest_coefficient
+
+# The launcher logs a line for each replay, so the steps have a logger that can be turned on alone.
+LOG = logging.getLogger("hashferry.minimize")
+
+# An error that was rounded down would no longer be a bound.
+ERROR_DIGITS = decimal.Context(prec=2, rounding=decimal.ROUND_UP)
 
 # The default tolerance, as a share of the observable's largest coefficient.
 TOLERANCE = 1e-5
@@ -265,7 +272,8 @@ class Walk:
             self.go_to(fresh, step)
 
     def report(self) -> None:
-        error = "" if self.result.value_error is None else f" ± {self.result.value_error:.2g}"
+        bound = self.result.value_error
+        error = "" if bound is None else f" ± {float(ERROR_DIGITS.create_decimal(bound)):.2g}"
         LOG.info("step %d: value %.9g%s", len(self.history) - 1, self.best.value, error)
         if self.callback is not None:
             self.callback(self.best.point.copy(), self.best.value)

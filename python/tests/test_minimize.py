@@ -204,3 +204,12 @@ def test_each_step_is_logged_and_shown_to_a_callback_that_may_end_the_walk(caplo
         best = hashferry.minimize(ring(), 2, callback=watch)
     assert not best.is_converged and best.history == [value for _, value in seen]
     assert (best.parameters == seen[-1][0]).all() and f"step 1: value {best.value:.9g} ± " in caplog.text
+
+
+def test_the_steps_have_a_logger_of_their_own_that_rounds_errors_up(caplog: pytest.LogCaptureFixture) -> None:
+    # The cut-off drops all of the value, which is 0.1043.
+    observable, gates = [{"pauli": "X0", "coefficient": 1}], [{"pauli": "Y0", "angle": 0.1045}]
+    job = {"kind": "pauli", "qubits": 1, "observable": observable, "gates": gates, "min_coefficient": 0.2}
+    with caplog.at_level("INFO", "hashferry.minimize"):
+        hashferry.minimize(job, 1)
+    assert caplog.messages == ["step 0: value 0 ± 0.11"]

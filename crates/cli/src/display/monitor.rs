@@ -85,7 +85,7 @@ impl Monitor {
             Event::Started { round } => {
                 // The ranks have yet to say where they are.
                 (self.course, self.holdup, self.last_line) = (Course::default(), None, Instant::now());
-                self.outlook = if *round == 0 { Outlook::default() } else { Outlook::resumed() };
+                self.outlook = if *round == 0 { Outlook::default() } else { self.outlook.resumed() };
                 match round {
                     0 if !self.has_committed => self.log("started".into()),
                     _ => self.line(format!("resumed from round {round}")),

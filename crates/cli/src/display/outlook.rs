@@ -65,8 +65,8 @@ struct Left {
 /// It has no clock.
 #[derive(Default)]
 pub struct Outlook {
-    /// The attempt has resumed, and nothing was seen of it yet.
-    is_midway: bool,
+    /// The most that an attempt which has resumed may show at first. There is none once it has been seen.
+    resumed_share: Option<f64>,
     last: Option<Step>,
     /// When this work was first seen, and its share then.
     start: Sight,
@@ -83,8 +83,10 @@ pub struct Outlook {
 }
 
 impl Outlook {
-    pub fn resumed() -> Self {
-        Self { is_midway: true, ..Self::default() }
+    /// That of the next attempt. It starts from the share of the gates, but a restart must not look like progress.
+    pub fn resumed(&self) -> Self {
+        let share = self.last.map(|_| self.share).or(self.resumed_share).unwrap_or(1.0);
+        Self { resumed_share: Some(share), ..Self::default() }
     }
 
     pub fn note(&mut self, time: Duration, progress: &Progress, step: Step) {
@@ -128,12 +130,12 @@ impl Outlook {
             0 => done,
             points => (f64::from(step.points_done) + done) / f64::from(points),
         };
-        self.share = if std::mem::take(self).is_midway {
+        self.share = if let Some(most) = std::mem::take(self).resumed_share {
             self.task_start = now;
-            match step.task {
+            most.min(match step.task {
                 Task::Propagation => among_points(now.done),
                 _ => progress.work_done as f64 / progress.work_total.max(1) as f64,
-            }
+            })
         } else {
             self.begin_task(now, step);
             among_points(0.0)
@@ -311,12 +313,24 @@ mod tests {
     }
 
     #[test]
+    fn restarts_do_not_raise_the_share() {
+        let see = |mut outlook: Outlook, second, done, terms| {
+            let progress = Progress { terms, ..Progress::default() };
+            outlook.note(Duration::from_secs(second), &progress, step(Task::Propagation, done, [0, 1]));
+            outlook
+        };
+        let before = see(see(Outlook::default(), 1, 0.8, 100), 60, 0.801, 1_000_000);
+        let after = see(before.resumed().resumed(), 70, 0.801, 1_000_000);
+        assert!(after.share() <= before.share(), "{} {}", before.share(), after.share());
+    }
+
+    #[test]
     fn a_series_is_timed_by_its_finished_points_also_after_a_resume() {
         let state = |passed: f64| {
             let done = (10.0 * passed).fract().cbrt();
             (step(Task::Propagation, done, [(10.0 * passed) as u32, 10]), 1e8 * done * done)
         };
-        for (outlook, from, least_shown) in [(Outlook::default(), 0, 880), (Outlook::resumed(), 450, 380)] {
+        for (outlook, from, least_shown) in [(Outlook::default(), 0, 880), (Outlook::default().resumed(), 450, 380)] {
             let (worst, shown) = follow(outlook, from, state);
             // That is less than one point.
             assert!(worst < 0.1 && shown > least_shown, "{worst} {shown}");

@@ -154,6 +154,15 @@ fn a_finished_ladder_answers_under_a_budget_that_is_too_small_for_its_build() {
 }
 
 #[test]
+fn the_log_rounds_no_rungs_error_down() {
+    let finished =
+        quench(6, 3, json!({"min_coefficient": 1e-3})).run("solve job.json -n 2 --fit --memory 32MiB --json");
+    let log = finished.stderr.clone();
+    let error = finished.json()["ladder"][0]["value_error"].as_f64().unwrap();
+    assert!(log.contains(&format!(" ± {error:?}, ")), "{error} in {log}");
+}
+
+#[test]
 fn a_ladder_ends_when_its_time_is_up() {
     let fitted = quench(16, 9, json!({})).json("solve job.json -n 3 --fit --within 1us");
     assert_eq!((cut_offs(&fitted), &fitted["limited_by"]), (vec![0.05], &json!("time")));

@@ -69,6 +69,22 @@ fn status_shows_the_step_with_the_value_and_the_norm_of_the_answer_also_after_a_
 }
 
 #[test]
+fn a_job_that_takes_points_does_not_announce_those_of_its_file() {
+    let scratch = Scratch::new();
+    scratch.vary("three-qubits.json", "job.json", json!({"evaluate_at": vec![[0.1, 0.2]; 5]}));
+    let mut run = scratch.start("solve job.json -n 2 --points - --dir state");
+    run.next_json();
+    run.send_line("[0.3, 0.4]");
+    run.next_json();
+    let step = eventually("the evaluation", || {
+        let status = scratch.json("status --dir state");
+        status["step"].as_str().filter(|step| step.contains("evaluation")).map(str::to_owned)
+    });
+    assert!(step.contains("evaluation 1 of 1"), "{step}");
+    run.finish().expect(0, &[]);
+}
+
+#[test]
 fn status_follows_a_job_from_running_to_stuck_to_stopped_to_finished() {
     let scratch = Scratch::new();
     let in_state = |state: &str| {

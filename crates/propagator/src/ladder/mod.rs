@@ -189,7 +189,8 @@ impl<A: Algebra> Propagator<A> {
 impl std::fmt::Display for Rung {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "min_coefficient {:e}: value {:?}", self.min_coefficient, self.value)?;
-        self.value_error.iter().try_for_each(|error| write!(f, " ± {error:.1e}"))?;
+        // Rounded to the nearest, an error would no longer be a bound.
+        self.value_error.iter().try_for_each(|error| write!(f, " ± {error:?}"))?;
         write!(f, ", {} terms, {:.2} s", self.terms, self.seconds)
     }
 }

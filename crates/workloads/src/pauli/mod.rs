@@ -55,7 +55,9 @@ fn answer(world: &mut World) -> Result<Option<Answer>> {
     if header.method == Method::Checked && (header.mode.serve || !propagator.has_finished(header.points)) {
         propagator.distrust_earlier_build(world)?;
     }
-    propagator.expect(if header.mode.only_counts { 0 } else { header.points as u64 });
+    // A job that serves evaluates its requests, and not the points of its file.
+    let evaluations = if header.mode.serve { 1 } else { header.points as u64 };
+    propagator.expect(if header.mode.only_counts { 0 } else { evaluations });
     propagator.count_propagations(0, if header.method == Method::Replayed { 0 } else { header.points });
     let reader = Reader::new(world, &payload, &mut propagator)?;
     let counts_first = header.method != Method::Afresh || header.mode.only_counts;
