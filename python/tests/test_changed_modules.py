@@ -137,6 +137,80 @@ def test_a_module_is_followed_into_an_archive() -> None:
         expect_answer("--accept-changes")
 
 
+def test_a_module_is_followed_into_a_package() -> None:
+    expect_answer()
+    os.remove("early.py")
+    write({"early/__init__.py": "FACTOR = 5\n"})
+    expect_refusal("early/__init__.py has changed")
+
+
+def test_installed_packages_are_checked_though_they_lie_within_the_standard_library() -> None:
+    write({"python/os.py": "", "python/standard.py": "", "python/site-packages/model.py": ""})
+    folders = "sys.path += map(os.path.abspath, ['python', 'python/site-packages'])"
+    add_lines(f"os.__file__ = os.path.abspath('python/os.py'); {folders}; import standard, model")
+    expect_answer()
+    edit("python/standard.py")
+    expect_answer()
+    edit("python/site-packages/model.py")
+    expect_refusal("site-packages/model.py has changed")
+
+
+PACKAGE_USER = """
+import os, sys, hashferry
+
+machine = int(os.environ["HASHFERRY_MACHINE"])
+sys.path.append(os.path.abspath(f"{machine}/site-packages"))
+if sys.argv[1] == "early":
+    import model
+with hashferry.join("package") as world:
+    for step in range(8):
+        world.once(lambda: exec("import model") if step == 5 * machine else None)
+        world.checkpoint()
+"""
+
+
+@pytest.mark.parametrize("when", ["early", "late"])
+@pytest.mark.parametrize(("factor", "status"), [(1, 0), (2, 2)])
+def test_hosts_are_compared_on_a_package_though_one_imports_more_of_it(when: str, factor: int, status: int) -> None:
+    start = "import os\nif os.environ['HASHFERRY_MACHINE'] == '1':\n    from . import more\nfrom . import core"
+    for machine in range(2):
+        os.makedirs(package := f"{machine}/site-packages/model")
+        files = {"__init__": start, "more": "", "core": f"FACTOR = {factor**machine}"}
+        write({f"{package}/{name}.py": text for name, text in files.items()})
+    write({"solver.py": PACKAGE_USER})
+    ended = launch("--machines 2", f"-B solver.py {when}")
+    assert (ended.returncode, "model.core differs between" in ended.stderr) == (status, bool(status)), ended.stderr
+
+
+LAST_RANK_IMPORTS = """
+import hashferry
+
+with hashferry.join("last rank") as world:
+    factors = world.restore("factors", [])
+    if world.rank == world.size - 1:
+        import model
+        factors.append(model.FACTOR)
+    world.barrier()
+    world.commit({"factors": factors})
+    print(factors)
+"""
+
+
+def test_nothing_that_a_refused_module_has_made_is_committed(monkeypatch: pytest.MonkeyPatch) -> None:
+    def launch_with(folder: str) -> subprocess.CompletedProcess[str]:
+        with monkeypatch.context() as patch:
+            patch.setenv("PYTHONPATH", folder, prepend=":")
+            return command("run", "-n3", "--machines=3", "--dir=state", "--", sys.executable, "-B", "solver.py")
+
+    write({"solver.py": LAST_RANK_IMPORTS, "first/model.py": "FACTOR = 0", "second/model.py": "FACTOR = 1"})
+    # The cut races the refusal.
+    for turn in range(1, 16):
+        resumed = launch_with("first")
+        assert str([0] * turn) in resumed.stdout + resumed.stderr
+        refused = launch_with("second")
+        assert refused.returncode == 2 and "second/model.py has changed" in refused.stderr
+
+
 def test_a_module_is_followed_through_a_link_that_is_turned() -> None:
     write({"old/model.py": "# old", "new/model.py": "# new"})
     add_lines("sys.path.append('link/..'); import model")

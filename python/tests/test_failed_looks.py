@@ -1,7 +1,9 @@
 """A call on a job's file may fail, as on a network disk. That does not show that the file is absent."""
 
+import contextlib
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import zipfile
@@ -10,6 +12,7 @@ from pathlib import Path
 import pytest
 
 import hashferry
+from support import family, wait_until
 
 SOLVER = """
 import hashferry, model
@@ -70,6 +73,29 @@ def test_a_failure_that_lasts_ends_the_attempt() -> None:
     ended = launch("input", "read", "1+", restarts=1)
     restart = next(line for line in ended.stderr.splitlines() if "restart 1" in line)
     assert ended.returncode == 75 and "input could not be checked" in restart
+
+
+def test_a_module_that_is_replaced_between_two_tries_does_not_pass_for_the_loaded_one() -> None:
+    Path("new").write_text("# B")
+    # Only the agent's first read fails, and that suspends the agent.
+    options = "-f -b execve -o trace --trace=read --inject=read:error=ESTALE:signal=STOP:when=1"
+    words = ["strace", *options.split(), "-P", Path("model.py").absolute()]
+    words += [hashferry.executable(), "run", "-n1", "--dir=state", "--", "./go"]
+    with subprocess.Popen(list(map(str, words)), stderr=subprocess.PIPE, text=True) as tracer:
+
+        def has_ended_once_woken() -> bool:
+            for pid in family(tracer.pid)[1:2]:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGCONT)
+            return tracer.poll() is not None
+
+        try:
+            wait_until(lambda: "stopped by SIGSTOP" in Path("trace").read_text())
+            Path("new").rename("model.py")
+        finally:
+            wait_until(has_ended_once_woken)
+        log = tracer.stderr.read()
+    assert tracer.returncode == 2 and "model.py, which has changed" in log and "committed round" not in log, log
 
 
 def launch_as_user(start: str) -> subprocess.CompletedProcess[str]:

@@ -576,6 +576,24 @@ def part_outlives_its_step(job):
     job.once(lambda: kept.append(job.variable(0)))
 
 
+@case(RIGHT, [True] * 3)
+def resumed_arrays_keep_their_layout_and_own_their_elements(job):
+    def compare():
+        read, line = variable.value
+        line.resize(199, refcheck=False)
+        return [
+            (read.strides, read.dtype) == (array.strides, array.dtype),
+            np.array_equal(read, array),
+            read.flags.owndata,
+        ]
+
+    array = np.asfortranarray(np.arange(600, dtype=np.float32).reshape(20, 30))
+    variable = job.variable([])
+    job.once(lambda: add(variable, [array.copy("F"), np.zeros(200)]))
+    yield
+    return job.once(compare)
+
+
 def finish(run):
     try:
         next(run)
