@@ -2,9 +2,11 @@
 
 import contextlib
 import os
+import select
 import signal
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from collections.abc import Callable
@@ -59,15 +61,50 @@ def ranks(launcher: int) -> dict[int, int]:
     return found
 
 
+class Leashed(contextlib.ExitStack):
+    """A job that passes safe points only while the test waits for something, so it cannot end before the test acts."""
+
+    def __init__(self, words: list[object]) -> None:
+        super().__init__()
+        self.folder = Path(self.enter_context(tempfile.TemporaryDirectory()))
+        os.mkfifo(path := self.folder / "leash")
+        self.leash = self.enter_context(path.open("r+b", buffering=0))
+        environment = os.environ | {"HASHFERRY_TEST_LEASH": str(path)}
+        with (self.folder / "output").open("w") as output, (self.folder / "log").open("w") as log:
+            self.launcher = subprocess.Popen(
+                list(map(str, words)), stdin=subprocess.PIPE, stdout=output, stderr=log, env=environment, text=True
+            )
+        self.enter_context(self.launcher)
+        self.callback(self.launcher.kill)
+
+    def output(self) -> str:
+        return (self.folder / "output").read_text()
+
+    def log(self) -> str:
+        return (self.folder / "log").read_text()
+
+    def run_until(self, condition: Callable[[], object]) -> None:
+        while not condition():
+            assert self.launcher.poll() is None, self.log()
+            if not select.select([self.leash], [], [], 0)[0]:
+                self.leash.write(bytes(4))
+            time.sleep(0.002)
+
+    def finish(self) -> str:
+        self.leash.close()
+        self.launcher.communicate()
+        assert self.launcher.returncode == 0, self.log()
+        return self.output()
+
+
 def kill_once(cue: str, program: Path, *arguments: object) -> str:
     """Kills one of two ranks once the log has a line with `cue`, and returns the output of the job that resumes."""
     words = [hashferry.executable(), "run", "-n", "2", "--commit-every", "1", "--", sys.executable, program, *arguments]
-    with subprocess.Popen(list(map(str, words)), stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as launcher:
-        next(line for line in launcher.stderr if cue in line)
-        os.kill(ranks(launcher.pid)[1], signal.SIGKILL)
-        # An answer that fills its pipe would hold up the end of the log.
-        output, log = launcher.communicate()
-        assert "restart 1: rank 1" in log
+    with Leashed(words) as job:
+        job.run_until(lambda: cue in job.log())
+        os.kill(ranks(job.launcher.pid)[1], signal.SIGKILL)
+        output = job.finish()
+        assert "restart 1: rank 1" in job.log()
         return output
 
 

@@ -2,7 +2,7 @@
 
 import json
 import os
-import select
+import re
 import signal
 import subprocess
 from pathlib import Path
@@ -12,7 +12,7 @@ import pytest
 
 import hashferry
 from hashferry import PauliJob
-from support import kill_a_rank, ranks
+from support import Leashed, kill_a_rank, ranks
 
 # More parameters than a rank keeps in memory, so that it reads them from the requests.
 STRINGS = [string for q in range(7) for string in (f"X{q}", f"Z{q} Z{(q + 1) % 7}", f"Y{q}")] * 4
@@ -94,20 +94,21 @@ def test_a_kill_within_a_build_resumes_it_and_each_line_gets_one_reply(tmp_path:
     expected = subprocess.check_output(words, input=text, text=True).splitlines()
     assert len(expected) == 1 + len(lines)
 
-    pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
-    with subprocess.Popen([*words, "--commit-every=4", "--json"], text=True, **pipes) as launcher:
-        ready, victim = launcher.stdout.readline(), ranks(launcher.pid)[1]
-        commits = (int(line.split()[-1]) for line in launcher.stderr if "committed round" in line)
-        own_rounds = next(commits)
-        launcher.stdin.write(text)
-        launcher.stdin.close()
-        reached = next(round for round in commits if round > own_rounds + 20)
+    def commits() -> list[int]:
+        return [int(number) for number in re.findall(r"committed round (\d+)\n", job.log())]
+
+    with Leashed([*words, "--commit-every=4", "--json"]) as job:
+        job.run_until(lambda: job.output().endswith("\n") and commits())
+        ready, victim, own_rounds = job.output(), ranks(job.launcher.pid)[1], commits()[0]
+        job.launcher.stdin.write(text)
+        job.launcher.stdin.flush()
+        job.run_until(lambda: commits()[-1] > own_rounds + 20)
+        reached = commits()[-1]
         os.kill(victim, signal.SIGSTOP)
-        assert not select.select([launcher.stdout], [], [], 0)[0], "the build had ended"
+        assert job.output() == ready, "the build had ended"
         os.kill(victim, signal.SIGKILL)
-        launcher.stderr.read()
-        *replies, last = launcher.stdout.read().splitlines()
-    assert launcher.returncode == 0 and [ready.strip(), *replies] == expected
+        *replies, last = job.finish().splitlines()
+    assert replies == expected
     assert json.loads(last)["restarts"] == 1 and json.loads(last)["resumed_from_round"] >= reached
 
 

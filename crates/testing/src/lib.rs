@@ -1,8 +1,12 @@
 //! What the tests of several crates share.
 
+mod leash;
+
 use std::fs::File;
 use std::io::{self, Write};
 use std::{env, thread};
+
+pub use leash::Leash;
 
 /// Names a file that collects what was left out, for `scripts/test.sh` to show at its end.
 const LIST_VARIABLE: &str = "HASHFERRY_LEFT_OUT";

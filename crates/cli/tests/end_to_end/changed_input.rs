@@ -261,7 +261,7 @@ fn a_cleaner_that_removes_a_running_jobs_old_files_takes_neither_the_job_nor_its
     let scratch = Scratch::new();
     scratch.write("rate", "1");
     let command = format!("run {STORED} -n 2 --input rate -- {} 100", example("plodding"));
-    let mut run = scratch.start(&command);
+    let mut run = scratch.start_on_leash(&command);
     run.hold_after_commit(10).signal(Signal::CONT);
     let horizon = std::time::SystemTime::now();
     let rank = run.hold_after_commit(run.committed_round() + 30);

@@ -48,7 +48,7 @@ fn files_that_are_on_their_way_to_the_users_other_processes_are_waited_for() {
     let (unread, null) = (UnixStream::pair().unwrap(), File::open("/dev/null").unwrap());
     (0..70).for_each(|_| hashferry_control::wire::send_files(&unread.0, &[null.as_fd(); 5]).unwrap());
     let shell = format!("ulimit -n 300{}", if is_root { "; set -- unshare --map-root-user \"$@\"" } else { "" });
-    let mut run = Running::start(&mut scratch.command_after(&shell, "solve three-qubits.json -n 2"));
+    let mut run = Running::start_on_leash(&mut scratch.command_after(&shell, "solve three-qubits.json -n 2"));
     run.rank(1);
     std::thread::sleep(std::time::Duration::from_millis(300));
     drop(unread);

@@ -4,6 +4,7 @@ use std::fs;
 use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::process::Command;
 
 use rustix::process::Signal;
 
@@ -19,10 +20,16 @@ fn scratch_with(first_line: &str) -> Scratch {
     scratch
 }
 
-/// Starts a line of shell in which `JOB` stands for the launch.
-fn start(scratch: &Scratch, options: &str, line: &str) -> Running {
+/// A line of shell in which `JOB` stands for the launch.
+fn shell(scratch: &Scratch, options: &str, line: &str) -> Command {
     let line = line.replace("JOB", &format!("{BINARY} {JOB} {options} -- sh solver.sh"));
-    Running::start(scratch.program("sh").args(["-c", &line]))
+    let mut shell = scratch.program("sh");
+    shell.args(["-c", &line]);
+    shell
+}
+
+fn start(scratch: &Scratch, options: &str, line: &str) -> Running {
+    Running::start(&mut shell(scratch, options, line))
 }
 
 fn run(scratch: &Scratch, line: &str) -> Finished {
@@ -40,7 +47,7 @@ fn a_file_or_a_slow_pipe_reaches_rank_0_alone_and_whole_in_every_attempt() {
         for line in ["JOB < deck", "(sleep 0.2; head -n 1 deck; sleep 0.1; tail -n +2 deck) | JOB"] {
             let scratch = scratch_with(READS_ALL);
             scratch.write("deck", &deck);
-            let mut run = start(&scratch, options, line);
+            let mut run = Running::start_on_leash(&mut shell(&scratch, options, line));
             run.hold_after_commit(5).signal(Signal::KILL);
             run.finish().expect(0, &["restart 1", "resumed from"]);
             assert!(read(&scratch, "read-0") == deck.repeat(2), "{options} {line}");

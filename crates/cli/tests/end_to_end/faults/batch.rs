@@ -7,7 +7,7 @@ use super::{Log, assert_resumed, scratch, signal_all};
 /// At the default pace this job has no commit before its last, so the signal alone makes the one that it resumes from.
 fn commits_and_resumes(signal: Signal, options: &str, hits_every_process: bool) {
     let (scratch, command) = (scratch(), format!("solve load.json -n 8 --json --dir state {options}"));
-    let mut run = scratch.start(&command);
+    let mut run = scratch.start_on_leash(&command);
     // A rank that moves only in short bursts keeps the job from ending before the signal is acted on.
     let (rank, launcher) = (run.rank(3), run.launcher());
     let creep = || {
@@ -19,6 +19,7 @@ fn commits_and_resumes(signal: Signal, options: &str, hits_every_process: bool) 
         creep();
         run.stderr().contains("started").then_some(())
     });
+    run.let_go();
     signal_all(&if hits_every_process { run.processes() } else { vec![launcher] }, signal);
     crate::support::eventually("the stop", || {
         creep();

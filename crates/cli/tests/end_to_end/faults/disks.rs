@@ -65,7 +65,7 @@ fn a_first_build_asks_for_the_disk_that_it_uses_and_finishes_on_that() {
     let commit_bytes = scratch.json("status --dir cut")["disk_bytes"].as_u64().unwrap();
     assert!(asked_bytes <= 2 * commit_bytes, "it asked for {asked_bytes}, and a commit has {commit_bytes}");
     for (folder, options) in [("state/counted", "--count count"), ("state/first", "")] {
-        let mut run = mounts.start(&format!("solve job.json -n 2 --dir {folder} --json {options}"));
+        let mut run = mounts.start_on_leash(&format!("solve job.json -n 2 --dir {folder} --json {options}"));
         // After a failure, cuts come soon and often.
         run.wait_for_log("started");
         run.rank(1).signal(Signal::KILL);

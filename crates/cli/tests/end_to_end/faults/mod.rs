@@ -54,9 +54,9 @@ fn scratch() -> Scratch {
     scratch
 }
 
-/// Starts [`LOAD`], and returns after its first commit.
+/// Starts [`LOAD`] on a leash, and returns after its first commit.
 fn start_load(scratch: &Scratch, options: &str) -> Running {
-    let mut run = scratch.start(&format!("{LOAD} {options}"));
+    let mut run = scratch.start_on_leash(&format!("{LOAD} {options}"));
     wait_for_commit(&mut run);
     run
 }

@@ -54,6 +54,10 @@ impl<'a> Namespace<'a> {
         self.start_after(":", arguments)
     }
 
+    pub fn start_on_leash(&self, arguments: &str) -> Running {
+        Running::start_on_leash(self.shell("exec \"$@\"").arg(BINARY).args(arguments.split_whitespace()))
+    }
+
     /// A path in the scratch folder, as it is seen inside.
     pub fn path(&self, name: &str) -> PathBuf {
         format!("/proc/{}/cwd/{name}", self.holder.id()).into()

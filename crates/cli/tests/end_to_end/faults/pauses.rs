@@ -57,7 +57,7 @@ fn nobody_else_is_blamed_for_a_pause_that_all_ranks_wait_for() {
     scratch.vary("scatter.json", "dense.json", serde_json::json!({"terms": 5000, "evaluations": 12}));
     let bits = result_bits(&scratch.run(&format!("{solve} --no-commit")).json());
     let command = format!("{solve} --machines 3 --commit-every 1 --dir state --max-restarts 0 {TIMEOUT}");
-    let mut run = scratch.start(&command);
+    let mut run = scratch.start_on_leash(&command);
     strike(&mut run, Signal::STOP);
     let log = run.finish().expect(75, &["error: rank 5 on machine-0 is stopped in round "]).stderr;
     let Log(news) = Log(&log).once_started();

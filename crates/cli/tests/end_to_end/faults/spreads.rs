@@ -41,7 +41,7 @@ fn bits_do_not_depend_on_the_grid_of_routers() {
 fn a_paused_or_killed_rank_is_named_and_the_job_resumes_from_its_journal() {
     let (scratch, bits) = prepare("uniform", 30);
     for (signal, timeout, fault) in [(Signal::STOP, TIMEOUT, "stopped"), (Signal::KILL, "", "dead")] {
-        let mut run = scratch.start(&format!("{SOLVE} --machines 3 --commit-every 1 {timeout}"));
+        let mut run = scratch.start_on_leash(&format!("{SOLVE} --machines 3 --commit-every 1 {timeout}"));
         let rank = run.rank(41);
         wait_for_commit(&mut run);
         rank.signal(signal);

@@ -173,6 +173,8 @@ fn predictions_for_a_solver_that_declares_its_sizes() {
 /// Lets one rank run for only a tenth of the time, while the others have more and more to send to it.
 fn finish_with_a_slow_rank(mut run: Running, rank: u32) -> Value {
     let (rank, mut pauses) = (run.rank(rank), 0);
+    rank.signal(Signal::STOP);
+    run.let_go();
     while !run.has_ended() && pauses < 100 {
         rank.signal(Signal::STOP);
         sleep(Duration::from_millis(18));
@@ -190,7 +192,7 @@ fn the_smallest_budget_holds_with_hot_keys_and_a_slow_receiver() {
     let command = |bytes: u64| format!("solve job.json -n 20 --json --memory {bytes}");
     scratch.run(&command(budget_bytes - 1)).expect(3, &["does not fit"]);
     // Rank 17 owns key 0, the hottest.
-    let result = finish_with_a_slow_rank(scratch.start(&command(budget_bytes)), 17);
+    let result = finish_with_a_slow_rank(scratch.start_on_leash(&command(budget_bytes)), 17);
     assert!(peak_bytes(&result) <= budget_bytes, "{result} is over {budget_bytes}");
 }
 
@@ -200,7 +202,7 @@ fn the_smallest_budget_holds_when_all_send_to_one_slow_rank() {
         let scratch = Scratch::new();
         let command = |memory: &str| declaring(&format!("{options} {memory}"), "skewed 20 10 600000");
         let budget_bytes = smallest_budget_bytes(&scratch, command);
-        let result = finish_with_a_slow_rank(scratch.start(&command(&format!("--memory {budget_bytes}"))), 0);
+        let result = finish_with_a_slow_rank(scratch.start_on_leash(&command(&format!("--memory {budget_bytes}"))), 0);
         assert!(peak_bytes(&result) <= budget_bytes, "{result} is over {budget_bytes}");
     }
 }

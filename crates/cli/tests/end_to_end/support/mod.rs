@@ -2,7 +2,6 @@
 
 mod answers;
 mod cgroup;
-mod leash;
 mod port;
 mod processes;
 mod rehearsal;

@@ -7,12 +7,12 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
 use hashferry_control::Post;
+use hashferry_testing::Leash;
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 
 use super::eventually;
-use super::leash::Leash;
 use super::processes::{MARK_VARIABLE, Process};
 
 /// The round in a line of the log that reports a commit, of a count or of a job that is known to fit.

@@ -11,13 +11,14 @@ use tempfile::TempDir;
 /// The most safe points that a job passes between two looks.
 const SLACK: usize = 4;
 
-/// Dropping it lets the job go.
+/// Keeps a job from ending before its test has acted. Dropping it lets the job go.
 pub struct Leash {
     pipe: File,
     _folder: TempDir,
 }
 
 impl Leash {
+    /// The job that this command starts passes no safe point until it is given slack.
     pub fn put_on(command: &mut Command) -> Self {
         let folder = TempDir::new().unwrap();
         let path = folder.path().join("leash");
@@ -26,6 +27,7 @@ impl Leash {
         Self { pipe: File::options().read(true).write(true).open(path).unwrap(), _folder: folder }
     }
 
+    /// Lets the job pass a few safe points from where it is now.
     pub fn give_slack(&self) {
         let left = rustix::io::ioctl_fionread(&self.pipe).unwrap() as usize;
         (&self.pipe).write_all(&[0; SLACK][left..]).unwrap();
