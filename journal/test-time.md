@@ -56,10 +56,24 @@ The two repeated builds are estimated from their crates' times. The second colum
 - Eight Python fault tests looked long on the clock, but cost only 40 CPU seconds. They stay in the first command.
 - `lto = "off"` compiles the router in 7.3 s, but inlines less, and the tests take twice as long as the build. I did not try it further.
 
+## Tests that raced their jobs
+
+On an idle machine of 32 cores, a job of 604 rounds ended before its test had found a rank to suspend. Signals cannot cure that, since
+the test that sends them may itself be waiting for a core, and longer jobs cost time and only make it rarer. So such a job is kept on a
+leash: rank 0 reads a byte from a pipe at each safe point, and the test writes a few only while it waits for something.
+
+To find the races that were left, I suspended the test program for 0.4 s at a time, three quarters of the time, while its jobs ran freely.
+Two of 617 tests failed. One is now on the leash. The other, `every_pass_resumes_with_the_same_bits`, aims its signals by the clock
+until one has landed in each stretch, and did not get there in three minutes.
+
+The same machine failed a bound on a rank's memory by 23 KiB. I expected noise, but it was code: as results filled the budget, passes
+went from eight points to four and to one, and the rank kept the code of all three. It now sheds that, which leaves 290 KiB or more to spare.
+
 ## What is left
 
 The command has no room to grow. `python/` still compiles the library for itself, for about 190 s. To share that, it would have to join the workspace and be
-built without maturin. The tests of memory take 620 s, and four property tests against the reference solver 130. They test no fault, so they stay.
+built without maturin. The tests of memory take 620 s, and four property tests against the reference solver 130. Nine and two of those, with four more fault
+tests, have since joined the long ones. Each took 20 s or more on the clock in a run at a load of about 45.
 
 Tests in which a fault must outlast `--timeout` still give a few seconds, so a process that is starved for that long can be blamed
 wrongly. None of them failed that way at a load of 400.

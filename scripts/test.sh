@@ -1,6 +1,6 @@
 #!/bin/sh
 # Tests the library, the agents, the command line, the C interface and the Python package.
-# With --long, it runs instead the fault tests that it otherwise passes over, which long-tests.txt lists.
+# With --long, it runs instead the long tests that it otherwise passes over, which long-tests.txt lists.
 #
 # It needs Rust, a C compiler and Python 3, and no root. Tests that need more than this machine has are left out, and
 # listed at the end. With CI=true they fail instead.
