@@ -86,3 +86,23 @@ still takes a reduction and a post more than it did, so **the pruning is slower 
 
 Requests could leave with the groups, under provisional numbers that their new rank resolves. A stage would then take one post again, for 4 bytes
 an input during the pruning.
+
+## A second model's check
+
+A model that wrote none of the engine ran seeded circuits for half an hour, and found no fault. They had shuffled qubits, long-range couplings, keys of up to 1,100 qubits,
+and often a parameter for each gate. P was mostly odd, from 2 to 67. Of 1,212 circuits, so many passed each comparison:
+
+| comparison | circuits |
+| --- | --: |
+| the counts of `reference`, and its values and slopes within 1e-10 | 576 |
+| the same against the last release | 546 |
+| the same against the C++ propagator; the Python one | 205; 140 |
+| the same bits on 2 to 5 machines | 739 |
+| the same bits at the least budget that `plan` names | 266 |
+| the same bits while ranks were killed, with 2,279 restarts in all | 711 |
+| the same bits without AVX-512; without any AVX | over 200; over 190 |
+
+Four shuffled jobs like `ising-10m` also kept their bits on three hosts with unequal memory, whose ranks were shared out unevenly.
+
+The product has no switch for vector code, so a scratch copy was built with fewer `multiversion` targets, and with `is_x86_feature_detected!` masked. The first try masked only the
+second, and `Avx::expect` panicked. That looked like a bug on old processors, but no processor gives those two different answers.
