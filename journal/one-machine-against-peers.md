@@ -30,7 +30,23 @@ For the others it rose to 770, since the runs for memory below had the other cor
 | `wide-large` | 3.13 3.41 3.24 / 15.0 16.4 14.9 | 0.239 0.238 0.239 / 0.886 1.04 1.14 | 1.88 2.20 2.08 / 15.1 15.0 12.1 | 848 / 8,671 | 462 / 4,558 |
 | `one-coset-large` | 0.563 0.547 0.604 / 4.40 4.70 4.52 | 0.0136 0.0149 0.0140 / 0.314 0.302 0.391 | 0.219 0.227 0.245 / 4.71 4.73 5.01 | 242 / 1,499 | 190 / 965 |
 
-The targets were 2.5, 4 and 2 times monoprop's speed. **The Hubbard build and the deep gradient miss.** One profile of each, under load, shows no single slow kernel:
+We feared that such a load hurts monoprop's threads more than our processes, so the smaller jobs ran again at a load of 35 to 100. Both sides were mostly slower then.
+The manual has this second set.
+
+| job | build | gradient | value alone |
+| --- | --- | --- | --- |
+| `ising-10m` | 1.76 1.60 1.58 / 7.33 7.17 7.08 | 0.0698 0.0516 0.0543 / 1.46 1.19 1.78 | 0.430 0.438 0.443 / 5.12 4.86 4.92 |
+| `hubbard-10m` | 3.03 3.14 2.67 / 6.37 5.97 5.94 | 0.101 0.140 0.0972 / 1.07 1.01 1.13 | 1.67 1.71 1.65 / 4.06 3.93 4.17 |
+| `lattice-large` | 1.70 1.96 1.92 / 5.92 5.81 6.57 | 0.153 0.236 0.166 / 1.02 0.891 1.14 | 1.16 1.08 1.17 / 5.02 4.95 4.87 |
+| `hub-large` | 1.03 1.37 1.10 / 4.23 4.88 4.28 | 0.0593 0.0986 0.0873 / 0.767 0.625 0.655 | 0.766 0.566 0.808 / 2.70 2.96 2.70 |
+| `scrambling-large` | 1.78 1.54 1.53 / 4.47 4.68 4.38 | 0.0731 0.0713 0.0681 / 0.819 0.801 0.889 | 1.06 1.11 1.15 / 3.45 3.48 3.61 |
+| `chemistry-large` | 0.296 0.267 0.266 / 2.76 3.09 2.95 | 0.00571 0.00755 0.00834 / 0.0843 0.117 0.0892 | 0.251 0.401 0.454 / 2.37 2.41 2.71 |
+| `deep-large` | 1.99 1.90 1.91 / 4.58 5.18 4.90 | 0.226 0.209 0.229 / 0.648 0.635 0.604 | 0.537 0.514 0.561 / 4.03 4.12 4.40 |
+| `wide-large` | 3.90 3.76 3.67 / 16.6 15.5 15.8 | 0.262 0.253 0.260 / 0.970 1.00 1.05 | 3.87 2.45 2.51 / 23.7 16.9 15.2 |
+| `one-coset-large` | 0.672 0.664 0.696 / 5.31 5.41 5.32 | 0.0195 0.0157 0.0187 / 0.353 0.371 0.341 | 0.258 0.234 0.246 / 4.90 5.15 5.16 |
+
+The targets were 2.5, 4 and 2 times monoprop's speed. **The Hubbard build and the deep gradient miss in both sets, and the wide gradient just misses in the second.**
+Profiles of the first two, under load, show no single slow kernel:
 
 - `deep-large` has 4,096 terms a rank. In its evaluation, 47% of the samples are in the loop that waits for other ranks.
 - In the Hubbard job, that loop has 21%, and no other function has 5%.
@@ -72,12 +88,12 @@ The three runs there gave 2.95, 2.96 and 3.12, which shows how much one run can 
 
 At P = 8, in bytes a term. The disk's figure varies widely between equal runs: from 33 to 70 for the lattice with ample memory.
 
-| | lattice | hub | scrambling | wide | chemistry | ansatz | many-pairs | dense-keys | large-observable |
-| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
-| million terms | 12.4 | 12.1 | 14.9 | 23.7 | 3.2 | 7.9 | 8.0 | 9.2 | 5.3 |
-| memory | 32.1 | 29.7 | 25.9 | 25.0 | 51.9 | 40.0 | 89.3 | 105.2 | 35.0 |
-| disk | 47 | 26 | 32 | 65 | 30 | 61 | 173 | 86 | 29 |
-| an evaluation reads | 47 | 0 | 0 | 37 | 0 | 53 | 136 | 0 | 0 |
+| | `ising-91m` | lattice | hub | scrambling | wide | chemistry | ansatz | many-pairs | dense-keys | large-observable |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| million terms | 91.3 | 12.4 | 12.1 | 14.9 | 23.7 | 3.2 | 7.9 | 8.0 | 9.2 | 5.3 |
+| memory | 22.5 | 32.1 | 29.7 | 25.9 | 25.0 | 51.9 | 40.0 | 89.3 | 105.2 | 35.0 |
+| disk | 55 | 47 | 26 | 32 | 65 | 30 | 61 | 173 | 86 | 29 |
+| an evaluation reads | 37 | 47 | 0 | 0 | 37 | 0 | 53 | 136 | 0 | 0 |
 
 `least_memory.py --at` then ran each of three jobs in turn, with no limit and with one a little over its least. The bits were the same.
 
