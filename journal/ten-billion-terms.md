@@ -29,3 +29,8 @@ Two of the 16 were destroyed in an evaluation. The job had resumed 25 s later, a
 Does all that hold with nine times the terms on eight times the machines? The network is the unknown: each round waits for the slowest of 128, and more of its bytes leave their machine.
 The counts at 47, 166 and 1,160 million terms suggest `"max_weight": 16` and `"min_coefficient": 3.9e-6`. The rack and the phase were drawn at random: the last rack, in an evaluation.
 The first rack was not in the draw, since it holds the client.
+
+## The question for a thousand machines
+
+Do 16,384 ranks on 1,000 machines start, and resume after losing one, within 15 s? Is the worst rank of a billion terms smaller there than at 4,096?
+On one host a tiny job starts 16,384 ranks in 2.1 s, and the simulation resumes in 5. Neither has a real network, and one host cannot hold that job. The target names 1,000 machines, so it is run once on those.
