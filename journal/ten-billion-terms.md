@@ -34,3 +34,5 @@ The first rack was not in the draw, since it holds the client.
 
 Do 16,384 ranks on 1,000 machines start, and resume after losing one, within 15 s? Is the worst rank of a billion terms smaller there than at 4,096?
 On one host a tiny job starts 16,384 ranks in 2.1 s, and the simulation resumes in 5. Neither has a real network, and one host cannot hold that job. The target names 1,000 machines, so it is run once on those.
+
+No more than 500 machines were to be had, so the same questions go to 500, with 32 or 33 ranks each. They stay open for 1,000.
