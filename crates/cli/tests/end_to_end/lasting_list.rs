@@ -25,6 +25,17 @@ fn restore_host_from_before(cluster: &Cluster, options: &str, change: impl FnOnc
     shell(&cluster.scratch, "rm -r host-0; mv backup host-0");
 }
 
+/// The host's own check and the leader's comparison race, unless changes are accepted.
+#[track_caller]
+fn assert_is_blamed(cluster: &Cluster, options: &str, host: &str, file: &str) {
+    let [changed, differs] = [format!("on {host}, {file} has changed"), format!("{file} differs between")];
+    for run in cluster.start(EVERYONE, options) {
+        let log = run.finish().expect(2, &[]).stderr;
+        let is_compared = log.lines().any(|line| line.split_once(&differs).is_some_and(|(_, two)| two.contains(host)));
+        assert!(is_compared || (options != ACCEPT && log.contains(&changed)), "{log}");
+    }
+}
+
 #[test]
 fn accepting_a_change_does_not_let_hosts_differ_later() {
     let cluster = Cluster::new("exec SOLVER", "plodding");
@@ -45,10 +56,10 @@ fn no_option_covers_changes_that_a_host_has_missed() {
         ["host-0/rate", "host-1/rate"].iter().for_each(|name| cluster.scratch.write(name, rate));
         cluster.expect(&[0, 1], ACCEPT_AS_HEIRS, 0, RESUMED);
     }
-    cluster.expect(EVERYONE, "", 2, "rate ");
-    cluster.expect(EVERYONE, ACCEPT, 2, "rate differs between");
+    assert_is_blamed(&cluster, "", "127.0.4.3", "rate");
+    assert_is_blamed(&cluster, ACCEPT, "127.0.4.3", "rate");
     cluster.lose_folder(2);
-    cluster.expect(EVERYONE, ACCEPT, 2, "rate differs between");
+    assert_is_blamed(&cluster, ACCEPT, "127.0.4.3", "rate");
     cluster.write("rate", "3\n");
     cluster.expect(EVERYONE, ACCEPT, 0, RESUMED);
 }
@@ -58,7 +69,9 @@ fn an_old_record_of_an_input_does_not_outweigh_the_commit() {
     let cluster = Cluster::new("exec SOLVER", "plodding");
     let change = || cluster.scratch.write("host-0/rate", "2\n");
     restore_host_from_before(&cluster, &format!("{SHARDS} {ACCEPT}"), change);
-    cluster.expect(EVERYONE, SHARDS, 2, " of 3) has changed");
+    for run in cluster.start(EVERYONE, SHARDS) {
+        run.finish().expect(2, &["on 127.0.4.1, rate", " of 3) has changed"]);
+    }
     change();
     cluster.crash_after_commit(EVERYONE, SHARDS);
 }
@@ -80,7 +93,7 @@ fn a_host_that_returns_with_an_old_library_is_refused_though_no_other_loads_it()
     cluster.expect(EVERYONE, "", 0, "started");
     [1, 2].into_iter().for_each(|host| mend_library(&cluster, host));
     cluster.expect(&[1, 2], ACCEPT_AS_HEIRS, 0, RESUMED);
-    cluster.expect(EVERYONE, "", 2, "own.so ");
+    assert_is_blamed(&cluster, "", "127.0.4.1", "own.so");
     mend_library(&cluster, 0);
     cluster.expect(EVERYONE, ACCEPT, 0, RESUMED);
 }
@@ -119,6 +132,8 @@ fn finished_job_with_shards() -> Cluster {
 fn no_rank_moves_to_another_hosts_shard() {
     let mut cluster = finished_job_with_shards();
     let moved = " of 3) has changed";
+    // The two that are left have equal shards.
+    cluster.expect(&[0, 1], &format!("{SHARDS_AND_ONE_COMMIT} --take-over --max-restarts 1"), 75, "127.0.4.3");
     // A resume must not make the hosts forget.
     for (order, status, text) in [([0, 2, 1], 2, moved), ([0, 1, 2], 0, RESUMED), ([2, 1, 0], 2, moved)] {
         cluster.order = order;
