@@ -30,9 +30,39 @@ Does all that hold with nine times the terms on eight times the machines? The ne
 The counts at 47, 166 and 1,160 million terms suggest `"max_weight": 16` and `"min_coefficient": 3.9e-6`. The rack and the phase were drawn at random: the last rack, in an evaluation.
 The first rack was not in the draw, since it holds the client.
 
+## The real run: `a130c89`
+
+It ran once. **The guess of the cut-off was 5% off, so it had 9,780,646,853 terms,** and 50,241,228,826 pairs.
+
+| | target | reached |
+| --- | --- | --- |
+| memory | under 2.5 GiB | no kill; at most 2.28 GiB beside the file cache |
+| build | 890 s | **1,906 s** |
+| an answer | 28 s | **89, 103, 114, 99, 79, 72, 65 and 58 s** |
+| bits through the faults | the same | the same, in 11 answers at three points |
+| the slope along `[1, 2]` | that of central differences | -0.282693976 for -0.282693980 |
+
+The job had resumed 47 s after the rack was destroyed, and that answer took 230 s. One machine was then held to a quarter of its core. It was named after 35 s, and the last two answers took 108 and 94 s, and read 3 GB a machine.
+
+The rehearsal, at nearly the same load a machine, had predicted 530 and 19 s. That was the wrong guess. What was seen of the difference:
+
+- In a sample of 20 s of the build, one machine was never idle, and lost 34% of its time to the hypervisor. All others were idle for 48 to 74%. Each sent 12 MB/s.
+- The log named 22 machines as slow at some time, by 1.6 to 5.9 times. None was left out. Presumably none was slow for long enough to pay for moving its gigabytes.
+- The commit that is forced after 15 minutes held the job to a crawl for about three minutes.
+- An evaluation read 1.8 GB a machine, where the rehearsal read 0.2. In one sample of 16 machines, none waited for its disk, and they were idle for 41 to 63%.
+
+So waiting for the slowest machine explains much of it. How much would remain on steady machines is not known, and no second attempt was made. Moving a few ranks from a slow host, in place of all or none, is the next thing to try.
+
 ## The question for a thousand machines
 
 Do 16,384 ranks on 1,000 machines start, and resume after losing one, within 15 s? Is the worst rank of a billion terms smaller there than at 4,096?
 On one host a tiny job starts 16,384 ranks in 2.1 s, and the simulation resumes in 5. Neither has a real network, and one host cannot hold that job. The target names 1,000 machines, so it is run once on those.
 
 No more than 500 machines were to be had, so the same questions go to 500, with 32 or 33 ranks each. They stay open for 1,000.
+
+## On 500 machines: `a8613ce`
+
+All 16,384 ranks had started after 2.5 s. The build of 1.16 billion terms took 283 s, no less than on 32 machines, and the job left out four slow hosts by itself. A first move took 10 s.
+One machine was destroyed in an evaluation, and the job had resumed within 10 s. Answers took 29, 53 with the fault, 29 and 19 s. The one point that was asked twice kept its bits.
+
+The worst rank had 5.02 MiB. The largest agent had 77 MiB, and so was by far the largest process. A run at 4,096 on 256 of the machines had reached 10.0 MiB at 1,347 of its 3,178 gates. Its end was not recorded.
