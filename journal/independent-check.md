@@ -462,3 +462,21 @@ Ranks restore their peak if the leader knows that this launch has committed, and
   copy to the witness. It still has two old hosts, two backups and one witness, and asks for the same.
 - In `prepared`, the judge crashed on a forged record that had no undisturbed run at its P. That now counts as a broken statement.
 - In `tenth`, the ranks waited 5.1 s of a build of 15.8 s, where statement 43 allows 4.6. That is not traced. Compilers were writing to the same disk.
+
+## Seed 10080, on the code of `75aef304`
+
+155 of 158 trials passed in 1,187 s, with 1,565 faults, and 671 of 672 forgeries were caught. No answer was wrong, and no commit was undone. The seed was drawn beforehand, and no trial was changed or run again.
+It had `--lanes 12` on 16 shared cores, with link-time optimisation. The load average was 73 after four minutes.
+
+- **`evaluations` broke statements 6 and 40.** A rank was killed after each 0.4 s of CPU time. The job got to round 1852 through about 60 kills, then began there ten times, and gave up with 75.
+  That is not traced. Promise 1 allows it only if a restore, one step and a commit took longer than that.
+- **`slow_hosts` broke statement 65.** A host that was short of CPU was named and left out, but with the wrong cause: a slow link, with round trips of 5.6 ms against 0.4.
+- In `durable_builds` the record passed, but so did the forgery `answer_from_the_build_before`. So that record proves less than it should. Why is not traced.
+
+### Two faults at once
+
+A separate client streamed points to 5 to 9 hosts in racks, with up to two spares. It paired lost hosts and racks, drains, freezes, lost packets, dying ranks, and slow, failed and full disks, also on the leader.
+In six jobs it removed racks after local saves. In all 34 jobs, every answer had the bits of an undisturbed run, and no attempt went back behind a commit. Eleven jobs waited or exited with 75, and showed two gaps:
+
+- A host that returns empty has no vote until an attempt takes it in, a timeout later. The client assumed that it counts at once, as the manual had suggested. A further loss then stops a job that has most of its hosts, and the message does not say why.
+- A job does not build again while a host is left out for its disk, since that host is neither a member nor silent.
