@@ -476,7 +476,7 @@ It had `--lanes 12` on 16 shared cores, with link-time optimisation. The load av
 ### Two faults at once
 
 A separate client streamed points to 5 to 9 hosts in racks, with up to two spares. It paired lost hosts and racks, drains, freezes, lost packets, dying ranks, and slow, failed and full disks, also on the leader.
-In six jobs it removed racks after local saves. In all 34 jobs, every answer had the bits of an undisturbed run, and no attempt went back behind a commit. Eleven jobs waited or exited with 75, and showed two gaps:
+In six jobs it removed racks after local saves. In all 34 jobs, every answer had the bits of an undisturbed run, and no attempt went back behind a commit. Ten jobs waited or exited with 75, and showed two gaps:
 
 - A host that returns empty has no vote until an attempt takes it in, a timeout later. The client assumed that it counts at once, as the manual had suggested. A further loss then stops a job that has most of its hosts, and the message does not say why.
 - A job does not build again while a host is left out for its disk, since that host is neither a member nor silent.

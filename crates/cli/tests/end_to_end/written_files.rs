@@ -40,6 +40,22 @@ fn a_crash_leaves_the_last_whole_files_and_the_resumed_job_writes_the_rest() {
     }
 }
 
+/// The rank that makes the drafts' folder does the renames. So the others are held until rank 0 has made it.
+fn start_with_renames_on_rank_0(scratch: &Scratch, place: &str, command: &str) -> Option<Running> {
+    let mut run = start_and_wait_at(scratch, "before-the-write", command);
+    let tracers: Vec<_> =
+        run.ranks(1..3).into_iter().map(|rank| hold_at(scratch, rank, "mkdir")).collect::<Option<_>>()?;
+    scratch.write(place, "");
+    fs::remove_file(scratch.path("waiting")).unwrap();
+    run.wait_for("the drafts' folder", |_| {
+        let mut entries = fs::read_dir(scratch.path("out")).unwrap().flatten();
+        entries.find(|entry| entry.path().extension().is_some_and(|end| end == "unfinished"))
+    });
+    drop(tracers);
+    run.wait_for(place, |_| scratch.path("waiting").exists().then_some(()));
+    Some(run)
+}
+
 /// Rank 0's machine freezes at a place, or as the rank enters its next such `call`. It wakes when the others have finished.
 fn assert_woken_machine_changes_no_file(place: &str, call: Option<&str>) {
     let scratch = Scratch::new();
@@ -47,7 +63,11 @@ fn assert_woken_machine_changes_no_file(place: &str, call: Option<&str>) {
         return;
     }
     let command = format!("run -n 3 --machines 3 --dir state --timeout 2s -- {} out/sum", example("writing"));
-    let mut run = start_and_wait_at(&scratch, place, &command);
+    let run = match call {
+        Some(_) => start_with_renames_on_rank_0(&scratch, place, &command),
+        None => Some(start_and_wait_at(&scratch, place, &command)),
+    };
+    let Some(mut run) = run else { return };
     scratch.write("linger", "");
     let (rank, mut tracer) = (run.rank(0), None);
     if let Some(call) = call {
