@@ -45,7 +45,7 @@ RUNNERS = {
     "crowds": steps.run,
 }
 # These judge how soon a fault is named, so they run with no other trial beside them.
-ALONE = ("frames", "timed", "takeover", "named_hosts", "named_flips")
+ALONE = ("frames", "timed", "takeover", "named_hosts", "named_flips", "named_ailments")
 # With these short trials, `--quick` takes a minute or two on two cores. None judges how soon a fault is named.
 QUICK = ["edited", "points", "replays", "stages", "tight", "backups", "circuits", "steps", "grown", "short_memory"]
 QUICK += ["few_flips", "two_of_five", "bars", "writes"]
@@ -107,6 +107,7 @@ def summary(record: judge.Record) -> str:
             text += f"; {points} points"
         if of_kind(events, "hounded"):
             text += f"; most attempts in vain: {max(map(saving.attempts_in_vain, periods(events, 'case')))}"
+        text += "".join(f"; {each['name']}: {each['took']:.1f} s" for each in of_kind(events, "deadline"))
         cuts = [period for period in periods(events, "fault") if "ends" in period[0]]
         named = [f"{lines[0][0] - period[0]['time']:.2f}" for period in cuts if (lines := logged(period, RESTART))]
         return text + f"; named in {' '.join(named)} s" * bool(named)

@@ -8,6 +8,7 @@ import re
 import time
 from collections.abc import Callable
 
+import ailments
 import bars
 import flips
 import judge
@@ -40,14 +41,18 @@ Forgery = Callable[[Record], object]
 HOSTS = ("shared_cuts", "named_hosts")
 MOVED = ("moved", "moved_resized", "durable_builds", "pair_moved")
 GROWING = ("grown", "pair_grown", "carried")
-STREAMS = ("reader", "queue", "peaks", "one_folder", "own_folders", "synced", "adapt", *GROWING, *MOVED)
+STREAMS = ("reader", "queue", "peaks", "one_folder", "own_folders", "synced", "adapt", "others", *GROWING, *MOVED)
 FLIPS = ("flipped", "few_flips", "named_flips")
 # With the statement that their answers are judged under.
 FLEETS = dict.fromkeys((*FLIPS, "bad_link"), 55) | {"neighbours": 57, "two_of_five": 57, "racks": 58}
 FLEETS |= {"spares": 59, "left_out": 60, "drained": 64, "slow_hosts": 65, "slow_reader": 65, "lost_pair": 66}
+SICK = dict.fromkeys(("full_host", "dying_ranks", "sick_reader"), 60) | {"tried_again": 81}
+DOUBLE = dict.fromkeys(("two_strangers", "two_partners", "two_with_reader", "slow_and_sick"), 79)
+DOUBLE |= dict.fromkeys(("busy_keeper", "lossy_keeper", "slow_keeper"), 80)
+FLEETS |= SICK | DOUBLE | {"slow_link": 65, "named_ailments": 82, "all_alike": 83, "nearly_full": 84, "uneven": 84}
 WALKS = {"shelved": 67, "shelved_lost": 68, "shelved_shared": 68, "shelved_damage": 69, "shelved_power": 70}
-WALKS |= {"shelved_full": 71, "shelved_flips": 55}
-LOCAL = ("local_kills", "local_losses", "local_stops")
+WALKS |= {"shelved_full": 71, "shelved_flips": 55, "shelved_rack": 57}
+LOCAL = ("local_kills", "local_losses", "local_stops", "local_rack")
 SHELVED = WALKS | {"large_copies": 68, "only_copy": 69} | dict.fromkeys(LOCAL, 73)
 FITTED = ("fitted", "fitted_hosts")
 GROWN = ("both_ends", "grown_bars")
@@ -508,10 +513,14 @@ def step_with_other_bits(record: Record) -> None:
 
 @forges(50, *MOVED)
 def answer_from_the_build_before(record: Record) -> None:
-    for case in periods(record.events, "case"):
-        for event in of_kind(case, "moved reply"):
-            if "point" in event:
-                event["reply"] = of_kind(case, "build")[event["build"] - 1]["answers"][event["point"]]
+    """Only one, after the last move of the first job."""
+    case = periods(record.events, "case")[0]
+    *earlier, last = of_kind(case, "moved reply")
+    before = next(event["build"] for event in reversed(earlier) if event["build"] != last["build"])
+    answers = of_kind(case, "build")[before]["answers"]
+    since = [*earlier, last][-len(answers) :]
+    event = max(since, key=lambda event: abs(event["reply"]["value"] - answers[event["point"]]["value"]))
+    event["reply"] = answers[event["point"]]
 
 
 @forges(50, "moved", "durable_builds", "pair_moved")
@@ -723,7 +732,7 @@ def built_again_after_a_loss(record: Record) -> None:
 for fleet, number in FLEETS.items():
     for forgery in (last_bit_of("value"), last_bit_of("value_error"), last_point_unanswered):
         forges(number, fleet)(forgery)
-    if number != 55:
+    if number not in (55, 83):
         forges(number, fleet)(built_again_after_a_loss)
 
 
@@ -890,7 +899,7 @@ def after_a_lost_save(record: Record, *texts: str) -> None:
     record.events[at:at] = [line(text, loss["time"]) | {"launch": loss["launch"]} for text in texts]
 
 
-@forges(2, "local_losses")
+@forges(2, "local_losses", "local_rack")
 def commit_lost_with_the_save(record: Record) -> None:
     after_a_lost_save(record, "started")
 
@@ -944,6 +953,73 @@ def truth_beyond_the_error_of_a_list(record: Record) -> None:
     reply, right = next(bars.answers(periods(record.events, "case")[0]))
     field = next(field for field in matrices.FIELDS if field in reply)
     right[field][0] = reply[field][0] + 1.001 * reply[f"{field}_error"][0] + 1e-10
+
+
+def after_the_first_fault(record: Record, text: str) -> None:
+    fault = of_kind(periods(record.events, "expect")[0], "fault")[0]
+    record.events.insert(record.events.index(fault) + 1, line(text, fault["time"]))
+
+
+def bystander_left_out(record: Record) -> None:
+    after_the_first_fault(record, f"{address(10)} is left out")
+
+
+def left_out_for_no_reason(record: Record) -> None:
+    reword(record, "|".join(ailments.SICK.values()), "")
+
+
+for fleet, number in (SICK | DOUBLE).items():
+    forges(number, fleet)(bystander_left_out)
+    if fleet in SICK:
+        forges(number, fleet)(left_out_for_no_reason)
+
+
+@forges(2, *DOUBLE)
+def built_again_in_silence(record: Record) -> None:
+    record.events += [{"kind": "may build again"}, {"kind": "fault", "name": "a fault"}, line("started", 0)]
+
+
+@forges(65, "slow_link")
+def link_taken_for_a_disk(record: Record) -> None:
+    reword(record, "slow link", "slow disk")
+
+
+@forges(81, "tried_again")
+def tried_again_too_soon(record: Record) -> None:
+    of_kind(record.events, "tried again")[0]["after"] /= 2
+
+
+forges(82, "named_ailments")(miss_a_deadline)
+
+
+@forges(83, "all_alike")
+def moved_for_nothing(record: Record) -> None:
+    record.events.insert(record.events.index(of_kind(record.events, "expected")[0]), line("resumed from round 9", 0))
+
+
+@forges(84, "nearly_full", "uneven")
+def one_rank_too_many(record: Record) -> None:
+    of_kind(record.events, "loads")[-1]["loads"][0][0] += 1
+
+
+@forges(85, "capped")
+def one_term_too_many(record: Record) -> None:
+    limit, event = of_kind(record.events, "case")[-1]["job"]["max_terms"], an_answer(record.events)
+    event["line"] = re.sub(r'"most_terms": ?\d+', f'"most_terms":{limit + 1}', event["line"], count=1)
+
+
+@forges(86, "blocks")
+def particles_leaked(record: Record) -> None:
+    of_kind(record.events, "exact")[-1]["right"]["value"] += 1e-9
+
+
+@forges(54, "others")
+def answers_out_of_order(record: Record) -> None:
+    for earlier, later in itertools.pairwise(of_kind(record.events, "exact")):
+        earlier["reply"] = later["reply"]
+
+
+forges(61, "capped", "blocks", "others")(truth_beyond_the_error_of("value"))
 
 
 def verdicts(record: Record, kind: str) -> dict[str, bool]:

@@ -12,12 +12,14 @@ from pathlib import Path
 import bars
 import flips
 import ladders
+import limited
 import local_saves
 import loss
 import matrices
 import models
 import neighbours
 import noisy
+import rooms
 import saving
 import scribe
 import shelves
@@ -358,7 +360,19 @@ def relaunches(record: Record) -> Violations:
                 yield 14, f"{where} {problem}"
         for _, line in logged(events, DEADLOCK):
             yield 23, f"{where}: {line}"
-        yield from ((2, f"{where}: {what}") for what in steps_back(events))
+        yield from ((2, f"{where}: {what}") for what in steps_back(list(with_admitted_losses(events))))
+
+
+def with_admitted_losses(events: list[Event]) -> Iterator[Event]:
+    """Where a trial lets a job build again, its commits bind until it says that it does."""
+    is_allowed = False
+    for event in events:
+        if event["kind"] in ("may build again", "expected"):
+            is_allowed = event["kind"] == "may build again"
+        if is_allowed and "builds again" in event.get("line", ""):
+            is_allowed = False
+            yield {"kind": "loss"}
+        yield event
 
 
 def overtaken_commits(events: list[Event]) -> Iterator[str]:
@@ -473,8 +487,10 @@ def other_builds(record: Record) -> Violations:
 
 def exact_answers(record: Record) -> Violations:
     for case, *events in periods(record.events, "case"):
-        is_truncated = case["job"].get("min_coefficient") or case["job"].get("max_weight")
+        is_truncated = any(case["job"].get(limit) for limit in ("min_coefficient", "max_weight", "max_terms"))
         for index, (reply, right) in enumerate(bars.answers(events)):
+            if of_kind(events, "conserved") and not agrees(case["job"], reply, right):
+                yield 86, f"{case['name']}, answer {index}: {reply}, and the state vector gives {right}"
             if "value" not in reply or not (is_truncated or agrees(case["job"], reply, right)):
                 yield 54, f"{case['name']}, answer {index}: {reply}, and the state vector gives {right}"
 
@@ -506,6 +522,12 @@ def series(record: Record) -> Violations:
 def places(record: Record) -> Violations:
     for case in periods(record.events, "case"):
         yield from neighbours.violations(case)
+        yield from rooms.violations(case)
+
+
+def limits_on_terms(record: Record) -> Violations:
+    for case in periods(record.events, "case"):
+        yield from limited.violations(case)
 
 
 def inputs_and_files(record: Record) -> Violations:
@@ -625,6 +647,7 @@ JUDGES = {
         saves_and_ladders,
         series,
         places,
+        limits_on_terms,
         hit_resizes,
     ],
     "pauses": [pauses],

@@ -101,6 +101,15 @@ def wipe(fleet: SlowFleet) -> None:
         fleet.refill()
 
 
+def wipe_neighbours(fleet: SlowFleet) -> None:
+    first = fleet.case.random.randrange(1, HOSTS - 1)
+    fleet.case.recorder.add("save lost", launch=fleet.launches[0].launcher.pid)
+    with fleet.until_begun():
+        fleet.kill("wipe two neighbours, which return", victims := [first, first + 1])
+        fleet.wipe(victims)
+        fleet.refill()
+
+
 def damage(fleet: SlowFleet) -> None:
     fleet.case.recorder.add("save lost", launch=fleet.launches[0].launcher.pid)
     with suspended(fleet.ranks()):
@@ -136,6 +145,10 @@ def killed(case: Case) -> None:
 
 def lost(case: Case) -> None:
     walk(case, [kill_a_rank, *case.random.sample([wipe, damage], 2)])
+
+
+def rack_lost(case: Case) -> None:
+    walk(case, [wipe_neighbours])
 
 
 def stopped(case: Case) -> None:

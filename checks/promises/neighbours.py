@@ -153,6 +153,9 @@ def violations(case: list[Event]) -> Iterator[tuple[int, str]]:
     for event in of_kind(case, "drain"):
         if event["status"] != event["expected"]:
             yield 64, f"draining host {event['machine']} gave {event['status']}: {event['stderr']}"
+    for event in of_kind(case, "tried again"):
+        if not 0.9 * event["due"] <= event["after"] <= 1.5 * event["due"]:
+            yield 81, f"a host was tried again after {event['after']:.1f} s, and was due after {event['due']}"
     places = of_kind(case, "places")
     for place in places:
         homes = list(zip(places[0]["working"], place["working"], strict=True))

@@ -106,5 +106,6 @@ def moved(case: Case) -> None:
         others.lose_a_pair(client.talk.launch)
         client.send_point()
         client.hear()
+    client.show_a_move()
     client.talk.end()
     others.finish()

@@ -25,6 +25,8 @@ class Builds:
         for _ in range(BUILDS):
             point = draw.choice([own, *([any_angle(draw, share) / 2 for _ in own] for share in (0, 0, 0.5))])
             self.changes.append({"parameters": point} | draw.choice([{}, {"slope_floor": 0}, {"slope_floor": 0.1}]))
+        # Those may all be at the job's own point, and then give the same replies. This one is not.
+        self.changes.append({"parameters": [angle / 2 for angle in own]})
         for change in self.changes:
             job = case.job | change | {"evaluate_at": self.points}
             (case.folder / "moved.json").write_text(json.dumps(job))
@@ -62,6 +64,15 @@ class Client:
         for _ in self.due[:count]:
             self.case.recorder.add("moved reply", reply=self.talk.hear(), **self.due.pop(0))
 
+    def show_a_move(self) -> None:
+        """Asks for every point on the last build, whose replies differ from those of the build before."""
+        self.build = BUILDS + 1
+        for line in self.builds.order(self.build), *self.builds.points:
+            self.talk.send(line)
+        self.due.append({"build": self.build})
+        self.due += [{"build": self.build, "point": point} for point in range(len(self.builds.points))]
+        self.hear()
+
     def play(self) -> None:
         """Ranks are killed between lines, and with lines waiting. The last lines are left unanswered."""
         draw = self.case.random
@@ -94,6 +105,7 @@ def moved(case: Case, is_resized: bool = False) -> None:
         client.send_point()
         client.play()
         client.hear()
+        client.show_a_move()
         client.talk.end()
 
 
@@ -104,11 +116,13 @@ def moved_and_resized(case: Case) -> None:
 def durable(case: Case) -> None:
     """No reply comes while a machine cannot sync. The second launch finds another build than its own."""
     builds, options = Builds(case), "--dir state --points - --machines 2"
-    for _ in range(2):
+    for is_last in False, True:
         client = Client(builds, options)
         client.hear()
         for what, send in (("a point", client.send_point), ("a build", client.send_order)) * 2:
             with unsynced(case, client.talk.launch, what):
                 send()
             client.hear()
+        if is_last:
+            client.show_a_move()
         case.kill("kill everything", [client.talk.launch])

@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 from signal import SIGKILL
 
+import ailments
 import backups
 import bars
 import budgets
@@ -17,6 +18,7 @@ import flips
 import growth
 import hounding
 import ladders
+import limited
 import local_saves
 import neighbours
 import noisy
@@ -26,6 +28,7 @@ import pools
 import rebuilding
 import refusals
 import resizing
+import rooms
 import shapes
 import shelves
 import streams
@@ -413,6 +416,27 @@ SCENARIOS = {
     "fitted_hosts": (ladders.shape, ladders.on_hosts),
     "noisy": (noisy.small, noisy.solve),
     "noisy_rings": (noisy.ring, budgets.stages),
+    "full_host": (neighbours.shape, lambda case: ailments.sick_host(case, "full disk")),
+    "dying_ranks": (neighbours.shape, lambda case: ailments.sick_host(case, "dying ranks")),
+    "sick_reader": (neighbours.shape, ailments.sick_reader),
+    "tried_again": (neighbours.shape, ailments.tried_again),
+    "two_strangers": (neighbours.shape, lambda case: ailments.two_faults(case, "strangers")),
+    "two_partners": (neighbours.shape, lambda case: ailments.two_faults(case, "partners")),
+    "two_with_reader": (neighbours.shape, lambda case: ailments.two_faults(case, "reader")),
+    "slow_and_sick": (unwell.shape, ailments.slow_and_sick),
+    "busy_keeper": (unwell.shape, lambda case: ailments.slow_keeper(case, "short of CPU")),
+    "lossy_keeper": (unwell.shape, lambda case: ailments.slow_keeper(case, "packet loss")),
+    "slow_keeper": (unwell.shape, lambda case: ailments.slow_keeper(case, "slow disk")),
+    "slow_link": (unwell.talkative, unwell.slow_link),
+    "all_alike": (unwell.shape, unwell.all_alike),
+    "named_ailments": (ailments.patient, ailments.timed),
+    "nearly_full": (rooms.shape, rooms.nearly_full),
+    "uneven": (rooms.shape, rooms.uneven),
+    "shelved_rack": (shelves.shape, shelves.rack_lost),
+    "local_rack": (local_saves.shape, local_saves.rack_lost),
+    "capped": (limited.capped, pools.solve),
+    "blocks": (limited.with_blocks, limited.blocks),
+    "others": (limited.for_others, limited.others),
 }
 
 

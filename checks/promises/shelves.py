@@ -171,10 +171,23 @@ def lose_two_in_turn(fleet: ShelvedFleet) -> None:
     due = time.time() + draw.choice([0, draw.uniform(0, 2)])
     fleet.creep("a delay", lambda: time.time() > due)
     destroy(fleet, draw.choice([machine for machine in partners if machine not in (0, first)]))
+    bring_back(fleet)
+
+
+def bring_back(fleet: ShelvedFleet) -> None:
     fleet.refill()
     fleet.creep("ranks on every host", lambda: all(launch.ranks() for launch in fleet.launches.values()))
     # Only an attempt that has begun has two copies of every rank.
     kill_a_rank(fleet)
+
+
+def lose_neighbours(fleet: ShelvedFleet) -> None:
+    """Both at once. They return empty when the others have resumed."""
+    first = fleet.case.random.randrange(1, len(fleet.machines) - 1)
+    with fleet.until_begun():
+        fleet.kill(f"destroy hosts {first} and {first + 1}", [first, first + 1])
+        fleet.wipe([first, first + 1])
+    bring_back(fleet)
 
 
 def flip_bits(case: Case, folder: Path) -> None:
@@ -233,6 +246,12 @@ def killed(case: Case) -> None:
 def lost(case: Case, shared: str | None = None) -> None:
     with ShelvedFleet(case, 68, 5, shared) as fleet:
         fleet.walk([lose_two_in_turn], 4)
+        fleet.finish()
+
+
+def rack_lost(case: Case) -> None:
+    with ShelvedFleet(case, 57, 5) as fleet:
+        fleet.walk([lose_neighbours], 4)
         fleet.finish()
 
 

@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import os
 import subprocess
+import time
 from collections.abc import Iterator
 from random import Random
 
@@ -12,11 +13,13 @@ from case import Case
 from faults import filtering
 from fleet import Fleet
 from launch import Launch, Process
-from record import address
-from shapes import LONG_TIMEOUT_S, Shape
+from record import RESUME, address
+from shapes import LONG_TIMEOUT_S, Shape, narrow_circuit, with_points
+from shelves import STAND_IN
 from tampering import SYNCS, tampering
 
 CAUSES = ["short of CPU", "packet loss", "slow disk"]
+NOISE_S = 45
 
 
 def shape(draw: Random) -> Shape:
@@ -36,13 +39,26 @@ def crowding(launch: Launch) -> Iterator[None]:
         yield
 
 
+@contextlib.contextmanager
+def throttling(machine: int) -> Iterator[None]:
+    """Holds what a host sends to 100 Mbit/s."""
+    limit = "tc qdisc add dev lo root handle 1: htb"
+    limit += " && tc class add dev lo parent 1: classid 1:1 htb rate 100mbit quantum 1500"
+    limit += f" && tc filter add dev lo parent 1: protocol ip u32 match ip src {address(machine)} flowid 1:1"
+    subprocess.run(limit, shell=True, check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["tc", "qdisc", "del", "dev", "lo", "root"], check=True)
+
+
 def slowing(cause: str, machine: int, launch: Launch) -> contextlib.AbstractContextManager[None]:
     if cause == "packet loss":
         ends = (f"ip {end} {address(machine)}" for end in ("saddr", "daddr"))
         return filtering("".join(f"{end} numgen random mod 100 < 20 drop\n" for end in ends))
     if cause == "slow disk":
         return tampering([Process(launch.launcher.pid, machine, None)], SYNCS, "delay_enter=1s")
-    return crowding(launch)
+    return throttling(machine) if cause == "slow link" else crowding(launch)
 
 
 def slow_hosts(case: Case) -> None:
@@ -62,6 +78,35 @@ def slow_reader(case: Case) -> None:
         neighbours.refill(fleet)
         for victim, cause in enumerate(causes):
             slow_down(case, fleet, victim, cause)
+        fleet.finish()
+
+
+def talkative(draw: Random) -> Shape:
+    """Nothing is pruned, so an evaluation sends megabytes."""
+    job = with_points(draw, narrow_circuit(draw, 9, draw.randint(150, 200)), 2)
+    return Shape(job, 7, None, LONG_TIMEOUT_S, STAND_IN)
+
+
+def slow_link(case: Case) -> None:
+    with Fleet(case, 65, [None] * 7) as fleet:
+        neighbours.refill(fleet)
+        slow_down(case, fleet, case.random.choice(fleet.machines), "slow link")
+        fleet.finish()
+
+
+def all_alike(case: Case) -> None:
+    """Every host loses packets, and then every disk is slow, each for twice as long as one host would be borne."""
+    with Fleet(case, 83, [None] * 7) as fleet:
+        neighbours.refill(fleet)
+        slow_disks = [slowing("slow disk", machine, launch) for machine, launch in fleet.launches.items()]
+        for name, noise in ("packet loss", [filtering("numgen random mod 100 < 3 drop\n")]), ("slow disk", slow_disks):
+            case.recorder.add("fault", name=f"every host: {name}")
+            never = ["is left out", RESUME.pattern, *neighbours.LOSSES]
+            with case.recorder.expecting(83, f"every host: {name}", never=never), contextlib.ExitStack() as stack:
+                for each in noise:
+                    stack.enter_context(each)
+                time.sleep(NOISE_S)
+                fleet.await_answers()
         fleet.finish()
 
 
