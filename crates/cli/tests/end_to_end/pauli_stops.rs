@@ -78,7 +78,8 @@ fn a_pass_of_eight_points_resumes_within_the_budget_of_one() {
     scratch.write("job.json", job.to_string());
     let options = "job.json -n 2 --commit-every 4";
     let need_bytes = scratch.json(&format!("plan {options}"))["peak_rss_bytes"].as_u64().unwrap();
-    let whole = scratch.json("solve job.json -n 2");
+    // At the default pace, a slow build would make the passes narrower, and the rounds more.
+    let whole = scratch.json("solve job.json -n 2 --no-commit");
     assert!(whole["peak_rss_bytes"]["max"].as_u64().unwrap() > need_bytes, "the points should share a pass");
 
     let mut run = scratch.start_on_leash(&format!("solve {options} --dir state"));

@@ -25,7 +25,7 @@ fn last_saved_round(stderr: &str) -> u64 {
 #[test]
 fn a_first_build_that_is_hit_again_and_again_gets_further_each_time() {
     let scratch = scratch_with("ising-1m", json!({}));
-    let mut run = scratch.start("solve job.json -n 2 --max-restarts 1 --json");
+    let mut run = scratch.start_on_leash("solve job.json -n 2 --max-restarts 1 --json");
     run.wait_for_log("started");
     let mut rank = run.rank(1);
     for restart in 1..=4 {

@@ -41,7 +41,7 @@ fn a_launch_that_was_killed_with_no_room_for_an_empty_file_frees_its_garbage() {
     let Some(mounts) = Namespace::new(&scratch) else { return };
     mounts.run("mkdir state && mount -t tmpfs -o size=64m,nr_inodes=100,mode=700 small state");
     let command = format!("{LOAD} --dir state");
-    let mut run = mounts.start(&command);
+    let mut run = mounts.start_on_leash(&command);
     wait_for_commit(&mut run);
     let reported = Log(&kill_everything(run)).committed_round();
     // As if it had begun these files for cuts that it never made.

@@ -121,7 +121,7 @@ fn five_hosts_that_became_one_wait_for_it_when_they_are_five_again() {
     let mut cluster = Cluster::start_in(Some("shared"), 5, &format!("{TIMEOUT} --shared-storage"));
     cluster.kill_all();
     // Whether the others' folders are emptied before the kill is a matter of chance. The simulation has each case.
-    let mut alone = cluster.scratch.start(&format!("{LOAD} --dir shared --shared-storage"));
+    let mut alone = cluster.scratch.start_on_leash(&format!("{LOAD} --dir shared --shared-storage"));
     wait_for_commit(&mut alone);
     let reported = Log(&kill_everything(alone)).committed_round();
     (1..5).for_each(|machine| cluster.boot(machine, "--take-over --max-restarts 0"));

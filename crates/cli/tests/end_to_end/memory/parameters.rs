@@ -41,6 +41,13 @@ fn planned_bytes(scratch: &Scratch, options: &str) -> u64 {
     scratch.json(&format!("plan job.json {options}"))["peak_rss_bytes"].as_u64().unwrap()
 }
 
+/// What a plan allows for a lone rank's process, without its data.
+fn planned_process_bytes() -> u64 {
+    let plan = Scratch::new().json("plan three-qubits.json -n 1");
+    let is_process = |part: &&Value| part["name"] == "process" || part["name"] == "shared libraries";
+    plan["parts"].as_array().unwrap().iter().filter(is_process).map(|part| part["bytes"].as_u64().unwrap()).sum()
+}
+
 /// What the worst rank takes beyond that of a `small` job is its share of the results.
 fn assert_excess_falls(job: &Value, small: &Value, result_bytes: u64) {
     let scratch = Scratch::new();
@@ -54,13 +61,16 @@ fn assert_excess_falls(job: &Value, small: &Value, result_bytes: u64) {
         let floor_bytes = exact_peak_bytes(&solve(small, &options));
         // Long messages reach all of the rings between ranks, which a small job hardly touches.
         let ring_bytes = Prediction::floor_bytes(processes) - Prediction::floor_bytes(1);
-        let most_bytes = floor_bytes + ring_bytes + result_bytes / u64::from(processes) + (512 << 10);
+        let share_bytes = ring_bytes + result_bytes / u64::from(processes);
+        let most_bytes = floor_bytes + share_bytes + (512 << 10);
         assert!(
             exact_peak_bytes(&result) <= most_bytes,
             "{} bytes at P = {processes}, of {most_bytes}",
             exact_peak_bytes(&result)
         );
-        assert!(budget_bytes <= most_bytes + (2 << 20), "{budget_bytes} bytes are asked for at P = {processes}");
+        // This limit is close, so it rests on no measured size.
+        let most_asked_bytes = planned_process_bytes() + share_bytes + (1340 << 10);
+        assert!(budget_bytes <= most_asked_bytes, "{budget_bytes} bytes are asked for at P = {processes}");
     }
 }
 
