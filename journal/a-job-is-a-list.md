@@ -31,8 +31,19 @@ and losing it costs only the option.
 At first that file held only its host's part of the list, and replaced the annexes of whatever ranks the host ran later. On fewer machines, a library that only
 another machine's ranks had loaded fell off the list, and could change unnoticed. Letting the file replace only its own ranks' annexes is not enough: a commit made
 on one machine has rank 2's library in rank 0's annex. So each host now stores the list of all hosts, once they have agreed on it at the job's end. Any one file then binds
-every name, and a host without one offers the commit's digests, which can only bring a refusal. Hosts do not exchange places, so code that was accepted elsewhere
-and is not loaded again is sought where the commit had it. There it must be either what was accepted or what was committed.
+every name, and a host without one offers the commit's digests, which can only bring a refusal.
+
+That left two ways to a stale answer with status 0. Both were reproduced.
+
+| fault | the wrong guess | rule |
+| --- | --- | --- |
+| A finished step had imported a module. After any accepted change, even on one machine, that module could be edited unseen. | The new list is what the ranks report. They skip the step. | The commit's code is sought as at any resume, and listed as it is now. Only what is gone leaves the list. |
+| A library that one machine had accepted from another checkout was sought by the others at the commit's path, or nowhere if it was new. A later commit then held it with no path at all. | Hosts need not exchange places. | While a change is accepted, each place is an entry on the leader's list. A host that later runs other ranks looks at all of them, and its commits keep what it has found. |
+
+Listing unloaded code under its own name lost on paper. A machine whose ranks skip the old checkout would differ from one that loads the new, and no option could get past that. So such an entry has its
+digest in its name, and gives way once a rank has loaded a file of that name. Refusing whenever a place is unknown would have been exact too, but stops every move to fewer machines.
+
+The price is that a module which the program no longer imports stays on the list, since the state may rest on it. What a skipped step would import only in the changed program is still unknown: nothing runs it.
 
 ## Comparing hosts
 

@@ -92,6 +92,17 @@ def test_an_edited_module_is_refused_until_it_is_accepted_once(edited: str) -> N
     expect_answer()
 
 
+@pytest.mark.parametrize("edited", ["solver.py", "late.py"])
+def test_a_module_of_a_skipped_step_is_still_checked_after_an_accepted_change(edited: str) -> None:
+    expect_answer()
+    edit(edited)
+    expect_answer("--accept-changes --machines=2")
+    expect_answer()
+    edit("late.py")
+    for machines in [2, 1]:
+        expect_refusal("late.py has changed", f"--machines={machines}")
+
+
 def test_a_file_that_is_not_loaded_or_keeps_its_bytes_stops_nothing() -> None:
     write({"unused.py": ""})
     expect_answer()

@@ -16,7 +16,7 @@ use crate::system::{Cores, Cpus};
 use crate::{Launch, Pace, Placement};
 
 /// Of what agents and routers say to each other. Hosts that differ in it form no job.
-const GOSSIP_VERSION: u32 = 6;
+const GOSSIP_VERSION: u32 = 7;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Site {

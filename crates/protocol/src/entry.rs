@@ -29,6 +29,21 @@ pub enum Name {
         machine: u16,
         processes: u32,
     },
+    /// Code that none of a host's ranks had loaded when a change was accepted. It has its digest in its name, since
+    /// another host may have left that file for a different one.
+    Unloaded(CodeKind, String, Digest),
+    /// Where a host has accepted a file of code, in the agent's encoding.
+    Place(Vec<u8>),
+}
+
+impl Name {
+    /// What it is called if a rank loads it.
+    pub fn once_loaded(&self) -> Self {
+        match self {
+            Self::Unloaded(kind, name, _) => Self::Code(*kind, name.clone()),
+            name => name.clone(),
+        }
+    }
 }
 
 impl fmt::Display for Name {
@@ -44,6 +59,8 @@ impl fmt::Display for Name {
                 write!(out, "{} (of machine {machine} of {machines})", path.display())
             }
             Self::Ranks { machine, .. } => write!(out, "the set of ranks that read the inputs of machine {machine}"),
+            Self::Unloaded(..) => self.once_loaded().fmt(out),
+            Self::Place(_) => write!(out, "the place of a file"),
         }
     }
 }

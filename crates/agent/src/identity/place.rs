@@ -4,10 +4,11 @@ use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use hashferry_control::Stamp;
+use hashferry_control::{Stamp, wire};
 use serde::{Deserialize, Serialize};
 
 use super::hashing::stamp_of;
+use super::{ABSENT, Entry, Name};
 
 /// Where a rank has loaded a file from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,6 +18,20 @@ pub struct Place {
     pub is_in_container: bool,
     /// The end of that path, if the rank's search path leads to the file by it.
     pub searched: Option<OsString>,
+}
+
+impl Place {
+    /// An entry that tells other hosts where this one has the file of another. One that is searched for goes by its end
+    /// alone, so that the list does not grow with hosts that each have their own folder of modules.
+    pub fn share(&self, entry: &Entry) -> Entry {
+        let place = Self { path: self.searched.as_ref().unwrap_or(&self.path).clone(), ..self.clone() };
+        Entry { name: Name::Place(wire::encode(&(entry, place))), digest: ABSENT }
+    }
+
+    pub fn shared_by(name: &Name) -> Option<(Entry, Self)> {
+        let Name::Place(bytes) = name else { return None };
+        wire::receive(&bytes[..]).ok()
+    }
 }
 
 /// The folders in which a rank's interpreter looks for modules when it joins.

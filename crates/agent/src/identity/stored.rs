@@ -15,8 +15,8 @@ pub const HEADING: &[u8] = b"hashferry list 1";
 /// The file with a list that was accepted for a finished job, which makes no new commit to hold it.
 const ACCEPTED: &str = "accepted";
 
-/// A file without it holds only one host's part of the list, and is passed over.
-const ACCEPTED_HEADING: &[u8] = b"hashferry accepted 2";
+/// A file without it lacks other hosts' entries or their places, and is passed over.
+const ACCEPTED_HEADING: &[u8] = b"hashferry accepted 3";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Item {
@@ -39,7 +39,7 @@ pub fn decode(annex: &[u8]) -> Option<Vec<Item>> {
 /// The list of all hosts, since it stands in for the annexes of whatever ranks this host runs later.
 #[derive(Serialize, Deserialize)]
 pub struct Accepted {
-    /// Those that this host ran. Only their code has places, and only rank 0 has a standard input.
+    /// Those that this host ran. The places of others' code are entries of their own.
     pub ranks: Vec<u32>,
     pub items: Vec<Item>,
 }

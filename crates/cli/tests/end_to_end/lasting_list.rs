@@ -181,18 +181,38 @@ fn inputs_are_checked_in_a_resize_and_after_it() {
     }
 }
 
-/// Runs a job in which the given ranks load `own.so` from one of three checkouts: `old`, `new` and `third`.
-fn job_with_checkouts() -> Option<impl Fn(&str, &str, &str) -> Finished> {
-    let scratch = cluster_with_library([0, 1, 0])?.scratch;
-    shell(&scratch, "mv host-0 old; mv host-1 new; cp -r new third; echo >> third/own.so");
-    let load = "case $LOADERS in *$HASHFERRY_RANK*) export LD_PRELOAD=$PWD/$CHECKOUT/own.so; esac";
-    scratch.write("solver.sh", format!("{load}; exec {}", example("storing")));
-    Some(move |checkout: &str, ranks: &str, options: &str| {
+/// A job in which the given ranks load `own.so` from one of three checkouts: `old`, `new` and `third`.
+struct Checkouts(Scratch);
+
+impl Checkouts {
+    fn new() -> Option<Self> {
+        let scratch = cluster_with_library([0, 1, 0])?.scratch;
+        shell(&scratch, "mv host-0 old; mv host-1 new; cp -r new third; echo >> third/own.so");
+        let load = "case $LOADERS in *$HASHFERRY_RANK*) export LD_PRELOAD=$PWD/$CHECKOUT/own.so; esac";
+        scratch.write("solver.sh", format!("{load}; exec {}", example("storing")));
+        Some(Self(scratch))
+    }
+
+    fn run(&self, checkout: &str, ranks: &str, options: &str) -> Finished {
         if options.contains("--resize") {
-            scratch.write("store-again", "");
+            self.0.write("store-again", "");
         }
-        launch(&scratch, &format!("export CHECKOUT={checkout} LOADERS={ranks}"), options, "sh solver.sh")
-    })
+        launch(&self.0, &format!("export CHECKOUT={checkout} LOADERS={ranks}"), options, "sh solver.sh")
+    }
+
+    /// Though no rank loads it, the job is refused while this checkout's library is edited, and only then.
+    #[track_caller]
+    fn assert_is_checked(&self, checkout: &str, options: &str) {
+        shell(&self.0, &format!("cp {checkout}/own.so kept; echo >> {checkout}/own.so"));
+        self.run(checkout, "", options).expect(2, &[&format!("{checkout}/own.so has changed")]);
+        shell(&self.0, &format!("mv kept {checkout}/own.so"));
+        self.run(checkout, "", options).expect(0, &[]);
+    }
+}
+
+fn job_with_checkouts() -> Option<impl Fn(&str, &str, &str) -> Finished> {
+    let job = Checkouts::new()?;
+    Some(move |checkout: &str, ranks: &str, options: &str| job.run(checkout, ranks, options))
 }
 
 #[test]
@@ -258,6 +278,48 @@ fn so_it_is_in_a_take_over() {
         cluster.expect(&[1, 2], "--take-over", 2, "own.so has changed");
         shell(&cluster.scratch, "for k in 1 2; do cp host-0/own.so host-$k; done");
         cluster.expect(&[1, 2], "--take-over", 0, RESUMED);
+    }
+}
+
+#[test]
+fn code_is_sought_where_another_machine_has_accepted_it() {
+    for (first_loaders, [committing, accepting, last]) in [("2", [3, 3, 1]), ("2", [1, 3, 2]), ("", [3, 3, 1])] {
+        let Some(job) = Checkouts::new() else { return };
+        job.run("old", first_loaders, &format!("-n 3 --machines {committing}")).expect(0, &[]);
+        job.run("new", "2", &format!("-n 3 --machines {accepting} {ACCEPT}")).expect(0, &[RESUMED]);
+        // The resize commits, so the last launches have only the commit's list.
+        for size in ["-n 3", "-n 2 --resize", "-n 2"] {
+            job.assert_is_checked("new", &format!("{size} --machines {last}"));
+        }
+    }
+}
+
+#[test]
+fn accepting_a_change_keeps_code_on_the_list_that_no_rank_has_loaded() {
+    for (accepting, last) in [("-n 3 --machines 3", "-n 3"), ("-n 2 --resize", "-n 2")] {
+        let Some(job) = Checkouts::new() else { return };
+        job.run("old", "2", "-n 3 --machines 3").expect(0, &[]);
+        for accepting in [accepting, last] {
+            shell(&job.0, "echo >> old/own.so");
+            job.run("old", "", &format!("{accepting} {ACCEPT}")).expect(0, &[]);
+            job.assert_is_checked("old", last);
+        }
+        job.run("new", "0", last).expect(2, &["new/own.so has changed"]);
+        shell(&job.0, "rm old/own.so");
+        job.run("old", "", last).expect(2, &["old/own.so, which an earlier step loaded, is gone"]);
+        job.run("old", "", &format!("{last} {ACCEPT}")).expect(0, &[]);
+        job.run("old", "", last).expect(0, &[]);
+    }
+}
+
+#[test]
+fn a_checkout_that_the_job_has_left_may_change() {
+    let Some(job) = Checkouts::new() else { return };
+    job.run("old", "012", "-n 3 --machines 3").expect(0, &[]);
+    job.run("new", "2", &format!("-n 3 --machines 3 {ACCEPT}")).expect(0, &[RESUMED]);
+    shell(&job.0, "echo >> old/own.so");
+    for machines in [3, 1] {
+        job.assert_is_checked("new", &format!("-n 3 --machines {machines}"));
     }
 }
 

@@ -1,4 +1,4 @@
-//! Listing the code that ranks report, and seeking what only their skipped steps have loaded.
+//! Listing the code that ranks report.
 
 use std::collections::HashMap;
 use std::hash::BuildHasher;
@@ -7,14 +7,13 @@ use std::path::{Path, PathBuf};
 
 use hashferry_control::{Code, CodeKind, path_from};
 
-use super::{Check, State};
+use super::Check;
 use crate::identity::hashing::is_newer;
 use crate::identity::inputs::Role;
 use crate::identity::place::{Place, SearchPath};
-use crate::identity::stored::Item;
 use crate::identity::way::has_turned;
-use crate::identity::{Digest, Entry, Name};
-use crate::{Error, ErrorKind, system};
+use crate::identity::{Entry, Name};
+use crate::{Error, system};
 
 /// What one rank has reported.
 #[derive(Default)]
@@ -65,8 +64,8 @@ impl Check {
             // One rank may load two files of one name. The second goes by its path from then on.
             let (name, by_path) =
                 (Name::Code(kind, name), Name::Code(kind, Path::new(".").join(path).display().to_string()));
-            let name =
-                if self.committed().contains_key(&by_path) || names.is_taken(&name, path) { by_path } else { name };
+            let is_known = self.committed().contains_key(&by_path) || state.unloaded.contains_key(&by_path);
+            let name = if is_known || names.is_taken(&name, path) { by_path } else { name };
             if state.loaded.insert(name.clone(), stamp) == Some(stamp) && !is_newer(stamp, started) {
                 continue;
             }
@@ -86,46 +85,8 @@ impl Check {
         Ok(self.news(state))
     }
 
-    /// A resumed rank skips the steps that loaded some code.
-    pub(super) fn check_unloaded_code(&self, state: &State) -> Result<(), Error> {
-        state.items.iter().try_for_each(|item| match item {
-            Item::Entry(entry, Some(place)) if !state.loaded.contains_key(&entry.name) => {
-                self.find_unloaded(state, entry.digest, place)
-            }
-            // What was accepted may lie in another checkout, and then the commit's file is as it was.
-            Item::Entry(entry, None) if !state.loaded.contains_key(&entry.name) => {
-                let Some((old, place)) = state.earlier_code.get(&entry.name) else { return Ok(()) };
-                self.find_unloaded(state, entry.digest, place).or_else(|_| self.find_unloaded(state, *old, place))
-            }
-            _ => Ok(()),
-        })
-    }
-
-    /// Looks where the ranks would load it from now, or else where it was.
-    fn find_unloaded(&self, state: &State, digest: Digest, place: &Place) -> Result<(), Error> {
-        let (old, mut other) = (Path::new(&place.path), None);
-        for (search_path, pid) in &state.search_paths {
-            let reach = |path: &Path| self.reach(place.is_in_container.then_some(*pid), path);
-            let searched = place.searched.as_ref().map(|end| self.look(old, || search_path.find(end.as_ref(), reach)));
-            let found = match searched.transpose()?.flatten() {
-                None => self.stamp_of(&reach(old))?.map(|stamp| (old.into(), stamp)),
-                found => found,
-            };
-            match found {
-                Some((path, stamp)) if self.digest(&reach(&path), stamp)? == Some(digest) => return Ok(()),
-                found => other = other.or(found),
-            }
-        }
-        Err(match other {
-            Some((path, _)) => self.refuse().changed(format_args!("{} has changed", path.display())),
-            // This kind makes the others wait for the host that is away.
-            None if self.is_takeover => Error::new(ErrorKind::Limit, format!("a host lacks {}", old.display())),
-            None => self.refuse().changed(format_args!("{}, which an earlier step loaded, is gone", old.display())),
-        })
-    }
-
     /// The agent's path for a rank's, if that is in the container of this process.
-    fn reach(&self, container: Option<u32>, path: &Path) -> PathBuf {
+    pub(super) fn reach(&self, container: Option<u32>, path: &Path) -> PathBuf {
         let Some(pid) = container else { return path.into() };
         Path::new(&format!("/proc/{pid}/root")).iter().chain(self.working_folder.join(path).iter().skip(1)).collect()
     }

@@ -13,6 +13,19 @@ use crate::identity::place::Place;
 use crate::identity::stored::{self, Accepted, Item};
 use crate::identity::{ABSENT, Entry, Name};
 
+impl State {
+    /// Takes an entry of the list that this attempt replaces.
+    fn replace(&mut self, old: Entry, place: Option<Place>) {
+        let shared = Place::shared_by(&old.name).filter(|_| !self.has_accepted_for_its_ranks);
+        self.replaced.insert(old.name.once_loaded(), old.digest);
+        if let Some((old, place)) = shared.or(place.map(|place| (old, place))) {
+            // A file that went by its path keeps that name, whatever its digest.
+            self.unloaded.entry(old.name.once_loaded()).or_default();
+            self.replaced_code.push((old, place));
+        }
+    }
+}
+
 impl Check {
     /// Holds the inputs against the list in this host's folder, so that a refused launch writes nothing. If that is the
     /// whole list, it returns a check that serves only to do the same for the ranks' code.
@@ -99,14 +112,17 @@ impl Check {
         let state = &mut *self.state();
         let read_annexes = || annexes.map(|annex| Ok(stored::decode(&annex.read()?))).collect::<io::Result<Vec<_>>>();
         let parts = match commit.and_then(|commit| stored::read_accepted(&self.folder, commit)) {
-            Some(Accepted { ranks, items }) if ranks == self.ranks => vec![Some(items)],
+            Some(Accepted { ranks, items }) if ranks == self.ranks => {
+                state.has_accepted_for_its_ranks = true;
+                vec![Some(items)]
+            }
             Some(Accepted { ranks, mut items }) => {
-                // Hosts tell each other neither places nor the standard input, so the commit's stand for those of others.
                 for item in read_annexes()?.into_iter().flatten().flatten() {
                     match item {
                         Item::Entry(old, Some(place)) if !self.inputs.is_output(place.path.as_ref()) => {
-                            state.earlier_code.insert(old.name, (old.digest, place));
+                            state.earlier_code.insert(old.name.once_loaded(), place);
                         }
+                        // Hosts do not tell each other of the standard input, so the commit's stands.
                         Item::Stdin(_) if !ranks.contains(&0) => items.push(item),
                         _ => {}
                     }
@@ -131,7 +147,9 @@ impl Check {
                 {
                     state.add(entry.clone(), None);
                 }
-                Item::Entry(old, _) if state.accepted.is_some() => _ = state.replaced.insert(old.name, old.digest),
+                Item::Entry(old, place) if state.accepted.is_some() => state.replace(old, place),
+                // No commit needs it, since each annex has its own places.
+                Item::Entry(entry @ Entry { name: Name::Place(_), .. }, _) => state.news.push(entry),
                 Item::Stdin(_) if state.accepted.is_some() => {}
                 // Another annex may have given its place.
                 Item::Entry(entry, None) if state.digest(&entry.name) == Some(&entry.digest) => {}

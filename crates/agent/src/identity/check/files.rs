@@ -58,6 +58,9 @@ impl Check {
     }
 
     fn list_inputs(&self, state: &mut State) -> Result<(), Error> {
+        for (name, digest) in self.committed().iter().filter(|(name, _)| matches!(name, Name::Unloaded(..))) {
+            state.unloaded.entry(name.once_loaded()).or_default().push(*digest);
+        }
         let mut entries = Vec::new();
         for file in &self.inputs.files {
             entries.extend(self.hash_input(state, file)?);
@@ -72,7 +75,7 @@ impl Check {
         }
         let names: HashSet<_> = entries.iter().map(|entry| &entry.name).collect();
         let is_left_out = |(name, digest): &(&Name, &Digest)| match name {
-            Name::Code(..) | Name::Ranks { .. } => false,
+            Name::Code(..) | Name::Unloaded(..) | Name::Place(_) | Name::Ranks { .. } => false,
             Name::Input(_) if **digest == ABSENT => false,
             Name::HostInput { machine: other, .. } if other != machine => false,
             _ => !names.contains(name),

@@ -3,6 +3,7 @@
 mod code;
 mod commit;
 mod files;
+mod unloaded;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
@@ -78,6 +79,7 @@ struct State {
     /// The commit whose list is being replaced, and this host's part of that list.
     accepted: Option<Commit>,
     replaced: HashMap<Name, Digest>,
+    replaced_code: Vec<(Entry, Place)>,
     /// Of listing all but code, which the first rank to speak brings about.
     inputs_verdict: Option<Result<(), Error>>,
     /// The files that are listed by their paths, and those of them that must not change while the ranks run.
@@ -89,8 +91,12 @@ struct State {
     loaded: HashMap<Name, Stamp>,
     /// Those that the ranks have joined with, each with a process that has it.
     search_paths: HashMap<SearchPath, u32>,
-    /// The commit's record of code that was accepted on another host, whose place there is not known.
-    earlier_code: HashMap<Name, (Digest, Place)>,
+    /// The digests that hosts have accepted for code which they had not loaded, by the name under which a rank would.
+    unloaded: HashMap<Name, Vec<Digest>>,
+    /// Whether the list is one that this host has accepted while it ran just the same ranks.
+    has_accepted_for_its_ranks: bool,
+    /// If it ran others, this is the code that the commit has for these. It must find that where it was accepted.
+    earlier_code: HashMap<Name, Place>,
     saved_stdin: Option<Taken>,
     final_stdin: Option<Taken>,
     ready_ranks: usize,
@@ -110,8 +116,12 @@ impl State {
         }
     }
 
+    fn item(&self, name: &Name) -> Option<&Item> {
+        self.positions.get(name).map(|position| &self.items[*position])
+    }
+
     fn digest(&self, name: &Name) -> Option<&Digest> {
-        let Item::Entry(entry, _) = &self.items[*self.positions.get(name)?] else { return None };
+        let Item::Entry(entry, _) = self.item(name)? else { return None };
         Some(&entry.digest)
     }
 }
@@ -164,9 +174,12 @@ impl Check {
 
     /// Names a change that has been accepted, once.
     pub fn take_notice(&self) -> Option<String> {
-        let state = &mut *self.state();
-        let has_changed = |(name, old): &(&Name, &Digest)| state.digest(name).is_some_and(|new| new != *old);
-        let notice = format!("{} has changed; carrying on anyway", state.replaced.iter().find(has_changed)?.0);
+        let mut state = Some(self.state()).filter(|state| !state.replaced.is_empty())?;
+        let notice = state.items.iter().find_map(|item| {
+            let Item::Entry(Entry { name, digest }, _) = item else { return None };
+            state.replaced.get(&name.once_loaded()).filter(|old| *old != digest)?;
+            Some(format!("{name} has changed; carrying on anyway"))
+        })?;
         state.replaced.clear();
         Some(notice)
     }
@@ -195,13 +208,16 @@ impl Check {
             (None, Some(command)) if *name == Name::Command => format!("{name} {}", command.path.display()),
             _ => name.to_string(),
         };
-        match (self.committed().get(name), state.digest(name)) {
+        let unloaded = || state.unloaded.get(name)?.iter().find(|old| *old != digest);
+        match (self.committed().get(name).or_else(unloaded), state.digest(name)) {
             (Some(old), _) if old != digest => Err(self.refuse().changed(format_args!("{} has changed", title()))),
             (None, _) if self.is_resuming() && matches!(name, Name::Code(CodeKind::Program, _)) => {
                 Err(self.refuse().changed(format_args!("{name} is new to the job")))
             }
             (_, Some(other)) if other != digest => Err(self.refuse().ranks_differ(name)),
             _ => {
+                // With no new commit, only the leader's list can bring a place to a host that takes these ranks later.
+                state.news.extend(state.accepted.and(place.as_ref()).map(|place| place.share(&entry)));
                 state.add(entry, place);
                 Ok(())
             }
