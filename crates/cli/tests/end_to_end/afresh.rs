@@ -61,6 +61,24 @@ fn a_job_that_outgrows_its_budget_is_refused_and_writes_nothing() {
     assert_eq!(scratch.tree("out").len(), 1);
 }
 
+/// The account alone has room for this job, whose peak lasts some milliseconds.
+#[test]
+fn a_job_that_passes_its_budget_by_a_little_is_not_accepted() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", scratch.run("example ising-1m").stdout);
+    scratch.vary("job.json", "job.json", json!({"gradient": false, "evaluate_at": []}));
+    let solve = |budget_bytes: u64| scratch.run(&format!("solve job.json -n 2 --json --memory {budget_bytes}"));
+    let peak_bytes = |run: Finished| run.json()["exact_peak_rss_bytes"]["max"].as_u64().unwrap();
+    let planned_bytes = scratch.json("plan job.json -n 2")["peak_rss_bytes"].as_u64().unwrap();
+    let budget_bytes = peak_bytes(solve(planned_bytes + (256 << 10))) - (512 << 10);
+    let run = solve(budget_bytes);
+    if run.status == Some(0) {
+        assert!(peak_bytes(run) <= budget_bytes);
+    } else {
+        assert!(!run.expect(3, &["does not fit"]).stderr.contains("committed round"));
+    }
+}
+
 #[test]
 fn a_growth_that_is_cut_short_is_applied_once() {
     let scratch = Scratch::new();
@@ -102,6 +120,8 @@ fn points_that_were_finished_outlast_a_later_one_that_outgrows_the_budget() {
     scratch.write("job.json", scratch.run("example ising-1m").stdout);
     let points = json!([[0.02, 1.4], [0.03, 1.4], scratch.read_json("job.json")["parameters"]]);
     scratch.vary("job.json", "job.json", json!({"gradient": false, "parameters": [0.01, 1.4], "evaluate_at": points}));
+    // The last point then needs about twice the budget.
+    scratch.vary("job.json", "job.json", json!({"min_coefficient": 3e-4}));
     scratch.vary("job.json", "small.json", json!({"evaluate_at": [points[0], points[1]]}));
     scratch.run("solve job.json -n 2 --dir state --memory 6MiB").expect(3, &[]);
     let (small, resumed) =

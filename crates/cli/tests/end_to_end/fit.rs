@@ -108,7 +108,7 @@ fn a_rung_that_runs_out_of_memory_gives_way_to_a_coarser_one() {
 fn a_crash_repeats_one_rung_at_most_and_a_finished_ladder_stays() {
     let scratch = quench(16, 9, json!({}));
     let solve = "solve job.json -n 3 --fit --dir state --json";
-    let mut run = scratch.start(&format!("{solve} --memory 16MiB"));
+    let mut run = scratch.start_on_leash(&format!("{solve} --memory 16MiB"));
     let rungs_in = |log: &str| log.matches("% of the memory").count();
     run.wait_for("two rungs", |run| (rungs_in(&run.stderr()) >= 2).then_some(()));
     run.rank(1).signal(Signal::KILL);

@@ -1,6 +1,6 @@
 //! A job's need, which is the propagator's and that of the results, and the trial that finds it.
 
-use hashferry::{ErrorMode, Evaluations, Letter, Prediction, Propagator, Result, World};
+use hashferry::{Error, ErrorMode, Evaluations, Letter, Prediction, Propagator, Result, World};
 
 use super::afresh::Reader;
 use super::circuit::{Header, Payload};
@@ -99,10 +99,18 @@ pub fn begin(world: &mut World, header: &Header, propagator: &Propagator<Strings
     if grows && is_admitted { world.admit_for_now(0) } else { Ok(()) }
 }
 
-/// With no gradient, a job's own points are its trial, and nothing is left to judge once they are done.
+/// With no gradient, a job's own points are its trial, and it fits if they have kept the budget.
 pub fn note_own_points_done(world: &mut World) -> Result<()> {
+    if !world.is_on_trial() {
+        return Ok(());
+    }
+    // Safe points read the real size only now and then, so a short peak of what is not charged can pass them.
+    let peak_bytes = world.budget().resident()?.peak_bytes;
+    if peak_bytes > world.budget().limit_bytes() {
+        return Err(Error::Budget(format!("the count has taken {} KiB", peak_bytes >> 10)));
+    }
     // Any need but 0 tells the later attempts of this launch that the trial is over.
-    if world.is_on_trial() { world.admit_for_now(Prediction::floor_bytes(world.size())) } else { Ok(()) }
+    world.admit_for_now(Prediction::floor_bytes(world.size()))
 }
 
 /// Builds, and judges the count as `plan` would. Returns whether the job goes on.
