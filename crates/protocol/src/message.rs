@@ -38,6 +38,7 @@ pub enum Gossip {
     Refusal(Error),
     /// Asks for an echo, to time the link. It has the sender's time.
     Ping(Duration),
+    /// That time, plus the time for which the ping lay on the host that answers.
     Echo(Duration),
     /// A directive without its phase, which is that of the last one on the same link. See [`LastPhase`](crate::LastPhase).
     Abridged(Arc<Directive>),

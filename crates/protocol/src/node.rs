@@ -239,8 +239,7 @@ impl Node {
         // Last words can come after the news of a death. Words long after it show that the news was wrong.
         let is_mourned = |agent: Ident| self.gone.get(&agent).is_some_and(|since| now - *since <= self.config.lull());
         match gossip {
-            Gossip::Beat | Gossip::Refusal(_) | Gossip::Echo(_) | Gossip::Abridged(_) => {}
-            Gossip::Ping(time) => self.actions.push(Action::Send(from, Gossip::Echo(time))),
+            Gossip::Beat | Gossip::Refusal(_) | Gossip::Ping(_) | Gossip::Echo(_) | Gossip::Abridged(_) => {}
             Gossip::Coming => self.await_long_message(from, now),
             Gossip::Directive(directive)
                 if is_mourned(directive.leader) && !matches!(directive.phase, Phase::End(_)) => {}

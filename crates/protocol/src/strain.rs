@@ -25,8 +25,10 @@ pub struct Strain {
     pub total_run: f32,
     /// A call on the state folder was under way.
     pub disk_busy: f32,
-    /// To the other agents. One slow partner does not raise it.
+    /// To the other agents, from kernel to kernel. Neither a wait for a core nor one slow partner raises it.
     pub round_trip_seconds: f32,
+    /// The most of that which can have passed while a hypervisor held up the kernel itself.
+    pub stolen_seconds_per_trip: f32,
     /// The share of its packets that it had to send again, likewise.
     pub resent: f32,
 }
@@ -162,11 +164,12 @@ impl Typical {
 
     /// The cause that could cost most on a machine.
     fn suspect(&self, strain: Strain, cpu: Option<Delay>) -> Option<Delay> {
+        let round_trip_seconds = strain.round_trip_seconds - strain.stolen_seconds_per_trip;
         let delays = [
             cpu,
             Delay::of(Cause::Disk, strain.disk_busy, self.disk_busy, strain.disk_busy),
             Delay::of(Cause::Loss, strain.resent, self.resent, strain.waiting),
-            Delay::of(Cause::Link, strain.round_trip_seconds, self.round_trip_seconds, strain.waiting),
+            Delay::of(Cause::Link, round_trip_seconds, self.round_trip_seconds, strain.waiting),
         ];
         // A lack of CPU slows all else too, and lost packets slow the link. So a later cause must cost far more.
         delays.into_iter().flatten().reduce(|first, later| if later.share > 2.0 * first.share { later } else { first })

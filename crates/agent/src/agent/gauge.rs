@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashferry_protocol::{Config, Gossip, Layout, STRAIN_SPAN, Strain, neighbours};
+use hashferry_protocol::{Config, Layout, STRAIN_SPAN, Strain, neighbours};
 
 use crate::bounds::{GAUGE_INTERVAL, MAX_GAUGED_RANKS, PROBED_PARTNERS};
 use crate::net::{Endpoint, Mesh, Probe};
@@ -18,7 +18,7 @@ struct Counts {
     ranks: Vec<Option<CpuTime>>,
     /// Of this process, routers included.
     threads: BTreeMap<u32, CpuTime>,
-    worked_and_stolen_ticks: [u64; 2],
+    worked_idle_and_stolen_ticks: [u64; 3],
     /// On each network, to each partner.
     sent_and_resent: Vec<Vec<[u32; 2]>>,
 }
@@ -40,13 +40,15 @@ struct Network {
 }
 
 impl Network {
-    fn round_trip(&mut self, now: Duration) -> Duration {
+    /// The usual one, and how many took at least so long.
+    fn round_trip(&mut self, now: Duration) -> (Duration, usize) {
         self.round_trips.extend(self.probes.iter().flat_map(Probe::take_round_trips).map(|took| (now, took)));
         self.round_trips.retain(|(time, _)| now - *time <= STRAIN_SPAN);
         let mut round_trips: Vec<_> = self.round_trips.iter().map(|(_, took)| *took).collect();
         round_trips.sort_unstable();
         // Of three machines, half of the trips go to the slow one.
-        round_trips.get(round_trips.len() / 3).copied().unwrap_or_default()
+        let longer = &round_trips[round_trips.len() / 3..];
+        (longer.first().copied().unwrap_or_default(), longer.len())
     }
 }
 
@@ -90,17 +92,16 @@ impl Gauge {
         self.next_glimpse = Some(now + GAUGE_INTERVAL);
         let is_waiting = !crew.is_computing();
         self.glimpses.push_back(Glimpse { time: now, is_waiting, is_disk_busy });
-        // It queues behind whatever the ranks are waiting for, and not for a core.
+        // It queues behind whatever the ranks are waiting for.
         if is_waiting {
             self.pings += 1;
-            in_turn(&self.partners, self.pings)
-                .inspect(|partner| mesh.send(**partner, Gossip::Ping(less_queueing(now))));
+            in_turn(&self.partners, self.pings).inspect(|partner| mesh.ping(**partner));
             self.networks.iter().filter_map(|network| in_turn(&network.probes, self.pings)).for_each(Probe::ping);
         }
     }
 
-    pub fn note_echo(&mut self, sent: Duration, now: Duration) {
-        self.networks[0].round_trips.push_back((now, less_queueing(now).saturating_sub(sent)));
+    pub fn note_round_trip(&mut self, took: Duration, now: Duration) {
+        self.networks[0].round_trips.push_back((now, took));
     }
 
     /// Call it at each beat at which the ranks run, with the time for which the attempt has waited for requests.
@@ -123,19 +124,23 @@ impl Gauge {
                 .map(|post| crew.cpu_time(post))
                 .collect(),
             threads: system::own_cpu_times().collect(),
-            worked_and_stolen_ticks: system::worked_and_stolen_ticks(),
+            worked_idle_and_stolen_ticks: system::worked_idle_and_stolen_ticks(),
             sent_and_resent: [by_name].into_iter().chain(probed).collect(),
         });
         let (first, last) = (&self.counts[0], &self.counts[self.counts.len() - 1]);
         let share = |holds: fn(&&Glimpse) -> bool| {
             self.glimpses.iter().filter(holds).count() as f32 / self.glimpses.len().max(1) as f32
         };
-        let round_trip = self.networks.iter_mut().map(|network| network.round_trip(now)).max().unwrap_or_default();
+        let (round_trip, trips) =
+            self.networks.iter_mut().map(|network| network.round_trip(now)).max().unwrap_or_default();
+        let [worked, idle, stolen] = ticks(first, last);
+        let stolen_seconds = STRAIN_SPAN.as_secs_f32() * stolen / (worked + idle + stolen).max(1.0);
         let packets = first.sent_and_resent.iter().zip(&last.sent_and_resent);
         Strain {
             waiting: share(|glimpse| glimpse.is_waiting),
             disk_busy: share(|glimpse| glimpse.is_disk_busy),
             round_trip_seconds: round_trip.as_secs_f32(),
+            stolen_seconds_per_trip: stolen_seconds / trips.max(1) as f32,
             resent: packets.map(|(first, last)| resent(first, last)).fold(0.0, f32::max),
             ..cpu_strain(first, last, posts)
         }
@@ -154,17 +159,16 @@ fn in_turn<T>(things: &[T], turn: usize) -> Option<&T> {
     things.get(turn.checked_rem(things.len())?)
 }
 
-/// A clock that stands still while the agent waits for a core, so that a busy machine does not seem to have a slow link.
-fn less_queueing(now: Duration) -> Duration {
-    (now + Duration::from_secs(u32::MAX.into())).saturating_sub(system::own_queued_time())
+fn ticks(first: &Counts, last: &Counts) -> [f32; 3] {
+    let [first, last] = [first, last].map(|counts| counts.worked_idle_and_stolen_ticks);
+    [0, 1, 2].map(|kind| last[kind].saturating_sub(first[kind]) as f32)
 }
 
 fn cpu_strain(first: &Counts, last: &Counts, posts: usize) -> Strain {
     let span = (last.time - first.time).max(GAUGE_INTERVAL);
     let share = |first: Duration, last: Duration| last.saturating_sub(first).div_duration_f32(span);
-    let [worked, stolen] =
-        [0, 1].map(|kind| last.worked_and_stolen_ticks[kind].saturating_sub(first.worked_and_stolen_ticks[kind]));
-    let stretch = 1.0 + stolen as f32 / worked.max(1) as f32;
+    let [worked, _, stolen] = ticks(first, last);
+    let stretch = 1.0 + stolen / worked.max(1.0);
     let weight = posts as f32 / last.ranks.len().max(1) as f32;
     let ranks = first.ranks.iter().zip(&last.ranks).filter_map(|(first, last)| Some(((*first)?, (*last)?, weight)));
     let threads = last.threads.iter().filter_map(|(thread, last)| Some((*first.threads.get(thread)?, *last, 1.0)));

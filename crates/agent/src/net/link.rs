@@ -1,7 +1,7 @@
 //! One connection of the mesh.
 
 use std::collections::VecDeque;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use socket2::SockRef;
 use super::handshake::Handshake;
 use crate::bounds::{LONG_MESSAGE_BYTES, MAX_PADDING_BYTES};
 use crate::frames::Frames;
+use crate::system;
 
 /// A message replaces one on the same topic that still waits, which bounds the queue of a link that is stuck.
 #[derive(Clone, Copy, PartialEq)]
@@ -164,16 +165,18 @@ impl Link {
     }
 
     /// Hands over every message that has come. One that is still coming counts as a beat, or says so if it is long.
-    pub fn receive(&mut self, now: Duration, mut deliver: impl FnMut(Gossip)) -> io::Result<()> {
+    /// The kernel tells only when the end of a read arrived, so only a message that ends one has that time.
+    pub fn receive(&mut self, now: Duration, mut deliver: impl FnMut(Gossip, Option<Duration>)) -> io::Result<()> {
         let mut buffer = [0; 16 << 10];
         loop {
-            let mut bytes = match self.stream.read(&mut buffer) {
-                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            let (count, arrived) = match system::read_stamped(&self.stream, &mut buffer) {
+                Ok((0, _)) => return Err(io::ErrorKind::UnexpectedEof.into()),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
-                count => &buffer[..count?],
+                read => read?,
             };
+            let mut bytes = &buffer[..count];
             while let Some(body) = self.chunks.take(&mut bytes)? {
-                self.take_chunk(&body, now, &mut deliver)?;
+                self.take_chunk(&body, now, |gossip| deliver(gossip, arrived.filter(|_| bytes.is_empty())))?;
             }
         }
     }

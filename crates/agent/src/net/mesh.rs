@@ -16,12 +16,15 @@ use super::handshake::{Endpoint, Greeting, Handshake, Purpose};
 use super::link::{Link, Standing, Topic};
 use super::own_addresses::{address_facing, is_own};
 use crate::bounds::{DIAL_COURTESY, MAX_STRANGERS};
+use crate::system;
 
 /// What the mesh has for its agent.
 pub enum Arrival {
     Up(u16),
     Down(u16),
     Gossip(u16, Gossip),
+    /// How long a ping and its echo were in the network.
+    RoundTrip(Duration),
     /// This agent's port refuses connections, or another agent has taken its place.
     Gone(Ident),
     /// A connection for copies.
@@ -171,7 +174,7 @@ impl Mesh {
     /// The packets that the link to a machine has sent, and those of them that it has sent again.
     pub fn sent_and_resent(&self, machine: u16) -> [u32; 2] {
         let link = self.peers.get(&machine).and_then(|peer| self.links.get(&peer.link?));
-        link.map_or([0; 2], |link| crate::system::sent_and_resent(&link.stream))
+        link.map_or([0; 2], |link| system::sent_and_resent(&link.stream))
     }
 
     /// What this machine has seen of its trouble with another, if it has any.
@@ -295,12 +298,26 @@ impl Mesh {
                 Some(greeting) => self.admit(token, greeting, now).and_then(|()| self.try_serve(token, now)),
                 None => Ok(()),
             },
-            &mut Standing::Refusing(machine) => link.receive(now, |gossip| {
+            &mut Standing::Refusing(machine) => link.receive(now, |gossip, _| {
                 let is_refusal = matches!(gossip, Gossip::Refusal(_));
                 self.arrivals.extend(is_refusal.then_some(Arrival::Gossip(machine, gossip)));
             }),
             &mut Standing::Proved(Ident { machine, .. }) => {
-                let received = link.receive(now, |gossip| self.arrivals.push(Arrival::Gossip(machine, gossip)));
+                let mut ping = None;
+                let received = link.receive(now, |gossip, arrived| {
+                    match (&gossip, arrived) {
+                        (&Gossip::Ping(sent), Some(arrived)) => ping = Some((sent, arrived)),
+                        (&Gossip::Echo(sent), Some(arrived)) => {
+                            self.arrivals.push(Arrival::RoundTrip(arrived.saturating_sub(sent)))
+                        }
+                        _ => {}
+                    }
+                    self.arrivals.push(Arrival::Gossip(machine, gossip));
+                });
+                if let Some((sent, arrived)) = ping {
+                    let held = system::wall_time().saturating_sub(arrived);
+                    link.queue(Topic::Echo, wire::encode(&Gossip::Echo(sent.saturating_add(held))).into());
+                }
                 let peer = self.peers.entry(machine).or_default();
                 peer.heard = peer.heard.max(link.heard);
                 if link.has_spoken && link.heard == now {
@@ -337,6 +354,7 @@ impl Mesh {
             }
             (peer.link, peer.heard, link.standing, link.heard) =
                 (Some(token), now, Standing::Proved(greeting.from), now);
+            system::stamp_arrivals(&link.stream);
             peer.failed_calls = FailedCalls::default();
             peer.unspoken_since.get_or_insert(now);
             self.endpoint.directory.note_proof(machine, link.address.unwrap_or(greeting.address));
@@ -359,6 +377,12 @@ impl Mesh {
         self.unflushed.insert(token);
     }
 
+    /// It goes out at once, since the agent might lose its core before the next flush. That one deals with a failure.
+    pub fn ping(&mut self, machine: u16) {
+        self.send(machine, Gossip::Ping(system::wall_time()));
+        let _ = self.peers.get(&machine).and_then(|peer| self.links.get_mut(&peer.link?)).map(Link::flush);
+    }
+
     pub fn flush(&mut self, now: Duration) {
         for token in std::mem::take(&mut self.unflushed) {
             if self.links.get_mut(&token).is_some_and(|link| link.flush().is_err()) {
@@ -379,7 +403,7 @@ impl Mesh {
             let sent =
                 link.flush().and_then(|is_all| if is_all { link.stream.shutdown(Shutdown::Write) } else { Ok(()) });
             // Silence is judged after reading, or this agent's own stall would look like that of every other.
-            sent.and_then(|()| link.receive(now, drop)).is_ok()
+            sent.and_then(|()| link.receive(now, |_, _| ())).is_ok()
                 && (now - link.heard <= lull || link.is_awaited(now, timeout))
         });
         !self.links.is_empty()

@@ -1,10 +1,10 @@
 //! Times round trips over a chosen interface, where the agents' own links do not go.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::net::TcpStream;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use super::waits::locked;
 use super::{Endpoint, Purpose};
@@ -33,9 +33,10 @@ impl Probe {
         };
         let work = move || {
             for stream in due.iter().enumerate().filter_map(|(rounds, ())| call(rounds)) {
+                system::stamp_arrivals(&stream);
                 while let Ok(Ok(took)) = due.recv().map(|()| round_trip(&stream, timeout)) {
                     let mut findings = locked(&findings);
-                    findings.round_trips.push(took);
+                    findings.round_trips.extend(took);
                     findings.sent_and_resent = system::sent_and_resent(&stream);
                 }
             }
@@ -46,10 +47,8 @@ impl Probe {
     /// The other end. Its caller calls again if it has been idle for too long.
     pub fn answer(stream: TcpStream, timeout: Duration) -> io::Result<()> {
         stream.set_read_timeout(Some(timeout))?;
-        mailbox::spawn("echo", move || {
-            let mut byte = [0];
-            while (&stream).read_exact(&mut byte).and_then(|()| (&stream).write_all(&byte)).is_ok() {}
-        })
+        system::stamp_arrivals(&stream);
+        mailbox::spawn("echo", move || while echo(&stream).is_ok() {})
     }
 
     /// Does nothing while the last is under way.
@@ -66,10 +65,55 @@ impl Probe {
     }
 }
 
-/// Without the time for which this thread waits for a core.
-fn round_trip(mut stream: &TcpStream, timeout: Duration) -> io::Result<Duration> {
+/// Fills the buffer, and returns when its end arrived.
+fn read(stream: &TcpStream, buffer: &mut [u8]) -> io::Result<Option<Duration>> {
+    match system::read_stamped(stream, buffer)? {
+        (0, _) => Err(io::ErrorKind::UnexpectedEof.into()),
+        (count, _) if count < buffer.len() => read(stream, &mut buffer[count..]),
+        (_, arrived) => Ok(arrived),
+    }
+}
+
+/// Answers a ping with the nanoseconds for which it has lain on this host. If that is unknown, it voids the trip.
+fn echo(mut stream: &TcpStream) -> io::Result<()> {
+    let held = read(stream, &mut [0])?.map(|arrived| system::wall_time().saturating_sub(arrived));
+    stream.write_all(&held.map_or(u64::MAX, |held| held.as_nanos() as u64).to_le_bytes())
+}
+
+/// Without the time for which either end waits for a core.
+fn round_trip(mut stream: &TcpStream, timeout: Duration) -> io::Result<Option<Duration>> {
     stream.set_read_timeout(Some(timeout))?;
-    let (queued, began) = (system::own_queued_time(), Instant::now());
-    stream.write_all(&[0]).and_then(|()| stream.read_exact(&mut [0]))?;
-    Ok((began.elapsed() + queued).saturating_sub(system::own_queued_time()))
+    let (sent, mut held) = (system::wall_time(), [0; 8]);
+    stream.write_all(&[0])?;
+    let arrived = read(stream, &mut held)?;
+    Ok(arrived.and_then(|arrived| arrived.checked_sub(sent + Duration::from_nanos(u64::from_le_bytes(held)))))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::time::Instant;
+
+    use super::*;
+
+    #[test]
+    fn a_round_trip_leaves_out_the_time_for_which_the_ping_lay_unread() {
+        let (listener, pause) = (TcpListener::bind("127.0.0.1:0").unwrap(), Duration::from_millis(100));
+        let near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let far = listener.accept().unwrap().0;
+        [&near, &far].into_iter().for_each(system::stamp_arrivals);
+        std::thread::spawn(move || {
+            while far.peek(&mut [0]).is_ok_and(|count| count > 0) {
+                std::thread::sleep(pause);
+                echo(&far).unwrap();
+            }
+        });
+        // The kernel takes a moment to begin stamping.
+        let trip = |_| {
+            let began = Instant::now();
+            Some((round_trip(&near, 600 * pause).unwrap()?, began.elapsed()))
+        };
+        let (took, elapsed) = (0..600).find_map(trip).unwrap();
+        assert!(took + pause <= elapsed, "{took:?} of {elapsed:?}");
+    }
 }

@@ -1,5 +1,6 @@
 //! What the agent asks of Linux about processes and memory.
 
+mod arrival;
 mod cgroup;
 mod cores;
 mod cpu_time;
@@ -20,9 +21,10 @@ use std::fs;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 
+pub use arrival::{read_stamped, stamp_arrivals, wall_time};
 pub use cgroup::is_frozen;
 pub use cores::{Cores, Cpus, while_bound};
-pub use cpu_time::{CpuTime, cpu_time, own_cpu_times, own_queued_time, worked_and_stolen_ticks};
+pub use cpu_time::{CpuTime, cpu_time, own_cpu_times, worked_idle_and_stolen_ticks};
 pub use file_call::{FileCall, file_call};
 pub use file_times::{clean_pages, is_layered};
 pub use hashferry_control::mapping::return_freed_memory;
