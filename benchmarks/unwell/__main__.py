@@ -7,6 +7,7 @@ A case is FAULT:HOST, or several such joined by +. Each gets a new job.
 
 import argparse
 import random
+import re
 import signal
 import socket
 import subprocess
@@ -14,7 +15,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from service import Service, address, second_address
@@ -35,6 +36,24 @@ def hog(service: Service, host: int, loops: int, stack: ExitStack) -> None:
         stack.callback(loop.kill)
 
 
+def throttle(service: Service, host: int, stack: ExitStack) -> None:
+    """Holds a host to a quarter of its core. It needs root, and the CPU controller of cgroups 1."""
+    own = next(line for line in Path("/proc/self/cgroup").read_text().split() if "cpu" in re.split("[:,]", line))
+    group = Path(tempfile.mkdtemp(prefix="unwell-", dir="/sys/fs/cgroup/cpu" + own.split(":")[2]))
+
+    def move(pids: list[str], to: Path) -> None:
+        for pid in pids:
+            with suppress(ProcessLookupError, FileNotFoundError):
+                (to / "cgroup.procs").write_text(pid)
+                for children in Path(f"/proc/{pid}/task").glob("*/children"):
+                    move(children.read_text().split(), to)
+
+    stack.callback(group.rmdir)
+    stack.callback(lambda: move((group / "cgroup.procs").read_text().split(), group.parent))
+    (group / "cpu.cfs_quota_us").write_text("25000")
+    move([str(service.launchers[host].pid)], group)
+
+
 def drop(host: int, percent: int, stack: ExitStack) -> None:
     table = f"ip lossy{host}"
     rules = f"add table {table}; add chain {table} in {{ type filter hook input priority 0; }};"
@@ -48,6 +67,8 @@ def strike(service: Service, fault: str, host: int, stack: ExitStack) -> None:
     match fault:
         case "cpu" | "neighbour":
             hog(service, host, 9 * service.ranks_per_host if fault == "cpu" else 1, stack)
+        case "quota":
+            throttle(service, host, stack)
         case "link" | "interface":
             source = address(host) if fault == "link" else second_address(host)
             shape = "tc qdisc add dev lo root handle 1: htb"
@@ -113,7 +134,7 @@ def rest(service: Service) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary", type=Path)
-    faults = "cpu, neighbour, link, interface, loss, drips, disk, drain or destroy"
+    faults = "cpu, neighbour, quota, link, interface, loss, drips, disk, drain or destroy"
     parser.add_argument("cases", nargs="+", help=f"with {faults}; or noise, or idle")
     parser.add_argument("--example", default="ising-10m")
     parser.add_argument("--hosts", type=int, default=4)
