@@ -68,6 +68,15 @@ pub const NOTABLE_DELAY: Duration = Duration::from_secs(5);
 /// However cheap a restart is, a move waits until it would have saved this much. Most bursts of noise are over by then.
 pub const LEAST_MOVE_COST: Duration = Duration::from_secs(15);
 
+/// Once a spell of slowness has ended by itself, a move waits for one that has cost so many times as much.
+pub const SPELLS_TO_OUTLAST: f32 = 3.0;
+
+/// But it waits for no more than so many times its own price.
+pub const MOST_PRICES_TO_WAIT: u32 = 4;
+
+/// How soon such a spell is forgotten.
+pub const SPELL_MEMORY: Duration = Duration::from_secs(1200);
+
 /// A move waits at least so long for a commit, which is time for all to hear of it.
 pub const MOVE_COMMIT_PATIENCE: Duration = Duration::from_secs(2);
 

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::bounds::{
-    DISK_ALLOWANCE_LIFE, GRAVE_DELAY, LEAST_MOVE_COST, MOST_UNPAID_MOVES, MOVE_TRIAL, NEGLIGIBLE_DELAY, NOTABLE_DELAY,
-    STRAIN_SPAN,
+    DISK_ALLOWANCE_LIFE, GRAVE_DELAY, LEAST_MOVE_COST, MOST_PRICES_TO_WAIT, MOST_UNPAID_MOVES, MOVE_TRIAL,
+    NEGLIGIBLE_DELAY, NOTABLE_DELAY, SPELL_MEMORY, SPELLS_TO_OUTLAST, STRAIN_SPAN,
 };
 use crate::strain::{Cause, Delay, Gauged, Typical};
 
@@ -21,6 +21,10 @@ pub struct Account {
     lost: f32,
     /// What a move would have saved by now.
     regret: f32,
+    /// The part of that which is beyond the noise of the measurements.
+    sure_regret: f32,
+    /// The most regret since it became notable, until it is clear again.
+    spell: f32,
     /// The time by which its disk may yet lag, since it has more to store than others.
     disk_allowance: f32,
     /// Moves that were begun and could not be made. Each doubles the wait for the next.
@@ -38,24 +42,35 @@ impl Account {
 
     /// `saved` is the share of this span that a move would have saved, which may be less than none.
     pub fn note_saving(&mut self, saved: f32, span: Duration, payoff: &Payoff) {
-        let beyond_noise = saved - NEGLIGIBLE_DELAY;
-        let doubted = beyond_noise.min(beyond_noise / f32::from(payoff.unpaid_moves).exp2());
-        let counted = if saved >= GRAVE_DELAY { saved } else { doubted };
-        self.regret = (self.regret + counted * span.as_secs_f32()).max(0.0);
+        let doubted = |share: f32| share.min(share / f32::from(payoff.unpaid_moves).exp2());
+        let [all, sure] =
+            if saved >= GRAVE_DELAY { [saved; 2] } else { [saved, saved - NEGLIGIBLE_DELAY].map(doubted) };
+        self.add_regret(all * span.as_secs_f32(), sure * span.as_secs_f32());
     }
 
-    /// The machine must also be tried again later, so a move takes two restarts.
-    pub fn is_worth_a_move(&self, restart: Duration) -> bool {
-        self.regret >= LEAST_MOVE_COST.max(2 * restart).as_secs_f32() * f32::from(self.futile_moves).exp2()
+    /// Savings that are all within the noise do not pile up.
+    fn add_regret(&mut self, seconds: f32, sure_seconds: f32) {
+        self.sure_regret = (self.sure_regret + sure_seconds).max(0.0);
+        self.regret = if self.sure_regret > 0.0 { (self.regret + seconds).max(0.0) } else { 0.0 };
     }
 
-    /// To join another machine's move takes only the second of those.
-    pub fn is_worth_joining_a_move(&self, restart: Duration) -> bool {
-        self.regret >= (NOTABLE_DELAY / 2).max(restart).as_secs_f32() * f32::from(self.futile_moves).exp2()
+    pub fn is_worth_a_move(&self, price: Duration) -> bool {
+        self.has_cost(price, LEAST_MOVE_COST)
+    }
+
+    /// Two machines that leave together share the price.
+    pub fn is_worth_joining_a_move(&self, price: Duration) -> bool {
+        self.has_cost(price / 2, NOTABLE_DELAY / 2)
+    }
+
+    fn has_cost(&self, in_all: Duration, surely: Duration) -> bool {
+        let times = f32::from(self.futile_moves).exp2();
+        self.regret >= times * in_all.as_secs_f32() && self.sure_regret >= times * surely.as_secs_f32()
     }
 
     /// Returns what the wait has cost.
     pub fn begin_move(&mut self) -> Duration {
+        (self.sure_regret, self.spell) = (0.0, 0.0);
         Duration::from_secs_f32(std::mem::take(&mut self.regret))
     }
 }
@@ -109,11 +124,29 @@ impl Payoff {
 pub struct Slowness {
     pub accounts: BTreeMap<u16, Account>,
     pub payoff: Payoff,
+    /// What the fullest machine held when ranks last moved, for any reason, and how long that took.
+    pub last_move: Option<(u64, Duration)>,
+    /// The most regret of a spell that has lately ended by itself.
+    worst_spell: f32,
     /// The share of the last few seconds in which the job had nothing to do.
     idle: f32,
 }
 
 impl Slowness {
+    /// What waiting must have cost before a move of this price. Where machines are slow by turns, a spell is likely to end
+    /// as the others did, until it has far outlasted them. Call it once for each span.
+    pub fn hurdle(&mut self, price: Duration, span: Duration) -> Duration {
+        self.worst_spell *= (-span.div_duration_f32(SPELL_MEMORY)).exp();
+        for account in self.accounts.values_mut() {
+            if account.is_notable() {
+                account.spell = account.spell.max(account.regret);
+            } else if account.is_clear() {
+                self.worst_spell = self.worst_spell.max(std::mem::take(&mut account.spell));
+            }
+        }
+        Duration::from_secs_f32(SPELLS_TO_OUTLAST * self.worst_spell).clamp(price, MOST_PRICES_TO_WAIT * price)
+    }
+
     /// Accounts for a span, in `idle_time` of which the job had nothing to do.
     pub fn note(&mut self, members: &[Gauged], span: Duration, idle_time: Duration) {
         let seconds = span.as_secs_f32();
@@ -140,7 +173,7 @@ impl Slowness {
             let share = account.delay.map_or((idle - time_left).min(0.0) / 2.0, |delay| delay.share);
             account.lost = (account.lost + share * seconds).clamp(0.0, NOTABLE_DELAY.as_secs_f32());
             if account.delay.is_none() {
-                account.regret = (account.regret + share * seconds).max(0.0);
+                account.add_regret(share * seconds, share * seconds);
             }
         }
     }

@@ -495,6 +495,7 @@ impl Attempt {
                 }
                 directive.notices.extend(notices);
                 self.sources = Arc::new(sources);
+                self.relief.note_survey(&self.layout, works);
                 self.tell_loss(Some(commit), directive);
                 Ok(Phase::Adopt(Arc::new(self.adoption(Some(commit), works))))
             }

@@ -10,7 +10,7 @@ use crate::membership::Membership;
 use crate::message::{Phase, Report, Work};
 use crate::placement::{most_ranks_a_core, place};
 use crate::strain::{Cause, Delay, Gauged};
-use crate::{Config, Culprit, Fault, Pace};
+use crate::{Config, Culprit, Fault, Layout, Pace};
 
 /// What is known of slow machines within one attempt.
 #[derive(Default)]
@@ -20,6 +20,8 @@ pub struct Relief {
     remedies: BTreeMap<u16, Option<Remedy>>,
     /// The best that second copies have reached. The latest may have waited for the machine that a move leaves out.
     copy_speed: Option<u64>,
+    /// The attempt has begun by moving ranks, and what that took is yet to be noted.
+    has_moved_ranks: bool,
     /// The members that run only the ranks that cannot leave them.
     pub lightened: Vec<u16>,
     /// The machines whose ranks are to move at the next commit, and when to move them without one.
@@ -65,7 +67,7 @@ impl Leader {
             }
             self.name_the_slow(&attempt, now);
             self.note_savings(&mut attempt, &members, span, now);
-            self.weigh_moves(&mut attempt, now);
+            self.weigh_moves(&mut attempt, span, now);
         }
         self.attempt = Some(attempt);
     }
@@ -125,9 +127,10 @@ impl Leader {
         }
     }
 
-    fn weigh_moves(&mut self, attempt: &mut Attempt, now: Duration) {
-        attempt.relief.copy_speed = attempt.relief.copy_speed.max(self.directive.experience.prices.copy_speed());
-        let restart = attempt.restart_cost().unwrap_or_default() + self.hand_over_time(attempt);
+    fn weigh_moves(&mut self, attempt: &mut Attempt, span: Duration, now: Duration) {
+        let price = self.price_of_a_move(attempt);
+        let hurdle = self.slowness.hurdle(price, span);
+        let whole_seconds = Duration::from_secs(price.as_secs());
         let at_risk = attempt.at_risk(now) + self.directive.experience.locally_saved_time;
         let remedies = attempt.relief.remedies.iter();
         let cases: Vec<_> = remedies.filter_map(|(machine, it)| Some((*machine, it.as_ref()?.sickness))).collect();
@@ -135,26 +138,35 @@ impl Leader {
             let Some(account) = self.slowness.accounts.get_mut(&machine) else { continue };
             let may_join = attempt.relief.moving.as_ref().is_some_and(|(movers, _)| !movers.contains(&machine))
                 && self.directive.slow.iter().any(|it| it.machine == machine);
-            if account.is_worth_a_move(restart) || (may_join && account.is_worth_joining_a_move(restart)) {
+            if account.is_worth_a_move(hurdle) || (may_join && account.is_worth_joining_a_move(hurdle)) {
                 // The commit needs the slow machine too. It is awaited for as long as its work would take to do again.
                 let patience = at_risk.saturating_sub(account.begin_move()).max(MOVE_COMMIT_PATIENCE);
                 attempt.relief.moving.get_or_insert((Vec::new(), now + patience)).0.push(machine);
                 attempt.relief.remedies.insert(machine, None);
                 let case = (self.membership.entries[&machine].report.from, sickness);
                 self.slowness.payoff.begin_move();
-                self.membership.health.put_on_probation(case, self.config.timeout, now);
+                // Its return is another move, which must take only a small share of the time until then.
+                self.membership.health.put_on_probation(case, self.config.timeout.max(whole_seconds), now);
             }
         }
     }
 
-    /// The buddy of a machine that leaves sends that one's ranks to the heirs, and its own to a new buddy.
-    fn hand_over_time(&self, attempt: &Attempt) -> Duration {
+    /// For how long a move would stop the job. The buddy of a machine that leaves sends that one's ranks to the heirs, and
+    /// its own to a new buddy. Second copies share their cores with the ranks, so an earlier move may show a better speed.
+    fn price_of_a_move(&mut self, attempt: &mut Attempt) -> Duration {
         let crews = self.membership.works(&attempt.members, attempt.epoch).map(|(_, work)| &work.crew);
         let bytes = crews.map(|crew| crew.stored_bytes + crew.uncopied_bytes).max().unwrap_or(0);
-        attempt
-            .relief
-            .copy_speed
-            .map_or(Duration::ZERO, |speed| Duration::from_secs_f64(bytes as f64 / speed.max(1) as f64))
+        let (restart, relief) = (attempt.restart_cost().unwrap_or_default(), &mut attempt.relief);
+        if bytes > 0 && std::mem::take(&mut relief.has_moved_ranks) {
+            self.slowness.last_move = Some((bytes, restart));
+        }
+        relief.copy_speed = relief.copy_speed.max(self.directive.experience.prices.copy_speed());
+        let copying = relief.copy_speed.map_or(0.0, |speed| bytes as f64 / speed.max(1) as f64);
+        let like_the_last = self
+            .slowness
+            .last_move
+            .map_or(f64::INFINITY, |(earlier_bytes, took)| took.as_secs_f64() * bytes as f64 / earlier_bytes as f64);
+        Duration::from_secs_f64(like_the_last.min(restart.as_secs_f64() + copying)).max(restart)
     }
 
     /// A machine is left out if the others can do without it. Otherwise it keeps its vote and its copies.
@@ -221,6 +233,16 @@ impl Leader {
 }
 
 impl Relief {
+    /// Call it once the members have said which ranks they hold. A few that are mended say nothing of a move.
+    pub fn note_survey(&mut self, layout: &Layout, works: &[(&Report, &Work)]) {
+        let in_place = |(report, work): &(&Report, &Work)| {
+            let found = work.found.iter().flat_map(|(_, ranks)| ranks.iter());
+            found.filter(|rank| layout.machine_of.get(**rank as usize) == Some(&report.from.machine)).count()
+        };
+        let moved = layout.machine_of.len().saturating_sub(works.iter().map(in_place).sum());
+        self.has_moved_ranks = 2 * moved * layout.members.len() >= layout.machine_of.len();
+    }
+
     /// Why the ranks should be laid out anew from the next commit on.
     pub fn why_regroup(&self, config: &Config, membership: &Membership, now: Duration) -> Option<String> {
         if let Some((machines, _)) = &self.moving {

@@ -6,7 +6,7 @@ use fastrand::Rng;
 
 use super::slowness::{long_job, seconds};
 use super::world::{World, millis};
-use crate::Strain;
+use crate::{Price, Strain};
 
 const MACHINES: u16 = 32;
 const OWN_RANKS: u16 = 16;
@@ -14,13 +14,17 @@ const OWN_RANKS: u16 = 16;
 /// A round takes so many times as long as its busiest machine computes.
 const ROUND_PER_BUSY_TIME: f32 = 1.4;
 
+const DEAR_MOVE: Duration = Duration::from_secs(42);
+
 struct Fleet {
     world: World,
     rng: Rng,
     speeds: Vec<f32>,
     /// This one makes each round take five times as long.
     lossy: Option<u16>,
-    /// The work that the job has done, with moves taken as free, and what it would have done with none.
+    /// What each machine keeps. Second copies travel at 100 MiB a second.
+    stored_bytes: u64,
+    /// The work that the job has done, and what it would have done with none.
     work: f32,
     unmoved_work: f32,
 }
@@ -31,24 +35,42 @@ fn any_speed(rng: &mut Rng) -> f32 {
 
 impl Fleet {
     fn new(seed: u64) -> Self {
-        let world = long_job(MACHINES, seconds(100), |world| world.config.processes = (MACHINES * OWN_RANKS).into());
+        Self::of(MACHINES, seed)
+    }
+
+    fn of(machines: u16, seed: u64) -> Self {
+        let world = long_job(machines, seconds(100), |world| world.config.processes = (machines * OWN_RANKS).into());
         let mut rng = Rng::with_seed(seed);
-        let speeds = (0..MACHINES).map(|_| any_speed(&mut rng)).collect();
-        Self { world, rng, speeds, lossy: None, work: 0.0, unmoved_work: 0.0 }
+        let speeds = (0..machines).map(|_| any_speed(&mut rng)).collect();
+        Self { world, rng, speeds, lossy: None, stored_bytes: 0, work: 0.0, unmoved_work: 0.0 }
+    }
+
+    /// Sixteen machines of one speed that hold gigabytes, so that each new attempt takes `DEAR_MOVE`.
+    fn laden(seed: u64) -> Self {
+        let mut fleet = Self { stored_bytes: 5500 << 20, speeds: vec![1.0; 16], ..Self::of(16, seed) };
+        fleet.world.joining_time = DEAR_MOVE;
+        (0..110).for_each(|_| fleet.run_a_second());
+        fleet
     }
 
     fn run_a_second(&mut self) {
-        let crews = self.world.agents.iter().flatten().map(|agent| agent.crew.as_ref());
+        let is_running = self.world.agent(0).unwrap().node.directive().is_running();
+        let crews = self.world.agents.iter().map(|agent| agent.as_ref()?.crew.as_ref());
         let loads: Vec<_> = crews.map(|crew| crew.map_or(0.0, |crew| crew.ranks.len() as f32)).collect();
         let round_time = |loads: &[f32]| {
             ROUND_PER_BUSY_TIME * loads.iter().zip(&self.speeds).map(|(load, speed)| load / speed).fold(0.0, f32::max)
         };
         let is_held_up = self.lossy.is_some_and(|machine| loads[usize::from(machine)] > 0.0);
         let round = round_time(&loads).max(OWN_RANKS.into()) * if is_held_up { 5.0 } else { 1.0 };
-        self.work += 1.0 / round;
-        self.unmoved_work += 1.0 / round_time(&[OWN_RANKS.into(); MACHINES as usize]);
-        for ((agent, load), speed) in self.world.agents.iter_mut().flatten().zip(loads).zip(&self.speeds) {
+        self.work += f32::from(is_running) / round;
+        self.unmoved_work += 1.0 / round_time(&vec![OWN_RANKS.into(); loads.len()]);
+        for ((agent, load), speed) in self.world.agents.iter_mut().zip(loads).zip(&self.speeds) {
+            let Some(agent) = agent else { continue };
             let Some(view) = agent.crew.as_ref().and_then(|crew| agent.node.crew(crew.epoch)) else { continue };
+            if self.stored_bytes > 0 {
+                view.copies = (100 << 20, Price { cost: seconds(1), latency: seconds(1) });
+                view.stored_bytes = self.stored_bytes;
+            }
             let busy = load / speed / round;
             view.strain = Strain {
                 waiting: 1.0 - busy,
@@ -77,7 +99,7 @@ impl Fleet {
         let (began, mut decided) = (self.world.now, None);
         machines.iter().for_each(|machine| self.speeds[usize::from(*machine)] = speed);
         while self.world.members(0).is_none_or(|members| machines.iter().any(|machine| members.contains(machine))) {
-            assert!(self.world.now - began < seconds(250), "{machines:?} stay");
+            assert!(self.world.now - began < seconds(400), "{machines:?} stay");
             self.run_a_second();
             let cases = &self.world.agent(0).unwrap().node.directive().probations;
             if machines.iter().all(|machine| cases.keys().any(|(agent, _)| agent.machine == *machine)) {
@@ -147,4 +169,40 @@ fn a_move_that_has_not_paid_delays_the_next_unless_that_machine_is_very_slow() {
     };
     let [mild, grave] = [0.5, 0.1].map(|speed| (next_move(1.0, speed), next_move(0.5, speed)));
     assert!(mild.1 > mild.0 * 3 / 2 && grave.1 <= grave.0 + seconds(1), "{mild:?}, {grave:?}");
+}
+
+#[test]
+fn gigabytes_move_once_waiting_has_cost_what_the_move_will() {
+    for (speed, follows_a_takeover) in [(0.5, true), (0.25, true), (0.5, false), (0.25, false)] {
+        let mut fleet = Fleet::laden(1);
+        if follows_a_takeover {
+            [14, 15].into_iter().for_each(|machine| fleet.world.destroy(machine));
+            (0..100).for_each(|_| fleet.run_a_second());
+        }
+        // Until ranks have been handed over, only the speed of second copies is known.
+        let price = if follows_a_takeover { DEAR_MOVE } else { seconds(55) };
+        let wait = fleet.time_to_leave(&[5], speed);
+        // Its heirs get an eighth more ranks.
+        let lost = wait.mul_f32(1.0 - 1.125 * speed);
+        assert!(lost.abs_diff(price) < seconds(3), "{speed}, {follows_a_takeover}: {lost:?} in {wait:?}");
+    }
+}
+
+#[test]
+fn a_dear_move_is_not_undone_for_ten_times_its_price() {
+    let mut fleet = Fleet::laden(1);
+    fleet.time_to_leave(&[5], 0.25);
+    assert!(fleet.world.was_told("tried again after 550s"));
+}
+
+#[test]
+fn spells_that_end_by_themselves_put_off_a_dear_move_but_not_for_good() {
+    let mut fleet = Fleet::laden(1);
+    for (machine, length) in [(3, 50), (9, 100), (1, 140), (12, 120)] {
+        fleet.speeds[machine] = 0.25;
+        (0..length).for_each(|_| fleet.run_a_second());
+        fleet.speeds[machine] = 1.0;
+    }
+    assert!(!fleet.world.was_told("to move the ranks"));
+    assert!(fleet.time_to_leave(&[5], 0.25) < seconds(320));
 }

@@ -239,16 +239,16 @@ fn but_it_is_if_minutes_of_work_have_only_local_saves() {
 }
 
 #[test]
-fn a_move_waits_longer_if_the_state_takes_minutes_to_copy() {
+fn a_move_waits_until_it_would_have_saved_the_time_to_copy_the_state() {
     let mut world = long_job(6, seconds(20), |_| {});
     for agent in world.agents.iter_mut().flatten() {
         let view = agent.node.crew(agent.crew.as_ref().unwrap().epoch).unwrap();
         (view.copies, view.stored_bytes) = ((100 << 20, Price { cost: seconds(1), latency: seconds(1) }), 4000 << 20);
     }
     world.strain(seconds(25), &[]).unwrap();
-    world.strain(seconds(80), &[(2, CPU)]).unwrap();
-    assert!(world.was_told("is slow") && world.began.len() == 1);
-    world.strain(seconds(60), &[(2, CPU)]).unwrap();
+    world.strain(seconds(44), &[(2, CPU)]).unwrap();
+    assert!(world.was_told("is slow") && !world.was_told("to move the ranks"));
+    world.strain(seconds(10), &[(2, CPU)]).unwrap();
     assert_eq!(world.members(0).unwrap(), [0, 1, 3, 4, 5]);
 }
 
