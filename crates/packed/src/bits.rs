@@ -64,13 +64,22 @@ pub fn copy_at_least(from: &[u8], to: &mut [u8], length: usize) {
 /// A number below 2^40, in five bytes.
 pub type Five = [u8; 5];
 
-/// The low five bytes of a number.
+/// A number below 2^48, in six bytes.
+pub type Six = [u8; 6];
+
+/// The low six bytes of a number.
 #[inline(always)]
-pub fn to_five(number: u64) -> Five {
-    *number.to_le_bytes().first_chunk().expect("five of eight")
+pub fn to_six(number: u64) -> Six {
+    *number.to_le_bytes().first_chunk().expect("six of eight")
 }
 
-/// The number that [`to_five`] was given.
+/// The number that [`to_six`] was given.
+#[inline(always)]
+pub fn from_six([a, b, c, d, e, f]: Six) -> u64 {
+    u64::from(u32::from_le_bytes([a, b, c, d])) | u64::from(u16::from_le_bytes([e, f])) << 32
+}
+
+/// The number with these bytes, lowest first.
 #[inline(always)]
 pub fn from_five([a, b, c, d, e]: Five) -> u64 {
     u64::from(u32::from_le_bytes([a, b, c, d])) | u64::from(e) << 32

@@ -23,7 +23,7 @@ const LAYOUT_REGION: &str = "layout of the propagator's work";
 
 /// Names how a commit holds unfinished work: builds, plans, evaluations, terms afresh, and the rounds that a journal has of them.
 /// A release that changes any of those raises it, and has [`earlier`] find the layers and the terms of the layout before.
-const LAYOUT: u32 = 2;
+const LAYOUT: u32 = 3;
 
 pub enum Phase {
     Unbuilt,
@@ -138,7 +138,7 @@ impl State {
         let run = if is_readable {
             afresh::restore_terms(world, origin.words)?
         } else if world.saved().has(LAYOUT_REGION)? {
-            // Layout 1 had today's terms, and no layers.
+            // Layouts 1 and 2 had today's terms, and no layers.
             engine::discard_journal(world);
             afresh::restore_terms(world, origin.words)?
         } else {

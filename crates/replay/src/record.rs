@@ -104,6 +104,11 @@ impl Ids {
         Self { rank, size, reciprocal: (1u64 << 63).div_ceil(size.into()) }
     }
 
+    /// Ids of up to so many bits are split exactly.
+    pub fn most_bits(self) -> u32 {
+        63 - width_of(u64::from(self.size) - 1)
+    }
+
     #[inline(always)]
     pub fn own(self, number: u64) -> u64 {
         number * u64::from(self.size) + u64::from(self.rank) + 1
@@ -125,6 +130,8 @@ pub struct Record {
     open_questions: u64,
     /// The most visits and pairs that were pushed at once.
     pub largest_block: usize,
+    /// No later visit has a lower number. Tests raise it to reach the limits.
+    pub least_visit: u64,
 }
 
 impl Record {
@@ -135,6 +142,7 @@ impl Record {
             links: Links::new(world),
             open_questions: 0,
             largest_block: 0,
+            least_visit: 0,
         }
     }
 
@@ -145,6 +153,7 @@ impl Record {
             links: Links::restore(world)?,
             open_questions: 0,
             largest_block: 0,
+            least_visit: 0,
         })
     }
 
@@ -174,7 +183,7 @@ impl Record {
 
     /// The number of the next visit.
     pub fn visits(&self) -> u64 {
-        self.stages.rows.last().map_or(0, |stage| stage.first_visit + stage.visits)
+        self.stages.rows.last().map_or(0, |stage| stage.first_visit + stage.visits).max(self.least_visit)
     }
 
     /// Appends a block whose visits are numbered as its pairs first name them, and whose pairs are in order of gates.

@@ -245,12 +245,13 @@ impl Buckets<'_> {
         let (Fields { tail_bits, filing_bits, .. }, start, stored) =
             (self.shape.fields, bit as u32 % 8, self.word(bit));
         let changes = (stored ^ self.shape.body(term, start)) & self.shape.body_masks[bit % 8];
-        let is_same_past = |bits: u32| (changes >> 64) as u64 | changes as u64 >> (start + bits) == 0;
-        let has_no_tail = || stored as u64 >> (start + filing_bits) & low_bits(tail_bits) == 0;
-        if !(is_same_past(filing_bits) || (has_no_tail() && is_same_past(filing_bits + tail_bits))) {
+        let is_same = (changes >> 64) as u64 | changes as u64 >> (start + filing_bits) == 0;
+        // After a long filing, the tail reaches into the second word.
+        let has_no_tail = || (stored >> ((start + filing_bits) % 64)) as u64 & low_bits(tail_bits) == 0;
+        if !(is_same || (has_no_tail() && changes >> (start + filing_bits + tail_bits) == 0)) {
             return None;
         }
-        self.write(bit / 8, ((stored ^ changes) as u64).to_le_bytes());
+        self.write(bit / 8, (stored ^ changes).to_le_bytes());
         Some(Filing(stored as u64 >> start & low_bits(filing_bits)))
     }
 

@@ -211,7 +211,7 @@ fn write_mail(
         let lane = &mut frame[*cursor as usize..][..owed.len() * packing.visit_bytes];
         match packing.visit_bytes {
             3 => lane.as_chunks_mut().0.iter_mut().zip(owed).for_each(|(to, &[a, b, c, ..])| *to = [a, b, c]),
-            4 => lane.as_chunks_mut().0.iter_mut().zip(owed).for_each(|(to, &[a, b, c, d, _])| *to = [a, b, c, d]),
+            4 => lane.as_chunks_mut().0.iter_mut().zip(owed).for_each(|(to, &[a, b, c, d, ..])| *to = [a, b, c, d]),
             bytes => lane.chunks_exact_mut(bytes).zip(owed).for_each(|(to, from)| to.copy_from_slice(&from[..bytes])),
         }
         *cursor += lane.len() as u32;

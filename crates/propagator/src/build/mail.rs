@@ -4,7 +4,7 @@
 //! A term has at most one notice in a stage's passes, so their order does not matter.
 
 use hashferry_core::{Budget, Buffer, Result, Save, World};
-use hashferry_packed::bits::{Five, to_five};
+use hashferry_packed::bits::{Six, to_six};
 
 use super::exchange::malformed;
 use super::fingerprint::{Tail, Width};
@@ -105,7 +105,7 @@ pub struct Mail {
     /// The rank that was sent each question of the last pass.
     pub asked: Buffer<u32>,
     /// The answers to the questions that came in the last pass, and for each rank that asked, itself and how many.
-    pub owed: Buffer<Five>,
+    pub owed: Buffer<Six>,
     pub askers: Buffer<[u32; 2]>,
     pub zeros: Zeros,
     inbox: Box<Inbox>,
@@ -213,7 +213,7 @@ impl Mail {
         let (earlier, start, mut count) = (self.zeros.apply(packing, &self.inbox.notices, len)?, self.owed.len(), 0);
         let owed = self.owed.extend_by(len)?;
         for (&asks, earlier) in self.inbox.asks[..len].iter().zip(&earlier) {
-            owed[count] = to_five(earlier.visit());
+            owed[count] = to_six(earlier.visit());
             count += usize::from(asks);
         }
         self.owed.truncate(start + count);

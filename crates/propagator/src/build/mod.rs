@@ -478,8 +478,10 @@ impl Build {
         } else {
             own.add_up(world)?
         };
-        let is_numbered = all.largest_visit >> VISIT_BITS == 0 && all.largest_visit / u64::from(world.size()) < 1 << 32;
-        require!(is_numbered, "a build has at most 2^{VISIT_BITS} visits, and 2^32 on one process");
+        let is_numbered = all.largest_visit / u64::from(world.size()) < u32::MAX.into();
+        require!(is_numbered, "a process has under 2^32 visits in a build; use more processes");
+        let visit_bits = VISIT_BITS.min(Ids::of(world).most_bits());
+        require!(all.largest_visit >> visit_bits == 0, "a build has at most 2^{visit_bits} visits");
         self.position.largest_visit = all.largest_visit;
         Ok(all)
     }

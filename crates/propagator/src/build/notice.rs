@@ -2,7 +2,7 @@
 
 use std::hint::select_unpredictable;
 
-use hashferry_packed::bits::{Five, from_five, load, low_bits, mix, to_five, width_of};
+use hashferry_packed::bits::{Six, from_six, load, low_bits, mix, to_six, width_of};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::fingerprint::{Fingerprint, Tail, Width};
@@ -16,7 +16,7 @@ pub struct Notice {
     hash: u64,
     high: u32,
     /// A [`Filing`], above a bit for whether the sender wants the one before.
-    errand: Five,
+    errand: Six,
 }
 
 /// A notice at its owner.
@@ -58,7 +58,7 @@ impl Notice {
     /// One with no filing asks.
     #[inline(always)]
     pub fn new(print: Fingerprint, asks: bool, filing: Filing) -> Self {
-        Self { hash: print.hash(), high: print.high, errand: to_five(filing.0 << 1 | u64::from(asks)) }
+        Self { hash: print.hash(), high: print.high, errand: to_six(filing.0 << 1 | u64::from(asks)) }
     }
 
     #[inline(always)]
@@ -73,7 +73,7 @@ impl Notice {
 
     #[inline(always)]
     fn files(&self) -> bool {
-        from_five(self.errand) > 1
+        from_six(self.errand) > 1
     }
 }
 
@@ -159,7 +159,7 @@ impl Packing {
         // Terms move out in the order of their old hashes, and must fill the new table evenly.
         let hash = if self.lodging == Lodging::MovedOut { mix(notice.hash) } else { notice.hash };
         // Each word covers what the one before has spoilt.
-        for (at, word) in [(0, head), (self.head_bytes, from_five(notice.errand)), (bytes.len() - 8, hash)] {
+        for (at, word) in [(0, head), (self.head_bytes, from_six(notice.errand)), (bytes.len() - 8, hash)] {
             bytes[at..][..8].copy_from_slice(&word.to_le_bytes());
         }
     }
@@ -169,7 +169,7 @@ impl Packing {
         let place = u64::from(rank) << 32 | term.rest >> self.width.tail_bits() << (u32::BITS - self.rest_bits);
         let high = place.div_ceil(self.processes) as u32 ^ term.hash as u32 & self.mixed;
         let tail = term.rest & low_bits(self.width.tail_bits());
-        (Notice { hash: term.hash, high, errand: to_five(term.filing.0 << 1) }, tail as Tail)
+        (Notice { hash: term.hash, high, errand: to_six(term.filing.0 << 1) }, tail as Tail)
     }
 
     /// Takes a notice off the front of a lane, and says whether it asks.

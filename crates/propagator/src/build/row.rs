@@ -5,7 +5,7 @@
 //! | 1 to 3 | a tag: some bits of its class's hash, and a flag | those that are on their way, or have just arrived |
 //! | 8 | its first order's sum | in a build that has any: all, unless a row has stayed and its first order is 0 |
 //! | 8 | its first order's largest path | the same, unless a row has stayed and that path can never ask |
-//! | 4 or 5 | its latest visit | those of a recorded build |
+//! | 4 to 6 | its latest visit | those of a recorded build |
 //! | 8 | its value | all |
 //! | | its packed key, which is folded if it is wide | all |
 
@@ -18,7 +18,7 @@ use super::first_order::FirstOrder;
 pub const TAG_BYTES: usize = 3;
 const VISIT_BYTES: usize = 5;
 pub const VALUE_BYTES: usize = 8;
-pub const VISIT_BITS: u32 = 38;
+pub const VISIT_BITS: u32 = 46;
 
 /// Those of a short visit. Unit tests cannot make so many.
 pub const SHORT_VISIT_BITS: u32 = if cfg!(test) { 12 } else { 32 };
@@ -42,13 +42,20 @@ impl Form {
     pub const SETTLED: Self = Self(8);
     /// Nor does this. No value is large enough to ask, at any sine that a sweep has met.
     pub const QUIET: Self = Self(16);
-    /// The longest.
+    /// The longest, but for a long visit.
     pub const ALL: Self = Self(63);
     /// The visit lacks its last byte.
     pub const SHORT_VISIT: Self = Self(64);
     pub const FOLDED: Self = Self(128);
     /// The tag lacks as many of its first bytes as these bits say.
     const SHORT_TAG: Self = Self(3 << 8);
+    /// The visit has a byte more.
+    const LONG_VISIT: Self = Self(1 << 10);
+
+    /// With one more byte for its visit, which must not be long already.
+    pub fn with_longer_visit(self) -> Self {
+        if self.has(Self::SHORT_VISIT) { self.without(Self::SHORT_VISIT) } else { self.with(Self::LONG_VISIT) }
+    }
 
     /// With a tag that lacks so many of its first bytes.
     pub fn with_tag_less(self, bytes: usize) -> Self {
@@ -62,7 +69,8 @@ impl Form {
 
     #[inline(always)]
     pub fn visit_bytes(self) -> usize {
-        usize::from(self.has(Self::VISIT)) * VISIT_BYTES - usize::from(self.has(Self::SHORT_VISIT))
+        usize::from(self.has(Self::VISIT)) * VISIT_BYTES + usize::from(self.has(Self::LONG_VISIT))
+            - usize::from(self.has(Self::SHORT_VISIT))
     }
 
     /// The visits that it can hold are below 2 to this power.

@@ -232,9 +232,9 @@ impl Terms {
         self.rewrite(self.form, rename)
     }
 
-    /// Gives all visits their last byte. No cosines may be due.
+    /// Gives all visits one more byte. No cosines may be due.
     pub fn lengthen_visits(&mut self) -> Result<()> {
-        self.rewrite(self.form.without(Form::SHORT_VISIT), &|key, image| {
+        self.rewrite(self.form.with_longer_visit(), &|key, image| {
             image.copy_from_slice(key);
             false
         })

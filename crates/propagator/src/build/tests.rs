@@ -58,3 +58,41 @@ fn a_build_whose_visits_outgrow_their_bytes_keeps_every_link() {
         assert_eq!(are_short, [true, false]);
     }
 }
+
+#[test]
+fn a_build_whose_visits_pass_five_bytes_keeps_the_links_of_rows_and_zeros() {
+    const PROCESSES: u32 = 260;
+    let solve = |processes, least_visit| {
+        let run = |world: &mut World| {
+            let mut circuit = CircuitWriter::new(1, 2);
+            circuit.term(&[0], 1.0)?;
+            for bit in (0..4 * TURNED_BITS).map(|gate| gate % TURNED_BITS) {
+                let angle = Angle::Parameter { index: u32::from(bit >= 11), scale: 1.0 };
+                // The gates that do not act end the stage.
+                for test in std::iter::once(0).chain([63; 9]) {
+                    circuit.gate(&Gate { shift: vec![1 + bit], test: vec![test], angle })?;
+                }
+            }
+            let angles = [std::f64::consts::FRAC_PI_4, std::f64::consts::FRAC_PI_2];
+            let mut propagator = Propagator::new(world, circuit.finish(), Bits { words: 1 }, &angles, Some(5e-3))?;
+            let (mut visit_bytes, mut filed_visit) = (0, 0);
+            while !propagator.is_built() {
+                propagator.step(world)?;
+                let Phase::Building(build) = &mut propagator.state.phase else { continue };
+                (build.record.least_visit, visit_bytes) = (least_visit, build.terms.form().visit_bytes());
+                filed_visit = build.mail.zeros.filings().fold(filed_visit, |most, filing| filing.visit().max(most));
+            }
+            propagator.state.progress.build = propagator.digest();
+            propagator.set_errors(crate::ErrorMode::Off);
+            Ok((propagator.evaluate(world, &[0.4, 0.45])?.value, visit_bytes, filed_visit))
+        };
+        local::run(processes, run)
+    };
+    let (expected, ..) = solve(2, 0).unwrap()[0];
+    let ranks = solve(PROCESSES, (1 << 40) / u64::from(PROCESSES) - 2).unwrap();
+    let (value, visit_bytes, _) = ranks[0];
+    assert!((value / expected - 1.0).abs() < 1e-11, "{value} for {expected}");
+    assert_eq!(visit_bytes, 6);
+    assert!(ranks.iter().any(|&(.., filed_visit)| filed_visit >> 40 != 0));
+    assert!(solve(1, (1 << 32) - 2).unwrap_err().to_string().contains("use more processes"));
+}

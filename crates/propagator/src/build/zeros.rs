@@ -327,9 +327,16 @@ mod tests {
 
     #[test]
     fn a_term_without_a_tail_takes_that_of_its_next_notice() {
+        check_tails(1, 9);
+        check_tails(16_384, (1 << 46) - 1);
+    }
+
+    fn check_tails(processes: u32, largest_visit: u64) {
         let (mut zeros, [narrow, wide]) =
-            (empty().0, [Width::Narrow, Width::Wide].map(|width| Packing::new(1, 9, width)));
-        let steps = [(narrow, 0), (wide, 7), (wide, 8), (wide, 7), (wide, 8)].into_iter().zip(1..);
+            (empty().0, [Width::Narrow, Width::Wide].map(|width| Packing::new(processes, largest_visit, width)));
+        // With this term before it, the other's body starts within a byte.
+        apply_all(&mut zeros, narrow, &[Delivered { hash: 2, rest: 0, filing: Filing::new(largest_visit, true) }]);
+        let steps = [(narrow, 0), (wide, 0x8007), (wide, 7), (wide, 0x8007), (wide, 7)].into_iter().zip(1..);
         let earlier = steps.map(|((packing, tail), visit)| {
             let notice =
                 Delivered { hash: 1, rest: 1 << packing.width.tail_bits() | tail, filing: Filing::new(visit, false) };

@@ -43,11 +43,12 @@ impl Arranger {
         self.places.set_len(draft.users.len())?;
         self.order.set_len(draft.users.len())?;
         for ((kind, &user), &earlier) in self.places.iter_mut().zip(draft.users.iter()).zip(draft.earlier.iter()) {
-            let stays = ((user.stage() as u32).wrapping_sub(1) < last as u32 - 1) & (user.input(ids).0 == ids.rank);
+            let stays = ((user.stage(ids) as u32).wrapping_sub(1) < last as u32 - 1) & (user.input(ids).0 == ids.rank);
             let is_fed = (stage == 0) | (earlier != 0);
             *kind = 2 * u32::from(stays) + u32::from(is_fed != stays);
         }
-        let ((segments, counts), order) = (self.segment_of.find(&draft.users, &mut self.places)?, &mut self.order[..]);
+        let ((segments, counts), order) =
+            (self.segment_of.find(&draft.users, &mut self.places, ids)?, &mut self.order[..]);
         self.block.parts.clear();
         let mut end = 0;
         for segment in segments {

@@ -7,7 +7,7 @@ use super::arrange::Arranger;
 use super::draft::Draft;
 use super::exchange::Exits;
 use super::parcel::Context;
-use super::requests::Requests;
+use super::requests::{Requests, check_room};
 use crate::Algebra;
 use crate::limits::fewer_if_wide;
 use crate::plan::Outputs;
@@ -72,7 +72,7 @@ impl Ends<'_> {
                 }
             }
         }
-        Ok(())
+        check_room(last, *self.inputs, ids)
     }
 }
 

@@ -86,6 +86,7 @@ impl Prune {
         [stages, words]: [usize; 2],
         end_build: impl FnOnce(&mut World, &mut dyn FnMut(u64) -> Result<()>) -> Result<(Record, [u64; 2])>,
     ) -> Result<(Self, [u64; 2])> {
+        requests::check_room(stages, 0, Ids::of(world))?;
         let (mut requests, value) = (Requests::new(world), User::new(stages, 0, Ids::of(world)));
         let (record, counts) = end_build(world, &mut |visit| requests.push(visit, value))?;
         let mut waiting = Waiting::new(world.budget(), record.visits())?;

@@ -152,7 +152,7 @@ fn put_visits(
     let (users, rank_bits, mut all) = (&users[..earlier.len()], rank_bits(ids), [0; 3]);
     let fields = |visit: u32| {
         let user = users[visit as usize];
-        [earlier[visit as usize], user.stage().saturating_sub(stage + 1) as u64, user.input(ids).1.into()]
+        [earlier[visit as usize], user.stage(ids).saturating_sub(stage + 1) as u64, user.input(ids).1.into()]
     };
     for [link, wait, slot] in visits.iter().map(|&visit| fields(visit)) {
         all = [all[0] | link, all[1] | wait, all[2] | slot];

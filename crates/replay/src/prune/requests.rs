@@ -1,12 +1,25 @@
 //! The requests that join the stages: an input asks its term's visit before for the value.
 
+use hashferry_core::engine::require;
 use hashferry_core::{Buffer, Result, World};
 use hashferry_packed::bits::{low_bits, width_of};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::record::Ids;
 
-const INPUT_BITS: u32 = 40;
+/// The bits of a [`User`] below its stage. From 1,024 ranks to 16,384 they grow, so that a slot keeps 30.
+#[inline(always)]
+fn input_bits(ids: Ids) -> u32 {
+    (30 + rank_bits(ids)).clamp(40, 44)
+}
+
+/// Refuses a stage, or so many inputs on one rank, that a [`User`] could not name them.
+pub fn check_room(stage: usize, inputs: u64, ids: Ids) -> Result<()> {
+    let (stage_bits, slot_bits) = (u64::BITS - input_bits(ids), u32::BITS.min(input_bits(ids) - rank_bits(ids)));
+    require!(stage >> stage_bits == 0, "a build on so many processes has under 2^{stage_bits} stages");
+    require!(inputs >> slot_bits == 0, "each of {} processes has under 2^{slot_bits} inputs in a replay", ids.size);
+    Ok(())
+}
 
 /// Who needs a visit's output: a stage, and the slot and the rank of an input there. It is 0 if nobody does.
 #[derive(Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -30,18 +43,18 @@ impl User {
     /// The same on any rank.
     #[inline(always)]
     pub fn on(rank: u32, stage: usize, slot: u64, ids: Ids) -> Self {
-        Self((stage as u64) << INPUT_BITS | slot << rank_bits(ids) | u64::from(rank))
+        Self((stage as u64) << input_bits(ids) | slot << rank_bits(ids) | u64::from(rank))
     }
 
     #[inline(always)]
-    pub fn stage(self) -> usize {
-        (self.0 >> INPUT_BITS) as usize
+    pub fn stage(self, ids: Ids) -> usize {
+        (self.0 >> input_bits(ids)) as usize
     }
 
     /// Its rank and its slot.
     #[inline(always)]
     pub fn input(self, ids: Ids) -> (u32, u32) {
-        ((self.0 & low_bits(rank_bits(ids))) as u32, ((self.0 & low_bits(INPUT_BITS)) >> rank_bits(ids)) as u32)
+        ((self.0 & low_bits(rank_bits(ids))) as u32, ((self.0 & low_bits(input_bits(ids))) >> rank_bits(ids)) as u32)
     }
 }
 
@@ -108,5 +121,21 @@ impl Requests {
         self.own.requests.clear();
         self.others.ranks.clear();
         self.others.requests.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_user_is_kept_whole_or_refused() {
+        for (processes, stage_bits, slot_bits) in [(1, 24, 32), (1024, 24, 30), (4096, 22, 30), (16_384, 20, 30)] {
+            let (ids, stage, slot) = (Ids::new(processes - 1, processes), (1 << stage_bits) - 2, low_bits(slot_bits));
+            let user = User::new(stage, slot, ids);
+            assert_eq!((user.stage(ids), user.input(ids)), (stage, (ids.rank, slot as u32)));
+            assert!(check_room(stage, slot, ids).is_ok());
+            assert!(check_room(stage + 2, slot, ids).is_err() && check_room(stage, slot + 1, ids).is_err());
+        }
     }
 }

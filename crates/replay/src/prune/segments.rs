@@ -3,6 +3,7 @@
 use hashferry_core::{Budget, Buffer, Result};
 
 use super::requests::User;
+use crate::record::Ids;
 
 /// The visits whose outputs are for one stage.
 #[derive(Clone, Copy)]
@@ -31,10 +32,10 @@ impl SegmentMap {
     /// Moves on to a block, whose visits are of four `kinds`. Adds four times its segment's place to each of those. Returns
     /// the segments, the last first, and the number of visits that have each such sum.
     #[inline(always)]
-    pub fn find(&mut self, users: &[User], kinds: &mut [u32]) -> Result<(Vec<Segment>, &mut [u32])> {
+    pub fn find(&mut self, users: &[User], kinds: &mut [u32], ids: Ids) -> Result<(Vec<Segment>, &mut [u32])> {
         let mut places = LEAST_PLACES.max(self.numbers.len() / 5).min((2 * users.len()).next_power_of_two());
         loop {
-            if let Some(mut segments) = self.count(users, kinds, places)? {
+            if let Some(mut segments) = self.count(users, kinds, ids, places)? {
                 segments.sort_unstable_by_key(|segment| std::cmp::Reverse(segment.stage));
                 return Ok((segments, &mut self.numbers[..4 * places]));
             }
@@ -43,12 +44,12 @@ impl SegmentMap {
     }
 
     /// There are none if they fill over half of so many places.
-    fn count(&mut self, users: &[User], kinds: &mut [u32], places: usize) -> Result<Option<Vec<Segment>>> {
+    fn count(&mut self, users: &[User], kinds: &mut [u32], ids: Ids, places: usize) -> Result<Option<Vec<Segment>>> {
         self.numbers.clear();
         self.numbers.resize(4 * places, 0)?;
         self.numbers.resize(5 * places, VACANT)?;
         let ((counts, stages), mut segments) = (self.numbers.split_at_mut(4 * places), Vec::new());
-        for (stage, kind) in users.iter().map(|user| user.stage() as u32).zip(kinds) {
+        for (stage, kind) in users.iter().map(|user| user.stage(ids) as u32).zip(kinds) {
             // Stages in a row never collide.
             let mut place = stage as usize & (places - 1);
             while stages[place] != stage {

@@ -52,7 +52,8 @@ impl Wisher {
     #[inline(always)]
     pub fn wish(&mut self, users: impl ExactSizeIterator<Item = User>, context: Context, luck: u64) -> Wish {
         let visits = users.len() as u64;
-        let outputs = users.map(|user| (user.input(context.ids).0, (1..context.last).contains(&user.stage())));
+        let outputs =
+            users.map(|user| (user.input(context.ids).0, (1..context.last).contains(&user.stage(context.ids))));
         let Best { rank, in_rank, in_zone, is_split } =
             if context.ids.size <= ZONE_RANKS { best_of_one_zone(outputs, luck) } else { self.best(outputs, luck) };
         Wish {
