@@ -13,6 +13,9 @@ use super::notice::{Delivered, Notice, Packing};
 use super::overflow::Overflow;
 use super::zeros::{LOOKUPS, Zeros};
 
+/// Layouts 1 and 2 had shorter notices under another name. Only their terms afresh are used, and those have no mail.
+const NOTICES: &str = "notices to send";
+
 /// A survey looks at one notice in so many.
 const SAMPLED_ONE_IN: usize = 32;
 
@@ -134,14 +137,12 @@ impl Mail {
 
     pub fn restore(world: &mut World) -> Result<Self> {
         let width = world.saved().optional_value("width of fingerprints")?.unwrap_or_default();
+        if !world.saved().has(NOTICES)? {
+            return Self::new(world, width);
+        }
         let tails = if width == Width::Wide { world.restore("unsent tails")? } else { Buffer::new(world.budget()) };
         Ok(Self {
-            unsent: Unsent {
-                width,
-                notices: world.restore("unsent notices")?,
-                tails,
-                overflow: Overflow::restore(world)?,
-            },
+            unsent: Unsent { width, notices: world.restore(NOTICES)?, tails, overflow: Overflow::restore(world)? },
             asked: world.restore("asked ranks")?,
             owed: world.restore("owed answers")?,
             askers: world.restore("asking ranks")?,
@@ -152,7 +153,7 @@ impl Mail {
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
         save.value("width of fingerprints", &self.unsent.width)
-            .rewrite("unsent notices", &self.unsent.notices)
+            .rewrite(NOTICES, &self.unsent.notices)
             .rewrite("unsent tails", &self.unsent.tails)
             .rewrite("asked ranks", &self.asked)
             .rewrite("owed answers", &self.owed)
