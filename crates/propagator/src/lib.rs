@@ -115,6 +115,7 @@ pub struct Propagator<A> {
     /// The evaluations that this run has made, and those that it says are to come.
     evaluations: [u64; 2],
     tables: Reservation,
+    least_visit: u32,
 }
 
 impl<A: Algebra> Propagator<A> {
@@ -166,6 +167,7 @@ impl<A: Algebra> Propagator<A> {
             clock,
             evaluations: [0; 2],
             tables,
+            least_visit: 0,
         };
         propagator.move_to(point)?;
         propagator.update_bounds(world)?;
@@ -185,6 +187,12 @@ impl<A: Algebra> Propagator<A> {
     /// has no room to read such work back goes on without it. The solver must retain no layers of its own.
     pub fn begin_serving(&mut self) {
         self.state.is_serving = true;
+    }
+
+    /// Has each rank number its visits from this on, after those of the observable. A test reaches their limits that way.
+    #[doc(hidden)]
+    pub fn number_visits_from(&mut self, least_visit: u32) {
+        self.least_visit = least_visit;
     }
 
     /// Says how many evaluations are to come, for the progress display.
@@ -387,6 +395,7 @@ impl<A: Algebra> Propagator<A> {
                 Phase::Building(build)
             }
             Phase::Building(mut build) if build.gates_done() < gates => {
+                build.number_visits_from(self.least_visit);
                 build.step(world, setting, &mut self.state.findings.watch(algebra))?;
                 Findings::watch_leaks(world, &mut build, setting)?;
                 progress.own_terms = build.own_terms() as u64;

@@ -398,7 +398,7 @@ mod tests {
         /// the block knew that.
         #[test]
         fn links_read_back_from_the_last_stage_to_the_first(
-            stages in vec((vec(vec((0..1u64 << 38, 0..40u32, any::<bool>()), 1..9), 0..4), any::<bool>(), 1..9usize), 1..6),
+            stages in vec((vec(vec((0..1u64 << 46, 0..48u32, any::<bool>()), 1..9), 0..4), any::<bool>(), 1..9usize), 1..6),
         ) {
             let world = local::worlds(1, local::Options::default()).unwrap().remove(0);
             let (mut record, mut forest, mut expected) = (Record::new(&world), Forest::new(world.budget()), Vec::new());
@@ -419,7 +419,7 @@ mod tests {
                     all.push(ids);
                 }
                 record.end_stage(gate..gate + 1, [all.concat().len() as u64, 1]).unwrap();
-                answers.chunks(*at_a_time).for_each(|some| record.links.push_answers(some.iter().copied(), 38).unwrap());
+                answers.chunks(*at_a_time).for_each(|some| record.links.push_answers(some.iter().copied(), 46).unwrap());
                 expected.push(all);
             }
             let (mut reader, mut found) = (record.reader().unwrap(), Buffer::new(world.budget()));

@@ -16,6 +16,7 @@ mod first_host;
 mod fit;
 mod growing;
 mod grown;
+mod large_counters;
 mod lasting_list;
 mod late_commits;
 mod launch_mistakes;

@@ -456,6 +456,38 @@ fn a_new_step_of_a_folder_with_earlier_rules_follows_todays() {
     assert!(last["steps"] == steps + 1 && last["earlier_rules"].is_null(), "{last}");
 }
 
+/// That commit had shorter notices about zeros, and today's rules and errors.
+#[test]
+fn work_of_layout_2_keeps_its_answers_and_gives_the_rest() {
+    let scratch = copy_of("9d68493");
+    for (name, stored) in scratch.read_json("bundled-folders.json").as_object().unwrap() {
+        eprintln!("resuming {name}");
+        let (result, right) = (scratch.json(&solve(name, stored)), &stored["answer"]);
+        let first = |list: &Value| list.as_array().unwrap()[..kept(stored)].to_vec();
+        assert_eq!(result["resumed_from_round"], stored["round"]);
+        assert_eq!(first(&result["seconds"]["evaluations"]), first(&stored["seconds"]));
+        assert_eq!(first(&result["evaluations"]), first(&right["evaluations"]));
+        assert!(is_near(&result["evaluations"], &right["evaluations"]), "{result} should be {right}");
+        assert_counts(&result, right);
+    }
+    assert_eq!(operator(&scratch, "operator"), operator(&scratch, "operator-written"));
+}
+
+#[test]
+fn a_grown_job_of_layout_2_grows_on() {
+    let scratch = copy_of("9d68493");
+    let stored = &scratch.read_json("served-folders.json")["grown"];
+    let step = json!({"at": "start", "grow": [{"pauli": "X3", "angle": 1.1}]});
+    let last_reply = |folder: &str, before: &[Value]| -> Value {
+        scratch.write("points", before.iter().chain([&step]).map(|line| format!("{line}\n")).collect::<String>());
+        let stdout = scratch.run(&format!("{} --points points", solve(folder, stored))).expect(0, &[]).stdout;
+        stdout.lines().last().unwrap().parse().unwrap()
+    };
+    let got = last_reply("grown", &[json!({"steps": 2})]);
+    let right = last_reply("new", stored["lines"].as_array().unwrap());
+    assert!(got["steps"] == 3 && is_near(&got, &right), "{got} should be {right}");
+}
+
 /// The program never gives the first part again, so only the stored terms can lead to the release's answer.
 #[test]
 fn a_solvers_own_propagation_goes_on_from_its_terms_and_keeps_its_layers() {

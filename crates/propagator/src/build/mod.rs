@@ -289,6 +289,10 @@ impl Build {
         self.record.stages.len()
     }
 
+    pub fn number_visits_from(&mut self, least_visit: u32) {
+        self.record.least_visit = least_visit.into();
+    }
+
     pub fn gates_done(&self) -> usize {
         self.record.last().end_gate as usize
     }

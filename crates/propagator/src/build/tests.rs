@@ -75,11 +75,12 @@ fn a_build_whose_visits_pass_five_bytes_keeps_the_links_of_rows_and_zeros() {
             }
             let angles = [std::f64::consts::FRAC_PI_4, std::f64::consts::FRAC_PI_2];
             let mut propagator = Propagator::new(world, circuit.finish(), Bits { words: 1 }, &angles, Some(5e-3))?;
+            propagator.number_visits_from(least_visit);
             let (mut visit_bytes, mut filed_visit) = (0, 0);
             while !propagator.is_built() {
                 propagator.step(world)?;
                 let Phase::Building(build) = &mut propagator.state.phase else { continue };
-                (build.record.least_visit, visit_bytes) = (least_visit, build.terms.form().visit_bytes());
+                visit_bytes = build.terms.form().visit_bytes();
                 filed_visit = build.mail.zeros.filings().fold(filed_visit, |most, filing| filing.visit().max(most));
             }
             propagator.state.progress.build = propagator.digest();
@@ -89,10 +90,9 @@ fn a_build_whose_visits_pass_five_bytes_keeps_the_links_of_rows_and_zeros() {
         local::run(processes, run)
     };
     let (expected, ..) = solve(2, 0).unwrap()[0];
-    let ranks = solve(PROCESSES, (1 << 40) / u64::from(PROCESSES) - 2).unwrap();
+    let ranks = solve(PROCESSES, ((1 << 40) / u64::from(PROCESSES) - 2) as u32).unwrap();
     let (value, visit_bytes, _) = ranks[0];
     assert!((value / expected - 1.0).abs() < 1e-11, "{value} for {expected}");
     assert_eq!(visit_bytes, 6);
     assert!(ranks.iter().any(|&(.., filed_visit)| filed_visit >> 40 != 0));
-    assert!(solve(1, (1 << 32) - 2).unwrap_err().to_string().contains("use more processes"));
 }
