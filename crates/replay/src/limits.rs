@@ -17,7 +17,7 @@ pub fn block_pairs(visits: usize) -> usize {
 /// verified, since unpacking fetches that far ahead.
 pub const STRING_BYTES: usize = 4 << 10;
 
-/// The answers of one string, which take up to 40 KiB.
+/// The answers of one string, which take up to 48 KiB.
 pub const ANSWERS_PER_RUN: usize = 8192;
 
 /// The pairs that a replay unpacks at a time, of a block with counts that has so many. A class of a few qubits has ten for each
