@@ -3,6 +3,8 @@
 use hashferry_core::owner;
 use serde::{Deserialize, Serialize};
 
+use super::load::Load;
+
 /// The parts of all classes in which a survey counts rows. With them, a tally is still a small reduction.
 pub const PARTS: usize = 256;
 
@@ -26,22 +28,22 @@ pub struct Dealing([[u8; 32]; PARTS / 32]);
 
 impl Dealing {
     /// Gives each part, largest first, to the rank with the fewest terms so far. Ranks take turns at being first.
-    pub fn of(terms: &[u32; PARTS], stride: usize, processes: u32, stage: usize) -> Option<Self> {
-        let all = terms.iter().map(|&terms| u64::from(terms)).sum::<u64>();
+    pub fn of(terms: &[Load; PARTS], stride: usize, processes: u32, stage: usize) -> Option<Self> {
+        let all = terms.iter().map(|terms| terms.rows()).sum::<u64>();
         // The square of the share by which a hash would make ranks differ, from how the parts do.
-        let spread = terms.iter().map(|&own| (f64::from(own) / all as f64 - 1.0 / PARTS as f64).powi(2)).sum::<f64>();
+        let spread = terms.iter().map(|own| (own.rows() as f64 / all as f64 - 1.0 / PARTS as f64).powi(2)).sum::<f64>();
         // A sample of one row in so many adds some of its own, which no dealing evens out.
         let is_uneven = (spread - 2.0 * stride as f64 / all as f64) * f64::from(processes) > MOST_SPREAD.powi(2);
         if all < LEAST_TERMS || !is_uneven || !(2..=MOST_RANKS).contains(&processes) {
             return None;
         }
         let (mut parts, mut ranks) = (std::array::from_fn::<_, PARTS, _>(|part| part), [[0; 32]; PARTS / 32]);
-        parts.sort_by_key(|&part| std::cmp::Reverse(terms[part]));
+        parts.sort_by_key(|&part| std::cmp::Reverse(terms[part].rows()));
         let mut loads = vec![0; processes as usize];
         for part in parts {
             let least = (0..loads.len()).min_by_key(|&rank| loads[rank])?;
             // A part that the sample missed may still have terms.
-            loads[least] += u64::from(terms[part]).max(all / PARTS as u64 / 16);
+            loads[least] += terms[part].rows().max(all / PARTS as u64 / 16);
             ranks.as_flattened_mut()[part] = ((least + stage) % loads.len()) as u8;
         }
         Some(Self(ranks))
@@ -76,12 +78,12 @@ mod tests {
 
     #[test]
     fn few_large_classes_are_dealt_evenly_and_many_small_ones_are_hashed() {
-        let terms = std::array::from_fn(|part| if part % 11 == 0 { 3000 } else { 0 });
+        let terms = std::array::from_fn(|part| Load::new(if part % 11 == 0 { 3000 } else { 0 }));
         let (dealing, mut loads) = (Dealing::of(&terms, 1, 12, 5), [0; 12]);
         let mut ranks: [u32; PARTS] = std::array::from_fn(|part| 2 * part as u32);
         Dealer { dealing: dealing.as_ref(), processes: 12 }.set_ranks(&mut ranks);
-        (0..PARTS).for_each(|part| loads[ranks[part] as usize] += terms[part]);
+        (0..PARTS).for_each(|part| loads[ranks[part] as usize] += terms[part].rows());
         assert_eq!(loads, [6000; 12]);
-        assert!(Dealing::of(&[3000; PARTS], 1, 12, 5).is_none());
+        assert!(Dealing::of(&[Load::new(3000); PARTS], 1, 12, 5).is_none());
     }
 }

@@ -14,6 +14,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::arrivals::Piling;
 use super::exchange::Cargo;
+use super::load::Load;
 use super::zeros::Zeros;
 use super::{Build, Setting};
 use crate::limits::{self, STAGE_GATES, ZONE_RANKS};
@@ -101,8 +102,8 @@ impl Homes {
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct Loads {
-    pub rows: [u32; MOST_HOMES],
-    pub notices: [u32; MOST_HOMES],
+    pub rows: [Load; MOST_HOMES],
+    pub notices: [Load; MOST_HOMES],
     /// The most terms that a rank has filed already.
     pub most_filed: u64,
 }
@@ -116,8 +117,7 @@ pub struct Room {
 
 impl Loads {
     pub fn and(&self, other: &Self) -> Self {
-        let sum =
-            |a: &[u32; MOST_HOMES], b: &[u32; MOST_HOMES]| std::array::from_fn(|mark| a[mark].saturating_add(b[mark]));
+        let sum = |a: &[Load; MOST_HOMES], b: &[Load; MOST_HOMES]| std::array::from_fn(|mark| a[mark] + b[mark]);
         let most_filed = self.most_filed.max(other.most_filed);
         Self { rows: sum(&self.rows, &other.rows), notices: sum(&self.notices, &other.notices), most_filed }
     }
@@ -128,9 +128,9 @@ impl Loads {
         let homes = processes.next_power_of_two().min(1 << Lodging::AtHome.home_bits(processes)) as usize;
         let processes = u64::from(processes);
         // As if all homes had as much as the fullest.
-        let excess = |loads: &[u32; MOST_HOMES]| {
+        let excess = |loads: &[Load; MOST_HOMES]| {
             let by_home =
-                loads.chunks(MOST_HOMES / homes).map(|marks| marks.iter().map(|&load| u64::from(load)).sum::<u64>());
+                loads.chunks(MOST_HOMES / homes).map(|marks| marks.iter().map(|load| load.rows()).sum::<u64>());
             by_home.clone().max().unwrap_or(0) * homes as u64 - by_home.sum::<u64>()
         };
         let is_slight = |excess: u64, share: u64, least: u64| excess <= share.max(least * processes);

@@ -9,6 +9,7 @@ use hashferry_packed::bits::{Six, to_six};
 use super::exchange::malformed;
 use super::fingerprint::{Tail, Width};
 use super::homes::Loads;
+use super::load::Load;
 use super::notice::{Delivered, Notice, Packing};
 use super::overflow::Overflow;
 use super::zeros::{LOOKUPS, Zeros};
@@ -51,7 +52,7 @@ impl Unsent {
     pub fn sample(&self, loads: &mut Loads) {
         let all = self.len() + self.overflow.as_ref().map_or(0, |overflow| overflow.len);
         for some in self.notices.chunks(SAMPLED_ONE_IN) {
-            loads.notices[usize::from(some[0].mark())] += (some.len() * all / self.len()) as u32;
+            loads.notices[usize::from(some[0].mark())] += Load::new((some.len() * all / self.len()) as u64);
         }
     }
 

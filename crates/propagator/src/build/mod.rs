@@ -40,6 +40,7 @@ mod leaks;
 mod lens;
 mod listed;
 mod live;
+mod load;
 mod losses;
 mod mail;
 mod mapper;

@@ -8,6 +8,7 @@ use super::dealing::{Dealing, PARTS, part};
 use super::homes::{Loads, Room};
 use super::lens::{Lens, Numbers, Seen};
 use super::listed::{Front, Listed};
+use super::load::Load;
 use super::terms::Terms;
 use crate::limits::{BATCH, FLOOD_CLASSES, class_limit, class_room};
 
@@ -37,7 +38,7 @@ pub struct Tally {
     zeros: u64,
     acted: u64,
     askers: u64,
-    acted_by_part: [u32; PARTS],
+    acted_by_part: [Load; PARTS],
     /// Of these two, the largest is taken.
     pub largest_class: u64,
     pub largest_visit: u64,
@@ -112,9 +113,10 @@ impl Tally {
                     self.zeros += weight * u64::from(is_zero);
                     self.acted += weight * u64::from(is_acted);
                     self.askers += weight * u64::from(lens.asks(numbers, mask, has_first_orders));
-                    self.acted_by_part[part(seen.classes[entry])] += weight as u32 * u32::from(is_acted);
-                    loads.rows[seen.mark(entry)] += weight as u32 * u32::from(is_acted);
-                    loads.notices[seen.mark(entry)] += weight as u32 * u32::from(is_zero);
+                    let [acted, zeros] = [is_acted, is_zero].map(|counts| Load::new(weight * u64::from(counts)));
+                    self.acted_by_part[part(seen.classes[entry])] += acted;
+                    loads.rows[seen.mark(entry)] += acted;
+                    loads.notices[seen.mark(entry)] += zeros;
                 }
             }
         }
@@ -153,7 +155,7 @@ impl Tally {
             zeros: a.zeros + b.zeros,
             acted: a.acted + b.acted,
             askers: a.askers + b.askers,
-            acted_by_part: std::array::from_fn(|part| a.acted_by_part[part].saturating_add(b.acted_by_part[part])),
+            acted_by_part: std::array::from_fn(|part| a.acted_by_part[part] + b.acted_by_part[part]),
             largest_class: a.largest_class.max(b.largest_class),
             largest_visit: a.largest_visit.max(b.largest_visit),
             room: [0; 2],
@@ -183,7 +185,7 @@ impl Tally {
 
     /// Whether one part stands out from the others by more than chance and a few classes within the limit explain.
     fn has_flood(&self, limit: f64) -> bool {
-        let parts = self.acted_by_part.map(f64::from);
+        let parts = self.acted_by_part.map(|load| load.rows() as f64);
         let mean = parts.iter().sum::<f64>() / PARTS as f64;
         // The standard deviation, from the mean absolute one, which a single flood raises far less.
         let deviation = 1.25 * parts.iter().map(|part| (part - mean).abs()).sum::<f64>() / PARTS as f64;
@@ -191,4 +193,25 @@ impl Tally {
         let chance = 6.0 * deviation.min((mean * limit).sqrt());
         parts.iter().any(|&part| part > mean + chance + FLOOD_CLASSES * limit)
     }
+}
+
+#[test]
+fn a_flood_and_an_uneven_home_show_among_trillions_of_rows() {
+    const PROCESSES: u32 = 16_384;
+    const OWN_ROWS: u64 = 300_000_007;
+    let rows = OWN_ROWS * u64::from(PROCESSES);
+    let limit = class_limit(rows, PROCESSES, 4);
+    let survey = |more_rows: u64| {
+        let (mut own, mut own_loads) = (Tally::new(), Loads::new_zeroed());
+        own.acted_by_part.fill(Load::new(OWN_ROWS / PARTS as u64));
+        own.acted_by_part[7] += Load::new(more_rows / u64::from(PROCESSES));
+        (own_loads.rows, own_loads.notices) = (own.acted_by_part, own.acted_by_part);
+        let doubled = |(all, loads): (Tally, Loads), _| (Tally::sum(&all, &all), loads.and(&loads));
+        let (all, loads) = (0..PROCESSES.ilog2()).fold((own, own_loads), doubled);
+        let room = loads.room([rows, 0], PROCESSES);
+        [all.has_flood(limit as f64), room.for_rows, room.for_zeros]
+    };
+    assert_eq!(survey(limit), [false, true, true]);
+    assert_eq!(survey(8 * limit), [true, true, true]);
+    assert_eq!(survey(rows / PARTS as u64), [true, false, false]);
 }

@@ -3,8 +3,11 @@
 /// A job file is read whole. This is room for some two million short gates.
 pub const FILE_BYTES: u64 = 128 << 20;
 
-/// A thousand times the largest size aimed at, and still far from overflow when multiplied by a size in bytes.
+/// Terms of a `synthetic` job. It is over 10^12, and a count of all its contributions still fits a word.
 pub const TERMS: u64 = 1 << 40;
+
+/// Terms of a `pauli` job. A build has no more visits, and it is far from overflow when multiplied by a size in bytes.
+pub const PAULI_TERMS: u64 = 1 << 46;
 
 /// Layers of a `synthetic` job, or gates of a `pauli` job. Every process visits every layer.
 pub const LAYERS: u64 = 1 << 24;

@@ -87,7 +87,7 @@ pub fn job(object: Object<'_>) -> Result<Job, JobError> {
     job.additions.readouts = super::sums::read(&object, &mut strings, &job)?;
     job.additions.errors = error_fields(&object, job.additions.method)?;
     if let Some(node) = object.optional("max_terms") {
-        job.additions.max_terms = NonZero::new(node.whole(1..=limits::TERMS)?);
+        job.additions.max_terms = NonZero::new(node.whole(1..=limits::PAULI_TERMS)?);
         if job.additions.method != Method::Afresh {
             return Err(node.error("only a job with \"gradient\": false takes this field; with a gradient, use --fit"));
         }
