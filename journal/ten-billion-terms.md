@@ -66,3 +66,32 @@ All 16,384 ranks had started after 2.5 s. The build of 1.16 billion terms took 2
 One machine was destroyed in an evaluation, and the job had resumed within 10 s. Answers took 29, 53 with the fault, 29 and 19 s. The one point that was asked twice kept its bits.
 
 The worst rank had 5.02 MiB. The largest agent had 77 MiB, and so was by far the largest process. A run at 4,096 on 256 of the machines had reached 10.0 MiB at 1,347 of its 3,178 gates. Its end was not recorded.
+
+## The second attempt's first question
+
+Beyond 64 machines each byte crossed the network twice, and on these machines the network is paid for in CPU. A pass of a large job has about 130 KB for each other machine, which needs no merging.
+Does one hop make 128 machines faster? Do passes of 2 MiB, and so half as many waits for the slowest? And is the slowest machine the same from minute to minute?
+Loopback has neither that cost nor uneven machines. 1.16 billion terms is the smallest job whose passes are full at P = 2,048.
+
+## One hop does not pay
+
+The three ran in turn on the same 128 machines, from `9d68493e`. The last had only one run. Times are in seconds, and the CPU and the bytes are the median machine's.
+
+| | build | its GB sent | its CPU: user; kernel | an answer | its CPU: user; kernel | largest agent, MiB |
+| --- | --- | --: | --- | --- | --- | --: |
+| two hops, as before | 150, 157 | 4.1 | 26; 46 | 10.1, 10.6 | 1.4; 2.0 | 63 |
+| [one hop](../experiments/one-hop-for-more-machines) for large spreads | 157, 161 | 2.3 | 26; 47 | 13.8, 14.8 | 1.7; 3.6 | 44 |
+| that, with passes of 2 MiB | 144 | 2.4 | 26; 44 | 14.8 | 1.8; 3.7 | 56 |
+
+**The guess was wrong.** The bytes fell by 44%, and the kernel's time did not fall at all, so 127 messages in place of 22 cost what the bytes had. The grid is chosen by the largest of the last few spreads,
+so small ones probably took the wide grid too. That was not counted. Larger passes gained a tenth in their one run, and the worst rank stayed at 22.3 MiB. But they cost the agent 12 MiB and move the last bits. Neither change was kept.
+
+The runs do show what remains. In a build, the median machine spends 17% of the time in user code, 30% in the kernel and 5% robbed by the hypervisor. **It is idle for 47%.**
+The busiest machine of each 4 s was busy for 88%. That was one of 7 to 14 machines in each build, and over a whole build it was the same one in all five, with 1.5 times the median's time. The most that one lost to the hypervisor was 29 to 44 s.
+In the one run that I ranked, seven more had over 1.25 times, so leaving one out would gain little. With even machines the build would be about 1.7 times as fast, and with a free network as well, about 5 times.
+
+## The second attempt's other question
+
+The real run fell short of ten billion terms, never lost a rack in its build, and ended before its slow host had moved. The counters, the restore and the price of a move have changed since.
+Do over ten billion terms fit 112 machines while they are still being built, and does the job then get rid of a slow host? Only the full size can say, since that is where memory is tight.
+The cut-off is 3.8e-6. A new draw gave the last rack again, at 87% of the build.
