@@ -226,7 +226,8 @@ fn drop_cut_pass(world: &mut World, progress: &mut Progress) {
 
 /// Takes up the evaluation that the last commit cut, if it cut one.
 pub(super) fn restore(world: &mut World, circuit: &Circuit, plan: &Plan, progress: &mut Progress) -> Result<Pass> {
-    let mut pass = Pass::new(world, circuit, plan)?;
+    let replay = Replay::of_saved_plan(world, circuit, plan)?;
+    let mut pass = Pass::of(world, circuit, replay)?;
     let Some(lanes) = saved_lanes(world)? else { return Ok(pass) };
     // This attempt may have less room than the one that began a pass of several points.
     if lanes == 1 || most_lanes(world, &pass.replay, *progress, &[lanes], 0)? == lanes {

@@ -18,7 +18,10 @@ pub struct Pass {
 impl Pass {
     /// Reserves what an evaluation of one point takes.
     pub fn new(world: &World, circuit: &Circuit, plan: &Plan) -> Result<Self> {
-        let replay = Replay::new(world, circuit, plan)?;
+        Self::of(world, circuit, Replay::new(world, circuit, plan)?)
+    }
+
+    pub fn of(world: &World, circuit: &Circuit, replay: Replay) -> Result<Self> {
         let mut results = Evaluations::new([(); 2].map(|()| per_parameter(world, circuit.derivatives())), circuit);
         results.resize(1)?;
         Ok(Self { replay, results })

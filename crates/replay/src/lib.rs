@@ -13,6 +13,7 @@ pub mod plan;
 mod prune;
 pub mod record;
 mod replay;
+mod room;
 
 use hashferry_circuit::{Algebra, Angle, Circuit, Point, window};
 use hashferry_packed::dealt;

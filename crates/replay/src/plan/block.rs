@@ -16,6 +16,8 @@ use hashferry_core::{Budget, Buffer, Result};
 use hashferry_packed::columns::{self, Column};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, transmute, transmute_mut, transmute_ref};
 
+use crate::room::{Room, Rooms};
+
 const COLUMNS: usize = 6;
 
 /// A part counts its slots from a multiple of this, which takes about as many bits as its other numbers.
@@ -103,6 +105,10 @@ impl Block {
     fn columns(&mut self) -> [&mut Buffer<u32>; COLUMNS] {
         let [first, second] = &mut self.scaling;
         [&mut self.parts, &mut self.runs, &mut self.ends, first, second, &mut self.slots]
+    }
+
+    pub fn list<'a>(&'a mut self, rooms: &mut Rooms<'a>) {
+        rooms.extend(self.columns().map(|column| column as &mut dyn Room));
     }
 
     pub fn release(&mut self) {

@@ -20,6 +20,7 @@ use hashferry_packed::tables::Join;
 use super::block::{Block, Front, ends_of};
 use super::masks::{Lookup, Planes};
 use super::paths;
+use crate::room::{Room, Rooms};
 use crate::window::before;
 
 pub struct Groups {
@@ -45,6 +46,11 @@ impl Groups {
     pub fn new(budget: &Budget, words: usize) -> Self {
         let keys = Planes::new(budget, words);
         Self { roots: Buffer::new(budget), paths: Buffer::new(budget), keys, words: Buffer::new(budget) }
+    }
+
+    pub fn list<'a>(&'a mut self, rooms: &mut Rooms<'a>) {
+        self.keys.list(rooms);
+        rooms.extend::<[&mut dyn Room; _]>([&mut self.roots, &mut self.paths, &mut self.words]);
     }
 
     /// For a block with keys.

@@ -11,6 +11,7 @@ use hashferry_packed::tables::{Join, Tables, Xor};
 
 use super::turns::{Course, TurnCache, Turns, Wanted};
 use crate::limits::STAGE_GATES;
+use crate::room::Rooms;
 use crate::window::Window;
 
 /// Keys by word: the first word of each, then the second, and so on.
@@ -23,6 +24,10 @@ pub struct Planes {
 impl Planes {
     pub fn new(budget: &Budget, words: usize) -> Self {
         Self { words, len: 0, planes: Buffer::new(budget) }
+    }
+
+    pub fn list<'a>(&'a mut self, rooms: &mut Rooms<'a>) {
+        rooms.push(&mut self.planes);
     }
 
     /// The keys are then undefined.

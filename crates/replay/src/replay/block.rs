@@ -19,6 +19,7 @@ use crate::plan::Contents;
 use crate::plan::block::Block;
 use crate::plan::rates::Kind;
 use crate::plan::turns::Turns;
+use crate::room::{Room, Rooms};
 
 /// The products of cosines in one stage's blocks.
 pub trait Factors<const L: usize> {
@@ -61,6 +62,12 @@ impl Scratch {
     pub fn make_room(&mut self, pairs: usize, lanes: usize) -> Result<()> {
         self.numbers.set_len(self.block.visits() * lanes)?;
         self.flows.set_len((2 * pairs + self.block.visits()) * lanes)
+    }
+
+    pub fn list<'a>(&'a mut self, rooms: &mut Rooms<'a>) {
+        self.block.list(rooms);
+        self.damping.list(rooms);
+        rooms.extend::<[&mut dyn Room; _]>([&mut self.numbers, &mut self.flows]);
     }
 
     /// Returns the pages of a block far larger than usual, which only a large class makes.

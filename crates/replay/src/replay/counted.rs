@@ -13,6 +13,7 @@ use super::two::{Two, rounded, times};
 use crate::limits::{MOST_DISTINCT_ANGLES, stretch_pairs};
 use crate::plan::block::Block;
 use crate::plan::turns::Turns;
+use crate::room::{Room, Rooms};
 use crate::window::Tests;
 use crate::{Angle, Point};
 
@@ -35,6 +36,13 @@ impl Counted {
     pub fn new(budget: &Budget, angles: Vec<Angle>) -> Self {
         let entries = [(); 2].map(|()| Entries { factors: Buffer::new(budget), counts: Buffer::new(budget), used: 0 });
         Self { angles, entries, column: Buffer::new(budget) }
+    }
+
+    pub fn list<'a>(&'a mut self, rooms: &mut Rooms<'a>) {
+        for Entries { factors, counts, .. } in &mut self.entries {
+            rooms.extend::<[&mut dyn Room; _]>([factors, counts]);
+        }
+        rooms.push(&mut self.column);
     }
 
     /// Reserves what a stage's table takes at one point.

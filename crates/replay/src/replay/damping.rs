@@ -13,6 +13,7 @@ use super::rotate::ByEnd;
 use super::slopes::Slopes;
 use super::two::{Two, rounded, times};
 use crate::plan::rates::{Kind, factor};
+use crate::room::{Room, Rooms};
 use crate::{Angle, Point};
 
 /// What a block has of one kind of rates.
@@ -48,6 +49,14 @@ impl Damping {
             let angle = kind.map_or(Angle::Rate(1.0), |index| Angle::RateParameter { index, scale: 1.0 });
             *values = points.iter().map(|point| point.radians()(angle)).collect();
         }
+    }
+
+    pub fn list<'a>(&'a mut self, rooms: &mut Rooms<'a>) {
+        for Sums { entries: [of_ends, of_outputs], numbers, .. } in &mut self.sums {
+            rooms.extend::<[&mut dyn Room; _]>([of_ends, of_outputs, numbers]);
+        }
+        let [of_ends, of_outputs] = &mut self.factors;
+        rooms.extend::<[&mut dyn Room; _]>([of_ends, of_outputs, &mut self.of_entries]);
     }
 
     /// What one point takes, while no pass has had more.

@@ -16,6 +16,7 @@ use crate::plan::block::{Block, Front};
 use crate::plan::groups::Groups;
 use crate::plan::masks::{Lookup, Lookups, Planes};
 use crate::plan::turns::{ByGate, Course, TurnCache, Turns};
+use crate::room::{Room, Rooms};
 
 /// The masks of waiting that a block keeps from finding its factors until it sums its flows.
 #[inline(always)]
@@ -72,6 +73,12 @@ impl Keyed {
 
     pub fn far_flows_mut(&mut self) -> &mut Buffer<f64> {
         &mut self.arrays.far_flows
+    }
+
+    pub fn list<'a>(&'a mut self, rooms: &mut Rooms<'a>) {
+        let Arrays { groups, masks, factors, waits, by_root, far_flows: _ } = &mut self.arrays;
+        groups.list(rooms);
+        rooms.extend::<[&mut dyn Room; _]>([masks, factors, waits, by_root]);
     }
 
     /// Reserves what a block takes at one point.

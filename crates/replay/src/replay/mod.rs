@@ -13,6 +13,7 @@ mod lending;
 mod meeting;
 mod rotate;
 mod saving;
+mod sizes;
 mod slopes;
 mod stepping;
 mod summing;
@@ -23,7 +24,7 @@ mod users;
 use std::ops::Range;
 
 use hashferry_core::engine::Seal;
-use hashferry_core::{Buffer, Direction, Result, World};
+use hashferry_core::{Buffer, Result, World};
 use serde::{Deserialize, Serialize};
 
 use self::block::Scratch;
@@ -31,14 +32,15 @@ use self::counted::Counted;
 use self::keyed::Keyed;
 use self::meeting::Meeting;
 pub use self::saving::saved_lanes;
+use self::sizes::ScratchSizes;
 use self::term_values::TermValues;
 use super::dealt::{self, Dealt};
-use super::limits::{BAND_GATES, MOST_DISTINCT_ANGLES, STAGE_GATES, WHOLE_PARAMETERS, stretch_pairs};
+use super::limits::{BAND_GATES, MOST_DISTINCT_ANGLES, STAGE_GATES, WHOLE_PARAMETERS};
 use super::plan::counts::DistinctAngles;
 use super::plan::legs::Legs;
 use super::plan::rates::stored_kinds;
 use super::plan::turns::{Course, Wanted};
-use super::plan::{Plan, PlanReader, PlannedStage};
+use super::plan::{Plan, PlanReader};
 use super::{Circuit, Point};
 
 /// The places in a point's row of the results.
@@ -91,6 +93,7 @@ pub struct Replay {
     readers: Vec<PlanReader>,
     scratch: Scratch,
     scaling: Scaling,
+    sizes: ScratchSizes,
     term_values: TermValues,
     /// What each further point of a pass takes, and the most points that a pass has had.
     lane_bytes: u64,
@@ -106,6 +109,11 @@ pub struct Replay {
 impl Replay {
     /// Reserves what an evaluation of one point takes.
     pub fn new(world: &World, circuit: &Circuit, plan: &Plan) -> Result<Self> {
+        Self::sized(world, circuit, plan, None)
+    }
+
+    /// Unless it is given the sizes, it reads the whole plan.
+    fn sized(world: &World, circuit: &Circuit, plan: &Plan, sizes: Option<ScratchSizes>) -> Result<Self> {
         let (budget, kinds) = (world.budget(), stored_kinds(circuit)?);
         let (mut reader, mut scratch, mut most_outputs) = (PlanReader::new(plan)?, Scratch::new(budget, &kinds), 0);
         let mut scaling = match DistinctAngles::of(circuit)? {
@@ -119,35 +127,18 @@ impl Replay {
                 keyed.cache.legs = Legs::of(budget, circuit, plan)?;
             }
         }
-        // The outputs of a band that wait through a later one.
-        let (mut band_end, mut band_flows, mut most_far_flows) = (0, 0, 0);
         for number in 0..plan.stages.len() {
-            if number == band_end {
-                (band_end, band_flows) = (slopes::band(plan, number).end, 0);
-            }
-            let stages @ [PlannedStage { outputs, .. }, _] = plan.stage_and_next(number, Direction::Forward);
-            let Some(mut contents) = reader.open(stages)? else { continue };
-            most_outputs = most_outputs.max(outputs.handed_on());
-            match &mut scaling {
-                Scaling::Counted(counted) => counted.make_room(contents.table)?,
-                Scaling::Keyed(keyed) => {
-                    keyed.cache.expect_waits(number, outputs);
-                    keyed.cache.make_room(circuit, plan.stages.len(), plan.bytes())?;
-                }
-            }
-            while let Some(packed) = contents.blocks.next()? {
-                let stretch_pairs =
-                    if let Scaling::Counted(_) = scaling { stretch_pairs(packed.pairs()) } else { packed.pairs() };
-                scratch.block.make_room(&packed.stretch(0..stretch_pairs))?;
-                scratch.make_room(packed.pairs(), 1)?;
-                scratch.damping.load::<1>(packed.rates)?;
-                if let Scaling::Keyed(keyed) = &mut scaling {
-                    keyed.make_room(&scratch.block)?;
-                    band_flows += scratch.block.waiting_past(band_end).visits;
-                    most_far_flows = most_far_flows.max(band_flows);
-                }
+            let Some(stage) = Some(plan.stage(number)).filter(|stage| stage.has_blocks()) else { continue };
+            most_outputs = most_outputs.max(stage.outputs.handed_on());
+            if let Scaling::Keyed(keyed) = &mut scaling {
+                keyed.cache.expect_waits(number, stage.outputs);
+                keyed.cache.make_room(circuit, plan.stages.len(), plan.bytes())?;
             }
         }
+        let sizes = match sizes {
+            Some(sizes) => sizes.reserve(&mut scratch, &mut scaling)?,
+            None => ScratchSizes::find(plan, &mut reader, &mut scratch, &mut scaling)?,
+        };
         let (parameters, mut slopes) = (circuit.parameters(), circuit.parameters());
         let (is_long, mut far_flows) = (parameters > WHOLE_PARAMETERS, 0);
         match &mut scaling {
@@ -155,7 +146,7 @@ impl Replay {
             Scaling::Counted(_) => slopes = MOST_DISTINCT_ANGLES,
             Scaling::Keyed(keyed) => {
                 slopes = circuit.gate_count().min(BAND_GATES + STAGE_GATES);
-                far_flows = most_far_flows;
+                far_flows = sizes.far_flows;
                 keyed.far_flows_mut().set_len(far_flows)?;
             }
         }
@@ -200,6 +191,7 @@ impl Replay {
             readers,
             scratch,
             scaling,
+            sizes,
             term_values,
             widest: 1,
             row_bytes: 8 * held_results as u64,

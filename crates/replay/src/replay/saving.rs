@@ -6,9 +6,14 @@ use hashferry_core::engine::Seal;
 use hashferry_core::{Buffer, Plain, Result, Save, World, engine};
 
 use super::{Position, Replay, Scaling};
+use crate::Circuit;
 use crate::dealt::Dealt;
+use crate::plan::Plan;
 
 const INPUTS: &str = "replay inputs";
+
+/// It needs another name if the list of buffers changes.
+const SIZES: &str = "sizes of a replay's scratch";
 
 /// The points of the evaluation that the last commit cut.
 pub fn saved_lanes(world: &mut World) -> Result<Option<usize>> {
@@ -23,6 +28,12 @@ pub fn refill<T: Plain>(world: &mut World, name: &str, buffer: &mut Buffer<T>) -
 }
 
 impl Replay {
+    /// Like [`new`](Self::new), for the plan of the last commit. It reads none of that plan's blocks.
+    pub fn of_saved_plan(world: &mut World, circuit: &Circuit, plan: &Plan) -> Result<Self> {
+        let sizes = world.saved().optional_value(SIZES)?;
+        Self::sized(world, circuit, plan, sizes)
+    }
+
     /// Notes that some of the inputs may change. Passes that meet have few, and write all over them.
     pub(super) fn touch(&mut self, inputs: Range<usize>) {
         self.touched = match &self.touched {
@@ -34,6 +45,7 @@ impl Replay {
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>, results: &'a Dealt<f64>) {
+        save.value(SIZES, &self.sizes);
         let Some(position) = &self.position else { return };
         save.value("stage replay", position)
             .rewrite("replay digests", &self.digests)
