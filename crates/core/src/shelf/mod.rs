@@ -113,17 +113,12 @@ impl Shelf {
         Self::volume_bytes(shelf_bytes) + 2 * string_bytes + shelf_bytes / string_bytes * size_of::<Sealed>() as u64
     }
 
-    /// Fills an empty shelf whose stream has the strings. It reads only those that belong in memory.
+    /// Fills an empty shelf whose stream has the strings. No volume is read until it is needed.
     pub(crate) fn refill(&mut self, index: Buffer<Sealed>, volume_ends: &[u64]) -> Result<()> {
         (self.len, self.index) = (index.len(), Arc::new(index));
         for end in volume_ends {
-            if self.stock.lock().add_unread(end - self.tail_start)? {
-                self.tail_start = *end;
-                continue;
-            }
-            self.tail.set_len((end - self.tail_start) as usize)?;
-            self.stock.lock().read_stream(self.tail_start, &mut self.tail)?;
-            self.end_volume()?;
+            self.stock.lock().add_unread(end - self.tail_start)?;
+            self.tail_start = *end;
         }
         self.tail.set_len(self.sealed_tail_bytes())?;
         self.stock.lock().read_stream(self.tail_start, &mut self.tail)
@@ -166,7 +161,7 @@ impl Shelf {
         (shelf_bytes / SHELF_PER_VOLUME).clamp(*VOLUME_BYTES.start(), *VOLUME_BYTES.end())
     }
 
-    /// Whether reading all of it would take nothing from the disk.
+    /// Whether all of it has room in memory. A restored shelf still takes each string from the disk once.
     pub fn is_resident(&self) -> bool {
         self.stock.lock().is_resident()
     }

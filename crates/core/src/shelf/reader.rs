@@ -110,7 +110,7 @@ impl ShelfReader {
 
     /// Keeps a window of the coming volumes on order.
     fn read_ahead(&mut self, stock: &mut Stock) {
-        if !stock.has_used_disk() {
+        if !stock.may_read_disk() {
             return;
         }
         let at_hand = stock.volumes_of(self.volume.1.clone());

@@ -17,7 +17,9 @@ struct Volume {
     /// Among the bytes of all strings.
     bytes: Range<u64>,
     memory: Option<Arc<Buffer<u8>>>,
-    /// Of those in memory.
+    /// It was restored and has its room in memory, but no reader has come to it yet.
+    is_unread: bool,
+    /// Of those in memory, until the disk has them.
     checksum: u32,
     /// Each has its place in the file, at the start of a page, whether it is ever written or not.
     file_offset: u64,
@@ -25,8 +27,16 @@ struct Volume {
 }
 
 impl Volume {
+    fn new(bytes: Range<u64>, file_offset: u64) -> Self {
+        Self { bytes, memory: None, is_unread: false, checksum: 0, file_offset, is_in_file: false }
+    }
+
     fn len(&self) -> usize {
         (self.bytes.end - self.bytes.start) as usize
+    }
+
+    fn has_room(&self) -> bool {
+        self.memory.is_some() || self.is_unread
     }
 
     /// Its bytes, if they are in memory and as they were.
@@ -62,6 +72,7 @@ pub struct Stock {
     is_small: bool,
     pub has_disk: bool,
     has_used_disk: bool,
+    unread_volumes: usize,
     /// It stands in for the stream.
     file: Option<ShelfFile>,
     ample_disk_bytes: u64,
@@ -86,6 +97,7 @@ impl SharedStock {
                 name,
                 has_disk: disk.is_some(),
                 has_used_disk: false,
+                unread_volumes: 0,
                 shelving,
                 volumes: Vec::new(),
                 spare: Vec::new(),
@@ -152,11 +164,11 @@ impl Stock {
     }
 
     pub fn is_resident(&self) -> bool {
-        self.volumes.iter().all(|volume| volume.memory.is_some())
+        self.volumes.iter().all(Volume::has_room)
     }
 
-    pub fn has_used_disk(&self) -> bool {
-        self.has_used_disk
+    pub fn may_read_disk(&self) -> bool {
+        self.has_used_disk || self.unread_volumes > 0
     }
 
     /// Keeps the memory of another stock's volumes, if that was borrowed.
@@ -181,7 +193,7 @@ impl Stock {
         bytes.shrink_to_fit();
         (*tail_start, self.is_small) = (bytes.len() as u64, true);
         let (checksum, memory) = (crc32fast::hash(&bytes), Some(Arc::new(bytes)));
-        self.volumes.push(Volume { bytes: 0..*tail_start, memory, checksum, file_offset: 0, is_in_file: false });
+        self.volumes.push(Volume { memory, checksum, ..Volume::new(0..*tail_start, 0) });
     }
 
     fn outgrow_smallness(&mut self) -> Result<()> {
@@ -190,14 +202,28 @@ impl Stock {
         only.memory.iter().try_for_each(|bytes| self.add(&bytes[..only.len()]))
     }
 
-    /// Adds a volume that the stream has, unless it belongs in memory. Returns whether it did.
-    pub fn add_unread(&mut self, len: u64) -> Result<bool> {
+    /// Adds a volume that the stream has. If it belongs in memory it gets its room now, and its bytes when they are needed.
+    pub fn add_unread(&mut self, len: u64) -> Result<()> {
         let is_for_disk = self.has_disk && (self.shelving == Shelving::Disk || !self.budget().can_lend(len));
+        let number = self.push(len)?;
+        (self.volumes[number].is_in_file, self.volumes[number].is_unread) = (true, !is_for_disk);
         if is_for_disk {
-            let number = self.push(len)?;
-            (self.volumes[number].is_in_file, self.has_used_disk) = (true, true);
+            self.has_used_disk = true;
+        } else {
+            self.unread_volumes += 1;
+            self.claim.add_resident(self.volumes[number].paged_bytes() as i64);
         }
-        Ok(is_for_disk)
+        Ok(())
+    }
+
+    /// Reads a volume into the room that it has.
+    fn load(&mut self, number: usize) -> Result<()> {
+        let mut memory = Buffer::zeroed(&self.own_account, self.volumes[number].len())?;
+        memory.populate();
+        self.read_stream(self.volumes[number].bytes.start, &mut memory)?;
+        (self.volumes[number].memory, self.volumes[number].is_unread) = (Some(Arc::new(memory)), false);
+        self.unread_volumes -= 1;
+        Ok(())
     }
 
     pub fn read_stream(&mut self, from: u64, into: &mut [u8]) -> Result<()> {
@@ -208,7 +234,7 @@ impl Stock {
     /// Adds a volume that lies nowhere yet, and returns its number.
     fn push(&mut self, len: u64) -> Result<usize> {
         let (start, file_offset) = self.volumes.last().map_or((0, 0), |last| (last.bytes.end, last.file_range().end));
-        let volume = Volume { bytes: start..start + len, memory: None, checksum: 0, file_offset, is_in_file: false };
+        let volume = Volume::new(start..start + len, file_offset);
         self.claim.resize(volume.file_range().end)?;
         self.volumes.push(volume);
         Ok(self.volumes.len() - 1)
@@ -323,8 +349,8 @@ impl Stock {
     }
 
     fn next_to_leave(&self) -> Option<usize> {
-        let takes_more = self.has_disk && !self.file.as_ref().is_some_and(ShelfFile::has_failed);
-        let can_leave = |volume: &Volume| volume.memory.is_some() && (takes_more || volume.is_in_file);
+        let takes_more = !self.file.as_ref().is_some_and(ShelfFile::has_failed);
+        let can_leave = |volume: &Volume| self.has_disk && volume.has_room() && (takes_more || volume.is_in_file);
         let numbers = (0..self.volumes.len()).filter(|&number| !self.is_small && can_leave(&self.volumes[number]));
         numbers.max_by_key(|&number| readiness_to_leave(number))
     }
@@ -332,7 +358,9 @@ impl Stock {
     /// Returns whether the volume has left memory. If a reader has it in place, the reader's own charge covers it.
     fn evict(&mut self, number: usize) -> bool {
         let (memory, len) = (self.volumes[number].memory.clone(), self.volumes[number].len());
-        let is_written = memory.is_some_and(|memory| self.write(number, &memory[..len]));
+        let was_unread = std::mem::take(&mut self.volumes[number].is_unread);
+        self.unread_volumes -= usize::from(was_unread);
+        let is_written = was_unread || memory.is_some_and(|memory| self.write(number, &memory[..len]));
         if is_written {
             self.volumes[number].memory = None;
             self.claim.add_resident(-(self.volumes[number].paged_bytes() as i64));
@@ -353,7 +381,7 @@ impl Stock {
             }
             last.bytes.end = bytes.max(last.bytes.start);
             let (len, freed_bytes) = (last.len(), old_bytes - last.paged_bytes());
-            if last.memory.is_some() && !self.is_small {
+            if last.has_room() && !self.is_small {
                 self.claim.add_resident(-(freed_bytes as i64));
             }
             if len > 0 {
@@ -362,6 +390,8 @@ impl Stock {
                     memory.shrink_to_fit();
                 }
                 self.volumes.push(last);
+            } else {
+                self.unread_volumes -= usize::from(last.is_unread);
             }
         }
         let end = self.volumes.last().filter(|_| !self.is_small).map_or(0, |last| last.file_range().end);
@@ -387,10 +417,13 @@ impl Stock {
     /// The volume with this byte, and which bytes it has.
     pub fn fetch(&mut self, at: u64, room: &mut [u8]) -> Result<(Fetched, Range<u64>)> {
         let number = self.volumes_of(at..at).start;
-        let volume = self.volumes.get(number).ok_or_else(|| self.damage_at(at))?;
+        if self.volumes.get(number).ok_or_else(|| self.damage_at(at))?.is_unread {
+            self.load(number)?;
+        }
+        let volume = &self.volumes[number];
         let (bytes, paged_bytes, is_resident) = (volume.bytes.clone(), volume.paged_bytes(), volume.memory.is_some());
         // A reader has paid for one volume. So once its buffer has pages, it must not hold a volume that may be evicted.
-        if let Some(memory) = volume.memory.as_ref().filter(|_| !self.has_used_disk() || self.is_small) {
+        if let Some(memory) = volume.memory.as_ref().filter(|_| !self.has_used_disk || self.is_small) {
             return Ok((Fetched::InPlace(memory.clone()), bytes));
         }
         let copy = self.copy_some(bytes.start, room)?;
