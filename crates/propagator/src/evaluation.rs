@@ -61,7 +61,7 @@ impl<A: Algebra> Propagator<A> {
         }
         if let Some((lanes, _)) = self.ready().1.replay.progress() {
             let taken = fill_lanes(points, lanes);
-            if self.ready_mut().2.replay.goes_on_at(&taken) {
+            if self.ready_mut().2.replay.goes_on_at(world, &taken) {
                 return self.replay(world, &taken, points.len());
             }
             drop_cut_pass(world, &mut self.state.progress);
@@ -230,9 +230,8 @@ pub(super) fn restore(world: &mut World, circuit: &Circuit, plan: &Plan, progres
     let mut pass = Pass::of(world, circuit, replay)?;
     let Some(lanes) = saved_lanes(world)? else { return Ok(pass) };
     // This attempt may have less room than the one that began a pass of several points.
-    if lanes == 1 || most_lanes(world, &pass.replay, *progress, &[lanes], 0)? == lanes {
-        pass.replay.restore(world, &mut pass.results.rows)?;
-    } else {
+    let has_room = lanes == 1 || most_lanes(world, &pass.replay, *progress, &[lanes], 0)? == lanes;
+    if !(has_room && pass.replay.restore(world, plan, &mut pass.results.rows)?) {
         drop_cut_pass(world, progress);
     }
     Ok(pass)

@@ -61,7 +61,14 @@ impl SafePoint<'_> {
     }
 
     /// `began` is when the solver was asked for its regions.
-    fn pass_with(&mut self, save: Save<'_>, place: DescribePlace<'_>, began: Instant, is_due: bool) -> Result<Onward> {
+    fn pass_with(
+        &mut self,
+        mut save: Save<'_>,
+        place: DescribePlace<'_>,
+        began: Instant,
+        is_due: bool,
+    ) -> Result<Onward> {
+        self.commits.leave_out_lost_regions(&mut save);
         self.commits.note_kept(&save)?;
         if self.admission.is_on_trial() {
             self.admission

@@ -1,7 +1,9 @@
 //! Tells the agents what a cut would write, so that they can judge its cost before they order it.
 
+use std::ops::Range;
 use std::time::Instant;
 
+use super::blocks::BLOCK_BYTES;
 use super::cut::Occasion;
 use super::save::Region;
 use super::{Commits, Save, blocks};
@@ -42,12 +44,17 @@ impl Commits {
             }
             let (Region::Given(_, bytes), stored) = (region, self.regions.get(stream)) else { return 0 };
             let (seal, touched) = save.seal_of(stream);
-            if touched.is_empty() && stored.is_some_and(|stored| stored.holds(seal)) {
-                return 0;
-            }
             let old_checksums = stored.map_or(&[][..], |stored| &stored.checksums);
             let old_len = self.streams.length(stream) as usize;
-            blocks::guess_changed_bytes(old_checksums, old_len, bytes) + bytes.len() / CHECKED_PER_WRITTEN
+            let is_sealed = old_len == bytes.len() && stored.is_some_and(|stored| stored.holds(seal));
+            let Range { start, end } = if is_sealed { touched } else { 0..bytes.len() };
+            let (skipped, start) = (start / BLOCK_BYTES, start / BLOCK_BYTES * BLOCK_BYTES);
+            let (old_checksums, bytes) = (
+                old_checksums.get(skipped..).unwrap_or_default(),
+                bytes.get(start..end.min(bytes.len())).unwrap_or_default(),
+            );
+            blocks::guess_changed_bytes(old_checksums, old_len.saturating_sub(start), bytes)
+                + bytes.len() / CHECKED_PER_WRITTEN
         };
         let new_layer_bytes = if save.omits_layers { 0 } else { arena.unsaved_bytes() };
         let shelved_bytes = save.unsaved_shelved_bytes();

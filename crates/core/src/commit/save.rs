@@ -20,6 +20,8 @@ pub struct Save<'a> {
     pub(super) regions: Vec<(String, Region<'a>)>,
     /// By stream, each with the bytes that may have changed under it.
     pub(super) seals: Vec<(String, Seal, Range<usize>)>,
+    /// Those of them that may be only partly read.
+    pub(super) lazy: Vec<(String, Seal)>,
     pub(super) shelves: Vec<&'a Shelf>,
     pub(super) omits_layers: bool,
     pub(super) error: Option<postcard::Error>,

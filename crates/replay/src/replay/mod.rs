@@ -11,6 +11,7 @@ mod damping;
 mod keyed;
 mod lending;
 mod meeting;
+mod restored;
 mod rotate;
 mod saving;
 mod sizes;
@@ -23,7 +24,6 @@ mod users;
 
 use std::ops::Range;
 
-use hashferry_core::engine::Seal;
 use hashferry_core::{Buffer, Result, World};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,7 @@ use self::block::Scratch;
 use self::counted::Counted;
 use self::keyed::Keyed;
 use self::meeting::Meeting;
+use self::restored::Restored;
 pub use self::saving::saved_lanes;
 use self::sizes::ScratchSizes;
 use self::term_values::TermValues;
@@ -75,10 +76,7 @@ pub struct Replay {
     /// What those take for one point, and what they have given up for a probe.
     input_bytes: u64,
     pub lent_bytes: u64,
-    /// In a pass that was restored: the seal of its inputs, and those that a stage could write since. A job that is hit often
-    /// cuts after a few stages, and would spend much of each attempt on reading them all.
-    seal: Option<Seal>,
-    touched: Range<usize>,
+    restored: Option<Restored>,
     /// The value and then the [`slopes`], each with a number for each point.
     sums: Buffer<f64>,
     /// What each of those has rounded away.
@@ -174,8 +172,7 @@ impl Replay {
             inputs: Buffer::zeroed(budget, plan.inputs())?,
             input_bytes: 8 * plan.inputs() as u64,
             lent_bytes: 0,
-            seal: None,
-            touched: 0..0,
+            restored: None,
             sums: Buffer::zeroed(budget, 1 + slopes)?,
             lost: Buffer::zeroed(budget, 1 + slopes)?,
             worth_unit: plan.worth_unit,
@@ -227,9 +224,10 @@ impl Replay {
         self.position.map(|position| (position.lanes, position.stages_done.iter().sum()))
     }
 
-    /// Whether the evaluation that is under way is at these points. If so, it takes them up.
-    pub fn goes_on_at(&mut self, points: &[Point<'_>]) -> bool {
-        let is_same = self.digests.iter().copied().eq(points.iter().map(|point| point.hash(0)));
+    /// Whether the evaluation that is under way is at these points, and still has its inputs. If so, it takes them up.
+    pub fn goes_on_at(&mut self, world: &World, points: &[Point<'_>]) -> bool {
+        let is_same = self.digests.iter().copied().eq(points.iter().map(|point| point.hash(0)))
+            && !self.restored.as_ref().is_some_and(|restored| restored.is_lost(world));
         if is_same {
             self.take_points(points);
         }
@@ -253,7 +251,7 @@ impl Replay {
     /// Nothing is summed yet.
     fn begin(&mut self, position: Position) -> Result<()> {
         (self.position, self.unswept, self.widest) = (Some(position), 0..0, self.widest.max(position.lanes));
-        (self.seal, self.touched) = (None, 0..0);
+        self.restored = None;
         for numbers in [&mut self.sums, &mut self.lost] {
             numbers.clear();
             numbers.resize((1 + self.slopes) * position.lanes, 0.0)?;

@@ -1,16 +1,12 @@
 //! What a commit holds of an evaluation that it cuts.
 
-use std::ops::Range;
+use hashferry_core::{Buffer, Plain, Result, Save, World};
 
-use hashferry_core::engine::Seal;
-use hashferry_core::{Buffer, Plain, Result, Save, World, engine};
-
+use super::restored::{INPUTS, Restored};
 use super::{Position, Replay, Scaling};
 use crate::Circuit;
 use crate::dealt::Dealt;
 use crate::plan::Plan;
-
-const INPUTS: &str = "replay inputs";
 
 /// It needs another name if the list of buffers changes.
 const SIZES: &str = "sizes of a replay's scratch";
@@ -34,24 +30,17 @@ impl Replay {
         Self::sized(world, circuit, plan, sizes)
     }
 
-    /// Notes that some of the inputs may change. Passes that meet have few, and write all over them.
-    pub(super) fn touch(&mut self, inputs: Range<usize>) {
-        self.touched = match &self.touched {
-            _ if self.meeting.is_some() => 0..self.inputs.len(),
-            _ if inputs.is_empty() => return,
-            touched if touched.is_empty() => inputs,
-            touched => touched.start.min(inputs.start)..touched.end.max(inputs.end),
-        };
-    }
-
     pub fn save<'a>(&'a self, save: &mut Save<'a>, results: &'a Dealt<f64>) {
         save.value(SIZES, &self.sizes);
         let Some(position) = &self.position else { return };
         save.value("stage replay", position)
             .rewrite("replay digests", &self.digests)
-            .sealed(INPUTS, &self.inputs, self.seal, self.touched.clone())
             .rewrite("stage sums", &self.sums)
             .rewrite("rounding of stage sums", &self.lost);
+        match &self.restored {
+            Some(restored) => save.lazy(&restored.inputs, &self.inputs),
+            None => save.rewrite(INPUTS, &self.inputs),
+        };
         self.meeting.iter().for_each(|meeting| meeting.save(save));
         if let (Scaling::Keyed(keyed), true) = (&self.scaling, self.is_long) {
             save.value("unswept stages", &self.unswept)
@@ -71,15 +60,16 @@ impl Replay {
         world.restore_into("replay results", 0, &mut results.own)
     }
 
-    /// Takes up the evaluation that the last commit cut, if it cut one.
-    pub fn restore(&mut self, world: &mut World, results: &mut Dealt<f64>) -> Result<()> {
-        let Some(position) = world.saved().optional_value::<Position>("stage replay")? else { return Ok(()) };
+    /// Takes up the evaluation that the last commit cut. Returns whether the commit has one, with its inputs.
+    pub fn restore(&mut self, world: &mut World, plan: &Plan, results: &mut Dealt<f64>) -> Result<bool> {
+        let position = world.saved().optional_value::<Position>("stage replay")?;
+        let (Some(position), true) = (position, world.saved().has(INPUTS)?) else { return Ok(false) };
         let used_bytes = world.budget().used_bytes();
         self.begin(position)?;
         results.resize(position.lanes as u64 * self.width)?;
         self.digests = world.restore("replay digests")?.to_vec();
-        refill(world, INPUTS, &mut self.inputs)?;
-        engine::commits_mut(world).seal_restored(INPUTS, *self.seal.insert(Seal::new()));
+        self.inputs.set_len(world.saved().len::<f64>(INPUTS)? as usize)?;
+        self.restored = Some(Restored::new(world, plan)?);
         refill(world, "stage sums", &mut self.sums)?;
         refill(world, "rounding of stage sums", &mut self.lost)?;
         self.meeting.iter_mut().try_for_each(|meeting| meeting.restore(world))?;
@@ -89,6 +79,6 @@ impl Replay {
             refill(world, "replay results", &mut results.own)?;
         }
         self.restored_bytes = world.budget().used_bytes().saturating_sub(used_bytes);
-        Ok(())
+        Ok(true)
     }
 }

@@ -33,6 +33,7 @@ impl Replay {
                 meeting.straddling.swap::<L>(self.inputs.as_chunks_mut().0);
             }
             let stages = self.next_stages(plan, stages_done);
+            self.read_inputs(world, plan, stages, L)?;
             self.run_stages::<L>(world, plan, course, stages)?;
             if let Some(number) = stages[1]
                 && number == self.band(plan, number).start
@@ -41,6 +42,8 @@ impl Replay {
             }
             stages_done = [0, 1].map(|pass| stages_done[pass] + usize::from(stages[pass].is_some()));
         } else {
+            // The last sweep ends with the adjoints of stage 0.
+            self.read_inputs(world, plan, [None, Some(last - stages_done[1])], L)?;
             self.sweep::<L>(world, plan, course, self.band(plan, last - stages_done[1]), results)?;
         }
         self.position = Some(Position { lanes: L, stages_done });
@@ -77,7 +80,6 @@ impl Replay {
             .map(|(number, direction)| number.map(|number| plan.stage_and_next(number, direction)).unwrap_or_default());
         self.outputs.set_len((first.outputs.handed_on() + second.outputs.handed_on()) * L)?;
         if let Some(number) = ahead {
-            self.touch(0..plan.inputs_through(first) * L);
             self.go_forward::<L>(world, plan, course, number)?;
         }
         reader(&mut self.readers, Direction::Backward).expect(stages[1]);
@@ -102,9 +104,6 @@ impl Replay {
         if ahead.is_some() {
             self.outputs.copy_within(first.outputs.handed_on() * L.., 0);
         }
-        // On the way back, a stage writes only its own slots.
-        let end = if second.has_blocks() { plan.inputs_through(second) } else { 0 };
-        self.touch(second.first_input as usize * L..end * L);
         self.go_backward::<L>(world, plan, course, number)
     }
 
