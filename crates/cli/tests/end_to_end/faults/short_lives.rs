@@ -1,5 +1,10 @@
 //! Jobs whose attempts end sooner than the leader can look at them.
 
+use std::fs;
+
+use hashferry::engine::{self, LazyRegion};
+use hashferry::{Algebra, Angle, CircuitWriter, Gate, Propagator, Result, World};
+use hashferry_control::{REHEARSAL_STOP, env};
 use rustix::process::{Signal, getpid, kill_process};
 use serde_json::json;
 
@@ -46,5 +51,117 @@ fn a_pass_that_is_cut_every_few_stages_keeps_its_bits() {
         let mut launches = std::iter::repeat_with(|| rehearse(&scratch, &options, &format!("state-{every}"), every));
         let result = launches.find_map(|result| result).unwrap();
         assert_eq!(result["evaluations"], scratch.json(&format!("solve job.json {options}"))["evaluations"]);
+    }
+}
+
+#[test]
+fn cuts_keep_the_unread_part_of_an_array_or_else_none_of_it() {
+    const BLOCK: usize = 8192;
+    let program = solver("short_lives::cuts_keep_the_unread_part_of_an_array_or_else_none_of_it", |world| {
+        let mut numbers = Vec::from_iter(1..9 * BLOCK as u64);
+        let (launch, mut values) = (world.restore_value("launch")?.unwrap_or(0), vec![0; numbers.len()]);
+        if launch == 0 {
+            return world.commit(|save| _ = save.value("launch", &1).rewrite("numbers", &numbers));
+        }
+        if launch == 3 {
+            assert!(!world.saved().has("numbers")?);
+            println!("it has gone");
+            return Ok(());
+        }
+        let mut region = LazyRegion::new(engine::commits_mut(world), "numbers");
+        numbers[4 * BLOCK] = 0;
+        if launch == 1 {
+            region.touch(engine::commits_mut(world), &mut values, 4 * BLOCK - 1..4 * BLOCK + 1)?;
+            assert_eq!(values.iter().filter(|&&value| value > 0).count(), 2 * BLOCK);
+            values[4 * BLOCK] = 0;
+            world.commit(|save| _ = save.value("launch", &2).lazy(&region, &values))?;
+            region.read(engine::commits_mut(world), &mut values, 1..numbers.len() - 1)?;
+            assert!(values == numbers);
+            return Ok(());
+        }
+        assert!(world.restore::<u64>("numbers")?[..] == numbers);
+        world.commit(|save| _ = save.value("launch", &2))?;
+        assert!(region.read(engine::commits_mut(world), &mut values, 0..1).is_err());
+        world.commit(|save| _ = save.value("launch", &3).lazy(&region, &values))
+    });
+    let scratch = scratch();
+    let [.., last] = [(); 4].map(|()| scratch.run(&format!("run -n 2 --dir state {program}")).expect(0, &[]));
+    assert!(last.stdout.contains("it has gone"), "{last:?}");
+}
+
+struct Bits;
+
+impl Algebra for Bits {
+    fn signs(&mut self, shift: &[u64], keys: &[u64], is_negative: &mut [bool]) -> Result<()> {
+        let lowest_bit = shift[0] & shift[0].wrapping_neg();
+        is_negative.iter_mut().zip(keys).for_each(|(sign, key)| *sign = key & lowest_bit != 0);
+        Ok(())
+    }
+
+    fn worth(&mut self, keys: &[u64], worths: &mut [f64]) -> Result<()> {
+        worths.iter_mut().zip(keys).for_each(|(worth, key)| *worth = (key % 5) as f64);
+        Ok(())
+    }
+}
+
+/// It has all 48,620 keys with 9 of 18 bits.
+fn propagator(world: &mut World) -> Result<Propagator<Bits>> {
+    let mut circuit = CircuitWriter::new(1, 1);
+    circuit.term(&Vec::from_iter(0..9), 1.0)?;
+    for gate in 0..500 {
+        let mut bits = vec![gate % 18, (gate + 1 + gate % 17) % 18];
+        bits.sort_unstable();
+        circuit.gate(&Gate { shift: bits.clone(), test: bits, angle: Angle::Parameter { index: 0, scale: 1.0 } })?;
+    }
+    Propagator::new(world, circuit.finish(), Bits, &[0.9], None)
+}
+
+fn private_bytes() -> u64 {
+    let status = fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+    line.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
+}
+
+fn act_as_told(world: &mut World) -> Result<()> {
+    let bytes_before = private_bytes();
+    let mut propagator = propagator(world)?;
+    let (read_bytes, plan_bytes) = (private_bytes().saturating_sub(bytes_before), world.budget().shelved_bytes());
+    eprintln!("took {read_bytes} bytes for a plan of {plan_bytes}");
+    assert!(!world.is_resumed() || read_bytes < plan_bytes / 3);
+    for act in std::env::var("ACTS").unwrap().split(", ") {
+        match act {
+            "build" => _ = propagator.build(world)?,
+            "commit" => propagator.commit(world)?,
+            "commit nothing" => world.commit(|_| {})?,
+            _ => {
+                let found = propagator.evaluate(world, &[0.4])?;
+                println!("found {:?}", (found.value, found.gradient));
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_propagator_resumes_without_reading_its_plan_and_keeps_its_bits() {
+    let program = solver("short_lives::a_propagator_resumes_without_reading_its_plan_and_keeps_its_bits", act_as_told);
+    let scratch = scratch();
+    // Gives what it has found, unless it is stopped after so many safe points.
+    let launch = |folder: &str, acts: &str, safe_points: u32| {
+        let mut command = scratch.command(&format!("run -n 1 --dir {folder} {program}"));
+        command.env("ACTS", acts).env(env::REHEARSAL, format!("{safe_points} {}", scratch.path("").display()));
+        let (output, is_stopped) = (command.output().unwrap(), fs::remove_file(scratch.path(REHEARSAL_STOP)).is_ok());
+        println!("{acts}: {}", String::from_utf8_lossy(&output.stderr));
+        assert!(if safe_points > 0 { is_stopped } else { output.status.success() });
+        String::from_utf8(output.stdout).unwrap().lines().find_map(|line| Some(line.split_once("found ")?.1.to_owned()))
+    };
+    let calm = launch("calm", "evaluate", 0).unwrap();
+    // A commit of the solver's own drops the values that the evaluation has yet to read.
+    for (folder, launches) in
+        [("one", &["commit nothing, evaluate"][..]), ("two", &["commit nothing, commit", "evaluate"])]
+    {
+        launch(folder, "build, commit", 0);
+        assert_eq!([(); 2].map(|()| launch(folder, "evaluate", 12)), [None, None]);
+        assert_eq!(launches.iter().find_map(|acts| launch(folder, acts, 0)).unwrap(), calm);
     }
 }
