@@ -47,6 +47,10 @@ pub const HARMLESS_ROUND_TRIP: Duration = Duration::from_micros(300);
 pub const HARMLESS_LOSS: f32 = 0.01;
 pub const HARMLESS_DISK_SHARE: f32 = 0.03;
 
+/// A hypervisor holds up the kernel's stamps too. With a smaller share of the time, it does not reach the quarter of the
+/// round trips by which a link is judged.
+pub const HARMLESS_STOLEN_SHARE: f32 = 0.25;
+
 /// How soon it is forgotten that a machine had more to store than the others.
 pub const DISK_ALLOWANCE_LIFE: Duration = Duration::from_secs(60);
 

@@ -7,8 +7,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::bounds::{
-    HARMLESS_DISK_SHARE, HARMLESS_LOSS, HARMLESS_ROUND_TRIP, MOST_BUSY_PER_THREAD, OUTSTANDING_BUSY_RATIO,
-    SLOW_CPU_RATIO, SLOW_DEVICE_RATIO,
+    HARMLESS_DISK_SHARE, HARMLESS_LOSS, HARMLESS_ROUND_TRIP, HARMLESS_STOLEN_SHARE, MOST_BUSY_PER_THREAD,
+    OUTSTANDING_BUSY_RATIO, SLOW_CPU_RATIO, SLOW_DEVICE_RATIO,
 };
 
 /// One machine's last few seconds. Times are shares of that span, unless they name a unit.
@@ -27,8 +27,8 @@ pub struct Strain {
     pub disk_busy: f32,
     /// To the other agents, from kernel to kernel. Neither a wait for a core nor one slow partner raises it.
     pub round_trip_seconds: f32,
-    /// The most of that which can have passed while a hypervisor held up the kernel itself.
-    pub stolen_seconds_per_trip: f32,
+    /// Of the time in which its cores had work, the share for which a hypervisor kept them from it.
+    pub stolen: f32,
     /// The share of its packets that it had to send again, likewise.
     pub resent: f32,
 }
@@ -164,12 +164,12 @@ impl Typical {
 
     /// The cause that could cost most on a machine.
     fn suspect(&self, strain: Strain, cpu: Option<Delay>) -> Option<Delay> {
-        let round_trip_seconds = strain.round_trip_seconds - strain.stolen_seconds_per_trip;
         let delays = [
             cpu,
             Delay::of(Cause::Disk, strain.disk_busy, self.disk_busy, strain.disk_busy),
             Delay::of(Cause::Loss, strain.resent, self.resent, strain.waiting),
-            Delay::of(Cause::Link, round_trip_seconds, self.round_trip_seconds, strain.waiting),
+            Delay::of(Cause::Link, strain.round_trip_seconds, self.round_trip_seconds, strain.waiting)
+                .filter(|_| strain.stolen < HARMLESS_STOLEN_SHARE),
         ];
         // A lack of CPU slows all else too, and lost packets slow the link. So a later cause must cost far more.
         delays.into_iter().flatten().reduce(|first, later| if later.share > 2.0 * first.share { later } else { first })

@@ -7,7 +7,7 @@ use std::time::Duration;
 use hashferry_protocol::{Config, Layout, STRAIN_SPAN, Strain, neighbours};
 
 use crate::bounds::{GAUGE_INTERVAL, MAX_GAUGED_RANKS, PROBED_PARTNERS};
-use crate::net::{Endpoint, Mesh, Probe};
+use crate::net::{Endpoint, Mesh, Probe, RoundTrip};
 use crate::ranks::Crew;
 use crate::system::{self, CpuTime};
 
@@ -18,7 +18,7 @@ struct Counts {
     ranks: Vec<Option<CpuTime>>,
     /// Of this process, routers included.
     threads: BTreeMap<u32, CpuTime>,
-    worked_idle_and_stolen_ticks: [u64; 3],
+    worked_and_stolen_ticks: [u64; 2],
     /// On each network, to each partner.
     sent_and_resent: Vec<Vec<[u32; 2]>>,
 }
@@ -35,21 +35,27 @@ struct Glimpse {
 struct Network {
     /// The first has none, since the agents' own links serve.
     probes: Vec<Probe>,
-    /// When each ended, and how long it took.
-    round_trips: VecDeque<(Duration, Duration)>,
+    /// With the times at which they ended.
+    round_trips: VecDeque<(Duration, RoundTrip)>,
 }
 
 impl Network {
-    /// The usual one, and how many took at least so long.
-    fn round_trip(&mut self, now: Duration) -> (Duration, usize) {
-        self.round_trips.extend(self.probes.iter().flat_map(Probe::take_round_trips).map(|took| (now, took)));
+    fn round_trip(&mut self, now: Duration) -> Duration {
+        self.round_trips.extend(self.probes.iter().flat_map(Probe::take_round_trips).map(|trip| (now, trip)));
         self.round_trips.retain(|(time, _)| now - *time <= STRAIN_SPAN);
-        let mut round_trips: Vec<_> = self.round_trips.iter().map(|(_, took)| *took).collect();
-        round_trips.sort_unstable();
-        // Of three machines, half of the trips go to the slow one.
-        let longer = &round_trips[round_trips.len() / 3..];
-        (longer.first().copied().unwrap_or_default(), longer.len())
+        own_round_trip(self.round_trips.iter().map(|(_, trip)| *trip).collect())
     }
+}
+
+/// The slower half of the partners is left out, since their own links may be to blame. Of the other trips it is the upper
+/// quartile, since even a slow link's queue is often empty.
+fn own_round_trip(mut trips: Vec<RoundTrip>) -> Duration {
+    trips.sort_unstable_by_key(|trip| trip.partner);
+    let mut partners: Vec<_> = trips.chunk_by(|one, next| one.partner == next.partner).collect();
+    partners.sort_unstable_by_key(|trips| trips.iter().map(|trip| trip.took).sum::<Duration>() / trips.len() as u32);
+    let mut trips = partners[..partners.len().div_ceil(2)].concat();
+    trips.sort_unstable_by_key(|trip| trip.took);
+    trips.get(trips.len().saturating_sub(1) * 3 / 4).map_or(Duration::ZERO, |trip| trip.took)
 }
 
 /// That of one attempt. Its queues hold the last [`STRAIN_SPAN`].
@@ -100,8 +106,8 @@ impl Gauge {
         }
     }
 
-    pub fn note_round_trip(&mut self, took: Duration, now: Duration) {
-        self.networks[0].round_trips.push_back((now, took));
+    pub fn note_round_trip(&mut self, trip: RoundTrip, now: Duration) {
+        self.networks[0].round_trips.push_back((now, trip));
     }
 
     /// Call it at each beat at which the ranks run, with the time for which the attempt has waited for requests.
@@ -124,23 +130,19 @@ impl Gauge {
                 .map(|post| crew.cpu_time(post))
                 .collect(),
             threads: system::own_cpu_times().collect(),
-            worked_idle_and_stolen_ticks: system::worked_idle_and_stolen_ticks(),
+            worked_and_stolen_ticks: system::worked_and_stolen_ticks(),
             sent_and_resent: [by_name].into_iter().chain(probed).collect(),
         });
         let (first, last) = (&self.counts[0], &self.counts[self.counts.len() - 1]);
         let share = |holds: fn(&&Glimpse) -> bool| {
             self.glimpses.iter().filter(holds).count() as f32 / self.glimpses.len().max(1) as f32
         };
-        let (round_trip, trips) =
-            self.networks.iter_mut().map(|network| network.round_trip(now)).max().unwrap_or_default();
-        let [worked, idle, stolen] = ticks(first, last);
-        let stolen_seconds = STRAIN_SPAN.as_secs_f32() * stolen / (worked + idle + stolen).max(1.0);
+        let round_trip = self.networks.iter_mut().map(|network| network.round_trip(now)).max().unwrap_or_default();
         let packets = first.sent_and_resent.iter().zip(&last.sent_and_resent);
         Strain {
             waiting: share(|glimpse| glimpse.is_waiting),
             disk_busy: share(|glimpse| glimpse.is_disk_busy),
             round_trip_seconds: round_trip.as_secs_f32(),
-            stolen_seconds_per_trip: stolen_seconds / trips.max(1) as f32,
             resent: packets.map(|(first, last)| resent(first, last)).fold(0.0, f32::max),
             ..cpu_strain(first, last, posts)
         }
@@ -159,20 +161,16 @@ fn in_turn<T>(things: &[T], turn: usize) -> Option<&T> {
     things.get(turn.checked_rem(things.len())?)
 }
 
-fn ticks(first: &Counts, last: &Counts) -> [f32; 3] {
-    let [first, last] = [first, last].map(|counts| counts.worked_idle_and_stolen_ticks);
-    [0, 1, 2].map(|kind| last[kind].saturating_sub(first[kind]) as f32)
-}
-
 fn cpu_strain(first: &Counts, last: &Counts, posts: usize) -> Strain {
     let span = (last.time - first.time).max(GAUGE_INTERVAL);
     let share = |first: Duration, last: Duration| last.saturating_sub(first).div_duration_f32(span);
-    let [worked, _, stolen] = ticks(first, last);
-    let stretch = 1.0 + stolen / worked.max(1.0);
+    let [worked, stolen] =
+        [0, 1].map(|kind| last.worked_and_stolen_ticks[kind].saturating_sub(first.worked_and_stolen_ticks[kind]));
+    let stretch = 1.0 + stolen as f32 / worked.max(1) as f32;
     let weight = posts as f32 / last.ranks.len().max(1) as f32;
     let ranks = first.ranks.iter().zip(&last.ranks).filter_map(|(first, last)| Some(((*first)?, (*last)?, weight)));
     let threads = last.threads.iter().filter_map(|(thread, last)| Some((*first.threads.get(thread)?, *last, 1.0)));
-    let mut strain = Strain::default();
+    let mut strain = Strain { stolen: 1.0 - 1.0 / stretch, ..Strain::default() };
     for (first, last, weight) in ranks.chain(threads) {
         let run = share(first.run, last.run);
         let runnable = run * stretch + share(first.queued, last.queued);
@@ -193,4 +191,22 @@ fn resent(first: &[[u32; 2]], last: &[[u32; 2]]) -> f32 {
     links.pop();
     let [sent, resent] = [0, 1].map(|kind| links.iter().map(|link| link[kind] as f32).sum::<f32>());
     resent / sent.max(1.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_queue_that_is_full_half_of_the_time_shows_and_slow_partners_do_not() {
+        let millis = |is_long: fn(u16, u16) -> bool| {
+            let trip =
+                |partner, turn| RoundTrip { partner, took: Duration::from_millis(is_long(partner, turn).into()) };
+            own_round_trip((0..36).map(|count| trip(count % 6, count / 6)).collect()).as_millis()
+        };
+        assert_eq!(
+            [millis(|_, turn| turn < 3), millis(|partner, _| partner < 3), millis(|_, turn| turn == 0)],
+            [1, 0, 0]
+        );
+    }
 }

@@ -15,6 +15,7 @@ use super::failed_calls::FailedCalls;
 use super::handshake::{Endpoint, Greeting, Handshake, Purpose};
 use super::link::{Link, Standing, Topic};
 use super::own_addresses::{address_facing, is_own};
+use super::probe::RoundTrip;
 use crate::bounds::{DIAL_COURTESY, MAX_STRANGERS};
 use crate::system;
 
@@ -23,8 +24,7 @@ pub enum Arrival {
     Up(u16),
     Down(u16),
     Gossip(u16, Gossip),
-    /// How long a ping and its echo were in the network.
-    RoundTrip(Duration),
+    RoundTrip(RoundTrip),
     /// This agent's port refuses connections, or another agent has taken its place.
     Gone(Ident),
     /// A connection for copies.
@@ -307,9 +307,10 @@ impl Mesh {
                 let received = link.receive(now, |gossip, arrived| {
                     match (&gossip, arrived) {
                         (&Gossip::Ping(sent), Some(arrived)) => ping = Some((sent, arrived)),
-                        (&Gossip::Echo(sent), Some(arrived)) => {
-                            self.arrivals.push(Arrival::RoundTrip(arrived.saturating_sub(sent)))
-                        }
+                        (&Gossip::Echo(sent), Some(arrived)) => self.arrivals.push(Arrival::RoundTrip(RoundTrip {
+                            partner: machine,
+                            took: arrived.saturating_sub(sent),
+                        })),
                         _ => {}
                     }
                     self.arrivals.push(Arrival::Gossip(machine, gossip));

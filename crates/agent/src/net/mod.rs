@@ -25,6 +25,6 @@ pub use line::Line;
 pub use listen::{listen, listen_at};
 pub use mesh::{Arrival, Mesh};
 pub use own_addresses::{is_own, own_ips};
-pub use probe::Probe;
+pub use probe::{Probe, RoundTrip};
 pub use routes::Routes;
 pub use shipper::Shipper;

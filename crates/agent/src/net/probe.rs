@@ -10,6 +10,13 @@ use super::waits::locked;
 use super::{Endpoint, Purpose};
 use crate::{mailbox, system};
 
+#[derive(Clone, Copy)]
+pub struct RoundTrip {
+    pub partner: u16,
+    /// How long the ping and its echo were in the network.
+    pub took: Duration,
+}
+
 /// One connection to one machine. Its thread ends when this is dropped.
 pub struct Probe {
     pings: SyncSender<()>,
@@ -18,7 +25,7 @@ pub struct Probe {
 
 #[derive(Default)]
 struct Findings {
-    round_trips: Vec<Duration>,
+    round_trips: Vec<RoundTrip>,
     sent_and_resent: [u32; 2],
 }
 
@@ -36,7 +43,7 @@ impl Probe {
                 system::stamp_arrivals(&stream);
                 while let Ok(Ok(took)) = due.recv().map(|()| round_trip(&stream, timeout)) {
                     let mut findings = locked(&findings);
-                    findings.round_trips.extend(took);
+                    findings.round_trips.extend(took.map(|took| RoundTrip { partner: machine, took }));
                     findings.sent_and_resent = system::sent_and_resent(&stream);
                 }
             }
@@ -56,7 +63,7 @@ impl Probe {
         let _ = self.pings.try_send(());
     }
 
-    pub fn take_round_trips(&self) -> Vec<Duration> {
+    pub fn take_round_trips(&self) -> Vec<RoundTrip> {
         std::mem::take(&mut locked(&self.findings).round_trips)
     }
 

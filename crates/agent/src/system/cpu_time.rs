@@ -35,9 +35,9 @@ pub fn own_cpu_times() -> impl Iterator<Item = (u32, CpuTime)> {
     })
 }
 
-/// The ticks in which this host's cores have worked, have had no work, and have been kept from it by a hypervisor.
-pub fn worked_idle_and_stolen_ticks() -> [u64; 3] {
-    let [user, nice, system, idle, disk_wait, interrupts, soft_interrupts, stolen] =
+/// The ticks in which this host's cores have worked, and those in which a hypervisor has kept them from it.
+pub fn worked_and_stolen_ticks() -> [u64; 2] {
+    let [user, nice, system, _, _, interrupts, soft_interrupts, stolen] =
         first_numbers("/proc/stat").unwrap_or_default();
-    [user + nice + system + interrupts + soft_interrupts, idle + disk_wait, stolen]
+    [user + nice + system + interrupts + soft_interrupts, stolen]
 }

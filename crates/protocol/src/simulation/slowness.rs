@@ -18,7 +18,7 @@ const WELL: Strain = Strain {
     total_run: 0.9,
     disk_busy: 0.05,
     round_trip_seconds: 2e-4,
-    stolen_seconds_per_trip: 0.0,
+    stolen: 0.0,
     resent: 0.0,
 };
 
@@ -107,9 +107,9 @@ fn a_slow_machine_is_named_with_its_cause_and_then_left_out() {
 
 #[test]
 fn round_trips_that_a_hypervisor_has_held_up_are_no_slow_link() {
-    for (stolen_seconds_per_trip, cause) in [(0.03, "short of CPU"), (0.002, "slow link")] {
+    for (stolen, cause) in [(0.75, "short of CPU"), (0.05, "slow link")] {
         let mut world = long_job(4, seconds(30), |_| {});
-        let strain = Strain { longest_runnable: 0.3, total_runnable: 0.4, stolen_seconds_per_trip, ..LINK };
+        let strain = Strain { longest_runnable: 0.3, total_runnable: 0.4, stolen, ..LINK };
         world.strain(seconds(25), &[(2, strain)]).unwrap();
         assert_eq!(["is slow", cause].map(|words| world.times_told(1, words)), [1, 1]);
     }
