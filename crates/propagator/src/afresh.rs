@@ -119,6 +119,8 @@ pub struct Afresh {
     has_new_result: bool,
     /// Of an unknown accuracy, in this attempt.
     has_warned: bool,
+    /// That of the process's start and of restoring its state, which no propagation runs.
+    has_shed_code: bool,
     pub readout: Option<Arc<dyn Readout>>,
 }
 
@@ -126,7 +128,16 @@ impl Afresh {
     /// The results are from the last commit, at this P or at another.
     pub fn restore(world: &mut World, run: Option<Run>, heritage: Heritage) -> Result<Self> {
         let (results, notes) = (Remembered::restore(world, heritage)?, Notes::restore(world)?);
-        Ok(Self { run, has_own_terms: false, results, notes, has_new_result: false, has_warned: false, readout: None })
+        Ok(Self {
+            run,
+            has_own_terms: false,
+            results,
+            notes,
+            has_new_result: false,
+            has_warned: false,
+            has_shed_code: false,
+            readout: None,
+        })
     }
 
     pub fn has_earlier_terms(&self) -> bool {
@@ -430,6 +441,9 @@ impl<A: Algebra> Propagator<A> {
         let (gates, threshold) = (circuit.gate_count(), self.fresh_threshold());
         let fades_under = NEGLIGIBLE_IN_BUILD * self.threshold.least().min(self.circuit.unit());
         let gauge = Gauge::new(&self.circuit, &self.algebra)?;
+        if !std::mem::replace(&mut self.state.afresh.has_shed_code, true) {
+            world.budget().shed_finished_code();
+        }
         loop {
             let (position, build) = self.state.afresh.run.as_mut().expect("it was started");
             let stop = stops.get(position.values.len()).copied();

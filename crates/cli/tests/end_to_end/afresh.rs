@@ -70,7 +70,7 @@ fn a_job_that_passes_its_budget_by_a_little_is_not_accepted() {
     let solve = |budget_bytes: u64| scratch.run(&format!("solve job.json -n 2 --json --memory {budget_bytes}"));
     let peak_bytes = |run: Finished| run.json()["exact_peak_rss_bytes"]["max"].as_u64().unwrap();
     let planned_bytes = scratch.json("plan job.json -n 2")["peak_rss_bytes"].as_u64().unwrap();
-    let budget_bytes = peak_bytes(solve(planned_bytes + (256 << 10))) - (512 << 10);
+    let budget_bytes = peak_bytes(solve(planned_bytes)) - (192 << 10);
     let run = solve(budget_bytes);
     if run.status == Some(0) {
         assert!(peak_bytes(run) <= budget_bytes);

@@ -109,8 +109,9 @@ fn a_rank_holds_only_its_share_of_many_propagations() {
     let (candidates, points) = (1000, 200);
     let job = with(with(ring(24, 2, points), "gradient", false.into()), "preparation", json!([]));
     let job = with(job, "pool", vec![json!([{"pauli": "X0", "coefficient": 1.0}]); candidates].into());
-    // Every rank holds the pool.
-    assert_excess_falls(&job, &with(job.clone(), "evaluate_at", json!([])), 8 * (candidates * points) as u64);
+    // Every rank holds the pool, and the code that saves one point before the next.
+    let small = with(job.clone(), "evaluate_at", json!([point(2, 1), point(2, 2)]));
+    assert_excess_falls(&job, &small, 8 * (candidates * points) as u64);
 }
 
 /// The replies to so many points, all of which wait from the start.
