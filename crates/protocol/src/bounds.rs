@@ -150,6 +150,9 @@ pub const PROGRESS_SETTLING: Duration = Duration::from_secs(4);
 /// A waiver is given this long after the last cut, so that it reaches the ranks before they wait.
 pub const WAIVER_DUE: Duration = Duration::from_millis(8500);
 
+/// For so long after a commit, word that a rank waits may be from before it.
+pub const STALE_WAIT: Duration = Duration::from_secs(1);
+
 /// So many prompt commits in a row bind the ranks again. One may only have been at a cheap safe point.
 pub const PROMPT_COMMITS: u32 = 2;
 

@@ -14,7 +14,7 @@ use crate::bounds::{
     ASSUMED_BYTES_PER_SECOND, CUTS_PER_FAILURE, DOUBTFUL_COST, FIRST_CUT_AFTER_FAILURE, FIRST_WAIT,
     LEAST_EARLY_INTERVAL, LOCAL_SAVE_PARTS, LONG_STEP, LONGEST_UNCOPIED, LOSS_TARGET, PROGRESS_SETTLING,
     RUN_PER_EARLY_STALL, RUN_PER_LOCAL_STALL, RUN_PER_STALL, RUN_PER_TRIFLING_STALL, SAMPLE_CUT_BYTES, SHORT_LIFE,
-    STATE_GROWTH, STEP_GROWTH, WAIVER_DUE, beat,
+    STALE_WAIT, STATE_GROWTH, STEP_GROWTH, WAIVER_DUE, beat,
 };
 use crate::mutation::Mutation;
 use crate::{Pace, Progress};
@@ -64,6 +64,8 @@ pub struct Pacer {
     /// The first safe point after a commit became urgent.
     urgent_from: Option<u64>,
     held: Stopwatch,
+    /// Since when a rank has waited with no cut under way.
+    stranded_since: Option<Duration>,
     idle: Stopwatch,
     /// The holds of the boards since the last commit.
     ordering: Stopwatch,
@@ -141,6 +143,7 @@ impl Pacer {
             progress: None,
             urgent_from: None,
             held: Stopwatch::default(),
+            stranded_since: None,
             idle: Stopwatch::default(),
             ordering: Stopwatch::default(),
             was_at_fault: false,
@@ -365,7 +368,9 @@ impl Pacer {
             return (false, false);
         }
         // If the ranks will wait anyway, they first run all that they may.
-        let has_run = commits.is_waived || self.latency < LOSS_TARGET || now - self.running_since >= LOSS_TARGET;
+        let is_stranded = self.stranded_since.is_some_and(|since| now - since >= STALE_WAIT);
+        let has_run =
+            is_stranded || commits.is_waived || self.latency < LOSS_TARGET || now - self.running_since >= LOSS_TARGET;
         let is_affordable = |price: Price| has_run && self.credit.covers(price.cost);
         let is_slight = |price: Price| has_run && age >= RUN_PER_EARLY_STALL * price.cost;
 
@@ -593,6 +598,8 @@ impl Pacer {
         if crews.iter().any(|crew| crew.last_cut > committed) {
             self.cutting_since.get_or_insert(now);
         }
+        self.stranded_since =
+            (self.held.since.is_some() && !self.is_cutting()).then(|| self.stranded_since.unwrap_or(now));
     }
 }
 

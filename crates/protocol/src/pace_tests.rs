@@ -191,6 +191,27 @@ fn evaluations_whose_cuts_are_dear_are_committed_only_between_them() {
     assert!(later.len() == 4 && later.iter().all(|cut| steps[**cut].is_cheap) && run.most_at_risk <= 100, "{run:?}");
 }
 
+/// The pacer only reckons when a rank has used up its time, and ranks that were suspended in turn prove that wrong.
+#[test]
+fn a_rank_that_waits_again_right_after_a_late_commit_soon_gets_an_order() {
+    let (mut pacer, mut commits, mut crew) =
+        (Pacer::new(Pace::Timed, time(0)), Commits::default(), CrewView::default());
+    let second_order = (1..500).find(|&now| {
+        match now {
+            150 => crew.last_cut = 1,
+            300 => commits.committed = Some(Point { safe_point: 1, obeyed: 1, ..Point::default() }),
+            301 => crew.held_back = Arc::new(vec![HeldBack { rank: 0, safe_point: 2, age: time(0) }]),
+            _ => {}
+        }
+        crew.held = (commits.turn, crew.last_cut);
+        pacer.note_fault((10..300).contains(&now), time(now));
+        pacer.step(&mut commits, &[&crew], false, time(now));
+        commits.order.number == 2 && commits.order.any_from == 2
+    });
+    assert!(second_order.is_some_and(|now| (305..315).contains(&now)), "{second_order:?}");
+    assert!(!commits.is_waived);
+}
+
 #[test]
 fn a_state_that_grows_fast_is_priced_before_it_is_dear() {
     let steps: Vec<_> = (1..=100).map(|number| step(2, 20 * MB * number)).collect();
