@@ -81,3 +81,18 @@ Dealing classes out by their pairs, or fewer and larger passes, would even the r
 
 On the idle host, the wide chain lost 0.86 s and the lattice 0.33, for records of about 0.64 and 0.28 GB. That proportion still suggests slow writes. Deposits may take half a second and a twentieth of the run,
 which is a fifth of so short a build. The same profile, taken on a fresh machine, would settle it.
+
+## On a fresh machine: `2c2884f0` against `30f970d`
+
+They ran in turn, three times each, on 16 cores of an idle host, with default commits and errors off. The shapes have the unused seed 60917. Each cell has the release's median first, in seconds, and then the range of the three pairs' speed-ups.
+Counts were equal, and the last value and its first slope agreed to 13 digits.
+
+| job | build | evaluation | the value alone | worst rank, MiB |
+| --- | --- | --- | --- | --- |
+| `ising-91m` | 17.27 to 18.07 (0.84–1.02) | 1.035 to 0.708 (1.30–1.46) | 5.29 to 5.51 (0.78–0.97) | 310 to 218 |
+| `hubbard-10m` | 3.56 to 3.66 (0.94–0.97) | 0.146 to 0.122 (1.07–1.36) | 2.76 to 2.48 (1.10–1.16) | 50 to 43 |
+| `lattice-large` | 2.19 to 2.37 (0.90–0.95) | 0.477 to 0.406 (1.15–1.21) | 1.77 to 1.74 (1.01–1.06) | 48 to 41 |
+| `hub-large` | 1.17 to 1.15 (1.02–1.10) | 0.172 to 0.153 (0.97–1.45) | 1.01 to 0.77 (1.27–1.42) | 37 to 21 |
+| `scrambling-large` | 1.52 to 1.34 (1.01–1.26) | 0.101 to 0.089 (1.02–1.29) | 1.45 to 1.12 (1.23–1.39) | 48 to 22 |
+| `wide-large` | 3.50 to 4.40 (0.80–0.84) | 0.591 to 0.464 (1.16–1.28) | 2.83 to 3.08 (0.91–0.92) | 93 to 53 |
+| `deep-large` | 1.74 to 1.69 (0.97–1.06) | 0.289 to 0.311 (0.86–0.95) | 1.11 to 0.60 (1.76–1.87) | 49 to 41 |
