@@ -53,6 +53,9 @@ pub const VOLUME_BYTES: std::ops::RangeInclusive<u64> = 32 << 10..=512 << 10;
 pub const ROOM_PER_SHELF_WINDOW: u64 = 64;
 pub const SHELF_WINDOW_BYTES: u64 = 16 << 20;
 
+/// From this size on, a plan's window is the rank's own memory. A smaller rank reads too little to pay for a queue in the kernel.
+pub const DIRECT_WINDOW_BYTES: u64 = 512 << 10;
+
 /// A stream of this length writes to the store's files by itself. A shorter one's volumes fit in the socket.
 pub const PLOTTED_STREAM_BYTES: u64 = 1 << 20;
 

@@ -21,7 +21,7 @@ const ON_DESCRIPTORS: &[c_long] = &[
     libc::SYS_getdents64,
 ];
 
-/// These go by a path, or have given up their descriptor.
+/// These go by a path or a queue, or have given up their descriptor.
 const ON_NAMES: &[c_long] = &[
     libc::SYS_openat,
     libc::SYS_close,
@@ -30,6 +30,7 @@ const ON_NAMES: &[c_long] = &[
     libc::SYS_mkdirat,
     libc::SYS_unlinkat,
     libc::SYS_renameat2,
+    libc::SYS_io_getevents,
 ];
 
 #[cfg(target_arch = "x86_64")]

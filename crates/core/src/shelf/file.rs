@@ -107,9 +107,8 @@ impl ShelfFile {
         Ok(())
     }
 
-    /// Returns without waiting for the disk.
-    pub fn read_ahead(&self, range: Range<u64>) {
-        self.file.iter().for_each(|file| read_ahead(file, range.clone()));
+    pub fn file(&self) -> Option<&File> {
+        self.file.as_ref()
     }
 
     pub fn truncate(&mut self, bytes: u64) {
@@ -132,6 +131,7 @@ fn pages(offset: u64, bytes: usize) -> Range<u64> {
     offset / page_bytes * page_bytes..(offset + bytes as u64).next_multiple_of(page_bytes)
 }
 
+/// Returns without waiting for the disk.
 pub fn read_ahead(file: &File, range: Range<u64>) {
     /// The kernel cuts longer advice short, at this size on a disk with default settings.
     const ADVICE_BYTES: u64 = 128 << 10;

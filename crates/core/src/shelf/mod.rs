@@ -8,13 +8,16 @@
 //! | `plot`, `shortcut` | write and read such a stream without the agent |
 //! | `file` | is that of any other job, and keeps the page cache small |
 //! | [`ShelfReader`] | fetches volumes, and checks each string as it is used |
+//! | `window`, `direct` | bring it the volumes of a shelf that is read again and again, past the page cache |
 
+mod direct;
 mod file;
 mod plot;
 mod reader;
 mod shortcut;
 mod stock;
 mod stream;
+mod window;
 
 use std::ops::Range;
 use std::path::Path;
@@ -193,13 +196,19 @@ impl Shelf {
         index.truncate(self.len);
         index.push(Sealed { end: self.tail_start + self.tail.len() as u64, checksum })?;
         self.len += 1;
-        if self.tail.len() as u64 >= Self::volume_bytes(self.tail_start) { self.end_volume() } else { Ok(()) }
+        if self.tail.len() as u64 >= Self::volume_bytes(self.tail_start) { self.end_checked_volume() } else { Ok(()) }
     }
 
     /// Ends the open string if it has at least so many bytes.
     #[inline]
     pub fn seal_from(&mut self, least_bytes: usize) -> Result<()> {
         if self.open_bytes() >= least_bytes { self.seal() } else { Ok(()) }
+    }
+
+    /// The disk's checksums would vouch for a string that was damaged while it waited, and a commit would keep it for good.
+    fn end_checked_volume(&mut self) -> Result<()> {
+        self.copy_from(self.tail_start, &mut |_| Ok(()))?;
+        self.end_volume()
     }
 
     fn end_volume(&mut self) -> Result<()> {
@@ -220,7 +229,7 @@ impl Shelf {
         match (self.tail.len(), self.tail_start) {
             (0, _) => {}
             (_, 0) => self.stock.lock().keep_only(&mut self.tail, &mut self.tail_start),
-            _ => self.end_volume()?,
+            _ => self.end_checked_volume()?,
         }
         self.tail.release();
         Ok(())
@@ -256,8 +265,11 @@ impl Shelf {
     /// Hands on the bytes from the start of some string to the end, a piece at a time. It fails before the last piece of
     /// a string that is damaged.
     pub(crate) fn copy_from(&self, mut at: u64, take: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
-        let mut room =
-            vec![0; (self.bytes() - at).min(self.stock.lock().largest_bytes().clamp(4096, 64 << 10)) as usize];
+        let mut room = vec![
+            0;
+            self.tail_start.saturating_sub(at).min(self.stock.lock().largest_bytes().clamp(4096, 64 << 10))
+                as usize
+        ];
         let mut string = self.index[..self.len].partition_point(|sealed| sealed.end <= at);
         let mut hasher = crc32fast::Hasher::new();
         while at < self.bytes() {

@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use super::file::window_bytes;
 use super::stock::{Fetched, SharedStock, Stock};
+use super::window::SharedWindow;
 use super::{Sealed, is_swollen, span};
-use crate::{Buffer, Result};
+use crate::{Buffer, Reservation, Result};
 
 /// Reads the strings of a [`Shelf`](super::Shelf), and checks each against its checksum whenever it comes to it.
 ///
@@ -15,8 +16,11 @@ use crate::{Buffer, Result};
 pub struct ShelfReader {
     index: Arc<Buffer<Sealed>>,
     stock: Arc<SharedStock>,
+    /// For the room, which the window may trade for another.
+    _charge: Reservation,
     /// For the largest volume. It has no pages until a volume is copied.
     room: Buffer<u8>,
+    window: Option<Arc<SharedWindow>>,
     /// The volume at hand, and which of the shelf's bytes it has.
     volume: (Fetched, Range<u64>),
     /// What is left of the string at hand, within that volume.
@@ -29,20 +33,33 @@ pub struct ShelfReader {
 
 impl ShelfReader {
     pub(super) fn new(index: Arc<Buffer<Sealed>>, stock: Arc<SharedStock>) -> Result<Self> {
-        let (mut room, largest_bytes) = {
+        let (mut charge, mut room, largest_bytes) = {
             let stock = stock.lock();
-            (Buffer::named(stock.budget(), stock.name), stock.largest_bytes())
+            (stock.budget().empty(stock.name), stock.new_buffer(), stock.largest_bytes())
         };
+        charge.resize(largest_bytes)?;
         room.set_len(largest_bytes as usize)?;
-        let volume = (Fetched::Copied, 0..0);
-        Ok(Self { index, stock, room, volume, unread: 0..0, runs: [0..0, 0..0], ordered: VecDeque::new() })
+        let (volume, runs, ordered) = ((Fetched::Copied(0), 0..0), [0..0, 0..0], VecDeque::new());
+        Ok(Self { index, stock, _charge: charge, room, window: None, volume, unread: 0..0, runs, ordered })
     }
 
     /// Starts on a run of strings. The disk reads ahead through it, and on into the run that will come `next`.
     pub fn start(&mut self, strings: Range<usize>, next: Range<usize>) {
         (self.runs, self.unread) = ([strings, next], 0..0);
         let stock = self.stock.clone();
-        self.read_ahead(&mut stock.lock());
+        if stock.lock().may_read_disk() {
+            self.fit_window();
+            self.read_ahead(&mut stock.lock());
+        }
+    }
+
+    fn fit_window(&mut self) {
+        if self.stock.lock().suits_window() {
+            let window = self.window.get_or_insert_with(|| SharedWindow::new(&self.stock.lock()));
+            window.lock().open();
+        } else if let Some(window) = &self.window {
+            window.lock().shrink_to(0);
+        }
     }
 
     /// [Starts](Self::start) on a run, and takes the whole of its first string.
@@ -80,7 +97,7 @@ impl ShelfReader {
     pub fn rest(&mut self) {
         if is_swollen(&self.volume.1) {
             let bytes = self.room.len();
-            (self.volume, self.unread) = ((Fetched::Copied, 0..0), 0..0);
+            (self.volume, self.unread) = ((Fetched::Copied(0), 0..0), 0..0);
             self.room.rest();
             self.room.set_len(bytes).expect("it has kept its charge");
         }
@@ -90,10 +107,10 @@ impl ShelfReader {
         let string = self.runs[0].start;
         let Range { start, end } = span(&self.index, &(string..string + 1));
         if start != end && !self.volume.1.contains(&start) {
-            self.volume = (Fetched::Copied, 0..0);
+            self.volume = (Fetched::Copied(0), 0..0);
             let stock = self.stock.clone();
             let mut stock = stock.lock();
-            self.volume = stock.fetch(start, &mut self.room)?;
+            self.volume = stock.fetch(start, &mut self.room, self.window.as_deref())?;
             self.read_ahead(&mut stock);
         }
         let within = |at: u64| if start == end { 0 } else { at.wrapping_sub(self.volume.1.start) as usize };
@@ -114,9 +131,19 @@ impl ShelfReader {
             return;
         }
         let at_hand = stock.volumes_of(self.volume.1.clone());
-        let coming = self.runs.each_ref().map(|run| stock.volumes_of(span(&self.index, run))).into_iter().flatten();
+        let runs = self.runs.each_ref().map(|run| stock.volumes_of(span(&self.index, run)));
+        let coming = runs.iter().cloned().flatten().filter(|number| !at_hand.contains(number)).take(MOST_ORDERS);
+        if let Some(mut window) = self.window.as_deref().map(SharedWindow::lock).filter(|window| window.is_open()) {
+            window.keep_only(|number| runs.iter().any(|run| run.contains(&number)));
+            for number in coming {
+                if stock.has_left(number) && !window.order(stock, number) {
+                    break;
+                }
+            }
+            return self.ordered.clear();
+        }
         let (mut left_bytes, earlier) = (window_bytes(stock.budget()), std::mem::take(&mut self.ordered));
-        for number in coming.filter(|number| !at_hand.contains(number)).take(MOST_ORDERS) {
+        for number in coming {
             let known = earlier.iter().find(|order| order.0 == number).copied();
             let order = known.unwrap_or_else(|| (number, stock.read_ahead(number)));
             self.ordered.push_back(order);
@@ -133,6 +160,6 @@ const MOST_ORDERS: usize = 64;
 fn bytes_of<'a>(volume: &'a Fetched, room: &'a [u8]) -> &'a [u8] {
     match volume {
         Fetched::InPlace(memory) => memory,
-        Fetched::Copied => room,
+        Fetched::Copied(start) => &room[*start..],
     }
 }

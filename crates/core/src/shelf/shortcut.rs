@@ -13,7 +13,7 @@ use std::os::unix::fs::FileExt;
 use hashferry_control::{Piece, Places};
 use rustix::fs::Advice;
 
-use super::file::{advise, read_ahead};
+use super::file::advise;
 
 /// One for the volume at hand, and one for those that are read ahead. An open file keeps its disk if the store deletes it.
 const OPEN_FILES: usize = 2;
@@ -67,14 +67,7 @@ impl Shortcut {
         })
     }
 
-    pub fn read_ahead(&mut self, bytes: Range<u64>) -> Option<()> {
-        self.each_piece(bytes, |file, range| {
-            read_ahead(file, range);
-            Some(())
-        })
-    }
-
-    fn each_piece(
+    pub fn each_piece(
         &mut self,
         Range { mut start, end }: Range<u64>,
         mut visit: impl FnMut(&File, Range<u64>) -> Option<()>,

@@ -1,14 +1,17 @@
 //! Where a shelf's volumes lie, and how they move between memory and the disk.
 
+use std::fs::File;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use hashferry_control::Caching;
 use rustix::param::page_size;
 
-use super::file::ShelfFile;
+use super::file::{ShelfFile, read_ahead, window_bytes};
 use super::stream::Stream;
+use super::window::SharedWindow;
 use super::{Disk, Shelving};
+use crate::bounds::DIRECT_WINDOW_BYTES;
 use crate::memory::{Borrower, Claim};
 use crate::{Budget, Buffer, Error, Result};
 
@@ -140,13 +143,17 @@ impl Borrower for SharedStock {
             given_bytes += stock.volumes[number].paged_bytes();
         }
     }
+
+    fn idle_bytes(&self) -> u64 {
+        self.0.try_lock().map_or(0, |stock| stock.claim.borrowed_bytes())
+    }
 }
 
 /// How a reader gets a volume.
 pub enum Fetched {
     InPlace(Arc<Buffer<u8>>),
-    /// At the start of its own buffer.
-    Copied,
+    /// In its own buffer, from this byte on.
+    Copied(usize),
 }
 
 impl Stock {
@@ -169,6 +176,20 @@ impl Stock {
 
     pub fn may_read_disk(&self) -> bool {
         self.has_used_disk || self.unread_volumes > 0
+    }
+
+    /// Whether some of it will come from the disk again and again, in reads that are long enough to go past the page cache.
+    pub fn suits_window(&self) -> bool {
+        self.has_used_disk
+            && self.shelving == Shelving::Lasting
+            && window_bytes(self.budget()) >= DIRECT_WINDOW_BYTES
+            && !self.budget().has_room_for_shelves()
+            && !self.is_resident()
+    }
+
+    /// One that charges the rank nothing.
+    pub fn new_buffer(&self) -> Buffer<u8> {
+        Buffer::new(&self.own_account)
     }
 
     /// Keeps the memory of another stock's volumes, if that was borrowed.
@@ -281,7 +302,7 @@ impl Stock {
 
     /// Puts a copy of a volume's bytes in memory.
     fn keep(&mut self, number: usize, bytes: &[u8], spare: Option<Buffer<u8>>) -> Result<()> {
-        let mut memory = spare.unwrap_or_else(|| Buffer::new(&self.own_account));
+        let mut memory = spare.unwrap_or_else(|| self.new_buffer());
         let is_fresh = memory.is_empty();
         memory.set_len(bytes.len())?;
         if is_fresh {
@@ -360,6 +381,7 @@ impl Stock {
         let (memory, len) = (self.volumes[number].memory.clone(), self.volumes[number].len());
         let was_unread = std::mem::take(&mut self.volumes[number].is_unread);
         self.unread_volumes -= usize::from(was_unread);
+        self.has_used_disk |= was_unread;
         let is_written = was_unread || memory.is_some_and(|memory| self.write(number, &memory[..len]));
         if is_written {
             self.volumes[number].memory = None;
@@ -407,18 +429,42 @@ impl Stock {
 
     /// Has the disk start on a volume. Returns how many bytes that takes from it.
     pub fn read_ahead(&mut self, number: usize) -> u64 {
-        let volume = self.volumes.get(number).filter(|volume| volume.memory.is_none());
-        let Some(volume) = volume else { return 0 };
-        self.stream.iter_mut().for_each(|stream| stream.read_ahead(volume.bytes.clone()));
-        self.file.iter().for_each(|file| file.read_ahead(volume.file_range()));
-        volume.paged_bytes()
+        if !self.has_left(number) {
+            return 0;
+        }
+        self.each_piece(number, &mut read_ahead);
+        self.volumes[number].paged_bytes()
+    }
+
+    /// Whether only the disk has a volume.
+    pub fn has_left(&self, number: usize) -> bool {
+        self.volumes.get(number).is_some_and(|volume| volume.memory.is_none())
+    }
+
+    /// Shows where the disk has a volume.
+    pub fn each_piece(&mut self, number: usize, visit: &mut dyn FnMut(&File, Range<u64>)) {
+        let volume = &self.volumes[number];
+        self.stream.iter_mut().for_each(|stream| stream.each_piece(volume.bytes.clone(), visit));
+        if let Some(file) = self.file.as_ref().and_then(ShelfFile::file) {
+            visit(file, volume.file_offset..volume.file_offset + volume.len() as u64);
+        }
     }
 
     /// The volume with this byte, and which bytes it has.
-    pub fn fetch(&mut self, at: u64, room: &mut [u8]) -> Result<(Fetched, Range<u64>)> {
+    pub fn fetch(
+        &mut self,
+        at: u64,
+        room: &mut Buffer<u8>,
+        window: Option<&SharedWindow>,
+    ) -> Result<(Fetched, Range<u64>)> {
         let number = self.volumes_of(at..at).start;
         if self.volumes.get(number).ok_or_else(|| self.damage_at(at))?.is_unread {
-            self.load(number)?;
+            if window.is_some_and(|window| window.lock().is_open()) {
+                // It comes through the window like any other, and is kept then.
+                self.evict(number);
+            } else {
+                self.load(number)?;
+            }
         }
         let volume = &self.volumes[number];
         let (bytes, paged_bytes, is_resident) = (volume.bytes.clone(), volume.paged_bytes(), volume.memory.is_some());
@@ -426,11 +472,16 @@ impl Stock {
         if let Some(memory) = volume.memory.as_ref().filter(|_| !self.has_used_disk || self.is_small) {
             return Ok((Fetched::InPlace(memory.clone()), bytes));
         }
-        let copy = self.copy_some(bytes.start, room)?;
+        let len = volume.len();
+        let start = window.and_then(|window| window.lock().take(number, len, room));
+        let copy = match start {
+            Some(start) => &room[start..start + len],
+            None => self.copy_some(bytes.start, room)?,
+        };
         if !is_resident && self.shelving != Shelving::Disk && self.budget().can_lend(paged_bytes) {
             self.keep(number, copy, None)?;
         }
-        Ok((Fetched::Copied, bytes))
+        Ok((Fetched::Copied(start.unwrap_or(0)), bytes))
     }
 
     /// Copies from a byte on, to the end of its volume or of the room.
@@ -455,7 +506,9 @@ impl Stock {
         match (on_disk, &self.stream, &self.file) {
             // Whether the store's copy is damaged is for the agent to find.
             (Some(volume), Some(stream), _) => {
-                stream.read_verified(volume.bytes.start, &mut vec![0; volume.len()]).err()
+                let misread = || Error::Damaged(format!("a read from the disk gave damaged bytes of {}", self.name));
+                let outcome = stream.read_verified(volume.bytes.start, &mut vec![0; volume.len()]);
+                outcome.err().or_else(|| volume.memory.is_none().then(misread))
             }
             (Some(_), None, Some(file)) => Some(Error::Damaged(format!(
                 "a file in {} gave back damaged bytes of {}",

@@ -1,6 +1,7 @@
 //! A shelf's stream in the agent's store. It is both the shelf's disk and its part of every commit, so each byte is
 //! written once.
 
+use std::fs::File;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
@@ -139,8 +140,14 @@ impl Stream {
         self.depot.agent.fetch(&question, into)
     }
 
-    pub fn read_ahead(&mut self, range: Range<u64>) {
-        self.by_shortcut(range.end, |shortcut| shortcut.read_ahead(range.clone()));
+    /// Shows where some bytes lie, as far as that is known. It starts again if the store has moved them.
+    pub fn each_piece(&mut self, range: Range<u64>, visit: &mut dyn FnMut(&File, Range<u64>)) {
+        self.by_shortcut(range.end, |shortcut| {
+            shortcut.each_piece(range.clone(), |file, piece| {
+                visit(file, piece);
+                Some(())
+            })
+        });
     }
 
     /// If the places that it knows will not do, it asks for new ones. If those fail too, as for a rank that cannot see the

@@ -5,6 +5,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
+use super::direct::DirectReads;
 use super::stock::Fetched;
 use super::*;
 use crate::{Error, World, local};
@@ -164,7 +165,11 @@ fn a_bit_that_flips_in_memory_between_two_uses_is_found() {
         let shelf = filled(&world(u64::MAX, None), Shelving::MemoryIfRoom).unwrap();
         let mut reader = shelf.reader().unwrap();
         reader.get(0..1, 0..0).unwrap();
-        let Ok((Fetched::InPlace(volume), _)) = shelf.stock.lock().fetch(0, &mut []) else { panic!("it is resident") };
+        let Ok((Fetched::InPlace(volume), _)) =
+            shelf.stock.lock().fetch(0, &mut Buffer::new(&Budget::unlimited()), None)
+        else {
+            panic!("it is resident")
+        };
         flip(if is_in_index { &shelf.index.as_bytes()[5] } else { &volume[77] });
         assert!(matches!(reader.get(0..1, 0..0), Err(Error::Damaged(message)) if message.ends_with("in memory")));
     }
@@ -176,4 +181,89 @@ fn a_disk_that_takes_nothing_is_named_only_if_memory_runs_out() {
     read_all(&filled(&world(6 * MIB, Some(folder)), Shelving::Disk).unwrap()).unwrap();
     let outcome = filled(&world(3 * MIB, Some(folder)), Shelving::Disk).map(drop);
     assert!(matches!(&outcome, Err(Error::Storage(message)) if message.contains("/no/such/folder")), "{outcome:?}");
+}
+
+#[test]
+fn a_string_that_is_damaged_before_its_volume_is_full_never_reaches_the_disk() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut shelf = Shelf::new(&world(u64::MAX, Some(folder.path())), "strings", Shelving::Disk);
+    shelf.open().extend_from_slice(&string(0, 100)).and_then(|()| shelf.seal()).unwrap();
+    shelf.open()[7] ^= 4;
+    let outcome = shelf.open().extend_from_slice(&string(1, 100_000)).and_then(|()| shelf.seal());
+    assert!(matches!(outcome, Err(Error::Damaged(_))) && nameless_file(folder.path()).is_none());
+}
+
+/// What this thread has read by way of the page cache.
+fn cached_read_bytes() -> u64 {
+    fs::read_to_string("/proc/thread-self/io").unwrap().split_whitespace().nth(1).unwrap().parse().unwrap()
+}
+
+/// A file of so many bytes, if the folder allows direct reads.
+fn direct_file(folder: &Path, bytes: usize) -> Option<File> {
+    let file = tempfile::tempfile_in(folder).unwrap();
+    file.write_all_at(&string(0, bytes), 0).unwrap();
+    let is_allowed = DirectReads::new().is_some_and(|mut reads| {
+        reads.begin(0, Buffer::zeroed(&Budget::unlimited(), MIB as usize).unwrap());
+        reads.add(&file, 0..1)
+    });
+    if !is_allowed {
+        hashferry_testing::skip("what needs a disk with direct reads");
+    }
+    is_allowed.then_some(file)
+}
+
+#[test]
+fn direct_reads_join_pieces_that_lie_anywhere_and_fail_past_the_file_or_the_buffer() {
+    let (folder, all) = (tempfile::tempdir().unwrap(), string(0, 300_001));
+    let Some(file) = direct_file(folder.path(), all.len()) else { return };
+    let many = Vec::from_iter((0..900).map(|piece| 301 * piece..301 * piece + 77));
+    let volumes = [
+        (vec![5..8192, 65_536..70_000], MIB, true),
+        (vec![200_000..300_001, 3..4, 4095..4097], MIB, true),
+        (many.clone(), 128 * MIB, true),
+        (many, MIB, false),
+        (vec![0..9, 299_000..300_002], MIB, false),
+    ];
+    let mut reads = DirectReads::new().unwrap();
+    for (volume, (pieces, room_bytes, _)) in volumes.iter().enumerate() {
+        reads.begin(volume, Buffer::zeroed(&Budget::unlimited(), *room_bytes as usize).unwrap());
+        assert!(pieces.iter().all(|piece| reads.add(&file, piece.start as u64..piece.end as u64)));
+    }
+    for (volume, (pieces, _, is_whole)) in volumes.into_iter().enumerate().rev() {
+        let (buffer, bytes) = reads.finish(volume).unwrap();
+        assert!(buffer[bytes].iter().eq(pieces.into_iter().filter(|_| is_whole).flat_map(|piece| &all[piece])));
+    }
+}
+
+#[test]
+fn a_window_takes_its_room_from_volumes_gives_it_up_for_a_charge_and_hides_no_damage() {
+    let folder = tempfile::tempdir().unwrap();
+    if direct_file(folder.path(), 1).is_none() {
+        return;
+    }
+    let world = world(32 * MIB, Some(folder.path()));
+    let (shelf, budget) = (filled(&world, Shelving::Lasting).unwrap(), world.budget());
+    let (_charge, mut reader) = (budget.reserve(28 * MIB).unwrap(), shelf.reader().unwrap());
+    let mut read = |count| -> Result<u64> {
+        let bytes_before = cached_read_bytes();
+        reader.start(0..400, 0..0);
+        for number in 0..count {
+            assert!(reader.take(std::mem::take)? == Some(&string(number, 10_486)));
+        }
+        Ok(cached_read_bytes() - bytes_before)
+    };
+    assert!(!shelf.is_resident() && read(400).unwrap() < 4096 && budget.can_lend(0));
+
+    // This leaves some reads under way.
+    read(3).unwrap();
+    let rest = budget.reserve(3 * MIB).unwrap();
+    assert!(budget.borrowed_bytes() == 0 && read(400).unwrap() > 3 * MIB);
+    drop(rest);
+    assert!(read(400).unwrap() < 4096);
+
+    let file = nameless_file(folder.path()).unwrap();
+    file.write_all_at(&[0xFF; 400_000], 2 * MIB).unwrap();
+    assert!(matches!(read(400), Err(Error::Damaged(message)) if message.contains("gave back damaged bytes")));
+    file.set_len(MIB).unwrap();
+    assert!(matches!(read(400), Err(Error::Damaged(message)) if message.contains("cannot read")));
 }

@@ -17,6 +17,9 @@ use crate::{Error, Result};
 pub trait Borrower: Send + Sync {
     /// Gives back so many bytes or more, as far as it can.
     fn give_back(&self, bytes: u64);
+
+    /// What it holds only to spare the disk a read.
+    fn idle_bytes(&self) -> u64;
 }
 
 #[derive(Debug, Default)]
@@ -141,6 +144,18 @@ impl Budget {
         self.held_bytes().saturating_add(bytes) <= self.ceiling_bytes()
     }
 
+    /// Like [`can_lend`](Self::can_lend), but takes back what lies idle, if that is enough.
+    #[doc(hidden)]
+    pub fn make_room_to_lend(&self, bytes: u64) -> bool {
+        let lacking_bytes = || self.held_bytes().saturating_add(bytes).saturating_sub(self.ceiling_bytes());
+        let borrowers = self.shelved().borrowers.lock().expect("no holder panics").clone();
+        let idle = borrowers.iter().filter_map(Weak::upgrade).filter(|borrower| borrower.idle_bytes() > 0);
+        if idle.clone().map(|borrower| borrower.idle_bytes()).sum::<u64>() >= lacking_bytes() {
+            idle.for_each(|borrower| borrower.give_back(lacking_bytes()));
+        }
+        self.can_lend(bytes)
+    }
+
     /// Whether all that the shelves have would fit in memory too.
     #[doc(hidden)]
     pub fn has_room_for_shelves(&self) -> bool {
@@ -223,6 +238,11 @@ impl Claim {
         self.all_bytes = bytes;
         most_bytes.fetch_max(change(all_bytes, old_bytes, bytes), Relaxed);
         if bytes > old_bytes { budget.make_room() } else { Ok(()) }
+    }
+
+    /// What it has in memory without a charge.
+    pub fn borrowed_bytes(&self) -> u64 {
+        self.borrowed_bytes
     }
 
     /// Says that so much more of it is in memory, or less.
