@@ -131,6 +131,9 @@ pub struct Plan {
     /// Keep a pauli job's exact size in FILE, so that later launches at this P need not count it again
     #[arg(long, value_name = "FILE")]
     pub count: Option<PathBuf>,
+    /// Do not count a pauli job, but estimate its size from coarser cut-offs, within a minute
+    #[arg(long, conflicts_with = "count")]
+    pub estimate: bool,
     #[command(flatten)]
     pub options: Options,
 }

@@ -20,6 +20,8 @@ use args::Command;
 
 /// The first argument of a rank of `solve`.
 const RANK_ROLE: &str = "rank";
+/// That of a rank of `plan --estimate`.
+const PILOT_ROLE: &str = "pilot";
 /// The first argument of an agent of `--machines`.
 const AGENT_ROLE: &str = "agent";
 
@@ -31,6 +33,7 @@ fn main() -> ExitCode {
     match std::env::args_os().nth(1) {
         Some(role) if role == RANK_ROLE => hashferry_workloads::run_rank(),
         Some(role) if role == AGENT_ROLE => hashferry_agent::serve_child().into(),
+        Some(role) if role == PILOT_ROLE => fit::run_pilot_rank(),
         _ => command_line(),
     }
 }

@@ -98,6 +98,25 @@ impl Size {
         Self { has_disk: has_disk.into(), ..self }
     }
 
+    /// A guess for a larger job, on the line through a smaller one at the same P and this. Their terms come in rising order.
+    #[doc(hidden)]
+    pub fn extrapolated(&self, smaller: &Self, [fewer, own, more]: [f64; 3]) -> Self {
+        let line = |from: u64, to: u64| to + (to.saturating_sub(from) as f64 * (more - own) / (own - fewer)) as u64;
+        let spread = |from: Spread, to: Spread| {
+            let (mean_bytes, chance) = (line(from.mean_bytes, to.mean_bytes), to.fullest_bytes - to.mean_bytes);
+            Spread { mean_bytes, fullest_bytes: mean_bytes + (chance as f64 * (more / own).sqrt()) as u64 }
+        };
+        Self {
+            with_disk: spread(smaller.with_disk, self.with_disk),
+            without_disk: spread(smaller.without_disk, self.without_disk),
+            resident_evaluation: spread(smaller.resident_evaluation, self.resident_evaluation),
+            shelved_bytes: line(smaller.shelved_bytes, self.shelved_bytes),
+            commit_bytes: line(smaller.commit_bytes, self.commit_bytes),
+            build_commit_bytes: line(smaller.build_commit_bytes, self.build_commit_bytes),
+            ..*self
+        }
+    }
+
     /// A rank's share goes as 1/P, and what chance adds to the fullest as the root of that.
     fn fullest_bytes(&self, Spread { fullest_bytes, mean_bytes }: Spread, processes: u32) -> u64 {
         if self.is_exact_at(processes) {

@@ -1,6 +1,7 @@
 //! One module for each command.
 
 mod drain;
+mod estimate;
 mod example;
 mod plan;
 mod points;

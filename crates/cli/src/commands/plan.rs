@@ -1,6 +1,7 @@
 //! `hashferry plan`.
 
 use bytesize::ByteSize;
+use hashferry_workloads::Sizer;
 use serde::Serialize;
 
 use crate::args::Plan;
@@ -34,9 +35,12 @@ struct Part<'a> {
     bytes: u64,
 }
 
-pub fn plan(Plan { job, count, options }: &Plan) -> Result<()> {
+pub fn plan(Plan { job, count, estimate, options }: &Plan) -> Result<()> {
     let job = input::job(job, None)?;
     let cluster = Cluster::new(options)?;
+    if *estimate && Sizer::new(&job).wants_count() {
+        return super::estimate::estimate(&job, options, &cluster);
+    }
     let (saved, fingerprint) = (SavedCount::new(&job, count.as_deref(), options), job.fingerprint());
     let job = PackedJob::new(job);
     let evaluations = job.evaluations;

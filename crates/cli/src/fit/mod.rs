@@ -1,6 +1,8 @@
 //! Whether a job fits the machines: its predicted memory, open files and disk, against what there is.
 
+mod growth;
 mod launcher;
+mod pilots;
 mod remedies;
 mod saved;
 mod setting;
@@ -11,6 +13,7 @@ use hashferry::Prediction;
 use hashferry_control::MAX_PROCESSES;
 use hashferry_workloads::{Count, Sizer};
 pub use launcher::PackedJob;
+pub use pilots::{Extrapolation, extrapolate, run_pilot_rank};
 use rustix::process::{Resource, getrlimit};
 pub use saved::{SavedCount, program_key};
 use serde::Serialize;

@@ -8,7 +8,7 @@ use hashferry_workloads::{Count, Mode, Sizer};
 
 use super::{Fit, PackedJob, SavedCount, Setting};
 use crate::args::Options;
-use crate::display::Monitor;
+use crate::display::{Monitor, say};
 use crate::error::{Error, ErrorKind, Result, budget};
 use crate::{AGENT_ROLE, RANK_ROLE, launch, limits};
 
@@ -121,24 +121,23 @@ enum Trial {
     },
 }
 
-/// Builds the job on so many ranks, in no more memory than its own would have together.
-fn count_on(
+/// One that only counts, on so many ranks of this host, which have at most `job_bytes` together.
+pub(super) fn counting_launch(
     ranks: u32,
+    job_bytes: u64,
     (payload, fingerprint): (Vec<u8>, [u8; 32]),
     setting: &Setting,
     options: &Options,
-) -> Result<Trial> {
-    let processes = options.processes;
-    let job_bytes = setting.budget_bytes().saturating_mul(processes.into());
+) -> Launch {
     let count_bytes = job_bytes.min(hashferry_agent::Room::measure(1, 0, None).ranks_bytes);
     let rank_bytes = (count_bytes / u64::from(ranks)).min(hashferry_agent::mappable_bytes().unwrap_or(u64::MAX));
-    let launch = Launch {
+    Launch {
         payload,
         memory_bytes: Some(rank_bytes),
         pace: Pace::Never,
         // Only shelves go there.
         dir: options.commits.dir.clone().filter(|_| setting.has_shelf_disk),
-        placement: match options.cluster.machines.filter(|_| ranks == processes) {
+        placement: match options.cluster.machines.filter(|_| ranks == options.processes) {
             Some(_) => {
                 Placement::Machines { count: setting.workers as u16, agent_command: launch::own_command(AGENT_ROLE) }
             }
@@ -146,7 +145,18 @@ fn count_on(
         },
         tcp_only: options.cluster.tcp,
         ..Launch::new(launch::own_command(RANK_ROLE), ranks, fingerprint)
-    };
+    }
+}
+
+/// Builds the job on so many ranks, in no more memory than its own would have together.
+fn count_on(ranks: u32, job: (Vec<u8>, [u8; 32]), setting: &Setting, options: &Options) -> Result<Trial> {
+    let processes = options.processes;
+    let job_bytes = setting.budget_bytes().saturating_mul(processes.into());
+    let launch = counting_launch(ranks, job_bytes, job, setting, options);
+    let rank_bytes = launch.memory_bytes.unwrap_or_default();
+    if setting.min_coefficient > Some(0.0) {
+        say("a count runs the whole job on this host; `plan --estimate` gives a rough size within a minute");
+    }
     let (mut monitor, mut count) = (Monitor::new(0, true), None);
     let ended = hashferry_agent::run(launch, None, |event| match event {
         Event::Counted(bytes) => count = postcard::from_bytes(&bytes).ok(),

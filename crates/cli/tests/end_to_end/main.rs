@@ -11,6 +11,7 @@ mod declared_state;
 mod determinism;
 mod drivers;
 mod errors;
+mod estimates;
 mod faults;
 mod first_host;
 mod fit;

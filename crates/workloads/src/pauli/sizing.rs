@@ -136,8 +136,9 @@ pub fn try_out(
     // A resumed job was measured only for its evaluations, a resized one without the points that it had propagated, and one
     // that serves only at its first point. None is a count for another launch.
     let skips_points = header.mode.serve && header.method != Method::Replayed && header.points > 1;
+    let terms: u64 = propagator.known_summary().map_or(0, |summary| summary.terms);
     if world.rank() == 0 && !world.is_resumed() && !skips_points && !skips_old_points {
-        world.report_count(postcard::to_stdvec(&count).expect("plain numbers serialise"))?;
+        world.report_count(postcard::to_stdvec(&(count, terms)).expect("plain numbers serialise"))?;
     }
     if header.mode.only_counts {
         return Ok(false);
