@@ -256,3 +256,11 @@ impl<A: Algebra> Propagator<A> {
         unreachable!("some rank has refused")
     }
 }
+
+#[test]
+fn a_size_is_carried_on_to_a_trillion_terms() {
+    let of = |terms: u64| Size::of_formula(8, (3 << 20) + 20 * terms / 8, 30 * terms);
+    let [guessed, real] = [of(4_000_000).extrapolated(&of(1_000_000), [1e6, 4e6, 1e12]), of(10u64.pow(12))];
+    assert!(guessed.need(16_384).peak_bytes().abs_diff(real.need(16_384).peak_bytes()) < 10);
+    assert!(guessed.commit_bytes.abs_diff(real.commit_bytes) < 10);
+}
