@@ -24,7 +24,7 @@ These were left:
 - A class has a hash of 31 bits, so at 10^12 terms about 470 share one. A class may have a million. But the filter of classes that ask is then
   full, and holds nothing back. That costs traffic, and changes no answer.
 - The loads of a crowded round and of a `PairTape`'s stage saturate at 2^32 for one rank, which is far past the point at which they count as too large.
-- On 4,096 processes, 5e12 pairs are within 2^30 inputs a rank only if a pair leaves under 0.88 inputs.
+- On 4,096 processes, 5e12 pairs are within 2^30 inputs a rank only if a pair leaves under 0.88 inputs. Those would take 8 GiB in each rank, or 35 bytes a term.
 
 Offsets in the store, in copies and in shelves have 64 bits. One rank wrote a shelf of 4.06 GiB, committed it, and read every word back after a resume. So did one with a region of that size,
 from its second copy, after its machine's folder was removed. Both were single runs, with overflow checks in the ranks.

@@ -70,7 +70,7 @@ mod tests {
     /// Real counts of terms, at cut-offs that halve, and then one at a far finer cut-off.
     #[test]
     fn the_range_holds_the_real_counts_of_unlike_circuits() {
-        let circuits: [(&str, f64, &[u32], [f64; 2], f64); 6] = [
+        let circuits: [(_, f64, &[u32], _, f64); 6] = [
             ("Ising, weight 14", 8e-4, &[817_115, 2_850_912, 9_776_156], [5e-5, 91.27e6], 1.5),
             ("Ising, weight 16", 8e-4, &[935_900, 3_494_959, 13_137_608], [3.9e-6, 9_780_646_853.0], 1.5),
             ("lattice", 6.4e-3, &[3798, 13_927, 52_643], [1e-4, 11_482_429.0], 1.5),
@@ -81,7 +81,7 @@ mod tests {
         for (name, first, counts, [cut_off, real], factor) in circuits {
             let sample = |(&count, step): (&u32, i32)| Sample { cut_off: first / 2f64.powi(step), size: count.into() };
             let [low, likely, high] = sizes_at(cut_off, &Vec::from_iter(counts.iter().zip(0..).map(sample))).unwrap();
-            assert!(low < real.min(likely) && real.max(likely) < high, "{name}: {low} to {high}");
+            assert!(low < likely.min(real) && likely.max(real) < high, "{name}: {low} to {high}");
             assert!((real / factor..real * factor).contains(&likely), "{name}: {likely}");
         }
     }
