@@ -75,7 +75,10 @@ fn an_interface_that_leads_nowhere_is_passed_over_or_else_named() {
     let scratch = scratch();
     let Some(network) = hosts(&scratch) else { return };
     network.run("ip -n a route add unreachable 198.51.100.2 && ip -n b route add unreachable 198.51.100.1");
-    let alone = ["a", "b"].map(|host| start(&network, host, "--interface fast0 --timeout 2s --max-restarts 0"));
+    // The one that gives up comes second, or a slow start could keep them from ever meeting.
+    let mut patient = start(&network, "b", "--interface fast0 --timeout 2s --max-restarts 30");
+    patient.wait_for_log("waiting: ");
+    let alone = [start(&network, "a", "--interface fast0 --timeout 2s --max-restarts 0"), patient];
     let logs = alone.map(|run| run.finish().expect(75, &[]).stderr).concat();
     assert!(logs.contains("waits for a new connection at 198.51.100."), "{logs}");
     run(&network, ["--interface fast0,fast1"; 2]);

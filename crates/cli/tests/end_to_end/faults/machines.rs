@@ -61,6 +61,17 @@ impl Cluster {
         kill_everything(self.runs[machine].take().unwrap());
     }
 
+    /// The others are held meanwhile, or they would take over whenever this took some seconds.
+    fn reboot(&mut self, machine: usize, while_down: impl FnOnce(&Scratch)) {
+        let victim = self.runs[machine].take().unwrap();
+        let others: Vec<_> = self.runs.iter().flatten().map(Running::launcher).collect();
+        signal_all(&others, Signal::STOP);
+        kill_everything(victim);
+        while_down(&self.scratch);
+        self.boot(machine, "");
+        signal_all(&others, Signal::CONT);
+    }
+
     pub fn destroy(&mut self, machine: usize) {
         self.kill(machine);
         fs::remove_dir_all(self.scratch.path(&format!("disk-{machine}"))).unwrap();
@@ -107,13 +118,9 @@ fn one_of_two_machines_is_lost_with_its_disk() {
 /// so the job ends well only if machine 2 has really caught up.
 fn catches_up_after(spoil: impl FnOnce(&Scratch)) -> String {
     let mut cluster = Cluster::start(4, "");
-    cluster.kill(2);
-    copy_folder(&cluster.scratch, "disk-2", "old-disk");
-    cluster.boot(2, "");
+    cluster.reboot(2, |scratch| copy_folder(scratch, "disk-2", "old-disk"));
     wait_for_attempt(cluster.witness(), 2);
-    cluster.kill(2);
-    spoil(&cluster.scratch);
-    cluster.boot(2, "");
+    cluster.reboot(2, spoil);
     cluster.witness().wait_for("the return", |run| (Log(&run.stderr()).starts().count() == 3).then_some(()));
     cluster.destroy(0);
     cluster.boot(0, "");
