@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_control::Order;
-use hashferry_store::{Epoch, Job, Recap};
+use hashferry_store::{Commit, Epoch, Job, Recap};
 
 use crate::{Ending, Event, Farewell, Gossip, Layout};
 
@@ -16,6 +16,11 @@ pub enum Action {
     Disk(Epoch, Job),
     /// Copy these ranks from a machine's inventory into the open store. Answer with [`Node::fetched`](crate::Node::fetched).
     Fetch { epoch: Epoch, from: u16, ranks: Vec<u32> },
+    /// Survey the folder for an attempt of other machines, and let them fetch from it. This writes nothing, and is done even
+    /// after the disk has failed. Answer with [`Node::lent`](crate::Node::lent).
+    Lend(Epoch, Commit),
+    /// They will fetch no more.
+    EndLoan,
     /// These machines have joined since the last attempt, perhaps at other addresses.
     LookUp(Vec<u16>),
     /// Show the effect in [`Node::crew`](crate::Node::crew).

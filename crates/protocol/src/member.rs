@@ -8,7 +8,9 @@ use hashferry_control::Level;
 use hashferry_store::{Commit, Done, Epoch, Job, LocalSave, Point, Provisional, Record, Standing};
 
 use super::layout::Layout;
-use super::message::{Commits, CrewStage, CrewView, Directive, Ending, Ident, Phase, Report, Setback, Stage, Work};
+use super::message::{
+    Commits, CrewStage, CrewView, Directive, Ending, Ident, Loan, Phase, Report, Setback, Stage, Work,
+};
 use super::{Action, Config, CrewOrder};
 use crate::bounds::MAX_PROBES;
 use crate::copies::are_far_apart;
@@ -133,6 +135,7 @@ impl Member {
         if self.report.work.as_ref().is_some_and(|work| Some(work.epoch) != directive.epoch) {
             self.leave("the attempt is over".into(), actions);
         }
+        self.lend(directive, actions);
         let Some(epoch) = directive.epoch else { return };
         if let Phase::Muster(members, layout) = &directive.phase
             && self.entered != Some(epoch)
@@ -155,6 +158,24 @@ impl Member {
         if let Some((attempt, work)) = self.current(epoch) {
             attempt.recover(&config, work, directive, actions);
             attempt.commit(&config, work, directive, actions);
+        }
+    }
+
+    /// Keeps its folder open to an attempt of other machines, from when they ask for that until they have fetched.
+    fn lend(&mut self, directive: &Directive, actions: &mut Vec<Action>) {
+        let present = self.report.loan.as_ref().map(|loan| loan.survey);
+        let wanted = match &directive.phase {
+            Phase::Survey { commit, lenders, .. } if lenders.contains(&self.report.from) => {
+                directive.epoch.map(|epoch| (epoch, *commit))
+            }
+            Phase::Survey { .. } | Phase::Adopt(_) | Phase::Prepare(_) => {
+                present.filter(|(epoch, _)| Some(*epoch) == directive.epoch)
+            }
+            _ => None,
+        };
+        if wanted != present {
+            self.report.loan = wanted.map(|survey| Box::new(Loan { survey, ranks: None }));
+            actions.push(wanted.map_or(Action::EndLoan, |(epoch, commit)| Action::Lend(epoch, commit)));
         }
     }
 
@@ -317,7 +338,7 @@ impl Attempt {
             (Phase::Promise { founding, newest }, Stage::Entered) if work.crew.stage >= CrewStage::Joined => {
                 Job::Promise { founding: *founding, newest: *newest }
             }
-            (Phase::Survey { commit, provisional, absent }, Stage::Promised)
+            (Phase::Survey { commit, provisional, absent, .. }, Stage::Promised)
                 if (self.surveying, self.provisional) != (Some(*commit), *provisional) =>
             {
                 (self.surveying, self.provisional) = (Some(*commit), *provisional);
@@ -336,7 +357,9 @@ impl Attempt {
                 (work.found, work.findings) = Default::default();
                 self.prepare(config, sources)
             }
-            (Phase::Welcome { .. }, Stage::Prepared | Stage::Enrolled) if self.must_shed => Job::Shed,
+            (Phase::Welcome { .. }, Stage::Prepared | Stage::Enrolled) if self.must_shed => {
+                Job::Shed { is_room_short: self.is_room_short(config) }
+            }
             _ => {
                 let (stage, order) = match (phase, work.stage) {
                     (&Phase::Welcome { has_committed }, Stage::Prepared | Stage::Enrolled) => {
@@ -389,16 +412,18 @@ impl Attempt {
     }
 
     /// When a machine is lost, all wait for the one that has its ranks. So that sends each only to its heir, and itself
-    /// keeps the second copy until the next commit. The heir's buddy gets the rank from the heir meanwhile. With more lost,
-    /// a source may have another machine's copies to take in, and then needs the room.
+    /// keeps the second copy until the next commit. The heir's buddy gets the rank from the heir meanwhile. A source that has
+    /// another machine's copies to take in needs the room, unless it has paired with the odd one of the list, for which
+    /// every disk was sized.
     fn may_copy_late(&self, config: &Config, rank: u32, source: u16) -> bool {
         let (layout, is_plain) = (&*self.layout, self.adopted.is_some_and(|record| is_unchanged(config, record)));
         let lost = config.hosts.len() - layout.members.len();
-        is_plain && lost > 0 && {
+        let has_room_for = |other: u16| lost == 1 && layout.buddy(source) == Some(other);
+        is_plain && lost > 0 && layout.members.binary_search(&source).is_ok() && {
             let heir = layout.machine_of[rank as usize];
             layout.buddy(heir).is_some_and(|buddy| buddy != source)
                 && are_far_apart(&config.arrangement, config.machines(), heir, source)
-                && (lost == 1 || layout.buddies.values().all(|buddy| *buddy != source))
+                && layout.buddies.iter().all(|(other, buddy)| *buddy != source || has_room_for(*other))
         }
     }
 
@@ -408,6 +433,13 @@ impl Attempt {
         let has_moved = |rank: &u32| self.kept.binary_search(rank).is_err();
         // Until a commit with a new P or a longer list, the user may go back to the old one.
         has_time && self.adopted.is_some_and(|record| is_unchanged(config, record)) && self.owned.iter().any(has_moved)
+    }
+
+    /// Whether a take-over has given it the copies of a machine that does not keep its own, as in a ring.
+    fn is_room_short(&self, config: &Config) -> bool {
+        let (layout, me) = (&*self.layout, config.machine);
+        layout.members.len() < config.hosts.len()
+            && layout.buddies.iter().any(|(other, buddy)| *buddy == me && layout.buddy(me) != Some(*other))
     }
 
     fn seal_if_whole(&self, epoch: Epoch, actions: &mut Vec<Action>) {

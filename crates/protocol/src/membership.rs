@@ -30,6 +30,8 @@ pub struct Membership {
     /// The longest silence that has ended since this was last cleared.
     pub lapse: Duration,
     pub health: Health,
+    /// When each machine last entered an attempt with a folder that had no vote.
+    pub enrolled: BTreeMap<u16, Duration>,
     /// The leader has found the job idle and well, and nothing has changed since.
     pub is_quiet: bool,
 }
@@ -44,6 +46,7 @@ impl Membership {
             last_arrival: now,
             lapse: Duration::ZERO,
             health: Health::default(),
+            enrolled: BTreeMap::new(),
             is_quiet: false,
         }
     }
@@ -104,6 +107,15 @@ impl Membership {
         let sickness = report.disk_failure.as_ref().map(ToString::to_string);
         let sickness = sickness.or_else(|| self.health.excuse(report.from, now));
         sickness.or_else(|| report.wants_to_leave.then(|| "it is being drained".into()))
+    }
+
+    /// Whether it has an excuse that is no reason to doubt its links, so that it can hand over ranks without being a member.
+    pub fn may_lend(&self, report: &Report, now: Duration) -> bool {
+        report.wants_to_leave || self.cannot_run_ranks(report, now)
+    }
+
+    pub fn cannot_run_ranks(&self, report: &Report, now: Duration) -> bool {
+        report.disk_failure.is_some() || self.health.probation((report.from, Sickness::Deaths), now).is_some()
     }
 
     /// The kind of slowness for which a machine is on probation, if it is.

@@ -188,6 +188,8 @@ pub enum Phase {
         provisional: Option<Commit>,
         /// Machines whose folders the members read for them, on shared storage.
         absent: Vec<u16>,
+        /// Agents that are left out, and are asked for the ranks that the members have proved to lack.
+        lenders: Vec<Ident>,
     },
     Adopt(Arc<Adoption>),
     /// Fetch what is missing. This gives a machine that has it for each rank of the commit, and then for each of the
@@ -265,6 +267,7 @@ pub struct Report {
     /// Its launcher's, while the job lacks ranks.
     pub recap: Option<Recap>,
     pub work: Option<Work>,
+    pub loan: Option<Box<Loan>>,
 }
 
 impl Report {
@@ -272,6 +275,15 @@ impl Report {
     pub fn folder(&self) -> &str {
         self.standing.seats.first().map_or("its folder", |seat| &seat.path)
     }
+}
+
+/// What a machine that is left out can hand over to the members.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Loan {
+    /// Their attempt, and the commit that it goes on from.
+    pub survey: (Epoch, Commit),
+    /// Those that it has found whole, once it has looked.
+    pub ranks: Option<Arc<Vec<u32>>>,
 }
 
 /// A commit, and the provisional one that a survey looks for beside it.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashferry_store::{Done, Epoch, Recap, Standing};
+use hashferry_store::{Commit, Done, Epoch, Inventory, Recap, Standing};
 
 use super::health::Sickness;
 use super::layout::{Layout, neighbours};
@@ -141,6 +141,12 @@ impl Node {
     /// An [`Action::Fetch`] is complete.
     pub fn fetched(&mut self, epoch: Epoch, from: u16) {
         self.member.fetched(epoch, from, &mut self.actions);
+    }
+
+    /// The survey of an [`Action::Lend`] is complete. Returns whether it is still wanted.
+    pub fn lent(&mut self, epoch: Epoch, commit: Commit, inventory: &Inventory) -> bool {
+        let loan = self.member.report.loan.as_mut().filter(|loan| loan.survey == (epoch, commit));
+        loan.map(|loan| loan.ranks = Some(Arc::new(inventory.parts.keys().copied().collect()))).is_some()
     }
 
     /// The store has more to vote for.

@@ -3,6 +3,7 @@
 use hashferry_store::{Adoption, Commit, Epoch, Lineage, Recap, Record};
 
 use super::census::{self, Census, Folder, Worth};
+use super::leader::Loans;
 use super::message::{Report, Work};
 use super::{Config, name_a_few, placement};
 use crate::{Error, ErrorKind, Pace, Rebuild};
@@ -117,16 +118,34 @@ fn name_outdated(config: &Config, census: &Census<'_>) -> Option<String> {
     say(config, &census.those(Worth::Outdated), ["was", "were"], "away or replaced when another folder joined the job")
 }
 
+fn name_blank(config: &Config, census: &Census<'_>) -> Option<String> {
+    say(config, &census.those(Worth::Blank), ["is empty or has", "are empty or have"], "yet to catch up")
+}
+
 /// Why machines that would be a majority are none, and how to go on.
 pub fn why_wait(config: &Config, reports: &[&Report]) -> Option<String> {
     let census = Census::take(config, reports).filter(|census| !census.is_quorum())?;
     let is_trust_enough = census.is_quorum_on_trust() && can_take_over(config, &census);
     let doubts = [name_outdated(config, &census), name_copies(config, &census), name_unread(config, reports)];
-    let mut why = doubts.into_iter().flatten().collect::<Vec<_>>().join(", and ");
-    if why.is_empty() {
+    let mut doubts: Vec<_> = doubts.into_iter().flatten().collect();
+    if doubts.is_empty() {
         let mut cold = census.those(Worth::Sound);
         cold.retain(|folder| !folder.seat.is_warm && is_trust_enough);
-        why = say(config, &cold, ["has", "have"], "just been opened, and a folder can go back to a snapshot unseen")?;
+        doubts.extend(say(
+            config,
+            &cold,
+            ["has", "have"],
+            "just been opened, and a folder can go back to a snapshot unseen",
+        ));
+    }
+    doubts.extend(name_blank(config, &census));
+    let why = (!doubts.is_empty()).then(|| doubts.join(", and "))?;
+    let kept = census.folders.len() - census.those(Worth::Blank).len();
+    if 2 * kept < usize::from(census.record.machines) {
+        return Some(format!(
+            "{why}, so the machines away may hold a newer commit. Start them with their folders. If those are gone, \
+             launch with empty ones and --accept-loss, which goes on from the newest commit that is whole"
+        ));
     }
     let flag = if is_trust_enough { ", or give --take-over if no folder here is older than it was" } else { "" };
     Some(format!(
@@ -252,12 +271,13 @@ pub fn check_same_job(config: &Config, record: Record, fingerprint: Option<[u8; 
     Ok(())
 }
 
-/// A machine that holds it for each rank of a commit, or else the ranks that none does.
-pub fn sources(commit: Commit, works: &[(&Report, &Work)]) -> Result<Vec<u16>, Vec<u32>> {
+/// A machine that holds it for each rank of a commit, or else the ranks that none does. Members come first.
+pub fn sources(commit: Commit, works: &[(&Report, &Work)], loans: &Loans) -> Result<Vec<u16>, Vec<u32>> {
     let mut sources = vec![None; commit.processes as usize];
-    for (report, work) in works {
-        for &rank in work.found.iter().flat_map(|(_, ranks)| ranks.iter()) {
-            sources.get_mut(rank as usize).map(|source| source.get_or_insert(report.from.machine));
+    let found = works.iter().filter_map(|(report, work)| Some((report.from.machine, work.found.as_ref()?.1.clone())));
+    for (machine, ranks) in found.chain(loans.iter().cloned()) {
+        for &rank in ranks.iter() {
+            sources.get_mut(rank as usize).map(|source| source.get_or_insert(machine));
         }
     }
     let missing = || (0..).zip(&sources).filter(|(_, source)| source.is_none()).map(|(rank, _)| rank).collect();

@@ -43,8 +43,9 @@ pub enum Job {
     Seal { ranks: Vec<u32> },
     /// Give the folder a vote in a list of so many machines, if it has none.
     Enrol { machines: u16 },
-    /// Every member has sealed its store, so the ranks that have moved away may go.
-    Shed,
+    /// Every member has sealed its store, so the ranks that have moved away may go. A few wait for the next commit,
+    /// unless room is short.
+    Shed { is_room_short: bool },
     /// Make durable the cuts that all those ranks have reached.
     Sync,
     /// Write the record of a cut that all machines have voted for.
@@ -269,9 +270,9 @@ impl JobRunner {
             }
             Job::Seal { ranks } => self.seal(&ranks).map(|()| Done::Sealed)?,
             Job::Enrol { machines } => self.enrol(machines).map(|()| Done::Enrolled)?,
-            Job::Shed => {
+            Job::Shed { is_room_short } => {
                 if let Some((store, Some(index))) = &mut self.store {
-                    store.shed(index)?;
+                    store.shed(index, is_room_short)?;
                 }
                 Done::Shed
             }

@@ -60,8 +60,8 @@ impl Store {
 
     /// Frees the ranks of the starting commit that are no longer kept here, if they would take much of the room of the
     /// next commit. Call once their new keepers have sealed them, and before any cut.
-    pub(super) fn shed(&self, index: &mut IndexWriter) -> io::Result<()> {
-        let emptied = self.forget_surplus();
+    pub(super) fn shed(&self, index: &mut IndexWriter, is_room_short: bool) -> io::Result<()> {
+        let emptied = self.forget_surplus(is_room_short);
         for segments in emptied.chunks(emptied.len().div_ceil(SHEDDING_STEPS).max(1)) {
             self.move_out_of(&segments.iter().copied().collect())?;
             let mut state = self.state();
@@ -74,14 +74,14 @@ impl Store {
 
     /// Returns the segments of which those ranks took over a fifth. A smaller surplus goes with the next commit, and so does one
     /// beside a local save.
-    fn forget_surplus(&self) -> Vec<SegmentId> {
+    fn forget_surplus(&self, is_room_short: bool) -> Vec<SegmentId> {
         let state = &mut *self.state();
         let mut freed = BTreeMap::<SegmentId, u64>::new();
         let surplus = state.origin.iter().filter(|(rank, _)| !state.parts.contains_key(rank));
         for extent in surplus.flat_map(|(_, streams)| streams.values().flatten()) {
             *freed.entry(extent.segment.id).or_default() += extent.bytes();
         }
-        if 4 * freed.values().sum::<u64>() <= state.live_bytes || state.saved.is_some() {
+        if (4 * freed.values().sum::<u64>() <= state.live_bytes && !is_room_short) || state.saved.is_some() {
             return Vec::new();
         }
         state.origin.retain(|rank, _| state.parts.contains_key(rank));

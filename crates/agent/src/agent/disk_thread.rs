@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 use hashferry_protocol::CrewView;
 use hashferry_protocol::stop_patience;
 use hashferry_store::{
-    Disk, Done, Epoch, Folder, Job, JobRunner, NoDisk, StallDetector, Standing, measure_write_speed, sweep,
+    Commit, Disk, Done, Epoch, Folder, Inventory, Job, JobRunner, NoDisk, StallDetector, Standing, measure_write_speed,
+    sweep,
 };
 
 use super::fixtures::Fixtures;
@@ -30,6 +31,7 @@ enum Task {
     /// With its attempt and that attempt's check of the solver's files.
     Job(Epoch, Job, Option<Arc<Check>>),
     MeasureWriteSpeed,
+    Lend(Epoch, Commit),
 }
 
 pub struct DiskThread {
@@ -101,7 +103,12 @@ impl DiskThread {
                 worker.inbox.send(Input::Disk { life, result: Err(error) });
             }
             // The folder stays locked until the agent has written its status.
-            queue.iter().for_each(drop);
+            for task in queue {
+                if let Task::Lend(epoch, commit) = task {
+                    worker.folder.calls.close_files();
+                    worker.lend(epoch, commit);
+                }
+            }
             // This is the last chance for files that a purger has taken.
             // After a full disk, the next launch might have no room even for its claim.
             if worker.runner.check_files().is_ok() && worker.folder.calls.has_found_disk_full() {
@@ -116,6 +123,11 @@ impl DiskThread {
     /// After a failure, which has been reported, jobs are dropped.
     pub fn send(&self, epoch: Epoch, job: Job, check: Option<Arc<Check>>) {
         let _ = self.jobs.send(Task::Job(epoch, job, check));
+    }
+
+    /// This only reads, so it is done even after a failure.
+    pub fn lend(&self, epoch: Epoch, commit: Commit) {
+        let _ = self.jobs.send(Task::Lend(epoch, commit));
     }
 
     /// Shows the disk's speed in the view, and has it measured when that is first needed.
@@ -163,6 +175,7 @@ impl Worker {
                 Ok(Task::MeasureWriteSpeed) => {
                     self.inbox.send(Input::WriteSpeed(measure_write_speed(&self.folder).unwrap_or(u64::MAX)));
                 }
+                Ok(Task::Lend(epoch, commit)) => self.lend(epoch, commit),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }
@@ -225,6 +238,10 @@ impl Worker {
         self.folder.check_held()?;
         self.inbox.send(Input::Disk { life: self.life, result: Ok((epoch, done, self.runner.standing())) });
         Ok(())
+    }
+
+    fn lend(&self, epoch: Epoch, commit: Commit) {
+        self.inbox.send(Input::Lent(epoch, commit, Arc::new(Inventory::survey(&self.folder, commit))));
     }
 
     /// Tells the loop of a refusal, and returns whether there is one.

@@ -19,6 +19,7 @@ use super::disk_thread::DiskThread;
 use super::fixtures::Fixtures;
 use super::full_disk::FullDisk;
 use super::input::Input;
+use super::loan::Loan;
 use super::relay::{Relay, Relayed};
 use super::status_writer::StatusWriter;
 use crate::bounds::{FAREWELL, MAX_EXPLAINED_MACHINES, NAPS_PER_BEAT, disk_patience, pause_between_steps};
@@ -47,6 +48,7 @@ pub struct Agent<'a> {
     drain_listener: Option<DrainListener>,
     relay: Relay,
     full_disk: Option<FullDisk>,
+    loan: Option<Loan>,
     attempt: Option<Attempt>,
     last_crew: Option<Teardown>,
     /// A machine with other terms, and when it was met.
@@ -87,6 +89,7 @@ impl<'a> Agent<'a> {
             attempt: None,
             last_crew: None,
             full_disk: None,
+            loan: None,
             mismatch: None,
             spawned: None,
             born: Instant::now(),
@@ -153,10 +156,11 @@ impl<'a> Agent<'a> {
             self.watch_waits(now);
             self.watch_joining(now);
             self.watch_own_address();
-            // A leader or a reader that started afresh would end the attempt of the others.
+            // A leader, a reader or a lender that started afresh would end the attempt of the others.
             if self.full_disk.as_ref().is_some_and(FullDisk::has_room)
                 && !self.node.is_in_charge()
                 && self.relay.line().is_none()
+                && self.loan.is_none()
             {
                 self.exit = Some(Exit::Reboot);
             }
@@ -164,6 +168,7 @@ impl<'a> Agent<'a> {
                 let _ = self.fixtures.outbox.send(ToLauncher::WantsRecap);
             }
             self.relay.line().inspect(|line| line.beat());
+            self.loan.iter().for_each(Loan::beat);
             if self.drain_listener.as_mut().is_some_and(DrainListener::has_news) {
                 self.node.ask_to_leave();
             }
@@ -325,6 +330,8 @@ impl<'a> Agent<'a> {
                     copier.fetch(from, ranks, store.clone(), inventory.clone());
                 }
             }
+            Action::Lend(epoch, commit) => self.disk_thread.lend(epoch, commit),
+            Action::EndLoan => self.loan = None,
             Action::Crew(CrewOrder::Spawn(epoch, layout)) => {
                 self.spawned = self.config.placed.is_none().then(|| self.born.elapsed());
                 if self.fixtures.site.lacks_requests() && layout.machine_of[0] == self.config.machine {
@@ -432,6 +439,11 @@ impl<'a> Agent<'a> {
                 (Purpose::Fetch(epoch), Some(attempt)) if epoch == attempt.epoch => {
                     attempt.copier.serve_fetch(greeting.from.machine, stream, attempt.inventory.clone());
                 }
+                (Purpose::Fetch(epoch), _) => {
+                    if let Some(loan) = self.loan.as_ref().filter(|loan| loan.epoch == epoch) {
+                        loan.serve_fetch(greeting.from.machine, stream);
+                    }
+                }
                 _ => {}
             },
             Arrival::Damaged(machine) => {
@@ -498,6 +510,11 @@ impl<'a> Agent<'a> {
                         self.current().into_iter().for_each(|(attempt, view, own)| attempt.note_cuts(&own.site, view));
                     }
                     _ => {}
+                }
+            }
+            Input::Lent(epoch, commit, inventory) => {
+                if self.node.lent(epoch, commit, &inventory) {
+                    self.loan = Some(Loan::new(self.endpoint.clone(), epoch, inventory, self.config.beat()));
                 }
             }
             Input::Listed(epoch, entries) => {

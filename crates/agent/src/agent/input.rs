@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use hashferry_protocol::Entry;
-use hashferry_store::{Done, Epoch, Job, Standing};
+use hashferry_store::{Commit, Done, Epoch, Inventory, Job, Standing};
 
 use super::relay::Relayed;
 use crate::Error;
@@ -36,6 +36,8 @@ pub enum Input {
     Listed(Epoch, Vec<Entry>),
     /// It has found that the disk takes so many bytes a second.
     WriteSpeed(u64),
+    /// It has surveyed the folder for an attempt of other machines.
+    Lent(Epoch, Commit, Arc<Inventory>),
     Relayed(Epoch, Relayed),
     CutsAreReady(Epoch),
     Fetched(Epoch, u16),

@@ -7,6 +7,7 @@ mod fixtures;
 mod full_disk;
 mod gauge;
 mod input;
+mod loan;
 mod relay;
 mod sizing;
 mod status_writer;

@@ -1,12 +1,12 @@
 //! Leads one attempt through its phases.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_control::Level;
 use hashferry_store::{Adoption, Commit, Epoch, Point, Recap, Record, uneven_safe_points};
 
+use super::Loans;
 use super::slow::Relief;
 use super::stop::Stop;
 use super::summary;
@@ -56,11 +56,15 @@ fn have_whole_list(works: &Works<'_>, directive: &Directive) -> bool {
 }
 
 pub struct Attempt {
-    config: Arc<Config>,
+    pub config: Arc<Config>,
     pub epoch: Epoch,
     pub members: Vec<Ident>,
     pub layout: Arc<Layout>,
-    began: Duration,
+    /// The agents that it may ask for ranks which its members lack.
+    pub lenders: Vec<Ident>,
+    /// Those of them that the members fetch from.
+    pub used_lenders: Vec<Ident>,
+    pub began: Duration,
     fingerprint: [u8; 32],
     /// Where each rank of the adopted commit can be had.
     sources: Arc<Vec<u16>>,
@@ -92,7 +96,7 @@ pub struct Attempt {
     /// The most that a notice has said that a crash may lose.
     announced_loss: Option<Duration>,
     /// Since when a machine that is not a member has been back.
-    returned: Option<Duration>,
+    pub returned: Option<Duration>,
     stop: Stop,
     pub relief: Relief,
     /// It has committed or has waited for a request, so its members have the room.
@@ -114,6 +118,8 @@ impl Attempt {
             announced_loss: None,
             agreement: Agreement::default(),
             diagnosis: Diagnosis::new(now),
+            lenders: Vec::new(),
+            used_lenders: Vec::new(),
             began: now,
             fingerprint: [0; 32],
             sources: Arc::default(),
@@ -158,7 +164,7 @@ impl Attempt {
         point.safe_point > self.resumed_from_safe_point + REPEATED_SAFE_POINTS
     }
 
-    fn is_takeover(&self) -> bool {
+    pub fn is_takeover(&self) -> bool {
         self.members.len() < self.config.hosts.len()
     }
 
@@ -178,7 +184,8 @@ impl Attempt {
         if self.is_saving_last_cut(&works, directive, now) {
             return Turn::Stay;
         }
-        if let Some(turn) = self.look_for_trouble(membership, &works, directive, now, is_beat) {
+        let trouble = self.look_for_trouble(membership, &works, directive, now, is_beat);
+        if let Some(turn) = trouble.or_else(|| self.watch_lenders(membership, &works, directive, now)) {
             return turn;
         }
         let is_running = matches!(directive.phase, Phase::Start(_) | Phase::Run | Phase::Finish);
@@ -196,7 +203,7 @@ impl Attempt {
         }
         let next = match directive.phase {
             Phase::Run => self.run(membership, &works, directive, wants_stop, now, is_beat),
-            _ => self.advance(&works, directive, now),
+            _ => self.advance(membership, &works, directive, now),
         };
         next.map_or_else(
             |turn| turn,
@@ -258,11 +265,11 @@ impl Attempt {
                 _ => Turn::End(Err(error)),
             });
         }
-        if works.iter().any(|(_, work)| work.crew.lacks_requests) {
-            return Some(Turn::TooFew(format!("only {} reads the points", config.host(0))));
-        }
         let count = directive.setback.as_ref().map_or(0, |setback| setback.count) + 1;
         let round = directive.progress.round;
+        if works.iter().any(|(_, work)| work.crew.lacks_requests) {
+            return Some(self.miss_the_reader(membership, (count, round), now));
+        }
         let patience = directive.patience(config);
         let scene =
             Scene { config, membership, members: &self.members, works, layout: &self.layout, round, patience, now };
@@ -293,8 +300,25 @@ impl Attempt {
         Some(Turn::Fail(setback))
     }
 
+    /// The reader is to get its ranks back. If it cannot run them, it is called again.
+    fn miss_the_reader(&self, membership: &Membership, (count, round): (u32, u64), now: Duration) -> Turn {
+        let config = &*self.config;
+        let reader = membership.fresh(now, config.lull()).find(|report| Some(report.from.machine) == config.reader);
+        if reader.is_none_or(|reader| !membership.cannot_run_ranks(reader, now)) {
+            return Turn::TooFew(format!("only {} reads the points", config.host(0)));
+        }
+        let culprit = config.culprit(0, 0, round, Fault::CutOff, "the link that passes on the points broke");
+        Turn::Fail(Setback { count, culprit, is_crash: false })
+    }
+
     /// The phase that follows, if every member has finished this one.
-    fn advance(&mut self, works: &Works<'_>, directive: &mut Directive, now: Duration) -> Result<Phase, Turn> {
+    fn advance(
+        &mut self,
+        membership: &Membership,
+        works: &Works<'_>,
+        directive: &mut Directive,
+        now: Duration,
+    ) -> Result<Phase, Turn> {
         let have = |stage| works.iter().all(|(_, work)| work.stage >= stage);
         let crews_are = |stage| works.iter().all(|(_, work)| work.crew.stage >= stage);
         let restarts = directive.setback.as_ref().map_or(0, |setback| setback.count);
@@ -329,12 +353,21 @@ impl Attempt {
                 }
                 self.resume_from(commit, works)?
             }
-            Phase::Survey { commit, provisional, .. }
+            Phase::Survey { commit, provisional, ref absent, ref lenders }
                 if works
                     .iter()
                     .all(|(_, work)| work.found.as_ref().is_some_and(|found| found.0 == (commit, provisional))) =>
             {
-                self.judge_survey(commit, provisional, works, directive)?
+                if *lenders != self.lenders && recovery::sources(commit, works, &[]).is_err() {
+                    return Ok(Phase::Survey {
+                        commit,
+                        provisional,
+                        absent: absent.clone(),
+                        lenders: self.lenders.clone(),
+                    });
+                }
+                let loans = self.loans(lenders, commit, membership).ok_or(Turn::Stay)?;
+                self.judge_survey(commit, provisional, works, &loans, directive)?
             }
             Phase::Adopt(ref adoption) if have(Stage::Adopted) => {
                 self.has_newcomers = !adoption.newcomers.is_empty();
@@ -453,7 +486,8 @@ impl Attempt {
     }
 
     fn survey(&self, commit: Commit, provisional: Option<Commit>) -> Phase {
-        Phase::Survey { commit, provisional, absent: if self.config.shared_storage { self.away() } else { Vec::new() } }
+        let absent = if self.config.shared_storage { self.away() } else { Vec::new() };
+        Phase::Survey { commit, provisional, absent, lenders: Vec::new() }
     }
 
     fn adoption(&self, commit: Option<Commit>, works: &Works<'_>) -> Adoption {
@@ -465,16 +499,18 @@ impl Attempt {
         commit: Commit,
         provisional: Option<Commit>,
         works: &Works<'_>,
+        loans: &Loans,
         directive: &mut Directive,
     ) -> Result<Phase, Turn> {
         let Experience { age, proven_budget_bytes, .. } = directive.experience;
         // The user may still go back to the P of the commit.
         let can_rebuild =
             commit.processes == self.config.processes && self.config.can_rebuild(age, proven_budget_bytes > 0);
-        match survey::judge(&self.config, &self.layout, commit, works) {
+        match survey::judge(&self.config, &self.layout, commit, works, loans) {
             Judgement::Whole { mut sources, notices } => {
-                let beside =
-                    || provisional.map(|new| survey::judge_beside(&self.config, &self.layout, commit, new, works));
+                let beside = || {
+                    provisional.map(|new| survey::judge_beside(&self.config, &self.layout, commit, new, works, loans))
+                };
                 match survey::judge_names(&self.config, &self.layout, commit, works).or_else(beside) {
                     Some(Beside::Whole(more)) => {
                         sources.extend(more);
@@ -494,6 +530,7 @@ impl Attempt {
                     Some(Beside::Gone { next: None }) | None => {}
                 }
                 directive.notices.extend(notices);
+                self.take_up_loans(&sources, &mut directive.notices);
                 self.sources = Arc::new(sources);
                 self.relief.note_survey(&self.layout, works);
                 self.tell_loss(Some(commit), directive);
@@ -662,21 +699,5 @@ impl Attempt {
         self.has_help_returned(membership, now)
             .then(|| "a machine has returned; committing, to give it its ranks again".into())
             .or_else(|| self.relief.why_regroup(&self.config, membership, now))
-    }
-
-    /// Whether a machine whose ranks were taken over has been back for long enough to be worth a new attempt.
-    fn has_help_returned(&mut self, membership: &Membership, now: Duration) -> bool {
-        if !self.is_takeover() || self.config.pace == Pace::Never {
-            return false;
-        }
-        let mut here: Vec<_> = membership.fresh(now, self.config.lull()).collect();
-        here.retain(|report| {
-            self.members.binary_search(&report.from).is_ok() || membership.excuse(report, now).is_none()
-        });
-        let cut: BTreeSet<_> = blame::cuts(&here).into_iter().flat_map(|(one, other, _)| [one, other]).collect();
-        let can_help = |machine: u16| self.layout.members.binary_search(&machine).is_err() && !cut.contains(&machine);
-        let is_back = here.len() > self.members.len() && here.iter().any(|report| can_help(report.from.machine));
-        self.returned = is_back.then(|| self.returned.unwrap_or(now));
-        self.returned.is_some_and(|since| now - since >= self.config.timeout)
     }
 }

@@ -68,8 +68,13 @@ impl Leader {
                 break;
             }
         }
-        here.retain(|report| report.disk_failure.is_none());
-        excused.retain(|machine, _| self.membership.entries[machine].report.disk_failure.is_some());
+        // One whose ranks die has no missing rank that it could not lend, and would spoil a new build.
+        let stays_out = |report: &Report| {
+            report.disk_failure.is_some()
+                || (self.directive.lacks_ranks && self.membership.cannot_run_ranks(report, now))
+        };
+        here.retain(|report| !stays_out(report));
+        excused.retain(|machine, _| stays_out(&self.membership.entries[machine].report));
         (excused, self.choose_members(here, suspect))
     }
 
@@ -92,7 +97,8 @@ impl Leader {
 
     /// A new attempt takes in those that ask only if it cannot do without them.
     pub(super) fn refuse_leavers_among(&mut self, members: &[Ident]) {
-        let why = self.too_few.last().map_or(NO_MAJORITY, |(_, why)| why);
+        let otherwise = if self.directive.lacks_ranks { "the others lack some ranks" } else { NO_MAJORITY };
+        let why = self.too_few.last().map_or(otherwise, |(_, why)| why);
         let askers = members.iter().filter(|agent| self.membership.entries[&agent.machine].report.wants_to_leave);
         for agent in askers {
             self.directive.farewells.entry(*agent).or_insert_with(|| Err(why.into()));

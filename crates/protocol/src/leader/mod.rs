@@ -2,8 +2,10 @@
 
 mod attempt;
 mod leaving;
+mod loans;
 mod racks;
 mod rebuild;
+mod returns;
 mod room;
 mod slow;
 mod stop;
@@ -16,6 +18,7 @@ use std::time::Duration;
 
 use attempt::{Attempt, Turn};
 use hashferry_store::{Epoch, Recap};
+pub use loans::Loans;
 
 use super::layout::Layout;
 use super::membership::{Entry, Membership};
@@ -39,6 +42,8 @@ pub struct Leader {
     last_counter: u64,
     /// The groups of agents that have proved too few, one after the other, and why. No attempt starts without others.
     too_few: Vec<(Vec<Ident>, String)>,
+    /// The agents that those groups could ask for ranks, besides their members.
+    lenders: Vec<Ident>,
     /// The machines that the last attempt did without, or lost.
     missed: Vec<u16>,
     sharing: Sharing,
@@ -67,6 +72,7 @@ impl Leader {
             since: now,
             last_counter: 0,
             too_few: Vec::new(),
+            lenders: Vec::new(),
             missed: Vec::new(),
             sharing: Sharing::ByCores,
             patience: Patience::default(),
@@ -143,6 +149,7 @@ impl Leader {
             }
             Some(Turn::TooFew(why) | Turn::Crowded(why) | Turn::LacksRanks(why)) => {
                 self.too_few.extend(self.attempt.as_ref().map(|attempt| (attempt.members.clone(), why)));
+                self.forget_silent_lenders(now);
             }
             Some(Turn::Regroup) => self.too_few.clear(),
             None => {}
@@ -319,6 +326,8 @@ impl Leader {
     fn begin(&mut self, mut attempt: Attempt, serial: u64, now: Duration) {
         self.refuse_leavers_among(&attempt.members);
         self.note_slow_members(&mut attempt, now);
+        self.note_newcomers(&attempt.members, now);
+        attempt.lenders = self.lenders.iter().copied().filter(|lender| !attempt.members.contains(lender)).collect();
         let directive = &mut self.directive;
         if attempt.away().is_empty()
             && attempt.relief.lightened.is_empty()
@@ -334,6 +343,7 @@ impl Leader {
 
     fn gather(&mut self, now: Duration, is_beat: bool) -> Turn {
         self.learn_racks();
+        self.note_lenders(now);
         let config = &*self.config;
         let mut here: Vec<_> = self
             .membership
@@ -395,8 +405,10 @@ impl Leader {
             }
             _ => {}
         }
-        // Waiting mends no disk. But a machine that is away gets some time to come back, since that may be enough.
-        let may_be_helped = self.membership.fresh(now, config.lull()).count() < config.hosts.len()
+        // Waiting mends no disk. But a machine that is away gets some time to come back, since that may be enough. Its links
+        // may heal only after it is heard. And a job that lacks ranks may yet build again.
+        let is_awaited = |machine: &u16| !excused.contains_key(machine);
+        let may_be_helped = (away.iter().any(is_awaited) || self.directive.lacks_ranks)
             && now - self.since < config.timeout.saturating_mul(PROBATION_TIMEOUTS.min(self.restarts_left()));
         if let Some(error) =
             self.disk_failure(now).filter(|_| has_waited && self.directive.has_quorum && !may_be_helped)

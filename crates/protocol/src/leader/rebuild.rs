@@ -42,7 +42,12 @@ impl Leader {
             _ => config.timeout,
         };
         let means = self.means_of(&Vec::from_iter(here.iter().map(|report| report.from)));
-        let is_given_up = |machine| means.contains_key(&machine) || self.membership.silence(machine, now) >= wait;
+        // A sick machine has been asked for its ranks in vain, and counts as away since then.
+        let absence = |machine| match self.membership.entries.get(&machine) {
+            Some(entry) if self.membership.cannot_run_ranks(&entry.report, now) => now - self.since.min(entry.heard),
+            _ => self.membership.silence(machine, now),
+        };
+        let is_given_up = |machine| means.contains_key(&machine) || absence(machine) >= wait;
         // A build needs more memory than its result, so the commit is not given up for one that is known not to fit.
         let fits = || tightest_bytes(&place(config, &means, Sharing::ByRoom), &means) >= need_bytes(&means);
         match config.rebuild {

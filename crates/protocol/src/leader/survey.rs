@@ -2,6 +2,7 @@
 
 use hashferry_store::{Commit, Unread, number_beside};
 
+use super::Loans;
 use crate::layout::Layout;
 use crate::message::{Report, Work};
 use crate::{Config, Error, ErrorKind, recovery};
@@ -67,12 +68,12 @@ fn unreadable(ranks: &str, Unread { what, is_limit }: Unread, way_out: &str) -> 
     Error::new(kind, format!("{ranks} could not be read, and may well be whole: {what}. {remedy}"))
 }
 
-pub fn judge(config: &Config, layout: &Layout, commit: Commit, works: &[(&Report, &Work)]) -> Judgement {
+pub fn judge(config: &Config, layout: &Layout, commit: Commit, works: &[(&Report, &Work)], loans: &Loans) -> Judgement {
     let findings = || works.iter().map(|(report, work)| (config.host(report.from.machine), &work.findings));
     let damage = findings().flat_map(|(host, found)| found.damage.iter().map(move |what| format!("on {host}, {what}")));
     let damage = damage.take(MOST_NAMED);
     let unread = first_unread(config, works, |_, work| work.findings.unread.as_ref());
-    let missing = match recovery::sources(commit, works) {
+    let missing = match recovery::sources(commit, works, loans) {
         Ok(sources) => {
             let troubles = damage.chain(unread.map(|unread| unread.what));
             let notices = troubles.map(|what| format!("{what}; every rank has a whole copy elsewhere")).collect();
@@ -158,13 +159,14 @@ pub fn judge_beside(
     old: Commit,
     provisional: Commit,
     works: &[(&Report, &Work)],
+    loans: &Loans,
 ) -> Beside {
     let gone = Beside::Gone { next: named_beside(config, old, works).filter(|other| *other < provisional).max() };
     if provisional.processes == old.processes {
         return if is_local_save_whole(layout, old, works) { Beside::Whole(layout.machine_of.to_vec()) } else { gone };
     }
     let both = Commit { processes: number_beside(old, provisional.processes), ..old };
-    let missing: Vec<_> = match recovery::sources(both, works) {
+    let missing: Vec<_> = match recovery::sources(both, works, loans) {
         Ok(mut sources) => return Beside::Whole(sources.split_off(old.processes as usize)),
         Err(missing) => missing.iter().filter_map(|number| number.checked_sub(old.processes)).collect(),
     };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_store::simulation::restore;
-use hashferry_store::{Done, Epoch, Kind, Parcel};
+use hashferry_store::{Done, Epoch, Inventory, Kind, Parcel};
 
 use super::ranks::{Crew, LAST_OF_A_TRIAL, LAST_SAFE_POINT, Rank};
 use super::world::{Checked, Due, World, millis};
@@ -50,6 +50,12 @@ impl World {
             }
             Due::Rank(epoch, post) => self.step_rank(machine, epoch, post)?,
             Due::Fetch(epoch, from, ranks) => self.fetch(machine, epoch, from, ranks)?,
+            Due::Lend(epoch, commit) => {
+                let inventory = Inventory::survey(&agent.folder, commit);
+                if agent.node.lent(epoch, commit, &inventory) {
+                    agent.loan = Some((epoch, Arc::new(inventory)));
+                }
+            }
             Due::Shipment(from, epoch) => self.take_shipment(machine, from, epoch)?,
         }
         Ok(())
@@ -144,8 +150,9 @@ impl World {
     fn fetch(&mut self, machine: u16, epoch: Epoch, from: u16, ranks: Vec<u32>) -> io::Result<()> {
         let Some(store) = self.crew(machine, epoch).and_then(|(crew, _)| crew.store.clone()) else { return Ok(()) };
         let can_reach = self.are_joined(machine, from);
-        let Some(inventory) = self.crew(from, epoch).filter(|_| can_reach).map(|(crew, _)| crew.inventory.clone())
-        else {
+        let loan = self.agent(from).and_then(|agent| agent.loan.clone()).filter(|loan| loan.0 == epoch);
+        let inventory = self.crew(from, epoch).map(|(crew, _)| crew.inventory.clone()).or(loan.map(|loan| loan.1));
+        let Some(inventory) = inventory.filter(|_| can_reach) else {
             self.after(millis(100), machine, Due::Fetch(epoch, from, ranks));
             return Ok(());
         };
@@ -177,6 +184,8 @@ impl World {
                 self.soon(machine, Due::Disk);
             }
             Action::Fetch { epoch, from, ranks } => self.soon(machine, Due::Fetch(epoch, from, ranks)),
+            Action::Lend(epoch, commit) => self.soon(machine, Due::Lend(epoch, commit)),
+            Action::EndLoan => agent.loan = None,
             Action::LookUp(machines) => agent.looked_up = machines,
             Action::Crew(order) => self.order(machine, order)?,
             Action::Tell(event) => {

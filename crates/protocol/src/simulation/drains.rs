@@ -59,6 +59,17 @@ fn one_that_the_job_needs_hears_why_and_keeps_its_ranks() {
 }
 
 #[test]
+fn one_whose_partner_fails_just_then_hands_over_its_copies_and_leaves() {
+    for harm in [World::destroy, World::fill_disk] {
+        let mut world = running(8, |_| {});
+        harm(&mut world, 5);
+        assert_eq!(world.drain(1), Ok(()));
+        [1, 2].into_iter().for_each(|machine| world.destroy(machine));
+        assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8);
+    }
+}
+
+#[test]
 fn machines_leave_only_while_the_rest_are_a_majority() {
     let mut world = running(5, |_| {});
     assert_eq!([1, 3].map(|machine| world.drain(machine)), [Ok(()), Ok(())]);

@@ -55,3 +55,23 @@ fn the_same_holds_when_a_rack_is_lost() {
         assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8, "{second}");
     }
 }
+
+#[test]
+fn when_room_is_short_the_lost_machines_partner_holds_no_more_than_two_shares() {
+    for machines in [6, 8, 12] {
+        let share = u32::from(machines) - 1;
+        let mut world = running(machines, |world| {
+            (world.config.processes, world.config.means.need_bytes) = (share * u32::from(machines), 1);
+            world.config.means.room_bytes = u64::from(share) + 2;
+            world.rooms.insert(1, share.into());
+        });
+        world.destroy(0);
+        let lost_at = world.now;
+        assert!(world.run_until(5 * TIMEOUT, |world| world.has_copies_since(lost_at)).unwrap());
+        let has_started = |world: &World| world.agents.iter().flatten().all(|it| it.node.directive().is_running());
+        assert!(world.run_until(TIMEOUT, has_started).unwrap());
+        let store = world.agent(machines / 2).unwrap().crew.as_ref().unwrap().store.clone().unwrap();
+        let held = (0..world.config.processes).filter(|rank| store.resume(*rank, false).is_some()).count() as u32;
+        assert!((2 * share..=2 * (share + 2)).contains(&held), "{held} ranks on one of {machines}");
+    }
+}

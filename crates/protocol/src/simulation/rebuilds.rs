@@ -9,9 +9,9 @@ use super::schedules::assert_all_pass;
 use super::world::{Checked, TIMEOUT, World, folder_of, millis};
 use crate::{ErrorKind, Pace, Rebuild};
 
-const BUILDS_AGAIN: &str = "builds again";
+pub const BUILDS_AGAIN: &str = "builds again";
 
-fn of_kind(rebuild: Rebuild) -> impl Fn(&mut World) {
+pub fn of_kind(rebuild: Rebuild) -> impl Fn(&mut World) {
     move |world| {
         (world.config.rebuild, world.config.max_restarts) = (rebuild, 10);
         world.recap = (rebuild == Rebuild::WithRecap).then(|| Arc::new(vec![b"a step".to_vec()]));

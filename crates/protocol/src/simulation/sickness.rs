@@ -9,12 +9,12 @@ use crate::bounds::PROBATION_TIMEOUTS;
 use crate::{ErrorKind, Fault, Pace};
 
 impl World {
-    fn fill_disk(&mut self, machine: u16) {
+    pub fn fill_disk(&mut self, machine: u16) {
         self.light_fuse(machine, 0, false);
     }
 
     /// For so long, or until the launch ends, ranks crash as they start if they are doomed on their machine.
-    fn crash_ranks(&mut self, time: Duration, is_doomed: impl Fn(u32, u16) -> bool) {
+    pub fn crash_ranks(&mut self, time: Duration, is_doomed: impl Fn(u32, u16) -> bool) {
         let until = self.now + time;
         while self.now < until && self.endings.is_empty() {
             for agent in self.agents.iter_mut().flatten() {
@@ -88,9 +88,10 @@ fn a_job_that_needs_that_machine_stops_with_the_disks_error() {
     for (machines, sick, adjust) in cases {
         let mut world = running(machines, adjust);
         let since = world.now;
-        sick.iter().for_each(|machine| world.fill_disk(*machine));
+        sick.iter().for_each(|machine| world.break_disk(*machine));
         world.fail(ErrorKind::Resumable, &["job/machine-"]);
         assert!(world.now - since < TIMEOUT, "{sick:?} of {machines}");
+        world.files.lock().unwrap().fail_reads("job", 0);
         assert!(world.succeed(None).resumed_from_round >= 8);
     }
 }
@@ -105,6 +106,37 @@ fn a_full_disk_that_the_job_does_without_does_not_cut_short_its_wait_for_others(
     assert!(world.endings.is_empty());
     world.boot_all();
     assert!(world.verdict().unwrap().is_ok());
+}
+
+#[test]
+fn nor_does_it_end_the_job_as_their_links_heal() {
+    for moment in 0..10 {
+        let mut world = running(5, |world| (world.config.max_restarts, world.work_time) = (10, millis(300)));
+        world.fill_disk(1);
+        world.commit_more(3);
+        world.partition(&[3, 4]);
+        world.wait(4 * TIMEOUT + millis(13 * moment)).unwrap();
+        world.cuts.clear();
+        world.verdict().unwrap().unwrap();
+    }
+}
+
+#[test]
+fn a_reader_whose_disk_is_full_is_called_again_if_its_line_breaks() {
+    for pause in [Duration::ZERO, 3 * TIMEOUT] {
+        let mut world = running(5, |world| (world.config.max_restarts, world.config.reader) = (10, Some(0)));
+        world.work_time = millis(500);
+        // Another machine leads from here on.
+        world.pause(0, 2 * TIMEOUT);
+        world.fill_disk(0);
+        world.wait(5 * TIMEOUT).unwrap();
+        assert!(world.agent(0).unwrap().has_failed && world.agent(1).unwrap().node.is_in_charge());
+        world.pause(0, pause);
+        world.wait(TIMEOUT).unwrap();
+        let heir = world.agent(1).unwrap();
+        heir.node.crew(heir.crew.as_ref().unwrap().epoch).unwrap().lacks_requests = true;
+        world.verdict().unwrap().unwrap();
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use fastrand::Rng;
-use hashferry_store::{Epoch, Folder, Job, JobRunner, Recap, is_disk_error};
+use hashferry_store::{Commit, Epoch, Folder, Inventory, Job, JobRunner, Recap, is_disk_error};
 
 use super::disk::{Files, MemoryDisk};
 use super::oracle::Oracle;
@@ -61,6 +61,7 @@ pub enum Due {
     Crew(Epoch, CrewStage),
     Rank(Epoch, usize),
     Fetch(Epoch, u16, Vec<u32>),
+    Lend(Epoch, Commit),
     /// The next parcel of a shipment.
     Shipment(u16, Epoch),
 }
@@ -69,6 +70,8 @@ pub struct Agent {
     pub ident: Ident,
     pub node: Node,
     pub runner: JobRunner,
+    pub folder: Folder,
+    pub loan: Option<(Epoch, Arc<Inventory>)>,
     pub fuse: Arc<Mutex<u64>>,
     /// Whether the fuse stands for a loss of power, and not for a full disk.
     pub fuse_cuts_power: bool,
@@ -208,7 +211,7 @@ impl World {
         let (fuse, only) = (Arc::new(Mutex::new(u64::MAX)), (!self.config.shared_storage).then(|| folder_of(machine)));
         let disk = Arc::new(MemoryDisk { files: self.files.clone(), only, fuse: fuse.clone() });
         let folder = Folder::new(disk, Path::new("job"), machine, [7; 32]);
-        let (runner, _) = JobRunner::open(folder, machine, self.config.machines(), Arc::default()).unwrap();
+        let (runner, _) = JobRunner::open(folder.clone(), machine, self.config.machines(), Arc::default()).unwrap();
         let (config, life) = (Arc::new(self.config_of(machine)), self.rng.u64(..));
         let mut node = Node::new(config, life, runner.standing(), None, self.now);
         for other in crate::neighbours(machine, self.config.machines()) {
@@ -219,6 +222,8 @@ impl World {
             ident,
             node,
             runner,
+            folder,
+            loan: None,
             fuse,
             fuse_cuts_power: true,
             crew: None,

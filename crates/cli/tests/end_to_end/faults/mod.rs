@@ -9,6 +9,7 @@ mod disks;
 mod dropped_frames;
 mod interfaces;
 mod large_results;
+mod loans;
 mod local_saves;
 mod log;
 mod machines;

@@ -1,0 +1,37 @@
+//! Lets the members of an attempt fetch ranks from a machine that it leaves out.
+
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hashferry_store::{Epoch, Inventory};
+
+use crate::net::{Copier, Endpoint};
+
+pub struct Loan {
+    pub epoch: Epoch,
+    inventory: Arc<Inventory>,
+    copier: Arc<Copier>,
+}
+
+impl Loan {
+    pub fn new(endpoint: Arc<Endpoint>, epoch: Epoch, inventory: Arc<Inventory>, beat: Duration) -> Self {
+        // A copy that fails is reported by the member that waits for it.
+        Self { epoch, inventory, copier: Copier::new(endpoint, epoch, beat, drop) }
+    }
+
+    pub fn serve_fetch(&self, to: u16, stream: TcpStream) {
+        self.copier.serve_fetch(to, stream, self.inventory.clone());
+    }
+
+    /// Call it once a beat.
+    pub fn beat(&self) {
+        self.copier.beat();
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.copier.cancel();
+    }
+}

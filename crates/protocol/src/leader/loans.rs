@@ -1,0 +1,97 @@
+//! How an attempt gets ranks that only a machine which is left out still holds.
+//!
+//! Such a *lender* only reads its folder. It promises nothing and has no vote: the members choose the commit, and a rank
+//! that is whole at that commit has the same bytes wherever it lies.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hashferry_store::Commit;
+
+use super::{Attempt, Leader, Turn};
+use crate::membership::Membership;
+use crate::message::{Directive, Ident, Phase, Report, Setback, Work};
+use crate::{Culprit, Fault, recovery};
+
+/// The lenders' machines, with the ranks that each has found whole.
+pub type Loans = [(u16, Arc<Vec<u32>>)];
+
+impl Leader {
+    /// Call it while gathering. Machines that have proved too few may be enough with a new lender.
+    pub(super) fn note_lenders(&mut self, now: Duration) {
+        let able = self.membership.fresh(now, self.config.lull()).filter(|it| self.membership.may_lend(it, now));
+        let lenders: Vec<_> = able.map(|report| report.from).collect();
+        if self.too_few.is_empty() || lenders.iter().any(|lender| !self.lenders.contains(lender)) {
+            self.too_few.clear();
+            self.lenders = lenders;
+        }
+    }
+
+    /// Call it when an attempt has proved too few. It may have missed one of them for the points, too.
+    pub(super) fn forget_silent_lenders(&mut self, now: Duration) {
+        self.lenders.retain(|lender| self.membership.silence(lender.machine, now) <= self.config.lull());
+    }
+}
+
+impl Attempt {
+    /// `None` until all that were asked have answered. One whose disk hangs has nothing to give.
+    pub(super) fn loans(&self, asked: &[Ident], commit: Commit, membership: &Membership) -> Option<Box<Loans>> {
+        let loan = |lender: &Ident| {
+            let report = &membership.entries.get(&lender.machine)?.report;
+            let ranks = report.loan.as_ref().filter(|loan| loan.survey == (self.epoch, commit))?.ranks.clone();
+            Some((lender.machine, ranks.or_else(|| report.is_disk_hung.then(Arc::default))?))
+        };
+        asked.iter().map(loan).collect()
+    }
+
+    /// Call it once the sources are chosen. From then on, only the lenders among them matter.
+    pub(super) fn take_up_loans(&mut self, sources: &[u16], notices: &mut Vec<String>) {
+        let used = BTreeSet::from_iter(sources);
+        self.used_lenders = self.lenders.iter().copied().filter(|lender| used.contains(&lender.machine)).collect();
+        for &Ident { machine, .. } in &self.used_lenders {
+            let ranks: Vec<_> = (0..).zip(sources).filter(|(_, it)| **it == machine).map(|(rank, _)| rank).collect();
+            let (host, ranks) = (self.config.host(machine), recovery::name_ranks(&ranks));
+            notices.push(format!("{host} hands over {ranks}, which no other machine holds"));
+        }
+    }
+
+    /// Ends the attempt if it waits for a lender that is lost, or that a member cannot reach.
+    pub(super) fn watch_lenders(
+        &self,
+        membership: &Membership,
+        works: &[(&Report, &Work)],
+        directive: &Directive,
+        now: Duration,
+    ) -> Option<Turn> {
+        let awaited = match &directive.phase {
+            Phase::Survey { lenders, .. } => lenders,
+            Phase::Adopt(_) | Phase::Prepare(_) => &self.used_lenders,
+            _ => return None,
+        };
+        let config = &*self.config;
+        // One that has missed its leader for a while has ended its loan.
+        let is_willing = |report: &Report| {
+            matches!(directive.phase, Phase::Survey { .. }) || report.loan.iter().any(|it| it.survey.0 == self.epoch)
+        };
+        let stands_by = |lender: &Ident| {
+            membership.fresh(now, config.timeout).any(|report| report.from == *lender && is_willing(report))
+        };
+        if !awaited.iter().all(stands_by) {
+            return Some(Turn::Regroup);
+        }
+        // A silence may date from an earlier attempt, and each is to wait a timeout of its own.
+        let is_cut = |&&(machine, silence): &&(u16, Duration)| {
+            silence.min(now - self.began) >= config.timeout && awaited.iter().any(|lender| lender.machine == machine)
+        };
+        let (member, &(lender, _)) = works
+            .iter()
+            .find_map(|(report, _)| Some((report.from.machine, report.unreachable.iter().find(is_cut)?)))?;
+        let detail =
+            format!("its machine has the only copy of some ranks, and {} cannot reach it", config.host(member));
+        let culprit =
+            config.lost_machine(&crate::Layout::home(config), lender, directive.progress.round, Fault::CutOff);
+        let count = directive.setback.as_ref().map_or(0, |setback| setback.count) + 1;
+        Some(Turn::Fail(Setback { count, culprit: Culprit { detail, ..culprit }, is_crash: false }))
+    }
+}
