@@ -1,5 +1,6 @@
 //! A job's folder as people and other launches meet it: whose it is, and its status file.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
@@ -111,8 +112,10 @@ fn read_status(dir: &Path, most_parts: usize) -> Result<Status, Error> {
     Ok(status)
 }
 
+/// Each file counts with all of its blocks. Otherwise a disk would seem to shrink as the job stores files there.
 pub fn bytes_in(folder: &Path) -> u64 {
-    fs::read_dir(folder).into_iter().flatten().flatten().filter_map(|file| Some(file.metadata().ok()?.len())).sum()
+    let files = fs::read_dir(folder).into_iter().flatten().flatten().filter_map(|file| file.metadata().ok());
+    files.map(|file| file.len().max(512 * file.blocks())).sum()
 }
 
 /// The ledger in a folder of any job.
@@ -146,6 +149,14 @@ mod tests {
     use std::time::{Duration, SystemTime};
 
     use super::*;
+
+    #[test]
+    fn a_short_file_counts_with_its_whole_block() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join("data"), [1; 1000]).unwrap();
+        let taken_bytes = 512 * fs::metadata(dir.path().join("data")).unwrap().blocks();
+        assert!((taken_bytes.max(1000)..1 << 22).contains(&bytes_in(dir.path())));
+    }
 
     #[test]
     fn a_leader_that_was_taken_over_does_not_have_the_last_word() {
