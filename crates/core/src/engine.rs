@@ -13,7 +13,7 @@
 //! | own the job's safe points | [`commits`], [`commits_mut`], [`ORIGIN_REGION`], [`save_work`], [`is_too_dear_to_save`], [`saved_for_first`] |
 //! | keep its bulk on disk when memory is short | [`Shelf`], [`Charges`], [`pack_layer`], [`replay_packed_layer`] |
 //! | save less | [`Seal`] for arrays that no longer change, [`Spare`] for work that a restart can do without |
-//! | resume sooner | [`LazyRegion`] |
+//! | resume sooner | [`LazyArray`] |
 //! | steer the journal of `--commit-every` | [`take_up_journal`], [`abandon_journal`], [`discard_journal`] |
 //! | go to another P | [`read_old_ranks`], [`cannot_move`], [`spares_old_commit`], [`report_old_commit_stays`] |
 //! | tell the user | [`notify`], [`show_step`] |
@@ -25,7 +25,7 @@ pub use hashferry_router::wire::{number_bytes, put_number, take_number};
 
 pub use crate::admission::Admission;
 pub use crate::agent::Writer;
-pub use crate::commit::{Commits, LazyRegion, ORIGIN_REGION, Spare};
+pub use crate::commit::{Commits, LazyArray, ORIGIN_REGION, Spare};
 #[doc(inline)]
 pub use crate::error::require;
 pub use crate::layer::{

@@ -8,70 +8,86 @@ use super::blocks::BLOCK_BYTES;
 use super::{Commits, Save, region_stream};
 use crate::Result;
 use crate::error::require;
-use crate::memory::{Plain, Seal};
+use crate::memory::{Budget, Buffer, Plain, Seal};
 
-/// Knows which part of a saved array has been read back. Cuts leave the rest as the store has it.
+/// A saved array that hands out only elements which it has read back. Cuts leave the others as the store has them.
 ///
-/// The region is *lost* once a cut fails to [name](Save::lazy) it. Later cuts then leave it out.
-pub struct LazyRegion {
+/// A restored array is *lost* once a cut fails to [name](Self::save) it. Later cuts leave it out until it is renewed.
+pub struct LazyArray<T> {
     name: &'static str,
-    seal: Seal,
-    /// In bytes. It has whole blocks, since a cut takes the checksums of those.
-    read: Range<usize>,
-    /// The elements that may have changed.
-    touched: Range<usize>,
+    values: Buffer<T>,
+    /// If it was restored: the seal of its region, and the bytes that are read. Those are whole blocks, since a cut takes
+    /// the checksums of such.
+    restored: Option<(Seal, Range<usize>)>,
 }
 
-/// The least range that covers both.
-fn hull(one: &Range<usize>, other: &Range<usize>) -> Range<usize> {
-    match (one.is_empty(), other.is_empty()) {
-        (_, true) => one.clone(),
-        (true, false) => other.clone(),
-        (false, false) => one.start.min(other.start)..one.end.max(other.end),
+impl<T: Plain> LazyArray<T> {
+    /// Commits know it by its `name`.
+    pub fn zeroed(budget: &Budget, name: &'static str, len: usize) -> Result<Self> {
+        const { assert!(BLOCK_BYTES.is_multiple_of(size_of::<T>()), "no element may straddle two blocks") };
+        Ok(Self { name, values: Buffer::zeroed(budget, len)?, restored: None })
     }
-}
 
-impl LazyRegion {
-    /// For an array of the last commit, of which nothing is read yet. Call it before the first safe point.
-    pub fn new(commits: &mut Commits, name: &'static str) -> Self {
-        let seal = Seal::new();
-        commits.seal_restored(name, seal);
-        Self { name, seal, read: 0..0, touched: 0..0 }
+    /// Makes it the array of the last commit, and reads none of that. Call it before the first safe point.
+    pub fn restore(&mut self, commits: &mut Commits) -> Result<()> {
+        self.values.set_len(commits.saved().len::<T>(self.name)? as usize)?;
+        commits.seal_restored(self.name, self.restored.insert((Seal::new(), 0..0)).0);
+        Ok(())
+    }
+
+    /// Starts afresh with so many elements, which may hold anything.
+    pub fn renew(&mut self, len: usize) -> Result<&mut [T]> {
+        self.values.set_len(len)?;
+        self.restored = None;
+        Ok(&mut self.values)
+    }
+
+    /// Empties it, and returns how much it has charged.
+    pub fn release(&mut self) -> u64 {
+        let bytes = self.values.charged_bytes();
+        self.values.release();
+        self.restored = None;
+        bytes
     }
 
     /// Whether the part that is unread has gone.
     pub fn is_lost(&self, commits: &Commits) -> bool {
-        !commits.holds(&region_stream(self.name), self.seal)
+        self.restored.as_ref().is_some_and(|(seal, _)| !commits.holds(&region_stream(self.name), *seal))
     }
 
-    /// Readies some elements for reading. `values` is as long as the saved array.
-    pub fn read<T: Plain>(&mut self, commits: &mut Commits, values: &mut [T], wanted: Range<usize>) -> Result<()> {
-        require!(!self.is_lost(commits), "a cut has dropped the region {:?} before it was read", self.name);
-        if wanted.is_empty() {
-            return Ok(());
+    /// Some of its elements. What it has read always has no gaps, so stay near that.
+    #[inline]
+    pub fn get_mut(&mut self, commits: &mut Commits, wanted: Range<usize>) -> Result<&mut [T]> {
+        if self.restored.is_some() && !wanted.is_empty() {
+            self.read(commits, wanted.clone())?;
         }
-        let (bytes, [start, end]) = (values.as_mut_bytes(), [wanted.start, wanted.end].map(|at| at * size_of::<T>()));
-        let blocks = start / BLOCK_BYTES * BLOCK_BYTES..end.next_multiple_of(BLOCK_BYTES).min(bytes.len());
-        let new = hull(&self.read, &blocks);
-        let old = if self.read.is_empty() { new.end..new.end } else { self.read.clone() };
+        Ok(&mut self.values[wanted])
+    }
+
+    #[cold]
+    fn read(&mut self, commits: &mut Commits, wanted: Range<usize>) -> Result<()> {
+        require!(!self.is_lost(commits), "a cut has dropped the region {:?} before it was read", self.name);
+        let Some((_, read)) = &mut self.restored else { return Ok(()) };
+        let (bytes, [start, end]) =
+            (self.values.as_mut_bytes(), [wanted.start, wanted.end].map(|at| at * size_of::<T>()));
+        let (start, end) = (start / BLOCK_BYTES * BLOCK_BYTES, end.next_multiple_of(BLOCK_BYTES).min(bytes.len()));
+        let old = if read.start == read.end { end..end } else { read.clone() };
+        let new = start.min(old.start)..end.max(old.end);
         for gap in [new.start..old.start, old.end..new.end] {
             commits.saved().read_stream(&region_stream(self.name), gap.start as u64, &mut bytes[gap])?;
         }
-        self.read = new;
+        *read = new;
         Ok(())
     }
 
-    /// Readies some elements for writing too.
-    pub fn touch<T: Plain>(&mut self, commits: &mut Commits, values: &mut [T], wanted: Range<usize>) -> Result<()> {
-        self.read(commits, values, wanted.clone()).map(|()| self.touched = hull(&self.touched, &wanted))
-    }
-}
-
-impl<'a> Save<'a> {
-    /// Like [`rewrite`](Self::rewrite), for an array that may be only partly read.
-    pub fn lazy<T: Plain>(&mut self, region: &LazyRegion, values: &'a [T]) -> &mut Self {
-        self.lazy.push((region_stream(region.name), region.seal));
-        self.sealed(region.name, values, Some(region.seal), region.touched.clone())
+    /// Adds it to a cut.
+    pub fn save<'a>(&'a self, save: &mut Save<'a>) {
+        let Some((seal, read)) = &self.restored else {
+            save.rewrite(self.name, &self.values);
+            return;
+        };
+        save.lazy.push((region_stream(self.name), *seal));
+        save.sealed(self.name, &self.values, Some(*seal), read.start / size_of::<T>()..read.end / size_of::<T>());
     }
 }
 

@@ -33,7 +33,7 @@ pub use self::contents::Untyped;
 pub(crate) use self::cut::{Occasion, Onward, SafePoint};
 use self::forecast::Forecasts;
 use self::image::Stored;
-pub use self::lazy::LazyRegion;
+pub use self::lazy::LazyArray;
 use self::leash::Leash;
 use self::peak::Peak;
 use self::rehearsal::Rehearsal;

@@ -15,13 +15,14 @@ pub struct Side<'a, const L: usize> {
     pub outputs: &'a mut [Lanes<L>],
 }
 
-/// The round of one stage, one way.
+/// The round of one stage, one way. The inputs begin at a `first` slot.
 pub fn alone<const L: usize>(
     world: &mut World,
     reader: &mut PlanReader,
     (Side { stages, outputs }, direction): (Side<'_, L>, Direction),
-    inputs: &mut [Lanes<L>],
+    (first, inputs): (usize, &mut [Lanes<L>]),
 ) -> Result<()> {
+    let (first_from, first_to) = if direction == Direction::Forward { (0, first) } else { (first, 0) };
     let (from, to) = if direction == Direction::Forward { (outputs, inputs) } else { (inputs, outputs) };
     engine::replay_packed_layer(
         world,
@@ -29,10 +30,20 @@ pub fn alone<const L: usize>(
         direction,
         // Outputs lie in the order of their entries.
         |entries, values| match entries.consecutive() {
+            _ if first_from > 0 => entries
+                .slots
+                .iter()
+                .zip(values)
+                .for_each(|(&slot, value)| *value = from[(slot as usize).wrapping_sub(first_from)]),
             Some(slots) => values.copy_from_slice(&from[slots]),
             None => entries.read(1, from, values),
         },
         |entries, values| match entries.consecutive() {
+            _ if first_to > 0 => entries
+                .slots
+                .iter()
+                .zip(values)
+                .for_each(|(&slot, &value)| to[(slot as usize).wrapping_sub(first_to)] = value),
             Some(slots) => to[slots].copy_from_slice(values),
             None => entries.write(values, to),
         },

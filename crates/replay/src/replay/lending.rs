@@ -18,8 +18,7 @@ impl Replay {
     /// Frees the inputs until the next pass starts, if that pays for a probe of this size.
     pub fn lend_inputs(&mut self, probe_bytes: u64) {
         if self.unlent_bytes(probe_bytes) < probe_bytes {
-            self.lent_bytes += self.inputs.charged_bytes();
-            self.inputs.release();
+            self.lent_bytes += self.inputs.array.release();
         }
     }
 }

@@ -8,10 +8,10 @@ mod block;
 mod counted;
 mod crossing;
 mod damping;
+mod inputs;
 mod keyed;
 mod lending;
 mod meeting;
-mod restored;
 mod rotate;
 mod saving;
 mod sizes;
@@ -24,14 +24,14 @@ mod users;
 
 use std::ops::Range;
 
-use hashferry_core::{Buffer, Result, World};
+use hashferry_core::{Buffer, Result, World, engine};
 use serde::{Deserialize, Serialize};
 
 use self::block::Scratch;
 use self::counted::Counted;
+use self::inputs::Inputs;
 use self::keyed::Keyed;
 use self::meeting::Meeting;
-use self::restored::Restored;
 pub use self::saving::saved_lanes;
 use self::sizes::ScratchSizes;
 use self::term_values::TermValues;
@@ -72,11 +72,10 @@ pub struct Replay {
     width: u64,
     /// Whether the gradient is dealt out.
     is_long: bool,
-    inputs: Buffer<f64>,
+    inputs: Inputs,
     /// What those take for one point, and what they have given up for a probe.
     input_bytes: u64,
     pub lent_bytes: u64,
-    restored: Option<Restored>,
     /// The value and then the [`slopes`], each with a number for each point.
     sums: Buffer<f64>,
     /// What each of those has rounded away.
@@ -169,10 +168,9 @@ impl Replay {
             unswept: 0..0,
             width,
             is_long,
-            inputs: Buffer::zeroed(budget, plan.inputs())?,
+            inputs: Inputs::new(budget, plan)?,
             input_bytes: 8 * plan.inputs() as u64,
             lent_bytes: 0,
-            restored: None,
             sums: Buffer::zeroed(budget, 1 + slopes)?,
             lost: Buffer::zeroed(budget, 1 + slopes)?,
             worth_unit: plan.worth_unit,
@@ -227,7 +225,7 @@ impl Replay {
     /// Whether the evaluation that is under way is at these points, and still has its inputs. If so, it takes them up.
     pub fn goes_on_at(&mut self, world: &World, points: &[Point<'_>]) -> bool {
         let is_same = self.digests.iter().copied().eq(points.iter().map(|point| point.hash(0)))
-            && !self.restored.as_ref().is_some_and(|restored| restored.is_lost(world));
+            && !self.inputs.array.is_lost(engine::commits(world));
         if is_same {
             self.take_points(points);
         }
@@ -238,9 +236,9 @@ impl Replay {
     pub fn start(&mut self, circuit: &Circuit, plan: &Plan, points: &[Point<'_>]) -> Result<()> {
         plan.verify()?;
         let lanes = points.len();
-        self.inputs.set_len(plan.inputs() * lanes)?;
+        let inputs = self.inputs.renew(lanes)?;
         self.lent_bytes = 0;
-        let seeded = self.inputs[plan.stage(0).first_input as usize * lanes..].chunks_exact_mut(lanes);
+        let seeded = inputs[plan.stage(0).first_input as usize * lanes..].chunks_exact_mut(lanes);
         seeded.zip(self.term_values.seeds(plan)).for_each(|(input, seed)| input.fill(seed / circuit.unit()));
         self.begin(Position { lanes, stages_done: [0; 2] })?;
         self.digests = points.iter().map(|point| point.hash(0)).collect();
@@ -251,7 +249,6 @@ impl Replay {
     /// Nothing is summed yet.
     fn begin(&mut self, position: Position) -> Result<()> {
         (self.position, self.unswept, self.widest) = (Some(position), 0..0, self.widest.max(position.lanes));
-        self.restored = None;
         for numbers in [&mut self.sums, &mut self.lost] {
             numbers.clear();
             numbers.resize((1 + self.slopes) * position.lanes, 0.0)?;

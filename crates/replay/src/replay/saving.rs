@@ -2,7 +2,7 @@
 
 use hashferry_core::{Buffer, Plain, Result, Save, World};
 
-use super::restored::{INPUTS, Restored};
+use super::inputs::INPUTS;
 use super::{Position, Replay, Scaling};
 use crate::Circuit;
 use crate::dealt::Dealt;
@@ -37,10 +37,7 @@ impl Replay {
             .rewrite("replay digests", &self.digests)
             .rewrite("stage sums", &self.sums)
             .rewrite("rounding of stage sums", &self.lost);
-        match &self.restored {
-            Some(restored) => save.lazy(&restored.inputs, &self.inputs),
-            None => save.rewrite(INPUTS, &self.inputs),
-        };
+        self.inputs.array.save(save);
         self.meeting.iter().for_each(|meeting| meeting.save(save));
         if let (Scaling::Keyed(keyed), true) = (&self.scaling, self.is_long) {
             save.value("unswept stages", &self.unswept)
@@ -68,8 +65,7 @@ impl Replay {
         self.begin(position)?;
         results.resize(position.lanes as u64 * self.width)?;
         self.digests = world.restore("replay digests")?.to_vec();
-        self.inputs.set_len(world.saved().len::<f64>(INPUTS)? as usize)?;
-        self.restored = Some(Restored::new(world, plan)?);
+        self.inputs.restore(world, plan, self.meeting.is_some())?;
         refill(world, "stage sums", &mut self.sums)?;
         refill(world, "rounding of stage sums", &mut self.lost)?;
         self.meeting.iter_mut().try_for_each(|meeting| meeting.restore(world))?;

@@ -30,10 +30,9 @@ impl Replay {
             if let Some(meeting) = &mut self.meeting
                 && stages_done == [meeting.halves.middle, last - meeting.halves.middle]
             {
-                meeting.straddling.swap::<L>(self.inputs.as_chunks_mut().0);
+                meeting.straddling.swap::<L>(self.inputs.all(world)?);
             }
             let stages = self.next_stages(plan, stages_done);
-            self.read_inputs(world, plan, stages, L)?;
             self.run_stages::<L>(world, plan, course, stages)?;
             if let Some(number) = stages[1]
                 && number == self.band(plan, number).start
@@ -42,8 +41,6 @@ impl Replay {
             }
             stages_done = [0, 1].map(|pass| stages_done[pass] + usize::from(stages[pass].is_some()));
         } else {
-            // The last sweep ends with the adjoints of stage 0.
-            self.read_inputs(world, plan, [None, Some(last - stages_done[1])], L)?;
             self.sweep::<L>(world, plan, course, self.band(plan, last - stages_done[1]), results)?;
         }
         self.position = Some(Position { lanes: L, stages_done });
@@ -91,14 +88,18 @@ impl Replay {
         let outputs = self.outputs.as_chunks_mut::<L>().0.split_at_mut(first.outputs.handed_on());
         let (there, back) =
             (Side { stages: stages[0], outputs: outputs.0 }, Side { stages: stages[1], outputs: outputs.1 });
-        let (readers, inputs) = (&mut self.readers, self.inputs.as_chunks_mut().0);
+        let readers = &mut self.readers;
         match &mut self.meeting {
             _ if !first.has_round() && !second.has_round() => {}
             Some(meeting) => {
+                let inputs = self.inputs.all(world)?;
                 crossing::together(world, &mut readers.as_chunks_mut().0[0], [there, back], (inputs, meeting))?
             }
-            None if ahead.is_some() => crossing::alone(world, &mut readers[0], (there, Direction::Forward), inputs)?,
-            None => crossing::alone(world, &mut readers[0], (back, Direction::Backward), inputs)?,
+            None => {
+                let side = if ahead.is_some() { (there, Direction::Forward) } else { (back, Direction::Backward) };
+                let inputs = self.inputs.near(world, plan, ahead.or(behind).expect("a stage has the round"))?;
+                crossing::alone(world, &mut readers[0], side, inputs)?
+            }
         }
         let Some(number) = behind else { return Ok(()) };
         if ahead.is_some() {
@@ -124,11 +125,12 @@ impl Replay {
                     .route(plan.stage_and_next(number, Direction::Forward))?;
                 let leaving =
                     &mut self.outputs.as_chunks_mut::<L>().0[stage.outputs.valued as usize..stage.outputs.handed_on()];
-                meeting.unpark(world, route, leaving, self.inputs.as_chunks().0)?;
+                let inputs = self.inputs.all(world)?;
+                meeting.unpark(world, route, leaving, inputs)?;
             }
             None => {}
         }
-        self.run_blocks::<L>(plan, course, number, Direction::Forward)?;
+        self.run_blocks::<L>(world, plan, course, number, Direction::Forward)?;
         let [value, lost] = [&mut self.sums, &mut self.lost].map(|numbers| &mut numbers.as_chunks_mut::<L>().0[0]);
         for (&output, worth) in self.outputs.as_chunks::<L>().0.iter().zip(worths(plan, stage)) {
             add_compensated(value, lost, output.map(|output| worth * output));
@@ -154,15 +156,17 @@ impl Replay {
                     .route(plan.stage_and_next(number, Direction::Backward))?;
                 let leaving =
                     &self.outputs.as_chunks::<L>().0[stage.outputs.valued as usize..stage.outputs.handed_on()];
-                meeting.park(world, route, leaving, self.inputs.as_chunks_mut().0)?;
+                let inputs = self.inputs.all(world)?;
+                meeting.park(world, route, leaving, inputs)?;
             }
             None => {}
         }
-        self.run_blocks::<L>(plan, course, number, Direction::Backward)
+        self.run_blocks::<L>(world, plan, course, number, Direction::Backward)
     }
 
     fn run_blocks<const L: usize>(
         &mut self,
+        world: &mut World,
         plan: &Plan,
         course: Course<'_>,
         number: usize,
@@ -183,9 +187,10 @@ impl Replay {
         if work.needs_adjoints() {
             valued.iter_mut().zip(worths(plan, planned)).for_each(|(adjoint, worth)| *adjoint = [worth; L]);
         }
-        let (later, inputs) = inputs.as_chunks_mut().0.split_at_mut(planned.first_input as usize);
+        let (first_slot, inputs) = inputs.near(world, plan, number)?;
+        let (later, inputs) = inputs.split_at_mut(planned.first_input as usize - first_slot);
         let straddling = meeting.as_mut().map(|meeting| &mut meeting.straddling).filter(|held| number < held.middle);
-        let users = Users { later, outputs: [valued, leaving], last: course.last, straddling };
+        let users = Users { later, first_slot, outputs: [valued, leaving], last: course.last, straddling };
         let stage = Stage { contents, inputs, users, work };
         match scaling {
             Scaling::Counted(counted) => counted.run(scratch, stage, course.points),

@@ -87,7 +87,7 @@ impl Replay {
         };
         add(VALUE, value);
         if band.start == 0 && circuit.term_values() > 0 {
-            let (first, adjoints) = (GRADIENT + circuit.parameters() as u64, self.inputs.as_chunks().0);
+            let (first, adjoints) = (GRADIENT + circuit.parameters() as u64, self.inputs.near(world, plan, 0)?);
             self.term_values.add_up(world, circuit, adjoints, &mut |term, sums| add(first + term, sums))?;
         }
         let mut add_slope = |angle, sums| {

@@ -70,7 +70,7 @@ impl TermValues {
         &mut self,
         world: &mut World,
         circuit: &Circuit,
-        adjoints: &[Lanes<L>],
+        (first_slot, adjoints): (usize, &mut [Lanes<L>]),
         add: &mut dyn FnMut(u64, &Lanes<L>),
     ) -> Result<()> {
         let (mut seeded, count, unit) = (self.seeded.iter().peekable(), circuit.term_values(), circuit.unit());
@@ -79,7 +79,7 @@ impl TermValues {
             self.sums.resize(L * TOGETHER.min(count - first), 0.0)?;
             while let Some(term) = seeded.next_if(|term| (term.number as usize) < first + TOGETHER) {
                 self.sums.as_chunks_mut().0[term.number as usize - first] =
-                    adjoints[term.slot as usize].map(|adjoint| term.sign * adjoint / unit);
+                    adjoints[term.slot as usize - first_slot].map(|adjoint| term.sign * adjoint / unit);
             }
             world.all_reduce(&mut self.sums, |a, b| a + b)?;
             self.sums.as_chunks().0.iter().zip(first as u64..).for_each(|(sums, number)| add(number, sums));

@@ -8,8 +8,9 @@ use crate::plan::block::Block;
 
 /// The users of one stage's outputs, at `L` points.
 pub struct Users<'a, const L: usize> {
-    /// The slots of the later stages.
+    /// The slots of the later stages, from one on.
     pub later: &'a mut [Lanes<L>],
+    pub first_slot: usize,
     /// The outputs for the value and those that leave the rank, from the next block's on.
     pub outputs: [&'a mut [Lanes<L>]; 2],
     /// The stage that stands for the value.
@@ -22,6 +23,7 @@ impl<const L: usize> Users<'_, L> {
     /// Sets the adjoints of a block's outputs.
     #[inline(always)]
     pub fn fetch(&mut self, block: &Block, adjoints: &mut [Lanes<L>]) {
+        let (later, first_slot) = (&*self.later, self.first_slot);
         let mut outputs = self.outputs.each_ref().map(|outputs| &outputs[..]);
         for span in block.spans().take_while(|span| span.stage > 0) {
             let own = outputs[usize::from(span.stage < self.last)].split_off(..span.leaving.len());
@@ -31,7 +33,10 @@ impl<const L: usize> Users<'_, L> {
                 Some(straddling) if span.stage >= straddling.middle => {
                     staying.copy_from_slice(straddling.take(slots.len()))
                 }
-                _ => slots.iter().zip(staying).for_each(|(&slot, adjoint)| *adjoint = self.later[slot as usize]),
+                _ => slots
+                    .iter()
+                    .zip(staying)
+                    .for_each(|(&slot, adjoint)| *adjoint = later[(slot as usize).wrapping_sub(first_slot)]),
             }
         }
     }
@@ -39,6 +44,7 @@ impl<const L: usize> Users<'_, L> {
     /// Hands on the values of a block's outputs.
     #[inline(always)]
     pub fn deliver(&mut self, block: &Block, values: &[Lanes<L>]) -> Result<()> {
+        let first_slot = self.first_slot;
         let (mut outputs, later) = (self.outputs.each_mut().map(|outputs| &mut outputs[..]), &mut *self.later);
         for span in block.spans().take_while(|span| span.stage > 0) {
             let own = outputs[usize::from(span.stage < self.last)].split_off_mut(..span.leaving.len());
@@ -46,7 +52,10 @@ impl<const L: usize> Users<'_, L> {
             let (slots, staying) = (&block.slots[span.slots], &values[span.staying]);
             match &mut self.straddling {
                 Some(straddling) if span.stage >= straddling.middle => straddling.hold(slots, staying)?,
-                _ => slots.iter().zip(staying).for_each(|(&slot, &value)| later[slot as usize] = value),
+                _ => slots
+                    .iter()
+                    .zip(staying)
+                    .for_each(|(&slot, &value)| later[(slot as usize).wrapping_sub(first_slot)] = value),
             }
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use hashferry::engine::{self, LazyRegion};
+use hashferry::engine::{self, LazyArray};
 use hashferry::{Algebra, Angle, CircuitWriter, Gate, Propagator, Result, World};
 use hashferry_control::{REHEARSAL_STOP, env};
 use rustix::process::{Signal, getpid, kill_process};
@@ -54,12 +54,44 @@ fn a_pass_that_is_cut_every_few_stages_keeps_its_bits() {
     }
 }
 
+/// Stops the job at each safe point from its first evaluation on, and returns rank 0's trace of those.
+fn assert_keeps_its_bits_at_every_safe_point(processes: u32, points: u32, noise: Option<f64>) -> String {
+    let gates = (0..90_usize).map(|gate| {
+        let [first, second] = [gate / 2, gate / 5].map(|axis| ["X", "Y", "Z"][axis % 3]);
+        let pauli = format!("{first}{} {second}{}", gate % 8, (gate + 1 + gate % 7) % 8);
+        match noise.filter(|_| gate % 10 == 9) {
+            Some(rate) => json!({"noise": pauli, "rate": rate}),
+            None => json!({"pauli": pauli, "parameter": gate % 3}),
+        }
+    });
+    let job = json!({
+        "kind": "pauli", "qubits": 8, "gates": Vec::from_iter(gates), "parameters": [0.3, 0.4, 0.5],
+        "observable": [{"pauli": "Z0", "coefficient": 1}, {"pauli": "X3 Z4", "coefficient": 0.5}],
+        "evaluate_at": Vec::from_iter((1..points).map(|point| [0.3, 0.4, 0.1 * f64::from(point)])),
+        "term_values": true, "min_coefficient": 1e-6,
+    });
+    let (scratch, options) = (scratch(), format!("-n {processes}"));
+    scratch.write("job.json", job.to_string());
+    let whole = rehearse(&scratch, &options, "whole", 0).unwrap();
+    let trace = fs::read_to_string(scratch.path("whole-traces/0")).unwrap();
+    let before = trace.lines().position(|line| line.contains("replay inputs")).unwrap();
+    let mut stops = [before].into_iter().chain(std::iter::repeat(1));
+    let result = stops.find_map(|every| rehearse(&scratch, &options, "state", every)).unwrap();
+    assert_eq!(result["evaluations"], whole["evaluations"]);
+    trace
+}
+
+#[test]
+fn a_noisy_pass_of_several_points_resumes_at_every_safe_point() {
+    assert_keeps_its_bits_at_every_safe_point(4, 9, Some(0.01));
+}
+
 #[test]
 fn cuts_keep_the_unread_part_of_an_array_or_else_none_of_it() {
     const BLOCK: usize = 8192;
     let program = solver("short_lives::cuts_keep_the_unread_part_of_an_array_or_else_none_of_it", |world| {
         let mut numbers = Vec::from_iter(1..9 * BLOCK as u64);
-        let (launch, mut values) = (world.restore_value("launch")?.unwrap_or(0), vec![0; numbers.len()]);
+        let launch = world.restore_value("launch")?.unwrap_or(0);
         if launch == 0 {
             return world.commit(|save| _ = save.value("launch", &1).rewrite("numbers", &numbers));
         }
@@ -68,21 +100,19 @@ fn cuts_keep_the_unread_part_of_an_array_or_else_none_of_it() {
             println!("it has gone");
             return Ok(());
         }
-        let mut region = LazyRegion::new(engine::commits_mut(world), "numbers");
+        let mut array = LazyArray::<u64>::zeroed(world.budget(), "numbers", 0)?;
+        array.restore(engine::commits_mut(world))?;
         numbers[4 * BLOCK] = 0;
         if launch == 1 {
-            region.touch(engine::commits_mut(world), &mut values, 4 * BLOCK - 1..4 * BLOCK + 1)?;
-            assert_eq!(values.iter().filter(|&&value| value > 0).count(), 2 * BLOCK);
-            values[4 * BLOCK] = 0;
-            world.commit(|save| _ = save.value("launch", &2).lazy(&region, &values))?;
-            region.read(engine::commits_mut(world), &mut values, 1..numbers.len() - 1)?;
-            assert!(values == numbers);
+            array.get_mut(engine::commits_mut(world), 4 * BLOCK - 1..4 * BLOCK + 1)?[1] = 0;
+            world.commit(|save| array.save(save.value("launch", &2)))?;
+            assert!(array.get_mut(engine::commits_mut(world), 0..numbers.len())? == numbers);
             return Ok(());
         }
         assert!(world.restore::<u64>("numbers")?[..] == numbers);
         world.commit(|save| _ = save.value("launch", &2))?;
-        assert!(region.read(engine::commits_mut(world), &mut values, 0..1).is_err());
-        world.commit(|save| _ = save.value("launch", &3).lazy(&region, &values))
+        assert!(array.get_mut(engine::commits_mut(world), 0..1).is_err());
+        world.commit(|save| array.save(save.value("launch", &3)))
     });
     let scratch = scratch();
     let [.., last] = [(); 4].map(|()| scratch.run(&format!("run -n 2 --dir state {program}")).expect(0, &[]));
