@@ -27,6 +27,7 @@ import pairs
 import pools
 import rebuilding
 import refusals
+import rehearsals
 import resizing
 import rooms
 import shapes
@@ -406,6 +407,7 @@ SCENARIOS = {
     "shelved_shared": (shelves.shape, lambda case: shelves.lost(case, "state")),
     "large_copies": (shelves.large, shelves.large_copies),
     "shelved_damage": (shelves.shape, shelves.damaged),
+    "shelved_direct": (shelves.large_on_two, shelves.read_directly),
     "only_copy": (shelves.deep, shelves.damaged_alone),
     "shelved_power": (shelves.shape, shelves.without_power),
     "shelved_full": (shelves.shape, shelves.filled),
@@ -437,6 +439,8 @@ SCENARIOS = {
     "capped": (limited.capped, pools.solve),
     "blocks": (limited.with_blocks, limited.blocks),
     "others": (limited.for_others, limited.others),
+    "rehearsed": (lambda draw: rehearsals.shape(draw, [1, 2, 3, 7, 16]), rehearsals.resume_everywhere),
+    "rehearsed_wide": (lambda draw: rehearsals.shape(draw, [17, 19, 33]), rehearsals.resume_everywhere),
 }
 
 

@@ -47,6 +47,10 @@ def large(draw: Random) -> Shape:
     return Shape(job, 5, None, LONG_TIMEOUT_S, STAND_IN)
 
 
+def large_on_two(draw: Random) -> Shape:
+    return Shape(large(draw).job, 2, draw.choice([None, 20]), LONG_TIMEOUT_S, STAND_IN)
+
+
 def ten_million(_: Random) -> Shape:
     """Errors are left out, so that the budget has no room for them."""
     drawn = known("ising-10m", 2, is_on_one_core=False)
@@ -277,6 +281,14 @@ def large_copies(case: Case) -> None:
 def damaged(case: Case) -> None:
     with ShelvedFleet(case, 69, case.random.randint(2, 4)) as fleet:
         fleet.walk([damage_a_host])
+        fleet.finish()
+
+
+def read_directly(case: Case) -> None:
+    """Ranks of this size read their plan past the page cache, if the file system allows it."""
+    with ShelvedFleet(case, 69, 2) as fleet:
+        fleet.least = max(fleet.least, case.random.randint(36 << 20, 44 << 20))
+        fleet.walk([kill_a_rank, kill_everything, damage_a_host], 4)
         fleet.finish()
 
 
