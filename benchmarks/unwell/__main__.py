@@ -18,6 +18,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
+import hot_keys
 from service import Service, address, second_address
 
 
@@ -108,13 +109,15 @@ def suffer(service: Service, case: str, seconds: float) -> str:
     return report
 
 
-def make_noise(service: Service, seconds: float) -> str:
-    """Bursts that last 4 s on average, on one host after another or on all at once."""
+def make_noise(service: Service, seconds: float, is_even: bool) -> str:
+    """Bursts that last 4 s on average, on all hosts at once. Unless it is even, half of them hit only one."""
     end, bursts = time.monotonic() + seconds, 0
     while time.monotonic() < end:
         with ExitStack() as stack:
-            for host in random.choice([range(service.hosts), [random.randrange(service.hosts)]]):
-                strike(service, random.choice(["cpu", "neighbour", "disk", "drips"]), host, stack)
+            faults = ["cpu", "neighbour", "disk", "drips"]
+            shared = random.choice(faults)
+            for host in range(service.hosts) if is_even or random.random() < 0.5 else [random.randrange(service.hosts)]:
+                strike(service, shared if is_even else random.choice(faults), host, stack)
             time.sleep(random.expovariate(1 / 4))
         time.sleep(random.expovariate(1 / 6))
         bursts += 1
@@ -135,7 +138,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary", type=Path)
     faults = "cpu, neighbour, quota, link, interface, loss, drips, disk, drain or destroy"
-    parser.add_argument("cases", nargs="+", help=f"with {faults}; or noise, or idle")
+    parser.add_argument("cases", nargs="+", help=f"with {faults}; or noise, even, hot or idle")
     parser.add_argument("--example", default="ising-10m")
     parser.add_argument("--hosts", type=int, default=4)
     parser.add_argument("--processes", type=int, default=12)
@@ -151,6 +154,9 @@ def main() -> None:
         steps += f"address add {second_address(host)} dev fast{host}\n"
         subprocess.run(["ip", "-batch", "-"], input=steps, text=True, check=True)
     for case in args.cases:
+        if case == "hot":
+            hot_keys.run(args.binary.resolve(), args.hosts, args.processes, args.seconds)
+            continue
         with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:
             service = Service(
                 args.binary.resolve(), Path(folder), args.example, args.hosts, args.processes, args.options
@@ -160,8 +166,8 @@ def main() -> None:
             service.wait_for_answers(3)
             calm, since = service.rate(5), time.monotonic()
             match case:
-                case "noise":
-                    report = make_noise(service, args.seconds)
+                case "noise" | "even":
+                    report = make_noise(service, args.seconds, case == "even")
                 case "idle":
                     report = rest(service)
                 case _:
