@@ -97,9 +97,10 @@ impl Fleet {
     /// How long it takes until the leader decides to move these machines, at this speed. It runs on until they are out.
     fn time_to_leave(&mut self, machines: &[u16], speed: f32) -> Duration {
         let (began, mut decided) = (self.world.now, None);
+        let limit = seconds(if self.stored_bytes > 0 { 400 } else { 250 });
         machines.iter().for_each(|machine| self.speeds[usize::from(*machine)] = speed);
         while self.world.members(0).is_none_or(|members| machines.iter().any(|machine| members.contains(machine))) {
-            assert!(self.world.now - began < seconds(400), "{machines:?} stay");
+            assert!(self.world.now - began < limit, "{machines:?} stay");
             self.run_a_second();
             let cases = &self.world.agent(0).unwrap().node.directive().probations;
             if machines.iter().all(|machine| cases.keys().any(|(agent, _)| agent.machine == *machine)) {
