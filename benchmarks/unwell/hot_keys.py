@@ -40,7 +40,9 @@ def run(binary: Path, hosts: int, processes: int, seconds: float) -> None:
         example = json.loads(subprocess.check_output([binary, "example", "zipf-9m"]))
         print(json.dumps(example | {"evaluations": EVALUATIONS}), file=job, flush=True)
         command = [str(binary), "solve", job.name, "--json"]
-        right = sums(subprocess.check_output([*command, "-n", "1", "--no-commit"], stderr=subprocess.DEVNULL, text=True))
+        right = sums(
+            subprocess.check_output([*command, "-n", "1", "--no-commit"], stderr=subprocess.DEVNULL, text=True)
+        )
         end = time.monotonic() + seconds
         while (began := time.monotonic()) < end:
             result, log = solve_on_hosts([*command, "-n", str(processes)], hosts)

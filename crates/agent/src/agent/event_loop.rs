@@ -420,8 +420,8 @@ impl<'a> Agent<'a> {
         match arrival {
             Arrival::Up(machine) => self.node.link_up(machine, now),
             Arrival::Down(machine) => self.node.link_down(machine),
-            Arrival::RoundTrip(took) => {
-                self.attempt.iter_mut().for_each(|attempt| attempt.gauge.note_round_trip(took, now))
+            Arrival::RoundTrip(trip) => {
+                self.attempt.iter_mut().for_each(|attempt| attempt.gauge.note_round_trip(trip, now))
             }
             Arrival::Gossip(from, gossip) => self.node.hear(from, gossip, now),
             Arrival::Gone(agent) => self.node.mourn(agent, now),

@@ -31,7 +31,8 @@ impl Attempt {
         }
         let mut here: Vec<_> = membership.fresh(now, self.config.lull()).collect();
         here.retain(|report| {
-            self.members.binary_search(&report.from).is_ok() || membership.excuse(report, now).is_none()
+            self.members.binary_search(&report.from).is_ok()
+                || (membership.excuse(report, now).is_none() && !self.relief.puts_off_return(report.from, now))
         });
         let cut: BTreeSet<_> = blame::cuts(&here).into_iter().flat_map(|(one, other, _)| [one, other]).collect();
         let can_help = |machine: u16| self.layout.members.binary_search(&machine).is_err() && !cut.contains(&machine);

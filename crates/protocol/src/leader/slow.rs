@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Attempt, Leader};
-use crate::bounds::{MAX_SLOW_MACHINES, MOVE_COMMIT_PATIENCE};
+use crate::bounds::{MAX_SLOW_MACHINES, MOVE_COMMIT_PATIENCE, PROBATION_TIMEOUTS};
 use crate::health::Sickness;
 use crate::membership::Membership;
-use crate::message::{Phase, Report, Work};
+use crate::message::{Ident, Phase, Report, Work};
 use crate::placement::{most_ranks_a_core, place};
 use crate::strain::{Cause, Delay, Gauged};
 use crate::{Config, Culprit, Fault, Layout, Pace};
@@ -22,6 +22,10 @@ pub struct Relief {
     copy_speed: Option<u64>,
     /// The attempt has begun by moving ranks, and what that took is yet to be noted.
     has_moved_ranks: bool,
+    /// That of a move, as last reckoned.
+    price: Duration,
+    /// The agents that were on probation for being slow as the attempt began, and when that was.
+    left_out: (Vec<Ident>, Duration),
     /// The members that run only the ranks that cannot leave them.
     pub lightened: Vec<u16>,
     /// The machines whose ranks are to move at the next commit, and when to move them without one.
@@ -129,6 +133,7 @@ impl Leader {
 
     fn weigh_moves(&mut self, attempt: &mut Attempt, span: Duration, now: Duration) {
         let price = self.price_of_a_move(attempt);
+        attempt.relief.price = price;
         let hurdle = self.slowness.hurdle(price, span);
         let whole_seconds = Duration::from_secs(price.as_secs());
         let at_risk = attempt.at_risk(now) + self.directive.experience.locally_saved_time;
@@ -205,6 +210,9 @@ impl Leader {
     /// Call it as an attempt begins.
     pub(super) fn note_slow_members(&mut self, attempt: &mut Attempt, now: Duration) {
         self.slowness.payoff.begin_attempt();
+        let agents = self.membership.entries.values().map(|entry| entry.report.from);
+        let is_slow = |agent: &Ident| self.membership.slowness_of(agent.machine, now) == Some(Sickness::Slow);
+        attempt.relief.left_out = (agents.filter(is_slow).collect(), now);
         for member in &attempt.members {
             let host = self.config.host(member.machine);
             match self.membership.slowness_of(member.machine, now) {
@@ -241,6 +249,13 @@ impl Relief {
         };
         let moved = layout.machine_of.len().saturating_sub(works.iter().map(in_place).sum());
         self.has_moved_ranks = 2 * moved * layout.members.len() >= layout.machine_of.len();
+    }
+
+    /// Whether a machine that was slow should wait for a move that is made anyway. Where many are slow by turns, their
+    /// returns would else take much of the job's time.
+    pub fn puts_off_return(&self, agent: Ident, now: Duration) -> bool {
+        let (agents, since) = &self.left_out;
+        agents.contains(&agent) && now - *since < self.price.saturating_mul(PROBATION_TIMEOUTS)
     }
 
     /// Why the ranks should be laid out anew from the next commit on.

@@ -197,6 +197,19 @@ fn a_dear_move_is_not_undone_for_ten_times_its_price() {
 }
 
 #[test]
+fn machines_that_have_left_in_two_dear_moves_return_in_one() {
+    let mut fleet = Fleet::laden(1);
+    for machine in [5, 9] {
+        fleet.time_to_leave(&[machine], 0.25);
+        fleet.speeds.fill(1.0);
+        (0..150).for_each(|_| fleet.run_a_second());
+    }
+    let attempts = fleet.world.began.len();
+    (0..600).for_each(|_| fleet.run_a_second());
+    assert_eq!((fleet.world.members(0).unwrap().len(), fleet.world.began.len()), (16, attempts + 1));
+}
+
+#[test]
 fn spells_that_end_by_themselves_put_off_a_dear_move_but_not_for_good() {
     let mut fleet = Fleet::laden(1);
     for (machine, length) in [(3, 50), (9, 100), (1, 140), (12, 120)] {
