@@ -364,14 +364,25 @@ def relaunches(record: Record) -> Violations:
 
 
 def with_admitted_losses(events: list[Event]) -> Iterator[Event]:
-    """Where a trial lets a job build again, its commits bind until it says that it does."""
-    is_allowed = False
+    """Where a trial lets a job build again, its commits bind until it says that it does.
+
+    A host that slept through that prints it when it wakes. Once each, the lines that it only repeats are passed over.
+    """
+    is_allowed = is_rebuilding = False
+    told, late = defaultdict[str, set[int]](set), set[int]()
     for event in events:
         if event["kind"] in ("may build again", "expected"):
-            is_allowed = event["kind"] == "may build again"
-        if is_allowed and "builds again" in event.get("line", ""):
-            is_allowed = False
+            is_allowed, is_rebuilding = event["kind"] == "may build again", False
+        text, launch = event.get("line", "").partition("] ")[2], event.get("launch", 0)
+        if is_allowed and "builds again" in text:
+            is_allowed, is_rebuilding, told, late = False, True, defaultdict(set), set()
             yield {"kind": "loss"}
+        if is_rebuilding:
+            told[text].add(launch)
+        elif text and launch not in told.get(text, [launch]) and (launch in late or "builds again" in text):
+            told[text].add(launch)
+            late.add(launch)
+            continue
         yield event
 
 
@@ -595,7 +606,7 @@ def pauses(record: Record) -> Violations:
 
 def expectations(record: Record) -> Violations:
     unclosed: list[tuple[Event, list[str]]] = []
-    for event in record.events:
+    for event in with_admitted_losses(record.events):
         if event["kind"] == "expect":
             unclosed.append((event, []))
         for _, lines in unclosed if event["kind"] == "stderr" else []:
