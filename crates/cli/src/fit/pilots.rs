@@ -145,7 +145,8 @@ fn run_pilot(
     });
     match (counted, ended) {
         (Some((count, terms)), _) => {
-            let size = if terms > 0 { terms } else { count.need(ranks).disk_bytes / ROW_BYTES };
+            let size =
+                if job.additions.method == Method::Afresh { count.need(ranks).disk_bytes / ROW_BYTES } else { terms };
             Ok(Some(Pilot { sample: Sample { cut_off, size: size as f64 }, count }))
         }
         (None, Err(error)) if error.kind != ErrorKind::Budget && began.elapsed() < time => Err(error),

@@ -15,6 +15,8 @@ fn an_estimate_is_labelled_and_gives_no_verdict() {
     }
     assert!(scratch.run("plan job.json -n 4 --estimate").expect(0, &[]).stdout.contains("this is an estimate"));
     scratch.run("plan job.json -n 4").expect(0, &["`plan --estimate`"]);
+    scratch.vary("job.json", "empty.json", json!({"observable": []}));
+    assert_eq!(scratch.json("plan empty.json -n 4 --estimate")["terms"], 0);
 
     scratch.vary("job.json", "job.json", json!({"gradient": false}));
     let plan = scratch.json("plan job.json -n 4 --estimate");
