@@ -3,7 +3,7 @@
 ## The problem
 
 With default commits, [builds on an idle host](saves-and-sick-hosts-on-separate-machines.md) were up to a quarter slower than the release's. The guess was system time: shelves and commits written to the
-page cache, and faults on memory that is freed and taken again. This page tests that guess on another host, a long-used virtual machine with Zen 5 cores. **The loss did not come back there, so its cause is still not shown.**
+page cache, and faults on memory that is freed and taken again. This page tests that guess on another host, a long-used virtual machine with Zen 5 cores. **The loss did not come back there.** [The last section](#on-a-fresh-machine-2c2884f0-against-30f970d) has its cause.
 
 All runs compare `30f970d` with `a130c89`, with default commits and `"errors": false`. The shapes have seed 5531. Jobs had cores of their own, and the load on the other sixteen was 20 to 450.
 
@@ -96,3 +96,15 @@ Counts were equal, and the last value and its first slope agreed to 13 digits.
 | `scrambling-large` | 1.52 to 1.34 (1.01–1.26) | 0.101 to 0.089 (1.02–1.29) | 1.45 to 1.12 (1.23–1.39) | 48 to 22 |
 | `wide-large` | 3.50 to 4.40 (0.80–0.84) | 0.591 to 0.464 (1.16–1.28) | 2.83 to 3.08 (0.91–0.92) | 93 to 53 |
 | `deep-large` | 1.74 to 1.69 (0.97–1.06) | 0.289 to 0.311 (0.86–0.95) | 1.11 to 0.60 (1.76–1.87) | 49 to 41 |
+
+The wide chain was then profiled on another fresh machine, which had no AVX-512 and was noisier. **It is not the writes.** Each cell has the range of three or six runs, in seconds.
+
+| `wide-large` | build | the kernel's CPU | rounds |
+| --- | --- | --- | --: |
+| release | 3.6 to 4.7 | 3.6 to 5.0 | 756 |
+| now | 4.6 to 5.8 | 4.2 to 5.7 | 1,003 |
+| now, with `--no-commit` | 4.5 to 5.6 | 3.6 to 4.4 | 1,003 |
+| now, with the folder in memory | 4.5 to 4.9 | 5.1 to 6.1 | 1,003 |
+
+The kernel gained under 1 core-second, and the ranks' own code about 14. No one function has them. Packing and unpacking groups takes 3.3, the gates of a block 2 more than they did, and waiting in a third more rounds 3 to 9 more.
+The rest is spread over the handling of rows. So the slower build is the price of placing groups and of 43% less memory, and the guess about fresh pages was wrong.
