@@ -56,7 +56,7 @@ fn a_pass_that_is_cut_every_few_stages_keeps_its_bits() {
 
 /// Stops the job at each safe point from its first evaluation on, and returns rank 0's trace of those.
 fn assert_keeps_its_bits_at_every_safe_point(processes: u32, points: u32, noise: Option<f64>) -> String {
-    let gates = (0..90_usize).map(|gate| {
+    let gates = (0..130_usize).map(|gate| {
         let [first, second] = [gate / 2, gate / 5].map(|axis| ["X", "Y", "Z"][axis % 3]);
         let pauli = format!("{first}{} {second}{}", gate % 8, (gate + 1 + gate % 7) % 8);
         match noise.filter(|_| gate % 10 == 9) {
@@ -68,7 +68,7 @@ fn assert_keeps_its_bits_at_every_safe_point(processes: u32, points: u32, noise:
         "kind": "pauli", "qubits": 8, "gates": Vec::from_iter(gates), "parameters": [0.3, 0.4, 0.5],
         "observable": [{"pauli": "Z0", "coefficient": 1}, {"pauli": "X3 Z4", "coefficient": 0.5}],
         "evaluate_at": Vec::from_iter((1..points).map(|point| [0.3, 0.4, 0.1 * f64::from(point)])),
-        "term_values": true, "min_coefficient": 1e-6,
+        "term_values": true, "min_coefficient": 2e-3,
     });
     let (scratch, options) = (scratch(), format!("-n {processes}"));
     scratch.write("job.json", job.to_string());
@@ -79,6 +79,11 @@ fn assert_keeps_its_bits_at_every_safe_point(processes: u32, points: u32, noise:
     let result = stops.find_map(|every| rehearse(&scratch, &options, "state", every)).unwrap();
     assert_eq!(result["evaluations"], whole["evaluations"]);
     trace
+}
+
+#[test]
+fn passes_that_meet_resume_at_every_safe_point() {
+    assert!(assert_keeps_its_bits_at_every_safe_point(17, 1, None).contains("straddling"));
 }
 
 #[test]
