@@ -63,3 +63,21 @@ Each row after the fourth is a change to the fourth.
 - Letting every named host join gains a little. The model has no memory limit, though, and a move that does not fit costs two attempts. So a host still joins only at half the hurdle.
 - Copying ahead would add a fifth at best, and needs a third copy of ranks that are running. It is not built.
 - Moving to the second copies doubles one host's work and memory. Shedding part of the ranks saves little of the stop, and leaves the host in the way if it gets slower still.
+
+## On running processes
+
+`benchmarks/unwell` ran each case once, on seven hosts, with `2b048768` for links and `1c345974` for CPU. Other work held the machine at a load of 140 to 220 on 32 cores, so calm answers took six times as long as usual.
+
+| the slow host | its fault | result |
+| --- | --- | --- |
+| leads | CPU | named after 9 s, and the job resumed without it after 32 |
+| leads | 20% loss | after 7 and 23 s |
+| leads | 100 Mbit/s | named after 12 s, and not moved in 70. The answers were no slower |
+| has the only copy of a destroyed host's ranks | CPU | The job resumed after 5 s, and named it after 17. **It had not been moved by 55 s.** |
+| the same | 20% loss | It was named as cut off after 8 s. **The job had not resumed by 70 s.** Once that host was destroyed too, the job built again |
+
+No answer was wrong.
+
+Two jobs with even noise and two with hot keys then ran side by side, for 53 minutes in all, with `2b048768`. Each pair shared four cores, and the other work was not kept off those.
+One pair named nobody. In the other, both jobs named the hosts on the same two cores, as 1.8 to 4 times slower, and **each left one out.** One of them also began a move that could not be made.
+Probably those cores were busier, but that was not recorded, and nor was whether the moves paid.
