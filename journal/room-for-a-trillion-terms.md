@@ -49,7 +49,10 @@ Jobs were then stopped at each of their safe points under `9d68493` and `30f970d
 | 4 | 105.80 to 105.82 | 105.81 to 105.84 | 5.2 to 5.3 | 5.5 to 5.7 |
 | 64 | 8.41 to 8.42 | 8.38 to 8.41 | 8.3 to 9.1 | 8.7 to 10.2 |
 
-Instructions were not counted. The host has no counters, and the launcher does not run under Valgrind.
+Eight more runs each at P = 4 took 16.3 to 19.4 s of user time before, and 16.3 to 20.6 s after. So both builds were run at once on one core, where they share the noise.
+On five cores their user times then differed by -0.7% to 0.5%. These figures are from before the survey's sums were widened.
+
+Instructions were not counted. The host has no counters, and both builds crash under Valgrind.
 
 ## `plan --estimate`
 
@@ -72,6 +75,9 @@ The model lets it fall along a logistic curve, at a rate that is called the *ben
 | chemistry | 3.0e6 | 40 | 0.34 | 0.27 | 0.23 | 0.20 | 0.14 |
 
 The likely figure takes 0.3, the low one 0.5 and the high one 0. Those were chosen on these circuits, and so were the margins.
+
+Two counts were made afterwards. The lattice had 6.9e7 terms for an estimate of 6.5e7. The wide chain had 2.4e7 for 2.6e7, and needs 121 MiB a rank for an estimate of 130.
+A job of 20 modes under `max_length` 8 had 5.8e7, below its range of 6.6e7 to 1.9e8.
 
 What failed:
 
