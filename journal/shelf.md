@@ -47,7 +47,7 @@ Three details were not obvious.
 
 ## The page cache
 
-Files are read and written through the cache, with advice to read ahead and to drop pages. That needs no thread, and works on a network disk. `O_DIRECT` with asynchronous calls was not built.
+Files are read and written through the cache, with advice to read ahead and to drop pages. That needs no thread, and works on a network disk. A large plan is now [read past the cache](direct-reads.md).
 While the rank has room for all of its shelves, the pages are left to the kernel, so a short job never waits for the disk. That is no gain in memory, so all figures are taken under a limit that counts the cache.
 
 An evaluation of the lattice at P = 4 reads about 50 bytes a term, or 0.6 GB, which at 2 GB/s is 0.3 s beside 0.45 of computing. Seconds, as the range of two or three runs:
