@@ -69,6 +69,24 @@ until one has landed in each stretch, and did not get there in three minutes.
 The same machine failed a bound on a rank's memory by 23 KiB. I expected noise, but it was code: as results filled the budget, passes
 went from eight points to four and to one, and the rank kept the code of all three. It now sheds that, which leaves 290 KiB or more to spare.
 
+## Thin margins
+
+I ran the suites as CI does, on 32 cores at a load of 70 to 200. A copy of the end-to-end tests logged both sides of 172 comparisons, which I ranked by
+their margin over its spread. Five tests failed, and two of those were the product's fault.
+
+| failure | cause | cure |
+| --- | --- | --- |
+| A job that should outgrow 6 MiB finished. | It took 6.5 MiB, but its charges fitted. Only the look at the real size, every 250 ms, could refuse it, so a quick machine accepted it. | A count with no gradient ends by holding its real peak against the budget. |
+| A resumed job passed its planned budget by 11 KiB. | A build sheds the code of the rank's start, and a propagation afresh did not. | It does. The margin was 25 to 117 KiB in 12 runs, and is 465 to 541 in 18. |
+| A job never reached the round that its test awaited. | The test took the round from a run whose slow build had narrowed the passes. | That run makes no commits, so the clock has no say. |
+| A host that was rebooted found its ranks taken over. | The test took 4 s to bring it back. | The others are suspended meanwhile. |
+| Two hosts never met. | Each gave up after 2 s, and was refused by the other's port. | One starts first, and waits. |
+
+To judge that count as `plan` does would be exact too. But it would refuse finished jobs that had kept their budget, since a plan has a margin.
+
+Two ratios of prediction to peak are 1.47 to 1.48, for a limit of 1.5. I expected noise to decide them. But in 20 runs each, on 2 and on 30 cores, the peaks
+were 3,224 to 3,280 KiB where 3,175 would do, and 7,536 to 7,556 where 7,417 would. They stay, and will fail if a small rank loses some 45 KiB and its prediction does not.
+
 ## What is left
 
 The command has no room to grow. `python/` still compiles the library for itself, for about 190 s. To share that, it would have to join the workspace and be
