@@ -117,3 +117,15 @@ Smaller passes would save most of that, but add rounds to a build that is alread
 - Freeing the launcher's job showed that its share had left out the errors in the answer. The unfreed job had hidden that.
 - The first checkpoints gave a value of 108 for 1.1. A block counts its slots from a page, not from a stage, so one run of slots can straddle two legs.
 - Python and C hand an error back as text, so damage ended their jobs where it restarted Rust's. The world now remembers the cause.
+
+## Later attempts at two misses
+
+Each is one run with no commits. Neither change was kept.
+
+| job | change | worst rank, MiB | why not |
+| --- | --- | --- | --- |
+| `ising-91m` at P = 512 in 10.3 MiB, where the aim is 6.5 | The plan borrows only room that the rank has needed before, and the blocks' scratch is freed after each stage. | 7.22 to 6.72, and the median 7.12 to 6.37 | The job needs no less. It would leave memory unused, and read the disk instead. |
+| the scrambling circuit's value alone at P = 16, where the aim is 36 bytes a term | Scratch is freed after each stage, as on many ranks. | 21.0 to 20.7, or 37.8 to 37.3 bytes a term | It spends 28% more time in the kernel. Freeing the blocks' scratch too gained nothing more. |
+
+The first peak is an evaluation's: 3.1 MiB of inputs, and volumes of the plan in what the budget leaves. With the change it is the build's, with 2.4 MiB in its largest array and 1.8 in the next three.
+In the second job the pool of rows is 12.1 MiB, code is 1.5, and no other mapping reaches 1.
