@@ -373,7 +373,8 @@ def with_admitted_losses(events: list[Event]) -> Iterator[Event]:
     for event in events:
         if event["kind"] in ("may build again", "expected"):
             is_allowed, is_rebuilding = event["kind"] == "may build again", False
-        text, launch = event.get("line", "").partition("] ")[2], event.get("launch", 0)
+        text = event["line"].partition("] ")[2] if event["kind"] == "stderr" else ""
+        launch = event.get("launch", 0)
         if is_allowed and "builds again" in text:
             is_allowed, is_rebuilding, told, late = False, True, defaultdict(set), set()
             yield {"kind": "loss"}
