@@ -469,7 +469,7 @@ Ranks restore their peak if the leader knows that this launch has committed, and
 It had `--lanes 12` on 16 shared cores, with link-time optimisation. The load average was 73 after four minutes.
 
 - **`evaluations` broke statements 6 and 40.** A rank was killed after each 0.4 s of CPU time. The job got to round 1852 through about 60 kills, then began there ten times, and gave up with 75.
-  That is not traced. Promise 1 allows it only if a restore, one step and a commit took longer than that.
+  A restore took about that long, and is now [five times cheaper](lazy-restores.md).
 - **`slow_hosts` broke statement 65.** A host that was short of CPU was named and left out, but with the wrong cause: a slow link, with round trips of 5.6 ms against 0.4.
 - In `durable_builds` the record passed, but so did the forgery `answer_from_the_build_before`. So that record proves less than it should. Why is not traced.
 

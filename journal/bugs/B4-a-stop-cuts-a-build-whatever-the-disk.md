@@ -1,6 +1,6 @@
 # A stop or a restart cuts a build whatever the disk
 
-**Open.** No fix was built.
+**Open,** but for the refusal, which now counts the blocks of the folder's files.
 
 **Found by** a model that wrote none of the code, testing jobs on just the disk that `plan` asks for.
 
@@ -8,8 +8,8 @@
 94b79f1 has both. With eight machines, one SIGTERM left a folder beside which each launch was refused: "commits need 79.2 MiB", of 79.2 MiB. The commit stays whole in each case, and more disk resumes it.
 
 **Cause, from reading.** `plan` leaves out a build's cuts, which the pace skips where they do not fit. But `Pacer::step` obeys a stop whatever `lacks_disk` says, and keeps an order that it placed before the ranks
-showed that they build. The refusal credits the folder with the lengths of its files, and not with their blocks.
+showed that they build. The refusal credited the folder with the lengths of its files, and not with their blocks.
 
-**What could be tried.** A stop that lacks the disk could go without its cut, which would give up the work that it promises to save. The refusal could count blocks.
+**What could be tried.** A stop that lacks the disk could go without its cut, which would give up the work that it promises to save. That was not built: it would lose a build for certain, where today more disk resumes it.
 
 **Test.** `tests/known_bugs/operating/stops_within_a_build_fill_the_disk.py` shows the stops and the refusal. It is a race.

@@ -1,6 +1,6 @@
 # An attempt that is shorter than its restore gets nowhere
 
-This one is open.
+The limit remains, but a restore is now [several times cheaper](../lazy-restores.md). What follows is from before that.
 
 **Found by** the [independent check](../independent-check.md), in `evaluations-14001-0`, and again by a model that wrote none of the code.
 
@@ -10,7 +10,7 @@ with 75 at its last commit. On a busy virtual machine, new pages alone make a re
 **What was mended.** An attempt needs its restore, a step and a cut. [The cut is now far cheaper](H7-a-job-that-was-hit-often-crawled.md), and the ranks spend nothing
 while it is committed. The trial passed unchanged at a load average of 45 to 65, with 10 kills and at most 2 attempts in vain. That is one run, and the restore is as it was.
 
-**What was tried.** [`experiments/lazy-plan`](../../experiments/lazy-plan/README.md) reads the plan a stage at a time. One run each, at a load average of 65 to 150:
+**What was tried.** A sketch read the plan a stage at a time. One run each, at a load average of 65 to 150:
 
 | kills after this share of an evaluation | with the whole plan | a stage at a time |
 | --: | --- | --- |

@@ -236,6 +236,7 @@ so the code and tests that they name may be gone.
 - [An accepted job filled the disk that `plan` asked for](B4-an-accepted-job-filled-its-disk.md)
 - [A tiny job filled the disk that `plan` asked for](B4-a-tiny-job-filled-its-disk.md)
 - [`plan` guessed the size of a cut within an evaluation](B4-plan-guessed-the-size-of-a-cut.md)
+- [Ranks that were suspended in turn left a job idle](B6-suspended-ranks-left-a-job-idle.md)
 - [A stop or a restart cuts a build whatever the disk](B4-a-stop-cuts-a-build-whatever-the-disk.md)
 - [An upgrade on a full disk needs two launches](B4-an-upgrade-on-a-full-disk-needs-two-launches.md)
 - [A take-over filled the disk](B4-a-take-over-filled-the-disk.md)

@@ -1,6 +1,6 @@
 """A rank is killed after each 0.2 of an evaluation's CPU time, so one evaluation should take about five attempts.
 
-Most of each goes to the restore, so it takes 11 to 37. The control kills nothing. $SHARE sets the 0.2.
+Each also restores, cuts and loses its last steps, so it has taken 13. The control kills nothing. $SHARE sets the 0.2.
 """
 
 import harness

@@ -1,7 +1,7 @@
-"""A rank is killed after each 0.08 of an evaluation's CPU time, which is less than a restore of 450 MB takes.
+"""A rank is killed after each 0.08 of an evaluation's CPU time, which can be less than a restore, a step and a cut.
 
-Ten attempts in a row get nowhere, and the job gives up with 75. The control kills nothing. $SHARE sets the 0.08.
-With 0.6 it shows only where new pages are slow to get.
+Ten attempts then get nowhere, and the job gives up with 75. The control kills nothing. $SHARE sets the 0.08.
+It shows only where new pages are slow to get.
 """
 
 import harness
