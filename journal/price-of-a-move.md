@@ -81,3 +81,6 @@ No answer was wrong.
 Two jobs with even noise and two with hot keys then ran side by side, for 53 minutes in all, with `2b048768`. Each pair shared four cores, and the other work was not kept off those.
 One pair named nobody. In the other, both jobs named the hosts on the same two cores, as 1.8 to 4 times slower, and **each left one out.** One of them also began a move that could not be made.
 Probably those cores were busier, but that was not recorded, and nor was whether the moves paid.
+
+The same four jobs ran again with `1c345974`, whose rule for leaving is the same, for 52 minutes in all. **Nothing moved,** and all 560 answers and three results were right. Two more runs of hot keys were stopped unfinished, and their logs were not kept.
+Six warnings named the hosts on those two cores again, whose run queues were now seen to be up to twice as long as the others'. One of the six blamed packet loss, which had hit all hosts alike.
