@@ -40,3 +40,10 @@ just when a third share hurts most. Such a host no longer stands in, and sheds e
 
 - A full disk ended any wait once all hosts were heard. But a host that wakes is heard a beat before its links count as healed, so its return was what ended the job.
 - If the line for the points broke, the reader was to get its ranks back. With a full disk it could not, and the job ended. Now that costs a restart, and the reader is called again.
+
+## Result
+
+Of the same 40 jobs, 7 now stop. In each, a host was still on probation from an earlier pair of faults, which made three sick hosts of five or six.
+
+Two jobs gave a wrong line, both with a gradient at P = 19, and the script had not kept it. That build had a bug in resuming just where two passes meet. On one host, and without any change described here,
+it spoils this job at one round in seven. With its fix, that round resumes right, and the two seeds passed three times each.
