@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -29,6 +30,11 @@ pub fn program_key(format: &str, job: &Job) -> [u8; 32] {
 /// Whether a file is empty, or holds some count. Any other is the user's.
 fn may_be_replaced(bytes: &[u8]) -> bool {
     bytes.is_empty() || bytes.starts_with(FIRST_LINE)
+}
+
+/// The disk that a state folder's count takes. It lies beside the machines' parts.
+pub(super) fn count_disk_bytes(dir: &Path) -> u64 {
+    dir.join(NAME_IN_FOLDER).metadata().map_or(0, |file| 512 * file.blocks())
 }
 
 /// Where one job's count is kept.

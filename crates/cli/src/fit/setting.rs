@@ -8,6 +8,7 @@ use hashferry_agent::{Reckoning, Room, Status};
 use hashferry_workloads::{Count, Sizer};
 
 use super::PackedJob;
+use super::saved::count_disk_bytes;
 use crate::args::Options;
 use crate::cluster::Cluster;
 use crate::limits;
@@ -62,9 +63,10 @@ impl Setting {
             let folder =
                 std::path::absolute(commits.dir.clone().unwrap_or_else(hashferry_agent::default_parent_dir)).ok()?;
             let disk = folder.ancestors().find_map(|path| rustix::fs::statvfs(path).ok())?;
-            let stored = commits.dir.as_deref().and_then(|dir| hashferry_agent::glance(dir).ok());
+            let stored_bytes =
+                |dir| hashferry_agent::glance(dir).map_or(0, |status| status.disk_bytes) + count_disk_bytes(dir);
             let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
-            Some((folder, free_bytes.saturating_add(stored.map_or(0, |status| status.disk_bytes))))
+            Some((folder, free_bytes.saturating_add(commits.dir.as_deref().map_or(0, stored_bytes))))
         };
         let room = Room::measure(machines / hosts, copies, commits.dir.as_deref());
         let launcher_bytes = job.launcher_bytes(machines / hosts, machines);
