@@ -471,7 +471,7 @@ It had `--lanes 12` on 16 shared cores, with link-time optimisation. The load av
 - **`evaluations` broke statements 6 and 40.** A rank was killed after each 0.4 s of CPU time. The job got to round 1852 through about 60 kills, then began there ten times, and gave up with 75.
   A restore took about that long, and is now [five times cheaper](lazy-restores.md).
 - **`slow_hosts` broke statement 65.** A host that was short of CPU was named and left out, but with the wrong cause: a slow link, with round trips of 5.6 ms against 0.4.
-- In `durable_builds` the record passed, but so did the forgery `answer_from_the_build_before`. So that record proves less than it should. Why is not traced.
+- In `durable_builds` the record passed, but so did the forgery `answer_from_the_build_before`. So that record proves less than it should. [The cause](#the-forgery-that-passed) was in the trial.
 
 ### Two faults at once
 
@@ -480,3 +480,63 @@ In six jobs it removed racks after local saves. In all 34 jobs, every answer had
 
 - A host that returns empty has no vote until an attempt takes it in, a timeout later. The client assumed that it counts at once, as the manual had suggested. A further loss then stops a job that has most of its hosts, and the message does not say why.
 - A job does not build again while a host is left out for its disk, since that host is neither a member nor silent.
+
+## After loans, lazy restores and direct reads
+
+A model that wrote none of the product listed the promises again, and added statements 79 to 86 with 24 kinds of trial. They cover two faults at once, a sick leader, a slow host with a rank's
+last copy, full and uneven machines, `max_terms`, blocks and other circuits. It also read the product's changes since `9d68493e`. No earlier trial's limits or seed changed.
+
+### The forgery that passed
+
+Each of a job's four other builds lies at its own point with a chance of one in four. In the first job of `durable_builds-10080-0`, three did, and no point was asked on the fourth or on the one after it.
+So an answer from the build before was the right answer: on that job's record, the forgery changes no byte. A second job hides this, and a busy machine has no time for one.
+
+The judge was sound, and the trial showed too little. Those trials now end with a build at half the job's angles, and ask all five points there. The forgery spoils one of those answers, where it had spoilt all.
+
+### What it found
+
+| trial | on | fault | now |
+| --- | --- | --- | --- |
+| `stages-601-0` | `42b45539` | **A wrong answer with status 0:** 1.52 for 0.099. On over 16 processes the two passes meet and swap values. A job that resumed just there swapped values that it had not yet read back. The lazy restore had brought that in, so no release has it. | mended |
+| `two_partners-1-0` | `9d68493e` | A host was destroyed and its partner's disk filled. The job waited, and exited with 75. That gap was known. | mended |
+| `two_partners-2-0` | `9d68493e` | A host was destroyed and its partner's ranks kept dying. The partner had the only copy, so it got ranks again, until 100 restarts were spent. | mended |
+| `two_partners-5-0`, `-6-0` | `9d68493e` | `drain` was refused as the host's partner failed, once with a false reason. | mended |
+| `slow_hosts-602-0` | `b31f77a4` | A host that was short of CPU was named after 24 s, and not left out in 120. | stands |
+| `slow_link-602-0` | `b31f77a4` | A link of 100 Mbit/s, which cost about 30% of the answers, was not named in 120 s. | stands |
+
+The last two ran with nine trials on six cores, so every host lacked CPU. With two or three trials at a time they passed, on that commit and on `9d68493e`. They are not traced further.
+
+**Random kills are a poor way to find one bad safe point.** The wrong answer showed in one trial of 23. Before it, 80 jobs that resumed every few safe points had all kept their bits, and a reading of the change had found nothing.
+None of those jobs had over nine processes. `rehearsed` and `rehearsed_wide` now resume at every safe point. On the faulty build, the second gave a wrong answer with one seed of four.
+
+Three failures were the check's own. The judge held `max_terms` to exact answers. It took a woken host's repeat of the log for a second rebuild, and the mend for that crashed on a growing job's ready line.
+Two more trials ended on a SIGHUP from outside, which reached both at one instant.
+
+### Changed tests
+
+These were read, and not run.
+
+| test | verdict |
+| --- | --- |
+| `a_move_waits_until_it_would_have_saved_the_time_to_copy_the_state` | Upheld. The old one held the doubled price. The window is 10 s wide, and was 60. |
+| `time_to_leave`, in the noisy fleet | **Looser**: its limit had gone from 250 to 400 s for the old tests too. They have 250 again. |
+| `a_job_that_needs_that_machine_stops_with_the_disks_error` | Upheld, with the same limit. Its disks now fail reads too, since a full one can lend its copies. |
+| `points_that_were_finished_outlast_a_later_one_that_outgrows_the_budget` | Its job is now far over the budget. It had failed for a fault of the product, which was mended, and a new test keeps the near case. |
+| `memory/parameters.rs` | As strict by the sizes that its author measured. One limit no longer moves with a measured peak, and one baseline has three points. |
+| `a_pass_of_eight_points_resumes_within_the_budget_of_one` | As strict. Only the undisturbed run has lost its commits. |
+| `catches_up_after`, `an_interface_that_leads_nowhere_is_passed_over_or_else_named`, and four tests now on the leash | The same assertions, with the order of events fixed. |
+
+## Seed 52434, on the code of `afd763bc`
+
+180 of 182 trials passed in 842 s, with 3,214 faults, and 811 of 811 forgeries were caught. No answer was wrong, and no commit was undone. The seed was drawn beforehand, and no trial was changed or run again.
+It had `--lanes 12` on 30 cores, with link-time optimisation. The load average was 10 at the start, and 88 after five minutes.
+
+- **`short_disk` broke statements 6 and 41.** A job that had stopped on a full disk was refused on just the disk that `plan` asks for. It needs one block more, since its `count` file lies outside the machine's folder and is not credited.
+  By the same steps, `9d68493e` lacks over 16 KiB. The breach of 41 is the trial's fault: it demands kept work of a launch that was refused before it started.
+- **`moved` broke statement 50, by the check's fault.** The record knows a launch by its process id, and the kernel gave one id to two launchers, 20 s apart. So the client of the fourth job read the first job's lines.
+  That launch itself had printed nothing, and the 145 replies that the client took from that job's other launches were right.
+
+None of those three faults is mended. The two records were not forged, since only one that passes is.
+
+On the same programs, `evaluations`, `slow_hosts` and `durable_builds` passed with seed 10080, and `evaluations` with 27449. They caught 23 of 23 forgeries.
+The two `evaluations` ended after 12 and 15 kills, and at most two attempts in a row began at one round.
