@@ -96,7 +96,7 @@ def squeeze(case: Case, counted_at: int | None, kills: int) -> None:
         seen = len(case.recorder.events)
         case.recorder.add("afresh")
         launch = case.start(f"--dir state-{number} --memory {budget}" + " --count count" * bool(counted_at))
-        case.recorder.add("budget", launch=launch.launcher.pid, bytes=budget, least=least)
+        case.recorder.add("budget", launch=launch.number, bytes=budget, least=least)
         # A restore must fit the budget too.
         for round_ in any_rounds(case, faults):
             if creep(case, launch, round_) and (ranks := launch.ranks()):
@@ -122,8 +122,8 @@ def queue(case: Case) -> None:
     asked = case.random.choices(range(len(pool)), k=case.random.randint(16, 40))
     (case.folder / "points").write_text("".join(json.dumps(pool[point]) + "\n" for point in asked))
     launch = case.start(f"--dir state --points points --memory {least}")
-    case.recorder.add("stream", launch=launch.launcher.pid, asked=asked)
-    case.recorder.add("budget", launch=launch.launcher.pid, bytes=least, least=least)
+    case.recorder.add("stream", launch=launch.number, asked=asked)
+    case.recorder.add("budget", launch=launch.number, bytes=least, least=least)
     case.finish([launch])
 
 
@@ -131,7 +131,7 @@ def peaks(case: Case) -> None:
     """The build sets the peak, and the attempt after the kill only replays."""
     talk = Talk(case, case.start(f"--dir state --points - --machines {case.any_machines()}"))
     talk.hear()
-    case.recorder.add("peak", launch=talk.launch.launcher.pid, bytes=talk.launch.peak_bytes())
+    case.recorder.add("peak", launch=talk.launch.number, bytes=talk.launch.peak_bytes())
     victims = [each for each in talk.launch.processes() if each.rank is not None or case.random.random() < 0.3]
     victim = case.random.choice(victims)
     case.recorder.add("fault", name=f"kill {victim}")
@@ -148,7 +148,7 @@ def regrown(case: Case) -> None:
         case.recorder.add("resize")
         least = least_budget(case, "")
         launch = case.start(f"--dir state --resize --memory {least}")
-        case.recorder.add("budget", launch=launch.launcher.pid, bytes=least, least=least)
+        case.recorder.add("budget", launch=launch.number, bytes=least, least=least)
         if round_ is None or not creep(case, launch, round_):
             break
         case.stop("SIGTERM", launch)

@@ -14,4 +14,4 @@ def tenth(case: Case) -> None:
     launch = case.start("--dir state")
     watch(launch, case.folder / "state/machine-0", case.recorder, 10 * PATIENCE_S)
     case.finish([launch])
-    case.recorder.add("costed", launch=launch.launcher.pid)
+    case.recorder.add("costed", launch=launch.number)

@@ -33,7 +33,7 @@ class Client:
             while not (self._is_ending or self.launch.has_ended()):
                 fresh = self.case.recorder.events[seen:]
                 seen += len(fresh)
-                self.lines += sum(event["launch"] == launcher.pid for event in of_kind(fresh, "stdout"))
+                self.lines += sum(event["launch"] == self.launch.number for event in of_kind(fresh, "stdout"))
                 # The first line says "ready".
                 if len(self.asked) + 1 - self.lines < IN_FLIGHT:
                     self.asked.append(draw.randrange(len(pool)))
@@ -43,7 +43,7 @@ class Client:
     def end(self, statement: int) -> None:
         self._is_ending = True
         self._thread.join()
-        self.case.recorder.add("stream", launch=self.launch.launcher.pid, asked=self.asked, statement=statement)
+        self.case.recorder.add("stream", launch=self.launch.number, asked=self.asked, statement=statement)
 
 
 class Fleet:
@@ -71,7 +71,7 @@ class Fleet:
         for machine in machines:
             folder = f"{self.shared} --shared-storage" if self.shared else f"host-{machine}"
             launch = self.launches[machine] = self.case.start(f"--machine {machine} --dir {folder} {options}")
-            self.case.recorder.add("stream", launch=launch.launcher.pid, asked=None)
+            self.case.recorder.add("stream", launch=launch.number, asked=None)
             if machine == 0:
                 self.client = Client(self.case, launch)
             elif launch.launcher.stdin:

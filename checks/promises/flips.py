@@ -91,7 +91,7 @@ def await_calm(fleet: Fleet) -> None:
         lines = reversed(of_kind(fresh(), "stderr"))
         late = itertools.takewhile(lambda event: not re.search("damaged|restart", event["line"]), lines)
         hosts = [event["launch"] for event in late if SAVED.search(event["line"])]
-        return all(hosts.count(launch.launcher.pid) > 1 for launch in fleet.launches.values())
+        return all(hosts.count(launch.number) > 1 for launch in fleet.launches.values())
 
     fleet.wait("commits", is_calm)
 

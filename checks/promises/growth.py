@@ -149,7 +149,7 @@ def unsynced(case: Case, launch: Launch, what: str) -> Iterator[None]:
             )
             # A commit whose last sync had returned may still be reported.
             time.sleep(0.5)
-            case.recorder.add("unsynced", what=what, launch=launch.launcher.pid)
+            case.recorder.add("unsynced", what=what, launch=launch.number)
         yield
         busy = time.time()
 

@@ -62,7 +62,7 @@ class HostsTrial(Trial):
         options += f" --dir {self.state(machine)} --timeout {self.timeout_s}s --commit-every {self.pace}"
         options += " --max-restarts 1000" + " --shared-storage" * self.is_shared
         self.hosts[machine] = Launch(self.command(options, "."), self.folder, self.recorder)
-        self.recorder.add("host", machine=machine, launch=self.hosts[machine].launcher.pid)
+        self.recorder.add("host", machine=machine, launch=self.hosts[machine].number)
 
     def start(self, max_restarts: int = 1000, more: str = "") -> None:
         for machine in range(self.machines):
@@ -90,7 +90,7 @@ class HostsTrial(Trial):
             self.recorder.add(
                 "status",
                 machine=machine,
-                launch=launch.launcher.pid,
+                launch=launch.number,
                 since=since,
                 due=due,
                 shown=None if done.returncode else json.loads(done.stdout),

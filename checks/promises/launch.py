@@ -1,6 +1,7 @@
 """One launch of `hashferry`: its output goes to the record, and its processes can be found and signalled."""
 
 import contextlib
+import itertools
 import os
 import re
 import signal
@@ -13,6 +14,9 @@ from pathlib import Path
 from typing import IO
 
 from record import Recorder
+
+# The record knows a launch by one of these, since a process id can come twice. Forgeries use the lower ones.
+NUMBERS = itertools.count(100)
 
 
 @dataclass(frozen=True)
@@ -69,8 +73,9 @@ def identify(pid: int) -> Process | None:
 class Launch:
     def __init__(self, command: list[str], folder: Path, recorder: Recorder) -> None:
         self.recorder, pipe, start = recorder, subprocess.PIPE, time.time()
+        self.number = next(NUMBERS)
         self.launcher = subprocess.Popen(command, cwd=folder, stdin=pipe, stdout=pipe, stderr=pipe, bufsize=0)
-        recorder.add("launch", command=command, launch=self.launcher.pid, time=start)
+        recorder.add("launch", command=command, launch=self.number, time=start)
         streams = {"stdout": self.launcher.stdout, "stderr": self.launcher.stderr}
         self._readers = [threading.Thread(target=self._copy, args=item, daemon=True) for item in streams.items()]
         for reader in self._readers:
@@ -79,7 +84,7 @@ class Launch:
     def _copy(self, kind: str, stream: IO[bytes]) -> None:
         for line in open(stream.fileno(), errors="replace", closefd=False):  # noqa: SIM115
             if line.endswith("\n"):
-                self.recorder.add(kind, line=line[:-1], launch=self.launcher.pid)
+                self.recorder.add(kind, line=line[:-1], launch=self.number)
 
     def processes(self) -> list[Process]:
         return [process for pid in descendants(self.launcher.pid) if (process := identify(pid))]
@@ -113,4 +118,4 @@ class Launch:
         status = self.launcher.wait()
         for reader in self._readers:
             reader.join()
-        self.recorder.add("exit", status=status, expected=expected, launch=self.launcher.pid)
+        self.recorder.add("exit", status=status, expected=expected, launch=self.number)

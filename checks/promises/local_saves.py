@@ -59,7 +59,7 @@ class SlowFleet(ShelvedFleet):
         return self.case.random.choice(sorted(self.launches)[1:])
 
     def owe_the_save(self) -> None:
-        self.case.recorder.add("save owed", launch=self.launches[0].launcher.pid)
+        self.case.recorder.add("save owed", launch=self.launches[0].number)
 
 
 Hit = Callable[[SlowFleet], None]
@@ -94,7 +94,7 @@ def drain_and_wipe(fleet: SlowFleet) -> None:
 
 
 def wipe(fleet: SlowFleet) -> None:
-    fleet.case.recorder.add("save lost", launch=fleet.launches[0].launcher.pid)
+    fleet.case.recorder.add("save lost", launch=fleet.launches[0].number)
     with fleet.until_begun():
         fleet.kill("wipe a host, which returns", victims := [fleet.any_but_the_reader()])
         fleet.wipe(victims)
@@ -103,7 +103,7 @@ def wipe(fleet: SlowFleet) -> None:
 
 def wipe_neighbours(fleet: SlowFleet) -> None:
     first = fleet.case.random.randrange(1, HOSTS - 1)
-    fleet.case.recorder.add("save lost", launch=fleet.launches[0].launcher.pid)
+    fleet.case.recorder.add("save lost", launch=fleet.launches[0].number)
     with fleet.until_begun():
         fleet.kill("wipe two neighbours, which return", victims := [first, first + 1])
         fleet.wipe(victims)
@@ -111,7 +111,7 @@ def wipe_neighbours(fleet: SlowFleet) -> None:
 
 
 def damage(fleet: SlowFleet) -> None:
-    fleet.case.recorder.add("save lost", launch=fleet.launches[0].launcher.pid)
+    fleet.case.recorder.add("save lost", launch=fleet.launches[0].number)
     with suspended(fleet.ranks()):
         shelves.flip_bits(fleet.case, fleet.case.folder / f"host-{fleet.case.random.choice(fleet.machines)}")
     shelves.kill_a_rank(fleet)
@@ -122,7 +122,7 @@ def walk(case: Case, hits: list[Hit]) -> None:
     with SlowFleet(case) as fleet, case.recorder.expecting(73, "local saves", [WARNING.pattern], LOSSES):
 
         def saves_again() -> bool:
-            fresh, reader = fleet.since_now(), {"launch": fleet.launches[0].launcher.pid}
+            fresh, reader = fleet.since_now(), {"launch": fleet.launches[0].number}
             fleet.wait("a local save", lambda: fleet.lines() or logged(of_launch(fresh(), reader), LOCAL_SAVE))
             return not fleet.lines()
 

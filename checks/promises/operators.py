@@ -147,4 +147,4 @@ def synced(case: Case) -> None:
             paths = [str((case.folder / name).resolve()) for name in names]
             if Path(paths[-1]).is_relative_to(out):
                 case.recorder.add("rename" if "rename" in call else "sync", paths=paths, **span)
-    case.recorder.add("traced", launch=talk.launch.launcher.pid, folder=str(out), processes=case.processes)
+    case.recorder.add("traced", launch=talk.launch.number, folder=str(out), processes=case.processes)

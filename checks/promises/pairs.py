@@ -67,7 +67,7 @@ class Others:
 
     def finish(self) -> None:
         for launch in self.launches.values():
-            self.case.recorder.add("stream", launch=launch.launcher.pid, asked=None)
+            self.case.recorder.add("stream", launch=launch.number, asked=None)
         self.case.finish(list(self.launches.values()))
 
 

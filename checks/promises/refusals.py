@@ -7,7 +7,7 @@ from budgets import least_budget
 from case import Case
 from faults import small_disk
 from launch import Launch
-from record import BEGUN, logged
+from record import BEGUN, logged, periods
 
 ADVICE = re.compile(r"the smallest (?:budget|P) that would do: (?:--memory )?(\d+\w*)$")
 
@@ -18,7 +18,10 @@ def await_refusal(case: Case, launch: Launch, lacks: str, statuses: tuple[int, .
     status = launch.launcher.returncode
     launch.finish(status if status in statuses else statuses[0])
     if status:
-        case.recorder.add("refused", launch=launch.launcher.pid, lacks=lacks, keeps=keeps)
+        # A job that lacks disk may be refused before it has ever begun, and then has no work to keep.
+        if lacks == "disk" and not logged(periods(case.recorder.events, "case")[-1], BEGUN):
+            keeps = 0
+        case.recorder.add("refused", launch=launch.number, lacks=lacks, keeps=keeps)
     return bool(status)
 
 
@@ -28,7 +31,7 @@ def short_memory(case: Case) -> None:
 
     def start(folder: str, budget: int) -> Launch:
         launch = case.start(f"--dir {folder} --machines {machines} --memory {budget}")
-        case.recorder.add("budget", launch=launch.launcher.pid, bytes=budget, least=least)
+        case.recorder.add("budget", launch=launch.number, bytes=budget, least=least)
         return launch
 
     for folder, budget in (("early", int(least * case.random.uniform(0.7, 0.95))), ("late", least - 4096)):

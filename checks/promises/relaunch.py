@@ -83,7 +83,7 @@ def traced(case: Case) -> None:
         events = []
     names = [event["args"]["name"] for event in events if event["name"] == "process_name"]
     rounds = {event["args"]["round"] for event in events if event["ph"] == "X" and event["pid"] == 0}
-    case.recorder.add("trace", machines=machines, names=names, rounds=sorted(rounds), launch=launch.launcher.pid)
+    case.recorder.add("trace", machines=machines, names=names, rounds=sorted(rounds), launch=launch.number)
 
 
 def hosts(case: Case) -> None:

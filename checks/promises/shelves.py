@@ -72,7 +72,7 @@ class ShelvedFleet(Fleet):
     def refill(self, budget: int = 0) -> None:
         for machine in set(self.machines) - set(self.launches):
             self.start([machine], f"{self.options} --memory {budget or self.least}")
-            launch = self.launches[machine].launcher.pid
+            launch = self.launches[machine].number
             self.case.recorder.add("budget", launch=launch, bytes=budget or self.least, least=self.least)
 
     def ranks(self) -> list[int]:
@@ -346,7 +346,7 @@ def large_and_tight(case: Case) -> None:
     least = case.output(f"plan job.json -n {case.processes}")["peak_rss_bytes"]
     for options in ("--no-commit", "--dir state --commit-interval 1s"):
         launch = case.start(f"{options} --memory {least}")
-        case.recorder.add("budget", launch=launch.launcher.pid, bytes=least, least=least)
+        case.recorder.add("budget", launch=launch.number, bytes=least, least=least)
         case.finish([launch])
 
 

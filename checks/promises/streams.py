@@ -10,7 +10,7 @@ from subprocess import DEVNULL, PIPE
 
 from case import Case
 from faults import dropping, suspended
-from launch import Launch, descendants
+from launch import NUMBERS, Launch, descendants
 from record import of_kind
 from shapes import any_angle
 from stops import STOP_S
@@ -30,7 +30,7 @@ class Stream:
         (self.case.folder / f"points-{machine}").write_text("".join(json.dumps(self.pool[k]) + "\n" for k in asked))
         options = f"--dir host-{machine} --points points-{machine} --max-restarts 3"
         launch = self.case.start_host(HOSTS, machine, options)
-        self.case.recorder.add("stream", launch=launch.launcher.pid, asked=asked if machine == 0 else None)
+        self.case.recorder.add("stream", launch=launch.number, asked=asked if machine == 0 else None)
         return launch
 
     def await_answers(self) -> None:
@@ -97,5 +97,5 @@ def unread(case: Case) -> None:
         launcher.send_signal(SIGTERM)
         case.wait("the launcher's exit", lambda: launcher.poll() is not None)
         case.recorder.add("deadline", statement=32, name="SIGTERM (unread)", took=time.time() - start, limit=STOP_S)
-        case.recorder.add("exit", status=launcher.returncode, expected=75, launch=launcher.pid)
+        case.recorder.add("exit", status=launcher.returncode, expected=75, launch=next(NUMBERS))
     case.finish([case.start("--dir other")])

@@ -14,11 +14,11 @@ from trial import Stuck
 class Talk:
     def __init__(self, case: Case, launch: Launch) -> None:
         self.case, self.launch, self.heard = case, launch, 0
-        case.recorder.add("stream", launch=launch.launcher.pid, asked=None)
+        case.recorder.add("stream", launch=launch.number, asked=None)
 
     def lines(self) -> list[Event]:
         events = of_kind(self.case.recorder.events, "stdout")
-        return [event for event in events if event["launch"] == self.launch.launcher.pid]
+        return [event for event in events if event["launch"] == self.launch.number]
 
     def send(self, line: Any) -> None:
         assert self.launch.launcher.stdin
