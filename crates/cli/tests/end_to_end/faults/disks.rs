@@ -133,12 +133,12 @@ fn a_job_asks_for_the_disk_of_every_cut_that_it_cannot_leave_out() {
 fn a_job_is_not_refused_for_the_disk_that_its_own_files_take() {
     let scratch = scratch();
     let Some(mounts) = Namespace::new(&scratch) else { return };
-    scratch.write("job.json", scratch.run("example ising-200k").stdout);
-    let asked_bytes = scratch.json("plan job.json -n 2")["disk_bytes"].as_u64().unwrap();
-    mounts.run(&format!("mkdir state && mount -t tmpfs -o size={} small state", 4 * asked_bytes));
-    mounts.start("solve job.json -n 2 --dir state/job").finish().expect(0, &[]);
+    let job = "ising-ring.json -n 2 --dir state/job --count count";
+    mounts.run("mkdir state && mount -t tmpfs -o size=100m small state");
+    mounts.start(&format!("solve {job}")).finish().expect(0, &[]);
+    let asked_bytes = scratch.json("plan ising-ring.json -n 2 --count count")["disk_bytes"].as_u64().unwrap();
     mounts.run(&format!("test -s state/job/count && mount --options-mode=ignore -o remount,size={asked_bytes} state"));
-    mounts.start("plan job.json -n 2 --dir state/job").finish().expect(0, &[]);
+    mounts.start(&format!("plan {job}")).finish().expect(0, &[]);
 }
 
 #[test]
