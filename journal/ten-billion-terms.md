@@ -51,7 +51,7 @@ The rehearsal, at nearly the same load a machine, had predicted 530 and 19 s. Th
 - The commit that is forced after 15 minutes held the job to a crawl for about three minutes.
 - An evaluation read 1.8 GB a machine, where the rehearsal read 0.2. In one sample of 16 machines, none waited for its disk, and they were idle for 41 to 63%.
 
-So waiting for the slowest machine explains much of it. How much would remain on steady machines is not known, and no second attempt was made. Moving a few ranks from a slow host, in place of all or none, is the next thing to try.
+So waiting for the slowest machine explains much of it. How much would remain on steady machines is not known.
 
 ## The question for a thousand machines
 
@@ -95,3 +95,31 @@ In the one run that I ranked, seven more had over 1.25 times, so leaving one out
 The real run fell short of ten billion terms, never lost a rack in its build, and ended before its slow host had moved. The counters, the restore and the price of a move have changed since.
 Do over ten billion terms fit 112 machines while they are still being built, and does the job then get rid of a slow host? Only the full size can say, since that is where memory is tight.
 The cut-off is 3.8e-6. A new draw gave the last rack again, at 87% of the build.
+
+## The second run: `a855296b`
+
+It had **10,167,629,066 terms** and 52,348,157,178 pairs, on older processors than those above. That build had [the fault in lazy restores](lazy-restores.md), which needs a resume within an evaluation. It had none.
+
+| | target | reached |
+| --- | --- | --- |
+| memory | under 2.5 GiB | no kill; at most 2.39 GiB beside the file cache |
+| build | 920 s | **1,730 s to the loss, at 70% of the pruning; 3,200 in all** |
+| an answer on 112 machines | 34 s | **95 to 122 s** |
+| bits | the same | the same in 8 answers at three points, two of them before a host was slowed. None came before the rack's loss |
+| the slope along `[1, 2]` | that of central differences | -0.269644902 for -0.269644906 |
+
+The rack was silent for the whole timeout of 30 s before its ranks were taken over, since it held local saves. The job resumed 103 s later from round 580, the commit that is forced after 15 minutes.
+It then had too little disk for further saves, and said so. The fullest disk reached 20.4 GB of 24.
+
+Times are in seconds, for the median machine:
+
+| | all | user | kernel | stolen by the hypervisor | waiting for the disk | idle |
+| --- | --: | --: | --: | --: | --: | --: |
+| the build | 3,200 | 517 | 806 | 326 | 4 | 1,552 |
+| an answer | 102 | 17 | 21 | 8 | 0 | 55 |
+
+An answer sent 1.3 GB and read 3.0 a machine. Direct reads are asynchronous, so a wait for them may count as idle. The busiest machine of each 4 s was busy for 90 to 95%, and in the build that was one of 53.
+The log named 47 as slow, and left none out. So even with no waiting, the median machine's own 38 s would miss the target, and over half of that is the kernel's.
+
+**The slowed host cost nothing,** which was not expected. Answers took 100 and 121 s before, and 95 to 122 in the ten minutes after. Its quota covered the job but not the network's tunnel, and the job needed little more than a quarter of a core.
+It was named after 86 s, and rightly kept its ranks. So the new price of a move has still not been seen on separate machines.
