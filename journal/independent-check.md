@@ -536,7 +536,14 @@ It had `--lanes 12` on 30 cores, with link-time optimisation. The load average w
 - **`moved` broke statement 50, by the check's fault.** The record knows a launch by its process id, and the kernel gave one id to two launchers, 20 s apart. So the client of the fourth job read the first job's lines.
   That launch itself had printed nothing, and the 145 replies that the client took from that job's other launches were right.
 
-None of those three faults is mended. The two records were not forged, since only one that passes is.
+The two records were not forged, since only one that passes is.
 
 On the same programs, `evaluations`, `slow_hosts` and `durable_builds` passed with seed 10080, and `evaluations` with 27449. They caught 23 of 23 forgeries.
 The two `evaluations` ended after 12 and 15 kills, and at most two attempts in a row began at one round.
+
+## Seed 52434 again, on the code of `834f4f55`
+
+All three faults were then mended. The product credits the count's block. The check numbers its launches, and asks for no kept work of a job that lacked disk before any attempt had begun.
+No limit, workload or timing changed.
+
+The whole check ran once more in the same way, so this seed was no longer fresh. All 182 trials passed in 846 s, with 3,105 faults, and 822 of 822 forgeries were caught.
