@@ -13,7 +13,7 @@ around `rustc` timed each crate. Each figure is from one run, and compile times 
 
 Two runs tie that to the clock. Ten tests took 0.84 of their CPU time on cores of their own, and a compile took the same there. The 133
 tests of `faults` that stay in the command took 165 s on two cores, four at a time, for about 365 CPU seconds under load. So I reckon
-0.5 s on the clock for a CPU second of building, and 0.45 s for one of testing. The whole command has not been timed on two cores.
+0.5 s on the clock for a CPU second of building, and 0.45 s for one of testing.
 
 | CPU seconds | before | after | how |
 | --- | --- | --- | --- |
@@ -87,6 +87,12 @@ To judge that count as `plan` does would be exact too. But it would refuse finis
 Two ratios of prediction to peak are 1.47 to 1.48, for a limit of 1.5. I expected noise to decide them. But in 20 runs each, on 2 and on 30 cores, the peaks
 were 3,224 to 3,280 KiB where 3,175 would do, and 7,536 to 7,556 where 7,417 would. They stay, and will fail if a small rank loses some 45 KiB and its prediction does not.
 
+## On two cores
+
+Each of the README's commands ran once at `afd763bc`, in a fresh clone on two cores, without root. Other work kept the machine's 32 cores at a load of 10 to 250.
+The first took 7:46 minutes. The tests passed in 37:07, which misses the 30: 12 to build, 17 for Rust and C, and 8 for Python with its build.
+They used 64 CPU minutes, and left out ten tests' cgroups. `scripts/check-installs.sh` passed on the same code.
+
 ## What is left
 
 The command has no room to grow. `python/` still compiles the library for itself, for about 190 s. To share that, it would have to join the workspace and be
@@ -94,4 +100,4 @@ built without maturin. The tests of memory take 620 s, and four property tests a
 tests, have since joined the long ones. Each took 20 s or more on the clock in a run at a load of about 45.
 
 Tests in which a fault must outlast `--timeout` still give a few seconds, so a process that is starved for that long can be blamed
-wrongly. None of them failed that way at a load of 400.
+wrongly. None of them failed that way in one run at a load of 400.
