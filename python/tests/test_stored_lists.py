@@ -1,0 +1,41 @@
+"""The lists of 396046d6 bind as they did, with no option."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy
+import pytest
+
+import hashferry
+from support import ROOT
+
+STORED = ROOT / "tests/folders/396046d6"
+UNLISTED = [os.path.realpath(sys.executable), sys.base_prefix, Path(numpy.__file__).parents[1]]
+
+
+def launch(deck="13\n"):
+    words = [hashferry.executable(), "run", "-n2", "--machines=2", "--dir=state", "--input=mesh", "--env=RATE"]
+    words += [*(f"--output={path}" for path in UNLISTED), "--", "./job", "deck", "-imore", "result"]
+    variables = os.environ | {"PYTHON": sys.executable, "RATE": "11"}
+    return subprocess.run(words, env=variables, input=deck, capture_output=True, text=True, check=False)
+
+
+@pytest.mark.parametrize("name", ["list-committed", "list-accepted"])
+def test_a_folder_resumes_and_refuses_a_change(name, tmp_path, monkeypatch):
+    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    monkeypatch.chdir(shutil.copytree(STORED / "list-project", tmp_path / "project"))
+    state = Path(shutil.copytree(STORED / name, "state"))
+    for path in [state, *state.rglob("*")]:
+        path.chmod(0o700)
+    for path in map(Path, ["early.py", "late.py"] * (name == "list-accepted")):
+        path.write_text(path.read_text() + "# accepted\n")
+    Path("result").write_text("the job's own")
+
+    ended = launch()
+    assert (ended.returncode, ended.stdout) == (0, "30030\n"), ended.stderr
+    for edited in ["late.py", "deck"]:
+        Path(edited).write_text("17")
+        assert f"{edited} has changed" in launch().stderr

@@ -1,0 +1,35 @@
+"""Makes `396046d6/list-*`. Run it with the interpreter that has that release's package."""
+
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import numpy
+
+import hashferry
+
+STORE = Path(__file__).resolve().parent / "396046d6"
+
+# The interpreter and NumPy differ from one machine to the next.
+UNLISTED = [os.path.realpath(sys.executable), sys.base_prefix, Path(numpy.__file__).parents[1]]
+
+
+def launch(project: Path, *options: str) -> None:
+    words = [str(hashferry.executable()), "run", "-n2", "--machines=2", "--dir=state", "--input=mesh", "--env=RATE"]
+    words += [*options, *(f"--output={path}" for path in UNLISTED), "--", "./job", "deck", "-imore", "result"]
+    variables = os.environ | {"PYTHON": sys.executable, "RATE": "11"}
+    subprocess.run(words, cwd=project, env=variables, input=b"13\n", check=True)
+
+
+with tempfile.TemporaryDirectory() as scratch:
+    project = shutil.copytree(STORE / "list-project", Path(scratch, "project"))
+    launch(project)
+    shutil.copytree(project / "state", STORE / "list-committed")
+    for name in ["early.py", "late.py"]:
+        with open(project / name, "a") as file:
+            file.write("# accepted\n")
+    launch(project, "--accept-changes")
+    shutil.copytree(project / "state", STORE / "list-accepted")
