@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use super::TIMEOUT;
 use super::machines::Cluster;
-use crate::support::{Running, result_bits};
+use crate::support::{Running, Scratch, result_bits};
 
 const BUILDS_AGAIN: &str = "the job builds again";
 pub const POINT: &str = "[0.1, 0.2]";
@@ -80,5 +80,33 @@ fn a_short_job_with_no_points_does_all_of_its_work_again() {
     let right = result_bits(&cluster.scratch.run(super::LOAD).json());
     for finished in cluster.finish() {
         assert_eq!(result_bits(&finished.expect(0, &[BUILDS_AGAIN]).json()), right);
+    }
+}
+
+/// A scratch folder with the served folders that 396046d6 left on five hosts. See `tests/folders/README.md`.
+fn stored_on_five_hosts() -> Scratch {
+    let (scratch, store) = (Scratch::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/folders/396046d6"));
+    assert!(scratch.program("sh").args(["-c", "cp -R \"$0\"/five-* .", store]).status().unwrap().success());
+    scratch
+}
+
+#[test]
+fn stored_folders_from_before_during_and_after_a_new_build_answer_the_same_lines_again() {
+    let scratch = stored_on_five_hosts();
+    let folders = scratch.read_json("five-folders.json");
+    assert_eq!(folders.as_object().unwrap().len(), 5);
+    for (name, stored) in folders.as_object().unwrap() {
+        let [job, options] = ["job", "options"].map(|field| stored[field].as_str().unwrap());
+        let mut run = scratch.start(&format!("solve {job}.json {options} --dir {name} --points -"));
+        let ready = run.next_json();
+        if name.contains("grown") {
+            assert_eq!(ready["grown_steps"], 2, "{name}");
+            ask(&mut run, r#"{"steps": 0}"#);
+        }
+        let replies = stored["lines"].as_array().unwrap().iter().map(|line| ask(&mut run, &line.to_string()));
+        for (reply, right) in replies.zip(stored["replies"].as_array().unwrap()) {
+            ["value", "gradient", "terms"].iter().for_each(|field| assert_eq!(reply[field], right[field], "{name}"));
+        }
+        run.finish().expect(0, &[]);
     }
 }
