@@ -1,8 +1,10 @@
 //! A launch as one machine sees it.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
+use std::sync::LazyLock;
 
 use hashferry_control::{PROTOCOL_VERSION, Secret, Welcome, wire};
 use hashferry_protocol::{Config, Ident, Layout, Means, Setback, homes};
@@ -17,6 +19,17 @@ use crate::{Launch, Pace, Placement};
 
 /// Of what agents and routers say to each other. Hosts that differ in it form no job.
 const GOSSIP_VERSION: u32 = 7;
+
+/// Containers on one host have the same.
+static HOST_NUMBER: LazyLock<u64> = LazyLock::new(|| {
+    let name = |_| rustix::system::uname().nodename().to_bytes().to_vec();
+    number_for(std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_else(name))
+});
+
+/// It is the same in all processes of one build.
+fn number_for(thing: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(thing)
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Site {
@@ -111,6 +124,8 @@ impl Site {
                 holds_folder: self.holds_folder,
                 most_ranks_kept: self.launch.reckoning.and_then(|reckoning| reckoning.most_ranks_kept),
                 rack: if let Placement::Hosts(hosts) = &self.launch.placement { hosts.rack } else { None },
+                host: *HOST_NUMBER,
+                dir: number_for(self.dir.as_ref().and_then(|dir| std::path::absolute(dir).ok())),
                 is_slow: false,
             },
             anchored_ranks: self.anchored_ranks(),

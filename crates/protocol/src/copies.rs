@@ -1,10 +1,12 @@
 //! Which machine keeps the second copies of each one's ranks.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::Arrangement;
+use serde::{Deserialize, Serialize};
+
 use crate::mutation::Mutation;
+use crate::{Arrangement, Means};
 
 /// What becomes of the machines that find no partner, as after a lost rack.
 #[derive(Clone, Copy, PartialEq)]
@@ -21,19 +23,23 @@ pub enum OddOnes {
 /// take-over copies little.
 pub fn buddies(
     arrangement: &Arrangement,
-    machines: u16,
+    whereabouts: &Whereabouts,
     loads: &BTreeMap<u16, u32>,
     rule: OddOnes,
 ) -> BTreeMap<u16, u16> {
-    let nearness = |one, other| nearness(arrangement, machines, one, other);
-    let pairs =
-        fixed_pairs(arrangement, machines).into_iter().filter(|pair| pair.iter().all(|one| loads.contains_key(one)));
+    let (machines, are_far) = (whereabouts.machines, |one, other| whereabouts.are_far_apart(one, other));
+    // Two of three are a majority, so a job cannot lose two neighbours of so few in any case.
+    let may_pair = |nearness: Nearness| nearness.shared == Shared::Nothing && (nearness.in_list == 0 || machines <= 3);
+    let pairs = fixed_pairs(arrangement, machines).into_iter().filter(|&[one, other]| {
+        let is_sound = may_pair(whereabouts.nearness(one, other)) || Mutation::PairNeighbours.is_active();
+        is_sound && loads.contains_key(&one) && loads.contains_key(&other)
+    });
     let mut buddies: BTreeMap<_, _> = pairs.flat_map(|[one, other]| [(one, other), (other, one)]).collect();
     let is_single = |machine: &u16| loads[machine] > 0 && !buddies.contains_key(machine);
     let (mut singles, mut odd_ones): (Vec<_>, _) =
         (loads.keys().rev().copied().filter(is_single).collect(), Vec::new());
     while let Some(single) = singles.pop() {
-        match singles.iter().rposition(|&other| nearness(single, other) == 0) {
+        match singles.iter().rposition(|&other| are_far(single, other)) {
             Some(place) => {
                 let other = singles.remove(place);
                 buddies.extend([(single, other), (other, single)]);
@@ -43,7 +49,7 @@ pub fn buddies(
     }
     if rule == OddOnes::JoinRings {
         odd_ones.retain(|&odd| {
-            let links = buddies.iter().filter(|(from, to)| nearness(odd, **from) + nearness(odd, **to) == 0);
+            let links = buddies.iter().filter(|(from, to)| are_far(odd, **from) && are_far(odd, **to));
             let link = links.min_by_key(|(from, to)| (loads[*from] == 0, buddies.get(*to) != Some(*from)));
             link.map(|(from, to)| [(*from, odd), (odd, *to)]).map(|ring| buddies.extend(ring)).is_none()
         });
@@ -51,18 +57,14 @@ pub fn buddies(
     let mut kept = ranks_kept(loads, &buddies);
     for odd in odd_ones {
         let others = kept.iter_mut().filter(|(other, _)| **other != odd);
-        let best = others.min_by_key(|(other, kept)| (nearness(odd, **other), **kept, Reverse(odd.abs_diff(**other))));
+        let best = others
+            .min_by_key(|(other, kept)| (whereabouts.nearness(odd, **other), **kept, Reverse(odd.abs_diff(**other))));
         if let Some((buddy, kept)) = best {
             *kept += loads[&odd];
             buddies.insert(odd, *buddy);
         }
     }
     buddies
-}
-
-/// Whether two machines are unlikely to fail together.
-pub fn are_far_apart(arrangement: &Arrangement, machines: u16, one: u16, other: u16) -> bool {
-    nearness(arrangement, machines, one, other) == 0
 }
 
 /// How many ranks each member runs or copies.
@@ -80,19 +82,62 @@ fn fixed_pairs(arrangement: &Arrangement, machines: u16) -> Vec<[u16; 2]> {
     let mut workers: Vec<_> = (0..arrangement.workers(machines)).collect();
     workers.sort_by_key(|machine| arrangement.rack(*machine));
     let (first, second) = workers.split_at(workers.len() / 2);
-    let pairs = first.iter().zip(second).map(|(one, other)| [*one, *other]);
-    pairs
-        .filter(|&[one, other]| arrangement.racks.is_empty() || arrangement.rack(one) != arrangement.rack(other))
-        .collect()
+    first.iter().zip(second).map(|(one, other)| [*one, *other]).collect()
 }
 
-/// How likely two machines are to fail together, where 0 is far enough apart. With no racks given, that takes two that
-/// are no neighbours in the list, and that no run of up to a quarter of it has both of.
-fn nearness(arrangement: &Arrangement, machines: u16, one: u16, other: u16) -> u16 {
-    let in_list = machines.div_ceil(4).max(2).saturating_sub(one.abs_diff(other));
-    match (arrangement.rack(one), arrangement.rack(other)) {
-        (None, None) => in_list,
-        (own, others) if own == others => 1 + in_list,
-        _ => 0,
+/// Where the machines stand, as far as the leader knows. A layout carries it, so that its members judge as the leader did.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Whereabouts {
+    machines: u16,
+    pub racks: Vec<u16>,
+    /// The members that share their host with another, and the numbers of that host and of their `--dir`.
+    lodgers: BTreeMap<u16, (u64, u64)>,
+    /// A host that has all members cannot be avoided, so they are told apart as if each had its own.
+    is_one_host: bool,
+}
+
+/// What two machines have in common, from the least likely to take both at once.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Shared {
+    #[default]
+    Nothing,
+    Rack,
+    Host,
+    Folder,
+}
+
+/// How likely two machines are to fail together. The default is far enough apart.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Nearness {
+    shared: Shared,
+    /// 0 if they are in two racks, or else are no neighbours, and no run of up to a quarter of the list has both.
+    in_list: u16,
+}
+
+impl Whereabouts {
+    pub fn new(arrangement: &Arrangement, machines: u16, members: &BTreeMap<u16, Means>) -> Self {
+        let mut on_host = BTreeMap::<u64, usize>::new();
+        members.values().for_each(|means| *on_host.entry(means.host).or_default() += 1);
+        let (is_one_host, dirs) = (on_host.len() == 1, BTreeSet::from_iter(members.values().map(|means| means.dir)));
+        let lodgers = members.iter().filter(|(_, means)| on_host[&means.host] > 1 && (!is_one_host || dirs.len() > 1));
+        let lodgers = lodgers.map(|(machine, means)| (*machine, (means.host, means.dir))).collect();
+        Self { machines, racks: arrangement.racks.clone(), lodgers, is_one_host }
+    }
+
+    /// Whether two machines are unlikely to fail together.
+    pub fn are_far_apart(&self, one: u16, other: u16) -> bool {
+        self.nearness(one, other) == Nearness::default()
+    }
+
+    fn nearness(&self, one: u16, other: u16) -> Nearness {
+        let racks = self.racks.get(usize::from(one)).zip(self.racks.get(usize::from(other)));
+        let shared = match (self.lodgers.get(&one).zip(self.lodgers.get(&other)), racks) {
+            (Some((own, others)), _) if own == others => Shared::Folder,
+            (Some(((own, _), (others, _))), _) if own == others && !self.is_one_host => Shared::Host,
+            (_, Some((own, others))) if own == others => Shared::Rack,
+            (_, Some(_)) => return Nearness::default(),
+            (_, None) => Shared::Nothing,
+        };
+        Nearness { shared, in_list: self.machines.div_ceil(4).max(2).saturating_sub(one.abs_diff(other)) }
     }
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::Config;
 use super::placement::{Sharing, place};
 use crate::bounds::FULL_MESH_MACHINES;
+use crate::copies::Whereabouts;
 
 /// The placement of one attempt, which its leader decides.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -19,7 +20,7 @@ pub struct Layout {
     /// Empty if no copies are made.
     pub(super) buddies: BTreeMap<u16, u16>,
     /// Those by which the buddies were chosen.
-    pub(super) racks: Vec<u16>,
+    pub(super) whereabouts: Whereabouts,
 }
 
 impl Layout {

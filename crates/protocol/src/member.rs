@@ -13,7 +13,6 @@ use super::message::{
 };
 use super::{Action, Config, CrewOrder};
 use crate::bounds::MAX_PROBES;
-use crate::copies::are_far_apart;
 use crate::{Error, ErrorKind, Fault};
 
 pub struct Member {
@@ -422,7 +421,7 @@ impl Attempt {
         is_plain && lost > 0 && layout.members.binary_search(&source).is_ok() && {
             let heir = layout.machine_of[rank as usize];
             layout.buddy(heir).is_some_and(|buddy| buddy != source)
-                && are_far_apart(&config.arrangement, config.machines(), heir, source)
+                && layout.whereabouts.are_far_apart(heir, source)
                 && layout.buddies.iter().all(|(other, buddy)| *buddy != source || has_room_for(*other))
         }
     }

@@ -449,7 +449,7 @@ impl Node {
         let away = self.member.layout().map_or_else(Vec::new, |layout| layout.away(self.config.machines()));
         let mut config = self.config.clone();
         if let Some(layout) = self.member.layout() {
-            Arc::make_mut(&mut config).arrangement.racks.clone_from(&layout.racks);
+            Arc::make_mut(&mut config).arrangement.racks.clone_from(&layout.whereabouts.racks);
         }
         self.member.blame_leader(&self.directive, fault, &mut self.actions);
         // If all claimed the lead at once, each claim would flood until it met a better one.

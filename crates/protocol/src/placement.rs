@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Config, Layout, copies};
 use crate::bounds::{TAKEOVER_SPREAD, ZONE_RANKS};
-use crate::copies::OddOnes;
+use crate::copies::{OddOnes, Whereabouts};
 use crate::{Arrangement, Pace};
 
 /// Machines that are alike still differ in free memory, by up to about one part in so many.
@@ -29,6 +29,10 @@ pub struct Means {
     pub most_ranks_kept: Option<u64>,
     /// A number for its rack, if each host knows only its own.
     pub rack: Option<u16>,
+    /// A number for its host's running kernel. One host may be listed under several names.
+    pub host: u64,
+    /// One for the path of its `--dir` there.
+    pub dir: u64,
     /// The leader has found it slow, so it runs only the ranks that cannot leave it, unless memory is short.
     pub is_slow: bool,
 }
@@ -113,13 +117,9 @@ pub fn place(config: &Config, members: &BTreeMap<u16, Means>, sharing: Sharing) 
     let has_copies = config.pace != Pace::Never && !config.shared_storage;
     let is_tight = sharing == Sharing::ByRoom && members.len() < config.hosts.len();
     let odd_ones = if is_tight { OddOnes::JoinRings } else { OddOnes::CopyOneWay };
-    let buddies = has_copies.then(|| copies::buddies(&config.arrangement, config.machines(), &loads, odd_ones));
-    Layout {
-        machine_of,
-        members: loads.into_keys().collect(),
-        buddies: buddies.unwrap_or_default(),
-        racks: config.arrangement.racks.clone(),
-    }
+    let whereabouts = Whereabouts::new(&config.arrangement, config.machines(), members);
+    let buddies = has_copies.then(|| copies::buddies(&config.arrangement, &whereabouts, &loads, odd_ones));
+    Layout { machine_of, members: loads.into_keys().collect(), buddies: buddies.unwrap_or_default(), whereabouts }
 }
 
 /// A rank with this share of its own machine gains nothing by leaving it.
@@ -205,7 +205,8 @@ impl Arrangement {
     pub fn most_ranks_kept(&self, processes: u32, machines: u16) -> u32 {
         let mut loads: BTreeMap<_, _> = (0..machines).map(|machine| (machine, 0)).collect();
         self.homes(processes, machines).for_each(|home| *loads.entry(home).or_default() += 1);
-        let buddies = copies::buddies(self, machines, &loads, OddOnes::CopyOneWay);
+        let whereabouts = Whereabouts::new(self, machines, &BTreeMap::new());
+        let buddies = copies::buddies(self, &whereabouts, &loads, OddOnes::CopyOneWay);
         copies::ranks_kept(&loads, &buddies).into_values().max().unwrap_or(0)
     }
 }

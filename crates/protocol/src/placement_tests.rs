@@ -46,17 +46,49 @@ fn every_rank_is_kept_by_two_members_and_stays_home_if_it_can() {
     });
 }
 
+fn assert_buddies_are_far(config: &Config, members: &Members, _: Sharing, layout: &Layout) {
+    let (racks, machines) = (&config.arrangement.racks, config.machines());
+    // Two of three are a majority, so the job cannot lose them in any case.
+    for &machine in layout.machine_of.iter().filter(|_| machines > 3 || !racks.is_empty()) {
+        let is_far = |other: u16| match racks.is_empty() {
+            true => machine.abs_diff(other) > 1 && 4 * machine.abs_diff(other) >= machines,
+            false => racks[usize::from(machine)] != racks[usize::from(other)],
+        };
+        assert_eq!(layout.buddy(machine).is_some_and(is_far), members.keys().copied().any(is_far), "{layout:?}");
+    }
+}
+
 #[test]
 fn a_buddy_is_in_another_rack_or_a_quarter_of_the_list_away_if_any_member_is() {
-    for_drawn_clusters(|config, members, _, layout| {
-        let (racks, machines) = (&config.arrangement.racks, config.machines());
-        // Two of three are a majority, so the job cannot lose them in any case.
-        for &machine in layout.machine_of.iter().filter(|_| machines > 3 || !racks.is_empty()) {
-            let is_far = |other: u16| match racks.is_empty() {
-                true => machine.abs_diff(other) > 1 && 4 * machine.abs_diff(other) >= machines,
-                false => racks[usize::from(machine)] != racks[usize::from(other)],
-            };
-            assert_eq!(layout.buddy(machine).is_some_and(is_far), members.keys().copied().any(is_far), "{layout:?}");
+    for_drawn_clusters(assert_buddies_are_far);
+}
+
+#[test]
+fn so_it_is_for_every_count_of_hosts_spares_and_racks_with_any_host_away() {
+    let counts = (3..=16).flat_map(|machines| (0..machines).map(move |spares| (machines, spares)));
+    for ((machines, spares), racks) in counts.flat_map(|counts| [0, 2, 3, 4].map(|racks| (counts, racks))) {
+        let mut config = config(machines, 16, Pace::Timed);
+        config.arrangement.spares = spares;
+        config.arrangement.racks = (0..machines * racks.min(1)).map(|machine| machine * racks / machines).collect();
+        for (away, sharing) in (0..=machines).flat_map(|away| [(away, Sharing::ByCores), (away, Sharing::ByRoom)]) {
+            let members = alike((0..machines).filter(|machine| *machine != away));
+            assert_buddies_are_far(&config, &members, sharing, &place(&config, &members, sharing));
+        }
+    }
+}
+
+#[test]
+fn a_host_with_several_names_keeps_no_two_copies_and_a_lone_one_keeps_them_in_two_folders() {
+    for_drawn_clusters(|config, members, sharing, _| {
+        let (mut members, mut rng) = (members.clone(), fastrand::Rng::with_seed(config.processes.into()));
+        let hosts = rng.u64(1..=members.len() as u64);
+        members.values_mut().for_each(|means| (means.host, means.dir) = (rng.u64(..hosts), rng.u64(..2)));
+        let layout = place(config, &members, sharing);
+        for machine in layout.loads().keys() {
+            let own = members[machine];
+            let distance = |other: &Means| if own.host != other.host { 2 } else { u8::from(own.dir != other.dir) };
+            let buddy = layout.buddy(*machine).map(|buddy| distance(&members[&buddy]));
+            assert_eq!(buddy, members.values().map(distance).max(), "{layout:?}");
         }
     });
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::{Leader, Turn};
 use crate::health::Sickness;
 use crate::message::Ident;
-use crate::placement::{Sharing, homes, less_noise, need_bytes, place, tightest_bytes};
+use crate::placement::{Sharing, less_noise, need_bytes, place, tightest_bytes};
 use crate::{Error, ErrorKind, Layout, Means};
 
 impl Leader {
@@ -44,7 +44,8 @@ impl Leader {
                 format!("the job does not fit in memory: a process needs {need} KiB, and {has} {budget} for each");
             return Err(Error::new(ErrorKind::Budget, message));
         }
-        if is_first_verdict && layout.machine_of != homes(&self.config) {
+        let is_unforeseen = |home: Layout| layout.machine_of != home.machine_of || layout.buddies != home.buddies;
+        if is_first_verdict && is_unforeseen(Layout::home(&self.config)) {
             self.check_disks(&layout, &means)?;
         }
         Ok(layout)
@@ -56,8 +57,8 @@ impl Leader {
             let (host, kept) = (self.config.host(machine), layout.kept_by(machine).len() as u64);
             if let Some(most) = means.most_ranks_kept.filter(|most| kept > *most) {
                 let message = format!(
-                    "too little disk: with the ranks shared out by free memory, {host} keeps the commits of {kept}, \
-                     and has room for {most}; choose another --dir"
+                    "too little disk: with the ranks shared out by free memory and their copies kept apart, {host} keeps \
+                     the commits of {kept}, and has room for {most}; choose another --dir"
                 );
                 return Err(Error::new(ErrorKind::Limit, message));
             }

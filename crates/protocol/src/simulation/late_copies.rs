@@ -57,6 +57,21 @@ fn the_same_holds_when_a_rack_is_lost() {
 }
 
 #[test]
+fn any_rack_may_follow_a_lost_machine_though_each_knows_only_its_own_rack() {
+    const RACKS: [u16; 12] = [0, 0, 0, 0, 2, 2, 2, 2, 1, 1, 1, 1];
+    for (first, rack) in [1, 6, 11].into_iter().flat_map(|first| (0..3).map(move |rack| (first, rack))) {
+        let mut world = running(12, |world| {
+            (world.config.processes, world.config.max_restarts, world.own_racks) = (36, 5, RACKS.into());
+        });
+        world.destroy(first);
+        let lost_at = world.now;
+        assert!(world.run_until(5 * TIMEOUT, |world| world.has_copies_since(lost_at)).unwrap());
+        (0..12).filter(|machine| RACKS[usize::from(*machine)] == rack).for_each(|machine| world.destroy(machine));
+        world.commit_more(2);
+    }
+}
+
+#[test]
 fn when_room_is_short_the_lost_machines_partner_holds_no_more_than_two_shares() {
     for machines in [6, 8, 12] {
         let share = u32::from(machines) - 1;

@@ -65,6 +65,21 @@ fn and_so_is_a_switch_of_slurms_topology() {
 }
 
 #[test]
+fn and_so_is_a_host_that_is_listed_under_two_names_half_the_list_apart() {
+    let mut cluster = Cluster::new(None, 6, &format!("{TIMEOUT} --max-restarts 2"));
+    for machine in 0..6 {
+        let solve = format!("{} --machine {machine} --dir disk-{}", cluster.command, machine % 3);
+        cluster.runs[machine] = Some(cluster.scratch.start(&solve));
+    }
+    wait_for_commit(cluster.witness());
+    let twins = [1, 4].iter().flat_map(|machine| &cluster.runs[*machine]);
+    signal_all(&twins.flat_map(Running::processes).collect::<Vec<_>>(), Signal::STOP);
+    [1, 4].into_iter().for_each(|machine| cluster.kill(machine));
+    let log = cluster.assert_unharmed();
+    assert!(!log.contains("builds again"), "{log}");
+}
+
+#[test]
 fn a_spare_runs_no_rank_until_it_takes_the_place_of_a_lost_host() {
     let mut cluster = Cluster::start(3, &format!("{TIMEOUT} --spares 1"));
     assert!(cluster.ranks_on(2).is_empty());
