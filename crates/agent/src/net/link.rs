@@ -127,6 +127,10 @@ impl Link {
     /// Queues a beat that fills a packet. Where the network drops large packets, it holds up all that follows, so
     /// the link falls silent like any that is cut.
     pub fn queue_padding(&mut self) {
+        // To replace one that waits would let the messages behind it go first.
+        if self.waiting.iter().any(|(topic, _)| *topic == Topic::Padding) {
+            return;
+        }
         let packet_bytes = SockRef::from(&self.stream).tcp_mss().map_or(0, |bytes| bytes as usize);
         let mut frame = wire::encode(&Gossip::Beat);
         frame.resize(frame.len().max(packet_bytes.min(MAX_PADDING_BYTES)), 0);

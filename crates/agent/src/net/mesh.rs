@@ -38,7 +38,8 @@ pub enum Arrival {
 #[derive(Default)]
 struct Peer {
     life: Option<u64>,
-    /// The newest proved link, on which messages go. Two agents that dial at once have two, which does no harm.
+    /// The newest proved link. Two agents that dial at once have two, and may each take another for the newest.
+    /// Only this one is padded, so nothing may go on any other.
     link: Option<usize>,
     heard: Duration,
     dial_after: Duration,
@@ -269,6 +270,7 @@ impl Mesh {
             // Calling back at once shows whether its agent has died. But every new link may break as soon as it opens.
             let rested = peer.closed.replace(now).map_or(now, |last| now.max(last + self.config.beat() / 4));
             (peer.dial_after, self.next_tending) = (rested, now);
+            peer.link.into_iter().for_each(|spare| self.pad(spare));
         }
     }
 
@@ -315,16 +317,17 @@ impl Mesh {
                     }
                     self.arrivals.push(Arrival::Gossip(machine, gossip));
                 });
-                if let Some((sent, arrived)) = ping {
-                    let held = system::wall_time().saturating_sub(arrived);
-                    link.queue(Topic::Echo, wire::encode(&Gossip::Echo(sent.saturating_add(held))).into());
-                }
                 let peer = self.peers.entry(machine).or_default();
                 peer.heard = peer.heard.max(link.heard);
                 if link.has_spoken && link.heard == now {
                     (peer.unspoken_since, peer.failed_calls) = Default::default();
                 }
-                received.and_then(|()| link.flush()).map(drop)
+                received.and_then(|()| link.flush())?;
+                if let Some((sent, arrived)) = ping {
+                    let held = system::wall_time().saturating_sub(arrived);
+                    self.send_at_once(machine, Gossip::Echo(sent.saturating_add(held)));
+                }
+                Ok(())
             }
         }
     }
@@ -378,9 +381,13 @@ impl Mesh {
         self.unflushed.insert(token);
     }
 
-    /// It goes out at once, since the agent might lose its core before the next flush. That one deals with a failure.
     pub fn ping(&mut self, machine: u16) {
-        self.send(machine, Gossip::Ping(system::wall_time()));
+        self.send_at_once(machine, Gossip::Ping(system::wall_time()));
+    }
+
+    /// The agent might lose its core before the next flush. That one deals with a failure.
+    fn send_at_once(&mut self, machine: u16, gossip: Gossip) {
+        self.send(machine, gossip);
         let _ = self.peers.get(&machine).and_then(|peer| self.links.get_mut(&peer.link?)).map(Link::flush);
     }
 
@@ -440,8 +447,8 @@ mod tests {
     const PEER: Ident = Ident { machine: 1, life: 1 };
     const AFTER_A_STALL: Duration = Duration::from_secs(60);
 
-    /// A mesh with last words in its queue, and the far end of its one link. That end sent `unread` after time 0.
-    fn parting(unread: &[u8]) -> (Mesh, TcpStream) {
+    /// Makes a link to [`PEER`], and returns its far end. That end sent `unread` after time 0.
+    fn link(mesh: &mut Mesh, unread: &[u8]) -> TcpStream {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut far = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (near, _) = listener.accept().unwrap();
@@ -449,7 +456,16 @@ mod tests {
         while !unread.is_empty() && near.peek(&mut vec![0; unread.len()]).unwrap() < unread.len() {}
         far.set_read_timeout(Some(AFTER_A_STALL)).unwrap();
         near.set_nonblocking(true).unwrap();
+        let handshake = Handshake::dial(PEER.machine, Purpose::Gossip);
+        mesh.add(Link::new(mio::net::TcpStream::from_std(near), handshake, None, Duration::ZERO)).unwrap();
+        let Endpoint { address, terms, .. } = *mesh.endpoint;
+        mesh.admit(mesh.last_token, Greeting { from: PEER, address, terms, purpose: Purpose::Gossip }, Duration::ZERO)
+            .unwrap();
+        far
+    }
 
+    fn mesh() -> Mesh {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (me, terms) = (Ident { machine: 0, life: 1 }, [0; 32]);
         let (secret, address) = (Secret::from_text(b"secret"), listener.local_addr().unwrap());
         let directory = Directory::new(&[None; 2], None);
@@ -467,11 +483,13 @@ mod tests {
         let registry = mio::Poll::new().unwrap().registry().try_clone().unwrap();
         let alone = Site::alone(Launch::new(Vec::new(), 2, [0; 32])).config();
         let config = Config { hosts: vec!["host0".into(), "host1".into()], timeout: Duration::from_secs(1), ..alone };
-        let mut mesh = Mesh::new(Arc::new(config), endpoint, &[listener], registry, 0).unwrap();
-        let handshake = Handshake::dial(PEER.machine, Purpose::Gossip);
-        mesh.add(Link::new(mio::net::TcpStream::from_std(near), handshake, None, Duration::ZERO)).unwrap();
-        mesh.admit(mesh.last_token, Greeting { from: PEER, address, terms, purpose: Purpose::Gossip }, Duration::ZERO)
-            .unwrap();
+        Mesh::new(Arc::new(config), endpoint, &[listener], registry, 0).unwrap()
+    }
+
+    /// A mesh with last words in its queue, and the far end of its one link.
+    fn parting(unread: &[u8]) -> (Mesh, TcpStream) {
+        let mut mesh = mesh();
+        let far = link(&mut mesh, unread);
         mesh.send(PEER.machine, Gossip::Gone(PEER));
         (mesh, far)
     }
@@ -493,6 +511,63 @@ mod tests {
         assert_gets_the_last_words(&mut far);
         assert!(mesh.say_farewell(AFTER_A_STALL + lull));
         assert!(!mesh.say_farewell(AFTER_A_STALL + 2 * lull));
+    }
+
+    /// Two agents have dialled at once. Returns the far ends of the older link and the newer, and the older's token.
+    fn crossed() -> (Mesh, [TcpStream; 2], usize) {
+        let (mut mesh, beat) = (mesh(), Chain::default().chunk(&wire::encode(&Gossip::Beat)));
+        let ends = [(); 2].map(|()| {
+            let far = link(&mut mesh, &beat);
+            mesh.serve(mesh.last_token, Duration::ZERO);
+            far
+        });
+        let older = mesh.last_token - 1;
+        (mesh, ends, older)
+    }
+
+    /// Each message on a closed link, and whether it was padded.
+    fn messages(far: &mut TcpStream) -> Vec<(Gossip, bool)> {
+        let mut bytes = Vec::new();
+        Inflow::new(far).read_to_end(&mut bytes).unwrap();
+        let mut rest = &bytes[..];
+        let next = || {
+            let before = rest.len();
+            Some((wire::receive::<Gossip>(&mut rest).ok()?, before - rest.len() > 1000))
+        };
+        std::iter::from_fn(next).collect()
+    }
+
+    #[test]
+    fn a_link_that_takes_the_place_of_another_begins_with_padding() {
+        let (mut mesh, [mut older, _newer], _) = crossed();
+        mesh.close(mesh.last_token, Duration::ZERO);
+        mesh.send(PEER.machine, Gossip::Gone(PEER));
+        mesh.tend([].into_iter(), Duration::ZERO);
+        mesh.flush(Duration::ZERO);
+        drop(mesh);
+        assert_eq!(messages(&mut older), [(Gossip::Beat, true), (Gossip::Beat, true), (Gossip::Gone(PEER), false)]);
+    }
+
+    #[test]
+    fn an_echo_takes_the_link_that_is_padded() {
+        let (mut mesh, [mut older, mut newer], token) = crossed();
+        let mut chain = Chain::default();
+        chain.chunk(&wire::encode(&Gossip::Beat));
+        // The kernel begins to stamp arrivals a moment after it is first asked to.
+        let mut say = |mesh: &mut Mesh, gossip| {
+            mesh.arrivals.clear();
+            older.write_all(&chain.chunk(&wire::encode(&gossip))).unwrap();
+            while mesh.arrivals.is_empty() {
+                mesh.serve(token, Duration::ZERO);
+            }
+        };
+        while !matches!(mesh.arrivals[0], Arrival::RoundTrip(_)) {
+            say(&mut mesh, Gossip::Echo(Duration::ZERO));
+        }
+        say(&mut mesh, Gossip::Ping(Duration::ZERO));
+        drop(mesh);
+        assert_eq!(messages(&mut older), [(Gossip::Beat, true)]);
+        assert!(matches!(messages(&mut newer)[..], [(Gossip::Beat, true), (Gossip::Echo(_), false)]));
     }
 
     #[test]
