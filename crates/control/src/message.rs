@@ -105,6 +105,8 @@ pub enum ToAgent {
         /// How long the write took.
         time: Duration,
     },
+    /// From rank 0. Answered by `Current`, once every machine has shown that no later attempt has begun.
+    CallRoll,
 }
 
 /// What is known of a job's size.
@@ -181,6 +183,8 @@ pub enum ToRank {
     TimelinePart(Vec<u8>),
     /// Before the welcome. The rank reports its code and says `Ready`, as it will again after that.
     ShowCode,
+    /// The answer to [`ToAgent::CallRoll`].
+    Current,
 }
 
 /// What a rank learns when it joins.

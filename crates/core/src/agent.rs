@@ -36,6 +36,7 @@ pub(crate) struct Agent {
     pub post: Post,
     pub requests: RequestFile,
     rank: u32,
+    pub is_first_on_machine: bool,
     /// The request that is refused, in place of the job, if memory runs out.
     refusable: AtomicU64,
     line: Arc<Line>,
@@ -106,7 +107,13 @@ impl Agent {
                 let line = Arc::new(Line { socket, writing: Mutex::default() });
                 let code = welcome.lists_code.then(Mutex::default);
                 let (refusable, ended, held) = (NO_REQUEST.into(), OnceLock::new(), OnceLock::new());
-                Ok((Self { post, requests, rank, refusable, line, code, ended, held }, welcome, payload, port))
+                let is_first_on_machine = welcome.post == 0;
+                Ok((
+                    Self { post, requests, rank, is_first_on_machine, refusable, line, code, ended, held },
+                    welcome,
+                    payload,
+                    port,
+                ))
             }
             (ToRank::Abort(reason), _) => Err(Error::Aborted(reason)),
             _ => Err(out_of_turn()),

@@ -2,8 +2,8 @@
 //!
 //! Each writing has a folder of drafts of its own, and changes the files' folder only by renames into and out of
 //! that. It first takes away the drafts of all earlier writings, so the renames of a machine that was taken over fail.
-//! One that makes its drafts only after that has no commit to follow them, and so never renames. Whoever vouches for
-//! files that are already in place takes the drafts away too.
+//! One that makes its drafts only after that gets no commit or roll call to follow them, and so never renames. Whoever
+//! vouches for files that are already in place takes the drafts away too.
 
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, DirBuilder, File};
@@ -12,12 +12,18 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
+use hashferry_control::{ToAgent, ToRank};
+
 use crate::{Error, Result, World};
 
 const DRAFTS_END: &str = ".unfinished";
 
 /// Starts the names of what has been taken away, while that lies among the drafts.
 pub(crate) const TAKEN_START: &str = ".old-";
+
+/// Lies among the drafts, and shows that they have a keeper. A woken rank's code may make their folder again after it was
+/// taken away, but not this.
+pub(crate) const MARK: &str = ".hashferry";
 
 /// One writing's folder of drafts. It is for solvers that keep their own place; others have [`World::write`].
 ///
@@ -50,6 +56,7 @@ impl Drafts {
             made => made.is_ok(),
         };
         let drafts = Self { folder: folder.into(), path, is_keeper };
+        drafts.keep(|| File::create(drafts.path.join(MARK)).map(drop))?;
         let mut earlier = Vec::new();
         drafts.keep(|| list_drafts(folder, prefix).map(|names| earlier = names))?;
         earlier.retain(|name| drafts.path.file_name() != Some(name));
@@ -57,6 +64,11 @@ impl Drafts {
         // listing, so the attempt had not ended then, and no drafts that were listed are of a later one.
         world.barrier()?;
         between(world)?;
+        if let Some(agent) = world.agent.as_ref().filter(|_| world.rank() == 0 && !world.commits()) {
+            agent.tell(&ToAgent::CallRoll, &[]).and_then(|()| agent.expect(&ToRank::Current))?;
+        }
+        // A file server that is sent a `mkdir` twice may tell every rank that another has made the folder.
+        drafts.check_mark()?;
         world.barrier()?;
         drafts.keep(|| drafts.remove(&earlier))?;
         Ok(drafts)
@@ -130,6 +142,10 @@ impl Drafts {
             Self::sync_folder(&self.folder)
         })?;
         world.barrier()
+    }
+
+    pub(crate) fn check_mark(&self) -> Result<()> {
+        fs::metadata(self.path.join(MARK)).map(drop).map_err(|error| Self::unwritable(&self.path, &error))
     }
 
     /// Does `work` on one of the ranks that see this folder.

@@ -49,6 +49,7 @@ mod placement_tests;
 mod price;
 mod recovery;
 mod report;
+mod roll_call;
 mod runs;
 #[cfg(test)]
 mod simulation;
@@ -75,4 +76,5 @@ pub use node::Node;
 pub use placement::{Means, homes};
 pub use price::Price;
 pub use report::{Culprit, Error, ErrorKind, Event, Fault, Outcome, Progress, State, Status};
+pub use roll_call::RollCall;
 pub use strain::Strain;

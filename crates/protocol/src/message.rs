@@ -12,7 +12,7 @@ use super::health::{Sentence, Sickness};
 use super::price::{Price, Prices};
 use super::{Config, Layout, Means};
 use crate::agreement::{ListTail, Offer};
-use crate::{Culprit, Error, Outcome, Progress, Strain};
+use crate::{Culprit, Error, Outcome, Progress, RollCall, Strain};
 
 /// One life of one machine's agent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -232,6 +232,7 @@ pub struct Commits {
     pub is_dear: bool,
     /// How long the attempt has waited for requests, as of the last beat.
     pub idle_time: Duration,
+    pub roll_call: RollCall,
 }
 
 /// Everything that one machine has done and seen.
@@ -427,4 +428,5 @@ pub struct CrewView {
     pub disk_bytes: u64,
     pub agent_peak_rss_bytes: u64,
     pub strain: Strain,
+    pub roll_call: RollCall,
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rustix::fs::Advice;
 
-use super::error::{at, damaged, is_limit, proves_damage};
+use super::error::{at, damaged, is_full, is_limit, proves_damage};
 use super::real_disk::NoDisk;
 use super::stall_detector::DiskCalls;
 use crate::bounds::BLOCK_BYTES;
@@ -63,7 +63,7 @@ pub trait DiskFile: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// A hint for the page cache.
     fn advise(&self, _range: Range<u64>, _advice: Advice) {}
-    /// For another process to write to.
+    /// For another process to read or write. `None` if that could take an error which this one needs.
     fn share(&self) -> Option<BorrowedFd<'_>> {
         None
     }
@@ -305,7 +305,7 @@ impl NamedFile {
     }
 
     pub fn share(&self) -> Option<BorrowedFd<'_>> {
-        self.file.share()
+        self.calls.others.count(|| self.file.share())
     }
 
     pub fn shorten(&self, bytes: u64) -> io::Result<()> {
@@ -313,9 +313,10 @@ impl NamedFile {
     }
 
     pub fn sync(&self) -> io::Result<()> {
-        self.calls
-            .syncs
-            .call(&self.path, || self.file.sync().map_err(|error| io::Error::other(format!("a sync failed: {error}"))))
+        // Of its kinds, only a full disk says anything about the file.
+        let kind = |error: &io::Error| if is_full(error) { error.kind() } else { io::ErrorKind::Other };
+        let failed = |error| io::Error::new(kind(&error), format!("a sync failed: {error}"));
+        self.calls.syncs.call(&self.path, || self.file.sync().map_err(failed))
     }
 
     /// The error for bytes that are not what was written.

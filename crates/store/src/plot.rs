@@ -21,9 +21,12 @@ pub struct Plot {
 }
 
 impl Store {
-    /// For the bytes that a stream expects to append.
+    /// For the bytes that a stream expects to append. It is empty on a network disk.
     pub fn plot(&self, rank: u32, expected: &Edit, caching: Caching) -> io::Result<Plot> {
         let segment = self.segment_for(self.lane_of_deposit(rank, expected, caching))?;
+        if segment.file.share().is_none() {
+            return Ok(Plot { segment, free: 0..0 });
+        }
         let bytes = expected.append_bytes.try_into().unwrap_or(u32::MAX);
         let start = segment.reserve(bytes, BLOCK_BYTES as u64);
         Ok(Plot { segment, free: start..start + u64::from(bytes) })

@@ -9,11 +9,12 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, fadvise, fstatfs};
 
 use super::disk::{Disk, DiskFile, FileTimes};
 use crate::file_handle::file_handle;
 use crate::mutation::Mutation;
+use crate::remote::{RemoteFile, is_local};
 
 /// The operating system's.
 pub struct RealDisk;
@@ -49,21 +50,30 @@ impl RealDisk {
     }
 }
 
+fn is_on_local_disk(file: &File) -> bool {
+    fstatfs(file).is_ok_and(is_local)
+}
+
+fn for_writing(file: File) -> Box<dyn DiskFile> {
+    if is_on_local_disk(&file) { Box::new(file) } else { Box::new(RemoteFile::new(file)) }
+}
+
 impl Disk for RealDisk {
     fn list(&self, folder: &Path) -> io::Result<Vec<String>> {
         fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
     fn create(&self, path: &Path) -> io::Result<Box<dyn DiskFile>> {
-        Ok(Box::new(Self::new_file().create(true).truncate(true).open(path)?))
+        Self::new_file().create(true).truncate(true).open(path).map(for_writing)
     }
 
     fn create_new(&self, path: &Path) -> io::Result<Box<dyn DiskFile>> {
-        Ok(Box::new(Self::new_file().create_new(true).open(path)?))
+        Self::new_file().create_new(true).open(path).map(for_writing)
     }
 
     fn open(&self, path: &Path, writable: bool) -> io::Result<Box<dyn DiskFile>> {
-        Ok(Box::new(OpenOptions::new().read(true).write(writable).open(path)?))
+        let file = OpenOptions::new().read(true).write(writable).open(path)?;
+        Ok(if writable { for_writing(file) } else { Box::new(file) })
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -157,7 +167,7 @@ impl DiskFile for File {
     }
 
     fn share(&self) -> Option<BorrowedFd<'_>> {
-        Some(self.as_fd())
+        is_on_local_disk(self).then(|| self.as_fd())
     }
 }
 

@@ -151,10 +151,13 @@ pub fn lengths(streams: &Streams) -> BTreeMap<String, u64> {
     streams.iter().map(|(name, extents)| (name.clone(), length(extents))).collect()
 }
 
-/// For a rank that reads some extents itself.
+/// For a rank that reads some extents itself. There are none on a network disk.
 pub fn places(extents: &[Extent]) -> Places {
     let (mut places, mut numbers) = (Places::default(), BTreeMap::new());
     for Extent { segment, block } in extents {
+        if !numbers.contains_key(&segment.id) && segment.file.share().is_none() {
+            return Places::default();
+        }
         let file = *numbers.entry(segment.id).or_insert_with(|| {
             let path = std::path::absolute(&segment.file.path).unwrap_or_default();
             places.paths.push(path.into_os_string().into_encoded_bytes());

@@ -43,6 +43,7 @@ pub struct Attempt {
     /// Of a user's solver, whose files are listed.
     pub check: Option<Arc<Check>>,
     pub list: ListCopy,
+    pub ended_roll_calls: u64,
     recapping: Recapping,
     /// The first write to the folder, while it waits for the preview of so many ranks.
     held_job: Option<(Job, usize)>,
@@ -125,6 +126,7 @@ impl Attempt {
             routes,
             check,
             list,
+            ended_roll_calls: 0,
             recapping: Recapping::default(),
             held_job,
         })
@@ -222,6 +224,10 @@ impl Attempt {
             }
             News::HasSteps => {
                 view.has_steps = true;
+                return None;
+            }
+            News::CallsRoll => {
+                view.roll_call.asked += 1;
                 return None;
             }
             News::WantsRequest => {

@@ -193,7 +193,7 @@ impl<'a> Agent<'a> {
             let actions = self.node.step(now);
             has_more = actions.iter().any(|action| matches!(action, Action::Crew(_)));
             actions.into_iter().for_each(|action| self.act(action));
-            has_more |= self.follow_list();
+            has_more |= self.follow_list() | self.answer_roll_call();
         }
         self.mesh.iter_mut().for_each(|mesh| mesh.flush(now));
         self.status_writer.note(&self.node, now);
@@ -205,6 +205,18 @@ impl<'a> Agent<'a> {
         self.current()
             .filter(|(attempt, ..)| directive.epoch == Some(attempt.epoch))
             .is_some_and(|(attempt, view, _)| attempt.list.update(&config, &directive, &mut view.offer))
+    }
+
+    /// Returns whether there is something new to report.
+    fn answer_roll_call(&mut self) -> bool {
+        let (epoch, all) = (self.node.directive().epoch, self.node.directive().commits.roll_call);
+        let Some((attempt, view, _)) = self.current().filter(|(attempt, ..)| epoch == Some(attempt.epoch)) else {
+            return false;
+        };
+        if std::mem::replace(&mut attempt.ended_roll_calls, all.answered) < all.answered && view.roll_call.asked > 0 {
+            attempt.crew.end_roll_call();
+        }
+        std::mem::replace(&mut view.roll_call.answered, all.asked) != all.asked
     }
 
     fn tend_relay(&mut self, now: Duration) {

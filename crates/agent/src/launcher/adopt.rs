@@ -146,7 +146,8 @@ fn run(site: Site, listeners: Listeners) -> u8 {
             if std::str::from_utf8(&result).is_ok_and(|text| !text.is_empty() && !text.ends_with('\n')) {
                 result.push(b'\n');
             }
-            let Err(error) = write_whole(io::stdout(), &result) else { return 0 };
+            let printed = write_whole(io::stdout(), &result).and_then(|()| crate::make_durable(io::stdout()));
+            let Err(error) = printed else { return 0 };
             let error = Error::new(ErrorKind::Failed, format!("cannot write the result to standard output: {error}"));
             say_error(machine, &error, folder.map(DefaultFolder::keep).as_deref());
             error.exit_status()

@@ -112,18 +112,5 @@ fn is_flocked(folder: &Path) -> bool {
 
 /// Whether the file system is one that only this kernel can have mounted.
 pub fn is_local_disk(folder: &Path) -> bool {
-    use libc::{
-        BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, F2FS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC, XFS_SUPER_MAGIC,
-    };
-    const ZFS_SUPER_MAGIC: libc::c_long = 0x2FC1_2FC1;
-    let local = [
-        EXT4_SUPER_MAGIC,
-        XFS_SUPER_MAGIC,
-        BTRFS_SUPER_MAGIC,
-        F2FS_SUPER_MAGIC,
-        ZFS_SUPER_MAGIC,
-        TMPFS_MAGIC,
-        OVERLAYFS_SUPER_MAGIC,
-    ];
-    rustix::fs::statfs(folder).is_ok_and(|disk| local.contains(&disk.f_type))
+    rustix::fs::statfs(folder).is_ok_and(hashferry_store::is_local)
 }

@@ -192,6 +192,10 @@ impl Crew {
         self.call(Call::Committed(safe_point));
     }
 
+    pub fn end_roll_call(&self) {
+        self.call(Call::Request(wire::encode(&ToRank::Current).into()));
+    }
+
     pub fn show_waiver(&self, is_given: bool) {
         self.shared.board.show_waiver(is_given);
     }

@@ -41,7 +41,7 @@ pub enum Call {
     Welcome(Arc<Terms>),
     /// An encoded message.
     Say(Arc<[u8]>),
-    /// An encoded request, for the rank that waits for one.
+    /// An encoded request or the end of a roll call, for the rank that waits for it.
     Request(Arc<[u8]>),
     Committed(u64),
     /// The job's whole list, at its end.
@@ -350,6 +350,10 @@ impl Session {
             (ToAgent::NextRequest, _) => {
                 self.wants_request = true;
                 News::WantsRequest
+            }
+            (ToAgent::CallRoll, _) => {
+                self.wants_request = true;
+                News::CallsRoll
             }
             (ToAgent::Ready, _) => News::Ready,
             (ToAgent::Part(part), _) => return self.whole(part).map(|parts| self.parts = parts),

@@ -40,6 +40,7 @@ pub enum News {
     Notice(String),
     Sizing(Sizing),
     HasSteps,
+    CallsRoll,
     WantsRequest,
     Answered(u64, Vec<u8>),
     CutsAreReady,

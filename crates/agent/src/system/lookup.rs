@@ -69,7 +69,9 @@ pub fn addresses_of(name: &str) -> io::Result<Vec<IpAddr>> {
 }
 
 fn ask_getent(name: &str) -> io::Result<Vec<IpAddr>> {
-    let answer = Command::new("getent").args(["ahosts", "--", name]).stdin(Stdio::null()).output();
+    let mut getent = Command::new("getent");
+    getent.args(["ahosts", "--", name]).stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null());
+    let answer = super::spawn::start_helper(&mut getent).and_then(std::process::Child::wait_with_output);
     let answer = answer.map_err(|error| io::Error::other(format!("cannot run getent: {error}")))?;
     let text = String::from_utf8_lossy(&answer.stdout);
     let found: Vec<_> = text.lines().filter_map(|line| line.split_whitespace().next()?.parse().ok()).collect();

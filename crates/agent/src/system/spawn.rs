@@ -11,14 +11,15 @@ use std::io::{self, PipeReader, PipeWriter};
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::os::unix::process::ExitStatusExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::Path;
-use std::process::ExitStatus;
+use std::process::{Child, Command, ExitStatus};
 use std::sync::{LazyLock, Mutex, MutexGuard};
 use std::{mem, ptr};
 
 use hashferry_control::env;
-use rustix::io::{DupFlags, dup3, retry_on_intr};
+use hashferry_store::RemoteFiles;
+use rustix::io::{DupFlags, Errno, dup3, retry_on_intr};
 use rustix::process::{Pid, Signal, WaitOptions, getpgid, getpgrp, kill_process_group, waitpid};
 
 use super::signals::IGNORED_BY_RANKS;
@@ -116,12 +117,15 @@ impl Lifeline {
         let variables = inherited.chain(variables.iter().map(|(name, value)| (name.into(), value.into())));
         let (stdio, hooks) = (stdio.map(|file| file.as_raw_fd()), hooks.each_ref().map(AsRawFd::as_raw_fd));
         let kept_files = stdio.into_iter().chain(hooks).fold(INHERITED_FILES, |most, file| most.max(file + 1));
+        let remote_files = RemoteFiles::hold();
         let mut birth = Birth {
             arguments: Strings::new([program(&command[0])].into_iter().chain(command[1..].iter().cloned()))?,
             variables: Strings::new(variables.map(|(name, value)| [name, value].join("=".as_ref())))?,
             stdio,
             hooks,
             kept_files: HAS_CLOSE_RANGE.then_some(kept_files),
+            remote_files: remote_files.descriptors(),
+            late_write_error: None,
             error: None,
         };
         // The C library copies the arguments to the stack if the program is a script without a `#!` line.
@@ -140,6 +144,7 @@ impl Lifeline {
             libc::pthread_sigmask(libc::SIG_SETMASK, &before, ptr::null_mut());
             pid
         }?;
+        birth.late_write_error.iter().for_each(|error| remote_files.fail(error));
         birth.error.map_or(Ok(pid), |error| reap(pid).and(Err(error)))
     }
 }
@@ -176,6 +181,9 @@ struct Birth {
     hooks: [RawFd; 2],
     /// How many descriptors to copy from the table that it shares. `None` if it has a copy of all.
     kept_files: Option<RawFd>,
+    remote_files: Vec<RawFd>,
+    /// What closing those has given.
+    late_write_error: Option<io::Error>,
     error: Option<io::Error>,
 }
 
@@ -188,12 +196,13 @@ extern "C" fn be_born(birth: *mut c_void) -> c_int {
 
 impl Birth {
     /// Returns only if it fails.
-    fn exec(&self) -> io::Result<()> {
+    fn exec(&mut self) -> io::Result<()> {
         // SAFETY: plain system calls on valid C strings. No descriptor changes before the table is the child's own.
         unsafe {
             if let Some(kept) = self.kept_files {
                 check(libc::syscall(libc::SYS_close_range, kept, c_int::MAX, libc::CLOSE_RANGE_UNSHARE) as c_int)?;
             }
+            self.late_write_error = close_copies(&self.remote_files);
             for (standard, file) in (0..).zip(self.stdio).filter(|(standard, file)| standard != file) {
                 check(libc::dup2(file, standard))?;
             }
@@ -211,6 +220,33 @@ impl Birth {
             check(libc::execvpe(arguments[0], arguments.as_ptr(), variables.as_ptr())).map(drop)
         }
     }
+}
+
+/// Returns the first error of a file. Those that the child has no copy of are passed over.
+///
+/// # Safety
+/// Only for a child with a table of its own, before its `exec`.
+unsafe fn close_copies(files: &[RawFd]) -> Option<io::Error> {
+    // SAFETY: nothing in such a child uses them.
+    let mut errors = files.iter().filter_map(|&file| check(unsafe { libc::close(file) }).err());
+    errors.find(|error| error.raw_os_error() != Some(libc::EBADF))
+}
+
+/// Starts a helper that needs no lifeline. It too must not take the errors of [`RemoteFiles`].
+pub fn start_helper(command: &mut Command) -> io::Result<Child> {
+    let remote_files = RemoteFiles::hold();
+    let files = remote_files.descriptors();
+    if !files.is_empty() {
+        // SAFETY: this runs after `fork`, and makes only system calls.
+        unsafe { command.pre_exec(move || close_copies(&files).map_or(Ok(()), |_| Err(Errno::IO.into()))) };
+    }
+    let child = command.spawn();
+    child
+        .as_ref()
+        .err()
+        .filter(|error| error.raw_os_error() == Some(libc::EIO))
+        .inspect(|error| remote_files.fail(error));
+    child
 }
 
 fn check(result: c_int) -> io::Result<c_int> {

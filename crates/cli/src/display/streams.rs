@@ -5,10 +5,13 @@ use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::os::fd::AsFd;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use hashferry_agent::{make_durable, write_whole};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{FileType, fstat};
 use serde::Serialize;
 
 use crate::error::{Result, failed};
@@ -16,6 +19,8 @@ use crate::error::{Result, failed};
 /// The first error of each.
 static OUTPUT: Stream = Stream { name: "standard output", failure: OnceLock::new() };
 static ERRORS: Stream = Stream { name: "standard error", failure: OnceLock::new() };
+
+static HAS_PRINTED: AtomicBool = AtomicBool::new(false);
 
 struct Stream {
     name: &'static str,
@@ -52,14 +57,33 @@ impl Stream {
 
 /// A line on standard error, in one write so that lines from several hosts stay whole.
 pub fn say(line: impl Display) {
-    // With nowhere to report to, the job is still worth finishing.
-    let _ = write_whole(io::stderr().lock(), format!("hashferry: {line}\n").as_bytes());
+    // With nowhere to report to, the job is still worth finishing. But a network disk tells of a write that it has refused at
+    // the file's next one, and only then.
+    if let Err(error) = write_whole(io::stderr().lock(), format!("hashferry: {line}\n").as_bytes())
+        && HAS_PRINTED.load(Relaxed)
+        && are_streams_one_file()
+    {
+        let _ = OUTPUT.failure.set(error);
+    }
+}
+
+fn are_streams_one_file() -> bool {
+    let Ok((output, errors)) = fstat(io::stdout()).and_then(|output| Ok((output, fstat(io::stderr())?))) else {
+        return true;
+    };
+    FileType::from_raw_mode(output.st_mode).is_file()
+        && (output.st_dev, output.st_ino) == (errors.st_dev, errors.st_ino)
+}
+
+fn output() -> io::StdoutLock<'static> {
+    HAS_PRINTED.store(true, Relaxed);
+    io::stdout().lock()
 }
 
 /// Writes to standard output at once.
 pub fn print_bytes(bytes: &[u8]) -> Result<()> {
     copy(|mut file| file.write_all(bytes));
-    OUTPUT.write(io::stdout().lock(), bytes)
+    OUTPUT.write(output(), bytes)
 }
 
 pub fn print(text: impl Display) -> Result<()> {
@@ -84,7 +108,7 @@ pub fn print_json(report: &impl Serialize) -> Result<()> {
         writeln!(to).and_then(|()| to.flush())
     };
     copy(|mut file| write(&mut file));
-    OUTPUT.attempt(|| write(&mut Output(io::stdout().lock())))
+    OUTPUT.attempt(|| write(&mut Output(output())))
 }
 
 /// From now on, what is printed is first saved in this file.

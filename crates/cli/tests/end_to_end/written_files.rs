@@ -57,12 +57,12 @@ fn start_with_renames_on_rank_0(scratch: &Scratch, place: &str, command: &str) -
 }
 
 /// Rank 0's machine freezes at a place, or as the rank enters its next such `call`. It wakes when the others have finished.
-fn assert_woken_machine_changes_no_file(place: &str, call: Option<&str>) {
+fn assert_woken_machine_changes_no_file(options: &str, place: &str, call: Option<&str>) {
     let scratch = Scratch::new();
     if call.is_some() && !can_trace(&scratch) {
         return;
     }
-    let command = format!("run -n 3 --machines 3 --dir state --timeout 2s -- {} out/sum", example("writing"));
+    let command = format!("run {options} --machines 3 --dir state --timeout 2s -- {} out/sum", example("writing"));
     let run = match call {
         Some(_) => start_with_renames_on_rank_0(&scratch, place, &command),
         None => Some(start_and_wait_at(&scratch, place, &command)),
@@ -76,7 +76,9 @@ fn assert_woken_machine_changes_no_file(place: &str, call: Option<&str>) {
         fs::remove_file(scratch.path("waiting")).unwrap();
         eventually("the call", || fs::read_to_string(scratch.path("trace")).unwrap().contains(call).then_some(()));
     }
-    let agents: Vec<_> = run.family().into_iter().filter(|one| one.machine() == Some(0) && *one != rank).collect();
+    let status = fs::read_to_string(format!("/proc/{}/status", rank.pid)).unwrap();
+    let agents: Vec<_> =
+        run.family().into_iter().filter(|one| status.contains(&format!("PPid:\t{}\n", one.pid))).collect();
     agents.iter().for_each(|agent| agent.signal(Signal::STOP));
     let files = || ["out/sum", "out/sum.step"].map(|name| fs::read_to_string(scratch.path(name)).unwrap());
     run.wait_for("the last files", |_| (files() == ["15", "5"]).then_some(()));
@@ -93,12 +95,17 @@ fn assert_woken_machine_changes_no_file(place: &str, call: Option<&str>) {
 
 #[test]
 fn a_machine_that_wakes_after_it_was_taken_over_changes_no_file() {
-    PLACES.into_iter().for_each(|place| assert_woken_machine_changes_no_file(place, None));
+    PLACES.into_iter().for_each(|place| assert_woken_machine_changes_no_file("-n 3", place, None));
+}
+
+#[test]
+fn nor_does_one_that_has_all_ranks_and_makes_no_commits() {
+    assert_woken_machine_changes_no_file("-n 1 --spares 2 --no-commit", "before-the-write", None);
 }
 
 #[test]
 fn nor_does_one_that_had_only_its_renames_left() {
-    assert_woken_machine_changes_no_file("after-the-draft", Some("rename"));
+    assert_woken_machine_changes_no_file("-n 3", "after-the-draft", Some("rename"));
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! A step that writes the solver's own files, which a machine that was taken over cannot then change.
 
 use std::cell::OnceCell;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::xxh3_64;
@@ -13,12 +13,12 @@ use super::place::Section;
 use super::resume::allow_for_new_write;
 use super::section::{SectionRun, pass_with_state};
 use crate::commit::Occasion;
-use crate::drafts::{TAKEN_START, list};
+use crate::drafts::{MARK, TAKEN_START, list};
 use crate::error::require;
-use crate::{Drafts, Result, World};
+use crate::{Drafts, Error, Result, World};
 
-/// Lies among the drafts. A woken rank's code may make their folder again after it was taken away, but not this.
-const MARK: &str = ".hashferry";
+/// A disk that refuses so many bytes is full.
+const PROBE_BYTES: u64 = 128 << 10;
 
 impl World {
     /// A [`once`](Self::once) that writes a file. All ranks must call it, with one path or each with its own.
@@ -48,10 +48,11 @@ impl World {
         let fill = move |world: &mut Self, _| {
             let writing = writing.get().expect("a step that runs has been prepared");
             world.state.gate.is_new_step.raise();
-            step.take().expect("it has one step")(world, &writing.draft())?;
+            let filled = step.take().expect("it has one step")(world, &writing.draft());
+            let has_draft = filled.and_then(|()| sync(&writing.draft())).map_err(|error| writing.blame(error))?;
             // A journal would repeat this step without its commit.
             world.rounds.links.journal.abandon();
-            writing.install(world).map(|()| Some(Vec::new()))
+            writing.install(world, has_draft).map(|()| Some(Vec::new()))
         };
         SectionRun { world: self, section: Section::Once, digest: &|_| 0 }.run_prepared(open, fill).map(drop)
     }
@@ -77,7 +78,6 @@ impl Writing {
             outcome
         };
         let drafts = Drafts::open_around(world, &folder, &prefix, commit)?;
-        drafts.keep(|| File::create(drafts.path().join(MARK)).map(drop))?;
         world.barrier()?;
         Ok(Self { drafts, folder, name })
     }
@@ -86,17 +86,64 @@ impl Writing {
         self.drafts.path().join(&self.name)
     }
 
-    fn install(&self, world: &mut World) -> Result<()> {
-        // On a network disk, only the host that wrote a file can flush it.
-        match File::open(self.draft()).and_then(|draft| draft.sync_all()) {
-            Err(error) if error.kind() != ErrorKind::NotFound => return Err(Drafts::unwritable(&self.draft(), &error)),
-            _ => world.barrier()?,
+    /// The names of all that the step has made.
+    fn names(&self) -> io::Result<Vec<OsString>> {
+        let taken = format!("{TAKEN_START}{MARK}");
+        let mut names = list(self.drafts.path(), |name| !name.as_encoded_bytes().starts_with(taken.as_bytes()))?;
+        let mark = names.iter().position(|name| name == MARK).ok_or(ErrorKind::NotFound)?;
+        names.swap_remove(mark);
+        Ok(names)
+    }
+
+    /// A step that has filled the disk is no fault of the solver's, and the drafts must not keep the disk full. Few
+    /// libraries pass on why a write has failed, so the disk itself is asked.
+    fn blame(&self, error: Error) -> Error {
+        let is_full = |error: &io::Error| matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+        let mark = self.drafts.path().join(MARK);
+        let probe = || {
+            let mut file = File::options().append(true).open(&mark)?;
+            io::copy(&mut io::repeat(1).take(PROBE_BYTES), &mut file).and_then(|_| file.sync_data())?;
+            file.set_len(0)
+        };
+        let cause = match error {
+            Error::Aborted(_) | Error::PartnerLost { .. } => return error,
+            Error::Io(cause) if is_full(&cause) => cause,
+            _ => match probe() {
+                Err(cause) if is_full(&cause) => cause,
+                // Another rank may have just made room.
+                _ => match self.drafts.check_mark() {
+                    Ok(()) => return error,
+                    Err(gone) => return Error::Storage(format!("{gone} The step failed with: {error}")),
+                },
+            },
+        };
+        let _ = fs::remove_file(&mark);
+        let _ = fs::remove_dir_all(self.drafts.path());
+        Drafts::unwritable(&self.folder.join(&self.name), &cause)
+    }
+
+    /// On a network disk, only the host that wrote a file can flush it. Each rank has done that for its draft, but nothing
+    /// tells which host has made a file beside it.
+    fn sync_other_files(&self, world: &mut World, has_draft: bool) -> Result<()> {
+        let digest = |name: &OsStr| xxh3_64(name.as_encoded_bytes());
+        let folder = digest(self.folder.as_os_str());
+        let mut sums = [if has_draft { digest(&self.name) } else { 0 }, folder];
+        world.all_reduce(&mut sums, u64::wrapping_add)?;
+        let is_one_folder = sums[1] == folder.wrapping_mul(world.size().into());
+        if !is_one_folder || world.agent.as_ref().is_some_and(|agent| agent.is_first_on_machine) {
+            let names = self.names().map_err(|error| Drafts::unwritable(&self.folder, &error))?;
+            if names.iter().map(|name| digest(name)).fold(0, u64::wrapping_add) != sums[0] {
+                names.iter().try_for_each(|name| sync(&self.drafts.path().join(name)).map(drop))?;
+            }
         }
+        world.barrier()
+    }
+
+    fn install(&self, world: &mut World, has_draft: bool) -> Result<()> {
+        self.sync_other_files(world, has_draft)?;
         self.drafts.keep(|| {
-            let drafts = self.drafts.path();
+            let (drafts, names) = (self.drafts.path(), self.names()?);
             fs::remove_file(drafts.join(MARK))?;
-            let taken = format!("{TAKEN_START}{MARK}");
-            let names = list(drafts, |name| !name.as_encoded_bytes().starts_with(taken.as_bytes()))?;
             for name in &names {
                 let draft = File::open(drafts.join(name))?;
                 if !draft.metadata()?.is_file() {
@@ -114,6 +161,14 @@ impl Writing {
             names.iter().try_for_each(|name| fs::rename(drafts.join(name), self.folder.join(name)))
         })?;
         self.drafts.close(world)
+    }
+}
+
+/// Returns whether there is such a file.
+fn sync(path: &Path) -> Result<bool> {
+    match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        file => file.and_then(|file| file.sync_all()).map(|()| true).map_err(|error| Drafts::unwritable(path, &error)),
     }
 }
 

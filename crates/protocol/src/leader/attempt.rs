@@ -567,6 +567,7 @@ impl Attempt {
         let committed_before = directive.commits.committed;
         self.count_votes(works, directive).map_err(|error| Turn::End(Err(error)))?;
         let crews: Vec<_> = works.iter().map(|(_, work)| &work.crew).collect();
+        directive.commits.roll_call = crate::RollCall::of_all(crews.iter().map(|crew| crew.roll_call));
         let change = self.why_regroup(membership, works, directive, now).filter(|_| !wants_stop);
         let is_urgent = wants_stop || change.is_some();
         if let Some(notice) = change.filter(|notice| !directive.notices.contains(notice)) {

@@ -81,3 +81,25 @@ fn a_small_build_is_saved_on_a_small_disk() {
     let rounds = scratch.json("solve job.json -n 2 --no-commit")["rounds"].as_u64().unwrap();
     assert!(log.lines().find_map(committed_round) < Some(rounds / 4), "of {rounds} rounds:\n{log}");
 }
+
+#[test]
+fn a_write_that_fills_the_disk_can_be_resumed_and_leaves_room() {
+    let program =
+        super::solvers::solver("small_disks::a_write_that_fills_the_disk_can_be_resumed_and_leaves_room", |world| {
+            world.write(format!("state/{}", world.rank()), |_, draft| {
+                let bytes =
+                    std::fs::read_to_string("bytes")?.parse().map_err(|_| hashferry::Error::Solver("a slip".into()))?;
+                std::fs::write(draft, vec![1; bytes])
+                    .map_err(|_| hashferry::Error::Solver("too few were written".into()))
+            })
+        });
+    let scratch = Scratch::new();
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    mount(&mounts, 2 << 20);
+    for (bytes, status, said) in [("many", 1, "a slip"), ("3000000", 75, "cannot write to"), ("500000", 0, "finished")]
+    {
+        scratch.write("bytes", bytes);
+        mounts.start(&format!("run -n 2 --dir state/job {program}")).finish().expect(status, &[said]);
+        mounts.run("head -c 500000 /dev/zero > state/room && rm state/room");
+    }
+}

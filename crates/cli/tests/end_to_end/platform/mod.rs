@@ -6,6 +6,7 @@ mod leftovers;
 mod limits;
 mod locks;
 mod missing_calls;
+mod network_disks;
 mod seccomp;
 mod shared_storage;
 

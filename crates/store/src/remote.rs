@@ -1,0 +1,133 @@
+//! Files on network disks, whose writes can fail after they have returned.
+//!
+//! Such a disk may give the error once, to whichever process next writes or closes the file. So no rank gets these files. And
+//! a new process, which cannot help closing its copies of them, hands back what those calls have said.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, RawFd};
+use std::path::Path;
+use std::sync::{OnceLock, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
+
+use libc::{
+    BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, F2FS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC, XFS_SUPER_MAGIC,
+};
+use rustix::fs::{Advice, StatFs};
+
+use crate::disk::{DiskFile, FileTimes};
+
+const ZFS_SUPER_MAGIC: libc::c_long = 0x2FC1_2FC1;
+
+/// Whether only this kernel can have mounted a file system. Such a one keeps a late error for the writer's next sync.
+pub fn is_local(disk: StatFs) -> bool {
+    [
+        EXT4_SUPER_MAGIC,
+        XFS_SUPER_MAGIC,
+        BTRFS_SUPER_MAGIC,
+        F2FS_SUPER_MAGIC,
+        ZFS_SUPER_MAGIC,
+        TMPFS_MAGIC,
+        OVERLAYFS_SUPER_MAGIC,
+    ]
+    .contains(&disk.f_type)
+}
+
+/// Each that is open for writing, with the number of any error that a new process has taken.
+type Errors = BTreeMap<RawFd, OnceLock<i32>>;
+
+static OPEN: RwLock<Errors> = RwLock::new(BTreeMap::new());
+
+/// Waits until no process is being started.
+fn settled() -> RwLockWriteGuard<'static, Errors> {
+    OPEN.write().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// All of this process's. Hold it while starting another process.
+pub struct RemoteFiles(RwLockReadGuard<'static, Errors>);
+
+impl RemoteFiles {
+    pub fn hold() -> Self {
+        Self(OPEN.read().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    /// The new process must close these before its `exec`, which would drop their errors.
+    pub fn descriptors(&self) -> Vec<RawFd> {
+        self.0.keys().copied().collect()
+    }
+
+    /// One of those calls has failed, and so will each sync from now on.
+    pub fn fail(&self, error: &io::Error) {
+        self.0.values().for_each(|number| _ = number.set(error.raw_os_error().unwrap_or(libc::EIO)));
+    }
+}
+
+/// One that is open for writing.
+pub(crate) struct RemoteFile(File);
+
+impl RemoteFile {
+    pub fn new(file: File) -> Self {
+        settled().insert(file.as_raw_fd(), OnceLock::new());
+        Self(file)
+    }
+}
+
+impl Drop for RemoteFile {
+    fn drop(&mut self) {
+        settled().remove(&self.0.as_raw_fd());
+    }
+}
+
+impl DiskFile for RemoteFile {
+    fn is_at(&self, path: &Path) -> io::Result<bool> {
+        self.0.is_at(path)
+    }
+
+    fn bytes(&self) -> io::Result<u64> {
+        DiskFile::bytes(&self.0)
+    }
+
+    fn times(&self) -> io::Result<FileTimes> {
+        self.0.times()
+    }
+
+    fn birth(&self) -> Option<u64> {
+        self.0.birth()
+    }
+
+    fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<()> {
+        self.0.read_at(into, offset)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_at(bytes, offset)
+    }
+
+    fn shorten(&self, bytes: u64) -> io::Result<()> {
+        self.0.shorten(bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()?;
+        settled()[&self.0.as_raw_fd()].get().map_or(Ok(()), |&number| Err(io::Error::from_raw_os_error(number)))
+    }
+
+    fn advise(&self, range: Range<u64>, advice: Advice) {
+        self.0.advise(range, advice);
+    }
+}
+
+#[test]
+fn an_error_that_a_new_process_has_taken_fails_the_next_sync() {
+    let file = RemoteFile::new(tempfile::tempfile().unwrap());
+    assert!(file.sync().is_ok() && file.share().is_none());
+    let files = RemoteFiles::hold();
+    assert!(files.descriptors().contains(&file.0.as_raw_fd()));
+    std::thread::scope(|scope| {
+        let sync = scope.spawn(|| file.sync());
+        files.fail(&io::Error::from_raw_os_error(libc::EDQUOT));
+        drop(files);
+        assert_eq!(sync.join().unwrap().unwrap_err().kind(), io::ErrorKind::QuotaExceeded);
+    });
+}
