@@ -1,11 +1,11 @@
-//! Folders that release 30f970d made with Rust solvers open under their ports. See `tests/folders/README.md`.
+//! Folders that earlier releases made with Rust solvers open under their ports. See `tests/folders/README.md`.
 
 use serde_json::Value;
 
 use crate::own_solvers::example;
 use crate::support::{Finished, Running, Scratch};
 
-const STORE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/folders/30f970d");
+const STORE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/folders");
 
 /// They were made by two processes.
 const SIZES: [&str; 2] = ["-n 2", "-n 3 --resize"];
@@ -17,9 +17,13 @@ struct Folder {
 
 impl Folder {
     fn copy(name: &str) -> Self {
-        let (scratch, name) = (Scratch::new(), format!("rust-{name}"));
-        assert!(scratch.program("cp").args(["-R", &format!("{STORE}/{name}"), "state"]).status().unwrap().success());
-        Self { listed: scratch.read_json(&format!("{STORE}/rust-folders.json"))[name].take(), scratch }
+        Self::copy_of("30f970d", "rust", name)
+    }
+
+    fn copy_of(release: &str, list: &str, name: &str) -> Self {
+        let (scratch, store, name) = (Scratch::new(), format!("{STORE}/{release}"), format!("{list}-{name}"));
+        assert!(scratch.program("cp").args(["-R", &format!("{store}/{name}"), "state"]).status().unwrap().success());
+        Self { listed: scratch.read_json(&format!("{store}/{list}-folders.json"))[name].take(), scratch }
     }
 
     fn open(&self, size: &str, port: &str, liberty: &str) -> Finished {
@@ -116,4 +120,15 @@ fn stored_folders_put_no_later_state_into_a_file_that_was_written_before_their_c
     let finished = folder.open("-n 2", &port, "write");
     assert_eq!(std::fs::read(folder.scratch.path("file")).unwrap(), b"old");
     assert_eq!(finished.expect(0, &[]).stdout.trim(), folder.listed["answer"]);
+}
+
+#[test]
+fn stored_folders_of_396046d6_keep_their_bits() {
+    for (name, solver) in [("building", "pagerank"), ("iterating", "pagerank"), ("everything", "stepping")] {
+        let folder = Folder::copy_of("396046d6", "solver", &format!("rust-{name}"));
+        assert_eq!(
+            folder.open("-n 2", &example(solver), "").expect(0, &["resumed"]).stdout.trim(),
+            folder.listed["answer"]
+        );
+    }
 }
