@@ -100,12 +100,33 @@ def compared_as(value: Any) -> object:
         return value.filled(), np.ma.getmaskarray(value)
     if isinstance(value, type | FunctionType):
         return f"{value.__module__}.{value.__qualname__}"
+    if (sparse := sys.modules.get("scipy.sparse")) and sparse.issparse(value):
+        return _entries(value)
     reducer: Callable[[Any], Any] | None = copyreg.dispatch_table.get(type(value))
     parts = reducer(value) if reducer else value.__reduce_ex__(_PROTOCOL)
     if isinstance(parts, str):
         return parts
     maker, arguments, state, elements, items, *_ = list(parts) + [None] * 3
+    if type(state) is dict and (cached := _cached_properties(value.__class__)):
+        state = {name: member for name, member in state.items() if name not in cached}
     return maker, arguments, state, list(elements or ()), dict(items or ())
+
+
+@functools.cache
+def _cached_properties(kind: type) -> set[str]:
+    """Merely reading one adds it to the instance."""
+    members = {name: member for base in reversed(kind.__mro__) for name, member in vars(base).items()}
+    return {name for name, member in members.items() if isinstance(member, functools.cached_property)}
+
+
+def _entries(matrix: Any) -> object:
+    """Reading a sparse matrix can leave flags in it, sort its entries, and add up those that share a place."""
+    entries = matrix.tocoo(copy=True)
+    entries.sum_duplicates()
+    places = np.array(entries.coords if hasattr(entries, "coords") else (entries.row, entries.col), np.int64)
+    order = np.lexsort(places)
+    order = order[entries.data[order] != 0]
+    return type(matrix), matrix.shape, places[:, order], entries.data[order]
 
 
 def _blocks(array: NDArray[Any]) -> Iterator[bytes]:

@@ -3,6 +3,9 @@
 //! That must be at the same place on every rank and in every run. But the collector runs when it likes, and a resumed run
 //! skips a step that has dropped a handle. So a part goes with its handle only if the program drops that between the
 //! steps beside its declaration. Otherwise it is kept until the step that declared it ends.
+//!
+//! If a cycle has held the handle for a while, the collector's timing still decides which of those happens. So a resumed
+//! run also frees the garbage that its commit lacks.
 
 use std::any::Any;
 use std::sync::{Arc, Mutex};
@@ -10,7 +13,7 @@ use std::sync::{Arc, Mutex};
 use pyo3::prelude::*;
 
 use crate::collector::{self, OLDEST_GENERATION, despite_collecting};
-use crate::error::{UsageError, ensure};
+use crate::error::UsageError;
 use crate::loans::locked;
 
 #[derive(Default)]
@@ -46,19 +49,27 @@ pub struct Lease {
 }
 
 impl Parts {
-    /// Call it before declaring a part. Garbage gives way if it has the name.
-    pub fn make_way(&self, py: Python<'_>, name: &str) -> PyResult<()> {
+    /// Call it before declaring a part. Garbage gives way if it has the name. Returns the refusal for garbage that is
+    /// kept, which holds unless the library knows that the first run had freed it.
+    pub fn make_way(&self, py: Python<'_>, name: &str) -> PyResult<Option<PyErr>> {
         collector::watch(py)?;
         if locked(&self.0).entries.iter().any(|entry| entry.name == name) {
             collector::collect(py, OLDEST_GENERATION)?;
             self.free(|entry, depth| entry.depth == depth && entry.handle == Handle::Collected);
-            ensure!(
-                locked(&self.0).entries.iter().all(|entry| entry.name != name || entry.handle == Handle::Alive),
-                UsageError,
-                "{name:?} is declared twice: the first was kept, since a reference cycle or an inner step held it last; \
-                 give this one another name"
-            );
         }
+        let is_kept = locked(&self.0).entries.iter().any(|entry| entry.name == name && entry.handle != Handle::Alive);
+        Ok(is_kept.then(|| {
+            UsageError::new_err(format!(
+                "{name:?} is declared twice: the first was kept, since a reference cycle or an inner step held it \
+                 last; give this one another name"
+            ))
+        }))
+    }
+
+    /// Frees those of the chosen parts that the program can no longer reach, however it lost them.
+    pub fn free_garbage(&self, py: Python<'_>, is_chosen: &dyn Fn(&str) -> bool) -> PyResult<()> {
+        collector::collect(py, OLDEST_GENERATION)?;
+        self.free(|entry, _| entry.handle != Handle::Alive && is_chosen(&entry.name));
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use pyo3::exceptions::PyTypeError;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::PyBytes;
+use pyo3::types::{PyBytes, PyDict};
 
 use crate::compare::digest;
 use crate::error::{PORTING, UsageError, ensure, in_python};
@@ -59,6 +59,13 @@ fn check_has_run(result: &Bound<'_, PyAny>) -> PyResult<()> {
 fn check_is_function(step: &Bound<'_, PyAny>) -> PyResult<()> {
     ensure!(step.is_callable(), PyTypeError, "a step is a function, not {step:?}; pass it without calling it");
     Ok(())
+}
+
+/// Whether its annotation says so.
+fn returns_none(step: &Bound<'_, PyAny>) -> bool {
+    let annotations = step.getattr_opt(intern!(step.py(), "__annotations__")).ok().flatten();
+    let result = annotations.and_then(|all| all.cast_into::<PyDict>().ok()?.get_item("return").ok()?);
+    result.is_some_and(|result| result.is_none() || result.eq("None").unwrap_or(false))
 }
 
 /// The loop's result, if a step that returned this has stopped it.
@@ -113,7 +120,8 @@ impl PyWorld {
     }
 
     fn once<'py>(&self, step: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
-        decode(step.py(), &self.single(Single::Once, step)?)
+        let single = if self.is_resumed && returns_none(step) { Single::OnceWithoutResult } else { Single::Once };
+        decode(step.py(), &self.single(single, step)?)
     }
 
     fn new_once<'py>(&self, step: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {

@@ -10,7 +10,7 @@ use hashferry::{Alarm, Budget, Result, World};
 use pyo3::prelude::*;
 
 use crate::budget::PyBudget;
-use crate::error::{UsageError, ensure, raise, report};
+use crate::error::{UsageError, ensure, in_python, raise, report};
 use crate::loans::Loans;
 use crate::parts::{Lease, Parts};
 use crate::seat::Seat;
@@ -27,7 +27,7 @@ pub struct PyWorld {
     #[pyo3(get)]
     pub size: u32,
     #[pyo3(get)]
-    is_resumed: bool,
+    pub is_resumed: bool,
     pub budget: Budget,
     pub loans: Arc<Loans>,
     pub parts: Arc<Parts>,
@@ -98,7 +98,10 @@ pub fn without_gil<T: Send>(
 }
 
 impl PyWorld {
-    pub fn new(world: World) -> Self {
+    pub fn new(mut world: World) -> Self {
+        let parts = Arc::<Parts>::default();
+        let collected = parts.clone();
+        world.free_garbage_with(move |is_chosen| in_python(|py| collected.free_garbage(py, is_chosen)));
         let (rank, size, is_resumed, budget) = (world.rank(), world.size(), world.is_resumed(), world.budget().clone());
         let (owner, alarm) = (std::process::id(), world.alarm());
         let session = Session {
@@ -116,7 +119,7 @@ impl PyWorld {
             is_resumed,
             budget,
             loans: Arc::default(),
-            parts: Arc::default(),
+            parts,
             session: Mutex::new(session),
             owner,
             is_leaving: AtomicBool::new(false),
@@ -181,8 +184,9 @@ impl PyWorld {
         name: &str,
         declare: impl FnOnce(&mut World) -> Result<P> + Send,
     ) -> PyResult<(P, Lease)> {
-        self.parts.make_way(py, name)?;
-        self.call(py, declare).map(|part| (part.clone(), self.parts.lease(name, part)))
+        let refusal = self.parts.make_way(py, name)?;
+        let part = self.call(py, declare).map_err(|error| refusal.unwrap_or(error))?;
+        Ok((part.clone(), self.parts.lease(name, part)))
     }
 
     /// For what changes nothing, so that an error leaves the world as it was.

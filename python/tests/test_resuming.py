@@ -4,6 +4,7 @@ import json
 import os
 import random
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -73,3 +74,39 @@ def test_a_drawn_program_outlasts_kills_and_resizes(seed: int, tmp_path: Path, m
     ended = launch()
     assert ended.stdout.split()[:1] == [answer], ended.stderr
     assert "from round" in ended.stderr, ended.stderr
+
+
+def test_a_drawn_program_is_refused_in_its_first_run_or_resumes_from_every_cut(tmp_path: Path) -> None:
+    def check(seed: int) -> None:
+        if seed % 2:
+            for _ in range(2):
+                refused = run_ranks(f"-n 2 --dir {tmp_path}/{seed}", program, seed)
+                assert (refused.returncode, "differ" in refused.stderr) == (1, True), refused.stderr
+        tested = command("test-resume", "-n", 2, "--", sys.executable, program, seed)
+        assert tested.stdout.startswith("the result is the same") != seed % 2, (seed, tested.stderr)
+
+    program = DRAWN.with_name("lifetimes.py")
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(check, range(2 * int(os.environ.get("DRAWN_PROGRAMS", 6)))))
+
+
+DIFFERING = """
+import sys
+import hashferry
+
+with hashferry.join("differing") as world:
+    variable = hashferry.Variable.shared(world, "variable", 0)
+    world.steps(2, lambda _: None)
+    if sys.argv[1] == "result":
+        world.once(lambda: world.rank)
+    world.steps(2, lambda step: setattr(variable, "value", 0 if step else world.rank))
+"""
+
+
+@pytest.mark.parametrize("what", ["result", "variable"])
+def test_no_difference_between_ranks_is_committed(what: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    (program := tmp_path / "differing.py").write_text(DIFFERING)
+    monkeypatch.setenv("HASHFERRY_REHEARSAL", f"3 {tmp_path}")
+    refused = run_ranks(f"-n 2 --dir {tmp_path}/state --commit-interval 1h", program, what)
+    assert (refused.returncode, "differ" in refused.stderr) == (1, True), refused.stderr
+    assert "committed round" not in refused.stderr

@@ -20,7 +20,7 @@ DECLARED = Path(__file__).parent / "solvers/declared.py"
 
 def test_a_restart_at_every_safe_point_changes_nothing() -> None:
     tested = command("test-resume", "-n", 2, "--", sys.executable, DECLARED)
-    assert tested.stdout == "the result is the same after 16 restarts\n", tested.stderr
+    assert tested.stdout == "the result is the same after 20 restarts\n", tested.stderr
 
 
 def test_state_moves_to_another_size_and_keeps_its_dtype(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -13,6 +13,13 @@ from support import ROOT, command
 
 STORED = ROOT / "tests/folders/30f970d"
 FOLDERS = {entry["folder"]: entry for entry in json.loads((STORED / "python-folders.json").read_text())}
+WITH_STEPS = json.loads((ROOT / "tests/folders/396046d6/solver-folders.json").read_text())
+
+
+def copy_privately(stored: Path, state: Path) -> None:
+    shutil.copytree(stored, state)
+    for path in [state, *state.rglob("*")]:
+        path.chmod(0o700)
 
 
 def launch(name: str, scratch: Path, options: str = "", edit=("", "")) -> subprocess.CompletedProcess[str]:
@@ -21,9 +28,7 @@ def launch(name: str, scratch: Path, options: str = "", edit=("", "")) -> subpro
     assert edit[0] in text
     (scratch / program).write_text(text.replace("100_000, 200", "500, 20").replace(*edit))
     if not (state := scratch / "state").exists():
-        shutil.copytree(STORED / name, state)
-        for path in [state, *state.rglob("*")]:
-            path.chmod(0o700)
+        copy_privately(STORED / name, state)
     words = f"{options or FOLDERS[name]['options']} --dir state --accept-changes -- python".split()
     return command("run", *words, program, *arguments)
 
@@ -66,3 +71,16 @@ def test_a_port_cannot_use_a_result_that_the_release_did_not_save(edit: tuple[st
     refused = launch(name, tmp_path, edit=edit)
     assert (refused.returncode, "did not save its result" in refused.stderr) == (2, True), refused.stderr
     assert launch(name, tmp_path).stdout == FOLDERS[name]["answer"]
+
+
+@pytest.mark.parametrize(
+    ("name", "options"),
+    [(name, "-n 2") for name in WITH_STEPS if "python" in name]
+    + [(name, "-n 3 --resize") for name in WITH_STEPS if "python" in name and "sweeps" not in name],
+)
+def test_a_folder_of_396046d6_opens_even_if_that_could_not_open_it(name: str, options: str, tmp_path: Path) -> None:
+    copy_privately(ROOT / "tests/folders/396046d6" / name, tmp_path / "state")
+    shutil.copy(ROOT / "python/tests/solvers/stored.py", tmp_path)
+    ended = command("run", *f"{options} --dir state --accept-changes -- {WITH_STEPS[name]['program']}".split())
+    assert ended.stdout.strip() == WITH_STEPS[name]["answer"], ended.stderr
+    assert "carrying on" in ended.stderr

@@ -4,6 +4,7 @@ import collections
 import dataclasses
 import decimal
 import enum
+import functools
 import random
 import types
 from collections.abc import Callable
@@ -11,6 +12,7 @@ from typing import Any
 
 import numpy as np
 import pytest
+from scipy.sparse import csr_array
 
 import hashferry
 from hashferry import UsageError, Variable, run_in_threads
@@ -174,6 +176,21 @@ def ring(length: int) -> list[Node]:
     return nodes
 
 
+class LazyBox(Box):
+    @functools.cached_property
+    def text(self) -> str:
+        return str(self.content)
+
+
+def after(look: Callable[[Any], object], value: object) -> object:
+    look(value)
+    return value
+
+
+def unsorted() -> csr_array:
+    return csr_array(([1.0, 2.0, 3.0], [2, 0, 2], [0, 3]))
+
+
 GRID = np.arange(6.0).reshape(2, 3)
 EQUAL = [
     ({0, 8, 16}, {16, 8, 0}),
@@ -187,6 +204,8 @@ EQUAL = [
     (np.zeros(2), -np.zeros(2)),
     (records(0), records(255)),
     (ring(30), ring(30)),
+    (LazyBox(1), after(lambda box: box.text, LazyBox(1))),
+    (unsorted(), after(csr_array.max, unsorted())),
     (Box({Spin.UP, len, np.add, Box}), Box({Box, np.add, len, Spin.UP})),
 ]
 UNEQUAL = [
@@ -209,6 +228,9 @@ UNEQUAL = [
     (decimal.Decimal(1), decimal.Decimal(2)),
     (collections.deque([1]), collections.deque([2])),
     (ring(30), ring(29)),
+    (LazyBox(1), LazyBox(2)),
+    (unsorted(), 2 * unsorted()),
+    (csr_array(np.eye(2)), csr_array(np.eye(2)[::-1])),
 ]
 
 

@@ -158,7 +158,12 @@ pub unsafe extern "C" fn hf_once(
     result: *mut c_void,
     bytes: usize,
 ) -> hf_status {
-    run_single(world, Single::Once, (step, context), (result, bytes))
+    run_single(
+        world,
+        if bytes > 0 { Single::Once } else { Single::OnceWithoutResult },
+        (step, context),
+        (result, bytes),
+    )
 }
 
 /// An `hf_once` that a port has added, and that the folders of earlier releases therefore lack.

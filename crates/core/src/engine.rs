@@ -10,7 +10,7 @@
 //! | learn its room, and say how its size stands | [`admission`], [`admission_mut`], [`all_have_margin`], [`show_building`] |
 //! | send bytes in [posts](World::post), and have values follow them | [`PostedRoute`], [`put_number`], [`age_posts`], [`trim_posts`], [`hand`] |
 //! | keep lists of its own in a layer | [`retain_with_notes`], [`prepare_replay`], [`incomplete_layers`], [`drop_layers`] |
-//! | own the job's safe points | [`commits`], [`commits_mut`], [`ORIGIN_REGION`], [`save_work`], [`is_too_dear_to_save`], [`saved_for_first`] |
+//! | own the job's safe points | [`own_safe_points`], [`safe_point`], [`cheap_safe_point`], [`commit`], [`commits`], [`commits_mut`], [`ORIGIN_REGION`], [`save_work`], [`is_too_dear_to_save`], [`saved_for_first`] |
 //! | keep its bulk on disk when memory is short | [`Shelf`], [`Charges`], [`pack_layer`], [`replay_packed_layer`] |
 //! | save less | [`Seal`] for arrays that no longer change, [`Spare`] for work that a restart can do without |
 //! | resume sooner | [`LazyArray`] |
@@ -25,6 +25,7 @@ pub use hashferry_router::wire::{number_bytes, put_number, take_number};
 
 pub use crate::admission::Admission;
 pub use crate::agent::Writer;
+use crate::commit::Occasion;
 pub use crate::commit::{Commits, LazyArray, ORIGIN_REGION, Spare};
 #[doc(inline)]
 pub use crate::error::require;
@@ -142,10 +143,31 @@ pub fn report_old_commit_stays(world: &mut World) -> Result<()> {
     world.commits.report_old_commit_stays()
 }
 
-/// Like [`commit`](World::commit), but provisional if the job was resized and may not fit.
+/// From now on the solver's own safe points are refused, since a cut at one would drop the engine's regions. `engine` is
+/// for the message, such as "a propagator".
+pub fn own_safe_points(world: &mut World, engine: &'static str) {
+    world.commits.owner = Some(engine);
+}
+
+/// [`World::safe_point`], for the engine that [owns them](own_safe_points).
+pub fn safe_point<'a>(world: &mut World, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
+    world.pass_with_regions(Occasion::Ordinary, save)
+}
+
+/// Likewise [`World::cheap_safe_point`].
+pub fn cheap_safe_point<'a>(world: &mut World, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
+    world.pass_with_regions(Occasion::Cheap, save)
+}
+
+/// Likewise [`World::commit`].
+pub fn commit<'a>(world: &mut World, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
+    world.pass_with_regions(Occasion::Awaited, save)
+}
+
+/// Like [`commit`], but provisional if the job was resized and may not fit.
 pub fn save_work<'a>(world: &mut World, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
     world.commits.is_saving_work = true;
-    let saved = world.commit(save);
+    let saved = commit(world, save);
     world.commits.is_saving_work = false;
     saved
 }

@@ -336,7 +336,7 @@ impl<A: Algebra> Propagator<A> {
         world.release_scratch();
         engine::all_or_fail(world, "a propagation", |_| self.state.afresh.results.push(digest, &found))?;
         self.state.afresh.has_new_result = true;
-        world.cheap_safe_point(|save| self.state.save(save))?;
+        engine::cheap_safe_point(world, |save| self.state.save(save))?;
         Ok(found)
     }
 
@@ -458,7 +458,7 @@ impl<A: Algebra> Propagator<A> {
                 self.growth.note(world, build.gates_done() as f64 / gates as f64);
                 let lost = gauge.lost(build.losses());
                 self.show_propagation(world, gates, lost);
-                world.safe_point(|save| self.state.save(save))?;
+                engine::safe_point(world, |save| self.state.save(save))?;
             } else if stop.is_some() {
                 let terms = build.settle(setting, &mut self.algebra)?;
                 let mut sum = [value(&mut self.algebra, terms)?];
@@ -476,7 +476,7 @@ impl<A: Algebra> Propagator<A> {
                 }
                 let number = position.values.len() - 1;
                 self.tell_own_stops(world, number)?;
-                world.cheap_safe_point(|save| self.state.save(save))?;
+                engine::cheap_safe_point(world, |save| self.state.save(save))?;
             } else {
                 return build.settle(setting, &mut self.algebra).map(drop);
             }

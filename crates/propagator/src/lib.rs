@@ -296,7 +296,7 @@ impl<A: Algebra> Propagator<A> {
         self.build_image_bytes = engine::admission_mut(world).take_largest_image_bytes();
         self.bare_build =
             engine::admission(world).peak_charges().map(|bytes| bytes - self.state.afresh.results_bytes());
-        world.cheap_safe_point(|save| self.state.save(save))?;
+        engine::cheap_safe_point(world, |save| self.state.save(save))?;
         self.built_at = engine::commits(world).safe_point();
         let seconds = self.clock.elapsed().as_secs_f64();
         self.state.progress.summary.iter_mut().for_each(|summary| summary.seconds += seconds);
@@ -313,7 +313,7 @@ impl<A: Algebra> Propagator<A> {
         if engine::commits(world).has_old_commit() && !has_news {
             return engine::report_old_commit_stays(world);
         }
-        world.commit(|save| self.state.save(save))
+        engine::commit(world, |save| self.state.save(save))
     }
 
     /// Like [`commit`](Self::commit), but leaves the build out unless the job's folder is kept and saving the build
@@ -328,14 +328,14 @@ impl<A: Algebra> Propagator<A> {
         world.budget().shed_finished_code();
         if world.folder_is_kept() {
             if !engine::is_too_dear_to_save(world, self.built_at)? {
-                return world.commit(|save| self.state.save(save));
+                return engine::commit(world, |save| self.state.save(save));
             }
             engine::notify(
                 world,
                 "the folder keeps the results but not the build, which would take over a tenth of the run to save",
             )?;
         }
-        world.commit(|save| self.state.save_results(save.omit_layers()))
+        engine::commit(world, |save| self.state.save_results(save.omit_layers()))
     }
 
     /// Refuses a point of the wrong length, or one that is not finite. It involves no other rank.
@@ -446,7 +446,7 @@ impl<A: Algebra> Propagator<A> {
     /// A safe point, after so much work.
     fn pass(&mut self, world: &mut World, work: f64) -> Result<()> {
         self.show(world, work);
-        world.safe_point(|save| self.state.save(save))
+        engine::safe_point(world, |save| self.state.save(save))
     }
 }
 

@@ -3,6 +3,7 @@
 The arguments name some. All run to their `yield`, where STOP in the environment ends the job, and then to their ends.
 """
 
+import collections
 import contextlib
 import functools
 import gc
@@ -562,6 +563,70 @@ def garbage_of_a_step_holds_a_part(job):
     count = warm_up()
     yield
     return count
+
+
+def lend_to_a_cycle(job, collecting_ranks):
+    """The column goes with its last name on ranks whose collector has run, as it has not in a resumed job."""
+    _, column = job.table()
+    (cycle := [column]).append(cycle)
+    gc.collect()
+    del cycle
+    job.once(lambda: (job.rank in collecting_ranks and gc.collect()) * 0)
+
+
+@case(RIGHT, 2)
+def cycle_has_held_a_part(job):
+    lend_to_a_cycle(job, range(job.size))
+    yield
+    return job.once(lambda: 2)
+
+
+@case(RIGHT, 2)
+def cycle_has_held_a_part_longer_on_one_rank(job):
+    lend_to_a_cycle(job, [0])
+    yield
+    return job.once(lambda: 2)
+
+
+@case(RIGHT, 12)
+def name_is_used_for_other_kinds_first(job):
+    job.variable("text")
+    job.variable(None, kind=Variable.own)
+    hashferry.Keys(job.world, f"variable of {job.case}")
+    job.add(1, variable := job.variable(0, kind=Variable.sum), 12 * (job.rank == 0))
+    yield
+    return job.once(lambda: job.all_reduce(variable.value))
+
+
+@case(RIGHT, 12)
+def name_is_used_with_another_hash_first(job):
+    hashferry.Keys(job.world, f"keys of {job.case}", hash=hashferry.LinearHash())
+    _, column = job.table()
+    yield
+    return job.once(lambda: job.total(column))
+
+
+@case(RIGHT, 3)
+def class_is_defined_below_its_variable(job):
+    variable = job.variable(None)
+    kind = globals()["Later"] = collections.namedtuple("Later", "number")
+    job.once(lambda: setattr(variable, "value", kind(3)))
+    yield
+    return job.get(variable).number
+
+
+@case(REFUSED, "differ")
+def variable_differs_late_and_is_freed(job):
+    variable = job.variable(0)
+    for _ in range(10):
+        job.get(variable)
+    job.add(1, variable, job.rank)
+
+
+@case(REFUSED, "differ")
+def ranks_count_their_steps_differently(job):
+    job.steps(3 + job.rank, lambda _: None)
+    job.steps(3 - job.rank, lambda _: None)
 
 
 @case(REFUSED, "a reference cycle")

@@ -14,7 +14,7 @@ pub static HEAT: LazyLock<PathBuf> = LazyLock::new(|| compile_file("cc", "../../
 fn every_kind_of_state_resumes_from_every_safe_point_and_moves() {
     let (program, folder) = (compile("cc", "declared"), tempfile::tempdir().unwrap());
     let launch = |words: &str| launch(words, folder.path(), &program);
-    assert_eq!(succeed(&mut launch("test-resume -n 3")), "the result is the same after 27 restarts\n");
+    assert_eq!(succeed(&mut launch("test-resume -n 3")), "the result is the same after 28 restarts\n");
     let right = succeed(&mut launch("run -n 1 --no-commit"));
     for (old, new) in [(2, 7), (5, 2)] {
         assert!(fail(launch(&format!("run -n {old} --dir {old}")).env("STOP", "1")).1.contains("stopped as asked"));

@@ -146,3 +146,25 @@ fn a_new_step_opens_no_state_that_may_hold_its_change() {
     let (status, log) = fail(job("-n 2 --accept-changes").env("LOOK_AND_SET", "1"));
     assert!(status == 2 && log.contains("may hold that change already"), "{log}");
 }
+
+#[test]
+fn solvers_with_steps_go_on_from_the_folders_of_396046d6() {
+    let store = format!("{CRATE}/../../tests/folders/396046d6");
+    let list = json(&std::fs::read_to_string(format!("{store}/solver-folders.json")).unwrap());
+    let typed = compile_file("c++", "tests/programs/stored_types.cpp");
+    for (name, program, options) in [
+        ("solver-c-recording", &*SPARSE_LAYERS, "-n 2"),
+        ("solver-c-replaying", &*SPARSE_LAYERS, "-n 2"),
+        ("solver-cpp-stepping", &typed, "-n 2"),
+        ("solver-cpp-stepping", &typed, "-n 3 --resize"),
+        ("solver-cpp-lone-column", &typed, "-n 2"),
+        ("solver-cpp-lone-column", &typed, "-n 3 --resize"),
+    ] {
+        let (scratch, words) = (tempfile::tempdir().unwrap(), list[name]["program"].as_str().unwrap());
+        succeed(command("cp").args(["-R", &format!("{store}/{name}")]).arg(program).arg(scratch.path()));
+        let words = format!("run {options} --dir {name} --accept-changes -- {words}");
+        let output = command("hashferry").current_dir(&scratch).args(words.split(' ')).output().unwrap();
+        let [answer, log] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+        assert!(answer.trim() == list[name]["answer"] && log.contains("carrying on"), "{name}: {answer}{log}");
+    }
+}

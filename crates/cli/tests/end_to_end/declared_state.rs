@@ -16,7 +16,7 @@ fn stop(scratch: &Scratch, options: &str, solver: &str) {
 #[test]
 fn a_restart_at_every_safe_point_changes_nothing() {
     let scratch = Scratch::new();
-    for (solver, restarts) in [("everything", 29), ("own-place", 4)] {
+    for (solver, restarts) in [("everything", 30), ("own-place", 4)] {
         let finished = scratch.run(&format!("test-resume -n 3 -- {} {solver}", example("stepping"))).expect(0, &[]);
         assert_eq!(finished.stdout, format!("the result is the same after {restarts} restarts\n"));
         assert!(!finished.stderr.contains("differs"), "{}", finished.stderr);

@@ -296,7 +296,7 @@ fn immovable(world: &mut World, what: &str) -> Result<()> {
     let _variable = (what == "variable").then(|| Variable::own(world, "variable", 0)).transpose()?;
     world.once(|world| keys.insert_own(world, (0..100).flat_map(|key| [key, 7])))?;
     let input = Variable::shared(world, "input", 0)?;
-    let read = || input.get() + weights.read().len() + scratch.read().len();
+    let read = || input.get() + weights.read().len() + if what == "misplaced" { 0 } else { scratch.read().len() };
     let (first, _) = world.build(|world| Ok((retain_thirds(world, &keys)?, read())))?;
     let input = (what != "freed-input").then_some(input);
     if what == "dropped" {

@@ -48,6 +48,8 @@ pub(crate) struct SafePoint<'w> {
     pub layers: &'w mut Layers,
     pub admission: &'w mut Admission,
     pub occasion: Occasion,
+    /// Refuses state that no image may hold.
+    pub check: &'w dyn Fn(&mut Rounds) -> Result<()>,
     /// When the rank came to it.
     pub now: Instant,
 }
@@ -80,6 +82,8 @@ impl SafePoint<'_> {
         let is_due = is_due && !self.declines_order(&save)?;
         let stops = self.commits.rehearse(self.rounds, &save, place)?;
         if is_due || stops {
+            save.check_values_can_be_read(if self.commits.owner.is_none() { &self.commits.readers } else { &[] })?;
+            (self.check)(self.rounds)?;
             self.cut_image(save, stops || self.occasion == Occasion::Awaited)?;
         }
         if stops { self.commits.stop_rehearsal().map(|()| Onward::Exit) } else { Ok(Onward::GoOn) }
@@ -102,16 +106,11 @@ impl SafePoint<'_> {
     fn need_for_regions(&mut self) -> Result<Option<bool>> {
         if self.occasion == Occasion::Awaited {
             // A wait for a partner can be named if it never ends, and a wait for the agent cannot.
-            return self.reach_safe_point()?.map(|_| self.meet_for_commit().map(|()| true)).transpose();
+            return self.reach_safe_point()?.map(|_| meet_for_commit(self.rounds).map(|()| true)).transpose();
         }
         let (is_due, commits) = (self.image_is_due()?, &self.commits);
         let is_watched = commits.rehearsal.is_some() || commits.regions.0.iter().any(|(_, stored)| stored.is_settled);
         Ok((is_due || is_watched || self.admission.is_on_trial() || self.wants_forecast()).then_some(is_due))
-    }
-
-    /// A barrier that cannot pair with one of the solver's.
-    fn meet_for_commit(&mut self) -> Result<()> {
-        self.rounds.all_reduce::<[u8; Label::COMMIT_WIDTH]>(&mut [], |mine, _| mine)
     }
 
     /// Only the default pace goes by cost.
@@ -389,6 +388,11 @@ impl Commits {
         self.rest();
         Ok(())
     }
+}
+
+/// A barrier that cannot pair with one of the solver's.
+pub(crate) fn meet_for_commit(rounds: &mut Rounds) -> Result<()> {
+    rounds.all_reduce::<[u8; Label::COMMIT_WIDTH]>(&mut [], |mine, _| mine)
 }
 
 /// A wrong length would shift all regions that follow.

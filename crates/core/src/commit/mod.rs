@@ -15,6 +15,7 @@ mod kept;
 mod lazy;
 mod leash;
 mod peak;
+mod readable;
 mod rehearsal;
 mod restore;
 mod result;
@@ -30,12 +31,13 @@ use hashferry_control::{Exposure, Level, Resume, Welcome};
 
 use self::by_stream::ByStream;
 pub use self::contents::Untyped;
-pub(crate) use self::cut::{Occasion, Onward, SafePoint};
+pub(crate) use self::cut::{Occasion, Onward, SafePoint, meet_for_commit};
 use self::forecast::Forecasts;
 use self::image::Stored;
 pub use self::lazy::LazyArray;
 use self::leash::Leash;
 use self::peak::Peak;
+use self::readable::Reader;
 use self::rehearsal::Rehearsal;
 use self::result::Publication;
 pub use self::save::Save;
@@ -109,6 +111,10 @@ pub struct Commits {
     regions: ByStream<Stored>,
     /// A value that the solver asked for, and the commit lacks.
     missing_value: Option<String>,
+    /// How a new job has asked for its values.
+    readers: Vec<Reader>,
+    /// The engine that owns the job's safe points.
+    pub(crate) owner: Option<&'static str>,
     /// The parts of the library that have taken their regions.
     restored_kinds: Vec<&'static str>,
     /// Whether this attempt has passed a safe point.
@@ -169,6 +175,8 @@ impl Commits {
             streams: ByStream(resume.map_or_else(Vec::new, |resume| resume.streams.clone())),
             regions: ByStream(Vec::new()),
             missing_value: None,
+            readers: Vec::new(),
+            owner: None,
             restored_kinds: Vec::new(),
             is_under_way: false,
             publication: Publication::Earlier,

@@ -9,6 +9,7 @@ use zerocopy::IntoBytes;
 
 use super::Commits;
 use super::contents::Contents;
+use super::readable::Reader;
 use crate::Result;
 use crate::agent::Writer;
 use crate::memory::{Plain, Seal};
@@ -23,6 +24,7 @@ pub struct Save<'a> {
     /// Those of them that may be only partly read.
     pub(super) lazy: Vec<(String, Seal)>,
     pub(super) shelves: Vec<&'a Shelf>,
+    pub(super) readers: Vec<Reader>,
     pub(super) omits_layers: bool,
     pub(super) error: Option<postcard::Error>,
 }

@@ -6,6 +6,7 @@ use zerocopy::IntoBytes;
 use super::by_stream::ByStream;
 use super::contents::Contents;
 use super::image::Stored;
+use super::readable::{Reader, decode_value};
 use super::{Commits, region_name, region_stream};
 use crate::error::require;
 use crate::memory::{Buffer, Plain};
@@ -75,11 +76,13 @@ impl Saved<'_> {
     ///
     /// To catch a misspelt name, the first safe point fails if one value was missing here and another was left unread.
     pub fn value<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>> {
-        let Some(bytes) = self.value_bytes(name, &Contents::value_of::<T>())? else { return Ok(None) };
-        match postcard::take_from_bytes(bytes.get(1..).unwrap_or_default()) {
-            Ok((value, [])) => Ok(Some(value)),
-            _ => Err(Error::Usage(format!("the region {name:?} holds another kind of value"))),
+        // A resumed solver may be reading an earlier form of its state.
+        if matches!(self.source, Source::Own) && !self.commits.is_resumed() {
+            Reader::of::<T>(name).add_to(&mut self.commits.readers);
         }
+        let Some(bytes) = self.value_bytes(name, &Contents::value_of::<T>())? else { return Ok(None) };
+        let misfit = |_| Error::Usage(format!("the region {name:?} holds another kind of value"));
+        decode_value(&bytes).map(Some).map_err(misfit)
     }
 
     /// A value that is often missing, which is no sign of a misspelt name.

@@ -86,6 +86,8 @@ pub(super) struct Access {
     pub was_written: Flag,
     /// A build is running again, and the part is not as that found it the first time.
     pub is_stale: Flag,
+    /// It holds what the commit has.
+    pub was_read_back: Flag,
 }
 
 pub(super) enum Role {
@@ -96,7 +98,15 @@ pub(super) enum Role {
 
 impl Access {
     pub fn new(name: &str, gate: Arc<Gate>, role: Role, depth: usize) -> Self {
-        Self { name: name.to_owned(), gate, role, depth, was_written: Flag::default(), is_stale: Flag::default() }
+        let (was_written, is_stale, was_read_back) = Default::default();
+        Self { name: name.to_owned(), gate, role, depth, was_written, is_stale, was_read_back }
+    }
+
+    pub fn table(&self) -> Option<&Weak<Held<dyn Part>>> {
+        match &self.role {
+            Role::Column { table } | Role::Scratch { table } => Some(table),
+            Role::Other => None,
+        }
     }
 
     pub fn is_scratch(&self) -> bool {
@@ -117,7 +127,7 @@ impl Access {
         );
         gate.was_passed.raise();
         // Even a column's length tells of its table.
-        if let Role::Column { table } | Role::Scratch { table } = &self.role {
+        if let Some(table) = self.table() {
             let freed = || Error::Usage(format!("{name:?} cannot be opened, since its table has been freed"));
             table.upgrade().ok_or_else(freed)?.access.check_is_not_stale()?;
         }

@@ -10,7 +10,7 @@ use super::column::{Rows, retain_rows};
 use super::declared::{Held, Lent};
 use super::gate::{Access, Role};
 use super::moving::{Shape, cannot_move};
-use super::section::apart_from_steps;
+use super::section::with_own_rounds;
 use super::{Cells, Column, Declared, Part, Source};
 use crate::error::require;
 use crate::limits::BLOCK;
@@ -233,7 +233,10 @@ impl Keys {
             })?;
             world.split_inherited_layers(&homes, kind_of)
         };
-        world.all_or_fail("the splitting of layers", |world| apart_from_steps(world, carry))
+        world.all_or_fail("the splitting of layers", |world| {
+            world.state.check_is_between_steps(&world.rounds, &world.layers)?;
+            with_own_rounds(world, carry)
+        })
     }
 
     fn cells<T: Plain + Send + Sync>(&self, name: &str, fill: &[T]) -> Result<Cells<T>> {

@@ -2,8 +2,8 @@
 //!
 //! The world knows every declared [`Part`] and the solver's *place* among its steps, and saves both at the safe point
 //! after each step. A resumed program runs from its top, *catches up* by skipping the steps that are done, and
-//! *arrives* at the place of the commit. Parts are read back as they are declared. The code that runs on the way cannot
-//! tell, since they open only within a step that starts no section, and such a step is either skipped or run whole.
+//! *arrives* at the place of the commit. Parts are read back there. The code that runs on the way cannot tell, since they
+//! open only within a step that starts no section, and such a step is either skipped or run whole.
 
 mod column;
 mod declared;
@@ -12,6 +12,7 @@ mod keys;
 mod moving;
 mod part;
 mod place;
+mod reading;
 mod rebuild;
 mod resume;
 mod section;
@@ -29,7 +30,7 @@ pub use self::moving::{cannot_move, read_old_ranks};
 pub use self::part::Part;
 use self::part::Parts;
 use self::place::Place;
-use self::rebuild::Rebuilds;
+use self::rebuild::{PartDigests, Rebuilds};
 pub(crate) use self::section::finish_steps;
 pub use self::steps::{Digest, LoopEnd, Outcome, Single, digest_of_bytes, steps_after_check};
 pub use self::variable::{Kind, Replicated, Variable};
@@ -37,6 +38,12 @@ use crate::Layer;
 
 /// The region that holds a [`Bookmark`](place::Bookmark).
 const PLACE_REGION: &str = "the solver's place";
+
+/// The region that holds the count of the steps that have ended. Earlier releases' commits lack it.
+const STEPS_REGION: &str = "the solver's count of steps";
+
+/// Runs a binding's garbage collector, and frees the unreachable parts whose names are chosen.
+pub(crate) type Collector = Box<dyn Fn(&(dyn Fn(&str) -> bool + Sync)) + Send + Sync>;
 
 /// It ends the refusals that a program for an earlier release can meet.
 const SEE_PORTING: &str = "see \"Porting a solver\" in CHANGELOG.md";
@@ -51,16 +58,20 @@ pub(crate) struct State {
     gate: Arc<Gate>,
     /// The parts of the commit that the solver is catching up with.
     expected_parts: Vec<String>,
-    /// Those of them that have not been read back.
-    unread_parts: Vec<String>,
+    /// Those of them that have not been declared again.
+    undeclared_parts: Vec<String>,
+    pub collector: Option<Collector>,
+    /// For each section under way that may only read, its depth and the parts as it found them.
+    only_read: Vec<(usize, PartDigests)>,
     /// That commit was made before the program was ported.
     lacks_new_steps: bool,
     /// That commit has layers that no build would bring back at another P, and they have not been moved.
     pub lacks_layers: bool,
     /// The rounds run and the layers retained when the present stretch between steps began.
     between_since: (u64, u64),
-    /// The steps that have ended in this attempt.
+    /// The steps that have ended. A commit keeps the count, so that a resumed run compares where the first would have.
     steps_ended: u64,
+    steps_of_commit: u64,
     /// After a resize, until the solver has arrived.
     rebuilds: Option<Rebuilds>,
 }

@@ -2,10 +2,11 @@
 
 use std::sync::{Arc, Weak};
 
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
 use super::declared::Held;
 use super::moving::{cannot_move, read_old_ranks};
 use super::resume::use_state;
-use super::section::apart_from_steps;
 use super::{PLACE_REGION, SEE_PORTING, State};
 use crate::error::require;
 use crate::memory::{Buffer, Plain};
@@ -17,7 +18,8 @@ pub trait Part: Send + Sync + 'static {
     /// Adds all that it holds to a cut, as regions whose names start with `name`.
     fn save<'a>(&'a self, name: &str, save: &mut Save<'a>);
 
-    /// Replaces all that it holds with what [`save`](Self::save) stored.
+    /// Replaces all that it holds with what [`save`](Self::save) stored. That happens when a resumed solver has come to
+    /// the place of the commit.
     fn restore(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()>;
 
     /// Like `restore` after a resize, from the [old ranks](World::inherited). All ranks call it, so it may run rounds.
@@ -60,21 +62,39 @@ pub(super) type AnyPart = Arc<Held<dyn Part>>;
 
 struct Entry {
     part: Weak<Held<dyn Part>>,
+    /// A part that is compared sparsely outlasts its handles, since it may have changed after its last comparison.
+    kept: Option<AnyPart>,
+    /// A column goes with its table, without which it can be neither opened nor read back.
+    table: Option<Weak<Held<dyn Part>>>,
     /// Its name and its depth, for when it has been freed.
     origin: (String, usize),
-    reading: Reading,
     /// The last [`Part::shared_digest`] that was compared.
     shared_digest: Option<u64>,
     /// How many sections have ended beside its declaration.
     sections_ended: u64,
 }
 
-/// What became of reading a part back, for a solver that is catching up.
-enum Reading {
-    None,
-    Done,
-    /// Why the saved part of its name does not fit. That is no error if it is freed first, and the name used again.
-    Misfit(String),
+impl Entry {
+    fn is_freed(&self) -> bool {
+        self.part.strong_count() == usize::from(self.kept.is_some())
+            || self.table.as_ref().is_some_and(|table| table.strong_count() == 0)
+    }
+
+    fn live(&self) -> Option<AnyPart> {
+        if self.is_freed() { None } else { self.part.upgrade() }
+    }
+
+    /// What a comparison of all parts would note for this one, or 0.
+    fn uncompared_mark(&self, comparison: u64) -> Result<u64> {
+        let Some(held) = self.kept.as_ref().filter(|held| held.access.was_written.get()) else { return Ok(0) };
+        let digest = held.read()?.shared_digest().filter(|&digest| Some(digest) != self.shared_digest);
+        Ok(digest.map_or(0, |digest| mark(&held.access.name, digest, comparison)))
+    }
+}
+
+/// Stands for a shared value at one moment. Marks are added up, so their order does not count.
+pub(super) fn mark(name: &str, digest: u64, moment: u64) -> u64 {
+    xxh3_64_with_seed(name.as_bytes(), xxh3_64_with_seed(&digest.to_le_bytes(), moment))
 }
 
 /// Which shared parts are compared.
@@ -90,33 +110,43 @@ const FIRST_COMPARED_SECTIONS: u64 = 8;
 
 /// In order of declaring, which puts a table before its columns.
 #[derive(Default)]
-pub(super) struct Parts(Vec<Entry>);
+pub(super) struct Parts {
+    entries: Vec<Entry>,
+    /// How often all have been compared.
+    comparisons: u64,
+    /// The marks of parts that were freed before the next such comparison. They wait for it, since a garbage collector
+    /// may free a part sooner on one rank than on another.
+    marks_of_freed: u64,
+}
 
 impl Parts {
     pub fn live(&self) -> impl Iterator<Item = AnyPart> {
-        self.0.iter().filter_map(|entry| entry.part.upgrade())
-    }
-
-    /// Those that hold what the commit has.
-    pub fn read_back(&self) -> impl Iterator<Item = AnyPart> {
-        self.0.iter().filter(|entry| matches!(entry.reading, Reading::Done)).filter_map(|entry| entry.part.upgrade())
+        self.entries.iter().filter_map(Entry::live)
     }
 
     /// Refuses any that a step has freed without having declared it. A run that skips the step would still have it.
     pub fn forget_freed(&mut self, depth: usize) -> Result<()> {
-        for Entry { origin: (name, declared), .. } in self.0.extract_if(.., |entry| entry.part.strong_count() == 0) {
+        for entry in self.entries.extract_if(.., |entry| entry.is_freed()) {
+            let (name, declared) = &entry.origin;
             require!(
-                declared >= depth,
+                *declared >= depth,
                 "a step has freed {name:?}, which a resumed job would still have, since it skips that step; free it \
                  beside its declaration, and {SEE_PORTING}"
             );
+            self.marks_of_freed = self.marks_of_freed.wrapping_add(entry.uncompared_mark(self.comparisons)?);
         }
         Ok(())
     }
 
+    /// Stands for all changes that have yet to be compared.
+    pub fn uncompared_marks(&self) -> Result<u64> {
+        let mut marks = self.entries.iter().map(|entry| entry.uncompared_mark(self.comparisons));
+        marks.try_fold(self.marks_of_freed, |sum, mark| Ok(sum.wrapping_add(mark?)))
+    }
+
     /// A resumed run skips the step, so it could never come to the place of a commit that has such a part.
     pub fn check_none_outlives_its_step(&self, depth: usize) -> Result<()> {
-        let last = self.0.iter().rev().find_map(|entry| entry.part.upgrade());
+        let last = self.entries.iter().rev().find_map(Entry::live);
         let Some(part) = last.filter(|part| part.access.depth >= depth) else { return Ok(()) };
         Err(Error::Usage(format!(
             "{:?} outlives the step that declared it, which a resumed job would skip; declare it before that step",
@@ -141,8 +171,13 @@ impl State {
 
     /// Compares those of the chosen parts that have changed. It fails if any part is borrowed.
     pub(super) fn compare_shared_parts(&mut self, rounds: &mut Rounds, compared: Compared) -> Result<()> {
-        for index in 0..self.parts.0.len() {
-            let entry = &mut self.parts.0[index];
+        let Parts { entries, comparisons, marks_of_freed } = &mut self.parts;
+        let mut moment = self.steps_ended;
+        if let Compared::All = compared {
+            rounds.links.note_shared("", std::mem::take(marks_of_freed));
+            (moment, *comparisons) = (*comparisons, *comparisons + 1);
+        }
+        for entry in entries {
             let Some(held) = entry.part.upgrade() else { continue };
             let part = held.write()?;
             let is_chosen = match compared {
@@ -159,59 +194,55 @@ impl State {
                 && let Some(digest) = part.shared_digest()
                 && entry.shared_digest.replace(digest) != Some(digest)
             {
-                self.expect_shared(rounds, &held.access.name, digest);
+                rounds.links.note_shared(&held.access.name, mark(&held.access.name, digest, moment));
             }
         }
         Ok(())
     }
 
-    /// Checks that the solver has the parts of the commit. A build that starts again has yet to declare its own.
-    pub(super) fn check_has_parts_of_commit(&mut self, restarts_build: bool) -> Result<()> {
-        let (parts, expected) = (&self.parts, std::mem::take(&mut self.expected_parts));
-        for (part, reading) in parts.0.iter().filter_map(|entry| Some((entry.part.upgrade()?, &entry.reading))) {
-            match reading {
-                Reading::None => {
-                    let name = &part.access.name;
-                    return Err(Error::Usage(format!("{name:?} was never saved: the commit has {expected:?}")));
-                }
-                Reading::Misfit(message) => return Err(Error::Usage(message.clone())),
-                Reading::Done => {}
-            }
+    /// Compares a part that has just been declared or read back, if it is shared.
+    pub(super) fn compare_new_part(&mut self, rounds: &mut Rounds, part: &AnyPart) -> Result<()> {
+        let Some(digest) = part.read()?.shared_digest() else { return Ok(()) };
+        let entry = self.parts.entries.iter_mut().rfind(|entry| entry.origin.0 == part.access.name);
+        entry.expect("it has been declared").shared_digest = Some(digest);
+        self.expect_shared(rounds, &part.access.name, digest);
+        Ok(())
+    }
+
+    /// Has a binding free those of the chosen parts that the program can no longer reach.
+    pub(super) fn free_garbage(&mut self, is_chosen: &(dyn Fn(&str) -> bool + Sync)) -> Result<()> {
+        self.parts.forget_freed(self.place.depth())?;
+        if let Some(collect) = &self.collector
+            && self.parts.live().any(|part| is_chosen(&part.access.name))
+        {
+            collect(is_chosen);
+            self.parts.forget_freed(0)?;
         }
-        // One that has been freed since it was read is out of reach, as when a garbage collector comes sooner.
-        let Some(name) = self.unread_parts.first().filter(|_| !restarts_build) else { return Ok(()) };
-        Err(Error::Usage(format!(
-            "the commit has {name:?}, which was not declared again; declare it outside the steps that are skipped"
-        )))
+        Ok(())
     }
 }
 
 pub(super) fn add_part(world: &mut World, part: AnyPart) -> Result<()> {
     use_state(world)?;
-    let (State { parts, place, expected_parts, .. }, name) = (&mut world.state, &part.access.name);
-    parts.forget_freed(place.depth())?;
+    let (World { state, rounds, .. }, name) = (world, &part.access.name);
+    // On the way to the commit, the name is known to have been free in the first run.
+    let is_skipping = state.place.is_skipping();
+    state.free_garbage(&|other| is_skipping && other == name)?;
     require!(
-        name != PLACE_REGION && parts.live().all(|other| other.access.name != *name),
+        name != PLACE_REGION && state.parts.live().all(|other| other.access.name != *name),
         "{name:?} is declared twice"
     );
-    let reading = match place.is_skipping() && expected_parts.contains(name) {
-        true => world.all_or_fail("reading the commit", |world| read_back(world, &part))?,
-        false => Reading::None,
-    };
-    let shared_digest = part.read()?.shared_digest();
-    shared_digest.into_iter().for_each(|digest| world.state.expect_shared(&mut world.rounds, name, digest));
-    let origin = (name.clone(), part.access.depth);
-    world.state.parts.0.push(Entry { part: Arc::downgrade(&part), origin, reading, shared_digest, sections_ended: 0 });
-    Ok(())
-}
-
-fn read_back(world: &mut World, part: &AnyPart) -> Result<Reading> {
-    world.state.check_is_between_steps(&world.rounds, &world.layers)?;
-    let (name, mut part) = (&part.access.name, part.write()?);
-    let outcome = world.set_refusal_apart(|world| match world.inherited_size() {
-        Some(_) => apart_from_steps(world, |world| part.inherit(name, world)),
-        None => part.restore(name, &mut world.saved()),
-    })?;
-    world.state.unread_parts.retain(|unread| outcome.is_err() || unread != name);
-    Ok(outcome.map_or_else(Reading::Misfit, |()| Reading::Done))
+    state.parts.entries.push(Entry {
+        part: Arc::downgrade(&part),
+        kept: part.read()?.is_compared_sparsely().then(|| part.clone()),
+        table: part.access.table().cloned(),
+        origin: (name.clone(), part.access.depth),
+        shared_digest: None,
+        sections_ended: 0,
+    });
+    if is_skipping {
+        state.undeclared_parts.retain(|undeclared| undeclared != name);
+        return Ok(());
+    }
+    state.compare_new_part(rounds, &part)
 }

@@ -48,6 +48,9 @@ struct Running {
     /// It is being skipped, and this is how it ended.
     #[serde(skip)]
     skipped: Option<Done>,
+    /// Its last step had no safe point after it.
+    #[serde(skip)]
+    owes_safe_point: bool,
 }
 
 /// The sections of the program itself, or of one step. While a step is under way, a level for it comes next.
@@ -92,13 +95,15 @@ impl Bookmark {
         builds.zip(inputs).for_each(|(done, inputs)| done.inputs = inputs);
     }
 
-    pub fn without_results(mut self) -> Self {
+    /// Without what may differ between ranks.
+    pub fn bare(mut self) -> Self {
+        self.parts.clear();
         self.done().for_each(|done| done.result.clear());
         self
     }
 
     /// Keeps another old rank's results until their sections, which alone know how to compare them.
-    pub fn note_other_results(&mut self, mut other: Self) {
+    pub fn note_other_results(&mut self, other: &mut Self) {
         for (done, Done { result, .. }) in self.done().zip(other.done()) {
             if done.section != Section::Build && done.result != *result && !done.other_results.contains(result) {
                 done.other_results.push(std::mem::take(result));
@@ -220,7 +225,8 @@ impl Place {
     pub fn begin(&mut self, section: Section, first_layer: u64) -> Result<Option<u64>> {
         let depth = self.levels.len() - 1;
         let level = &self.levels[depth];
-        let (mut running, mut old_first_layer) = (Running { section, step: 0, first_layer, skipped: None }, None);
+        let mut running = Running { section, step: 0, first_layer, skipped: None, owes_safe_point: false };
+        let mut old_first_layer = None;
         if let (Some(target), None) = (&self.target, self.rebuilding) {
             let goal = target.get(depth).ok_or_else(another_way)?;
             let done = goal.done.get(level.done.len());
@@ -248,16 +254,17 @@ impl Place {
         Ok(old_first_layer)
     }
 
-    /// Ends the step under way. Returns whether a safe point follows.
-    pub fn end_step(&mut self) -> Result<bool> {
+    /// Ends the step under way. Returns whether a safe point follows. After a step that ends its section, that has to wait
+    /// until the result is noted.
+    pub fn end_step(&mut self, ends_section: bool) -> Result<bool> {
         if self.is_skipping() {
             return Err(another_way());
         }
         self.level().check_may_end()?;
         self.levels.pop();
         let running = self.running();
-        running.step += 1;
-        Ok(matches!(running.section, Section::Steps(_)) && self.is_beyond_commit())
+        (running.step, running.owes_safe_point) = (running.step + 1, ends_section);
+        Ok(!ends_section && self.is_beyond_commit())
     }
 
     /// Begins the next step of the innermost section, if it has one. No step of it may be under way.
@@ -282,7 +289,8 @@ impl Place {
         }
         let (depth, has_run) = (self.depth(), self.is_beyond_commit());
         let level = &mut self.levels[depth];
-        let Running { section, first_layer, skipped, .. } = level.running.take().expect("its step has ended");
+        let Running { section, first_layer, skipped, owes_safe_point, .. } =
+            level.running.take().expect("its step has ended");
         let (layers, other_results) = (first_layer..next_layer, Vec::new());
         let done = skipped.unwrap_or(Done { section, result, layers, sources, inputs, other_results });
         let result = done.result.clone();
@@ -304,13 +312,18 @@ impl Place {
             let is_reached = |goal: &Level| goal.running.is_none() && goal.done.len() == level.done.len();
             self.target.take_if(|target| target.get(depth).is_some_and(is_reached));
         }
-        Ok((result, (has_run && !matches!(section, Section::Steps(_))).then_some(section)))
+        Ok((result, (has_run && owes_safe_point).then_some(section)))
     }
 
     /// The first layer of the innermost section, if that is a build and is not being skipped.
     pub fn running_build(&self) -> Option<u64> {
         let running = self.levels.iter().rev().find_map(|level| level.running.as_ref())?;
         (running.section == Section::Build && running.skipped.is_none()).then_some(running.first_layer)
+    }
+
+    /// The result of the innermost section, if that is being skipped and all ranks must have got the same.
+    pub fn skipped_shared_result(&mut self) -> Option<&[u8]> {
+        self.running().skipped.as_ref().filter(|done| done.section != Section::Build).map(|done| &done.result[..])
     }
 
     /// Whether the old ranks got one result from the innermost section, if that is being skipped.
@@ -421,8 +434,9 @@ mod tests {
                     self.sections(within, &path);
                     self.work.extend((!self.place.is_catching_up()).then_some(path));
                     result = vec![index as u8];
-                    let has_safe_point = self.place.end_step().unwrap();
-                    if step == *last {
+                    let ends_section = step == *last || !matches!(section, Section::Steps(_));
+                    let has_safe_point = self.place.end_step(ends_section).unwrap();
+                    if ends_section {
                         break;
                     }
                     if has_safe_point {
@@ -443,6 +457,7 @@ mod tests {
         fn a_run_from_any_safe_point_does_exactly_the_work_that_followed_it(program in programs()) {
             let mut straight = Run::default();
             straight.sections(&program, &[]);
+            prop_assert!(straight.safe_points.iter().map(|(done, _)| *done).eq(1..=straight.work.len()));
             for (done, bookmark) in &straight.safe_points {
                 for is_resized in [false, true] {
                     let mut resumed = Run::default();

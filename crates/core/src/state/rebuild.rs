@@ -1,6 +1,7 @@
 //! Giving a resized job the layers of its commit, under the same handles, by running its builds again.
 
 use std::ops::Range;
+use std::sync::Weak;
 
 use hashferry_control::env::TRUST_BUILDS;
 use serde::{Deserialize, Serialize};
@@ -8,6 +9,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use zerocopy::IntoBytes;
 
 use super::part::{AnyPart, Parts};
+use super::reading::{common_parts, read_back};
 use super::{State, cannot_move, read_old_ranks};
 use crate::bounds::MOVED_BYTES;
 use crate::layer::{Arena, Handles};
@@ -23,9 +25,11 @@ pub(super) enum Inputs {
     /// The first releases with builds kept nothing.
     #[default]
     Unrecorded,
-    /// The name and the digest of each.
-    Digests(Vec<(String, u64)>),
+    Digests(PartDigests),
 }
+
+/// The name and the digest of each of some parts.
+pub(super) type PartDigests = Vec<(String, u64)>;
 
 /// A part as release 30f970d recorded it. The digest is 0 if a still earlier release had made the build.
 #[derive(Deserialize)]
@@ -76,9 +80,10 @@ impl Rebuilds {
 }
 
 impl Parts {
-    /// A build that runs again records no part that has changed since its first run, so that stays closed to it.
-    pub(super) fn digests(&self) -> Result<Vec<(String, u64)>> {
-        let parts = self.live().filter(|part| !part.access.is_stale.get());
+    /// Those of the parts that a section at `depth` finds. A build that runs again records no part that has changed
+    /// since its first run, so that stays closed to it.
+    pub(super) fn digests(&self, depth: usize) -> Result<PartDigests> {
+        let parts = self.live().filter(|part| part.access.depth <= depth && !part.access.is_stale.get());
         parts.map(|part| Ok((part.access.name.clone(), digest(&part)?))).collect()
     }
 
@@ -100,8 +105,12 @@ impl Parts {
 pub(super) fn prepare_rebuild(world: &mut World, first: Layer) -> Result<()> {
     world.state.check_no_built_layer_was_dropped(&world.layers.arena)?;
     world.state.parts.live().for_each(|part| part.access.is_stale.raise());
-    for part in world.state.parts.read_back().collect::<Vec<_>>() {
-        part.access.is_stale.set(has_changed_since_build(world, &part)?);
+    for part in common_parts(world)? {
+        let table = part.access.table().and_then(Weak::upgrade);
+        if table.is_none_or(|table| !table.access.is_stale.get()) && !has_changed_since_build(world, &part)? {
+            read_back(world, &part)?;
+            part.access.is_stale.set(false);
+        }
     }
     world.layers.arena.skip_to(first);
     Ok(())

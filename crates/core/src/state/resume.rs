@@ -1,20 +1,32 @@
 //! Finding the place of the commit, and arriving there.
 
+use serde::{Deserialize, Serialize};
+
 use super::moving::{agreed, serialised};
 use super::place::{Bookmark, Section};
+use super::reading::{names_of_all_old_ranks, read_all_back};
 use super::rebuild::{INPUTS_REGION, saved_inputs};
 use super::steps::lacks_result;
-use super::{PLACE_REGION, Rebuilds, SEE_PORTING, State, read_old_ranks};
+use super::{PLACE_REGION, Rebuilds, SEE_PORTING, STEPS_REGION, State};
 use crate::commit::Commits;
 use crate::error::require;
 use crate::{Error, Layer, Result, Saved, World};
 
-/// A commit's place, and whether an earlier release made it.
-type Goal = (Bookmark, bool);
+/// What a commit says of the solver's steps.
+#[derive(Serialize, Deserialize)]
+struct Goal {
+    bookmark: Bookmark,
+    lacks_new_steps: bool,
+    steps_ended: u64,
+}
 
 fn read_goal(saved: &mut Saved<'_>) -> Result<Goal> {
     let foreign = || Error::Input("the commit was made by a program with its own safe points".to_owned());
-    Ok((saved.value(PLACE_REGION)?.ok_or_else(foreign)?, !saved.has(INPUTS_REGION)?))
+    Ok(Goal {
+        bookmark: saved.value(PLACE_REGION)?.ok_or_else(foreign)?,
+        lacks_new_steps: !saved.has(INPUTS_REGION)?,
+        steps_ended: saved.optional_value(STEPS_REGION)?.unwrap_or(0),
+    })
 }
 
 impl State {
@@ -53,20 +65,25 @@ pub(super) fn use_state(world: &mut World) -> Result<()> {
 }
 
 fn head_for_commit(world: &mut World) -> Result<()> {
-    let mut bookmark;
+    let mut goal;
     let is_resized = world.inherited_size().is_some();
     if is_resized {
-        let form = |(bookmark, ..): &Goal| serialised(&bookmark.clone().without_results());
-        (bookmark, world.state.lacks_new_steps) = agreed(world, PLACE_REGION, read_goal, form)?;
-        read_old_ranks(world, |old| read_goal(old).map(|(other, ..)| bookmark.note_other_results(other)))?;
+        goal = agreed(world, PLACE_REGION, read_goal, |goal| serialised(&goal.bookmark.clone().bare()))?;
+        goal.bookmark.parts = names_of_all_old_ranks(world, |old| {
+            let mut other = read_goal(old)?.bookmark;
+            goal.bookmark.note_other_results(&mut other);
+            Ok(other.parts)
+        })?;
         world.state.rebuilds = Some(Rebuilds::new(world)?);
     } else if world.is_resumed() {
-        (bookmark, world.state.lacks_new_steps) = read_goal(&mut world.saved())?;
-        bookmark.set_build_inputs(saved_inputs(&mut world.saved())?);
+        goal = read_goal(&mut world.saved())?;
+        goal.bookmark.set_build_inputs(saved_inputs(&mut world.saved())?);
     } else {
         return Ok(());
     }
-    (world.state.expected_parts, world.state.unread_parts) = (bookmark.parts.clone(), bookmark.parts.clone());
+    let Goal { bookmark, lacks_new_steps, steps_ended } = goal;
+    (world.state.lacks_new_steps, world.state.steps_of_commit) = (lacks_new_steps, steps_ended);
+    (world.state.expected_parts, world.state.undeclared_parts) = (bookmark.parts.clone(), bookmark.parts.clone());
     world.state.lacks_layers = is_resized && bookmark.has_layers_outside_builds;
     world.state.place.head_for(bookmark, is_resized);
     Ok(())
@@ -109,12 +126,11 @@ pub(super) fn arrive_before_checkpoints(world: &mut World) -> Result<()> {
 /// Readies the state, at the place of the commit or at the start of the build that it cut short.
 pub(super) fn arrive(world: &mut World, restarted_build: Option<Layer>) -> Result<()> {
     let parts = format!("{:?}", world.state.expected_parts);
-    world.state.check_has_parts_of_commit(restarted_build.is_some())?;
+    world.state.steps_ended = world.state.steps_of_commit;
+    read_all_back(world, restarted_build.is_some())?;
     world.state.finish_rebuilds(&mut world.rounds, &mut world.layers.arena, restarted_build)?;
-    // If a port is wrong to call a variable shared, that shows before a commit replaces the earlier release's.
-    if world.state.lacks_new_steps {
-        world.barrier()?;
-    }
+    let State { only_read, parts: live, .. } = &mut world.state;
+    only_read.iter_mut().try_for_each(|(depth, found)| live.digests(*depth).map(|digests| *found = digests))?;
     let layers = match (world.commits.has_moved_layers, world.layers.live().next()) {
         (true, _) => ", and the layers",
         (_, Some(_)) => "; the layers were built again",

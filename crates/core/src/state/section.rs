@@ -1,14 +1,13 @@
 //! Running one section: the rules at the edges of its steps, and the safe points after them.
 
 use hashferry_control::ToAgent;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::part::Compared;
+use super::part::{Compared, mark};
 use super::place::Section;
 use super::rebuild::{INPUTS_REGION, Inputs, prepare_rebuild};
 use super::resume::{arrive, arrive_before_checkpoints, use_state};
-use super::{LoopEnd, PLACE_REGION, SEE_PORTING, State, cannot_move};
-use crate::commit::Occasion;
+use super::{LoopEnd, PLACE_REGION, SEE_PORTING, STEPS_REGION, State, cannot_move};
+use crate::commit::{Occasion, meet_for_commit};
 use crate::error::require;
 use crate::layer::Layers;
 use crate::limits::AUTOMATIC_RADIX;
@@ -46,12 +45,15 @@ impl SectionRun<'_> {
             let mut run = SectionRun { world, section, digest };
             run.begin()?;
             prepare(run.world)?;
-            let State { place, parts, .. } = &run.world.state;
+            let State { place, parts, only_read, .. } = &mut run.world.state;
             let only_reads = place.running_build().is_some() || place.is_before_checkpoint();
-            let inputs = if only_reads { parts.digests()? } else { Vec::new() };
+            if only_reads {
+                only_read.push((place.depth(), parts.digests(place.depth())?));
+            }
             let result = run.run_steps(&mut step)?;
             // Under earlier releases, a closure could take a part with it, so their commits lack that.
             drop(step);
+            let (_, inputs) = run.world.state.only_read.pop_if(|_| only_reads).unwrap_or_default();
             run.world.state.parts.check_are_unchanged(&inputs)?;
             run.end(result, Inputs::Digests(inputs))
         })
@@ -66,6 +68,9 @@ impl SectionRun<'_> {
             !state.gate.is_new_step.get(),
             "a step that writes a file or is marked as new cannot start a section; {SEE_PORTING}"
         );
+        if let Section::Steps(count) = self.section {
+            state.expect_shared(rounds, "", count);
+        }
         if self.section == Section::Once {
             arrive_before_checkpoints(self.world)?;
         }
@@ -86,7 +91,7 @@ impl SectionRun<'_> {
             let outcome = step(world, number);
             let World { state, rounds, .. } = world;
             let result = state.close_step(rounds, outcome)?;
-            let has_safe_point = state.place.end_step()?;
+            let has_safe_point = state.place.end_step(result.is_some())?;
             if let Some(result) = result {
                 if state.place.running_build().is_none() {
                     state.expect_shared(rounds, "", (self.digest)(&result));
@@ -110,6 +115,10 @@ impl SectionRun<'_> {
         state.compare_shared_parts(rounds, Compared::AfterSection { depth: state.place.depth() })?;
         if !state.place.have_old_ranks_agreed(digest) {
             return Err(cannot_move("the result of a step", "it differs between the ranks"));
+        }
+        // Earlier releases made commits without comparing.
+        if let Some(digest) = state.place.skipped_shared_result().map(digest) {
+            rounds.links.note_choice(digest);
         }
         let (result, safe_point) = state.place.end(result, layers.next().0, built)?;
         if was_catching_up && !state.place.is_catching_up() {
@@ -155,8 +164,19 @@ impl State {
     /// Puts a value that all ranks must have after this step into the digest that every frame carries. So no rank waits
     /// for another here, and none takes a frame from one that differs.
     pub(super) fn expect_shared(&self, rounds: &mut Rounds, name: &str, digest: u64) {
-        let seed = xxh3_64_with_seed(&digest.to_le_bytes(), self.steps_ended);
-        rounds.links.note_shared(name, xxh3_64_with_seed(name.as_bytes(), seed));
+        rounds.links.note_shared(name, mark(name, digest, self.steps_ended));
+    }
+
+    /// A cut must pass every check that would otherwise come after it, since a resumed run may not make that. All ranks
+    /// must call it.
+    pub(crate) fn check_before_cut(&self, rounds: &mut Rounds, occasion: Occasion) -> Result<()> {
+        self.only_read.iter().try_for_each(|(_, found)| self.parts.check_are_unchanged(found))?;
+        // Ranks that await a commit have compared all, and met.
+        if !self.is_used || occasion == Occasion::Awaited {
+            return Ok(());
+        }
+        rounds.links.note_choice(self.parts.uncompared_marks()?);
+        meet_for_commit(rounds)
     }
 
     /// The stretch between steps begins here.
@@ -190,13 +210,16 @@ pub(super) fn pass_with_state(world: &mut World, occasion: Occasion) -> Result<(
     if !world.commits.is_under_way && world.commits.enabled {
         world.agent.iter().try_for_each(|agent| agent.tell_if_first(&ToAgent::HasSteps))?;
     }
+    if occasion == Occasion::Awaited {
+        world.state.compare_shared_parts(&mut world.rounds, Compared::All)?;
+    }
     let parts: Vec<_> = world.state.parts.live().collect();
     let guards = parts.iter().map(|part| part.read()).collect::<Result<Vec<_>>>()?;
     world.pass(occasion, |state, layers, save| {
         let (place, names) = (&state.place, parts.iter().map(|part| &part.access.name));
         let layers = layers.live().map(|layer| layer.0);
         let bookmark = place.bookmark(names.clone().cloned().collect(), layers);
-        save.value(PLACE_REGION, &bookmark);
+        save.value(PLACE_REGION, &bookmark).value(STEPS_REGION, &state.steps_ended);
         save.value(INPUTS_REGION, &place.build_inputs().cloned().collect::<Vec<_>>());
         names.zip(&guards).for_each(|(name, part)| part.save(name, save));
     })
@@ -216,8 +239,7 @@ pub(crate) fn finish_steps(world: &mut World) -> Result<()> {
 
 /// Runs rounds that move state, which do not count as the solver's. A table and each of its columns move in rounds
 /// of their own and must arrive in one order, so the solver's radix does not apply.
-pub(super) fn apart_from_steps(world: &mut World, work: impl FnOnce(&mut World) -> Result<()>) -> Result<()> {
-    world.state.check_is_between_steps(&world.rounds, &world.layers)?;
+pub(super) fn with_own_rounds(world: &mut World, work: impl FnOnce(&mut World) -> Result<()>) -> Result<()> {
     let radix = std::mem::replace(&mut world.rounds.radix, AUTOMATIC_RADIX);
     let outcome = work(world);
     world.rounds.radix = radix;

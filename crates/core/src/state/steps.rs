@@ -1,5 +1,6 @@
 //! The sections that a solver can run, and the forms of their results.
 
+use std::cell::Cell;
 use std::ops::ControlFlow;
 
 use serde::Serialize;
@@ -92,6 +93,8 @@ pub(super) fn lacks_result(of: &str) -> Error {
 pub enum Single {
     /// See [`World::once`].
     Once,
+    /// The same, where the caller wants no result. So it does not matter if a saved one differs between the ranks.
+    OnceWithoutResult,
     /// See [`World::build`].
     Build,
     /// See [`World::new_once`].
@@ -134,7 +137,7 @@ impl World {
     /// A single [step](Self::steps). A resumed run that skips it gets its saved result, which must be the same on all
     /// ranks. All ranks must call it.
     pub fn once<T: Serialize + DeserializeOwned>(&mut self, step: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        single(self, Single::Once, step)
+        single(self, if size_of::<T>() > 0 { Single::Once } else { Single::OnceWithoutResult }, step)
     }
 
     /// A [`once`](Self::once) around code that stood between steps while an earlier release ran the job.
@@ -169,7 +172,7 @@ impl World {
         mut step: impl FnMut(&mut Self, u64) -> Result<Option<Vec<u8>>>,
     ) -> Result<LoopEnd> {
         let digest = |bytes: &[u8]| match bytes {
-            [1, value @ ..] if !value.is_empty() => digest(value),
+            [1, value @ ..] | value if bytes.len() > 1 => digest(value),
             _ => digest_of_bytes(bytes),
         };
         let step =
@@ -188,12 +191,16 @@ impl World {
     ) -> Result<Vec<u8>> {
         match single {
             Single::New { has_result } => allow_for_new_step(self, has_result)?,
-            Single::Once => self.all_or_fail("a step", |world| world.state.place.check_needs_no_mark())?,
+            Single::Once | Single::OnceWithoutResult => {
+                self.all_or_fail("a step", |world| world.state.place.check_needs_no_mark())?
+            }
             Single::Build => {}
         }
         let (section, mut step) = (if single == Single::Build { Section::Build } else { Section::Once }, Some(step));
-        let digest = |bytes: &[u8]| if bytes.is_empty() { 0 } else { digest(bytes) };
+        let counts = &Cell::new(single != Single::OnceWithoutResult);
+        let digest = |bytes: &[u8]| if bytes.is_empty() || !counts.get() { 0 } else { digest(bytes) };
         SectionRun { world: self, section, digest: &digest }.run(move |world, _| {
+            counts.set(true);
             world.state.gate.is_new_step.set(matches!(single, Single::New { .. }));
             step.take().expect("it has one step")(world).map(Some)
         })

@@ -23,7 +23,7 @@ pub enum Kind<T> {
         digest: fn(&T) -> u64,
     },
     /// The same, for a value whose digest takes far longer than a step. It is checked after steps 1, 2, 4 and so on,
-    /// after the first eight sections beside its declaration, at the end of the job, and by a resize.
+    /// after the first eight sections beside its declaration, before each commit, and at the end of the job.
     SharedSparsely {
         /// Equal values must have equal digests.
         digest: fn(&T) -> u64,
@@ -95,6 +95,7 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Variable<T> {
 
     /// Declares a value that is compared or added in a way of its own.
     pub fn of_kind(world: &mut World, name: &str, initial: T, kind: Kind<T>) -> Result<Self> {
+        Save::of(|save| _ = save.readable_value(name, &initial)).check_values_can_be_read(&[])?;
         Declared::new(world, name, Serialised { value: initial, kind }).map(Self)
     }
 
@@ -166,7 +167,7 @@ impl<T> DerefMut for ValueMut<'_, T> {
 
 impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Part for Serialised<T> {
     fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
-        save.value(name, &self.value);
+        save.readable_value(name, &self.value);
     }
 
     fn restore(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()> {

@@ -10,6 +10,12 @@ impl World {
         FIND_MODULES.get_or_init(|| find);
     }
 
+    /// For a binding with a garbage collector. `collect` runs that, and frees the unreachable parts whose names are chosen.
+    #[doc(hidden)]
+    pub fn free_garbage_with(&mut self, collect: impl Fn(&(dyn Fn(&str) -> bool + Sync)) + Send + Sync + 'static) {
+        self.state.collector = Some(Box::new(collect));
+    }
+
     /// For a binding. A world with no launcher has none.
     #[doc(hidden)]
     pub fn alarm(&self) -> Option<Alarm> {

@@ -8,7 +8,7 @@ use crate::commit::{Occasion, Onward, SafePoint};
 use crate::error::require;
 use crate::layer::Layers;
 use crate::state::State;
-use crate::{Buffer, Plain, Result, Save, Saved, World};
+use crate::{Buffer, Error, Plain, Result, Save, Saved, World};
 
 impl World {
     /// Marks a place from which the solver can resume, in a solver that keeps its place itself and has no
@@ -44,6 +44,16 @@ impl World {
     }
 
     fn pass_own<'a>(&mut self, occasion: Occasion, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
+        if let Some(engine) = self.commits.owner {
+            return Err(Error::Usage(format!(
+                "a solver with {engine} cannot have safe points of its own, since a commit holds only what one safe \
+                 point names; leave them out, and let a resumed job run from its top"
+            )));
+        }
+        self.pass_with_regions(occasion, save)
+    }
+
+    pub(crate) fn pass_with_regions<'a>(&mut self, occasion: Occasion, save: impl FnOnce(&mut Save<'a>)) -> Result<()> {
         require!(!self.state.is_used, "a solver with steps or declared state cannot have safe points of its own");
         self.pass(occasion, |_, _, regions| save(regions))
     }
@@ -54,7 +64,8 @@ impl World {
         save: impl FnOnce(&State, &Layers, &mut Save<'a>),
     ) -> Result<()> {
         let Self { commits, rounds, layers, admission, state, .. } = self;
-        let mut point = SafePoint { commits, rounds, layers, admission, occasion, now: Instant::now() };
+        let check = &|rounds: &mut _| state.check_before_cut(rounds, occasion);
+        let mut point = SafePoint { commits, rounds, layers, admission, occasion, check, now: Instant::now() };
         match point.pass(&|| state.describe_place(), |layers, regions| save(state, layers, regions))? {
             Onward::GoOn => Ok(()),
             // All is then forgotten that the commit lacks.

@@ -187,7 +187,7 @@ impl<A: Algebra> Propagator<A> {
             *slot = Some(probe);
             let now = Instant::now();
             self.state.progress.seconds += (now - std::mem::replace(&mut self.clock, now)).as_secs_f64();
-            world.safe_point(|save| self.state.save(save))?;
+            engine::safe_point(world, |save| self.state.save(save))?;
         }
     }
 

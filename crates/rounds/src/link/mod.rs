@@ -137,9 +137,10 @@ impl Links {
         self.history = xxh3_64_with_seed(&choice.to_le_bytes(), self.history);
     }
 
-    /// Like [`note_choice`](Self::note_choice), for a variable that the refusal should name.
+    /// Like [`note_choice`](Self::note_choice), for a variable that the refusal should name. A run of these counts
+    /// only by the sum of its digests.
     pub fn note_shared(&mut self, name: &str, digest: u64) {
-        self.note_choice(digest);
+        self.history = self.history.wrapping_add(digest);
         self.shared.note(name, digest);
     }
 

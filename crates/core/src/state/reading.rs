@@ -1,0 +1,77 @@
+//! Reading the parts back.
+//!
+//! That waits until the solver has arrived, or a build runs again. A part that is declared on the way may be freed
+//! before the commit, and its name be given to another.
+
+use super::part::AnyPart;
+use super::section::with_own_rounds;
+use super::{cannot_move, read_old_ranks};
+use crate::error::require;
+use crate::{Error, Result, Saved, World};
+
+/// Those of rank 0's names for which `is_here` holds on all ranks. All ranks must call it.
+fn common_names(world: &mut World, names: Vec<String>, is_here: impl Fn(&String) -> bool) -> Result<Vec<String>> {
+    let names = world.broadcast_value(&names)?;
+    let mut flags = Vec::from_iter(names.iter().map(|name| u8::from(is_here(name))));
+    world.all_reduce(&mut flags, u8::min)?;
+    Ok(names.into_iter().zip(flags).filter_map(|(name, flag)| (flag == 1).then_some(name)).collect())
+}
+
+/// The names of the parts that all old ranks have saved. Their garbage collectors may have freed different ones.
+pub(super) fn names_of_all_old_ranks(
+    world: &mut World,
+    read_names: impl FnMut(&mut Saved<'_>) -> Result<Vec<String>>,
+) -> Result<Vec<String>> {
+    let lists = read_old_ranks(world, read_names)?;
+    let first = lists.first().map(|(_, names)| names.clone()).unwrap_or_default();
+    common_names(world, first, |name| lists.iter().all(|(_, names)| names.contains(name)))
+}
+
+/// The parts that live on all ranks and whose names the commit has, in one order. All ranks must call it.
+pub(super) fn common_parts(world: &mut World) -> Result<Vec<AnyPart>> {
+    let mut names = Vec::from_iter(world.state.parts.live().map(|part| part.access.name.clone()));
+    names.retain(|name| world.state.expected_parts.contains(name));
+    let common = common_names(world, names.clone(), |name| names.contains(name))?;
+    Ok(common.iter().filter_map(|name| world.state.parts.live().find(|part| part.access.name == *name)).collect())
+}
+
+/// Checks that the solver has the parts of the commit, and reads them. A build that starts again has yet to declare its own.
+pub(super) fn read_all_back(world: &mut World, restarts_build: bool) -> Result<()> {
+    let (common, is_resized) = (common_parts(world)?, world.inherited_size().is_some());
+    let expected = match is_resized {
+        true => common.iter().map(|part| part.access.name.clone()).collect(),
+        false => world.state.expected_parts.clone(),
+    };
+    // The steps that were skipped may have set off a garbage collector.
+    world.state.free_garbage(&|name| expected.iter().all(|other| other != name))?;
+    if let Some(part) = world.state.parts.live().find(|part| !expected.contains(&part.access.name)) {
+        let name = &part.access.name;
+        return Err(match is_resized {
+            true => cannot_move(&format!("{name:?}"), "it was never saved, or only some ranks have it"),
+            false => Error::Usage(format!("{name:?} was never saved: the commit has {expected:?}")),
+        });
+    }
+    if let Some(name) = world.state.undeclared_parts.first() {
+        require!(
+            restarts_build,
+            "the commit has {name:?}, which was not declared again; declare it outside the steps that are skipped"
+        );
+    }
+    let parts = if is_resized { common.clone() } else { world.state.parts.live().collect() };
+    parts.iter().try_for_each(|part| read_back(world, part))?;
+    // Earlier releases made commits without comparing.
+    common.iter().try_for_each(|part| world.state.compare_new_part(&mut world.rounds, part))
+}
+
+/// After a resize, all ranks must call it.
+pub(super) fn read_back(world: &mut World, held: &AnyPart) -> Result<()> {
+    if held.access.was_read_back.get() {
+        return Ok(());
+    }
+    held.access.was_read_back.raise();
+    let (name, mut part) = (&held.access.name, held.write()?);
+    match world.inherited_size() {
+        Some(_) => with_own_rounds(world, |world| part.inherit(name, world)),
+        None => part.restore(name, &mut world.saved()),
+    }
+}

@@ -1,0 +1,32 @@
+# A cut was not held to the checks of its resume
+
+This is also the first, second and fourth find of row W25.
+
+**Found by** two models that wrote none of the code, testing solvers with steps and the bindings.
+
+**How it showed.** Some checks were made only by a resume, so commits could not be resumed:
+
+- A Rust variable holds an enum with `#[serde(tag)]`, which `postcard` writes and cannot read.
+- Rank 0 prints the largest entry of a shared SciPy matrix, which leaves a flag in it. The first run did not compare at that step, and every resume did.
+
+Others were made only by the first run, so a second launch forgot the refusal and printed a wrong answer:
+
+- A `once` returns a partial sum, and a commit falls before the next message: 213 for 157. A port of such a step got an old rank's share.
+- A shared Python variable differs late, and is freed before it is compared: 499 for 1001.
+- A C++ `build` with inner steps changes outer state. That was seen only at its end, against digests that a resume took anew.
+
+**Cause.** Comparisons ride on the next frame, and a cut at the default pace needs none.
+
+**Fix.** Before an image is cut, each value is decoded, the inputs of a running build are checked, changed shared values are noted, and the ranks meet. A solver with its own safe points has each
+value tried as the type that it asked for at its start. The commit holds the count of ended steps, so a resumed run compares after the same steps as the first.
+Skipped results are compared, for the sake of older commits, unless the program wants no result. A freed variable is still compared, and so is the count of a loop.
+Sparse matrices are compared by their entries, and a `cached_property` is left out.
+
+**A trap.** A freed variable cannot be noted as it is freed, since one rank's collector may come sooner than another's, and equal values would then be refused. Its mark waits for the next comparison
+of all parts, and marks are added up, so that it does not matter which ranks still have the variable.
+
+**What it cost.** A barrier and a decoding for each image of a solver with steps. An object with a cache of its own making, filled on some ranks only, is now refused at a cut.
+
+**What remains.** A Rust solver with its own safe points that asks for its values only when it is resumed gives no type to try.
+
+**Tests.** `test_no_difference_between_ranks_is_committed`, the drawn programs of `lifetimes.py`, and those in `commit/readable.rs`.
