@@ -3,6 +3,7 @@
 //! A packed key has a byte for each of its words, which says which of the word's bytes are not 0, and then just those.
 //! Every function takes the bytes from a key's start on, and finds its end by itself.
 
+use crate::ways::Fork;
 use hashferry_core::{Budget, Buffer, Result};
 
 use super::bits::{load, set_bits};
@@ -149,7 +150,8 @@ pub struct KeyMaps {
 impl KeyMaps {
     /// Maps every key to 0.
     pub fn new(budget: &Budget, words: usize) -> Result<Self> {
-        let (tabled, wide) = if words <= MOST_TABLED_WORDS { (words, 0) } else { (TABLED_OF_WIDE, words) };
+        let (tabled, wide) =
+            if Fork::TabledKeys.take(words <= MOST_TABLED_WORDS) { (words, 0) } else { (TABLED_OF_WIDE, words) };
         Ok(Self { tables: Buffer::zeroed(budget, 8 * tabled)?, later: WideMaps::new(budget, wide)? })
     }
 

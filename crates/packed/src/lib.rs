@@ -16,4 +16,5 @@ pub mod span;
 pub mod ssse3;
 pub mod tables;
 pub mod unaligned;
+pub mod ways;
 pub mod wide;

@@ -219,7 +219,7 @@ fn most_lanes(
 }
 
 /// Gives up the evaluation that the last commit cut, of which a journal may hold more.
-fn drop_cut_pass(world: &mut World, progress: &mut Progress) {
+pub(super) fn drop_cut_pass(world: &mut World, progress: &mut Progress) {
     engine::discard_journal(world);
     progress.seconds = 0.0;
 }

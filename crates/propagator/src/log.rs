@@ -98,6 +98,12 @@ impl Log {
         self.resize(self.asked)
     }
 
+    /// The same, but for those of earlier rules. Returns how many it has dropped.
+    pub fn drop_rest_of_todays_rules(&mut self) -> Result<usize> {
+        let (all, kept) = (self.entries.len(), self.asked.max(self.entries.earlier));
+        self.resize(kept).map(|()| all - kept)
+    }
+
     /// The entries that are asked for from now on are of this build.
     pub fn enter_build(&mut self, build: u64) {
         (self.latest_build, self.first_of_latest) = (Some(build), self.asked);

@@ -84,6 +84,8 @@ pub struct State {
     pub is_build_spare: bool,
     /// See [`Heritage`].
     pub has_earlier_rules: bool,
+    /// Some of its evaluations may be of a release that could get slopes wrong.
+    pub has_doubtful_slopes: bool,
     budget: Budget,
 }
 
@@ -92,6 +94,7 @@ impl State {
         self.log.save(save.value(PROGRESS, &self.progress).value(engine::ORIGIN_REGION, &self.origin));
         let heritage = Heritage { has_earlier_rules: self.has_earlier_rules, evaluations: self.log.entries.earlier };
         heritage.save(save.value(LAYOUT_REGION, &LAYOUT));
+        self.save_doubt(save);
         self.summaries.save(save.value(FINDINGS, &self.findings));
         self.afresh.save_results(save);
         self.climbing.iter().for_each(|climbing| climbing.save(save));
@@ -129,6 +132,7 @@ impl State {
             Some((spare, false)) => forget_spare_work(world, spare).map(|()| false)?,
             None => false,
         };
+        let has_doubtful_slopes = earlier::has_doubtful_slopes(world, layout.is_some())?;
         let (origin, saved) = (Origin::of(circuit), common_value::<Origin>(world, engine::ORIGIN_REGION)?);
         if saved.is_some_and(|saved| (saved.words, saved.derivatives) != (origin.words, origin.derivatives)) {
             engine::commits_mut(world).forget_saved_regions();
@@ -158,11 +162,12 @@ impl State {
             is_serving: false,
             is_build_spare,
             has_earlier_rules: heritage.has_earlier_rules,
+            has_doubtful_slopes,
             budget: world.budget().clone(),
         };
         match saved.filter(|_| is_readable) {
             Some(saved) => state.restore_work(world, circuit, saved)?,
-            None => state.keep_summary(world)?,
+            None => state.keep_summary(world, circuit)?,
         }
         Ok(state)
     }
@@ -179,7 +184,8 @@ impl State {
     }
 
     /// After a resize or an upgrade, the sizes of the old build still hold, though its stages are gone.
-    fn keep_summary(&mut self, world: &mut World) -> Result<()> {
+    fn keep_summary(&mut self, world: &mut World, circuit: &Circuit) -> Result<()> {
+        self.drop_doubtful_slopes(world, circuit)?;
         let Progress { build, summary, .. } = std::mem::take(&mut self.progress);
         if summary.is_some() {
             (self.progress.build, self.progress.summary) = (build, summary);
@@ -193,7 +199,13 @@ impl State {
 
     /// Readies a restored plan for evaluations, if it is of this circuit. All ranks must call it.
     pub fn claim_plan(&mut self, world: &mut World, circuit: &Circuit) -> Result<()> {
+        let is_doubted = self.drop_doubtful_slopes(world, circuit)?;
         self.phase = match std::mem::replace(&mut self.phase, Phase::Unbuilt) {
+            Phase::Unclaimed(plan) if self.origin == Origin::of(circuit) && is_doubted => {
+                evaluation::drop_cut_pass(world, &mut self.progress);
+                let pass = Pass::new(world, circuit, &plan)?;
+                Phase::Ready(plan, Box::new(pass))
+            }
             Phase::Unclaimed(plan) if self.origin == Origin::of(circuit) => {
                 let mut pass = match engine::commits(world).is_under_way() {
                     true => Pass::new(world, circuit, &plan)?,

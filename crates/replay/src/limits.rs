@@ -3,6 +3,7 @@
 
 pub use hashferry_circuit::limits::{STAGE_GATES, WHOLE_PARAMETERS, fewer_if_wide};
 pub use hashferry_packed::batch::BATCH;
+use hashferry_packed::ways::Fork;
 
 /// The visits that a small rank's replay takes through a stage together, unless one group has more. They take 100 to 250 KiB.
 pub const BLOCK_VISITS: usize = 2048;
@@ -23,7 +24,7 @@ pub const ANSWERS_PER_RUN: usize = 8192;
 /// The pairs that a replay unpacks at a time, of a block with counts that has so many. A class of a few qubits has ten for each
 /// visit, and all of them unpacked would double what its rank holds.
 pub fn stretch_pairs(pairs: usize) -> usize {
-    if pairs > 8 * BLOCK_VISITS { BLOCK_VISITS } else { pairs }
+    if Fork::Stretches.take(pairs > 8 * BLOCK_VISITS) { BLOCK_VISITS } else { pairs }
 }
 
 /// On many ranks, flows of more bytes a point are much of a rank's peak. They are given up between evaluations, when errors

@@ -1,5 +1,7 @@
 //! State folders that earlier releases made with the bundled solvers. See `tests/folders/README.md`.
 
+mod wrong_slopes;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::time::Duration;
@@ -8,6 +10,9 @@ use serde_json::{Value, json};
 
 use crate::own_solvers::example;
 use crate::support::{Running, Scratch, assert_close};
+
+/// The first release that stored errors.
+const WITH_ERRORS: &str = "396046d6/bundled";
 
 const COUNTS: [&str; 3] = ["terms", "pairs", "contributions"];
 
@@ -24,7 +29,7 @@ fn without_errors(answers: &Value) -> Value {
 /// Just the answers that were stored before today's rules must say so.
 #[track_caller]
 fn assert_marks(release: &str, result: &Value, kept: usize) {
-    let marked = if release != "30f970d" && result["pairs"].is_u64() { kept } else { 0 };
+    let marked = if !["30f970d", WITH_ERRORS].contains(&release) && result["pairs"].is_u64() { kept } else { 0 };
     for (number, answer) in result["evaluations"].as_array().unwrap().iter().enumerate() {
         assert_eq!(answer["earlier_rules"].as_bool(), (number < marked).then_some(true), "{result}");
     }
@@ -77,7 +82,7 @@ fn resume_each(
         // An operator's answer has no stored time.
         assert_marks(release, &result, if name == "operator-finished" { 1 } else { kept(stored) });
         if name.ends_with("-finished") {
-            assert_eq!(without_errors(&result["evaluations"]), stored["answer"]["evaluations"]);
+            assert_eq!(without_errors(&result["evaluations"]), without_errors(&stored["answer"]["evaluations"]));
             assert_counts(&result, &stored["answer"]);
         }
         judge(&scratch, stored, &result);
@@ -101,8 +106,11 @@ fn kept(stored: &Value) -> usize {
 fn assert_keeps_evaluations(result: &Value, stored: &Value) {
     let first = |list: &Value| list.as_array().unwrap()[..kept(stored)].to_vec();
     assert_eq!(first(&result["seconds"]["evaluations"]), first(&stored["seconds"]));
+    if stored["answer"]["evaluations"][0]["accuracy"].is_string() {
+        return assert_eq!(first(&result["evaluations"]), first(&stored["answer"]["evaluations"]));
+    }
     assert_eq!(first(&without_errors(&result["evaluations"])), first(&stored["answer"]["evaluations"]));
-    // No release stored errors, so these have the limits.
+    // Those that were stored without errors have the limits.
     for answer in first(&result["evaluations"]).iter().filter(|_| result["pairs"].is_u64()) {
         assert!(answer["accuracy"] == "unknown" && answer["value_error"].as_f64() >= Some(1.0), "{answer}");
     }
@@ -196,6 +204,23 @@ fn folders_of_commit_format_5_resume() {
     let jobs = ["gathered", "spread", "angles", "zero", "clifford", "majorana", "afresh", "checked"];
     resume_each("30f970d", 17, is_of(&jobs), matches_the_reference_and_the_release);
     resume_each("30f970d", 3, is_of(&["xor", "zipf", "uniform"]), matches_the_reference_and_the_release);
+}
+
+#[test]
+fn folders_with_errors_resume() {
+    let jobs = ["gathered", "angles", "majorana", "afresh", "checked", "xor", "zipf"];
+    resume_each(WITH_ERRORS, 11, is_of(&jobs), matches_the_reference_and_the_release);
+}
+
+#[test]
+fn stored_ladders_end_at_the_same_rung() {
+    let scratch = copy_of(WITH_ERRORS);
+    for (name, stored) in scratch.read_json("ladder-folders.json").as_object().unwrap() {
+        let result = scratch.json(&solve(name, stored));
+        let values: Value = result["evaluations"].as_array().unwrap().iter().map(|one| one["value"].clone()).collect();
+        assert_eq!((&result["resumed_from_round"], &values), (&stored["round"], &stored["values"]));
+        assert_close(&scratch.read_json(&job_file(stored)), &reference(&scratch, stored), &result);
+    }
 }
 
 #[test]
@@ -304,10 +329,11 @@ fn folders_of_a_job_with_an_operator_write_all_of_it() {
 
 #[test]
 fn folders_that_have_served_points_or_grown_answer_the_same_lines_again() {
-    let folders: [(_, &[_]); 3] = [
+    let folders: [(_, &[_]); 4] = [
         ("752b25e", &["served", "grown"]),
         ("94b79f1", &["served", "rebuilt", "grown", "grown-machines"]),
         ("30f970d", &["served", "rebuilt", "grown"]),
+        (WITH_ERRORS, &["served", "rebuilt", "grown"]),
     ];
     for (release, name) in
         folders.into_iter().flat_map(|(release, names)| names.iter().map(move |name| (release, *name)))

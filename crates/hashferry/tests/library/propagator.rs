@@ -72,6 +72,69 @@ fn a_high_power_of_a_cosine_is_right_to_the_last_digits() {
     assert_near(found.gradient[0], -(gates as f64) * angle.tan() * power, 1e-14);
 }
 
+/// Pauli strings under rotations about X and about ZZ. Each qubit has an X bit and then a Z bit, and a word has 32 qubits.
+struct Ising {
+    words: usize,
+}
+
+impl Algebra for Ising {
+    fn signs(&mut self, shift: &[u64], keys: &[u64], is_negative: &mut [bool]) -> Result<()> {
+        for (is_negative, key) in is_negative.iter_mut().zip(keys.chunks(self.words)) {
+            let ys =
+                key.iter().zip(shift).map(|(key, shift)| (key & key >> 1 & (shift | shift >> 1) & X_BITS).count_ones());
+            *is_negative = ys.sum::<u32>() == 1;
+        }
+        Ok(())
+    }
+
+    fn keep(&mut self, _: &[u64], is_kept: &mut [bool]) -> Result<()> {
+        is_kept.fill(true);
+        Ok(())
+    }
+
+    fn worth(&mut self, keys: &[u64], worths: &mut [f64]) -> Result<()> {
+        for (worth, key) in worths.iter_mut().zip(keys.chunks(self.words)) {
+            *worth = key.iter().all(|word| word & X_BITS == 0).into();
+        }
+        Ok(())
+    }
+}
+
+const X_BITS: u64 = 0x5555_5555_5555_5555;
+
+/// Twelve steps on a grid of 16 by 16, whose gates use the first 1,000 parameters.
+fn grid(parameters: usize) -> Result<hashferry::Circuit> {
+    let mut circuit = CircuitWriter::new(8, parameters);
+    for qubit in [37, 90, 133, 201] {
+        circuit.term_of_words(
+            &std::array::from_fn::<_, 8, _>(|word| u64::from(word == qubit / 32) << (2 * qubit % 64 + 1)),
+            1.0,
+        )?;
+    }
+    let bonds = (0..256).filter(|a| a % 16 < 15).map(|a| [a, a + 1]).chain((0..240).map(|a| [a, a + 16]));
+    let couplings = bonds.map(|[a, b]| (vec![2 * a + 1, 2 * b + 1], vec![2 * a, 2 * b]));
+    let step = couplings.chain((0..256).map(|qubit| (vec![2 * qubit], vec![2 * qubit + 1])));
+    for ((shift, test), number) in step.cycle().zip(0..12 * 736) {
+        circuit.gate(&Gate { shift, test, angle: Angle::Parameter { index: number % 1000, scale: 1.0 } })?;
+    }
+    Ok(circuit.finish())
+}
+
+#[test]
+fn idle_parameters_change_no_slope_of_a_deep_lattice() {
+    let [short, long] = [1000, 8193].map(|parameters| {
+        let point = Vec::from_iter((0..parameters).map(|index| 0.1 + (index * index % 41) as f64 / 100.0));
+        let found = local::run(2, |world| {
+            let mut propagator = Propagator::new(world, grid(parameters)?, Ising { words: 8 }, &point, Some(1e-2))?;
+            propagator.set_errors(hashferry::ErrorMode::Off);
+            propagator.evaluate(world, &point)
+        });
+        found.unwrap().remove(0).gradient
+    });
+    assert!(short.iter().filter(|slope| slope.abs() > 1e-3).count() > 100);
+    assert_eq!(short.iter().zip(&long).filter(|(short, long)| (*short - *long).abs() < 1e-12).count(), short.len());
+}
+
 #[test]
 fn worths_of_any_size_keep_the_gradient() {
     for (worth, coefficient) in [(1e-80, 1.0), (1e-300, 1e300), (1e308, 1e-300), (1e-310, 1e10)] {

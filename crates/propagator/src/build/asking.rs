@@ -1,6 +1,7 @@
 //! The classes that have a term which can ask. The others make no pair, so their terms need not move.
 
 use hashferry_core::{Budget, Buffer, Result, World, prefetch};
+use hashferry_packed::ways::Fork;
 use serde::{Deserialize, Serialize};
 
 use super::classes::bucket;
@@ -91,7 +92,9 @@ impl Asking {
         let bytes = survey.askers.min(FREE_BYTES.max(BYTES_PER_TERM * own_share));
         let crowding = if FEW_ASK_ONE_IN * survey.askers < survey.acted { MOST_ASKERS_PER_BYTE } else { 1 };
         let is_small = survey.askers <= crowding * bytes;
-        if survey.may_pair && (2 * survey.askers > survey.acted || own_share < LEAST_TERMS || !is_small) {
+        if survey.may_pair
+            && Fork::Unfiltered.take(2 * survey.askers > survey.acted || own_share < LEAST_TERMS || !is_small)
+        {
             self.clear();
             return Ok(());
         }

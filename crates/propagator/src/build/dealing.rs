@@ -1,6 +1,7 @@
 //! Which rank takes a class. A hash decides, unless classes are so large that it would load ranks unevenly.
 
 use hashferry_core::owner;
+use hashferry_packed::ways::Fork;
 use serde::{Deserialize, Serialize};
 
 use super::load::Load;
@@ -34,7 +35,7 @@ impl Dealing {
         let spread = terms.iter().map(|own| (own.rows() as f64 / all as f64 - 1.0 / PARTS as f64).powi(2)).sum::<f64>();
         // A sample of one row in so many adds some of its own, which no dealing evens out.
         let is_uneven = (spread - 2.0 * stride as f64 / all as f64) * f64::from(processes) > MOST_SPREAD.powi(2);
-        if all < LEAST_TERMS || !is_uneven || !(2..=MOST_RANKS).contains(&processes) {
+        if Fork::HashedClasses.take(all < LEAST_TERMS || !is_uneven || !(2..=MOST_RANKS).contains(&processes)) {
             return None;
         }
         let (mut parts, mut ranks) = (std::array::from_fn::<_, PARTS, _>(|part| part), [[0; 32]; PARTS / 32]);

@@ -9,6 +9,7 @@
 use hashferry_core::{Result, World};
 use hashferry_packed::bits::{mix, set_bits};
 use hashferry_packed::span::{make_blind, reduced_basis};
+use hashferry_packed::ways::Fork;
 use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -65,7 +66,7 @@ impl Homes {
     /// There are none unless some gate empties a term. It involves no other rank.
     pub fn find(setting: Setting<'_>, processes: u32) -> Result<Option<Self>> {
         let (words, mut failure) = (setting.circuit.words(), Ok(()));
-        if processes == 1 || words > MOST_WORDS {
+        if processes == 1 || !Fork::Homes.take(words <= MOST_WORDS) {
             return Ok(None);
         }
         let stages = (0..setting.end).step_by(STAGE_GATES).map(|first| setting.rotations_from(first));

@@ -5,6 +5,7 @@ pub use hashferry_packed::batch::Columns;
 use hashferry_packed::batch::{ByteMatrices, Gfni, Planes};
 use hashferry_packed::folded::Keys;
 use hashferry_packed::key::{Images, KeyMaps, MAPS};
+use hashferry_packed::ways::Fork;
 
 use super::terms::Terms;
 use crate::limits::{BATCH, LEAST_MATRIX_ROWS, LEAST_PLANED_ROWS, MOST_MATRIX_WORDS, MOST_PLANED_WORDS};
@@ -37,9 +38,11 @@ impl Mapper {
 
     /// Makes the tables of a quicker way, unless it has them or there are too few terms to pay for them.
     pub fn prepare(&mut self, maps: &KeyMaps, terms: &Terms) -> Result<()> {
-        match (self.way, Gfni::detect().filter(|_| terms.words <= MOST_MATRIX_WORDS)) {
-            (Way::Singly, Some(gfni)) if terms.len() >= LEAST_MATRIX_ROWS => self.use_matrices(gfni, maps, terms.words),
-            (Way::Singly, None) if terms.len() >= LEAST_PLANED_ROWS => self.use_planes(maps),
+        let (is_narrow, has_rows) =
+            (Fork::Matrices.take(terms.words <= MOST_MATRIX_WORDS), |least| Fork::ManyRows.take(terms.len() >= least));
+        match (self.way, Gfni::detect().filter(|_| is_narrow)) {
+            (Way::Singly, Some(gfni)) if has_rows(LEAST_MATRIX_ROWS) => self.use_matrices(gfni, maps, terms.words),
+            (Way::Singly, None) if has_rows(LEAST_PLANED_ROWS) => self.use_planes(maps),
             _ => Ok(()),
         }
     }

@@ -69,6 +69,7 @@ use hashferry_core::engine;
 use hashferry_core::engine::require;
 use hashferry_core::{Result, Save, World};
 use hashferry_packed::key::KeyMaps;
+use hashferry_packed::ways::Fork;
 use serde::{Deserialize, Serialize};
 use zerocopy::FromZeros;
 
@@ -425,7 +426,10 @@ impl Build {
 
     /// Begins to file zeros, or gives up their homes. Returns whether it did, since the stage then takes another survey.
     fn change_filing(&mut self, world: &mut World, setting: Setting<'_>, survey: &Survey) -> Result<bool> {
-        if !self.position.files_zeros && setting.is_recorded && FILED_ONE_IN * survey.zeros > survey.rows {
+        if !self.position.files_zeros
+            && setting.is_recorded
+            && Fork::FiledZeros.take(FILED_ONE_IN * survey.zeros > survey.rows)
+        {
             return self.begin_filing(world, setting).map(|()| true);
         }
         if self.position.lodging != Lodging::AtHome || survey.room.for_zeros {
@@ -449,7 +453,7 @@ impl Build {
     fn free_scratch(&mut self, world: &mut World, bounds: Bounds) {
         self.terms.close_gaps();
         self.scratch.undo_log.trade(world, self.scratch.filter.memory());
-        if limits::is_lean(world.size()) {
+        if Fork::Lean.take(limits::is_lean(world.size())) {
             self.terms.sheets.bytes.trim();
             self.scratch.filter.discard();
             self.scratch.arrivals.discard();

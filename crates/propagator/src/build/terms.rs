@@ -6,6 +6,7 @@ use hashferry_core::{Budget, Buffer, Result, Save, World, prefetch};
 use hashferry_packed::batch::Gfni;
 use hashferry_packed::folded::Keys;
 use hashferry_packed::unaligned::write;
+use hashferry_packed::ways::Fork;
 
 use super::first_order::FirstOrder;
 use super::lens::Numbers;
@@ -46,7 +47,11 @@ pub struct NewTerm<'a> {
 
 impl Terms {
     pub fn new(budget: &Budget, words: usize, form: Form) -> Self {
-        Self::of_form(budget, words, if words > MOST_PLAIN_WORDS { form.with(Form::FOLDED) } else { form })
+        Self::of_form(
+            budget,
+            words,
+            if Fork::FoldedRows.take(words > MOST_PLAIN_WORDS) { form.with(Form::FOLDED) } else { form },
+        )
     }
 
     fn of_form(budget: &Budget, words: usize, form: Form) -> Self {

@@ -3,10 +3,12 @@
 //! | what such a commit holds | what becomes of it |
 //! | --- | --- |
 //! | finished evaluations, propagations, summaries and notes | They stay, and are marked if they follow earlier rules of truncation. `names` finds them. |
+//! | evaluations whose slopes may be wrong | `slopes` drops them, and they are made again. |
 //! | a build, a pruning, a plan, a cut evaluation, a journal | They follow from the circuit, so `work` drops them and they are made again. |
 //! | terms that were propagated afresh | Their gates may never be given again, so `terms` carries them over. |
 
 mod names;
+mod slopes;
 mod terms;
 mod work;
 
@@ -16,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::dealt::Dealt;
 
 pub use self::names::Names;
+pub use self::slopes::has_doubtful_slopes;
 pub use self::terms::{circuit_of_terms, restore_terms};
 pub use self::work::drop_work;
 use super::state::{PROGRESS, Progress, common_value};

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use hashferry_core::{Budget, Reservation, Result};
 use hashferry_packed::tables::{Lanes, Tables, Xor};
+use hashferry_packed::ways::Fork;
 
 use super::legs::Legs;
 use super::{Outputs, Stages};
@@ -203,7 +204,7 @@ impl TurnCache {
             }
         };
         let turns = Arc::new(Turns { first_gate, ..self.wanted.of(window.angles, window.tests, course.points) });
-        if self.kept_bytes + turns.memory_bytes() <= self.room_bytes {
+        if Fork::RoomForWindow.take(self.kept_bytes + turns.memory_bytes() <= self.room_bytes) {
             self.kept_bytes += turns.memory_bytes();
             self.kept.insert(place, (stage, turns.clone()));
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use hashferry_core::{Budget, Buffer, Result};
+use hashferry_packed::ways::Fork;
 use multiversion::multiversion;
 
 use super::arrange::Arranger;
@@ -157,7 +158,7 @@ fn write_blocks<'a>(compiler: &mut Compiler, parcels: &mut Buffer<u8>, target: &
     while taken < parcels.len() {
         draft.clear();
         taken += parcel::unpack(&parcels[taken..], context, block_visits, draft)?;
-        let is_large = draft.users.len() > large_visits;
+        let is_large = Fork::LargeBlock.take(draft.users.len() > large_visits);
         if is_large && taken == parcels.len() {
             parcels.release();
         }

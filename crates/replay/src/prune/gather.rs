@@ -4,6 +4,7 @@
 //! P, and a round of a small replay involves only a few neighbours.
 
 use hashferry_core::{Result, World};
+use hashferry_packed::ways::Fork;
 
 use super::moving::Parcels;
 use crate::limits::{LARGEST_LOT_BYTES, SMALL_STAGE};
@@ -26,7 +27,7 @@ pub struct Tally {
 impl Tally {
     pub fn is_small(&self) -> bool {
         self.unfinished == 0
-            && self.size <= SMALL_STAGE
+            && Fork::SmallStage.take(self.size <= SMALL_STAGE)
             && self.lot_bytes.iter().all(|&bytes| bytes <= LARGEST_LOT_BYTES)
     }
 }

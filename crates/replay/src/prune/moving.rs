@@ -2,6 +2,7 @@
 
 use hashferry_core::{Budget, Buffer, Result, World, engine};
 use hashferry_packed::bits::mix;
+use hashferry_packed::ways::Fork;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::draft::{KeptPair, VISIT_BYTES};
@@ -88,7 +89,7 @@ impl Parcels {
         world.all_reduce(demand, |a, b| a + b)?;
         self.has_more = demand[entries] > 0.0;
         demand.truncate(entries);
-        if placement.settle()? < LEAST_MOVED_WEIGHT {
+        if Fork::LightGroups.take(placement.settle()? < LEAST_MOVED_WEIGHT) {
             return Ok(());
         }
         for (label, number) in self.labels.iter_mut().zip(0..).filter(|(label, _)| label.weight <= most_moved) {

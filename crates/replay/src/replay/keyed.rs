@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use hashferry_core::{Budget, Buffer, Result};
 use hashferry_packed::tables::{Join, Lanes, Product, Xor, sum_by_gate, zip};
+use hashferry_packed::ways::Fork;
 use multiversion::multiversion;
 
 use super::block::{self, Factors, Scratch, Stage};
@@ -193,7 +194,9 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
                 lookup.entries.join(masks, factors);
                 factors.iter_mut().for_each(|factor| *factor = rounded(*factor));
                 roots_are_scaled |= !lookup.has_changes;
-                if self.kept.masks + masks.len() <= kept_waits(block) && wait < u64::BITS {
+                // They form a stack, from which `add_slopes` takes only those of its own band.
+                let is_far = Fork::WaitPastBand.take(later >= self.band_end) | Fork::LongWait.take(wait >= u64::BITS);
+                if !is_far && Fork::RoomForMasks.take(self.kept.masks + masks.len() <= kept_waits(block)) {
                     self.kept.masks += masks.len();
                     *(if lookup.has_changes { &mut self.kept.by_visit } else { &mut self.kept.by_root }) |= 1 << wait;
                 }

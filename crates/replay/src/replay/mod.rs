@@ -25,6 +25,7 @@ mod users;
 use std::ops::Range;
 
 use hashferry_core::{Buffer, Result, World, engine};
+use hashferry_packed::ways::Fork;
 use serde::{Deserialize, Serialize};
 
 use self::block::Scratch;
@@ -34,6 +35,7 @@ use self::keyed::Keyed;
 use self::meeting::Meeting;
 pub use self::saving::saved_lanes;
 use self::sizes::ScratchSizes;
+pub use self::slopes::may_have_bands;
 use self::term_values::TermValues;
 use super::dealt::{self, Dealt};
 use super::limits::{BAND_GATES, MOST_DISTINCT_ANGLES, STAGE_GATES, WHOLE_PARAMETERS};
@@ -236,6 +238,7 @@ impl Replay {
     pub fn start(&mut self, circuit: &Circuit, plan: &Plan, points: &[Point<'_>]) -> Result<()> {
         plan.verify()?;
         let lanes = points.len();
+        self.note_ways(circuit, lanes);
         let inputs = self.inputs.renew(lanes)?;
         self.lent_bytes = 0;
         let seeded = inputs[plan.stage(0).first_input as usize * lanes..].chunks_exact_mut(lanes);
@@ -244,6 +247,25 @@ impl Replay {
         self.digests = points.iter().map(|point| point.hash(0)).collect();
         self.take_points(points);
         Ok(())
+    }
+
+    fn note_ways(&self, circuit: &Circuit, lanes: usize) {
+        Fork::Meeting.take(self.meeting.is_some());
+        if Fork::Counts.take(matches!(self.scaling, Scaling::Counted(_))) {
+            Fork::LongCounted.take(self.is_long);
+        }
+        if let Scaling::Keyed(keyed) = &self.scaling {
+            Fork::LongKeyed.take(self.is_long);
+            if circuit.has_noise() && Fork::StoredRates.take(matches!(keyed.cache.wanted, Wanted::Rotations)) {
+                Fork::Legs.take(keyed.cache.legs.is_some());
+            }
+        }
+        if circuit.term_values() > 0 && !self.is_long {
+            Fork::ManyTermValues.take(circuit.derivatives() > WHOLE_PARAMETERS);
+        }
+        if Fork::SharedPass.take(lanes > 1) {
+            Fork::FullPass.take(lanes == 8);
+        }
     }
 
     /// Nothing is summed yet.

@@ -5,13 +5,22 @@
 
 use std::ops::Range;
 
+use hashferry_core::Result;
 use hashferry_packed::bits::set_bits;
 use hashferry_packed::rounding::add_compensated;
 use hashferry_packed::tables::{Lanes, zip};
 
-use crate::limits::BAND_GATES;
+use crate::Circuit;
+use crate::limits::{BAND_GATES, WHOLE_PARAMETERS};
 use crate::plan::Plan;
+use crate::plan::counts::DistinctAngles;
 use crate::plan::turns::Turns;
+
+/// Whether a plan of this circuit can have a second band, at any P.
+pub fn may_have_bands(circuit: &Circuit) -> Result<bool> {
+    let is_large = circuit.parameters() > WHOLE_PARAMETERS && circuit.gate_count() > BAND_GATES;
+    Ok(is_large && DistinctAngles::of(circuit)?.is_none())
+}
 
 /// The stages that start within the same [`BAND_GATES`] gates as this one.
 pub fn band(plan: &Plan, stage: usize) -> Range<usize> {

@@ -2,6 +2,7 @@
 
 use hashferry_core::{Budget, Buffer, Result, World};
 use hashferry_packed::tables::Lanes;
+use hashferry_packed::ways::Fork;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::Circuit;
@@ -74,6 +75,7 @@ impl TermValues {
         add: &mut dyn FnMut(u64, &Lanes<L>),
     ) -> Result<()> {
         let (mut seeded, count, unit) = (self.seeded.iter().peekable(), circuit.term_values(), circuit.unit());
+        Fork::SeveralReductions.take(count > TOGETHER);
         for first in (0..count).step_by(TOGETHER) {
             self.sums.clear();
             self.sums.resize(L * TOGETHER.min(count - first), 0.0)?;

@@ -6,9 +6,11 @@ mod errors;
 mod max_terms;
 mod noise;
 mod numbers;
+mod sizes;
 mod state_vector;
 mod term_values;
 mod tolerances;
+mod wide_circuits;
 
 use std::f64::consts::{FRAC_PI_2, FRAC_PI_4, PI};
 

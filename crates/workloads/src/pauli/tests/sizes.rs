@@ -1,0 +1,89 @@
+//! Wide and deep circuits on both sides of each size at which the engine changes its way.
+
+use fastrand::Rng;
+use hashferry::packed::ways::Taken;
+use serde_json::{Value, json};
+
+use super::wide_circuits::{GRID, Graph, Shape};
+use super::*;
+
+/// Has the drawn test take so many seeds from the first: `FIRST..END`.
+const SEEDS: &str = "HASHFERRY_WIDE_SEEDS";
+
+const DENSE: Shape = Shape { side: 3, rotations: 200, angles: 2, largest_angle: 1.2, terms: 50_000, ..GRID };
+
+const SHAPES: [Shape; 14] = [
+    Shape { parameters: 8192, points: 4, observed: 513, has_term_values: true, ..GRID },
+    Shape { side: 16, rotations: 8800, parameters: 8193, processes: 2, ..GRID },
+    Shape { graph: Graph::Shuffled, side: 17, rotations: 13_000, angles: 9000, points: 8, terms: 700, ..GRID },
+    Shape { graph: Graph::Fermions, parameters: 8193, channels: 1, has_term_values: true, processes: 1, ..GRID },
+    Shape { graph: Graph::Fermions, side: 23, angles: 2, parameters: 8193, is_kicked: true, ..GRID },
+    Shape { graph: Graph::Shuffled, channels: 9, rate_parameters: 4, rotations: 2000, processes: 17, ..GRID },
+    Shape { side: 33, channels: 1, rate_parameters: 5, ..GRID },
+    Shape { side: 46, angles: 9000, ..GRID },
+    Shape { side: 6, rotations: 400, angles: 1, largest_angle: 1.2, is_kicked: true, terms: 20_000, ..GRID },
+    Shape { side: 8, rotations: 700, angles: 8, processes: 65, ..GRID },
+    Shape { has_gradient: false, channels: 1, points: 2, ..GRID },
+    Shape { graph: Graph::Shuffled, side: 7, rows: Some(1), rotations: 500, terms: 4000, processes: 1, ..DENSE },
+    Shape { parameters: 8193, processes: 17, ..DENSE },
+    Shape { angles: 9, has_term_values: true, channels: 1, points: 4, processes: 18, ..DENSE },
+];
+
+fn parse(text: &Value) -> Job {
+    Job::parse(text.to_string().as_bytes()).unwrap()
+}
+
+fn solve_and_note(job: &Job, processes: u32) -> (Answer, Taken) {
+    let payload = crate::payload(job, Mode::default());
+    let rank = |world: &mut World| Ok((answer(world)?, Taken::by_this_thread()));
+    let mut all = local::run_with(processes, Options { payload: &payload, ..Options::default() }, rank).unwrap();
+    let taken = all.iter().fold(Taken::default(), |taken, (_, own)| taken.and(*own));
+    (all.swap_remove(0).0.expect("it is not only counted"), taken)
+}
+
+/// Its pairs, and all numbers of all points.
+fn numbers(answer: &Answer) -> (u64, Vec<f64>) {
+    match &answer.results {
+        Results::Pauli { pairs, evaluations } => {
+            let all = |one: &Expectation| [&[one.value][..], &one.gradient, &one.term_values].concat();
+            (*pairs, evaluations.iter().flat_map(all).collect())
+        }
+        Results::Fresh { pairs, evaluations } => (*pairs, evaluations.iter().map(|one| one.value).collect()),
+        _ => panic!("not a pauli answer"),
+    }
+}
+
+fn check(shape: Shape, seed: u64) -> Taken {
+    let (mut text, other_points) = shape.job(&mut Rng::with_seed(seed));
+    for cut_off in (0..24).map(|step| 0.21 / 1.7f64.powi(step)) {
+        text["min_coefficient"] = json!(cut_off);
+        if solve_and_note(&parse(&text), 1).0.terms >= shape.terms + shape.observed as u64 {
+            break;
+        }
+    }
+    text["evaluate_at"] = other_points;
+    let job = parse(&text);
+    let ((found, taken), right) =
+        (solve_and_note(&job, shape.processes), reference::solve(&job, u64::MAX).unwrap().answer);
+    let ((pairs, numbers), (right_pairs, right_numbers)) = (numbers(&found), numbers(&right));
+    let counts = [(found.terms, pairs, numbers.len()), (right.terms, right_pairs, right_numbers.len())];
+    assert_eq!(counts[0], counts[1], "seed {seed}, {shape:?}");
+    let near = numbers.iter().zip(&right_numbers).filter(|(found, right)| (*found - *right).abs() <= 1e-10).count();
+    assert_eq!(near, numbers.len(), "numbers are wrong: seed {seed}, {shape:?}");
+    taken
+}
+
+#[test]
+fn jobs_on_both_sides_of_every_size_match_the_reference() {
+    let taken = SHAPES.into_iter().zip(1..).map(|(shape, seed)| check(shape, seed)).fold(Taken::default(), Taken::and);
+    assert_eq!(taken.missing(), []);
+}
+
+#[test]
+fn drawn_wide_circuits_match_the_reference() {
+    let seeds = std::env::var(SEEDS).unwrap_or_else(|_| "0..3".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        check(Shape::draw(&mut Rng::with_seed(seed)), seed);
+    }
+}
