@@ -5,6 +5,9 @@ import json
 import sys
 from pathlib import Path
 
+FIELDS = {"kind", "qubits", "observable", "gates", "parameters", "evaluate_at", "max_weight", "min_coefficient"}
+FIELDS |= {"errors"}
+
 
 def counted(pauli: str) -> str:
     factors = [factor for factor in pauli.split() if factor[0] != "I"]
@@ -12,8 +15,10 @@ def counted(pauli: str) -> str:
 
 
 job = json.loads(Path(sys.argv[1]).read_text())
-if job.get("initial_state") or any("pauli" not in gate for gate in job["gates"]):
-    sys.exit("the example takes only rotations, and starts from |0...0>")
+if any(job[name] not in (None, []) for name in job.keys() - FIELDS) or any(
+    "pauli" not in gate for gate in job["gates"]
+):
+    sys.exit(f"the example takes only rotations, and the fields {sorted(FIELDS)}")
 points = [job.get("parameters", []), *job.get("evaluate_at", [])]
 
 # -1 stands for no least coefficient, and below for no parameter.

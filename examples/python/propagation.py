@@ -18,6 +18,9 @@ Words = NDArray[np.uint64]
 # A qubit has two bits side by side, X and then Z.
 X = np.uint64(0x5555_5555_5555_5555)
 
+FIELDS = {"kind", "qubits", "observable", "gates", "parameters", "evaluate_at", "max_weight", "min_coefficient"}
+FIELDS |= {"errors"}
+
 
 def string(pauli: str, axes: str = "IXZY") -> int:
     return sum(axes.index(factor[0]) << 2 * int(factor[1:] or 0) for factor in pauli.split())
@@ -47,8 +50,10 @@ def keep(keys: Words) -> NDArray[np.bool_]:
 
 with hashferry.join("Pauli propagation") as world:
     job = json.loads(Path(sys.argv[1]).read_text())
-    if job.get("initial_state") or any("pauli" not in gate for gate in job["gates"]):
-        raise hashferry.InputError("the example takes only rotations, and starts from |0...0>")
+    if any(job[name] not in (None, []) for name in job.keys() - FIELDS) or any(
+        "pauli" not in gate for gate in job["gates"]
+    ):
+        raise hashferry.InputError(f"the example takes only rotations, and the fields {sorted(FIELDS)}")
     points = [job.get("parameters", []), *job.get("evaluate_at", [])]
 
     circuit = hashferry.Circuit(words=(job["qubits"] + 31) // 32, parameters=len(points[0]))

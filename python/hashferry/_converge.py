@@ -9,7 +9,7 @@ from typing import Any, Literal
 
 from hashferry._driver import DOUBTS, LOGGED_DOUBTS, PauliResult, launch, result_of, solve_options
 from hashferry._native import AccuracyWarning
-from hashferry._start import guard_of
+from hashferry._start import check_fields
 
 
 @dataclasses.dataclass(frozen=True)
@@ -58,8 +58,7 @@ def converge(
     if seconds is not None and not 0 < seconds < math.inf:
         raise ValueError("seconds must be finite and above 0")
     within = [] if seconds is None else [f"--within={math.ceil(seconds * 1000)}ms"]
-    if isinstance(job, Mapping) and (guard := guard_of(job)) is not None:
-        guard.check_fields(job)
+    check_fields(job)
     named = {"memory": memory, "max_restarts": max_restarts, "machines": machines}
     arguments = ["solve", "--fit", "--json", "--tidy", *within, *solve_options(processes, dir, timeout, options, named)]
     found = launch(job, arguments, lambda *_: None, LOGGED_DOUBTS).only_line()

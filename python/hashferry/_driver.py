@@ -16,7 +16,7 @@ from numpy.typing import ArrayLike, NDArray
 from hashferry._launcher import DROPPED_SECONDS, Launcher, Reply
 from hashferry._native import AccuracyWarning, BudgetError, InputError, UsageError
 from hashferry._pipes import above_standard_streams
-from hashferry._start import guard_of
+from hashferry._start import check_fields, guard_of
 from hashferry._strings import real
 
 Accuracy = Literal["exact", "estimated", "strayed", "unknown"]
@@ -150,8 +150,7 @@ class PauliJob:
         named = {"memory": memory, "max_restarts": max_restarts, "machines": machines}
         given = solve_options(processes, dir, timeout, options, named)
         self._standing, self.summary, self._guard = Standing(), None, guard_of(job)
-        if self._guard is not None and isinstance(job, Mapping):
-            self._guard.check_fields(job)
+        check_fields(job)
         arguments = ["solve", "--points=-", "--json", "--tidy", *given]
         self._told_doubts: dict[str, int] = {}
         self._launcher = launch(job, arguments, self._standing.note, (*LOGGED_DOUBTS, *self._expected_warnings))

@@ -26,12 +26,13 @@ class Generator(NamedTuple):
 
 
 def generators(error: Any, place: str) -> list[Generator]:
-    """Those of a `QuantumError` or of a `PauliLindbladError`."""
+    """Those of a `QuantumError`, a `PauliError` or of a `PauliLindbladError`."""
     if hasattr(error, "generators"):
         labels = [label.lstrip("-i")[::-1] for label in error.generators.to_labels()]
         return list(map(Generator, labels, map(float, error.rates)))
     # Each string is a product of some independent ones, and the bits of its index say of which.
     strings, chances = [0], np.zeros(2**MOST_INDEPENDENT)
+    error = error if hasattr(error, "circuits") else error.to_quantum_error()
     for circuit, chance in zip(error.circuits, error.probabilities, strict=True):
         if (bits := pauli_bits(circuit, place)) not in strings:
             strings += [bits ^ other for other in strings]
@@ -71,6 +72,16 @@ def with_signs(numbers: NDArray[np.float64]) -> NDArray[np.float64]:
     return numbers
 
 
+def name_in_model(instruction: CircuitInstruction) -> str | None:
+    """What Aer looks up an instruction's error by, if it runs the instruction as one and gives it any."""
+    name = str(instruction.name)
+    if name in ("barrier", "quantum_channel", "kraus") or (instruction.is_controlled_gate() and "_o" in name):
+        return None
+    if name == "pauli":
+        return str(instruction.params[0])
+    return name if name in ("delay", "measure", "reset") else instruction.label or name
+
+
 class Model:
     """A `NoiseModel`. Aer has no public way to read its errors but a dictionary that spells every one out."""
 
@@ -85,8 +96,8 @@ class Model:
         self._known: dict[int, list[Generator]] = {}
 
     def generators(self, instruction: CircuitInstruction, qubits: list[int], place: str) -> list[Generator]:
-        """Those that Aer would apply with an instruction. A label stands for its name."""
-        name = instruction.label or instruction.name
+        """Those that Aer would apply with an instruction."""
+        name = name_in_model(instruction)
         default = self._model._default_quantum_errors.get(name)
         error = self._model._local_quantum_errors.get(name, {}).get(tuple(qubits), default)
         if error is None:

@@ -3,18 +3,23 @@
 import itertools
 import math
 from collections.abc import Iterator, Sequence
-from typing import NamedTuple, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
 from qiskit.circuit import (
     AnnotatedOperation,
+    Barrier,
     CircuitInstruction,
     ControlledGate,
     ControlModifier,
+    Delay,
     InverseModifier,
+    Measure,
     Operation,
     ParameterExpression,
     QuantumCircuit,
+    Reset,
+    library,
 )
 from qiskit.circuit.library import PauliEvolutionGate, UnitaryGate, get_standard_gate_name_mapping
 from qiskit.exceptions import QiskitError
@@ -30,7 +35,6 @@ from hashferry._strings import first_clash, string
 
 CLIFFORDS = {"id", "x", "y", "z", "h", "s", "sdg", "sx", "sxdg", "cx", "cy", "cz", "swap"}
 INVERSES = {"s": "sdg", "sdg": "s", "sx": "sxdg", "sxdg": "sx"}
-IDLE = {"barrier", "delay"}
 
 # The rotations that make up a gate, in order: each one's string, the place of its angle, and a factor for that.
 ROTATIONS = {name: [(name[1:].upper(), 0, 1)] for name in ("rx", "ry", "rz", "rxx", "ryy", "rzz", "rzx")}
@@ -39,6 +43,9 @@ ROTATIONS |= {
     "u": [("Z", 2, 1), ("Y", 0, 1), ("Z", 1, 1), ("", 1, -1), ("", 2, -1)],
     "global_phase": [("", 0, -2)],
 }
+
+# Qiskit 2.0 lacks it.
+PRODUCT_ROTATION: Any = getattr(library, "PauliProductRotationGate", ())
 
 # Each control of an annotated rotation doubles the rotations that it takes.
 MOST_CONTROLS = 16
@@ -89,6 +96,14 @@ def steps(
 ) -> Iterator[Step]:
     """A circuit on these qubits, in order, with the noise that a model gives its instructions."""
     yield Rotation("", [], -2 * circuit.global_phase, within or "the circuit's phase")
+    for _, own in steps_by_instruction(circuit, outer_qubits, within, model):
+        yield from own
+
+
+def steps_by_instruction(
+    circuit: QuantumCircuit, outer_qubits: Sequence[int], within: str = "", model: Model | None = None
+) -> Iterator[tuple[list[int], Iterator[Step]]]:
+    """The same without the phase: each instruction's qubits, and its steps."""
     for instruction in circuit.data:
         qubits = [outer_qubits[circuit.find_bit(qubit).index] for qubit in instruction.qubits]
         place = f"{instruction.name!r} on qubits {qubits}" + (f", within {within}" if within else "")
@@ -97,7 +112,7 @@ def steps(
             model and model.generators(instruction, qubits, place),
         )
         noise = [Noise(errors, qubits, f"the noise on {place}")] if errors else []
-        yield from itertools.chain(noise, own) if instruction.name == "measure" else itertools.chain(own, noise)
+        yield qubits, itertools.chain(noise, own) if instruction.name == "measure" else itertools.chain(own, noise)
 
 
 def instruction_steps(instruction: CircuitInstruction, qubits: list[int], place: str) -> Iterator[Step]:
@@ -118,15 +133,19 @@ def operation_steps(operation: Operation, qubits: list[int], place: str) -> Iter
         yield from annotated_steps(operation, qubits, place)
     elif (error := getattr(operation, "_quantum_error", None)) is not None:
         yield Noise(generators(error, place), qubits, place)
+    elif isinstance(operation, PRODUCT_ROTATION):
+        # Its definition lacks the phase of a rotation about the identity.
+        ((letters, own, sign),) = SparsePauliOp(operation.pauli()).to_sparse_list()
+        yield Rotation(letters, [qubits[qubit] for qubit in own], sign.real * operation.params[0], place, not letters)
     elif is_matrix(operation):
         yield from matrix_steps(operation, qubits, place)
     elif (circuit := definition(operation, place)) is not None:
         yield from defined_steps(operation, circuit, qubits, place)
-    elif operation.name in ("measure", "reset"):
-        yield Named(operation.name, qubits, place)
+    elif isinstance(operation, Measure | Reset):
+        yield Named("measure" if isinstance(operation, Measure) else "reset", qubits, place)
     elif hasattr(operation, "__array__") and not operation.is_parameterized():
         yield from matrix_steps(UnitaryGate(operation), qubits, place)
-    elif operation.name not in IDLE:
+    elif not isinstance(operation, Barrier | Delay):
         raise InputError(f"{place} cannot be expressed by rotations and Clifford gates")
 
 
@@ -159,12 +178,16 @@ def corrected_control(gate: ControlledGate, qubits: list[int], place: str) -> li
     base, controls = gate.base_gate, gate.num_ctrl_qubits
     inner = list(instruction_steps(CircuitInstruction(base), qubits[controls : controls + base.num_qubits], place))
     turns = [step for step in inner if isinstance(step, Rotation)]
-    if not (is_closed(gate) and any(step.is_correction and abs(step.angle) > STATE_ERROR for step in turns)):
+    if not (is_closed(gate) and any(step.is_correction and not is_tiny(step.angle) for step in turns)):
         return []
     # Assigning a circuit's parameters does not reach those within a base gate.
     if controls + base.num_qubits != len(qubits) or any(isinstance(step.angle, ParameterExpression) for step in turns):
         raise InputError(f"Qiskit's circuit for {place} rounds a matrix or a state; give that a control of its own")
     return [own for step in inner for own in controlled(step, qubits[:controls], gate.ctrl_state)]
+
+
+def is_tiny(angle: ParameterExpression | float) -> bool:
+    return not isinstance(angle, ParameterExpression) and abs(angle) <= STATE_ERROR
 
 
 def check_formula(gate: Operation, place: str) -> None:
@@ -186,7 +209,8 @@ def is_closed(gate: Operation) -> bool:
 
 
 def is_matrix(gate: Operation) -> bool:
-    return isinstance(gate.base_gate if is_closed(gate) else gate, UnitaryGate)
+    is_controlled = is_closed(gate) and gate.num_ctrl_qubits + gate.base_gate.num_qubits == gate.num_qubits
+    return isinstance(gate.base_gate if is_controlled else gate, UnitaryGate)
 
 
 def matrix_steps(gate: UnitaryGate | ControlledGate, qubits: list[int], place: str) -> Iterator[Step]:

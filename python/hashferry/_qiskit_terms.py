@@ -26,8 +26,19 @@ def terms(observable: Observable) -> list[dict[str, Any]]:
     return [{"pauli": string(*entry[:2]), "coefficient": own} for entry, own in zip(entries, numbers, strict=True)]
 
 
-def unmerged_terms(operator: SparsePauliOp) -> list[dict[str, Any]]:
+def term_count(observable: Observable) -> int:
+    """The terms as the caller has them, where a projector is one."""
+    return 1 if isinstance(observable, str | Pauli) else len(observable)
+
+
+def unmerged_terms(observable: Observable) -> list[dict[str, Any]]:
     """One for each of the operator's strings, in its order, even if they repeat or have a coefficient of 0."""
+    operator = paulis(observable)
+    if len(operator) > max(1, term_count(observable)):
+        raise InputError(
+            "term_values has a value for each Pauli string, and a projector is a sum of those. "
+            "Ask for the strings: the projector on 1 is (I - Z) / 2"
+        )
     # Once this has found the sum Hermitian, the imaginary parts are known to cancel.
     terms(operator)
     return [{"pauli": string(*entry[:2]), "coefficient": float(entry[2].real)} for entry in operator.to_sparse_list()]
@@ -44,7 +55,9 @@ def paulis(observable: Observable) -> SparsePauliOp:
         if isinstance(observable, str):
             observable = SparseObservable(observable)
         elif isinstance(observable, Mapping):
-            return SparsePauliOp.sum([paulis(label) * number for label, number in observable.items()])
+            # Qiskit's own product with 0 forgets the string.
+            parts = [(paulis(label), number) for label, number in observable.items()]
+            return paulis(SparsePauliOp.sum([SparsePauliOp(own.paulis, own.coeffs * number) for own, number in parts]))
     except (QiskitError, TypeError, ValueError) as error:
         raise InputError(f"the observable cannot be read: {error}") from None
     if isinstance(observable, Pauli):

@@ -1,4 +1,4 @@
-"""What may be added to a converted circuit: an `initial_state`, a `preparation`, a pool and steps."""
+"""What may be added to a converted circuit: other fields of its job, and steps."""
 
 import contextlib
 from collections.abc import Iterable, Mapping
@@ -7,6 +7,10 @@ from typing import Any
 from hashferry._native import InputError
 from hashferry._strings import qubits_of
 
+# These mean the same whatever the converter has seen. Any other field must have its check in `GuardedQubits`.
+NEUTRAL_FIELDS = {"kind", "qubits", "observable", "parameters", "evaluate_at", "gradient", "check", "absorb", "errors"}
+NEUTRAL_FIELDS |= {"error_terms", "min_coefficient", "max_weight", "max_length", "max_terms", "slope_floor"}
+
 
 class GuardedQubits(int):
     """The `qubits` of a job whose gates do not show all that is known of its start and its end.
@@ -14,34 +18,75 @@ class GuardedQubits(int):
     Users add fields to a converted job, and steps come later still. This goes with the count, which they keep.
     """
 
-    are_moved: bool
+    are_moved: bool = False
     """A transpiler starts them in other places, and nobody has said which numbers are meant."""
     resets: dict[int, str]
     """Those that the circuit's resets took to be 0 already, with the place of each."""
     earlier_resets: dict[int, str]
     """The same for the preparation."""
-    end_moved: bool
+    end_moved: bool = False
     """A transpiler ends them in other places, and nobody has said which numbers are meant."""
     measurements: dict[int, str]
     """Those that the circuit measures at its end, with the place of each."""
+    noise_factor: int | None = None
+    """The parameter that multiplies every rate."""
+    other_terms: object = None
+    """The job's list of terms, unless those are the caller's, one for one."""
 
-    def check_fields(self, job: Mapping[str, Any]) -> None:
-        # The launcher names a field of the wrong form.
-        with contextlib.suppress(TypeError, ValueError, AttributeError):
-            given = {
-                name: () if job.get(name) is None else job[name] for name in ("initial_state", "preparation", "pool")
-            }
-            self._check(
-                set(map(int, given["initial_state"])), "its initial_state", {**self.resets, **self.earlier_resets}
+    def check_field(self, job: Mapping[str, Any], name: str) -> None:
+        what, value = f"its {name}", job[name]
+        match name:
+            case "gates":
+                self._check_rates(value)
+            case "initial_state":
+                self._check(set(map(int, value)), what, {**self.resets, **self.earlier_resets})
+            case "preparation":
+                self.check_gates(value, what)
+            case "pool":
+                self.check_gates([term for candidate in value for term in candidate], what)
+            case "states":
+                for state in value:
+                    turned = {qubit for qubit, vector in enumerate(state) if tuple(vector) != (0, 0, 1)}
+                    is_uniform = len(set(map(tuple, state))) == 1
+                    self._check(turned & self.resets.keys() if is_uniform else turned, "one of its states", self.resets)
+            case "overlaps" | "otocs" | "operator" | "weights":
+                self._check_operator(name, value)
+            case "term_values":
+                if self.other_terms is not None and job.get("observable") == self.other_terms:
+                    raise InputError(
+                        "the job's terms may not be the observable's own; give term_values=True to hashferry.qiskit.job"
+                    )
+            case "values_of_last":
+                pass  # The gates check it.
+            case _:
+                raise InputError(f"a converted job has no field {name!r}")
+
+    def _check_operator(self, name: str, value: Any) -> None:
+        """These read the whole evolved operator, which any reset changes. Only the weights name no qubits."""
+        if name != "weights" and len(value) == 0:
+            return
+        if self.resets:
+            raise InputError(
+                f"{self.resets[min(self.resets)]} cannot be expressed, since {name!r} reads the whole operator"
             )
-            self.check_gates(given["preparation"], "its preparation")
-            self.check_gates([term for candidate in given["pool"] for term in candidate], "its pool")
+        self._check(set() if name == "weights" else set(range(self)), repr(name), {})
+
+    def _check_rates(self, gates: Iterable[Mapping[str, Any]]) -> None:
+        if self.noise_factor is not None and any(
+            "noise" in gate and gate.get("parameter") != self.noise_factor for gate in gates
+        ):
+            raise InputError(
+                "the job's noise_factor would miss some rates. Convert a step with "
+                "hashferry.qiskit.gates(step, circuit.parameters, noise=model, noise_factor=True)"
+            )
 
     def check_gates(self, gates: Iterable[Mapping[str, Any]], what: str) -> None:
         with contextlib.suppress(TypeError, ValueError, AttributeError):
             self._check({qubit for gate in gates for qubit in qubits_of(gate)}, what, self.resets)
 
     def check_step(self, gates: Iterable[Mapping[str, Any]], *, is_at_end: bool) -> None:
+        with contextlib.suppress(TypeError, ValueError, AttributeError):
+            self._check_rates(gates)
         if not is_at_end:
             return self.check_gates(gates, "a step")
         touched: set[int] = set()
@@ -65,6 +110,22 @@ class GuardedQubits(int):
             )
         if erased := touched & resets.keys():
             raise InputError(f"{resets[min(erased)]} cannot be expressed, since {what} acts on that qubit before it")
+
+
+def check_fields(job: object) -> None:
+    """Refuses a field of a converted job that would not mean what its caller meant."""
+    if not isinstance(job, Mapping):
+        return
+    guard, check_series = guard_of(job), getattr(job.get("gates"), "check_series", None)
+    for name, value in job.items():
+        if name in NEUTRAL_FIELDS or value is None or value is False:
+            continue
+        # The launcher names a field of the wrong form.
+        with contextlib.suppress(TypeError, ValueError, AttributeError):
+            if name == "values_of_last" and check_series is not None:
+                check_series(value)
+            if guard is not None:
+                guard.check_field(job, name)
 
 
 def guard_of(job: object) -> GuardedQubits | None:

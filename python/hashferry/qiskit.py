@@ -1,25 +1,24 @@
 """Qiskit's circuits and operators as `pauli` jobs. It needs `pip install 'hashferry[qiskit]'`."""
 
 import math
-import os
-import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
-from qiskit import qasm2, qasm3
 from qiskit.circuit import Parameter, ParameterExpression, QuantumCircuit
 from qiskit.quantum_info import Clifford, PauliList, SparsePauliOp
+from qiskit.transpiler import TranspileLayout
 
 from hashferry._estimator import Estimator
 from hashferry._native import InputError
+from hashferry._qasm import load
 from hashferry._qiskit_noise import Model
+from hashferry._qiskit_series import ConvertedGates
 from hashferry._qiskit_steps import CLIFFORDS as CLIFFORDS
-from hashferry._qiskit_steps import Named, Noise, Rotation, Step, steps
-from hashferry._qiskit_terms import Observable, paulis, terms, unmerged_terms
-from hashferry._start import GuardedQubits
+from hashferry._qiskit_steps import Named, Noise, Rotation, Step, steps, steps_by_instruction
+from hashferry._qiskit_terms import Observable, paulis, term_count, terms, unmerged_terms
+from hashferry._start import GuardedQubits, check_fields
 from hashferry._strings import real, string
 
 __all__ = ["Estimator", "gates", "job", "load", "operator", "terms"]
@@ -29,9 +28,6 @@ Entry = dict[str, Any]
 # Transpilers write Clifford gates as rotations of one qubit by π/2.
 QUARTER_TURNS = {"X": ["sx"], "Y": ["z", "h"], "Z": ["s"]}
 ROUNDING = 1e-14
-
-# A file need not name its version, but one of OpenQASM 3 can hardly do without its own standard gates.
-OPENQASM_3 = re.compile(r"""\A\s*(OPENQASM\s+3|include\s*["']stdgates\.inc)""")
 
 # Stands for 1 in a product.
 UNIT = Parameter("hashferry's unit")
@@ -60,74 +56,68 @@ def job(
     parameter, after the circuit's, which multiplies every rate. The job is built at that factor, so give the lowest.
 
     For a transpiled circuit, `laid_out` says that the observable is on the qubits where it ends. `start_laid_out` says
-    that `initial_state`, the preparation, a pool and steps at the start are on those where it starts. `end_laid_out`
-    says that steps at the end are on those where it ends.
+    that `initial_state`, the preparation, a pool, readouts, the operator's files and steps at the start are on those
+    where it starts. `end_laid_out` says that steps at the end are on those where it ends.
     """
-    point, observable = point_of(circuit, parameters), paulis(observable)
-    check_qubits(circuit, observable, laid_out)
-    qubits, layout = GuardedQubits(circuit.num_qubits), None if start_laid_out else circuit.layout
-    qubits.are_moved = layout is not None and not is_in_order(layout.initial_index_layout(filter_ancillas=True))
-    qubits.end_moved = not (end_laid_out or circuit.layout is None or is_in_order(circuit.layout.final_index_layout()))
+    point, summed, has_term_values = point_of(circuit, parameters), paulis(observable), bool(fields.get("term_values"))
+    qubits, layout, model = (
+        GuardedQubits(circuit.num_qubits),
+        layout_of(circuit),
+        None if noise is None else Model(noise),
+    )
+    check_qubits(circuit, summed, laid_out, has_term_values)
+    if layout is not None:
+        qubits.are_moved = not (start_laid_out or is_in_order(layout.initial_index_layout(filter_ancillas=True)))
+        qubits.end_moved = not (end_laid_out or is_in_order(layout.final_index_layout()))
     qubits.resets, qubits.earlier_resets, qubits.measurements = {}, {}, {}
     used = set(() if fields.get("initial_state") is None else fields["initial_state"])
     if preparation is not None:
-        fields["preparation"] = prepared(preparation, circuit.num_qubits, used, qubits.earlier_resets)
-    all_steps = steps(circuit, range(circuit.num_qubits), model=None if noise is None else Model(noise))
-    own = entries(unitary(all_steps, used, qubits.resets, qubits.measurements), circuit.parameters)
+        fields["preparation"] = prepared(preparation, qubits, used, model)
+    own = converted(circuit, qubits, used, model)
     if noise_factor is not None:
-        for entry in (entry for entry in own if "noise" in entry):
-            entry.update(parameter=len(point), scale=entry.pop("rate"))
+        tie_rates(own, len(point))
+        qubits.noise_factor = len(point)
         point.append(float(noise_factor))
-    qubits.check_fields(fields)
     if any(map(is_quarter_turn, own)):
         fields.setdefault("absorb", True)
-    return {
+    listed = unmerged_terms(observable) if has_term_values else terms(summed)
+    is_unsure = not laid_out and is_moved(circuit, summed, has_term_values=True)
+    if is_unsure or not len(listed) == len(summed) == term_count(observable):
+        qubits.other_terms = listed
+    found = {
         "kind": "pauli",
-        "qubits": qubits if any(vars(qubits).values()) else int(qubits),
-        "observable": unmerged_terms(observable) if fields.get("term_values") else terms(observable),
+        "qubits": qubits if noise_factor is not None or any(vars(qubits).values()) else int(qubits),
+        "observable": listed,
         "gates": own,
         "parameters": point,
         **fields,
     }
+    check_fields(found)
+    return found
 
 
 def gates(
-    circuit: QuantumCircuit, parameters: Iterable[Parameter] = (), *, noise: object = None, laid_out: bool = False
+    circuit: QuantumCircuit,
+    parameters: Iterable[Parameter] = (),
+    *,
+    noise: object = None,
+    noise_factor: bool = False,
+    laid_out: bool = False,
 ) -> list[Entry]:
     """A circuit as a step for `PauliJob.grow`. `parameters` are those of the job's circuit, in their order.
 
-    `laid_out` takes a transpiled circuit's gates as they stand, though they move its qubits or lack its swaps.
+    `noise_factor` says that the job has one, which then multiplies the step's rates too. `laid_out` takes a transpiled
+    circuit's gates as they stand, though they move its qubits or lack its swaps.
     """
     if not laid_out:
         check_unmoved(circuit, "step")
-    qubits, model = range(circuit.num_qubits), None if noise is None else Model(noise)
-    return entries(unitary(steps(circuit, qubits, model=model), set(qubits), {}), parameters)
-
-
-def load(path: str | os.PathLike[str]) -> QuantumCircuit:
-    """A file of OpenQASM 2 or 3. One of 2 may use the gates that Qiskit once added to `qelib1.inc`, or define them."""
-    text = without_comments(Path(path))
-    if not text.strip():
-        raise InputError(f"{os.fspath(path)} holds no circuit")
-    if OPENQASM_3.search(text):
-        return load_openqasm_3(text, os.fspath(path))
-    texts, seen = [text], {"qelib1.inc"}
-    for own in texts:
-        for _, name in re.findall(r"""include\s*(["'])(.*?)\1""", own):
-            if name not in seen and (Path(path).parent / name).is_file():
-                seen.add(name)
-                texts.append(without_comments(Path(path).parent / name))
-    defined = set(re.findall(r"\bgate\s+(\w+)", "\n".join(texts)))
-    added = [gate for gate in qasm2.LEGACY_CUSTOM_INSTRUCTIONS if gate.name not in defined]
-    try:
-        return qasm2.loads(
-            text,
-            include_path=[Path(path).parent],
-            custom_instructions=added,
-            custom_classical=qasm2.LEGACY_CUSTOM_CLASSICAL,
-        )
-    except qasm2.QASM2ParseError as error:
-        raise InputError(error.message.replace("<input>", os.fspath(path))) from None
+    if not isinstance(noise_factor, bool):
+        raise InputError("a step takes noise_factor=True, and the factor itself is the last of the job's parameters")
+    qubits, model, parameters = range(circuit.num_qubits), None if noise is None else Model(noise), list(parameters)
+    own = entries(unitary(steps(circuit, qubits, model=model), set(qubits), {}), numbered(parameters))
+    if noise_factor:
+        tie_rates(own, len(parameters))
+    return own
 
 
 def operator(part: NDArray[np.void], qubits: int) -> SparsePauliOp:
@@ -143,28 +133,6 @@ def operator(part: NDArray[np.void], qubits: int) -> SparsePauliOp:
     return SparsePauliOp(strings, part["coefficient"])
 
 
-def load_openqasm_3(text: str, name: str) -> QuantumCircuit:
-    try:
-        circuit = qasm3.loads(text)
-    except ImportError:
-        raise
-    except Exception as error:
-        # The parser lets many types through. Its error for bad syntax has no text, but its cause holds the token.
-        cause = next(iter(getattr(error.__cause__, "args", ())), None)
-        if token := getattr(cause, "offendingToken", None):
-            raise InputError(f"{name}:{token.line},{token.column}: {token.text!r} was not expected here") from None
-        raise InputError(f"{name}:{getattr(error, 'message', error)}") from None
-    # Physical qubits such as `$3` get a layout that moves nothing, and whose methods fail.
-    circuit._layout = None
-    return circuit
-
-
-def without_comments(path: Path) -> str:
-    """Every other character keeps its line and its column."""
-    text = path.read_text(encoding="utf-8-sig", errors="replace")
-    return re.sub(r"//.*|(?s:/\*.*?\*/)", lambda comment: re.sub(".", " ", comment[0]), text)
-
-
 def point_of(circuit: QuantumCircuit, parameters: ArrayLike | Mapping[Parameter, float]) -> list[float]:
     if isinstance(parameters, Mapping):
         if missing := [parameter for parameter in circuit.parameters if parameter not in parameters]:
@@ -176,24 +144,37 @@ def point_of(circuit: QuantumCircuit, parameters: ArrayLike | Mapping[Parameter,
     return list(point.tolist())
 
 
-def check_qubits(circuit: QuantumCircuit, observable: SparsePauliOp, laid_out: bool) -> None:
+def layout_of(circuit: QuantumCircuit) -> TranspileLayout | None:
+    """Qiskit's importer gives physical qubits such as `$3` a layout that moves nothing, and whose methods fail."""
+    layout = circuit.layout
+    is_idle = layout is not None and layout._input_qubit_count is None and layout.final_layout is None
+    return None if is_idle and is_in_order(layout.initial_index_layout()) else layout
+
+
+def check_qubits(circuit: QuantumCircuit, observable: SparsePauliOp, laid_out: bool, has_term_values: bool) -> None:
     remedy = "The circuit was transpiled, so it takes observable.apply_layout(circuit.layout)"
     if observable.num_qubits != circuit.num_qubits:
         counts = f"the circuit has {circuit.num_qubits} qubits, but the observable has {observable.num_qubits}"
-        raise InputError(counts if circuit.layout is None else f"{counts}. {remedy}")
-    # On a wider device the observable's own width shows that it was laid out. Here nothing can.
-    if circuit.layout is not None and not laid_out:
-        places = circuit.layout.final_index_layout()
-        # Equal strings are added up first, or their rounding would pass for a difference.
-        merged = observable.simplify(atol=0, rtol=0)
-        moved = merged.apply_layout(places) if len(places) == circuit.num_qubits else merged
-        if (merged - moved).simplify(atol=0, rtol=0).coeffs.any():
-            raise InputError(f"{remedy}. Nothing shows whether that was done, so then also say laid_out=True")
+        raise InputError(counts if layout_of(circuit) is None else f"{counts}. {remedy}")
+    if not laid_out and is_moved(circuit, observable, has_term_values):
+        raise InputError(f"{remedy}. Nothing shows whether that was done, so then also say laid_out=True")
+
+
+def is_moved(circuit: QuantumCircuit, observable: SparsePauliOp, has_term_values: bool) -> bool:
+    """Whether the layout would change the answer. On a wider device, the width shows that it was applied."""
+    layout = layout_of(circuit)
+    if layout is None or len(places := layout.final_index_layout()) != circuit.num_qubits:
+        return False
+    if has_term_values:
+        return bool(observable.apply_layout(places).paulis != observable.paulis)
+    # Equal strings are added up first, or their rounding would pass for a difference.
+    merged = observable.simplify(atol=0, rtol=0)
+    return bool((merged - merged.apply_layout(places)).simplify(atol=0, rtol=0).coeffs.any())
 
 
 def check_unmoved(circuit: QuantumCircuit, role: str) -> None:
     """Other gates go before or after a step or a preparation, and know nothing of its layout."""
-    layout = circuit.layout
+    layout = layout_of(circuit)
     if layout is not None and not (
         is_in_order(layout.initial_index_layout(filter_ancillas=True)) and is_in_order(layout.routing_permutation())
     ):
@@ -207,19 +188,41 @@ def is_in_order(places: Sequence[int]) -> bool:
     return all(place == qubit for qubit, place in enumerate(places))
 
 
+def converted(circuit: QuantumCircuit, qubits: GuardedQubits, used: set[int], model: Model | None) -> ConvertedGates:
+    found, indices = ConvertedGates(), numbered(circuit.parameters)
+    found.starts, found.wires = [0], []
+    for wires, own in steps_by_instruction(circuit, range(qubits), model=model):
+        found.extend(entries(unitary(own, used, qubits.resets, qubits.measurements), indices))
+        found.starts.append(len(found))
+        found.wires.append(tuple(wires))
+    return found
+
+
+def tie_rates(own: Iterable[Entry], parameter: int) -> None:
+    for entry in own:
+        if "noise" in entry:
+            entry.update(parameter=parameter, scale=entry.pop("rate"))
+
+
 def prepared(
-    preparation: QuantumCircuit | Clifford | Sequence[Entry], qubits: int, used: set[int], resets: dict[int, str]
+    preparation: QuantumCircuit | Clifford | Sequence[Entry], qubits: GuardedQubits, used: set[int], model: Model | None
 ) -> list[Entry]:
     if isinstance(preparation, Clifford):
-        preparation = preparation.to_circuit()
+        # It names no gates that a model could know.
+        preparation, model = preparation.to_circuit(), None
     if not isinstance(preparation, QuantumCircuit):
         return list(preparation)
     check_unmoved(preparation, "preparation")
     if preparation.num_qubits != qubits:
         raise InputError(f"the circuit has {qubits} qubits, but the preparation has {preparation.num_qubits}")
     found: list[Entry] = []
-    for step in unitary(steps(preparation, range(qubits)), used, resets):
-        own = entries([step], preparation.parameters)
+    for step in unitary(steps(preparation, range(qubits), model=model), used, qubits.earlier_resets):
+        if isinstance(step, Noise):
+            raise InputError(
+                f"a preparation cannot hold {step.place}. Put its gates at the start of the circuit. "
+                "For a state that is made without noise, give preparation=hashferry.qiskit.gates(circuit)"
+            )
+        own = entries([step], numbered(preparation.parameters))
         if not all("gate" in entry or is_quarter_turn(entry) for entry in own):
             raise InputError(f"a preparation takes only Clifford gates, and {step.place} is not made of those")
         found += own
@@ -250,8 +253,11 @@ def unitary(
             yield step
 
 
-def entries(all_steps: Iterable[Step], parameters: Iterable[Parameter]) -> list[Entry]:
-    indices = {parameter: index for index, parameter in enumerate(parameters)}
+def numbered(parameters: Iterable[Parameter]) -> dict[Parameter, int]:
+    return {parameter: index for index, parameter in enumerate(parameters)}
+
+
+def entries(all_steps: Iterable[Step], indices: Mapping[Parameter, int]) -> list[Entry]:
     found: list[Entry] = []
     for step in all_steps:
         if isinstance(step, Rotation):

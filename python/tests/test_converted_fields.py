@@ -1,0 +1,204 @@
+"""Each field of a converted job means what its caller meant, or is refused."""
+
+import json
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+from qiskit import QuantumCircuit, qasm3, transpile
+from qiskit.circuit import Barrier, Delay, Reset, library
+from qiskit.quantum_info import Pauli, SparseObservable, SparsePauliOp, Statevector
+from qiskit.transpiler import CouplingMap
+from qiskit_aer import AerSimulator, noise
+
+from hashferry import InputError, PauliJob
+from hashferry._start import check_fields
+from hashferry.qiskit import gates, job
+
+ROOT = Path(__file__).parents[2]
+UP, DOWN = [0, 0, 1], [0, 0, -1]
+READOUTS = {"states": [[DOWN, UP, UP]], "otocs": ["X0"], "overlaps": [[{"pauli": "Z0", "coefficient": 1}]]}
+READOUTS |= {"operator": {"folder": "out"}, "weights": True}
+GENERIC = SparsePauliOp(["XZ", "ZI", "IY", "YX", "IZ", "IX"], [1, 0.7, -0.4, 0.3, 0.9, 0.5])
+
+
+def evaluate(fields):
+    with PauliJob(fields, 1) as driver:
+        return driver.evaluate()
+
+
+def by_aer(circuit, model=None):
+    saved = circuit.copy()
+    saved.save_density_matrix()
+    state = AerSimulator(method="density_matrix", noise_model=model).run(saved).result().data()["density_matrix"]
+    return pytest.approx(state.expectation_value(GENERIC).real, abs=1e-10)
+
+
+def turned():
+    circuit = QuantumCircuit(3)
+    for qubit in range(3):
+        circuit.rx(1 + qubit, qubit)
+    return circuit
+
+
+def routed():
+    return transpile(turned(), coupling_map=CouplingMap.from_line(3), initial_layout=[2, 0, 1])
+
+
+def test_every_field_of_a_job_file_is_classified():
+    listed = (
+        (ROOT / "crates/workloads/src/job/read/pauli.rs").read_text().partition("const FIELDS")[2].partition("];")[0]
+    )
+    names = re.findall(r'"(\w+)"', listed)
+    assert "max_terms" in names
+    check_fields({**dict.fromkeys(set(names) - {"term_values"}, ()), **job(routed(), "ZZZ")})
+    with pytest.raises(InputError, match="no field 'samples'"):
+        job(routed(), "ZZZ", samples=1)
+
+
+@pytest.mark.parametrize("name", READOUTS)
+def test_readouts_heed_a_layout_and_a_reset(name):
+    fields, reset = {"gradient": False, name: READOUTS[name]}, QuantumCircuit(3)
+    reset.reset(0)
+    with pytest.raises(InputError, match="'reset' on qubits"):
+        PauliJob({**job(reset.compose(turned()), "ZZZ"), **fields}, 1)
+    assert job(routed(), "ZZZ", start_laid_out=name != "weights", **fields)[name] == READOUTS[name]
+    if name != "weights":
+        with pytest.raises(InputError, match="start_laid_out"):
+            job(routed(), "ZZZ", **fields)
+
+
+def test_states_that_no_layout_or_reset_changes_are_answered():
+    reset, right = QuantumCircuit(3), -np.cos([1, 2, 3]).prod()
+    reset.reset(1)
+    for circuit, state in [(routed(), [DOWN] * 3), (reset.compose(turned()), [DOWN, UP, UP])]:
+        assert evaluate(job(circuit, "ZZZ", gradient=False, states=[state])).states == pytest.approx([right])
+
+
+def test_term_values_are_those_of_the_callers_terms():
+    dipole = {"IIZ": -1, "IZI": 0, "ZII": 1}
+    for observable in (dipole, SparseObservable.from_list(list(dipole.items()))):
+        assert evaluate(job(turned(), observable, term_values=True)).term_values == pytest.approx(np.cos([1, 2, 3]))
+    spins = dict.fromkeys(["ZII", "IIZ", "IZI"], 1)
+    assert evaluate({**job(turned(), spins), "term_values": True}).term_values == pytest.approx(np.cos([3, 1, 2]))
+    for circuit, observable, words in [(turned(), {"II1": 1, "I1I": 1}, "projector"), (routed(), spins, "laid_out")]:
+        with pytest.raises(InputError, match=words):
+            job(circuit, observable, term_values=True)
+    for circuit, observable in [(turned(), dipole), (turned(), "II1"), (routed(), spins)]:
+        with pytest.raises(InputError, match="give term_values=True"):
+            evaluate({**job(circuit, observable), "term_values": True})
+
+
+def quench(steps):
+    terms = [("X", [site], 1.0) for site in range(6)] + [("ZZ", [site, site + 1], 0.7) for site in range(5)]
+    circuit = QuantumCircuit(6)
+    for _ in range(steps):
+        circuit.append(library.PauliEvolutionGate(SparsePauliOp.from_sparse_list(terms, 6), 0.2), range(6))
+    return circuit
+
+
+@pytest.mark.parametrize("counts", [[11, 22, 33, 44], [11, 33], [22]])
+def test_a_series_of_a_reordered_circuit_is_refused(counts):
+    for circuit in (quench(4).decompose(), transpile(quench(4), basis_gates=["rx", "rzz"], optimization_level=0)):
+        with pytest.raises(InputError, match="may have moved gates"):
+            evaluate({**job(circuit, "IIZIII", gradient=False, preparation=[]), "values_of_last": counts})
+
+
+def test_a_series_of_unequal_layers_in_the_callers_order_is_answered_unless_its_unit_is_unclear():
+    layers = [QuantumCircuit(6) for _ in range(4)]
+    for number, layer in enumerate(layers):
+        layer.rx(0.3 + number, range(6))
+        layer.rzz(0.4, range(number % 2, 5, 2), range(number % 2 + 1, 6, 2))
+    tails = [layers[3]]
+    for layer in layers[2::-1]:
+        tails.append(layer.compose(tails[-1]))
+    fields = {"gradient": False, "preparation": [], "values_of_last": list(map(len, tails))}
+    right = [Statevector(tail).expectation_value(Pauli("IIZIII")).real for tail in tails]
+    assert evaluate(job(tails[-1], "IIZIII", **fields)).values == pytest.approx(right)
+    with pytest.raises(InputError, match="instructions"):
+        job(tails[-1], "IIZIII", noise=model_of("rx", 1), **fields)
+
+
+def model_of(name, qubits):
+    model = noise.NoiseModel()
+    model.add_all_qubit_quantum_error(noise.depolarizing_error(0.05, qubits), name)
+    return model
+
+
+def test_a_preparation_with_noise_is_refused():
+    bell, model = QuantumCircuit(3), model_of("cx", 2)
+    bell.h(0)
+    bell.cx(0, 1)
+    with pytest.raises(InputError, match="a preparation cannot hold the noise on 'cx'"):
+        job(turned(), "ZZZ", preparation=bell, noise=model)
+    assert job(turned(), "ZZZ", preparation=bell, noise=model_of("rx", 1))["preparation"] == gates(bell)
+
+
+def test_the_noise_factor_multiplies_the_rates_of_steps():
+    step, model = QuantumCircuit(1), model_of("rx", 1)
+    step.rx(0.1, 0)
+    fields = job(step, "Z", noise=model, noise_factor=3, gradient=False, preparation=[])
+    with pytest.raises(InputError, match="noise_factor=True"):
+        evaluate({**fields, "gates": gates(step, noise=model) * 2})
+    with PauliJob(fields, 1) as driver:
+        with pytest.raises(InputError, match="noise_factor=True"):
+            driver.grow(gates(step, noise=model))
+        assert driver.grow(gates(step, noise=model, noise_factor=True)).value == pytest.approx(np.cos(0.2) * 0.95**6)
+
+
+@pytest.mark.parametrize("label", [None, "own"])
+@pytest.mark.parametrize(
+    "instruction",
+    [
+        Barrier(2),
+        Delay(100),
+        Reset(),
+        library.PauliGate("XY"),
+        library.XGate(),
+        library.UnitaryGate(library.HGate()),
+        noise.depolarizing_error(0.1, 1).to_instruction(),
+    ],
+    ids=lambda own: own.name,
+)
+def test_a_models_errors_go_where_aer_puts_them(instruction, label):
+    instruction, circuit = instruction.to_mutable(), QuantumCircuit(2)
+    instruction.label = label
+    circuit.append(instruction, range(instruction.num_qubits))
+    circuit.ry(0.7, range(2))
+    for name in (instruction.name, "own", "XY"):
+        model = model_of(name, instruction.num_qubits)
+        assert evaluate(job(circuit, GENERIC, noise=model)).value == by_aer(circuit, model), name
+
+
+@pytest.mark.parametrize("annotated", [False, True])
+@pytest.mark.parametrize("label", ["I", "-Y"])
+def test_a_controlled_product_rotation_keeps_its_phase(label, annotated):
+    step, circuit = QuantumCircuit(1), QuantumCircuit(2)
+    step.append(library.PauliProductRotationGate(Pauli(label), 0.8), [0])
+    circuit.h(0)
+    right = Statevector(circuit).evolve(step.to_gate().control(1, annotated=True)).expectation_value(GENERIC).real
+    circuit.append(step.to_gate().control(1, annotated=annotated), [0, 1])
+    assert evaluate(job(circuit, GENERIC)).value == pytest.approx(right)
+
+
+def test_a_pauli_error_physical_qubits_and_a_matrix_on_two_targets_are_converted():
+    circuit, wide = QuantumCircuit(2), turned()
+    circuit.ry(0.7, range(2))
+    circuit.append(noise.PauliError(["II", "XZ"], [0.9, 0.1]), [0, 1])
+    assert evaluate(job(circuit, GENERIC)).value == by_aer(circuit)
+    wide.append(library.MCMTGate(library.UnitaryGate(library.RYGate(0.4)), 1, 2), range(3))
+    for own in (wide, qasm3.loads(qasm3.dumps(routed()))):
+        assert evaluate(job(own, "ZYI")).value == pytest.approx(Statevector(own).expectation_value(Pauli("ZYI")).real)
+
+
+@pytest.mark.parametrize("example", ["cpp/job_as_text.py", "python/propagation.py"])
+@pytest.mark.parametrize("field", [{"preparation": [{"gate": "x", "qubits": [0]}]}, {"slope_floor": 0}])
+def test_the_examples_refuse_fields_that_they_would_ignore(tmp_path, example, field):
+    (tmp_path / "job.json").write_text(json.dumps(job(turned(), "ZZZ", **field)))
+    done = subprocess.run(
+        [sys.executable, ROOT / "examples" / example, "job.json"], cwd=tmp_path, capture_output=True, text=True
+    )
+    assert done.returncode != 0 and "the example takes only" in done.stderr
