@@ -1,15 +1,18 @@
 //! Finds the one rank or machine that explains why an attempt has stalled or broken.
 //!
 //! Waiting is never evidence in itself. A culprit is dead, suspended, silent, absent, on a hung disk, or part of a
-//! cycle of waits.
+//! deadlock.
 
+mod deadlock;
+
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Config;
 use super::layout::Layout;
 use super::membership::Membership;
-use super::message::{Ident, Report, Stage, Stuck, Work};
+use super::message::{Ident, Report, Stage, Work};
 use crate::bounds::SYMPTOM_GRACE;
 use crate::{Culprit, Error, ErrorKind, Fault};
 
@@ -27,12 +30,6 @@ pub enum Finding {
     Suspect(Culprit),
     /// The attempt has failed, and perhaps by the solver's own doing.
     Guilty(Culprit, bool),
-}
-
-/// Waits that cannot end, each a rank and the one that it waits for: a cycle, or one for a rank that has finished.
-struct Knot {
-    waits: Vec<(u32, u32)>,
-    is_cycle: bool,
 }
 
 /// An attempt, as its leader sees it now.
@@ -77,17 +74,22 @@ pub fn cuts(reports: &[&Report]) -> Vec<(u16, u16, Duration)> {
 
 /// Of the machines that have a part in a cut, the one that is most to blame, given with how many others it is cut from.
 pub fn most_cut<K: Ord>(cuts: &[(u16, u16, Duration)], blame: impl Fn(u16, usize) -> K) -> Option<u16> {
+    let partners = partners(cuts.iter().map(|&(one, other, _)| (one, other)));
+    partners.into_iter().max_by_key(|(machine, partners)| blame(*machine, partners.len())).map(|(machine, _)| machine)
+}
+
+fn partners(pairs: impl Iterator<Item = (u16, u16)>) -> BTreeMap<u16, BTreeSet<u16>> {
     let mut partners = BTreeMap::<u16, BTreeSet<u16>>::new();
-    for &(one, other, _) in cuts {
+    for (one, other) in pairs {
         partners.entry(one).or_default().insert(other);
         partners.entry(other).or_default().insert(one);
     }
-    partners.into_iter().max_by_key(|(machine, partners)| blame(*machine, partners.len())).map(|(machine, _)| machine)
+    partners
 }
 
 /// What the leader remembers between looks.
 pub struct Diagnosis {
-    /// When there last was a suspect. Ranks need time to move again after one, so only later waits count as a cycle.
+    /// When there last was a suspect. Ranks need time to move again after one, so only later waits count toward a deadlock.
     last_suspect: Duration,
     symptom_since: Option<Duration>,
     /// The last machine that was silent. Its links heal one by one, and meanwhile look like faults of their far ends.
@@ -149,7 +151,7 @@ impl Diagnosis {
             return (self.has_settled(&culprit, scene) && is_notable).then_some(Finding::Suspect(culprit));
         }
         self.cut_off = None;
-        if let Some(culprit) = scene.works.iter().find_map(|(_, work)| work.crew.symptom.as_ref()) {
+        if let Some(culprit) = scene.symptom() {
             // The grace must outlast the time that a silent machine takes to become a suspect.
             let grace = SYMPTOM_GRACE.max(scene.config.lull() + scene.config.beat());
             let is_unexplained = scene.now - *self.symptom_since.get_or_insert(scene.now) >= grace;
@@ -158,8 +160,8 @@ impl Diagnosis {
         // After its own pause, a leader holds reports from before it beside reports from after it.
         let calm_since = self.last_suspect.max(scene.membership.woke.unwrap_or_default());
         let is_calm = is_beat && scene.now - calm_since >= scene.config.timeout + SYMPTOM_GRACE;
-        if is_calm && let Some(knot) = scene.knot(&self.finished, scene.config.timeout) {
-            return Some(Finding::Guilty(scene.deadlock(&knot), true));
+        if is_calm && let Some(culprit) = scene.deadlock(&self.finished) {
+            return Some(Finding::Guilty(culprit, true));
         }
         // A long sync on a slow disk looks the same, and a restart would only queue behind it, so this ends no attempt.
         scene.hung_disk().or_else(|| Some(scene.held_rank(Fault::Stalled)?.0)).map(Finding::Suspect)
@@ -281,64 +283,10 @@ impl Scene<'_> {
         Some((Culprit { detail, ..self.lost(machine, Fault::CutOff) }, silence))
     }
 
-    fn machine(&self, rank: u32) -> u16 {
-        self.layout.machine_of[rank as usize]
-    }
-
-    fn stuck_for(&self, least_age: Duration) -> impl Iterator<Item = &Stuck> {
-        let stuck = self.works.iter().flat_map(|(_, work)| work.crew.stuck.iter());
-        stuck.filter(move |stuck| stuck.age >= least_age)
-    }
-
-    /// The ranks that are held back beyond the newest cut, each with a rank that has yet to make that cut. The second
-    /// needs nothing from the first, unless they count their safe points differently.
-    fn waits_for_a_cut(&self, least_age: Duration) -> BTreeMap<u32, u32> {
-        let crews = || self.works.iter().map(|(_, work)| &work.crew);
-        let cut = crews().map(|crew| crew.last_cut).max().unwrap_or(0);
-        let rearmost = crews().filter_map(|crew| crew.rearmost).min().filter(|(safe_point, _)| *safe_point < cut);
-        let held_back = crews().flat_map(|crew| crew.held_back.iter());
-        let past_the_cut = held_back.filter(|held| held.safe_point > cut && held.age >= least_age);
-        past_the_cut.filter_map(|held| Some((held.rank, rearmost?.1))).collect()
-    }
-
-    /// Reports are from different moments, and a frame takes time to arrive. So every fact in a verdict must have held
-    /// for a whole timeout, which is longer than either: each wait, and also a rank's having finished.
-    fn knot(&self, finished: &BTreeMap<u32, Duration>, least_age: Duration) -> Option<Knot> {
-        let stuck = self.stuck_for(least_age).map(|stuck| (stuck.rank, stuck.on));
-        let waits: BTreeMap<_, _> = stuck.chain(self.waits_for_a_cut(least_age)).collect();
-        let mut seen = BTreeSet::new();
-        for &start in waits.keys() {
-            let (mut chain, mut rank) = (Vec::new(), start);
-            while let Some(&on) = waits.get(&rank).filter(|_| seen.insert(rank)) {
-                if finished.get(&on).is_some_and(|since| self.now - *since >= least_age) {
-                    return Some(Knot { waits: vec![(rank, on)], is_cycle: false });
-                }
-                chain.push((rank, on));
-                rank = on;
-            }
-            if let Some(first) = chain.iter().position(|(earlier, _)| *earlier == rank) {
-                return Some(Knot { waits: chain.split_off(first), is_cycle: true });
-            }
-        }
-        None
-    }
-
-    fn deadlock(&self, Knot { waits, is_cycle }: &Knot) -> Culprit {
-        let (rank, on) = waits[0];
-        let mut detail = if *is_cycle {
-            let links: Vec<_> =
-                waits[1..].iter().take(8).map(|(rank, _)| format!("rank {rank}, which waits for ")).collect();
-            let more = if waits.len() > 9 { "others that wait for " } else { "" };
-            format!("it waits for {}{more}it", links.concat())
-        } else {
-            format!("it waits for rank {on}, which has finished")
-        };
-        let waits_for_a_cut = self.waits_for_a_cut(self.config.timeout);
-        if let Some((rank, on)) = waits.iter().find(|(rank, _)| waits_for_a_cut.contains_key(rank)) {
-            detail += &format!(
-                "; rank {rank} has made a cut that rank {on} has not reached, and all ranks must pass the same safe points"
-            );
-        }
-        self.config.culprit(rank, self.machine(rank), self.round, Fault::Deadlocked, detail)
+    /// Each end of a broken link blames the other, so the one that is believed blames the machine that has most.
+    fn symptom(&self) -> Option<&Culprit> {
+        let symptoms = || self.works.iter().filter_map(|(report, work)| Some((report, work.crew.symptom.as_ref()?)));
+        let partners = partners(symptoms().map(|(report, culprit)| (report.from.machine, culprit.machine)));
+        symptoms().map(|(_, culprit)| culprit).min_by_key(|culprit| Reverse(partners[&culprit.machine].len()))
     }
 }

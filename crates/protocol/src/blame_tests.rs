@@ -1,4 +1,4 @@
-//! Verdicts of deadlock, from reports of different ages.
+//! Verdicts, from reports of different ages.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use super::message::{Report, Work};
 use super::*;
 use crate::simulation::config;
 
-/// A leader of two machines, which run the ranks 0 and 1.
+/// A leader of machines that run a rank each.
 struct Leader {
     config: Config,
     membership: Membership,
@@ -21,20 +21,24 @@ struct Leader {
 
 impl Leader {
     fn new() -> Self {
+        Self::of(2)
+    }
+
+    fn of(machines: u16) -> Self {
         let now = Duration::ZERO;
         Self {
-            config: config(2, 2, Pace::Timed),
+            config: config(machines, machines.into(), Pace::Timed),
             membership: Membership::new(now),
             diagnosis: Diagnosis::new(now),
             now,
         }
     }
 
-    /// Hears both machines one beat later, and returns the verdict.
-    fn beat(&mut self, crews: [CrewView; 2]) -> Option<String> {
+    /// Hears all machines one beat later, and returns the verdict.
+    fn beat(&mut self, crews: impl IntoIterator<Item = CrewView>) -> Option<String> {
         self.now += self.config.beat();
-        let members = [0, 1].map(|machine| Ident { machine, life: 0 });
-        for (from, crew) in members.into_iter().zip(crews) {
+        let members: Vec<_> = (0..self.config.machines()).map(|machine| Ident { machine, life: 0 }).collect();
+        for (from, crew) in members.iter().copied().zip(crews) {
             let work = Some(Work { crew, ..Work::default() });
             self.membership.hear(Arc::new(Report { from, work, ..Report::default() }), self.now);
         }
@@ -108,6 +112,17 @@ fn a_wait_for_a_rank_that_is_held_back_is_a_deadlock_only_from_short_of_the_cut(
 }
 
 #[test]
+fn a_wait_for_a_rank_that_is_not_served_is_a_deadlock_only_from_short_of_its_cut() {
+    let is_named = |safe_point| {
+        let mut leader = Leader::after_a_long_wait();
+        let unserved = vec![Unserved { rank: 0, cut: 5, age: leader.now }];
+        let ahead = CrewView { unserved, last_cut: 9, rearmost: Some((9, 0)), ..CrewView::default() };
+        leader.beat([ahead, CrewView { rearmost: Some((safe_point, 1)), ..waiting(1, 0, leader.now) }]).is_some()
+    };
+    assert_eq!([4, 5, 8].map(is_named), [true, false, false]);
+}
+
+#[test]
 fn a_rank_that_joins_within_a_lull_of_the_others_is_not_mentioned() {
     let (mut leader, crew) = (Leader::new(), CrewView::default);
     let verdicts =
@@ -124,4 +139,42 @@ fn a_cycle_is_named_once_its_last_wait_is_a_timeout_old() {
     }
     let verdict = leader.beat([waiting(0, 1, leader.now - closed), waiting(1, 0, leader.now)]);
     assert_eq!(verdict.unwrap(), "it waits for rank 1, which waits for it");
+}
+
+#[test]
+fn whatever_waits_ranks_show_they_are_deadlocked_only_a_timeout_after_the_last_has_stopped_computing() {
+    for seed in 0..300 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut leader = Leader::of(rng.u16(2..12));
+        let Config { processes, timeout, .. } = leader.config;
+        // Until when each computes, and whom it then shows a wait for, unless it has finished.
+        let mut draw = |rank| {
+            let on = (rank == 0 || rng.u8(..4) > 0).then(|| rng.u32(..processes));
+            (2 * timeout + leader.config.beat() * rng.u32(..100), on)
+        };
+        let fates: Vec<_> = (0..processes).map(&mut draw).collect();
+        let due = fates.iter().map(|(until, _)| *until).max().unwrap() + timeout;
+        while leader.now < due {
+            let now = leader.now + leader.config.beat();
+            let crew = |(rank, (until, on)): (u32, &(Duration, Option<u32>))| {
+                let age = now.checked_sub(*until)?;
+                Some(on.map_or_else(|| finished(rank), |on| waiting(rank, on, age)))
+            };
+            let verdict = leader.beat((0..).zip(&fates).map(|fate| crew(fate).unwrap_or_default()));
+            assert_eq!(verdict.is_some(), now == due, "seed {seed}: {verdict:?}");
+        }
+    }
+}
+
+#[test]
+fn the_machine_that_has_lost_all_its_links_is_named() {
+    for victim in 0..5 {
+        let mut leader = Leader::of(5);
+        let crews = [0, 1, 2, 3, 4].map(|machine| {
+            let blamed = if machine == victim { (victim + 1) % 5 } else { victim };
+            let symptom = Some(leader.config.culprit(blamed.into(), blamed, 1, Fault::CutOff, blamed.to_string()));
+            CrewView { symptom, ..CrewView::default() }
+        });
+        assert_eq!((0..20).find_map(|_| leader.beat(crews.clone())), Some(victim.to_string()));
+    }
 }

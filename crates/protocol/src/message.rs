@@ -349,6 +349,16 @@ pub struct HeldBack {
     pub age: Duration,
 }
 
+/// A rank that its agent will not serve until a cut of its own has been committed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unserved {
+    pub rank: u32,
+    /// That cut's safe point.
+    pub cut: u64,
+    /// How long it has waited.
+    pub age: Duration,
+}
+
 /// What an agent sees of its ranks.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CrewView {
@@ -403,6 +413,7 @@ pub struct CrewView {
     pub progress: Option<Progress>,
     pub stuck: Arc<Vec<Stuck>>,
     pub held_back: Arc<Vec<HeldBack>>,
+    pub unserved: Vec<Unserved>,
     /// The earliest safe point that is a rank's last, and that rank.
     pub rearmost: Option<(u64, u32)>,
     /// Ranks that are done while others are not.

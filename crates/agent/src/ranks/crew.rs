@@ -62,6 +62,7 @@ impl Crew {
             take_news: Box::new(take_news),
             pids: ranks.iter().map(|_| 0.into()).collect(),
             has_joined: ranks.iter().map(|_| false.into()).collect(),
+            awaited_cuts: ranks.iter().map(|_| 0.into()).collect(),
             token: rank_listener.token.clone(),
             board: Board::new(ranks.len() as u32)?,
             routers,

@@ -159,6 +159,13 @@ impl Session {
         self.uncommitted.len() >= MAX_PENDING_CUTS || self.uncommitted_bytes > disk_bytes / PENDING_DISK_PARTS
     }
 
+    /// The safe point that must be committed before it is served again, or 0.
+    fn awaited_cut(&self) -> u64 {
+        let awaited = self.uncommitted.back().filter(|(_, is_awaited, _)| *is_awaited);
+        let cut = awaited.or(self.uncommitted.front().filter(|_| self.is_held_back()));
+        cut.filter(|_| self.cut.is_none()).map_or(0, |(safe_point, ..)| *safe_point)
+    }
+
     /// Says why the attempt is over, if that can be done between messages and without waiting.
     pub fn abort(mut self, reason: &str) {
         // The release of a job that has succeeded may still be waiting here.
@@ -183,7 +190,10 @@ impl Session {
             return Some(false);
         }
         let error = match self.write(buffer).and_then(|can_write| Ok(self.read(buffer)? | can_write)) {
-            Ok(has_more) => return Some(has_more),
+            Ok(has_more) => {
+                self.post.inspect(|post| self.shared.awaited_cuts[*post].store(self.awaited_cut(), Relaxed));
+                return Some(has_more);
+            }
             Err(error) => error,
         };
         use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};

@@ -56,6 +56,8 @@ pub struct Shared {
     pub ranks: Vec<u32>,
     pub pids: Vec<AtomicU32>,
     pub has_joined: Vec<AtomicBool>,
+    /// The safe point that must be committed before each is served again, or 0.
+    pub awaited_cuts: Vec<AtomicU64>,
     pub token: String,
     pub board: Board,
     pub routers: Arc<Routers>,

@@ -75,7 +75,7 @@ impl Tally {
 
     /// The job is over. Ranks that another launcher started are not the agent's to wait for.
     pub fn release(&mut self, crew: &Crew, view: &mut CrewView) {
-        self.is_released = true;
+        (self.is_released, view.symptom) = (true, None);
         if crew.spawner.is_none() || self.stages.is_empty() {
             view.stage = CrewStage::Exited;
         }
@@ -144,15 +144,14 @@ impl Tally {
                 view.dead.get_or_insert((self.culprit(crew, post, Fault::Dead, message), false));
             }
             News::Fatal(error) => fail(error.kind, error.message),
-            // Machines leave one by one at the end.
-            News::Failed(Failure::LinkLost { .. }) if view.stage >= CrewStage::Done => {}
+            // Machines leave one by one at the end. Until then a router may relay, though its own ranks are done.
+            News::Failed(Failure::LinkLost { .. }) if self.is_released => {}
             News::Failed(Failure::LinkLost { partner, detail }) => {
                 let machine = self.layout.machine_of.get(partner as usize).copied().unwrap_or(self.config.machine);
                 let Culprit { round, detail, .. } =
                     self.culprit(crew, post, Fault::CutOff, format!("its link to rank {rank} broke: {detail}"));
                 view.symptom.get_or_insert(self.config.culprit(partner, machine, round, Fault::CutOff, detail));
             }
-            // A router may still relay for others when its own ranks are done.
             News::Damaged(partner) => self.note_damage(crew, self.layout.machine_of[partner as usize], view),
             News::HungUp if self.is_released => {}
             News::HungUp => {
@@ -212,6 +211,7 @@ impl Tally {
         (view.private_bytes, view.forecast) = (sighting.private_bytes, sighting.forecast);
         (view.progress, view.stuck) = (sighting.progress, Arc::new(sighting.stuck));
         (view.held_back, view.rearmost) = (Arc::new(sighting.held_back), sighting.rearmost);
+        view.unserved = sighting.unserved;
         view.stopped = sighting
             .suspended
             .map(|(post, age)| (self.culprit(crew, post, Fault::Stopped, "its process is suspended".into()), age));

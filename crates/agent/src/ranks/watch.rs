@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hashferry_control::{Forecast, Reading, Wait};
-use hashferry_protocol::{HeldBack, Stuck};
+use hashferry_protocol::{HeldBack, Stuck, Unserved};
 
 use super::crew::Crew;
 use super::shared::Shared;
@@ -37,6 +37,7 @@ pub struct Sighting {
     /// Ranks that have made no step since the last look.
     pub stuck: Vec<Stuck>,
     pub held_back: Vec<HeldBack>,
+    pub unserved: Vec<Unserved>,
     pub rearmost: Option<(u64, u32)>,
     /// The post that has been suspended longest, and for how long.
     pub suspended: Option<(usize, Duration)>,
@@ -90,7 +91,7 @@ impl Watch {
                 sighting.suspended =
                     sighting.suspended.filter(|(_, age)| *age >= now - since).or(Some((post, now - since)));
             }
-            // A rank that is starved of a core shows an old wait, and must not be taken for part of a cycle.
+            // A rank that is starved of a core shows an old wait, and must not be taken for deadlocked.
             if has_moved || matches!(activity, Some(Activity::Working | Activity::Suspended)) {
                 seen.still_since = now;
             }
@@ -103,6 +104,9 @@ impl Watch {
             }
             if reading.wait == Wait::Commit && reading.steps == shared.board.committed() {
                 sighting.held_back.push(HeldBack { rank, safe_point, age });
+            }
+            if let (Wait::Agent, cut @ 1..) = (reading.wait, shared.awaited_cuts[post].load(Relaxed)) {
+                sighting.unserved.extend((!has_moved).then_some(Unserved { rank, cut, age }));
             }
             sighting.rearmost = sighting.rearmost.into_iter().chain([(safe_point, rank)]).min();
             sighting.forecast = sighting.forecast.merge(reading.forecast, u64::saturating_add);

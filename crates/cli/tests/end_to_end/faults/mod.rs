@@ -4,6 +4,7 @@
 mod batch;
 mod cuts;
 mod damaged_bytes;
+mod deadlocks;
 mod default_pace;
 mod disks;
 mod dropped_frames;

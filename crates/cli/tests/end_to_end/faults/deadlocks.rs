@@ -1,0 +1,95 @@
+//! Drawn layers, in which one rank only receives. While it computes, the others use up their credit with it.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use hashferry::{Combine, Direction, Ends, Layer, Records, Result, World, first_hash};
+
+use super::TIMEOUT;
+use super::namespace::Namespace;
+use super::solvers::solver;
+use crate::support::Scratch;
+
+/// More values than any credit covers.
+const FLOOD: usize = 600_000;
+
+/// Each but the sink sends to the next such rank, or to a hub, and some to the sink first.
+fn draw_layer(world: &mut World, rng: &mut Rng, sink: u32, each: usize) -> Result<Layer> {
+    let (rank, size) = (world.rank(), world.size());
+    let after = |rank: u32| (rank + 1..).map(|next| next % size).find(|next| *next != sink).unwrap();
+    let (hub, has_hub) = (after(sink), size > 64);
+    let floods: Vec<_> = (0..size).map(|rank| rank == hub || (!has_hub && rng.u8(..4) > 0)).collect();
+    let mut receivers = vec![sink; each * usize::from(floods[rank as usize])];
+    receivers.extend(if has_hub { vec![hub] } else { vec![after(rank); each] });
+    receivers.retain(|_| rank != sink);
+    let hashes: Vec<_> = receivers.iter().map(|to| first_hash(*to, size) as u32).collect();
+    let mut arrived = 0;
+    let route = world.open_round(Records::fixed(&hashes, &hashes, 1), Combine::No, |new| {
+        arrived += new.elements::<u32>().len();
+        Ok(())
+    })?;
+    let [sources, targets] = [hashes.len(), arrived].map(|count| Vec::from_iter(0..count as u32));
+    world.retain(&route, Ends::new(&sources), Ends::new(&targets))
+}
+
+/// The sink is first late for the replays, and then leaves them out.
+fn dawdle_then_desert(world: &mut World) -> Result<()> {
+    let mut rng = Rng::with_seed(std::fs::read_to_string("seed")?.parse().unwrap());
+    let sink = rng.u32(..world.size());
+    let each = if world.size() > 64 { 200 } else { FLOOD / rng.choice([1, 3, 100]).unwrap() };
+    let layer = draw_layer(world, &mut rng, sink, each)?;
+    let replay = |world: &mut World| {
+        (0..FLOOD / each)
+            .try_for_each(|_| world.replay(layer, Direction::Forward, 1, |_, sent| sent.fill(1.0), |_, _| {}))
+    };
+    if world.rank() == sink {
+        std::thread::sleep(Duration::from_secs(7));
+    }
+    replay(world)?;
+    println!("replayed");
+    world.barrier()?;
+    if world.rank() == sink { Ok(()) } else { replay(world) }
+}
+
+#[test]
+fn ranks_that_lack_credit_are_deadlocked_only_once_their_receiver_has_finished() {
+    let name = "deadlocks::ranks_that_lack_credit_are_deadlocked_only_once_their_receiver_has_finished";
+    let program = solver(name, dawdle_then_desert);
+    let shapes = [(3, "--machines 3"), (4, "--machines 2"), (5, "--tcp"), (4, ""), (6, "--machines 3"), (66, "")];
+    let start = |(seed, (processes, options)): (usize, _)| {
+        let scratch = Scratch::new();
+        scratch.write("seed", seed.to_string());
+        let run = scratch.start(&format!("run -n {processes} {options} {TIMEOUT} --max-restarts 0 {program}"));
+        (run, processes, scratch)
+    };
+    for (run, processes, _scratch) in shapes.into_iter().enumerate().map(start).collect::<Vec<(_, usize, _)>>() {
+        let finished = run.finish().expect(1, &["is deadlocked"]);
+        assert_eq!(finished.stdout.matches("replayed").count(), processes, "{}", finished.stderr);
+        assert!(!finished.stderr.contains(": it waits for it"), "{}", finished.stderr);
+    }
+}
+
+#[test]
+fn a_deadlock_is_named_though_another_rank_waits_only_for_its_cuts_to_be_committed() {
+    let name = "deadlocks::a_deadlock_is_named_though_another_rank_waits_only_for_its_cuts_to_be_committed";
+    let program = solver(name, |world| {
+        let to = Vec::from_iter((world.rank() == 0).then(|| first_hash(1, world.size()) as u32));
+        let route = world.open_round(Records::fixed(&to, &to, 1), Combine::No, |_| Ok(()))?;
+        let [sources, targets] = [0, 1].map(|rank| Vec::from_iter((world.rank() == rank).then_some(0)));
+        let layer = world.retain(&route, Ends::new(&sources), Ends::new(&targets))?;
+        // Rank 1 waits for rank 0 in vain. The others make a cut that is so large that their agent reads no further.
+        if world.rank() == 1 {
+            world.replay(layer, Direction::Forward, 1, |_, sent| sent.fill(1.0), |_, _| {})?;
+        }
+        let state = vec![1_u8; 3 << 20];
+        (0..200).try_for_each(|_| {
+            std::thread::sleep(Duration::from_millis(10));
+            world.safe_point(|save| _ = save.rewrite("state", &state))
+        })
+    });
+    let scratch = Scratch::new();
+    let Some(namespace) = Namespace::new(&scratch) else { return };
+    namespace.run("mkdir disk && mount -t tmpfs -o size=32m,mode=700 none disk");
+    let command = format!("run -n 3 --dir disk/state --commit-interval 200ms {TIMEOUT} --max-restarts 0 {program}");
+    namespace.start(&command).finish().expect(1, &["is deadlocked"]);
+}
