@@ -18,3 +18,4 @@ With two such followers, the leader heard a majority just as it gathered the nex
 **Cost.** One packet when a link takes another's place.
 
 **Tests.** `an_echo_takes_the_link_that_is_padded` and `a_link_that_takes_the_place_of_another_begins_with_padding`, in `crates/agent/src/net/mesh.rs`, force the crossed links. Both fail without the fix.
+The fault itself then gave one restart in each of 208 tries.

@@ -87,9 +87,6 @@ pub const MOVE_COMMIT_PATIENCE: Duration = Duration::from_secs(2);
 /// How many slow machines are named, or weighed for a move, at once. Each name is in every directive.
 pub const MAX_SLOW_MACHINES: usize = 8;
 
-/// How many machines an agent probes at once for its waiting ranks, to stay far inside the ARP table.
-pub const MAX_PROBES: usize = 16;
-
 /// How long a broken link or a closed socket may go unexplained. The real cause, a death, shows well within this.
 pub const SYMPTOM_GRACE: Duration = Duration::from_secs(1);
 

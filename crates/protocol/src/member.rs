@@ -12,7 +12,6 @@ use super::message::{
     Commits, CrewStage, CrewView, Directive, Ending, Ident, Loan, Phase, Report, Setback, Stage, Work,
 };
 use super::{Action, Config, CrewOrder};
-use crate::bounds::MAX_PROBES;
 use crate::{Error, ErrorKind, Fault};
 
 pub struct Member {
@@ -26,7 +25,7 @@ pub struct Member {
     fellows: Vec<Ident>,
     /// The machines that this one depends on, each with when it was last heard or first needed.
     needed: BTreeMap<u16, Duration>,
-    /// For how long its connections for copies have waited for each.
+    /// For how long its other connections have waited for each.
     pub stalls: BTreeMap<u16, Duration>,
     has_ended: bool,
 }
@@ -297,10 +296,8 @@ impl Member {
     pub fn look_for_silence(&mut self, now: Duration) {
         let mut wanted = BTreeSet::new();
         // Until then only the leader is needed, and a job may need every machine to get that far.
-        let adopted = self.report.work.as_ref().filter(|work| work.stage >= Stage::Adopted);
-        if let Some((attempt, work)) = self.attempt.as_ref().zip(adopted) {
-            let awaited = work.crew.stuck.iter().filter_map(|stuck| attempt.layout.machine_of.get(stuck.on as usize));
-            wanted = awaited.copied().collect::<BTreeSet<_>>().into_iter().take(MAX_PROBES).collect();
+        let has_adopted = self.report.work.as_ref().is_some_and(|work| work.stage >= Stage::Adopted);
+        if let Some(attempt) = self.attempt.as_ref().filter(|_| has_adopted) {
             wanted.extend(attempt.fetches.keys().copied().chain(attempt.layout.buddy(self.config.machine)));
             wanted.remove(&self.config.machine);
         }

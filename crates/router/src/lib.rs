@@ -29,7 +29,9 @@ pub mod wire;
 
 pub use grid::{Grid, GridStage};
 pub use legs::Legs;
-pub use limits::{LENT_BYTES, MAX_PAIRED_RANKS, MAX_WAITING_LOANS, SHEAF_BYTES, credit_bytes, shared_bytes};
+pub use limits::{
+    LENT_BYTES, MAX_PAIRED_RANKS, MAX_WAITING_LOANS, SHEAF_BYTES, SILENT_BEATS, credit_bytes, shared_bytes,
+};
 pub use machine::{Call, Loss, Routers, Setting};
 pub use placement::Placement;
 pub use polling::Polling;

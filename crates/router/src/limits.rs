@@ -162,4 +162,4 @@ pub const MOST_YIELDS_IN_A_BREAK: u32 = 64;
 pub const LONGEST_BREAK: Duration = Duration::from_secs(5);
 
 /// A link that has brought nothing for so many of its agent's beats is silent. The two ends do not beat in step.
-pub(crate) const SILENT_BEATS: u32 = 2;
+pub const SILENT_BEATS: u32 = 2;

@@ -1,5 +1,6 @@
 //! The routers of one machine, as whoever runs them sees them.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -78,8 +79,8 @@ pub(crate) struct Desk {
     pub steps: AtomicU64,
     pub awaited: AtomicU32,
     pub is_beat_due: AtomicBool,
-    /// The machines from which one of its links has brought nothing lately.
-    pub silent: Mutex<Vec<u16>>,
+    /// Its links that have brought nothing lately, each with the machine at its other end.
+    pub silent: Mutex<BTreeMap<usize, u16>>,
     pub tray: Sender<Handed>,
     pub volleys: Volleys,
     /// Its links that have sockets, each with the router at its other end, ascending. Known once the routers start.
@@ -314,9 +315,9 @@ impl Routers {
         self.fit_resending();
         let mut silent = Vec::new();
         for (rail, desk) in self.common.desks.iter().enumerate() {
+            silent.extend(desk.silent.lock().expect("nobody panics with it locked").values());
             desk.is_beat_due.store(true, Relaxed);
             self.common.ring(rail);
-            silent.extend(desk.silent.lock().expect("nobody panics with it locked").iter());
         }
         silent
     }

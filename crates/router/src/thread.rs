@@ -1,5 +1,6 @@
 //! A router's thread, which joins its switch to rings and sockets.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
@@ -201,7 +202,7 @@ impl Router {
         Ok(())
     }
 
-    /// Returns whether it held any record.
+    /// Returns whether it held anything. Ranks may wait for links that are being opened, so a socket counts too.
     fn empty_tray(&mut self) -> io::Result<bool> {
         let mut has_news = false;
         while let Ok(handed) = self.tray.try_recv() {
@@ -209,9 +210,9 @@ impl Router {
                 Handed::Socket(neighbour, socket) => self.adopt(neighbour, socket)?,
                 Handed::Record(neighbour, record) => {
                     self.switch.take_record(self.switch.outlets.link_to(neighbour), record)?;
-                    has_news = true;
                 }
             }
+            has_news = true;
         }
         Ok(has_news)
     }
@@ -243,11 +244,11 @@ impl Router {
     #[cold]
     fn beat(&mut self, desk: &Desk) {
         desk.is_beat_due.store(false, Relaxed);
-        let (outlets, mut silent) = (&mut self.switch.outlets, Vec::new());
+        let (outlets, mut silent) = (&mut self.switch.outlets, BTreeMap::new());
         for (index, link) in self.links.iter_mut().enumerate().filter(|(_, link)| link.is_confirmed) {
             let Some(machine) = link.socket.as_ref().and(outlets.machine_over(index)) else { continue };
             link.silent_beats = link.silent_beats.saturating_add(1);
-            silent.extend((link.silent_beats > SILENT_BEATS).then_some(machine));
+            silent.extend((link.silent_beats > SILENT_BEATS).then_some((index, machine)));
             desk.exit_to(outlets.neighbours[index]).beat();
         }
         // A rank that sleeps on with some of its frames shows a wait for one that may have come.
@@ -293,7 +294,9 @@ impl Router {
             }
             // A short read has emptied the socket, and more would bring a new edge.
             *is_readable = count == room_bytes + more || (*is_ending && count > 0);
-            *silent_beats = if count == 0 { *silent_beats } else { 0 };
+            if count > 0 && std::mem::take(silent_beats) > SILENT_BEATS {
+                self.common.desks[self.rail].silent.lock().expect("nobody panics with it locked").remove(&index);
+            }
             match outcome {
                 Ok(has_news) => has_moved |= has_news || *is_readable,
                 Err(error) => {

@@ -447,7 +447,7 @@ impl<'a> Agent<'a> {
                     attempt.routes.answer(to_place, from_router, greeting.from.machine, stream);
                 }
                 (Purpose::Relay(epoch), _) => self.relay.note_caller(epoch, stream, now),
-                (Purpose::Probe { .. }, _) => _ = Probe::answer(stream, self.config.timeout),
+                (Purpose::Probe, _) => _ = Probe::answer(stream, self.config.timeout),
                 (Purpose::Fetch(epoch), Some(attempt)) if epoch == attempt.epoch => {
                     attempt.copier.serve_fetch(greeting.from.machine, stream, attempt.inventory.clone());
                 }

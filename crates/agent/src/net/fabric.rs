@@ -2,7 +2,7 @@
 //!
 //! An agent listens on each, and tells those addresses to any other that calls it by name and asks.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 use std::sync::Mutex;
@@ -16,8 +16,46 @@ use super::listen::listen_at;
 use super::waits::locked;
 use crate::system::{Interface, interfaces};
 
-/// Where an agent listens on its chosen interfaces, in the user's order.
-type Doors = Vec<SocketAddr>;
+/// Where an agent listens on the chosen interfaces that it has, by their places in the user's list.
+type Doors = BTreeMap<usize, SocketAddr>;
+
+/// How a call reaches a machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Way {
+    ByName,
+    /// From one of this host's chosen interfaces to a door.
+    Between(IpAddr, SocketAddr),
+}
+
+pub struct Ways {
+    /// Links take these in turn. There is at least one.
+    pub usual: Vec<Way>,
+    /// The other pairs of interfaces, for when those fail.
+    pub others: Vec<Way>,
+}
+
+impl Ways {
+    /// Interfaces at the same place in both lists belong together. So do the rest, in order, since hosts may name them
+    /// differently.
+    fn between(own: &Doors, theirs: &Doors) -> Self {
+        let way = |(near, far): (usize, usize)| Way::Between(own[&near].ip(), theirs[&far]);
+        let (shared, only_own): (Vec<usize>, Vec<_>) = own.keys().partition(|place| theirs.contains_key(place));
+        let only_theirs = theirs.keys().copied().filter(|place| !own.contains_key(place));
+        let pairs = shared.into_iter().map(|place| (place, place)).chain(only_own.into_iter().zip(only_theirs));
+        let usual: Vec<_> = pairs.map(way).collect();
+        let all = own.keys().flat_map(|near| theirs.keys().map(|far| way((*near, *far))));
+        let others = all.filter(|way| !usual.contains(way)).collect();
+        Self { usual: if usual.is_empty() { vec![Way::ByName] } else { usual }, others }
+    }
+
+    /// The one for a link whose calls have failed so often.
+    pub fn pick(mut self, turn: usize, failures: usize) -> Way {
+        let first = turn % self.usual.len();
+        self.usual.rotate_left(first);
+        self.usual.append(&mut self.others);
+        self.usual[failures % self.usual.len()]
+    }
+}
 
 #[derive(Default)]
 pub struct Fabric {
@@ -28,12 +66,16 @@ pub struct Fabric {
 impl Fabric {
     /// Listens on the named interfaces, but for those that `open` serves already. Returns the new listeners too.
     pub fn open(names: &[String], port: u16, open: &[TcpListener]) -> io::Result<(Self, Vec<TcpListener>)> {
-        let ips: Vec<_> = choose_interfaces(names)?.iter().map(|interface| interface.ip).collect();
+        let chosen = choose_interfaces(names)?;
         let at = |listeners: &[TcpListener], ip: IpAddr| {
             listeners.iter().flat_map(TcpListener::local_addr).find(|address| address.ip() == ip)
         };
-        let new = listen_at(&ips.iter().copied().filter(|ip| at(open, *ip).is_none()).collect::<Vec<_>>(), port)?;
-        let doors = ips.iter().filter_map(|&ip| at(open, ip).or(at(&new, ip))).collect();
+        let unserved: Vec<_> = chosen.iter().map(|own| own.ip).filter(|ip| at(open, *ip).is_none()).collect();
+        let new = listen_at(&unserved, port)?;
+        let door = |own: &Interface| {
+            names.iter().position(|name| *name == own.name).zip(at(open, own.ip).or(at(&new, own.ip)))
+        };
+        let doors = chosen.iter().filter_map(door).collect();
         Ok((Self { doors, ..Self::default() }, new))
     }
 
@@ -58,11 +100,10 @@ impl Fabric {
         Ok(())
     }
 
-    /// The two ends of a link. Links take the interfaces in turn, and join those at the same place in both lists.
-    pub fn ends(&self, machine: u16, turn: usize) -> Option<(IpAddr, SocketAddr)> {
-        let theirs = locked(&self.heard).get(&machine)?.clone();
-        let mut pairs = self.doors.iter().map(SocketAddr::ip).zip(theirs);
-        pairs.nth(turn.checked_rem(pairs.clone().count())?)
+    /// `None` if that depends on doors that the machine has yet to tell.
+    pub fn ways(&self, machine: u16) -> Option<Ways> {
+        let heard = locked(&self.heard);
+        Some(Ways::between(&self.doors, if self.doors.is_empty() { &self.doors } else { heard.get(&machine)? }))
     }
 }
 
@@ -107,6 +148,17 @@ fn list(interfaces: &[Interface]) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn interfaces_are_paired_by_their_places_and_every_pair_is_tried() {
+        let doors = |places: &[u8]| places.iter().map(|&place| (place.into(), ([place; 4], 0).into())).collect();
+        let way = |(near, far): (u8, u8)| Way::Between([near; 4].into(), ([far; 4], 0).into());
+        let tries = |own, theirs| [0, 1, 2, 3].map(|count| Ways::between(&doors(own), &doors(theirs)).pick(1, count));
+        assert_eq!(tries(&[0, 1], &[0, 1]), [(1, 1), (0, 0), (0, 1), (1, 0)].map(way));
+        assert_eq!(tries(&[0, 1], &[1]), [(1, 1), (0, 1), (1, 1), (0, 1)].map(way));
+        assert_eq!(tries(&[0, 1], &[2, 3]), [(1, 3), (0, 2), (0, 3), (1, 2)].map(way));
+        assert_eq!(tries(&[0], &[]), [Way::ByName; 4]);
+    }
 
     #[test]
     fn the_log_names_the_interface_and_a_faster_one() {

@@ -28,6 +28,7 @@ impl FailedCalls {
     pub fn note_error(&mut self, address: SocketAddr, error: &io::Error) {
         let error = match error.kind() {
             _ if Damaged::caused(error) => Damaged.to_string(),
+            _ if error.raw_os_error() == Some(libc::EMSGSIZE) => "no large packets pass: check the MTU".into(),
             io::ErrorKind::TimedOut => "no answer".into(),
             io::ErrorKind::UnexpectedEof | io::ErrorKind::PermissionDenied => "not this job's agent".into(),
             kind => kind.to_string(),

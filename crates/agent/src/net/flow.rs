@@ -78,7 +78,9 @@ impl<R: Read> Read for Timed<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.1.begin();
         let count = self.0.read(buffer);
-        self.1.end();
+        if matches!(count, Ok(1..)) {
+            self.1.end();
+        }
         count
     }
 }

@@ -5,6 +5,9 @@
 //!
 //! Each piece is sealed, so damage is not taken for a wrong secret. Only the dialler knows whom it is talking to, so a
 //! listener that finds damage answers with a blank greeting, and the dialler reports it.
+//!
+//! A *padded* call goes on: each side sends a piece that fills a packet, and the listener repeats its greeting once it
+//! has the dialler's. So that call fails where either way drops large packets.
 
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, SocketAddr, TcpStream};
@@ -19,11 +22,11 @@ use socket2::{Domain, Socket, Type};
 
 use super::damage::DamageLog;
 use super::directory::Directory;
-use super::fabric::Fabric;
+use super::fabric::{Fabric, Way};
 use super::failed_calls::FailedCalls;
 use super::own_addresses::source_for;
 use super::waits::Waits;
-use crate::bounds::CONNECT_PATIENCE;
+use crate::bounds::{CONNECT_PATIENCE, MAX_PADDING_BYTES};
 
 const NONCE_BYTES: usize = 16;
 const GREETING_BYTES: usize = 112;
@@ -44,6 +47,7 @@ pub struct Greeting {
     /// A digest of the job and of the settings on which all machines must agree.
     pub terms: [u8; 32],
     pub purpose: Purpose,
+    pub is_padded: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,10 +69,8 @@ pub enum Purpose {
     Doors,
     /// To get requests for rank 0 from the machine that reads them.
     Relay(Epoch),
-    /// To time the chosen interface at this place in the list.
-    Probe {
-        interface: u16,
-    },
+    /// To see whether a way works, or to time it.
+    Probe,
 }
 
 impl Purpose {
@@ -77,11 +79,26 @@ impl Purpose {
         match self {
             Self::Route { to_place, .. } => Some(to_place.into()),
             Self::Ship(_) | Self::Fetch(_) => Some(machine.into()),
-            Self::Probe { interface } => Some(interface.into()),
             _ => None,
         }
     }
 }
+
+/// How long a call may take to connect, and to get each answer.
+#[derive(Clone, Copy)]
+pub struct Patience {
+    pub connect: Duration,
+    pub answer: Duration,
+}
+
+impl From<Duration> for Patience {
+    fn from(answer: Duration) -> Self {
+        Self { connect: answer.min(CONNECT_PATIENCE), answer }
+    }
+}
+
+/// An error comes with the address that was called.
+type Called<T> = Result<T, (SocketAddr, io::Error)>;
 
 /// What an agent needs to open or accept a connection.
 pub struct Endpoint {
@@ -115,8 +132,13 @@ impl Endpoint {
         wait.begin();
         while !self.waits.is_closed() {
             let named = self.directory.address_to_try(machine, failed.count);
-            match named.map(|named| self.try_once(machine, named, purpose, failed.count, 8 * beat)) {
-                Ok(Ok(stream)) => return Ok(stream),
+            // Eight beats may be the whole timeout, which would leave none for another interface.
+            let beats = if failed.count + 1 < self.fabric.interfaces() { 3 } else { 8 };
+            match named.map(|named| self.try_once(machine, named, purpose, failed.count, beats * beat)) {
+                Ok(Ok(stream)) => {
+                    wait.end();
+                    return Ok(stream);
+                }
                 Ok(Err((address, error))) => {
                     failed.note_call(&Ok(address));
                     failed.note_error(address, &error);
@@ -149,43 +171,70 @@ impl Endpoint {
         Err(io::ErrorKind::TimedOut.into())
     }
 
-    /// Calls over a chosen interface if both sides have one, and else by name. An error comes with its address.
-    pub(super) fn try_once(
+    /// Calls over a chosen interface if both sides have one, and else by name.
+    fn try_once(
         &self,
         machine: u16,
         named: SocketAddr,
         purpose: Purpose,
         failures: usize,
         timeout: Duration,
-    ) -> Result<TcpStream, (SocketAddr, io::Error)> {
-        let by_name = |purpose| {
-            let call = self.prepare_call(machine, named, purpose);
-            call.and_then(|call| self.call(call, named, timeout)).map_err(|error| (named, error))
-        };
-        let turn = purpose.turn(machine).filter(|_| self.fabric.interfaces() > 0);
-        // After a failure, the agent may have other doors.
-        if turn.is_some() && (failures > 0 || !self.fabric.knows(machine)) {
-            self.fabric.hear(machine, by_name(Purpose::Doors)?, timeout).map_err(|error| (named, error))?;
+    ) -> Called<TcpStream> {
+        let mut way = Way::ByName;
+        if let Some(turn) = purpose.turn(machine) {
+            self.ask_for_doors(machine, named, failures, timeout.into())?;
+            way = self.fabric.ways(machine).map_or(way, |ways| ways.pick(turn, failures));
         }
-        let Some((own_ip, door)) = turn.and_then(|turn| self.fabric.ends(machine, turn + failures)) else {
-            return by_name(purpose);
+        self.call_over(way, (machine, named), purpose, timeout.into())
+    }
+
+    /// Learns where a machine listens on its chosen interfaces. After a failure, its agent may have other doors.
+    pub(super) fn ask_for_doors(
+        &self,
+        machine: u16,
+        named: SocketAddr,
+        failures: usize,
+        patience: Patience,
+    ) -> Called<()> {
+        if self.fabric.interfaces() == 0 || (failures == 0 && self.fabric.knows(machine)) {
+            return Ok(());
+        }
+        let answer = self.call_over(Way::ByName, (machine, named), Purpose::Doors, patience)?;
+        self.fabric.hear(machine, answer, patience.answer).map_err(|error| (named, error))
+    }
+
+    /// A call to a door is padded, since the agents' own links test only the network of the names.
+    pub(super) fn call_over(
+        &self,
+        way: Way,
+        (machine, named): (u16, SocketAddr),
+        purpose: Purpose,
+        patience: Patience,
+    ) -> Called<TcpStream> {
+        let (address, call) = match way {
+            Way::ByName => (named, self.prepare_call(machine, named, purpose)),
+            Way::Between(own_ip, door) => {
+                let handshake = Handshake { is_padded: true, ..Handshake::dial(machine, purpose) };
+                (door, socket_between(Some(own_ip), door).map(|socket| (socket, handshake)))
+            }
         };
-        let call = socket_between(Some(own_ip), door).map(|socket| (socket, Handshake::dial(machine, purpose)));
-        call.and_then(|call| self.call(call, door, timeout)).map_err(|error| (door, error))
+        call.and_then(|call| self.call(call, address, patience)).map_err(|error| (address, error))
     }
 
     fn call(
         &self,
         (socket, mut handshake): (Socket, Handshake),
         address: SocketAddr,
-        timeout: Duration,
+        patience: Patience,
     ) -> io::Result<TcpStream> {
-        socket.connect_timeout(&address.into(), timeout.min(CONNECT_PATIENCE))?;
+        socket.connect_timeout(&address.into(), patience.connect)?;
         let mut stream = TcpStream::from(socket);
-        stream.set_read_timeout(Some(timeout))?;
-        handshake.advance(&mut stream, self)?.ok_or(io::ErrorKind::TimedOut)?;
-        stream.set_read_timeout(None)?;
-        Ok(stream)
+        stream.set_read_timeout(Some(patience.answer))?;
+        match handshake.advance(&mut stream, self)? {
+            None if handshake.greeting.is_some() => Err(io::Error::from_raw_os_error(libc::EMSGSIZE)),
+            None => Err(io::ErrorKind::TimedOut.into()),
+            Some(_) => stream.set_read_timeout(None).map(|()| stream),
+        }
     }
 }
 
@@ -202,6 +251,10 @@ pub struct Handshake {
     purpose: Purpose,
     /// The address that it calls from, if that is chosen.
     own_ip: Option<IpAddr>,
+    is_padded: bool,
+    /// The other side's, once it is proved.
+    greeting: Option<Greeting>,
+    has_padding: bool,
     own_nonce: Nonce,
     other_nonce: Option<Nonce>,
     received: Vec<u8>,
@@ -215,6 +268,9 @@ impl Handshake {
             dialled: Some(machine),
             purpose,
             own_ip: None,
+            is_padded: purpose == Purpose::Probe,
+            greeting: None,
+            has_padding: false,
             own_nonce: random_bytes(),
             other_nonce: None,
             received: Vec::new(),
@@ -231,7 +287,7 @@ impl Handshake {
 
     /// Reads what has come, and no byte beyond the handshake. Returns the other side's greeting once it is proved.
     ///
-    /// The pieces are far smaller than a new socket's buffer, so writing never has to wait.
+    /// The pieces are smaller than a new socket's buffer, so writing never has to wait.
     pub fn advance(&mut self, stream: &mut (impl Read + Write), endpoint: &Endpoint) -> io::Result<Option<Greeting>> {
         match self.dialled {
             Some(machine) => self.hear_listener(stream, endpoint, machine).inspect_err(|error| {
@@ -261,6 +317,26 @@ impl Handshake {
                 *self.other_nonce.insert(nonce)
             }
         };
+        if self.greeting.is_none() {
+            self.greeting = self.hear_greeting(stream, endpoint, other_nonce)?;
+        }
+        if self.greeting.is_none() || !self.is_padded {
+            return Ok(self.greeting);
+        }
+        if !self.has_padding {
+            let Some(padding) = self.receive::<MAX_PADDING_BYTES>(stream)? else { return Ok(None) };
+            self.has_padding = true;
+            self.send(stream, &padding)?;
+        }
+        self.hear_greeting(stream, endpoint, other_nonce)
+    }
+
+    fn hear_greeting(
+        &mut self,
+        stream: &mut impl Read,
+        endpoint: &Endpoint,
+        other_nonce: Nonce,
+    ) -> io::Result<Option<Greeting>> {
         match self.receive(stream)? {
             None => Ok(None),
             Some(BLANK_GREETING) => Err(Damaged.into()),
@@ -269,11 +345,20 @@ impl Handshake {
     }
 
     fn hear_dialler(&mut self, stream: &mut (impl Read + Write), endpoint: &Endpoint) -> io::Result<Option<Greeting>> {
-        let Some(piece) = self.receive::<{ NONCE_BYTES + SIGNED_GREETING_BYTES }>(stream)? else { return Ok(None) };
-        let (&other_nonce, signed) = piece.split_first_chunk().expect("the piece starts with a nonce");
-        let greeting = self.verify(endpoint, signed, other_nonce)?;
-        self.send(stream, &self.sign(endpoint, greeting.from.machine, other_nonce))?;
-        Ok(Some(greeting))
+        if self.greeting.is_none() {
+            let Some(piece) = self.receive::<{ NONCE_BYTES + SIGNED_GREETING_BYTES }>(stream)? else { return Ok(None) };
+            let (&other_nonce, signed) = piece.split_first_chunk().expect("the piece starts with a nonce");
+            let greeting = self.verify(endpoint, signed, other_nonce)?;
+            self.send(stream, &self.sign(endpoint, greeting.from.machine, other_nonce))?;
+            if !greeting.is_padded {
+                return Ok(Some(greeting));
+            }
+            (self.greeting, self.other_nonce) = (Some(greeting), Some(other_nonce));
+            self.send(stream, &[0; MAX_PADDING_BYTES])?;
+        }
+        let padded = self.receive::<MAX_PADDING_BYTES>(stream)?.and(self.greeting.zip(self.other_nonce));
+        let Some((greeting, other_nonce)) = padded else { return Ok(None) };
+        self.send(stream, &self.sign(endpoint, greeting.from.machine, other_nonce)).map(|()| Some(greeting))
     }
 
     fn send(&mut self, stream: &mut impl Write, piece: &[u8]) -> io::Result<()> {
@@ -309,8 +394,11 @@ impl Handshake {
     fn sign(&self, endpoint: &Endpoint, reader: u16, other_nonce: Nonce) -> Vec<u8> {
         let (mut greeting, &Endpoint { me: from, address, terms, .. }) = ([0; GREETING_BYTES], endpoint);
         let address = SocketAddr::new(self.own_ip.unwrap_or(address.ip()), address.port());
-        postcard::to_slice(&Greeting { from, address, terms, purpose: self.purpose }, &mut greeting)
-            .expect("any greeting fits");
+        postcard::to_slice(
+            &Greeting { from, address, terms, purpose: self.purpose, is_padded: self.is_padded },
+            &mut greeting,
+        )
+        .expect("any greeting fits");
         let signed =
             [&[u8::from(self.dialled.is_some())], &reader.to_le_bytes()[..], &other_nonce, &self.own_nonce, &greeting];
         [&greeting[..], &endpoint.secret.prove(&signed)].concat()
@@ -405,6 +493,28 @@ mod tests {
             [io::ErrorKind::PermissionDenied; 2]
         );
         assert_eq!(dialler.damage.take_untold(), []);
+    }
+
+    /// Whether each side takes a padded call for open, if the long pieces of the dialler or of the listener are lost.
+    fn opens(are_lost: [bool; 2]) -> [bool; 2] {
+        let endpoints = [endpoint(0, b"right"), endpoint(1, b"right")];
+        let mut sockets = [(); 2].map(|()| <[UnixStream; 2]>::from(UnixStream::pair().unwrap()));
+        sockets.as_flattened().iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
+        let mut sides = [Handshake::dial(1, Purpose::Probe), Handshake::answer(&mut sockets[1][0]).unwrap()];
+        let (mut are_open, mut left) = ([false; 2], are_lost.map(|is_lost| if is_lost { 1000 } else { u64::MAX }));
+        for side in [1, 0].repeat(4) {
+            are_open[side] |= sides[side].advance(&mut sockets[side][0], &endpoints[side]).unwrap().is_some();
+            let mut bytes = Vec::new();
+            let _ = (&sockets[side][1]).take(left[side]).read_to_end(&mut bytes);
+            left[side] -= bytes.len() as u64;
+            sockets[1 - side][1].write_all(&bytes).unwrap();
+        }
+        are_open
+    }
+
+    #[test]
+    fn a_padded_call_opens_only_if_large_packets_pass_both_ways() {
+        assert_eq!([[false, false], [true, false], [false, true]].map(opens), [[true; 2], [false; 2], [false; 2]]);
     }
 
     #[test]

@@ -48,7 +48,7 @@ impl Topic {
 }
 
 pub enum Standing {
-    Proving(Handshake),
+    Proving(Box<Handshake>),
     Proved(Ident),
     /// It brings only this machine's refusal.
     Refusing(u16),
@@ -81,7 +81,7 @@ pub struct Link {
 
 impl Link {
     pub fn new(stream: TcpStream, handshake: Handshake, dialled: Option<u16>, now: Duration) -> Self {
-        let standing = Standing::Proving(handshake);
+        let standing = Standing::Proving(Box::new(handshake));
         Self {
             stream,
             standing,

@@ -16,6 +16,7 @@ use super::handshake::{Endpoint, Greeting, Handshake, Purpose};
 use super::link::{Link, Standing, Topic};
 use super::own_addresses::{address_facing, is_own};
 use super::probe::RoundTrip;
+use super::trial;
 use crate::bounds::{DIAL_COURTESY, MAX_STRANGERS};
 use crate::system;
 
@@ -64,8 +65,6 @@ pub struct Mesh {
     unflushed: BTreeSet<usize>,
     /// A flood sends one message on many links.
     last_encoded: Option<(Gossip, Arc<[u8]>)>,
-    /// The machines that other connections wait for.
-    awaited: Vec<u16>,
     next_padding: Duration,
     pub next_tending: Duration,
     pub arrivals: Vec<Arrival>,
@@ -97,7 +96,6 @@ impl Mesh {
             last_token: first_token,
             unflushed: BTreeSet::new(),
             last_encoded: None,
-            awaited: Vec::new(),
             next_padding: Duration::ZERO,
             next_tending: Duration::ZERO,
             arrivals: Vec::new(),
@@ -112,7 +110,7 @@ impl Mesh {
     /// Dials the machines that are not heard, and closes the links that are of no use.
     pub fn tend(&mut self, needed: impl Iterator<Item = u16>, now: Duration) {
         let (beat, timeout) = (self.config.beat(), self.config.timeout);
-        let wanted: BTreeSet<_> = needed.chain(self.neighbours.iter().chain(&self.awaited).copied()).collect();
+        let wanted: BTreeSet<_> = needed.chain(self.neighbours.iter().copied()).collect();
         let is_useless = |token: usize, link: &Link| match link.peer() {
             _ if link.dialled.is_some_and(|machine| !wanted.contains(&machine)) => true,
             Some(peer) => now - link.heard > timeout && self.peers[&peer.machine].link != Some(token),
@@ -160,16 +158,10 @@ impl Mesh {
         self.unflushed.insert(token);
     }
 
-    fn is_heard(&self, machine: u16, now: Duration) -> bool {
-        let is_recent = |peer: &Peer| peer.unspoken_since.is_none() && now - peer.heard <= 3 * self.config.beat();
-        self.peers.get(&machine).is_some_and(|peer| peer.link.is_some() && is_recent(peer))
-    }
-
-    /// For how long other connections have waited for each machine whose heartbeats pass. Call it once a beat.
+    /// For how long other connections have waited for each machine. Call it once a beat.
     pub fn stalls(&mut self, now: Duration) -> BTreeMap<u16, Duration> {
-        let stalls = self.endpoint.waits.look(self.config.beat(), |machine| self.is_heard(machine, now));
-        self.awaited = stalls.keys().copied().collect();
-        stalls
+        let beat = self.config.beat();
+        self.endpoint.waits.look((now, beat), |machine| trial::start(self.endpoint.clone(), machine, beat))
     }
 
     /// The packets that the link to a machine has sent, and those of them that it has sent again.
@@ -180,7 +172,8 @@ impl Mesh {
 
     /// What this machine has seen of its trouble with another, if it has any.
     pub fn explain(&self, machine: u16, now: Duration) -> Option<String> {
-        let (peer, config) = (self.peers.get(&machine)?, &self.config);
+        let (unlinked, config, waits) = (Peer::default(), &self.config, &self.endpoint.waits);
+        let peer = self.peers.get(&machine).unwrap_or(&unlinked);
         let (here, there) = (config.host(config.machine), config.host(machine));
         // The first call may still be on its way.
         let is_answering = peer.failed_calls.count <= 1;
@@ -189,8 +182,14 @@ impl Mesh {
         } else if is_answering && peer.unspoken_since.is_some_and(|since| now - since > 2 * config.beat()) {
             let address = self.endpoint.directory.address(machine)?;
             Some(format!("{here} gets small packets from {there} at {address}, but no large ones: check the MTU"))
-        } else if let Some(what) = self.endpoint.waits.overdue(machine, 3 * config.beat()) {
-            Some(format!("{here} hears {there}, but waits for {what}"))
+        } else if let Some(what) = waits.overdue(machine, 3 * config.beat()).filter(|_| is_answering) {
+            let is_heard = peer.link.is_some() && now - peer.heard <= 3 * config.beat();
+            let wait = format!("{here} hears {there}, but waits for {what}");
+            Some(match waits.failed_calls(machine) {
+                Some(calls) if !is_heard => format!("{here} has called {there} {calls}"),
+                Some(calls) if !wait.ends_with(&calls) => format!("{wait}, and has called it {calls}"),
+                _ => wait,
+            })
         } else {
             let other_network = || self.other_network(machine).unwrap_or_default();
             (!is_answering).then(|| format!("{here} has called {there} {}{}", peer.failed_calls, other_network()))
@@ -459,8 +458,12 @@ mod tests {
         let handshake = Handshake::dial(PEER.machine, Purpose::Gossip);
         mesh.add(Link::new(mio::net::TcpStream::from_std(near), handshake, None, Duration::ZERO)).unwrap();
         let Endpoint { address, terms, .. } = *mesh.endpoint;
-        mesh.admit(mesh.last_token, Greeting { from: PEER, address, terms, purpose: Purpose::Gossip }, Duration::ZERO)
-            .unwrap();
+        mesh.admit(
+            mesh.last_token,
+            Greeting { from: PEER, address, terms, purpose: Purpose::Gossip, is_padded: false },
+            Duration::ZERO,
+        )
+        .unwrap();
         far
     }
 

@@ -15,6 +15,7 @@ mod own_addresses;
 mod probe;
 mod routes;
 mod shipper;
+mod trial;
 mod waits;
 
 pub use copies::{Copier, CopyNews};

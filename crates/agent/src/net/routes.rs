@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use hashferry_router::{Call, Routers};
+use hashferry_router::{Call, Routers, SILENT_BEATS};
 use hashferry_store::Epoch;
 
 use super::waits::Wait;
@@ -21,11 +21,13 @@ pub struct Routes {
     waits: [BTreeMap<u16, Arc<Wait>>; 2],
     /// For how many beats in a row the job has had nothing to do.
     idle_beats: u64,
+    /// For how many it has been busy.
+    busy_beats: u32,
 }
 
 impl Routes {
     pub fn new(endpoint: Arc<Endpoint>, routers: Arc<Routers>) -> Self {
-        Self { endpoint, routers, waits: Default::default(), idle_beats: 0 }
+        Self { endpoint, routers, waits: Default::default(), idle_beats: 0, busy_beats: 0 }
     }
 
     /// Opens links in the background. One that cannot be opened is reported like a cut.
@@ -51,21 +53,24 @@ impl Routes {
 
     /// Call it once a beat. Heartbeats may pass where the ranks' frames do not.
     pub fn look(&mut self) {
+        self.busy_beats = if self.idle_beats == 0 { self.busy_beats.saturating_add(1) } else { 0 };
         if !self.idle_beats.is_multiple_of(IDLE_BEATS_PER_ROUTER_BEAT) && self.waits.iter().all(BTreeMap::is_empty) {
             return;
         }
         let (unacknowledged, mut silent) = (self.routers.unacknowledged(), self.routers.beat());
         // The other routers of an idle job beat as seldom.
-        silent.retain(|_| self.idle_beats == 0);
+        silent.retain(|_| self.busy_beats > SILENT_BEATS + 1);
         let troubles = [
-            (unacknowledged, "an acknowledgement of its ranks' frames"),
-            (silent, "anything on a link between their routers"),
+            (unacknowledged, "an acknowledgement of its ranks' frames", 0),
+            (silent, "anything on a link between their routers", SILENT_BEATS),
         ];
-        for (waits, (machines, what)) in self.waits.iter_mut().zip(troubles) {
-            waits.retain(|machine, _| machines.contains(machine));
+        for (waits, (machines, what, beats)) in self.waits.iter_mut().zip(troubles) {
+            let mut earlier = std::mem::take(waits);
             for machine in machines {
-                waits.entry(machine).or_insert_with(|| self.endpoint.waits.watch(machine, what)).begin();
+                let new = || self.endpoint.waits.watch_begun(machine, what, beats);
+                waits.entry(machine).or_insert_with(|| earlier.remove(&machine).unwrap_or_else(new));
             }
+            earlier.values().for_each(|wait| wait.end());
         }
     }
 }

@@ -1,13 +1,20 @@
-//! Times every wait for another machine that heartbeats do not cover. One that lasts is reported like a cut, so the
-//! protocol names it, ends the attempt after the timeout, and keeps the two machines apart while it goes on.
+//! Gives each connection that waits for another machine a clock, which runs from its last byte, whatever ranks and
+//! heartbeats do. A wait that lasts is reported as a cut, so the protocol names it, ends the attempt after the timeout,
+//! and keeps the two machines apart while it goes on.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-/// One connection's waiting, which is watched until this is dropped. Only one thread may begin and end it.
+use super::trial::Trial;
+
+/// A silence of so many beats calls for a [`Trial`]. The protocol heeds it from the next.
+const BEATS_BEFORE_A_TRIAL: u32 = 3;
+
+/// One connection's waiting. Only one thread may begin and end it. If it is dropped during a silence, its clock runs
+/// on until a call gets through, so that the next attempt does not run into the same cut.
 pub struct Wait {
     machine: u16,
     /// Counts the beginnings and the ends, so it is odd during a wait.
@@ -31,16 +38,43 @@ impl Wait {
     }
 }
 
-struct Watched {
-    wait: Weak<Wait>,
+struct Clock {
+    wait: Arc<Wait>,
     turns: u64,
     silence: Duration,
+    /// The healings that the machine's trial had seen when the wait began. The next starts the clock anew, since TCP
+    /// needs a while to recover. It is `None` after that, so a dead connection is named though the network flaps.
+    healings: Option<u32>,
+}
+
+impl Clock {
+    /// Returns whether the wait has lasted since the last look.
+    fn advance(&mut self, time: Duration, healings: u32) -> bool {
+        let turns = self.wait.turns.load(Relaxed);
+        let has_lasted = std::mem::replace(&mut self.turns, turns) == turns && turns % 2 == 1;
+        if !has_lasted {
+            (self.silence, self.healings) = (Duration::ZERO, Some(healings));
+        } else if self.healings.take_if(|seen| healings > std::mem::replace(seen, healings)).is_some() {
+            self.silence = Duration::ZERO;
+        } else {
+            self.silence += time;
+        }
+        has_lasted
+    }
+}
+
+#[derive(Default)]
+struct Clocks {
+    all: Vec<Clock>,
+    trials: BTreeMap<u16, Arc<Mutex<Trial>>>,
+    last_look: Duration,
+    beat: Duration,
 }
 
 /// The waits of one life of an agent.
 #[derive(Default)]
 pub struct Waits {
-    watched: Mutex<Vec<Watched>>,
+    clocks: Mutex<Clocks>,
     is_closed: AtomicBool,
 }
 
@@ -51,42 +85,69 @@ pub(super) fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Waits {
     /// `what` completes "it waits for", in messages.
     pub fn watch(&self, machine: u16, what: &str) -> Arc<Wait> {
-        let wait = Arc::new(Wait { machine, turns: 0.into(), what: Mutex::new(what.into()) });
-        locked(&self.watched).push(Watched { wait: Arc::downgrade(&wait), turns: 0, silence: Duration::ZERO });
+        self.add(machine, what, 0, Duration::ZERO)
+    }
+
+    /// The same for a wait that has already lasted so many beats.
+    pub fn watch_begun(&self, machine: u16, what: &str, beats: u32) -> Arc<Wait> {
+        let beat = locked(&self.clocks).beat;
+        self.add(machine, what, 1, beats * beat)
+    }
+
+    fn add(&self, machine: u16, what: &str, turns: u64, silence: Duration) -> Arc<Wait> {
+        let wait = Arc::new(Wait { machine, turns: turns.into(), what: Mutex::new(what.into()) });
+        locked(&self.clocks).all.push(Clock { wait: wait.clone(), turns, silence, healings: Some(u32::MAX) });
         wait
     }
 
     /// Call it once a beat. Returns the longest wait for each machine.
-    ///
-    /// Time is counted in beats, so this agent's own pause adds nothing. Nor does time in which a machine is not heard
-    /// at all: that is named as it is, and TCP needs a while to recover from it.
-    pub fn look(&self, beat: Duration, is_heard: impl Fn(u16) -> bool) -> BTreeMap<u16, Duration> {
+    pub fn look(
+        &self,
+        (now, beat): (Duration, Duration),
+        mut start_trial: impl FnMut(u16) -> Option<Arc<Mutex<Trial>>>,
+    ) -> BTreeMap<u16, Duration> {
+        let Clocks { all, trials, last_look, beat: known_beat } = &mut *locked(&self.clocks);
+        *known_beat = beat;
+        // This agent's own pause says nothing of the others.
+        let time = Some(now - std::mem::replace(last_look, now)).filter(|time| *time <= 2 * beat).unwrap_or(beat);
         let mut longest = BTreeMap::new();
-        locked(&self.watched).retain_mut(|watched| {
-            let Some(wait) = watched.wait.upgrade() else { return false };
-            let turns = wait.turns.load(Relaxed);
-            let has_lasted = std::mem::replace(&mut watched.turns, turns) == turns && turns % 2 == 1;
-            let more = if is_heard(wait.machine) { beat } else { Duration::ZERO };
-            watched.silence = if has_lasted { watched.silence + more } else { Duration::ZERO };
-            if has_lasted {
-                let longest = longest.entry(wait.machine).or_default();
-                *longest = watched.silence.max(*longest);
+        all.retain_mut(|clock| {
+            // Its owner may end a wait and then drop it, so this is read first.
+            let is_dropped = Arc::get_mut(&mut clock.wait).is_some();
+            let trial = trials.get(&clock.wait.machine).map(|trial| locked(trial));
+            let has_lasted = clock.advance(time, trial.as_ref().map_or(0, |trial| trial.healings));
+            let is_kept = !is_dropped || (has_lasted && trial.is_some_and(|trial| !trial.is_through));
+            if is_kept && has_lasted {
+                let longest = longest.entry(clock.wait.machine).or_default();
+                *longest = clock.silence.max(*longest);
             }
-            true
+            is_kept
         });
+        let silent = longest.iter().filter(|(_, silence)| **silence >= BEATS_BEFORE_A_TRIAL * beat);
+        let mut trial_of = |machine| Some((machine, trials.remove(&machine).or_else(|| start_trial(machine))?));
+        *trials = silent.filter_map(|(machine, _)| trial_of(*machine)).collect();
         longest
     }
 
     /// What has been awaited from a machine for longer than `least`.
     pub fn overdue(&self, machine: u16, least: Duration) -> Option<String> {
-        let watched = locked(&self.watched);
-        let mut waits = watched.iter().filter(|watched| watched.silence > least).filter_map(|late| late.wait.upgrade());
-        waits.find(|wait| wait.machine == machine).map(|wait| locked(&wait.what).clone())
+        let clocks = locked(&self.clocks);
+        let late = clocks.all.iter().filter(|clock| clock.wait.machine == machine && clock.silence > least);
+        // Of a link's two waits, that for an acknowledgement says more, and sorts first.
+        late.map(|clock| locked(&clock.wait.what).clone()).min()
+    }
+
+    /// What has become of the padded calls to a machine, unless they get through.
+    pub fn failed_calls(&self, machine: u16) -> Option<String> {
+        let trial = locked(&self.clocks).trials.get(&machine)?.clone();
+        let trial = locked(&trial);
+        Some(trial.failed_calls.to_string()).filter(|calls| !calls.is_empty() && !trial.is_through)
     }
 
     /// The agent has ended, so nobody needs to call any more.
     pub fn close(&self) {
         self.is_closed.store(true, Relaxed);
+        locked(&self.clocks).trials.clear();
     }
 
     pub fn is_closed(&self) -> bool {
@@ -97,22 +158,92 @@ impl Waits {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::net::fabric::Way;
+
+    const BEAT: Duration = Duration::from_secs(1);
+
+    /// An agent that waits for machine 3.
+    #[derive(Default)]
+    struct Agent {
+        waits: Waits,
+        now: Duration,
+    }
+
+    impl Agent {
+        /// With a wait that has lasted so many beats.
+        fn waiting(beats: u32) -> (Self, Arc<Wait>) {
+            let mut agent = Self::default();
+            agent.beat(true);
+            let wait = agent.waits.watch_begun(3, "a test", beats);
+            (agent, wait)
+        }
+
+        /// Looks after a beat in which any call has passed, or failed. Returns the seconds of silence.
+        fn beat(&mut self, do_calls_pass: bool) -> u64 {
+            for trial in locked(&self.waits.clocks).trials.values() {
+                locked(trial).is_through = do_calls_pass;
+                locked(trial).note(Way::ByName, do_calls_pass);
+            }
+            self.now += BEAT;
+            self.waits.look((self.now, BEAT), |_| Some(Arc::default())).get(&3).map_or(0, Duration::as_secs)
+        }
+
+        fn beats<const COUNT: usize>(&mut self, do_calls_pass: bool) -> [u64; COUNT] {
+            [(); COUNT].map(|()| self.beat(do_calls_pass))
+        }
+    }
 
     #[test]
-    fn a_wait_counts_while_its_machine_is_heard_and_until_something_comes() {
-        let waits = Waits::default();
-        let wait = waits.watch(3, "a test");
-        let look = |is_heard| waits.look(Duration::from_secs(1), |_| is_heard).get(&3).map_or(0, Duration::as_secs);
-        assert_eq!([true; 2].map(look), [0, 0]);
-        wait.begin();
-        assert_eq!([true; 3].map(look), [0, 1, 2]);
-        wait.begin();
-        assert_eq!([true, false, true].map(look), [3, 3, 4]);
-        wait.end();
-        wait.begin();
-        assert_eq!([true; 3].map(look), [0, 1, 2]);
-        assert_eq!(waits.overdue(3, Duration::from_secs(1)).as_deref(), Some("a test"));
-        drop(wait);
-        assert_eq!(look(true), 0);
+    fn a_wait_counts_until_something_comes_whether_or_not_its_machine_answers() {
+        for do_calls_pass in [false, true] {
+            let mut agent = Agent::default();
+            let wait = agent.waits.watch(3, "a test");
+            assert_eq!(agent.beats(do_calls_pass), [0, 0]);
+            wait.begin();
+            assert_eq!(agent.beats(do_calls_pass), [0, 1, 2]);
+            wait.begin();
+            assert_eq!(agent.beats(do_calls_pass), [3, 4, 5]);
+            wait.end();
+            wait.begin();
+            assert_eq!(agent.beats(do_calls_pass), [0, 1, 2]);
+            assert_eq!(agent.waits.overdue(3, BEAT).as_deref(), Some("a test"));
+            drop(wait);
+            assert_eq!(agent.beat(do_calls_pass), 0);
+        }
+    }
+
+    #[test]
+    fn late_beats_count_in_full_and_a_pause_does_not() {
+        let (mut agent, _wait) = Agent::waiting(2);
+        let silences = [BEAT / 2, BEAT / 2, 60 * BEAT].map(|delay| {
+            agent.now += delay;
+            agent.beat(true)
+        });
+        assert_eq!(silences, [3, 5, 6]);
+    }
+
+    #[test]
+    fn a_dead_connection_is_named_though_the_network_heals_again_and_again() {
+        let (mut agent, _wait) = Agent::waiting(2);
+        let silences: Vec<_> = (0..12).map(|beat| agent.beat(beat % 2 == 0)).collect();
+        assert_eq!(silences, [3, 4, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9]);
+    }
+
+    /// A cut lasts so many beats, and its link is silent for up to as many again. The attempt may end at any time.
+    #[test]
+    fn a_silence_lasts_as_long_as_its_cut_whatever_tcp_and_the_attempt_do() {
+        for seed in 0..500 {
+            let (mut rng, (mut agent, wait)) = (fastrand::Rng::with_seed(seed), Agent::waiting(0));
+            let cut = rng.u64(4..60);
+            let (resent, attempt) = (rng.u64(cut + 1..=2 * cut), rng.u64(4..4 * cut));
+            let mut wait = Some(wait);
+            for beat in 1..=2 * cut {
+                wait.iter().filter(|_| beat == resent).for_each(|wait| wait.end());
+                wait.take_if(|_| beat == attempt);
+                let since_healing = if wait.is_some() && beat < resent { beat.saturating_sub(cut + 1) } else { 0 };
+                assert_eq!(agent.beat(beat > cut), if beat <= cut { beat } else { since_healing }, "seed {seed}");
+            }
+            assert!(locked(&agent.waits.clocks).trials.is_empty(), "seed {seed}");
+        }
     }
 }

@@ -1,6 +1,9 @@
 //! Links that lose every packet. Machine K runs ranks 2K and 2K + 1, machine 0 leads, and 0-2 and 1-3 share copies.
 
+use std::time::Duration;
+
 use super::namespace::{Namespace, both_ways, from, reversed};
+use super::solvers::solver;
 use super::{LOAD, Log, TIMEOUT, assert_unharmed, scratch, wait_for_attempt, wait_for_commit, wait_for_news};
 
 const MACHINES: u16 = 4;
@@ -92,6 +95,30 @@ fn a_one_way_cut_between_two_machines_names_both_ends() {
 #[test]
 fn a_cut_between_the_leader_and_one_other_names_both_ends() {
     both_ends_are_named(&both_ways(&[(0, 1)]));
+}
+
+/// No rank waits for another, so only the routers can know.
+#[test]
+fn any_cut_in_a_grid_with_relays_names_both_ends() {
+    const MACHINES: u16 = 65;
+    let program = solver("cuts::any_cut_in_a_grid_with_relays_names_both_ends", |world| {
+        world.barrier().map(|()| std::thread::sleep(Duration::MAX))
+    });
+    let (scratch, mut rng) = (scratch(), fastrand::Rng::with_seed(1));
+    let Some(network) = Namespace::new(&scratch) else { return };
+    let mut run = network.start(&format!("run -n {MACHINES} --machines {MACHINES} --timeout 5s {program}"));
+    for restarts in 0..3 {
+        run.wait_for("a start", |run| (Log(&run.stderr()).starts().count() > restarts).then_some(()));
+        // The grid is nine wide.
+        let (one, distance) = (rng.u16(..MACHINES), rng.u16(1..8) * [9, 1][restarts % 2]);
+        let ends = [one, (one + distance) % MACHINES];
+        network.cut(&both_ways(&[ends.into()]));
+        let line = run.wait_for("a restart", |run| Some(Log(&run.stderr()).restarts().get(restarts)?.to_string()));
+        network.heal();
+        let names_both = ends.iter().all(|end| line.contains(&format!("machine-{end} ")));
+        assert!(names_both && line.contains("cannot reach each other"), "{ends:?}: {}", run.stderr());
+    }
+    run.kill_all();
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! Hosts `a` and `b`, whose names are on a network for management, and which have two others.
 
 use super::namespace::Namespace;
-use super::scratch;
+use super::stalls::filter;
+use super::{LOAD, TIMEOUT, assert_unharmed, scratch, wait_for_commit};
 use crate::support::{Running, Scratch, result_bits};
 
 const SOLVE: &str = "solve shifts.json -n 4 --json --tcp --commit-every 20";
@@ -91,18 +92,42 @@ fn a_host_that_has_none_of_the_interfaces_says_which_it_has() {
     start(&network, "a", "--interface ib0").finish().expect(2, &["no interface named ib0", "fast1 (203.0.113.1)"]);
 }
 
+/// Four hosts in one namespace, each with an interface of its own.
+fn start_four(network: &Namespace<'_>, command: &str) -> [Running; 4] {
+    let places = [1, 2, 3, 4].map(|host| {
+        network.run(&format!("ip link add fast{host} type veth peer name far{host} && ip link set far{host} up"));
+        network.run(&format!("ip address add 198.51.100.{host} dev fast{host} && ip link set fast{host} up"));
+        network.run(&format!("until ip link show fast{host} | grep -q 'state UP'; do :; done"));
+        format!("--hosts 127.0.0.[1-4] --machine {} --dir disk-{host} --interface fast{host}", host - 1)
+    });
+    let secret = "export HASHFERRY_SECRET='a secret of the tests'";
+    places.map(|place| network.start_after(secret, &format!("{command} {place}")))
+}
+
+#[test]
+fn a_host_that_gets_no_large_packets_on_its_chosen_interface_is_left_out() {
+    let scratch = scratch();
+    let Some(network) = Namespace::new(&scratch) else { return };
+    let [mut first, _second, _third, _fourth] = start_four(&network, &format!("{LOAD} {TIMEOUT} --max-restarts 2"));
+    wait_for_commit(&mut first);
+    filter(&network, "ip daddr 198.51.100.3 meta length > 1200 drop;");
+    let finished = first.finish().expect(0, &["take over the ranks of 127.0.0.3"]);
+    assert_unharmed(finished);
+}
+
+#[test]
+fn a_host_whose_first_interface_is_down_is_reached_over_its_second() {
+    let scratch = scratch();
+    let Some(network) = hosts(&scratch) else { return };
+    network.run("ip -n b address flush dev fast0");
+    run(&network, ["--interface fast0,fast1 --max-restarts 0"; 2]);
+}
+
 #[test]
 fn a_host_that_loses_packets_only_on_its_chosen_interface_is_named() {
     let scratch = scratch();
     let Some(network) = Namespace::new(&scratch) else { return };
-    let mut hosts = [1, 2, 3, 4].map(|host| {
-        network.run(&format!("ip link add fast{host} type veth peer name far{host} && ip link set far{host} up"));
-        network.run(&format!("ip address add 198.51.100.{host} dev fast{host} && ip link set fast{host} up"));
-        network.run(&format!("until ip link show fast{host} | grep -q 'state UP'; do :; done"));
-        let place = format!("--hosts 127.0.0.[1-4] --machine {} --dir disk-{host} --interface fast{host}", host - 1);
-        let solve = format!("solve ising-ring.json -n 4 --points - {place}");
-        network.start_after("export HASHFERRY_SECRET='a secret of the tests'", &solve)
-    });
+    let mut hosts = start_four(&network, "solve ising-ring.json -n 4 --points -");
     assert_eq!(hosts[0].next_json()["ready"], true);
     network.run(
         "nft 'add table ip lossy; add chain ip lossy in { type filter hook input priority 0; }; \
