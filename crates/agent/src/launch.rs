@@ -30,6 +30,8 @@ pub struct Launch {
     /// Where commits go. `None` makes a new folder, which is removed on success.
     #[serde(with = "crate::any_path")]
     pub dir: Option<PathBuf>,
+    /// Stands for the whole command. With no `dir`, a launch goes on in the folder in which an equal one was stopped.
+    pub invocation: Option<[u8; 32]>,
     /// Each rank's budget. `None` shares out the host's [`Room`](crate::Room).
     pub memory_bytes: Option<u64>,
     /// What the caller has worked out about memory. With it, no rank's budget is more than its share of the host.
@@ -84,6 +86,7 @@ impl Launch {
             accept_changes: false,
             payload: Vec::new(),
             dir: None,
+            invocation: None,
             memory_bytes: None,
             reckoning: None,
             timeout: Self::TIMEOUT,

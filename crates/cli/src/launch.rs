@@ -1,7 +1,7 @@
 //! From the options to a running job.
 
 use std::ffi::OsString;
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use crate::args::Options;
 use crate::cluster::Cluster;
 use crate::display::{self, Monitor};
 use crate::error::{Error, ErrorKind, Result, failed, usage};
-use crate::input;
+use crate::{input, invocation};
 
 /// This binary, in one of its hidden roles.
 pub fn own_command(role: &str) -> Vec<OsString> {
@@ -37,6 +37,7 @@ pub struct Launcher {
     pub launch: Launch,
     /// This host's number.
     pub machine: u16,
+    pub file_of_points: Option<Metadata>,
     shares_log: bool,
     json: bool,
 }
@@ -76,16 +77,20 @@ impl Launcher {
         }
         hashferry_agent::prepare_for_limits();
         hashferry_agent::make_room_for_files(&launch);
-        Ok(Self { launch, machine, shares_log: cluster.shares_log(), json: options.json })
+        Ok(Self { launch, machine, file_of_points: None, shares_log: cluster.shares_log(), json: options.json })
     }
 
     /// Runs the job and shows its progress. It stops at once if `observe` fails, or a rank's line cannot be printed,
     /// so that no more work is committed whose output is lost.
     pub fn run(
-        self,
+        mut self,
         requests: Option<Receiver<Vec<u8>>>,
         mut observe: impl FnMut(&Event) -> Result<()>,
     ) -> Result<Finished> {
+        // Another launch's stream may have other lines.
+        if requests.is_none() || self.file_of_points.is_some() {
+            self.launch.invocation = invocation::digest(self.launch.inputs.is_some(), self.file_of_points.as_ref());
+        }
         let place_in_log = if self.shares_log { self.machine } else { 0 };
         let mut monitor = Monitor::new(place_in_log, self.json || requests.is_some());
         let mut loss = None;
@@ -100,8 +105,13 @@ impl Launcher {
         });
         let mut error = match (ended, loss) {
             (Ok((outcome, folder)), None) => {
-                let prints_result = !self.shares_log || self.machine == outcome.first_machine;
-                return Ok(Finished { outcome: prints_result.then_some(outcome), folder });
+                if !self.shares_log || self.machine == outcome.first_machine {
+                    return Ok(Finished { outcome: Some(outcome), folder });
+                }
+                folder
+                    .map_or(Ok(()), |folder| folder.release_after(outcome.first_machine))
+                    .unwrap_or_else(display::say);
+                return Ok(Finished { outcome: None, folder: None });
             }
             (Ok((_, folder)), Some(loss)) => Error { dir: folder.map(DefaultFolder::keep), ..loss },
             (Err(error), Some(loss)) => Error { dir: error.dir, ..loss },
@@ -130,7 +140,7 @@ pub struct Finished {
 impl Finished {
     /// The default folder is removed only if `print` succeeds, and all that was printed has arrived.
     pub fn deliver(self, print: impl FnOnce(Option<Outcome>) -> Result<()>) -> Result<()> {
-        // The other hosts print nothing and remove their parts, so this one's commit could not give the result again.
+        // It would take all hosts to give the result again.
         let copy = self
             .outcome
             .as_ref()
@@ -138,7 +148,10 @@ impl Finished {
             .and_then(DefaultFolder::part)
             .map(|part| part.join("result"));
         copy.iter().flat_map(File::create).for_each(display::keep_copy_in);
-        let Err(error) = print(self.outcome).and_then(|()| display::finish_printing()) else { return Ok(()) };
+        let Err(error) = print(self.outcome).and_then(|()| display::finish_printing()) else {
+            self.folder.into_iter().for_each(DefaultFolder::release);
+            return Ok(());
+        };
         let dir = self.folder.map(DefaultFolder::keep);
         match copy.filter(|_| display::has_copy()) {
             Some(copy) => {

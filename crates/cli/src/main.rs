@@ -7,6 +7,7 @@ mod display;
 mod error;
 mod fit;
 mod input;
+mod invocation;
 mod launch;
 mod limits;
 

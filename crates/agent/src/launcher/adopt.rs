@@ -140,14 +140,21 @@ fn run(site: Site, listeners: Listeners) -> u8 {
         _ => {}
     };
     site.network().map(Event::Notice).into_iter().for_each(&mut events);
-    match run_site(site, vec![listeners], None, &mut events) {
+    match run_site(site, vec![listeners], None, &mut events).map_err(super::Failure::into_error) {
+        Ok((outcome, Some(folder))) if !tells_news => {
+            folder.release_after(outcome.first_machine).unwrap_or_else(|kept| say(format_args!("{kept}")));
+            0
+        }
         Ok((outcome, folder)) => {
             let mut result = outcome.result.filter(|_| tells_news).unwrap_or_default();
             if std::str::from_utf8(&result).is_ok_and(|text| !text.is_empty() && !text.ends_with('\n')) {
                 result.push(b'\n');
             }
             let printed = write_whole(io::stdout(), &result).and_then(|()| crate::make_durable(io::stdout()));
-            let Err(error) = printed else { return 0 };
+            let Err(error) = printed else {
+                folder.into_iter().for_each(DefaultFolder::release);
+                return 0;
+            };
             let error = Error::new(ErrorKind::Failed, format!("cannot write the result to standard output: {error}"));
             say_error(machine, &error, folder.map(DefaultFolder::keep).as_deref());
             error.exit_status()

@@ -1,5 +1,6 @@
 //! The state folder of a launch that was given none.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
@@ -8,7 +9,10 @@ use std::time::Duration;
 
 use hashferry_store::{Folder, at};
 
+use super::bookmark::Bookmark;
+use super::delivery::Delivery;
 use super::last_resort;
+use crate::agent::Listeners;
 use crate::site::Site;
 use crate::{DiskWatch, Hosts, Placement, default_parent_dir};
 
@@ -23,10 +27,15 @@ pub struct DefaultFolder {
     own: Option<PathBuf>,
     /// After which a disk that hangs is named.
     timeout: Duration,
+    bookmark: Option<Bookmark>,
+    /// A launch of the same command was stopped in it.
+    pub(super) was_found: bool,
+    /// If one host prints the result for all.
+    delivery: Option<Delivery>,
 }
 
 impl DefaultFolder {
-    pub(super) fn make(site: &Site) -> io::Result<Self> {
+    pub(super) fn find_or_make(site: &Site, listeners: &[Listeners]) -> io::Result<Self> {
         let timeout = site.launch.timeout;
         let _watch = DiskWatch::over(Some("the temporary folder".as_ref()), timeout);
         let parent = default_parent_dir();
@@ -35,22 +44,44 @@ impl DefaultFolder {
             // Ranks that start their own agents draw a new secret for each launch.
             _ => (site.placed.is_some() && site.hosts.len() > 1).then_some(""),
         };
-        let made = match launch_name {
-            Some(launch) => {
+        let (bookmark, part) = (Bookmark::name(site), launch_name.map(|_| site.machine));
+        let made = match (bookmark.as_ref().and_then(|name| Self::find(&parent, name, part, timeout)), launch_name) {
+            (Some(found), _) => Ok(found),
+            (None, Some(launch)) => {
                 let name = blake3::Hash::from(site.secret.prove(&[b"folder", &site.terms(), launch.as_bytes()]));
                 Self::make_part(parent.join(format!("{PREFIX}{}", &name.to_hex()[..12])), site.machine, timeout)
             }
-            None => Self::make_whole(&parent, timeout),
+            (None, None) => Self::make_whole(&parent, timeout),
         };
-        made.map_err(|error| {
+        let mut folder = made.map_err(|error| {
             io::Error::new(error.kind(), format!("cannot make a state folder in {}: {error}", parent.display()))
+        })?;
+        folder.bookmark = folder.bookmark.take().or_else(|| Bookmark::put_in(&folder.path, &bookmark?));
+        folder.delivery = launch_name.and_then(|launch| Delivery::new(site, listeners, launch).ok());
+        Ok(folder)
+    }
+
+    fn new(path: PathBuf, own: PathBuf, timeout: Duration) -> Self {
+        Self { path, own: Some(own), timeout, bookmark: None, was_found: false, delivery: None }
+    }
+
+    /// Of several, all hosts take the first by name.
+    fn find(parent: &Path, bookmark: &str, part: Option<u16>, timeout: Duration) -> Option<Self> {
+        let names = fs::read_dir(parent).ok()?.flatten().map(|entry| entry.file_name());
+        let names: BTreeSet<_> = names.filter(|name| name.as_encoded_bytes().starts_with(PREFIX.as_bytes())).collect();
+        names.into_iter().map(|name| parent.join(name)).find_map(|path| {
+            let bookmark = Bookmark::find_in(&path, bookmark)?;
+            let mut folder =
+                Self::new(path.clone(), part.map_or(path.clone(), |part| Folder::path_of(&path, part)), timeout);
+            (folder.bookmark, folder.was_found) = (Some(bookmark), true);
+            Some(folder)
         })
     }
 
     fn make_whole(parent: &Path, timeout: Duration) -> io::Result<Self> {
         let private = PermissionsExt::from_mode(PRIVATE);
         let path = tempfile::Builder::new().prefix(PREFIX).permissions(private).tempdir_in(parent)?.keep();
-        Ok(Self { own: Some(path.clone()), path, timeout })
+        Ok(Self::new(path.clone(), path, timeout))
     }
 
     /// One command must resume all hosts, so their folders have one name.
@@ -68,10 +99,10 @@ impl DefaultFolder {
             let remedy = "holds an earlier launch of this job: resume it with --dir, or give a new folder there";
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, format!("{} {remedy}", path.display())));
         }
-        builder.create(&own).map_err(at(&own)).map(|()| Self { path, own: Some(own), timeout })
+        builder.create(&own).map_err(at(&own)).map(|()| Self::new(path, own, timeout))
     }
 
-    /// This host's part, if the job's hosts each remove their own without asking the others.
+    /// This host's part, if the job's hosts each remove their own.
     pub fn part(&self) -> Option<&Path> {
         self.own.as_deref().filter(|own| *own != self.path)
     }
@@ -82,8 +113,28 @@ impl DefaultFolder {
 
     /// Leaves the folder for the user, who must be told its name.
     pub fn keep(mut self) -> PathBuf {
+        self.bookmark.take().into_iter().for_each(Bookmark::remove);
+        self.keep_for_next_launch()
+    }
+
+    /// The same, but an equal command will go on in it.
+    pub(super) fn keep_for_next_launch(mut self) -> PathBuf {
         self.own = None;
         self.path.clone()
+    }
+
+    /// Removes it, once this host has delivered the result, and lets the others remove theirs.
+    pub fn release(self) {
+        self.delivery.iter().for_each(Delivery::announce);
+    }
+
+    /// Removes it if another host says that it has delivered the result. Otherwise it is kept, and this says so.
+    pub fn release_after(self, printer: u16) -> Result<(), String> {
+        if self.delivery.as_ref().is_some_and(|delivery| delivery.is_announced_by(printer, self.timeout)) {
+            return Ok(());
+        }
+        let dir = self.keep_for_next_launch();
+        Err(format!("the result may not have been printed, so this host keeps its part of {}", dir.display()))
     }
 }
 
@@ -92,6 +143,7 @@ impl Drop for DefaultFolder {
         last_resort::note_folder(None);
         if let Some(own) = &self.own {
             let _watch = DiskWatch::over(Some(own), self.timeout);
+            self.bookmark.take().into_iter().for_each(Bookmark::remove);
             let _ = fs::remove_dir_all(own).and_then(|()| fs::remove_dir(&self.path));
         }
     }

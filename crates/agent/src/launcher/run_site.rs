@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::mpsc::Receiver;
 
+use super::bookmark::Bookmark;
 use super::supervisor::Supervisor;
 use super::{DefaultFolder, last_resort};
 use crate::agent::Listeners;
@@ -11,16 +12,36 @@ use crate::site::Site;
 use crate::system::is_in_memory;
 use crate::{DiskWatch, Error, ErrorKind, Event, Outcome, Pace};
 
+/// Why a launch has no outcome.
+pub enum Failure {
+    /// It has found the default folder of a stopped launch, and that has refused it. The next launch will not find it.
+    CannotResume(Error),
+    Other(Error),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::Other(error)
+    }
+}
+
+impl Failure {
+    pub fn into_error(self) -> Error {
+        let (Self::CannotResume(error) | Self::Other(error)) = self;
+        error
+    }
+}
+
 /// Gives the agents a folder for as long as they run. There is one for each of `listeners`.
 pub fn run_site(
     mut site: Site,
     listeners: Vec<Listeners>,
     requests: Option<Receiver<Vec<u8>>>,
     events: &mut dyn FnMut(Event),
-) -> Result<(Outcome, Option<DefaultFolder>), Error> {
+) -> Result<(Outcome, Option<DefaultFolder>), Failure> {
     let temporary = match (site.launch.pace, &site.launch.dir) {
         (Pace::Never, _) | (_, Some(_)) => None,
-        (_, None) => Some(DefaultFolder::make(&site).map_err(|error| folder_error(&error))?),
+        (_, None) => Some(DefaultFolder::find_or_make(&site, &listeners).map_err(|error| folder_error(&error))?),
     };
     if let Some(folder) = temporary.as_ref().filter(|folder| is_in_memory(folder.path())) {
         events(Event::Notice(format!(
@@ -28,6 +49,10 @@ pub fn run_site(
             folder.path().display()
         )));
     }
+    let found = temporary.as_ref().filter(|folder| folder.was_found).map(|folder| folder.path().display().to_string());
+    found
+        .iter()
+        .for_each(|path| events(Event::Notice(format!("this command was stopped in {path}, and goes on there"))));
     site.dir = temporary.as_ref().map(|dir| dir.path().into()).or(site
         .launch
         .dir
@@ -40,6 +65,7 @@ pub fn run_site(
     let watch = DiskWatch::over(dir.as_deref(), site.launch.timeout);
     let lock = dir.as_deref().filter(|_| is_ours_alone).map(crate::lock::whole).transpose();
     let _lock = lock.map_err(|error| folder_error(&error))?;
+    dir.iter().filter(|_| temporary.is_none()).for_each(|dir| Bookmark::remove_all_in(dir));
     site.shelf_folder = crate::shelf_folder(dir.as_deref().or(site.launch.dir.as_deref()));
     drop(watch);
     dir.iter().for_each(|dir| events(Event::Folder(dir.clone())));
@@ -58,8 +84,16 @@ pub fn run_site(
         Err(error) => error,
     };
     let is_refusal = matches!(error.kind, ErrorKind::Usage | ErrorKind::Budget | ErrorKind::Limit) && !has_committed;
-    let _ = temporary.filter(|_| !is_refusal).map(DefaultFolder::keep);
-    Err(Error { dir: dir.filter(|_| !is_refusal), ..error })
+    if let Some(folder) = temporary.filter(|folder| !is_refusal || folder.was_found) {
+        let keep =
+            if error.kind == ErrorKind::Resumable { DefaultFolder::keep_for_next_launch } else { DefaultFolder::keep };
+        keep(folder);
+    }
+    Err(match (is_refusal, found) {
+        (true, Some(_)) => Failure::CannotResume(Error { dir, ..error }),
+        (true, None) => Error { dir: None, ..error }.into(),
+        (false, _) => Error { dir, ..error }.into(),
+    })
 }
 
 pub fn usage(error: io::Error) -> Error {

@@ -49,6 +49,11 @@ pub fn solve(arguments: &Solve) -> Result<()> {
     let saved = SavedCount::new(&job, arguments.count.as_deref(), options);
     drop(watch);
     let (server, requests) = Server::start(arguments, &job, &cluster, &launcher)?.unzip();
+    if let Some(path) = arguments.points.as_deref() {
+        let _watch = input::watch(path, launcher.launch.timeout);
+        let path = if input::is_standard(path) { Path::new("/dev/stdin") } else { path };
+        launcher.file_of_points = path.metadata().ok().filter(|file| file.is_file());
+    }
     let mut series = Series::new(&job, arguments);
     let job = PackedJob::new(job);
     let watch = DiskWatch::over_folder(&launcher.launch);

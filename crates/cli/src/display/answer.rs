@@ -11,8 +11,8 @@ use super::pauli::Pauli;
 use super::{Count, Report, Table};
 use crate::error::{Result, failed};
 
-/// The most gradient entries, and the most times, that a table shows. JSON has them all.
-const LISTED: usize = 8;
+/// The most times that a table shows. It has every number of an answer, since the folder may go once it is printed.
+const LISTED_TIMES: usize = 8;
 
 #[derive(Serialize)]
 pub struct Results {
@@ -162,16 +162,18 @@ impl Seconds {
 
 impl Report for Seconds {
     fn add_rows(&self, table: &mut Table) {
-        let evaluations = list(self.evaluations.iter().map(|seconds| format!("{seconds:.3}")));
+        let more = self
+            .evaluations
+            .len()
+            .checked_sub(LISTED_TIMES)
+            .filter(|more| *more > 0)
+            .map(|more| format!("and {more} more"));
+        let times = self.evaluations.iter().take(LISTED_TIMES).map(|seconds| format!("{seconds:.3}"));
+        let evaluations = times.chain(more).collect::<Vec<_>>().join(", ");
         let errors = self.errors.map(|seconds| format!(", errors {seconds:.3}")).unwrap_or_default();
         table.row(
             "seconds",
             format_args!("{:.3} in all: build {:.3}, evaluations [{evaluations}]{errors}", self.total, self.build),
         );
     }
-}
-
-pub(super) fn list(items: impl ExactSizeIterator<Item = String>) -> String {
-    let more = (items.len() > LISTED).then(|| format!("and {} more in --json", items.len() - LISTED));
-    items.take(LISTED).chain(more).collect::<Vec<_>>().join(", ")
 }

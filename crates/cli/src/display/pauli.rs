@@ -5,7 +5,6 @@ use std::fmt;
 use hashferry_workloads::answer::{Accuracy, Capping, Errors, Expectation, Fresh, Outcome};
 use serde::Serialize;
 
-use super::answer::list;
 use super::readings::Readings;
 
 /// What the job was not asked for is left out.
@@ -128,7 +127,8 @@ pub(super) fn with_error(number: f64, error: Option<f64>) -> String {
 }
 
 pub(super) fn with_errors(numbers: &[f64], errors: &[f64]) -> String {
-    list(numbers.iter().enumerate().map(|(place, &number)| with_error(number, errors.get(place).copied())))
+    let texts = numbers.iter().enumerate().map(|(place, &number)| with_error(number, errors.get(place).copied()));
+    texts.collect::<Vec<_>>().join(", ")
 }
 
 impl fmt::Display for Pauli {

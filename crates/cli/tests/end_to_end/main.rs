@@ -8,6 +8,7 @@ mod changed_input;
 mod cluster;
 mod cores;
 mod declared_state;
+mod default_folders;
 mod determinism;
 mod drivers;
 mod errors;

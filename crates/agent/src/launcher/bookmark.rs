@@ -1,0 +1,61 @@
+//! Lets a command that names no folder find the one in which it was stopped.
+//!
+//! The folder has an empty file that is named after the command. Its launcher holds a lock on that, so equal commands can run
+//! side by side.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use hashferry_store::DiskFile;
+
+use crate::site::Site;
+
+const PREFIX: &str = "resumed-by-";
+
+/// Dropping it leaves the file for the next launch.
+#[derive(Debug)]
+pub(super) struct Bookmark {
+    path: PathBuf,
+    _locked: File,
+}
+
+impl Bookmark {
+    /// `None` for a launch that always starts anew.
+    pub fn name(site: &Site) -> Option<String> {
+        let digest = blake3::keyed_hash(&site.launch.invocation?, &site.launch.identity);
+        Some(format!("{PREFIX}{}-{}", &digest.to_hex()[..32], site.machine))
+    }
+
+    /// `None` where files cannot be locked.
+    pub fn put_in(folder: &Path, name: &str) -> Option<Self> {
+        // It gets its name only once it is locked.
+        let (draft, path) = (tempfile::NamedTempFile::new_in(folder).ok()?, folder.join(name));
+        draft.as_file().try_lock().ok()?;
+        Some(Self { _locked: draft.persist(&path).ok()?, path })
+    }
+
+    /// Takes that of a launch which has ended, if the folder has one and is this user's.
+    pub fn find_in(folder: &Path, name: &str) -> Option<Self> {
+        folder
+            .symlink_metadata()
+            .ok()
+            .filter(|found| found.is_dir() && found.uid() == rustix::process::geteuid().as_raw())?;
+        let path = folder.join(name);
+        let file = File::options().write(true).open(&path).ok()?;
+        (file.try_lock().is_ok() && file.is_at(&path).ok()?).then_some(Self { path, _locked: file })
+    }
+
+    pub fn remove(self) {
+        let _ = fs::remove_file(self.path);
+    }
+
+    /// A folder that the user has named is theirs from then on, and no launch may remove it.
+    pub fn remove_all_in(folder: &Path) {
+        for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+            if entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()) {
+                let _ = fs::remove_file(entry.path());
+            }
+        }
+    }
+}
