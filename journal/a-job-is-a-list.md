@@ -9,6 +9,8 @@ and a cleaner that took the file `sources` ended a sound job.
 Now the user and the ranks name the files, and [the manual](../docs/command-line.md#a-folder-belongs-to-one-job) gives the rules. What is not on the list is the
 solver's affair. The price is `--output` for an old result that an argument names, and `--input` for what a wrapper passes on.
 
+That price proved to be wrong answers. The files `W20` to `W23` in [bugs](bugs) tell what the list has taken back since, and why loaded code is now watched.
+
 Two other exact designs lost on paper. A snapshot of the working folder is bypassed by any absolute path. Watching opens takes root on Linux 4.18.
 
 ## Where the list lives

@@ -1,4 +1,4 @@
-"""Maturin's build backend, with the `hashferry` executable added to the wheel.
+"""Maturin's build backend, with the `hashferry` executable and the files of `python/startup` added to the wheel.
 
 Maturin packs an extension module or a binary, never both. Ranks of the bundled workloads must be the plain
 executable, since an interpreter would be most of their memory.
@@ -18,6 +18,8 @@ __all__ = ["build_wheel", "get_requires_for_build_wheel"]
 
 # Installers copy a wheel's scripts to the environment's bin folder.
 SCRIPTS = Path("target/python/data/scripts")
+# And these to the folder that holds the package.
+STARTUP = SCRIPTS.with_name("platlib")
 
 
 def build_executable() -> str:
@@ -36,4 +38,5 @@ def build_wheel(
     shutil.rmtree(SCRIPTS.parent, ignore_errors=True)
     SCRIPTS.mkdir(parents=True)
     shutil.copy(executable, SCRIPTS)
+    shutil.copytree("python/startup", STARTUP, ignore=shutil.ignore_patterns("__pycache__"))
     return maturin.build_wheel(wheel_directory, config_settings, metadata_directory)

@@ -12,6 +12,7 @@ use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{IntoPyDict, PyBytes};
 
+pub use self::modules::hear_children;
 use self::modules::{check_hash_seed, report_modules};
 use crate::error::{ensure, raise, report};
 use crate::seat::Seat;

@@ -51,4 +51,9 @@ mod _native {
         variable::PyVariable,
         world::PyWorld,
     };
+
+    #[pymodule_init]
+    fn init(module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        super::join::hear_children(module.py())
+    }
 }

@@ -1,5 +1,6 @@
 """A folder belongs to the code that its ranks have loaded, and to the seed of Python's hashes."""
 
+import gzip
 import mmap
 import os
 import py_compile
@@ -13,6 +14,7 @@ from pathlib import Path
 
 import pytest
 
+import hashferry
 from support import command
 
 SOLVER = """
@@ -111,10 +113,16 @@ def test_a_file_that_is_not_loaded_or_keeps_its_bytes_stops_nothing() -> None:
     expect_answer()
 
 
-def test_an_edit_to_code_that_is_loaded_already_stops_only_the_next_attempt() -> None:
-    add_lines(in_the_step="[open(name, 'a').write('# edit') for name in ['solver.py', 'early.py']]")
-    expect_answer(python="-B solver.py")
-    expect_refusal("solver.py has changed", python="-B solver.py")
+@pytest.mark.parametrize("name", ["solver.py", "early.py", "libown.so"])
+def test_an_edit_to_code_that_is_loaded_already_stops_the_job_before_it_commits(name: str) -> None:
+    write_library("libown.so")
+    add_lines("ctypes.CDLL('./libown.so')", f"open('{name}', 'a').write('# edit')")
+    expect_refusal(f"{name} has changed while the job ran", python="-B solver.py")
+
+
+def test_but_a_new_link_to_it_does_not() -> None:
+    add_lines(in_the_step="world.rank or os.link('early.py', 'linked')")
+    expect_answer()
 
 
 @pytest.mark.parametrize(("name", "load"), [("own.py", "import own"), ("libown.so", "ctypes.CDLL('./libown.so')")])
@@ -407,10 +415,123 @@ def test_a_library_whose_name_begins_like_hashferrys_is_the_users() -> None:
     expect_refusal("libhashferry_model.so has changed")
 
 
-def test_the_package_hooks_nothing() -> None:
-    hooks = "events = []; sys.addaudithook(lambda event, _: events.append(event))"
-    add_lines(hooks, "assert 'sys.addaudithook' not in events and '_hashferry_early' not in sys.modules")
+def test_the_listener_leaves_no_frame_in_a_traceback_and_no_file_unfinished() -> None:
+    failure = "try:\n    import nowhere\nexcept ImportError as error:\n    assert not error.__traceback__.tb_next"
+    add_lines(f"import gzip; log = gzip.open('log' + os.environ['HASHFERRY_RANK'], 'w'); log.write(b'1')\n{failure}")
+    ended = launch()
+    assert ended.stdout == "6\n" and "[rank" not in ended.stderr
+    assert gzip.decompress(Path("log0").read_bytes()) == b"1"
+
+
+SPEC = "spec = importlib.util.spec_from_file_location('own', 'own.py'); spec.loader.exec_module(type(sys)('own'))"
+LOADS = [
+    "runpy.run_path('own.py')",
+    "runpy.run_module('own')",
+    "import own; del sys.modules['own']",
+    "exec(open('own.py').read())",
+    SPEC,
+    "subprocess.run([sys.executable, '-Bc', 'import own'])",
+    "_ctypes.dlclose(ctypes.CDLL('./libown.so')._handle)",
+]
+
+
+@pytest.mark.parametrize(("load", "is_early"), [(load, place % 2 == 0) for place, load in enumerate(LOADS)])
+def test_code_that_leaves_no_trace_in_the_process_is_checked(load: str, is_early: bool) -> None:
+    write({"own.py": "FACTOR = 1\n"})
+    write_library("libown.so")
+    add_lines(f"import _ctypes, importlib.util, runpy, subprocess\n{load * is_early}", "pass" if is_early else load)
     expect_answer()
+    expect_answer()
+    edit(name := "libown.so" if "own.so" in load else "own.py")
+    expect_refusal(f"{name} has changed")
+
+
+def test_so_is_a_solver_that_another_module_runs() -> None:
+    expect_answer(python=(python := "-Bm cProfile -o /dev/null -m solver"))
+    edit("solver.py")
+    expect_refusal("solver.py has changed", python=python)
+
+
+@pytest.mark.parametrize("folders", [["site-packages", "none"], ["none", "site-packages"]])
+def test_an_optional_module_may_neither_appear_nor_go(folders: list[str], monkeypatch: pytest.MonkeyPatch) -> None:
+    write({"site-packages/tuning.py": ""})
+    add_lines("sys.path.append(os.environ['MORE'])\ntry: import tuning\nexcept ImportError: pass")
+    monkeypatch.setenv("MORE", folders[0])
+    expect_answer()
+    monkeypatch.setenv("MORE", folders[1])
+    expect_refusal("the origin of the module tuning")
+
+
+def test_nor_may_one_machine_lack_it() -> None:
+    write({"0/tuning.py": ""})
+    add_lines("sys.path.append(os.environ['HASHFERRY_MACHINE'])\ntry: import tuning\nexcept ImportError: pass")
+    expect_refusal("the origin of the module tuning", "--machines=2")
+    expect_answer("--machines=2 --output 0")
+
+
+def test_a_plugin_that_is_new_at_the_start_is_refused() -> None:
+    add_lines("os.path.exists('plugin.py') and __import__('plugin')")
+    expect_answer()
+    write({"plugin.py": ""})
+    expect_refusal("the module plugin is new to the job")
+
+
+@pytest.mark.parametrize("options", ["--input old", "--input old --input new"])
+def test_naming_code_as_an_input_hides_no_switch(options: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    write({"old/model.py": "# old", "new/model.py": "# new"})
+    add_lines("sys.path.append(os.environ['MORE']); import model")
+    monkeypatch.setenv("MORE", "old")
+    expect_answer(options)
+    monkeypatch.setenv("MORE", "new")
+    expect_refusal("new/model.py", options)
+
+
+def test_code_that_an_accepted_change_gives_to_a_finished_step_is_checked() -> None:
+    expect_answer()
+    write({"model/__init__.py": "", "model/rates.py": "from . import table", "model/table.py": ""})
+    add_lines(in_the_step="from model import rates")
+    expect_answer("--accept-changes")
+    expect_answer()
+    edit("model/table.py")
+    expect_refusal("model/table.py has changed")
+
+
+@pytest.mark.parametrize("options", ["--input lib", "--input lib --output lib/log"])
+def test_a_file_that_passes_through_an_input_folder_stops_the_job(options: str) -> None:
+    write({"lib/plot.py": ""})
+    add_lines(in_the_step="world.rank or (open('lib/new', 'w').close(), os.remove('lib/new'))")
+    expect_refusal("has changed while the job ran", options)
+
+
+def test_but_not_the_draft_of_an_output() -> None:
+    write({"lib/plot.py": ""})
+    add_lines(in_the_step="world.rank or (open('lib/new', 'w').close(), os.rename('lib/new', 'lib/log'))")
+    expect_answer("--input lib --output lib/log")
+
+
+def test_an_edit_between_the_import_and_the_join_is_refused_whatever_the_clocks_say() -> None:
+    # The process that joins is younger than the edit, as it seems to be if a file server's clock is behind.
+    fork = "time.sleep(0.03); os.fork() and os._exit(os.wait()[1] >> 8)"
+    add_lines(f"import early; open('early.py', 'a').write('FACTOR = 5'); {fork}")
+    ended = command("run", "-n1", "--dir=state", "--", sys.executable, "-B", "solver.py")
+    assert ended.returncode == 2 and "early.py, which has changed" in ended.stderr, ended.stderr
+
+
+def test_a_rank_that_is_signalled_with_its_child_commits_nothing_of_that_childs_output() -> None:
+    signal_all = "mkdir once && kill {os.getppid()} {os.getpid()} $$"
+    child = f"os.popen(f'echo 1; {signal_all}; echo 2').read()"
+    add_lines(in_the_step=f"early.FACTOR = world.all_reduce(0 if world.rank else len({child}.split()))")
+    assert launch().returncode == 75
+    expect_answer()
+
+
+def test_nor_does_a_job_whose_producer_is_signalled_with_it() -> None:
+    read = "len(sys.stdin.readline() + ('' if world.rank else open('reading', 'w+').read()) + sys.stdin.read())"
+    add_lines(in_the_step=f"early.FACTOR = world.all_reduce({read})")
+    job = f"exec {hashferry.executable()} run -n2 --dir=state -- {sys.executable} -B solver.py"
+    for more, end in [("until [ -e reading ]; do sleep 0.01; done; kill $$", (75, "")), ("echo", (0, "6\n"))]:
+        ended = subprocess.run(["bash", "-c", f"{job} < <(echo; {more})"], capture_output=True, text=True, check=False)
+        assert (ended.returncode, ended.stdout) == end, ended.stderr
 
 
 def test_a_set_of_strings_has_one_order_in_all_ranks_and_launches(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -434,8 +555,8 @@ def join_alone(settings: str) -> None:
     write({"solver.py": alone + Path("solver.py").read_text().replace('join("product")', join), "deck": ""})
 
 
-def run_alone(**variables: str) -> str:
-    words, environment = [sys.executable, "-B", "solver.py"], {**os.environ, **variables}
+def run_alone(*arguments: str, **variables: str) -> str:
+    words, environment = [sys.executable, "-B", "solver.py", *arguments], {**os.environ, **variables}
     ended = subprocess.run(words, env=environment, capture_output=True, text=True, timeout=100, check=False)
     assert not (ended.returncode and ended.stdout)
     return ended.stderr if ended.returncode else ended.stdout
@@ -456,3 +577,13 @@ def test_they_give_no_result_after_an_edit_that_no_commit_follows() -> None:
     add_lines(in_the_step="open('deck', 'w').write('edit')")
     join_alone("no_commit=True, inputs=['deck']")
     assert "deck has changed while the job ran" in run_alone()
+
+
+def test_their_arguments_are_checked_though_they_have_left_their_folder() -> None:
+    write({"results/log": ""})
+    add_lines("os.chdir('results')")
+    join_alone("dir='state'")
+    for _ in range(2):
+        assert run_alone("deck", PYTHONHASHSEED="1", PWD=os.getcwd()) == "6\n"
+    edit("deck")
+    assert "deck has changed" in run_alone("deck", PYTHONHASHSEED="1", PWD=os.getcwd())

@@ -36,6 +36,7 @@ def test_a_folder_resumes_and_refuses_a_change(name, tmp_path, monkeypatch):
 
     ended = launch()
     assert (ended.returncode, ended.stdout) == (0, "30030\n"), ended.stderr
+    assert "standard input has changed" in launch("17\n").stderr
     for edited in ["late.py", "deck"]:
         Path(edited).write_text("17")
         assert f"{edited} has changed" in launch().stderr

@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 /// What a user adds to the list of a job's files, or takes out of it. A folder stands for all that is in it.
@@ -59,6 +60,12 @@ pub enum CodeKind {
     Module,
     /// No file, but the next folder in which that looks for modules.
     SearchFolder,
+    /// A file that its interpreter has run and not kept as a module, or that a child's has run.
+    Script,
+    /// No file, but the name of a library that is the system's.
+    NoLibrary,
+    /// No file, but the name of a module that is the interpreter's own, or was not found.
+    NoModule,
 }
 
 /// A file of code that a rank has loaded.
@@ -72,4 +79,46 @@ pub struct Code {
     pub path: OsString,
     /// What is at that path now, or the number of the system's error.
     pub stamp: Result<Stamp, i32>,
+}
+
+impl Code {
+    /// Looks at the file now.
+    pub fn new(kind: CodeKind, name: String, path: &Path) -> Self {
+        // The working folder may lie below one that the user cannot search, as after `sudo -u`.
+        let from_here = || path_from(&std::env::current_dir().ok()?, path).metadata().ok();
+        let number = |error: std::io::Error| error.raw_os_error().unwrap_or(Errno::INVAL.raw_os_error());
+        let stamp = path.metadata().or_else(|error| from_here().ok_or(number(error))).map(Stamp::from);
+        Self { kind, name, stamp, path: path.components().collect::<PathBuf>().into() }
+    }
+
+    /// It goes by its file's name.
+    pub fn program(path: &Path) -> Self {
+        Self::new(CodeKind::Program, path.file_name().unwrap_or_default().to_string_lossy().into(), path)
+    }
+
+    /// Only the name of one of the system's counts. Those change with every update, which no job should have to be told of.
+    pub fn library(path: &Path) -> Self {
+        match ["/lib", "/lib64", "/usr/lib", "/usr/lib64"].iter().any(|folder| path.starts_with(folder)) {
+            true => Self::name_only(CodeKind::NoLibrary, Self::library_name(path)),
+            false => Self::new(CodeKind::Library, Self::library_name(path), path),
+        }
+    }
+
+    /// It goes by its name without its version, so that a new one is a change. One that is installed with a package has
+    /// that folder too.
+    pub fn library_name(path: &Path) -> String {
+        let text = path.to_string_lossy();
+        let name = text.rsplit_once("-packages/").or(text.rsplit_once('/')).map_or(&*text, |(_, name)| name);
+        name.rfind(".so").map_or(name, |start| &name[..start + ".so".len()]).into()
+    }
+
+    /// For the kinds that have no file.
+    pub fn name_only(kind: CodeKind, name: String) -> Self {
+        Self { kind, name, path: OsString::new(), stamp: Err(0) }
+    }
+
+    /// The file at its path is not the one that was loaded.
+    pub fn outdated(self) -> Self {
+        Self { stamp: Err(Errno::NOENT.raw_os_error()), ..self }
+    }
 }

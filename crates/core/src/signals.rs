@@ -62,6 +62,17 @@ pub(crate) fn pass_cpu_warnings_to(agent: &UnixStream) {
     AGENT_PID.store(peer.pid, Relaxed);
 }
 
+/// The signal may end them, and the rank would take what they had given so far for all. So it ends with them, as it
+/// would with no handler, and the job keeps its last commit.
+fn has_children() -> bool {
+    // The agent of an adopted rank is its child too, but in a group of its own.
+    // SAFETY: any bits are a valid `siginfo_t`, and these calls are safe in a handler. No child is reaped.
+    unsafe {
+        let (among, id) = if IS_ADOPTED.load(Relaxed) { (libc::P_PGID, libc::getpgrp()) } else { (libc::P_ALL, 0) };
+        libc::waitid(among, id as libc::id_t, &mut mem::zeroed(), libc::WEXITED | libc::WNOHANG | libc::WNOWAIT) == 0
+    }
+}
+
 extern "C" fn on_warning(signal: c_int) {
     // SAFETY: these calls are all safe in a handler, and the interrupted code gets its `errno` back.
     unsafe {
@@ -75,7 +86,7 @@ extern "C" fn on_warning(signal: c_int) {
                 pass_on();
                 true
             }
-            _ => !IS_ADOPTED.load(Relaxed) || (PASSING_ON.load(Relaxed) > 0 && pass_on()),
+            _ => (!IS_ADOPTED.load(Relaxed) || (PASSING_ON.load(Relaxed) > 0 && pass_on())) && !has_children(),
         };
         if !lives_on {
             libc::signal(signal, libc::SIG_DFL);

@@ -34,6 +34,24 @@ pub enum Name {
     Unloaded(CodeKind, String, Digest),
     /// Where a host has accepted a file of code, in the agent's encoding.
     Place(Vec<u8>),
+    /// Marks a list that can have the names below, and the parts of arguments. One without it takes those as they come.
+    Reports,
+    /// Whether a name leads to code of the user's, and not to the system's or to none.
+    Origin(CodeKind, String),
+    /// One of several inputs that ranks load under one name.
+    Namesake(CodeKind, String, Digest),
+    /// A library that rank 0 has when it joins, with its path.
+    Linked(String, OsString),
+    /// A file that a wrapper gives to a rank.
+    Passed(OsString),
+    /// The same again, if that is rank 0.
+    PassedToFirst(OsString),
+    /// One that a wrapper gives for the job to write.
+    Written(OsString),
+    /// One that would be listed, had it not been named as an output.
+    Excused(OsString),
+    /// An input of the list that an accepted change replaces. Hosts tell each other these, and store none.
+    Replaced(OsString),
 }
 
 impl Name {
@@ -50,16 +68,28 @@ impl fmt::Display for Name {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Command => write!(out, "the program"),
-            Self::Input(path) => write!(out, "{}", path.display()),
+            Self::Input(path)
+            | Self::Linked(_, path)
+            | Self::Passed(path)
+            | Self::PassedToFirst(path)
+            | Self::Written(path)
+            | Self::Excused(path)
+            | Self::Replaced(path) => write!(out, "{}", path.display()),
             Self::Variable(name) => write!(out, "the variable {}", name.display()),
             Self::Code(CodeKind::Program, name) => write!(out, "the program {name}"),
             Self::Code(CodeKind::Library, name) => write!(out, "the library {name}"),
+            Self::Code(CodeKind::Script, name) => write!(out, "the script {name}"),
             Self::Code(_, name) => write!(out, "the module {name}"),
             Self::HostInput { path, machine, machines } => {
                 write!(out, "{} (of machine {machine} of {machines})", path.display())
             }
             Self::Ranks { machine, .. } => write!(out, "the set of ranks that read the inputs of machine {machine}"),
             Self::Unloaded(..) => self.once_loaded().fmt(out),
+            Self::Namesake(kind, name, _) => Self::Code(*kind, name.clone()).fmt(out),
+            Self::Origin(kind, name) => {
+                write!(out, "the origin of {} (yours, or else the system's or none)", Self::Code(*kind, name.clone()))
+            }
+            Self::Reports => write!(out, "the kind of list"),
             Self::Place(_) => write!(out, "the place of a file"),
         }
     }

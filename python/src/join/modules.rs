@@ -1,13 +1,24 @@
-//! What Python adds to a job's identity: the modules that a rank has imported, and the seed of its hashes.
+//! What Python adds to a job's identity: the files that a rank has run, and the seed of its hashes.
 
 use std::collections::{HashMap, HashSet};
+use std::io::ErrorKind::{InvalidFilename, InvalidInput, NotADirectory, NotFound, PermissionDenied};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use hashferry::{Error, World};
+use hashferry_control::{Code, CodeKind};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
+
+/// The module of `python/startup`. If Python has not loaded it at its start, it listens from the join on.
+const LISTENER: &str = "_hashferry_loads";
+
+/// Call as the package is imported, since a rank may start its workers before it joins.
+pub fn hear_children(py: Python<'_>) -> PyResult<()> {
+    let listener = py.import("sys")?.getattr("modules")?.cast_into::<PyDict>()?.get_item(LISTENER)?;
+    listener.map_or(Ok(()), |listener| listener.call_method1("hear_children", (false,)).map(drop))
+}
 
 /// Call before joining.
 pub fn report_modules() {
@@ -33,48 +44,122 @@ struct Modules {
     /// The names that stand for other things than modules.
     stand_ins: HashSet<String>,
     stale_cache: Option<PathBuf>,
+    search_path: Vec<PathBuf>,
+    /// The folders of Python's own modules and of hashferry's, which may be upgraded under a job.
+    unlisted: Vec<PathBuf>,
+    /// How many of the listener's loads and failed imports have been looked at.
+    loads: usize,
+    failed_imports: usize,
 }
 
 impl Modules {
-    fn news(&mut self, py: Python<'_>) -> PyResult<Vec<(String, PathBuf)>> {
-        let (sys, is_first) = (py.import(intern!(py, "sys"))?, self.seen.is_empty());
+    fn news(&mut self, py: Python<'_>) -> PyResult<Vec<Code>> {
+        let (sys, listener) = (py.import(intern!(py, "sys"))?, py.import(LISTENER)?);
+        let (is_first, mut news) = (self.seen.is_empty(), Vec::new());
+        if is_first {
+            listener.call_method1("hear_children", (true,))?;
+            let folders = sys.getattr("path")?.try_iter()?.filter_map(|folder| folder.ok()?.extract::<PathBuf>().ok());
+            self.search_path =
+                folders.filter_map(|folder| std::path::absolute(Path::new(".").join(folder)).ok()).collect();
+            news.extend(self.search_path.iter().map(|folder| Code::new(CodeKind::SearchFolder, String::new(), folder)));
+            let folder_of = |name| Some(file_of(&py.import(name).ok()?.dict())?.parent()?.to_owned());
+            self.unlisted =
+                ["os", "hashferry"].into_iter().filter_map(folder_of).chain(file_of(&listener.dict())).collect();
+        }
+        // Another thread may import meanwhile, so these come before the modules.
+        let mut loads: Vec<(bool, PathBuf, bool)> = listener.call_method1("loads_from", (self.loads,))?.extract()?;
+        self.loads += loads.len();
+        if is_first {
+            loads.extend(files_on_stack(&sys).map(|file| (false, file, true)));
+        }
         let all = sys.getattr(intern!(py, "modules"))?.cast_into::<PyDict>()?.copy()?;
+        for (name, file) in self.new_modules(&all)? {
+            match &*name {
+                "__main__" if self.is_listed(&file) => news.push(Code::program(&file)),
+                _ if self.is_listed(&file) => news.push(Code::new(CodeKind::Module, name, &file)),
+                _ if name.contains('.') || name.starts_with("__") => {}
+                _ => news.push(Code::name_only(CodeKind::NoModule, name)),
+            }
+        }
+        self.add_loads(&mut news, loads);
+        for name in listener.getattr("failed_imports")?.try_iter()?.skip(self.failed_imports) {
+            self.failed_imports += 1;
+            let name: String = name?.extract()?;
+            if !all.contains(&name)? && find(&all, &name).is_none() {
+                news.push(Code::name_only(CodeKind::NoModule, name));
+            }
+        }
+        Ok(news)
+    }
+
+    fn is_listed(&self, file: &Path) -> bool {
+        let mut rests = self.unlisted.iter().filter_map(|folder| file.strip_prefix(folder).ok());
+        rests.all(|rest| rest.to_string_lossy().contains("-packages/"))
+    }
+
+    /// Adds the files that are no modules, and marks all that have changed since they were loaded.
+    fn add_loads(&self, news: &mut Vec<Code>, loads: Vec<(bool, PathBuf, bool)>) {
+        let mut positions: HashMap<_, _> =
+            news.iter().enumerate().filter_map(|(position, code)| Some((code.stamp.ok()?, position))).collect();
+        // Code may be given any name, and a temporary file may be gone by now.
+        let may_be_file = |path: &Path| path.metadata().map_or_else(|error| !is_absence(&error), |file| file.is_file());
+        for (is_library, path, is_as_loaded) in loads {
+            if !self.is_listed(&path) || !may_be_file(&path) {
+                continue;
+            }
+            let code =
+                if is_library { Code::library(&path.canonicalize().unwrap_or(path)) } else { self.script(&path) };
+            let position = code.stamp.map_or(news.len(), |stamp| *positions.entry(stamp).or_insert(news.len()));
+            news.extend((position == news.len()).then_some(code));
+            if !is_as_loaded {
+                news[position] = news[position].clone().outdated();
+            }
+        }
+    }
+
+    /// It goes by the shortest end of its path that the search path leads to, or else by its file's name.
+    fn script(&self, path: &Path) -> Code {
+        let ends = self.search_path.iter().filter_map(|folder| path.strip_prefix(folder).ok().map(Path::as_os_str));
+        let name = ends.min_by_key(|end| end.len()).or(path.file_name()).unwrap_or_default();
+        Code::new(CodeKind::Script, name.to_string_lossy().into(), path)
+    }
+
+    fn new_modules(&mut self, all: &Bound<'_, PyDict>) -> PyResult<Vec<(String, PathBuf)>> {
+        let py = all.py();
         let mut news = Vec::new();
-        for (name, module) in &all {
+        for (name, module) in all {
             // Asking a lazy module for an attribute would load it.
             let Ok(globals) = module.cast::<PyModule>().map(|module| module.dict()) else {
                 let name = name
                     .extract::<String>()
                     .ok()
                     .filter(|name| !module.is_none() && self.stand_ins.insert(name.clone()));
-                news.extend(name.and_then(|name| find(&all, &name).map(|file| (name, file))));
+                news.extend(name.and_then(|name| find(all, &name).map(|file| (name, file))));
                 continue;
             };
             let spec = globals.get_item(intern!(py, "__spec__"))?.filter(|spec| !spec.is_none()).unwrap_or(module);
             if self.seen.insert(spec.as_ptr().addr(), spec.unbind()).is_none() {
                 let Ok(name) = name.extract::<String>() else { continue };
                 let is_made_up = globals.get_item("__loader__")?.is_none_or(|loader| loader.is_none());
-                news.extend(if is_made_up { find(&all, &name) } else { file_of(&globals) }.map(|file| (name, file)));
+                news.extend(if is_made_up { find(all, &name) } else { file_of(&globals) }.map(|file| (name, file)));
                 self.stale_cache = self.stale_cache.take().or_else(|| stale_cache(&globals));
             }
         }
-        if !news.is_empty() {
-            // Python and hashferry may be upgraded under a job.
-            let folder_of = |name| Some(file_of(&py.import(name).ok()?.dict())?.parent()?.to_owned());
-            let (standard, own) = (folder_of("os"), folder_of("hashferry"));
-            let lies_in = |folder: &Option<PathBuf>, file: &Path| {
-                let rest = folder.as_ref().and_then(|folder| file.strip_prefix(folder).ok());
-                rest.is_some_and(|rest| !rest.to_string_lossy().contains("-packages/"))
-            };
-            news.retain(|(_, file)| !lies_in(&standard, file) && !lies_in(&own, file));
-        }
-        if is_first {
-            let folders = sys.getattr("path")?.try_iter()?.filter_map(|folder| folder.ok()?.extract::<PathBuf>().ok());
-            let folders = folders.filter_map(|folder| std::path::absolute(Path::new(".").join(folder)).ok());
-            news.splice(..0, folders.map(|folder| (String::new(), folder)));
-        }
         Ok(news)
     }
+}
+
+fn is_absence(error: &std::io::Error) -> bool {
+    matches!(error.kind(), NotFound | NotADirectory | InvalidFilename | InvalidInput | PermissionDenied)
+}
+
+/// The listener has missed these if it has begun only now.
+fn files_on_stack<'py>(sys: &Bound<'py, PyModule>) -> impl Iterator<Item = PathBuf> + 'py {
+    let caller = |frame: &Bound<'py, PyAny>| frame.getattr("f_back").ok().filter(|frame| !frame.is_none());
+    std::iter::successors(sys.call_method0("_getframe").ok(), caller).filter_map(|frame| {
+        let file: PathBuf = frame.getattr("f_code").ok()?.getattr("co_filename").ok()?.extract().ok()?;
+        file.is_absolute().then_some(file)
+    })
 }
 
 /// `None` for a module that has come from no file. One in a zip file is known by that.

@@ -280,7 +280,8 @@ impl Attempt {
                 .get_or_insert_with(|| Error::new(ErrorKind::Limit, "--host-input keeps each rank on its host"));
         }
         if self.crew.ranks().is_empty() {
-            view.stage = view.stage.max(CrewStage::Done);
+            // No rank may start before this machine has listed its inputs too.
+            view.stage = view.stage.max(if self.check.is_some() { CrewStage::Joined } else { CrewStage::Done });
         }
         if is_beat {
             self.routes.look();
@@ -341,6 +342,7 @@ impl Attempt {
     }
 
     pub fn end(self, reason: String) -> Teardown {
+        self.check.iter().for_each(|check| check.remember(|| self.list.agreed()));
         self.copier.cancel();
         self.crew.dismiss(reason)
     }

@@ -30,6 +30,7 @@ use crate::{DiskWatch, Error, Event, renumber};
 enum Task {
     /// With its attempt and that attempt's check of the solver's files.
     Job(Epoch, Job, Option<Arc<Check>>),
+    ListWithoutRanks(Epoch, Arc<Check>),
     MeasureWriteSpeed,
     Lend(Epoch, Commit),
 }
@@ -125,6 +126,10 @@ impl DiskThread {
         let _ = self.jobs.send(Task::Job(epoch, job, check));
     }
 
+    pub fn list_without_ranks(&self, epoch: Epoch, check: Arc<Check>) {
+        let _ = self.jobs.send(Task::ListWithoutRanks(epoch, check));
+    }
+
     /// This only reads, so it is done even after a failure.
     pub fn lend(&self, epoch: Epoch, commit: Commit) {
         let _ = self.jobs.send(Task::Lend(epoch, commit));
@@ -171,6 +176,10 @@ impl Worker {
         loop {
             match queue.recv_timeout(FLUSH_INTERVAL) {
                 Ok(Task::Job(epoch, job, check)) => self.execute(epoch, job, check.as_deref())?,
+                Ok(Task::ListWithoutRanks(epoch, check)) => self.inbox.send(match check.list_without_ranks() {
+                    Ok(entries) => Input::ListedWithoutRanks(epoch, entries),
+                    Err(error) => Input::FilesRefused(epoch, error),
+                }),
                 // If the disk is full or has failed, the next cut will say so.
                 Ok(Task::MeasureWriteSpeed) => {
                     self.inbox.send(Input::WriteSpeed(measure_write_speed(&self.folder).unwrap_or(u64::MAX)));

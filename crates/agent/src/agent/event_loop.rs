@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use hashferry_control::seal::Damaged;
 use hashferry_control::{Requests, random_bytes};
 use hashferry_protocol::{
-    Action, Config, CrewOrder, CrewView, Ending, Gossip, Ident, JOINING_ADVICE, Layout, Node, PROBATION_TIMEOUTS,
-    Setback, stop_patience,
+    Action, Config, CrewOrder, CrewStage, CrewView, Ending, Gossip, Ident, JOINING_ADVICE, Layout, Node,
+    PROBATION_TIMEOUTS, Setback, stop_patience,
 };
 use hashferry_store::{Done, Epoch, is_disk_error};
 
@@ -366,11 +366,7 @@ impl<'a> Agent<'a> {
                 machines.into_iter().for_each(|machine| self.endpoint.directory.look_up(machine))
             }
             Action::Crew(CrewOrder::Dismiss(reason)) => self.dismiss(reason),
-            Action::Crew(order) => {
-                if let Some((attempt, view, fixtures)) = self.current() {
-                    attempt.obey(order, fixtures, view);
-                }
-            }
+            Action::Crew(order) => self.obey(order),
             Action::Tell(mut event) => {
                 if let Event::Waiting(culprit) | Event::Restarting { culprit, .. } = &mut event
                     && let Culprit { fault: Fault::CutOff | Fault::Absent, machine, detail, .. } = culprit
@@ -397,6 +393,16 @@ impl<'a> Agent<'a> {
                 }
                 self.exit = Some(Exit::End(ending));
             }
+        }
+    }
+
+    fn obey(&mut self, order: CrewOrder) {
+        let Some((attempt, view, fixtures)) = self.current() else { return };
+        let (epoch, must_list) =
+            (attempt.epoch, matches!(order, CrewOrder::Welcome { .. }) && attempt.crew.ranks().is_empty());
+        attempt.obey(order, fixtures, view);
+        if let Some(check) = attempt.check.clone().filter(|_| must_list) {
+            self.disk_thread.list_without_ranks(epoch, check);
         }
     }
 
@@ -533,6 +539,10 @@ impl<'a> Agent<'a> {
                 if let Some(attempt) = self.attempt_of(epoch) {
                     attempt.list.add(entries);
                 }
+            }
+            Input::ListedWithoutRanks(epoch, entries) => {
+                self.take(Input::Listed(epoch, entries), now);
+                self.node.crew(epoch).into_iter().for_each(|view| view.stage = CrewStage::Done);
             }
             Input::Refused(error) => self.node.fail(error),
             Input::FilesRefused(epoch, error) => {

@@ -34,6 +34,8 @@ pub enum Input {
     Preview(Epoch, Job, Arc<Check>),
     /// It has read this machine's part of the commit's list of files.
     Listed(Epoch, Vec<Entry>),
+    /// It has listed the inputs of this machine, which has no ranks.
+    ListedWithoutRanks(Epoch, Vec<Entry>),
     /// It has found that the disk takes so many bytes a second.
     WriteSpeed(u64),
     /// It has surveyed the folder for an attempt of other machines.

@@ -53,7 +53,14 @@ fn cannot_start(host: &str, error: &io::Error) -> Ending {
 fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<FromLauncher>, sink: &Sink) -> io::Result<Ending> {
     let (inbox, mut queue) = Mailbox::new()?;
     let forward = inbox.clone();
-    mailbox::spawn("orders", move || orders.iter().for_each(|order| forward.send(Input::Launcher(order))))?;
+    mailbox::spawn("orders", move || {
+        for order in orders {
+            if matches!(order, FromLauncher::Stop | FromLauncher::Interrupt) {
+                identity::note_stop();
+            }
+            forward.send(Input::Launcher(order));
+        }
+    })?;
     let payload = memory_file("hashferry-payload", 0)?;
     payload.write_all_at(&std::mem::take(&mut site.launch.payload), 0)?;
     let (outbox, courier) = Outbox::new();

@@ -8,9 +8,16 @@ use std::time::{Duration, SystemTime};
 
 use hashferry_control::Stamp;
 use hashferry_store::{BLOCK_BYTES, Folder, retry_unless};
+use rustix::time::{ClockId, clock_gettime};
 
 use super::Digest;
 use crate::bounds::FILE_CLOCK_LEAD;
+
+/// The longest tick of the clock by which Linux stamps files.
+pub const KERNEL_TICK: Duration = Duration::from_millis(10);
+
+/// That of a disk which keeps only seconds.
+pub const COARSE_TICK: Duration = KERNEL_TICK.saturating_add(Duration::from_secs(1));
 
 pub fn shorten(hash: blake3::Hash) -> Digest {
     std::array::from_fn(|place| hash.as_bytes()[place])
@@ -47,6 +54,27 @@ pub fn unix_time() -> Duration {
 /// Whether the file has changed since that Unix time.
 pub fn is_newer(stamp: Stamp, time: Duration) -> bool {
     time < stamp.changed && stamp.changed < unix_time() + FILE_CLOCK_LEAD
+}
+
+/// The time that a file would get now, at the earliest.
+pub fn file_time() -> Duration {
+    clock_gettime(ClockId::RealtimeCoarse).try_into().unwrap_or_default()
+}
+
+/// Whether the file can have changed since that [`file_time`].
+pub fn may_be_newer(stamp: Stamp, time: Duration) -> bool {
+    let time = if tick_of(stamp) == COARSE_TICK { Duration::from_secs(time.as_secs()) } else { time };
+    time == stamp.changed || is_newer(stamp, time)
+}
+
+/// A write within this time of the last one may leave the file's times as they are.
+pub fn tick_of(stamp: Stamp) -> Duration {
+    if stamp.changed.subsec_nanos() == 0 { COARSE_TICK } else { KERNEL_TICK }
+}
+
+/// Whether its tick may not be over, by its server's clock.
+pub fn is_recent(stamp: Stamp) -> bool {
+    stamp.changed.abs_diff(unix_time()) < FILE_CLOCK_LEAD
 }
 
 /// The digests that a launch has worked out, so that it reads each file once for all its ranks and attempts.

@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf, absolute};
 use std::time::Duration;
 use std::{fs, io};
@@ -11,16 +12,13 @@ use hashferry_control::{Listing, Stamp};
 use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 
-use super::hashing::{patiently, shows_absence, stamp_of, unix_time};
+use super::hashing::{KERNEL_TICK, file_time, is_recent, patiently, shows_absence, stamp_of, tick_of};
 use super::way::{own_stamp, way_to};
-use crate::bounds::FILE_CLOCK_LEAD;
+use super::words;
 use crate::{DiskWatch, Error, ErrorKind, system};
 
-/// The longest tick of the clock by which Linux stamps files.
-const KERNEL_TICK: Duration = Duration::from_millis(10);
-
 /// Python writes this beside the modules that it imports.
-const BYTECODE: &str = "__pycache__";
+pub const BYTECODE: &str = "__pycache__";
 
 /// The variable that fixes the order of Python's sets of strings.
 pub const HASH_SEED: &str = "PYTHONHASHSEED";
@@ -37,6 +35,10 @@ pub enum Role {
     Input,
     Command,
     Argument,
+    /// It stands within an argument. Most parts name no file, so only those that do are listed.
+    Part,
+    /// A wrapper gives it to a rank.
+    Passed,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +50,16 @@ pub struct Input {
     pub stamp: Option<Stamp>,
 }
 
+/// An input folder in which the job makes files.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WrittenFolder {
+    pub path: OsString,
+    pub files: HashSet<OsString>,
+    /// Only if the job can make nothing there but Python's cache.
+    pub stamp: Option<Stamp>,
+    pub has_cache: bool,
+}
+
 /// What a launch of a user's solver knows of the job's list before any rank runs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inputs {
@@ -55,22 +67,41 @@ pub struct Inputs {
     pub(super) files: Vec<Input>,
     /// Their stamps show a file that is added.
     pub(super) folders: Vec<Input>,
-    /// Those in which the job makes files, so that only their names can show that.
-    written_folders: Vec<(OsString, HashSet<OsString>)>,
+    pub(super) written_folders: Vec<WrittenFolder>,
     /// The folders and links on the way to each file.
     pub(super) way: HashMap<OsString, Stamp>,
+    /// Those whose parts have been looked for.
+    pub(super) arguments: Vec<OsString>,
+    /// Why this launcher does not get the standard input that the user gave, if it does not.
+    pub withheld_stdin: Option<String>,
+    /// By the clock of files.
+    pub(super) found_at: Duration,
 }
 
 impl Inputs {
     /// Looks at the files, and reads none. There is no `program` if the ranks run already.
     pub fn find(program: Option<&OsStr>, arguments: &[OsString], listing: Listing) -> Result<Self, Error> {
         let (files, folders, written_folders, way) = Default::default();
-        let mut inputs = Self { listing: listing.clone(), files, folders, written_folders, way };
+        // Ranks that run already may have written what a part names, so their own reports decide about those.
+        let split = program.map_or(Vec::new(), |_| arguments.to_vec());
+        let mut parts = words::parts(&split, Path::new(""));
+        parts.retain(|part| !system::is_writing(std::process::id(), part.as_ref()));
+        let mut inputs = Self {
+            listing: listing.clone(),
+            files,
+            folders,
+            written_folders,
+            way,
+            arguments: split,
+            withheld_stdin: None,
+            found_at: file_time(),
+        };
         let named = [
             (Role::HostInput, listing.host_inputs),
             (Role::Input, listing.inputs),
             (Role::Command, program.and_then(find_program).into_iter().map(OsString::from).collect()),
-            (Role::Argument, arguments.iter().flat_map(|argument| paths_in(argument)).collect()),
+            (Role::Argument, arguments.iter().flat_map(|argument| words::whole_paths(argument)).collect()),
+            (Role::Part, parts.into_iter().collect()),
         ];
         for (role, paths) in named {
             paths.iter().try_for_each(|path| inputs.add(role, path.as_ref()))?;
@@ -82,7 +113,9 @@ impl Inputs {
             let is_repeat = file.role != Role::Command && !paths.insert(file.path.clone());
             !is_repeat && (file.role == Role::HostInput || file.stamp.is_none_or(|stamp| !own.contains(&stamp)))
         });
-        let way = inputs.files.iter().filter(|file| file.stamp.is_some()).flat_map(|file| way_to(file.path.as_ref()));
+        let present =
+            inputs.files.iter().filter(|file| file.stamp.is_some() && !words::is_descriptor(file.path.as_ref()));
+        let way = present.flat_map(|file| way_to(file.path.as_ref()));
         for step in way.inspect(|_| DiskWatch::note_life()) {
             let stamp =
                 own_stamp(&step).map_err(|error| Error::new(ErrorKind::Resumable, failed_look(&step, &error)))?;
@@ -94,10 +127,8 @@ impl Inputs {
 
     /// A write within the same tick as the last one would leave a file's times as they are. Some disks keep only seconds.
     fn let_clocks_tick(&self) {
-        let times = self.files.iter().chain(&self.folders).filter_map(|file| Some(file.stamp?.changed));
-        let ticks = times
-            .filter(|time| time.abs_diff(unix_time()) < FILE_CLOCK_LEAD)
-            .map(|time| KERNEL_TICK + Duration::from_secs((time.subsec_nanos() == 0).into()));
+        let stamps = self.files.iter().chain(&self.folders).filter_map(|file| file.stamp);
+        let ticks = stamps.filter(|stamp| is_recent(*stamp)).map(tick_of);
         for _ in 0..ticks.max().unwrap_or_default().as_millis() / KERNEL_TICK.as_millis() {
             std::thread::sleep(KERNEL_TICK);
             DiskWatch::note_life();
@@ -122,11 +153,16 @@ impl Inputs {
                 }
             }
             Ok(file) if file.is_dir() && is_explicit => {
+                let has_cache = stamp_of(&path.join(BYTECODE)).map_err(failed)?.is_some();
                 let (stamp, files) = (stamp_of(path).map_err(failed)?, self.files_in(path).map_err(failed)?);
-                if self.listing.outputs.iter().any(|output| lies_in(output.as_ref(), path))
-                    || files.iter().any(|file| file.as_bytes().ends_with(b".py"))
-                {
-                    self.written_folders.push((path.into(), files.iter().cloned().collect()));
+                let has_output = self.listing.outputs.iter().any(|output| lies_in(output.as_ref(), path));
+                if has_output || files.iter().any(|file| file.as_bytes().ends_with(b".py")) {
+                    self.written_folders.push(WrittenFolder {
+                        path: path.into(),
+                        files: files.iter().cloned().collect(),
+                        stamp: stamp.filter(|_| !has_output),
+                        has_cache,
+                    });
                 } else {
                     self.folders.push(input(stamp));
                 }
@@ -134,27 +170,28 @@ impl Inputs {
             }
             Err(error) if !shows_absence(&error) => return Err(failed(error)),
             _ if role == Role::Input => return refusal("is not there, or is neither a file nor a folder"),
+            Ok(file)
+                if file.file_type().is_fifo() && !self.arguments.is_empty() && !system::is_open_for_writing(path) =>
+            {
+                return refusal(
+                    "is a pipe, which could not be read again after a restart. Give a file, or pipe it into standard \
+                     input. If the job only writes to it, name it with --output",
+                );
+            }
+            _ if role == Role::Part => {}
             _ => self.files.push(input(None)),
         }
         Ok(())
     }
 
     /// But for those that the job makes.
-    fn files_in(&self, folder: &Path) -> io::Result<Vec<OsString>> {
+    pub(super) fn files_in(&self, folder: &Path) -> io::Result<Vec<OsString>> {
         let files: Vec<_> = patiently(|| fs::read_dir(folder)?.map(|file| Ok(file?.path())).collect())?;
-        Ok(files
-            .into_iter()
-            .filter(|file| !file.ends_with(BYTECODE) && !self.is_output(file))
-            .map(Into::into)
-            .collect())
+        Ok(files.into_iter().filter(|file| !self.is_made_by_job(file)).map(Into::into).collect())
     }
 
-    /// Each input folder in which the job makes files, and any other file that it has gained.
-    pub(super) fn gains(&self) -> impl Iterator<Item = (&Path, io::Result<Option<OsString>>)> {
-        self.written_folders.iter().map(|(folder, old)| {
-            let files = self.files_in(folder.as_ref());
-            (folder.as_ref(), files.map(|files| files.into_iter().find(|file| !old.contains(file))))
-        })
+    pub(super) fn is_made_by_job(&self, file: &Path) -> bool {
+        file.ends_with(BYTECODE) || self.is_output(file)
     }
 
     pub(super) fn is_output(&self, path: &Path) -> bool {
@@ -170,16 +207,6 @@ pub fn failed_look(path: &Path, error: &io::Error) -> String {
 fn lies_in(path: &Path, folder: &Path) -> bool {
     let by = |whole: fn(&Path) -> io::Result<PathBuf>| Some(whole(path).ok()?.starts_with(whole(folder).ok()?));
     by(|path| path.canonicalize()).or_else(|| by(|path| absolute(path))) == Some(true)
-}
-
-/// The whole argument, and the value in `NAME=VALUE`.
-fn paths_in(argument: &OsStr) -> impl Iterator<Item = OsString> {
-    let value = argument.as_bytes().splitn(2, |byte| *byte == b'=').nth(1).map(OsStr::from_bytes);
-    // Such a path means one thing to the launcher and another to a rank, or at another time.
-    let is_made_by_kernel = |path: &Path| {
-        ["/dev", "/proc", "/sys"].iter().any(|folder| path.starts_with(folder)) && !path.starts_with("/dev/shm")
-    };
-    [argument].into_iter().chain(value).filter(move |path| !is_made_by_kernel(path.as_ref())).map(OsString::from)
 }
 
 /// The file that `execvp` would run.

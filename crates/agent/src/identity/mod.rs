@@ -5,23 +5,32 @@
 //! nothing start, commit or finish without their agreement. Rank 0's `stdin` is a stream, and has rules of its own.
 
 mod check;
+mod events;
 mod hashing;
+mod imports;
 mod inputs;
 mod place;
 mod refusals;
+mod source;
+mod spool;
 mod stdin;
 mod stored;
 mod way;
+mod words;
 
 use std::sync::{Mutex, MutexGuard};
 
 pub use check::{Check, Memory, RankCode};
 use hashferry_protocol::{Digest, Entry, Name};
 pub use inputs::{HASH_SEED, Inputs, hash_seed};
-pub use stdin::{adopt_stdin, keep_stdin, stdin_files};
+pub use source::{adopt_stdin, keep_stdin, note_stop, stdin_files};
 
 /// Stands for no file, or for a variable that is not set.
 const ABSENT: Digest = [0; 16];
+/// Stands for code of the user's, whatever its bytes.
+const PRESENT: Digest = [1; 16];
+/// Stands for a file that the job has gone on without, or without checking. No file that comes back equals it.
+const GONE: Digest = [2; 16];
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("nobody panics with it locked")

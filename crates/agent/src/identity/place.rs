@@ -52,3 +52,8 @@ impl SearchPath {
         Ok(self.find(end, reach)?.filter(|(first, _)| first == path).map(|_| end.into()))
     }
 }
+
+/// Whether it is part of a Python package that an installer has put there.
+pub fn is_installed(path: &Path) -> bool {
+    path.to_string_lossy().contains("-packages/")
+}

@@ -25,6 +25,14 @@ impl Refusals<'_> {
         Error::new(ErrorKind::Usage, message)
     }
 
+    pub fn added(&self, name: &Name) -> Error {
+        self.changed(format_args!("{name} is new to the job"))
+    }
+
+    pub fn left_out(&self, name: &Name) -> Error {
+        self.changed(format_args!("{name} is gone, or is no longer named"))
+    }
+
     pub fn edited(&self, path: &Path) -> Error {
         self.here(format_args!(
             "{} has changed while the job ran, so nothing since then counts. If the job writes that file, name it with \
@@ -35,8 +43,15 @@ impl Refusals<'_> {
         ))
     }
 
+    pub fn differs_from_before(&self, what: impl Display) -> Error {
+        self.here(format_args!("{what} is not what this launch began with. Give every host the same, and launch again"))
+    }
+
     pub fn ranks_differ(&self, name: &Name) -> Error {
-        let input = self.0.name_list("input");
+        let [input, output] = ["input", "output"].map(|list| self.0.name_list(list));
+        if matches!(name, Name::Origin(..)) {
+            return self.here(format_args!("{name} differs between ranks. If that is meant, name yours with {output}"));
+        }
         self.here(format_args!("ranks have loaded different files as {name}. If that is meant, name each with {input}"))
     }
 
@@ -80,6 +95,14 @@ impl Refusals<'_> {
     pub fn stdin(&self, why: BadStdin) -> Error {
         match why {
             BadStdin::Changed => self.changed("standard input has changed"),
+            BadStdin::Longer(bytes) => self.here(format_args!(
+                "standard input has changed: it goes on after the {bytes} bytes that the commits in {} were made from, \
+                 so its producer may have been killed then. Start afresh in another folder, or give just those bytes",
+                self.0.folder
+            )),
+            BadStdin::Withheld(why) => {
+                self.here(format_args!("rank 0 reads standard input, but {why}, or have the solver open a file"))
+            }
             BadStdin::Terminal => self.here(
                 "rank 0 reads standard input, which is a terminal and could not be given again after a restart. \
                  Redirect it from a file, a pipe or /dev/null",

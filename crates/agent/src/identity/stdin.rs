@@ -6,142 +6,26 @@
 //! no input at all is given as an empty file, whose time of access does.
 
 use std::fs::{File, FileTimes};
-use std::io::{self, IsTerminal, PipeWriter, Read, Seek, SeekFrom, Write};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::os::unix::fs::{FileExt, FileTypeExt};
-use std::sync::{Arc, Mutex, OnceLock};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::io::{self, IsTerminal, PipeWriter, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, UNIX_EPOCH};
 
 use hashferry_control::Stamp;
-use rustix::event::{PollFd, PollFlags, poll};
-use rustix::io::{ioctl_fionread, retry_on_intr};
-use rustix::net::{RecvFlags, recv};
-use rustix::pipe::{SpliceFlags, fcntl_setpipe_size, tee};
+use rustix::event::{PollFd, PollFlags};
+use rustix::io::ioctl_fionread;
+use rustix::pipe::fcntl_setpipe_size;
 use serde::{Deserialize, Serialize};
 
 use super::hashing::shorten;
+use super::source::{Access, SPOOL_CHECK, Source, wait};
+use super::spool::PAGE_BYTES;
 use super::{Digest, lock};
-use crate::{mailbox, system};
-
-/// Any pipe takes this much in one piece.
-const PAGE_BYTES: usize = 4096;
+use crate::mailbox;
 
 /// Stands in the pipe for an input that cannot be given, so that only a rank which reads is refused.
 const NO_INPUT: &[u8] = b"\n";
-
-/// A thread that waits for input looks at the spool this often, since another may have taken what came.
-const SPOOL_CHECK: Duration = Duration::from_millis(200);
-
-static SOURCE: OnceLock<Source> = OnceLock::new();
-
-/// Makes this process's standard input that of rank 0.
-pub fn keep_stdin() -> io::Result<()> {
-    let input = File::from(io::stdin().as_fd().try_clone_to_owned()?);
-    let kind = input.metadata()?.file_type();
-    let spool = || tempfile::tempfile_in(system::default_parent_dir());
-    let spool = (kind.is_fifo() || kind.is_socket())
-        .then(|| spool().or_else(|_| hashferry_control::memory_file("hashferry-stdin", 0)));
-    adopt_stdin([input].into_iter().chain(spool.transpose()?));
-    Ok(())
-}
-
-/// What an agent in another process needs for [`adopt_stdin`].
-pub fn stdin_files<'a>() -> impl Iterator<Item = BorrowedFd<'a>> {
-    SOURCE.get().into_iter().flat_map(|source| [&source.input].into_iter().chain(&source.spool)).map(File::as_fd)
-}
-
-pub fn adopt_stdin(mut files: impl Iterator<Item = File>) {
-    if let Some(input) = files.next() {
-        let start = (&input).stream_position().unwrap_or(0);
-        SOURCE.get_or_init(|| Source { input, start, spool: files.next(), turn: Mutex::default() });
-    }
-}
-
-struct Source {
-    input: File,
-    /// Where a file stood at the launch. It is left there.
-    start: u64,
-    /// All that has been taken from a pipe or a socket, in a file with no name.
-    spool: Option<File>,
-    turn: Mutex<()>,
-}
-
-/// Whether bytes that are not yet spooled leave the launcher's input.
-#[derive(Clone, Copy, PartialEq)]
-enum Access {
-    Peek,
-    Take,
-}
-
-impl Source {
-    /// Gives 0 at the end, and `None` if nothing has come yet. Only the start can be peeked at.
-    fn read_at(&self, page: &mut [u8], offset: u64, access: Access) -> io::Result<Option<usize>> {
-        let Some(spool) = &self.spool else {
-            return match self.input.read_at(page, self.start + offset) {
-                // `nohup` leaves one that is open only for writing.
-                Err(error) if error.raw_os_error() == Some(libc::EBADF) => Ok(Some(0)),
-                count => count.map(Some),
-            };
-        };
-        let _turn = self.turn.lock();
-        while let (end, true) = spool.metadata().map(|file| (file.len(), file.len() <= offset))? {
-            if !wait(&mut [PollFd::new(&self.input, PollFlags::IN)], Some(Duration::ZERO))? {
-                return Ok(None);
-            }
-            if access == Access::Peek {
-                return self.peek(page).map(Some);
-            }
-            // The agents of one launcher share the spool's position. It is 0 unless one of them has a page in hand.
-            if (&*spool).seek(SeekFrom::Current(1))? != 1 {
-                return Err(io::Error::other("part of it was lost with an agent"));
-            }
-            let count = retry_on_intr(|| rustix::io::read(&self.input, &mut *page))?;
-            spool.write_all_at(&page[..count], end)?;
-            (&*spool).rewind()?;
-            if count == 0 {
-                break;
-            }
-        }
-        spool.read_at(page, offset).map(Some)
-    }
-
-    fn peek(&self, page: &mut [u8]) -> io::Result<usize> {
-        if self.input.metadata()?.file_type().is_socket() {
-            return Ok(recv(&self.input, page, RecvFlags::PEEK)?.0);
-        }
-        let (mut copy, writer) = io::pipe()?;
-        tee(&self.input, writer, page.len(), SpliceFlags::empty())?;
-        copy.read(page)
-    }
-
-    fn take_within(&self, page: &mut [u8], offset: u64, patience: Duration) -> io::Result<Option<usize>> {
-        let began = Instant::now();
-        loop {
-            let count = self.read_at(page, offset, Access::Take)?;
-            if count.is_some() || began.elapsed() >= patience {
-                return Ok(count);
-            }
-            wait(&mut [PollFd::new(&self.input, PollFlags::IN)], Some(SPOOL_CHECK))?;
-        }
-    }
-
-    /// Whether it is known by now to give nothing.
-    fn is_empty(&self) -> io::Result<bool> {
-        let has_bytes = self.input.metadata().map(|file| file.is_file() && file.len() > self.start)?;
-        Ok(!has_bytes && matches!(self.read_at(&mut [0], 0, Access::Peek), Ok(Some(0))))
-    }
-
-    /// Only a file has one.
-    fn stamp(&self) -> io::Result<Option<Stamp>> {
-        self.input.metadata().map(|file| file.is_file().then(|| file.into()))
-    }
-}
-
-/// Returns whether any is ready.
-fn wait(files: &mut [PollFd<'_>], patience: Option<Duration>) -> io::Result<bool> {
-    let patience = patience.and_then(|time| time.try_into().ok());
-    Ok(retry_on_intr(|| poll(files, patience.as_ref()))? > 0)
-}
 
 /// As much of the input as rank 0 may have read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -161,6 +45,10 @@ struct Given {
 /// Why what rank 0 has read must not count.
 pub enum BadStdin {
     Changed,
+    /// A pipe goes on after all the bytes with which it ended before.
+    Longer(u64),
+    /// The launcher's own starter gives it none, for this reason.
+    Withheld(String),
     Terminal,
     /// It has paused for too long to be compared with a commit.
     Silent,
@@ -189,7 +77,8 @@ pub struct Feed {
 enum Supply {
     Pipe(Arc<Mutex<Given>>),
     Empty,
-    /// These two are pipes with `NO_INPUT`.
+    /// These three are pipes with `NO_INPUT`.
+    Withheld(String),
     Terminal,
     Elsewhere,
 }
@@ -210,11 +99,13 @@ fn is_read(file: &File) -> io::Result<bool> {
 
 impl Feed {
     /// `None` unless the launcher keeps its input for rank 0.
-    pub fn start(is_elsewhere: bool) -> io::Result<Option<Self>> {
-        let Some(source) = SOURCE.get() else { return Ok(None) };
+    pub fn start(is_elsewhere: bool, withheld: Option<String>) -> io::Result<Option<Self>> {
+        let Some(source) = Source::get() else { return Ok(None) };
         let stamp = source.stamp()?;
         let supply = if is_elsewhere {
             Supply::Elsewhere
+        } else if let Some(why) = withheld {
+            Supply::Withheld(why)
         } else if source.input.is_terminal() {
             Supply::Terminal
         } else if source.is_empty()? {
@@ -239,21 +130,40 @@ impl Feed {
         Ok(Some(Self { file: OwnedFd::from(pipe).into(), source, stamp, supply }))
     }
 
-    /// Fails unless the input begins with what a commit has taken.
-    pub fn compare(&self, committed: Taken, patience: Duration) -> Result<(), BadStdin> {
-        if matches!(self.supply, Supply::Terminal | Supply::Elsewhere) {
-            return Ok(());
+    pub fn is_elsewhere(&self) -> bool {
+        matches!(self.supply, Supply::Elsewhere)
+    }
+
+    /// Reads as far as a commit has, and gives what is there now. That must be the same, unless a change is accepted.
+    pub fn compare(&self, committed: Taken, is_accepted: bool, patience: Duration) -> Result<Taken, BadStdin> {
+        match &self.supply {
+            Supply::Terminal | Supply::Elsewhere => return Ok(committed),
+            Supply::Withheld(why) => return Err(BadStdin::Withheld(why.clone())),
+            Supply::Pipe(_) | Supply::Empty => {}
         }
-        let take = |page: &mut [u8], offset| self.source.take_within(page, offset, patience)?.ok_or(BadStdin::Silent);
         let (mut hasher, mut page) = (blake3::Hasher::new(), [0; PAGE_BYTES]);
-        while hasher.count() < committed.bytes {
-            let page = &mut page[..(committed.bytes - hasher.count()).min(PAGE_BYTES as u64) as usize];
-            let count @ 1.. = take(page, hasher.count())? else { break };
-            hasher.update(&page[..count]);
+        let mut take = |bytes: u64| {
+            while hasher.count() < bytes {
+                let page = &mut page[..(bytes - hasher.count()).min(PAGE_BYTES as u64) as usize];
+                let count = self.source.take_within(page, hasher.count(), patience)?.ok_or(BadStdin::Silent)?;
+                if count == 0 {
+                    check_end(self.source)?;
+                    break;
+                }
+                hasher.update(&page[..count]);
+            }
+            let (has_ended, digest) = (committed.has_ended || hasher.count() < bytes, shorten(hasher.finalize()));
+            Ok::<_, BadStdin>(Taken { bytes: hasher.count(), has_ended, digest })
+        };
+        let mut now = take(committed.bytes)?;
+        if committed.has_ended {
+            let begins_alike = now == committed;
+            now = take(if is_accepted { u64::MAX } else { committed.bytes + 1 })?;
+            if begins_alike && self.source.is_piped() && (1..now.bytes).contains(&committed.bytes) {
+                return Err(BadStdin::Longer(committed.bytes));
+            }
         }
-        let is_same = shorten(hasher.finalize()) == committed.digest
-            && (!committed.has_ended || take(&mut page, committed.bytes)? == 0);
-        if is_same { Ok(()) } else { Err(BadStdin::Changed) }
+        if is_accepted || now == committed { Ok(now) } else { Err(BadStdin::Changed) }
     }
 
     /// What the job has taken by now, in this attempt or before its commit.
@@ -265,7 +175,8 @@ impl Feed {
                 let nothing = Taken { bytes: 0, has_ended: true, digest: shorten(blake3::hash(&[])) };
                 return Ok(committed.max(is_read(&self.file)?.then_some(nothing)));
             }
-            Supply::Terminal | Supply::Elsewhere if unread_bytes()? > 0 => return Ok(committed),
+            _ if unread_bytes()? > 0 => return Ok(committed),
+            Supply::Withheld(why) => return Err(BadStdin::Withheld(why.clone())),
             Supply::Terminal => return Err(BadStdin::Terminal),
             Supply::Elsewhere => return Err(BadStdin::Elsewhere),
         };
@@ -288,6 +199,11 @@ impl Feed {
     }
 }
 
+fn check_end(source: &Source) -> io::Result<()> {
+    let why = "it has ended as the job was told to stop, so the signal may have cut it short";
+    if source.is_end_true() { Ok(()) } else { Err(io::Error::other(why)) }
+}
+
 /// Ends with the input, or once the pipe has no reader.
 fn feed(source: &Source, mut pipe: &PipeWriter, given: &Mutex<Given>) -> io::Result<()> {
     let (mut page, mut offset) = ([0; PAGE_BYTES], 0);
@@ -300,6 +216,9 @@ fn feed(source: &Source, mut pipe: &PipeWriter, given: &Mutex<Given>) -> io::Res
             }
             continue;
         };
+        if count == 0 {
+            check_end(source)?;
+        }
         let mut given = lock(given);
         given.has_ended = count == 0;
         given.hasher.update(&page[..count]);

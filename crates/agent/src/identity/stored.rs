@@ -1,5 +1,6 @@
 //! The list on disk. Each rank's annex holds a part, and the commit's list is all of them together.
 
+use std::ffi::OsString;
 use std::io;
 
 use hashferry_store::{Chain, Commit, Folder};
@@ -24,6 +25,14 @@ pub enum Item {
     Entry(Entry, Option<Place>),
     /// Replaces any earlier one.
     Stdin(Taken),
+}
+
+impl Item {
+    /// That of its place.
+    pub fn path(&self) -> Option<&OsString> {
+        let Self::Entry(_, Some(place)) = self else { return None };
+        Some(&place.path)
+    }
 }
 
 pub fn push(annex: &mut Vec<u8>, item: &Item) {

@@ -1,20 +1,16 @@
 //! The folders and links on the way to a file. Moving one changes what a path leads to, and no file's own stamp.
 
-use std::collections::{BTreeSet, HashMap};
-use std::ffi::OsString;
+use std::collections::BTreeSet;
 use std::fs::Metadata;
 use std::io;
-use std::mem::MaybeUninit;
-use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use hashferry_control::Stamp;
-use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
 use super::hashing::{is_newer, patiently, shows_absence};
-use crate::{DiskWatch, system};
+use crate::system;
 
 /// The kernel follows no more in one path.
 const MOST_LINKS: usize = 40;
@@ -79,40 +75,4 @@ fn shows_move(step: &Path, own: Metadata, since: Duration) -> io::Result<bool> {
     let has_parent_changed = own_stamp(&step.join(".."))?.is_some_and(|up| up.changed + RENAME_TIME >= now.changed);
     // The first look may have come between the kernel's setting of the two times.
     Ok(has_parent_changed && own_stamp(step)? == Some(now))
-}
-
-/// The kernel's word on which folders this host has renamed, since a new file in one wipes that from its times.
-pub struct Renames {
-    /// `None` if the user has no queue left.
-    queue: Option<OwnedFd>,
-    folders: HashMap<i32, Vec<OsString>>,
-    renamed: Vec<OsString>,
-}
-
-impl Renames {
-    pub fn watch<'a>(steps: impl Iterator<Item = &'a OsString>) -> Self {
-        let mut steps = steps.peekable();
-        let queue = steps.peek().and_then(|_| inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok());
-        let (events, mut folders) =
-            (WatchFlags::MOVE_SELF | WatchFlags::ONLYDIR | WatchFlags::DONT_FOLLOW, HashMap::<_, Vec<_>>::new());
-        for step in steps.inspect(|_| DiskWatch::note_life()) {
-            if let Some(Ok(watch)) = queue.as_ref().map(|queue| inotify::add_watch(queue, step, events)) {
-                folders.entry(watch).or_default().push(step.clone());
-            }
-        }
-        Self { queue, folders, renamed: Vec::new() }
-    }
-
-    pub fn so_far(&mut self) -> Vec<OsString> {
-        if let Some(queue) = &self.queue {
-            let mut buffer = [MaybeUninit::uninit(); 1024];
-            let mut events = inotify::Reader::new(queue, &mut buffer);
-            while let Ok(event) = events.next() {
-                if event.events().contains(ReadFlags::MOVE_SELF) {
-                    self.renamed.extend(self.folders.remove(&event.wd()).unwrap_or_default());
-                }
-            }
-        }
-        self.renamed.clone()
-    }
 }

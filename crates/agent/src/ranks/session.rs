@@ -445,7 +445,7 @@ impl Session {
         match message {
             ToAgent::Loaded(code) => offer(check.note_code(self.pid, &mut self.code, std::mem::take(code))?),
             ToAgent::Ready => {
-                offer(check.note_ready(self.pid, &self.code)?);
+                offer(check.note_ready(self.pid, self.shared.ranks[post], &mut self.code)?);
                 check.take_notice().into_iter().for_each(|notice| self.shared.tell(post, News::Notice(notice)));
             }
             ToAgent::Cut(cut) | ToAgent::LocalSave(cut) => {

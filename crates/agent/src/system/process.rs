@@ -3,9 +3,47 @@
 use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
+
+/// What a process was given. Paths are `None` where the kernel does not show them.
+#[derive(Hash)]
+pub struct Invocation {
+    pub arguments: Vec<OsString>,
+    pub folder: Option<PathBuf>,
+    /// The one in which it started, if a shell or `mpirun` started it.
+    pub first_folder: Option<PathBuf>,
+    pub stdin: Option<PathBuf>,
+}
+
+impl Invocation {
+    pub fn of(pid: u32) -> Self {
+        let [folder, stdin] = ["cwd", "fd/0"].map(|link| fs::read_link(format!("/proc/{pid}/{link}")).ok());
+        Self { arguments: arguments_of(pid), folder, first_folder: variable_of(pid, "PWD").map(Into::into), stdin }
+    }
+}
+
+/// As it was when the process started.
+pub fn variable_of(pid: u32, name: &str) -> Option<OsString> {
+    let (all, start) = (fs::read(format!("/proc/{pid}/environ")).ok()?, format!("{name}="));
+    let value = all.split(|byte| *byte == 0).find_map(|entry| entry.strip_prefix(start.as_bytes()))?;
+    Some(OsStr::from_bytes(value).into())
+}
+
+/// Whether the process has this file open, and only to write.
+pub fn is_writing(pid: u32, path: &Path) -> bool {
+    let inode = |path: &Path| path.metadata().map(|file| (file.dev(), file.ino())).ok();
+    let (Some(file), Ok(descriptors)) = (inode(path), fs::read_dir(format!("/proc/{pid}/fd"))) else { return false };
+    descriptors.flatten().any(|link| is_open_for_writing(&link.path()) && inode(&link.path()) == Some(file))
+}
+
+/// The same for one descriptor, whose link has its mode.
+pub fn is_open_for_writing(link: &Path) -> bool {
+    link.symlink_metadata().is_ok_and(|link| link.mode() & (libc::S_IRUSR | libc::S_IWUSR) == libc::S_IWUSR)
+}
 
 /// Without the program's name.
 pub fn arguments_of(pid: u32) -> Vec<OsString> {

@@ -5,14 +5,18 @@ mod names;
 mod starter;
 
 use std::collections::HashSet;
+use std::fs::File;
+use std::io;
 use std::net::IpAddr;
+use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
 use std::time::Instant;
 
-use hashferry_agent::{Arrangement, Hosts, Launch, Placement, is_own, resolve_all};
+use hashferry_agent::{Arrangement, Blocking, Hosts, Launch, Placement, is_own, resolve_all};
 use hashferry_control::Secret;
 use hashferry_control::env::SECRET as SECRET_VARIABLE;
+use rustix::fs::{FileType, fstat};
 
 use crate::args::Options;
 use crate::error::{Result, usage};
@@ -103,24 +107,28 @@ impl<'a> Cluster<'a> {
         self.task.is_some()
     }
 
-    /// Whether every host gets its own copy of one input, which stops for all if one does not read.
-    pub fn copies_input(&self) -> bool {
-        self.task.as_ref().is_some_and(Task::has_copy_of_input)
+    /// For the first host: why it has no standard input, with a remedy. A starter gives its own to task 0, wherever that is.
+    pub fn why_no_input(&self) -> Option<String> {
+        let device = |path| std::fs::metadata(path).map(|file| file.rdev()).ok();
+        let Task { starter, number, .. } = self.task.as_ref()?;
+        (*number > 0 && device("/dev/stdin") == device("/dev/null")).then(|| {
+            format!(
+                "the first host of the list, {}, is task {number}, to which {starter} gives no input: list the host \
+                 that runs {starter} first",
+                self.names[0]
+            )
+        })
     }
 
-    /// For the first host, which reads the points. A starter gives its input to its task 0, wherever that is.
-    pub fn check_has_input(&self) -> Result<()> {
-        let device = |path| std::fs::metadata(path).map(|file| file.rdev()).ok();
-        match &self.task {
-            Some(Task { starter, number: number @ 1.., .. }) if device("/dev/stdin") == device("/dev/null") => {
-                Err(usage(format!(
-                    "the first host of the list, {}, reads the points, but it is task {number}, to which {starter} \
-                     gives no input: list the host that runs {starter} first, or give the points as a file",
-                    self.names[0]
-                )))
-            }
-            _ => Ok(()),
+    /// For the other hosts. Each may get its own copy of the input, which stops for all if one does not read. A file or a
+    /// terminal holds nobody up, and may be the first host's too.
+    pub fn discard_input(&self) -> io::Result<()> {
+        let is_copy = self.task.as_ref().is_some_and(Task::has_copy_of_input);
+        if is_copy && FileType::from_raw_mode(fstat(io::stdin())?.st_mode) == FileType::Fifo {
+            let mut input = Blocking(File::from(io::stdin().as_fd().try_clone_to_owned()?));
+            std::thread::Builder::new().name("discard".into()).spawn(move || io::copy(&mut input, &mut io::sink()))?;
         }
+        Ok(())
     }
 
     pub fn placement(&self) -> Result<Placement> {

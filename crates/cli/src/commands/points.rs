@@ -6,15 +6,13 @@ mod kept;
 mod lines;
 mod replies;
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread;
 
-use hashferry_agent::{Blocking, Event, Launch, Pace, RecapSource};
+use hashferry_agent::{Event, Launch, Pace, RecapSource};
 use hashferry_workloads::answer::{self, Outcome};
 use hashferry_workloads::job::{Method, PauliJob};
 use hashferry_workloads::pauli::{Asker, Dialogue};
@@ -54,13 +52,13 @@ impl Server {
         let (sender, receiver) = mpsc::sync_channel(0);
         let cannot_start = |error| hashferry_agent::blame("cannot read the points", &error, ErrorKind::Failed);
         if machine > 0 {
-            if input::is_standard(&path) && cluster.copies_input() {
-                discard_pipe(input::open(Path::new("-"))?).map_err(cannot_start)?;
+            if input::is_standard(&path) {
+                cluster.discard_input().map_err(cannot_start)?;
             }
             return Ok(Some((Self::default(), receiver)));
         }
-        if input::is_standard(&path) {
-            cluster.check_has_input()?;
+        if let Some(why) = cluster.why_no_input().filter(|_| input::is_standard(&path)) {
+            return Err(usage(format!("the points come from standard input, but {why}, or give the points as a file")));
         }
         let watch = input::watch(&path, launch.timeout);
         let (file, server, (answer_sender, answers)) = (input::open(&path)?, Self::default(), mpsc::channel());
@@ -70,9 +68,9 @@ impl Server {
             Method::Afresh => replies.dialogue = Some(answer_sender),
             _ => replies.unannounced = Some(job.parameters.clone()),
         }
-        let is_file = file.metadata().is_ok_and(|it| it.is_file());
+        let first = file.metadata().map_err(|error| input::unreadable(&path, &error))?;
         drop(watch);
-        if launch.pace != Pace::Never && is_file {
+        if launch.pace != Pace::Never && first.is_file() {
             replies.kept = Some(kept_answers(whole_job, launch));
         }
         *server.replies() = replies;
@@ -84,7 +82,7 @@ impl Server {
             // Points are checked against the gates alone.
             job.observable = Vec::new();
         }
-        let source = Source { file, path: path.clone(), timeout: launch.timeout };
+        let source = Source { file, path: path.clone(), timeout: launch.timeout, first };
         let read = move || {
             if let Err(error) = reader.serve(source, job, &sender, &answers, &recap) {
                 let what = format!("cannot read {}", path.display());
@@ -221,16 +219,8 @@ impl Server {
 }
 
 fn kept_answers(job: &Job, launch: &Launch) -> KeptAnswers {
-    let key = blake3::keyed_hash(&program_key("hashferry answers 1", job), &launch.processes.to_le_bytes());
+    let key = blake3::keyed_hash(&program_key("hashferry answers 2", job), &launch.processes.to_le_bytes());
     KeptAnswers::open(launch.dir.as_deref(), key.into(), launch.timeout)
-}
-
-/// Reads this host's copy of the points to its end. A file or a terminal holds nobody up, and may be the first host's too.
-fn discard_pipe(input: File) -> io::Result<()> {
-    if !input.metadata()?.file_type().is_fifo() {
-        return Ok(());
-    }
-    spawn("discard", move || drop(io::copy(&mut Blocking(input), &mut io::sink())))
 }
 
 fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {

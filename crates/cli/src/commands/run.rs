@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::Instant;
 
-use hashferry_agent::{DiskWatch, Inputs, Outcome};
+use hashferry_agent::{DiskWatch, ErrorKind, Inputs, Outcome, blame};
 use hashferry_control::Listing;
 use serde::Serialize;
 
@@ -42,8 +42,12 @@ pub fn run(Run { command, accept_changes, files, options }: &Run) -> Result<()> 
     let mut launcher = Launcher::new(options, &cluster, command.clone(), identity(command))?;
     let FileOptions { input: inputs, host_input: host_inputs, output: outputs, env } = files.clone();
     let watch = DiskWatch::over_inputs(launcher.launch.timeout);
-    let inputs = Inputs::find(Some(&command[0]), &command[1..], Listing { env, inputs, host_inputs, outputs })?;
+    let mut inputs = Inputs::find(Some(&command[0]), &command[1..], Listing { env, inputs, host_inputs, outputs })?;
     drop(watch);
+    match launcher.machine {
+        0 => inputs.withheld_stdin = cluster.why_no_input(),
+        _ => cluster.discard_input().map_err(|error| blame("cannot read standard input", &error, ErrorKind::Failed))?,
+    }
     (launcher.launch.inputs, launcher.launch.accept_changes) = (Some(inputs.into()), *accept_changes);
     let finished = launcher.run(None, |_| Ok(()))?;
     finished.deliver(|outcome| outcome.map_or(Ok(()), |outcome| show(&outcome, options, &cluster, launched)))

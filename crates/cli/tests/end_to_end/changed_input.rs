@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use rustix::process::Signal;
 
 use crate::own_solvers::example;
-use crate::support::{Running, Scratch};
+use crate::support::{BINARY, Finished, Running, Scratch};
 
 const STORED: &str = "--commit-every 5 --dir state";
 const RESUMED: &str = "resumed from round";
@@ -212,16 +212,14 @@ fn an_edit_that_no_commit_follows_gives_no_result() {
 }
 
 #[test]
-fn a_program_that_is_rebuilt_while_the_job_runs_stops_it_at_its_next_restart() {
+fn a_program_that_is_rebuilt_while_the_job_runs_stops_it() {
     let scratch = Scratch::new();
     shell(&scratch, &format!("cp {} solver", example("plodding")));
     let mut run = scratch.start(&format!("run {STORED} -n 2 --accept-changes -- ./solver"));
     await_commit(&mut run);
     shell(&scratch, "cp solver new; echo >> new; mv new solver");
-    let round = run.committed_round();
-    run.wait_for("more commits", |run| (run.committed_round() > round + 10).then_some(()));
-    run.rank(1).signal(Signal::KILL);
-    assert!(!run.finish().expect(2, &["restart 1", "the program ./solver has changed"]).stderr.contains(RESUMED));
+    run.finish().expect(2, &["solver has changed while the job ran"]);
+    scratch.run(&format!("run {STORED} -n 2 -- ./solver")).expect(2, &["the program ./solver has changed"]);
 }
 
 #[test]
@@ -272,4 +270,63 @@ fn a_cleaner_that_removes_a_running_jobs_old_files_takes_neither_the_job_nor_its
     assert!(run.finish().expect(0, &[RESUMED]).stdout.contains("the sum is 10100"));
     scratch.write("rate", "2");
     scratch.run(&command).expect(2, &["rate has changed"]);
+}
+
+/// The command is given by a line of shell.
+fn run_line(scratch: &Scratch, options: &str, command: &str) -> Finished {
+    let line = format!("{BINARY} run --dir state -n 2 {options} -- {}", command.replace("SOLVER", &example("storing")));
+    Running::start(scratch.program("bash").args(["-c", &line])).finish()
+}
+
+#[test]
+fn a_deck_is_checked_however_it_is_handed_over() {
+    let direct = [
+        "SOLVER -vi'my deck'",
+        "SOLVER --set=a=1,'my deck'",
+        "SOLVER /dev/fd/7 7< 'my deck'",
+        "sh -c 'cat my\\ deck | SOLVER'",
+    ];
+    let wrappers = [
+        "exec SOLVER @'my deck'",
+        "SOLVER < 'my deck'",
+        "cp my* copy.$$; exec SOLVER copy.$$",
+        "cd state; exec SOLVER ../my*",
+    ];
+    for (command, wrapper) in
+        direct.map(|command| (command, "")).into_iter().chain(wrappers.map(|line| ("sh job", line)))
+    {
+        let scratch = Scratch::new();
+        scratch.write("job", wrapper.replace("SOLVER", &example("storing")));
+        for (deck, options, status) in
+            [("1", "", 0), ("1", "", 0), ("2", "", 2), ("2", "--accept-changes", 0), ("1", "", 2)]
+        {
+            scratch.write("my deck", deck);
+            println!("{command}, {wrapper}, {deck} {options}");
+            run_line(&scratch, options, command).expect(status, &[]);
+        }
+    }
+}
+
+#[test]
+fn what_a_job_writes_under_such_names_blocks_no_resume() {
+    let line = "echo $$ >> early; SOLVER -oearly --to=late own.$HASHFERRY_RANK >> log; echo $$ >> late";
+    for command in [&format!("sh -c '{line}'"), "sh job"] {
+        let scratch = Scratch::new();
+        scratch.write(
+            "job",
+            line.replace("SOLVER", &example("storing"))
+                .replace("echo $$ >> early", "exec 5>> early; echo $$ >&5; echo $$ > own.1"),
+        );
+        scratch.write("log", "of an earlier job");
+        for options in ["", "", "--accept-changes", "--machines 2"] {
+            run_line(&scratch, options, command).expect(0, &[]);
+        }
+    }
+}
+
+#[test]
+fn an_argument_may_be_a_pipe_only_to_write_to() {
+    let scratch = Scratch::new();
+    run_line(&scratch, "", "SOLVER <(echo 1)").expect(2, &["is a pipe, which could not be read again"]);
+    run_line(&scratch, "", "SOLVER >(cat)").expect(0, &[]);
 }

@@ -1,5 +1,7 @@
 //! A job's list still binds after a host's absence, another order of the hosts, and a change of P or of the machines.
 
+mod drawn;
+
 use std::fs;
 
 use crate::moved_inputs::{Cluster, EVERYONE, RESUMED, cluster_with_library, mend_library};
@@ -188,7 +190,7 @@ impl Checkouts {
     fn new() -> Option<Self> {
         let scratch = cluster_with_library([0, 1, 0])?.scratch;
         shell(&scratch, "mv host-0 old; mv host-1 new; cp -r new third; echo >> third/own.so");
-        let load = "case $LOADERS in *$HASHFERRY_RANK*) export LD_PRELOAD=$PWD/$CHECKOUT/own.so; esac";
+        let load = "case $LOADERS in *$HASHFERRY_RANK*) export LOAD=$PWD/$CHECKOUT/own.so; esac";
         scratch.write("solver.sh", format!("{load}; exec {}", example("storing")));
         Some(Self(scratch))
     }
@@ -266,8 +268,7 @@ fn a_change_after_an_accepted_one_is_refused_on_any_number_of_machines() {
 fn so_it_is_in_a_take_over() {
     for is_loaded in [true, false] {
         let Some(cluster) = cluster_with_library([0; 3]) else { return };
-        let wrapper = fs::read_to_string(cluster.scratch.path("solver.sh")).unwrap();
-        cluster.scratch.write("solver.sh", wrapper.replace("exec ", "[ -e skip ] && unset LD_PRELOAD; exec "));
+        cluster.edit_wrapper("export LD_PRELOAD", "! [ -e skip ] && export LOAD");
         cluster.expect(EVERYONE, "", 0, "started");
         (0..3).for_each(|host| mend_library(&cluster, host));
         cluster.expect(EVERYONE, ACCEPT, 0, RESUMED);

@@ -31,6 +31,10 @@ impl Cluster {
         EVERYONE.iter().for_each(|host| self.scratch.write(&format!("host-{host}/{name}"), text));
     }
 
+    pub fn edit_wrapper(&self, old: &str, new: &str) {
+        self.scratch.write("solver.sh", fs::read_to_string(self.scratch.path("solver.sh")).unwrap().replace(old, new));
+    }
+
     pub fn start(&self, hosts: &[u8], options: &str) -> Vec<Running> {
         let start = |host| {
             let list = self.order.map(|host| format!("127.0.4.{}", host + 1)).join(",");
@@ -180,6 +184,7 @@ fn so_is_its_old_checkout_after_an_accepted_change() {
 #[test]
 fn a_host_that_lacks_a_ranks_library_does_not_take_it_over() {
     let Some(cluster) = cluster_with_library([0; 3]) else { return };
+    cluster.edit_wrapper("LD_PRELOAD", "LOAD");
     cluster.expect(EVERYONE, "", 0, "started");
     (1..3).for_each(|host| fs::remove_file(cluster.scratch.path(&format!("host-{host}/own.so"))).unwrap());
     cluster.expect(&[1, 2], "--take-over --max-restarts 1", 75, "a host lacks own.so");
@@ -189,10 +194,69 @@ fn a_host_that_lacks_a_ranks_library_does_not_take_it_over() {
 #[test]
 fn hosts_are_compared_on_libraries_that_they_load_in_different_launches() {
     let Some(cluster) = cluster_with_library([0, 1, 0]) else { return };
-    let wrapper = fs::read_to_string(cluster.scratch.path("solver.sh")).unwrap();
-    cluster.scratch.write("solver.sh", wrapper.replace("= 0 ]", "= $(wc -c < ../turn) ]"));
+    cluster.edit_wrapper("= 0 ] && export LD_PRELOAD", "= $(wc -c < ../turn) ] && export LOAD");
     for (turn, status, text) in [("", 0, "started"), ("1", 2, "on 127.0.4.2, own.so has changed")] {
         cluster.scratch.write("turn", turn);
         cluster.expect(EVERYONE, "", status, text);
     }
+}
+
+#[test]
+fn a_spare_is_compared_at_the_launch() {
+    let cluster = Cluster::new("exec SOLVER", "storing");
+    cluster.scratch.write("host-2/rate", "2\n");
+    cluster.expect(EVERYONE, "--spares 1", 2, "rate differs between");
+    cluster.write("rate", "1\n");
+    cluster.expect(EVERYONE, "--spares 1", 0, "started");
+    cluster.scratch.write("host-2/rate", "2\n");
+    cluster.expect(EVERYONE, "--spares 1", 2, "on 127.0.4.3, rate has changed");
+}
+
+#[test]
+fn its_code_is_held_against_that_of_a_worker_that_is_lost_before_the_first_commit() {
+    let Some(cluster) = cluster_with_library([0, 1, 1]) else { return };
+    cluster.edit_wrapper(&example("storing"), &example("plodding"));
+    let mut hosts = cluster.start(EVERYONE, "--spares 2 --commit-every 5000");
+    hosts.iter_mut().for_each(|host| host.wait_for_log("started"));
+    hosts.remove(0).kill_all();
+    hosts.into_iter().for_each(|host| drop(host.finish().expect(2, &["own.so is not what this launch began with"])));
+}
+
+#[test]
+fn a_launch_waits_for_the_standard_input_that_a_finished_step_has_read() {
+    let cluster = Cluster::new("[ -e ../skip ] || read deck\nexec SOLVER", "storing");
+    cluster.scratch.write("host-0/stdin", "3\n");
+    cluster.expect(EVERYONE, "", 0, "started");
+    cluster.scratch.write("skip", "");
+    cluster.expect(&[1, 2], "--take-over --max-restarts 1", 75, "only rank 0's own host has its standard input");
+}
+
+#[test]
+fn a_library_may_not_be_the_users_on_one_host_or_launch_and_the_systems_on_another() {
+    let Some(cluster) = cluster_with_library([0; 3]) else { return };
+    cluster.edit_wrapper("[ $HASHFERRY_RANK = 0 ] && export LD_PRELOAD=$PWD/own.so", "export LD_LIBRARY_PATH=$PWD");
+    let rename = |hosts: &[u8], names: [&str; 2]| {
+        for [old, new] in
+            hosts.iter().map(|host| names.map(|name| cluster.scratch.path(&format!("host-{host}/{name}"))))
+        {
+            fs::rename(old, new).unwrap();
+        }
+    };
+    let origin = "the origin of the library libgcc_s.so";
+    rename(&[0], ["own.so", "libgcc_s.so.1"]);
+    cluster.expect(EVERYONE, "", 2, origin);
+    rename(&[1, 2], ["own.so", "libgcc_s.so.1"]);
+    cluster.expect(EVERYONE, "", 0, "started");
+    rename(EVERYONE, ["libgcc_s.so.1", "own.so"]);
+    cluster.expect(EVERYONE, "", 2, origin);
+    ["--accept-changes", ""].iter().for_each(|options| cluster.expect(EVERYONE, options, 0, RESUMED));
+}
+
+#[test]
+fn nor_may_rank_0_start_without_one_that_it_had() {
+    let Some(cluster) = cluster_with_library([0; 3]) else { return };
+    cluster.edit_wrapper("export", "! [ -e skip ] && export");
+    cluster.expect(EVERYONE, "", 0, "started");
+    cluster.write("skip", "");
+    cluster.expect(EVERYONE, "", 2, "own.so is no longer loaded at the start");
 }

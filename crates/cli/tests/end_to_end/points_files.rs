@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::support::Scratch;
+use crate::support::{BINARY, Running, Scratch};
 
 const POINTS: usize = 600;
 
@@ -76,8 +76,27 @@ fn a_file_that_could_not_be_read_through_makes_no_steps() {
     let solve = "solve job.json -n 2 --dir state --points lines";
     // The second read is the one that would find the end. The count is for each thread.
     let fault = "set -- strace -f -o /dev/null -P $PWD/lines -e trace=read -e inject=read:error=EIO:when=2 \"$@\"";
-    let failed = crate::support::Running::start(&mut scratch.command_after(fault, solve)).finish();
+    let failed = Running::start(&mut scratch.command_after(fault, solve)).finish();
     assert!(failed.status != Some(0) && failed.stderr.contains("cannot read lines"), "{failed:?}");
     assert!(!failed.stdout.contains("value"), "{failed:?}");
     assert!(scratch.run(solve).expect(0, &[]).stdout.contains("\"steps\":1"));
+}
+
+#[test]
+fn a_file_that_is_written_anew_stops_the_job_and_one_that_is_replaced_does_not() {
+    for (new, status) in [("points", 2), ("next", 0)] {
+        let scratch = Scratch::new();
+        let points = |angle: f64| format!("[{angle:.200}, 0.4]\n").repeat(10_000);
+        scratch.vary("three-qubits.json", "job.json", json!({"errors": false}));
+        scratch.write("points", points(0.25));
+        scratch.write("new", points(1.25));
+        // The job cannot get far while nobody reads its replies.
+        let edit = format!("read ready; read first; cat new > {new}; mv next points; cat > replies");
+        let line = format!("set -o pipefail; {BINARY} solve job.json -n 1 --points points | {{ {edit}; }}");
+        let ended = Running::start(scratch.program("bash").args(["-c", &line])).finish().expect(status, &[]);
+        assert_eq!(ended.stderr.contains("it has changed while the job ran"), status == 2);
+        let replies = std::fs::read_to_string(scratch.path("replies")).unwrap();
+        let values: std::collections::HashSet<_> = replies.lines().map(|reply| reply.split(',').next()).collect();
+        assert_eq!(values.len(), 1);
+    }
 }

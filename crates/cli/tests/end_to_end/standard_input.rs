@@ -9,7 +9,7 @@ use std::process::Command;
 use rustix::process::Signal;
 
 use crate::own_solvers::example;
-use crate::support::{BINARY, Finished, Running, Scratch};
+use crate::support::{BINARY, Finished, Port, Running, Scratch};
 
 const JOB: &str = "run -n 2 --commit-every 5 --dir state";
 const READS_ALL: &str = "cat >> read-$HASHFERRY_RANK";
@@ -152,4 +152,39 @@ fn a_terminal_is_refused_only_if_it_is_read() {
         assert_eq!(ended.status.code(), Some(status));
         assert_eq!(String::from_utf8_lossy(&ended.stderr).contains("which is a terminal"), status == 2);
     }
+}
+
+#[test]
+fn no_option_accepts_a_pipe_that_goes_on_where_it_had_ended() {
+    let scratch = scratch_with(READS_ALL);
+    run(&scratch, "seq 2 | JOB").expect(0, &[]);
+    start(&scratch, "--accept-changes", "seq 3 | JOB").finish().expect(2, &["goes on after the 4 bytes"]);
+}
+
+/// Two hosts, each with its starter's variables and the rest of its line of shell.
+fn start_tasks(scratch: &Scratch, port: &Port, lines: [&str; 2]) -> [Running; 2] {
+    [0, 1].map(|machine| {
+        let options = format!("--hosts 127.0.4.1,127.0.4.2 --port {port} --machine {machine}");
+        start(scratch, &options, &format!("export HASHFERRY_SECRET='a secret of the tests'; {}", lines[machine]))
+    })
+}
+
+#[test]
+fn a_deck_that_mpirun_gives_to_another_host_is_missed_only_if_it_is_read() {
+    let task = |number| format!("export OMPI_COMM_WORLD_SIZE=2 OMPI_COMM_WORLD_RANK={number}");
+    let lines = [&*format!("{}; JOB < /dev/null", task(1)), &format!("{}; seq 3 | JOB", task(0))];
+    for (first_line, status, text) in [("", 0, ""), (READS_ALL, 2, "to which mpirun gives no input")] {
+        let (scratch, port) = (scratch_with(first_line), Port::claim());
+        start_tasks(&scratch, &port, lines).into_iter().for_each(|task| _ = task.finish().expect(status, &[text]));
+    }
+}
+
+#[test]
+fn the_copies_that_srun_gives_to_other_hosts_hold_nothing_up() {
+    let (scratch, port) = (scratch_with(READS_ALL), Port::claim());
+    run(&scratch, "mkfifo copy; seq 100000 > deck").expect(0, &[]);
+    let task = |number| format!("export SLURM_STEP_NUM_TASKS=2 SLURM_PROCID={number}");
+    let lines = [&*format!("{}; tee copy < deck | JOB", task(0)), &format!("{}; JOB < copy", task(1))];
+    start_tasks(&scratch, &port, lines).into_iter().for_each(|task| _ = task.finish().expect(0, &[]));
+    assert!(read(&scratch, "read-0") == read(&scratch, "deck"));
 }

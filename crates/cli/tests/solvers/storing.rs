@@ -1,11 +1,17 @@
 //! A short solver that is sure to leave a commit. One without a checkpoint can finish before a slow disk has stored any.
 //!
-//! If the file `store-again` exists, it makes a second checkpoint at its end, as a resize needs to take hold.
+//! If the file `store-again` exists, it makes a second checkpoint at its end, as a resize needs to take hold. If `LOAD` is
+//! set, it loads that library once it has joined, as a step might.
+#![allow(unsafe_code)]
 
 use hashferry::{Combine, Records, Variable, World};
 
 fn main() -> std::process::ExitCode {
     hashferry::run("storing", |world| {
+        if let Ok(library) = std::env::var("LOAD") {
+            // SAFETY: the path ends with a zero byte, and the tests' libraries are copies of the system's.
+            unsafe { libc::dlopen(format!("{library}\0").as_ptr().cast(), libc::RTLD_NOW) };
+        }
         let rounds = Variable::shared(world, "rounds", 0_u64)?;
         let step = |world: &mut World, number: u64| {
             rounds.update(|rounds| *rounds += 1);

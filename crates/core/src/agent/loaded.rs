@@ -9,15 +9,13 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
-use hashferry_control::{Code, CodeKind, Stamp, ToAgent, path_from};
+use hashferry_control::{Code, CodeKind, ToAgent};
 
 use crate::Result;
 
 /// The agent may hold a message of each of its ranks at once. This keeps one to about 10 KB.
 const FILES_IN_A_REPORT: usize = 64;
 
-/// These change with every update of the system, which no job should have to be told of.
-const SYSTEM_FOLDERS: [&str; 4] = ["/lib", "/lib64", "/usr/lib", "/usr/lib64"];
 /// Parts of the paths of hashferry's own code, of Python's, and of mappings that are no files.
 const NOT_THE_USERS: [&str; 9] = [
     "/libhashferry.so",
@@ -32,9 +30,8 @@ const NOT_THE_USERS: [&str; 9] = [
 ];
 const OWN_EXECUTABLE: &str = "/proc/self/exe";
 
-/// Gives the name and the file of each module that has been loaded since its last call. The first call begins with
-/// the folders of the search path, which have no name.
-pub(crate) type NewModules = Box<dyn FnMut() -> Result<Vec<(String, PathBuf)>> + Send + Sync>;
+/// Gives what an interpreter has loaded since its last call. The first call begins with the folders of the search path.
+pub(crate) type NewModules = Box<dyn FnMut() -> Result<Vec<Code>> + Send + Sync>;
 
 /// Makes one for each job that this process joins.
 pub(crate) static FIND_MODULES: OnceLock<fn() -> NewModules> = OnceLock::new();
@@ -55,16 +52,10 @@ impl LoadedCode {
         let mut news = Vec::new();
         if self.library_loads.is_none() {
             self.new_modules = FIND_MODULES.get().map(|find| find());
-            let (path, stamp) = (fs::read_link(OWN_EXECUTABLE)?, look(OWN_EXECUTABLE.as_ref()));
-            news.push(Code { stamp, ..code(CodeKind::Program, file_name(&path), path) });
+            let stamp = Code::program(OWN_EXECUTABLE.as_ref()).stamp;
+            news.push(Code { stamp, ..Code::program(&fs::read_link(OWN_EXECUTABLE)?) });
         }
-        for (name, path) in self.new_modules.as_mut().map_or(Ok(Vec::new()), |new_modules| new_modules())? {
-            news.push(match &*name {
-                "" => code(CodeKind::SearchFolder, name, path),
-                "__main__" => code(CodeKind::Program, file_name(&path), path),
-                _ => code(CodeKind::Module, name, path),
-            });
-        }
+        news.extend(self.new_modules.as_mut().map_or(Ok(Vec::new()), |new_modules| new_modules())?);
         let loads = library_loads();
         if self.library_loads.replace(loads) != Some(loads) {
             // The program and extension modules are mapped too.
@@ -83,12 +74,14 @@ impl LoadedCode {
             let [_, [_, _, b'x', b'p'], _, _, inode, path] = fields[..] else { continue };
             let unlinked = path.strip_suffix(b" (deleted)");
             let path = Path::new(OsStr::from_bytes(unlinked.unwrap_or(path).trim_ascii_start()));
-            if is_users(path) && self.mapped.insert((inode.into(), path.into())) {
-                let library = code(CodeKind::Library, library_name(path), path.into());
-                let stamp = if unlinked.is_some() { Err(libc::ENOENT) } else { library.stamp };
-                libraries.push(Code { stamp, ..library });
+            if !is_listed(path) || !self.mapped.insert((inode.into(), path.into())) {
+                continue;
             }
+            let library = Code::library(path);
+            libraries.push(if unlinked.is_some() { library.outdated() } else { library });
         }
+        // A name that has led to both counts as the user's, whatever their addresses.
+        libraries.sort_by_key(|library| library.kind == CodeKind::NoLibrary);
         Ok(libraries)
     }
 }
@@ -98,31 +91,9 @@ pub fn reports(news: &Result<Vec<Code>>) -> impl Iterator<Item = ToAgent> {
     parts.chain(news.as_ref().err().map(|error| ToAgent::Failed(error.into())))
 }
 
-fn code(kind: CodeKind, name: String, path: PathBuf) -> Code {
-    Code { kind, name, stamp: look(&path), path: path.components().collect::<PathBuf>().into() }
-}
-
-fn look(path: &Path) -> Result<Stamp, i32> {
-    // The working folder may lie below one that the user cannot search, as after `sudo -u`.
-    let from_here = || path_from(&std::env::current_dir().ok()?, path).metadata().ok();
-    path.metadata().or_else(|error| from_here().ok_or(error.raw_os_error().unwrap_or(libc::EINVAL))).map(Stamp::from)
-}
-
-fn is_users(path: &Path) -> bool {
+fn is_listed(path: &Path) -> bool {
     let text = path.to_string_lossy();
-    let is_systems = SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder));
-    path.is_absolute() && !is_systems && !NOT_THE_USERS.iter().any(|part| text.contains(part))
-}
-
-fn file_name(path: &Path) -> String {
-    path.file_name().unwrap_or_default().to_string_lossy().into()
-}
-
-/// Without its version, so that a new one is a change. One that is installed with a package has that folder too.
-fn library_name(path: &Path) -> String {
-    let text = path.to_string_lossy();
-    let name = text.rsplit_once("-packages/").or(text.rsplit_once('/')).map_or(&*text, |(_, name)| name);
-    name.rfind(".so").map_or(name, |start| &name[..start + ".so".len()]).into()
+    path.is_absolute() && !NOT_THE_USERS.iter().any(|part| text.contains(part))
 }
 
 /// How many libraries the loader has ever added. The mappings take a thousand times as long to read.

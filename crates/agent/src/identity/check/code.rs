@@ -1,18 +1,19 @@
 //! Listing the code that ranks report.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::BuildHasher;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use hashferry_control::{Code, CodeKind, path_from};
+use hashferry_control::{Code, CodeKind, Stamp, path_from};
 
-use super::Check;
+use super::{Check, State};
 use crate::identity::hashing::is_newer;
 use crate::identity::inputs::Role;
-use crate::identity::place::{Place, SearchPath};
+use crate::identity::place::{Place, SearchPath, is_installed};
 use crate::identity::way::has_turned;
-use crate::identity::{Entry, Name};
+use crate::identity::{ABSENT, Entry, Name, PRESENT};
 use crate::{Error, system};
 
 /// What one rank has reported.
@@ -21,7 +22,12 @@ pub struct RankCode {
     /// The names under which it has loaded code, each with its path. A host may have hundreds of ranks with thousands
     /// of modules each, so both are hashed.
     paths: HashMap<u64, u64>,
+    /// The names that it has looked for, hashed too. Only the first outcome counts.
+    sought: HashSet<u64>,
     pub(super) search_path: SearchPath,
+    pub(super) has_joined: bool,
+    /// The libraries that it has started with, until it joins.
+    linked: Vec<(String, PathBuf)>,
 }
 
 impl RankCode {
@@ -33,56 +39,154 @@ impl RankCode {
 }
 
 impl Check {
-    /// Takes a rank's report. `names` has the files of its earlier ones. Returns what is new for the leader.
-    pub fn note_code(&self, pid: u32, names: &mut RankCode, code: Vec<Code>) -> Result<Vec<Entry>, Error> {
+    /// Takes a rank's report. `rank` has the files of its earlier ones. Returns what is new for the leader.
+    pub fn note_code(&self, pid: u32, rank: &mut RankCode, code: Vec<Code>) -> Result<Vec<Entry>, Error> {
         let (started, state) = (system::start_time(pid).unwrap_or(self.began), &mut *self.state());
         self.list_inputs_once(state)?;
-        for Code { kind, name, path, stamp } in code {
-            let whole_path = Path::new(&path);
-            let path = whole_path.strip_prefix(&self.working_folder).unwrap_or(whole_path);
-            if kind == CodeKind::SearchFolder {
-                names.search_path.0.push(path.into());
-                continue;
+        for code in &code {
+            let path = self.shorten(code.path.as_ref());
+            match code.kind {
+                CodeKind::SearchFolder => rank.search_path.0.push(path.into()),
+                CodeKind::NoLibrary => self.list_outcome(state, rank, CodeKind::Library, &code.name, false)?,
+                CodeKind::NoModule => self.list_outcome(state, rank, CodeKind::Module, &code.name, false)?,
+                _ if self.inputs.is_output(path) => state.mark(Name::Excused(path.into())),
+                _ => self.note_file(state, (pid, started), rank, code)?,
             }
-            if self.inputs.is_output(path) {
-                continue;
-            }
-            if whole_path.is_relative() && self.stamp_of(path)? != stamp.ok() {
-                return Err(self.refuse().relative_code(path));
-            }
-            let stamp = stamp.map_err(|number| match io::Error::from_raw_os_error(number) {
-                error if error.kind() == io::ErrorKind::NotFound => self.refuse().unknown_code(path),
-                error => self.refuse().unreadable(path, &error),
-            })?;
-            if state.listed.contains(&stamp) {
-                // A rank does not read its code again, so an edit matters only to the next attempt.
-                state
-                    .watched
-                    .retain(|file| file.stamp != Some(stamp) || matches!(file.role, Role::Input | Role::HostInput));
-                continue;
-            }
-            // One rank may load two files of one name. The second goes by its path from then on.
-            let (name, by_path) =
-                (Name::Code(kind, name), Name::Code(kind, Path::new(".").join(path).display().to_string()));
-            let is_known = self.committed().contains_key(&by_path) || state.unloaded.contains_key(&by_path);
-            let name = if is_known || names.is_taken(&name, path) { by_path } else { name };
-            if state.loaded.insert(name.clone(), stamp) == Some(stamp) && !is_newer(stamp, started) {
-                continue;
-            }
-            // The working folder may lie below one that the user cannot search.
-            let from_here = path_from(&self.working_folder, whole_path);
-            let path =
-                if self.stamp_of(path)?.is_none() && self.stamp_of(&from_here)?.is_some() { &from_here } else { path };
-            // In a container, the same path may lead to another file.
-            let is_in_container = self.stamp_of(path)? != Some(stamp);
-            let reach = |path: &Path| self.reach(is_in_container.then_some(pid), path);
-            let is_as_loaded = !self.look(path, || has_turned(whole_path, started, reach))?;
-            let digest = self.digest(&reach(path), stamp)?.filter(|_| is_as_loaded && !is_newer(stamp, started));
-            let digest = digest.ok_or_else(|| self.refuse().unknown_code(path))?;
-            let searched = self.look(path, || names.search_path.end_of(path, reach))?;
-            self.list(state, Entry { name, digest }, Some(Place { path: path.into(), is_in_container, searched }))?;
         }
         Ok(self.news(state))
+    }
+
+    fn note_file(
+        &self,
+        state: &mut State,
+        (pid, started): (u32, Duration),
+        rank: &mut RankCode,
+        code: &Code,
+    ) -> Result<(), Error> {
+        let (path, stamp) = (self.shorten(code.path.as_ref()), self.stamp_as_loaded(code)?);
+        let (is_named, kind) = (state.listed.contains(&stamp), code.kind);
+        // What a package loads of its own parts is up to the package.
+        if matches!(kind, CodeKind::Library | CodeKind::Module) && !(is_installed(path) && code.name.contains('.')) {
+            self.list_outcome(state, rank, kind, &code.name, true)?;
+        }
+        let is_at_start = !rank.has_joined && !is_installed(path) && !self.may_be_mpis(pid, code);
+        rank.linked.extend((is_at_start && kind == CodeKind::Library).then(|| (code.name.clone(), path.into())));
+
+        let name = self.name_of(state, rank, code);
+        if state.loaded.insert(name.clone(), stamp) == Some(stamp) && !is_newer(stamp, started) {
+            return Ok(());
+        }
+        // The working folder may lie below one that the user cannot search.
+        let from_here = path_from(&self.working_folder, code.path.as_ref());
+        let path =
+            if self.stamp_of(path)?.is_none() && self.stamp_of(&from_here)?.is_some() { &from_here } else { path };
+        // In a container, the same path may lead to another file.
+        let is_in_container = self.stamp_of(path)? != Some(stamp);
+        let reach = |path: &Path| self.reach(is_in_container.then_some(pid), path);
+        let is_as_loaded = is_named
+            || !(is_newer(stamp, started) || self.look(path, || has_turned(code.path.as_ref(), started, reach))?);
+        let digest = self.digest(&reach(path), stamp)?.filter(|_| is_as_loaded);
+        let digest = digest.ok_or_else(|| self.refuse().unknown_code(path))?;
+        let searched = self.look(path, || rank.search_path.end_of(path, reach))?;
+        self.watch_code(state, path, is_in_container.then_some(pid), stamp, digest);
+
+        // No step can have loaded it, so the commit's ranks would have had it too.
+        let must_be_known =
+            if kind == CodeKind::Program { self.is_resuming() } else { is_at_start && self.has_reports() };
+        if must_be_known && !is_named && !self.is_known(state, &name) {
+            return Err(self.refuse().added(&name));
+        }
+        let (entry, place) = (Entry { name, digest }, Place { path: path.into(), is_in_container, searched });
+        if is_named && self.has_namesake(path, stamp) {
+            return self.list_namesake(state, entry, path);
+        }
+        self.list(state, entry, Some(place))
+    }
+
+    fn stamp_as_loaded(&self, code: &Code) -> Result<Stamp, Error> {
+        let path = self.shorten(code.path.as_ref());
+        if Path::new(&code.path).is_relative() && self.stamp_of(path)? != code.stamp.ok() {
+            return Err(self.refuse().relative_code(path));
+        }
+        code.stamp.map_err(|number| match io::Error::from_raw_os_error(number) {
+            error if error.kind() == io::ErrorKind::NotFound => self.refuse().unknown_code(path),
+            error => self.refuse().unreadable(path, &error),
+        })
+    }
+
+    /// One rank may load two files of one name. The second goes by its path from then on.
+    fn name_of(&self, state: &State, rank: &mut RankCode, Code { kind, name, path, .. }: &Code) -> Name {
+        let path = self.shorten(path.as_ref());
+        let (name, by_path) =
+            (Name::Code(*kind, name.clone()), Name::Code(*kind, Path::new(".").join(path).display().to_string()));
+        if self.is_known(state, &by_path) || rank.is_taken(&name, path) { by_path } else { name }
+    }
+
+    fn is_known(&self, state: &State, name: &Name) -> bool {
+        self.committed().contains_key(name) || state.unloaded.contains_key(name) || state.namesakes.contains_key(name)
+    }
+
+    /// Lists whether a name has led to code of the user's.
+    fn list_outcome(
+        &self,
+        state: &mut State,
+        rank: &mut RankCode,
+        kind: CodeKind,
+        name: &str,
+        is_users: bool,
+    ) -> Result<(), Error> {
+        let (code, name) = (Name::Code(kind, name.into()), Name::Origin(kind, name.into()));
+        if !rank.sought.insert(rank.sought.hasher().hash_one(&name)) {
+            return Ok(());
+        }
+        // An earlier list, or an accepted one, may have only the code itself.
+        if !is_users && self.is_resuming() && !self.committed().contains_key(&name) && self.is_known(state, &code) {
+            return Err(self.refuse().changed(format_args!("{name} has changed")));
+        }
+        self.list(state, Entry { name, digest: if is_users { PRESENT } else { ABSENT } }, None)
+    }
+
+    /// MPI loads other libraries on other hosts and networks. It preloads none.
+    fn may_be_mpis(&self, pid: u32, code: &Code) -> bool {
+        self.config.placed.is_some()
+            && code.kind == CodeKind::Library
+            && !system::variable_of(pid, "LD_PRELOAD").is_some_and(|list| list.to_string_lossy().contains(&code.name))
+    }
+
+    /// Whether the launch names several files that ranks could load under this one's name.
+    fn has_namesake(&self, path: &Path, stamp: Stamp) -> bool {
+        let names = if path.ends_with("__init__.py") { 2 } else { 1 };
+        let is_namesake = |other: &Path| other.iter().rev().take(names).eq(path.iter().rev().take(names));
+        self.inputs.files.iter().any(|file| match file.stamp == Some(stamp) {
+            true => file.role == Role::HostInput,
+            false => file.stamp.is_some() && is_namesake(file.path.as_ref()),
+        })
+    }
+
+    /// Ranks may then differ, but each must load one that the commit has.
+    fn list_namesake(&self, state: &mut State, Entry { name, digest }: Entry, path: &Path) -> Result<(), Error> {
+        let old: Vec<_> = state.namesakes.get(&name).into_iter().flatten().chain(self.committed().get(&name)).collect();
+        if !old.is_empty() && !old.contains(&&digest) {
+            return Err(self.refuse().changed(format_args!("{name} is now {}", path.display())));
+        }
+        if let Name::Code(kind, name) = name {
+            state.add(Entry { name: Name::Namesake(kind, name, digest), digest }, None);
+        }
+        Ok(())
+    }
+
+    /// Rank 0 must start with all the libraries that it started with before.
+    pub(super) fn check_linked(&self, state: &mut State, RankCode { linked, .. }: &RankCode) -> Result<(), Error> {
+        for name in self.committed().keys() {
+            if let Name::Linked(old, path) = name
+                && !self.inputs.is_output(path.as_ref())
+                && linked.iter().all(|(name, _)| name != old)
+            {
+                return Err(self.refuse().changed(format_args!("{name} is no longer loaded at the start")));
+            }
+        }
+        linked.iter().for_each(|(name, path)| state.mark(Name::Linked(name.clone(), path.into())));
+        Ok(())
     }
 
     /// The agent's path for a rank's, if that is in the container of this process.

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::io;
 use std::sync::{Mutex, OnceLock};
 
+use hashferry_control::CodeKind;
 use hashferry_store::{Annex, Commit};
 
 use super::{Check, State};
@@ -11,11 +12,16 @@ use crate::Error;
 use crate::identity::inputs::Role;
 use crate::identity::place::Place;
 use crate::identity::stored::{self, Accepted, Item};
-use crate::identity::{ABSENT, Entry, Name};
+use crate::identity::{ABSENT, Entry, GONE, Name};
 
 impl State {
     /// Takes an entry of the list that this attempt replaces.
     fn replace(&mut self, old: Entry, place: Option<Place>) {
+        if let (Name::Input(path) | Name::Passed(path) | Name::Excused(path), _)
+        | (Name::Unloaded(CodeKind::Script, ..), Some(Place { path, .. })) = (&old.name, &place)
+        {
+            self.news.push(Entry { name: Name::Replaced(path.clone()), digest: ABSENT });
+        }
         let shared = Place::shared_by(&old.name).filter(|_| !self.has_accepted_for_its_ranks);
         self.replaced.insert(old.name.once_loaded(), old.digest);
         if let Some((old, place)) = shared.or(place.map(|place| (old, place))) {
@@ -41,7 +47,7 @@ impl Check {
             folder: self.folder.clone(),
             memory: self.memory.clone(),
             feed: self.feed.clone(),
-            committed_stdin: OnceLock::new(),
+            committed_stdin: Mutex::default(),
             committed: OnceLock::new(),
             state: Mutex::default(),
             ..*self
@@ -52,7 +58,8 @@ impl Check {
         let Ok(entries) = preview.read_list(Some(commit), annexes.iter()) else { return Ok(None) };
         let _ = preview.committed.set(entries?.into_iter().map(|entry| (entry.name, entry.digest)).collect());
         // Any host's part has all inputs but those of other hosts.
-        if self.ranks.is_empty() || !(is_whole || self.inputs.listing.host_inputs.is_empty()) {
+        let has_all_inputs = is_whole || (preview.is_resuming() && self.inputs.listing.host_inputs.is_empty());
+        if self.ranks.is_empty() || !has_all_inputs {
             return Ok(None);
         }
         preview.list_inputs_once(&mut preview.state())?;
@@ -73,6 +80,9 @@ impl Check {
     pub fn annex(&self, rank: u32, safe_point: u64, stored_bytes: u64) -> Result<Vec<u8>, Error> {
         let (state, mut annex) =
             (&mut *self.state(), if stored_bytes == 0 { stored::HEADING.into() } else { Vec::new() });
+        if rank == 0 && !state.staged.is_empty() {
+            self.folder.counted(|| state.note_written_files());
+        }
         let saved = state.saved.range(..=safe_point).map(|(_, count)| *count).max().unwrap_or(0);
         if saved < state.items.len() {
             state.items[saved..].iter().for_each(|item| stored::push(&mut annex, item));
@@ -91,7 +101,9 @@ impl Check {
     pub fn conclude(&self, list: &[Entry]) {
         let mut state = self.state();
         let Some(commit) = state.accepted.take() else { return };
-        let others = list.iter().filter(|entry| state.digest(&entry.name).is_none());
+        self.folder.counted(|| state.note_written_files());
+        let others =
+            list.iter().filter(|entry| state.digest(&entry.name).is_none() && !matches!(entry.name, Name::Replaced(_)));
         let mut items: Vec<_> = others.map(|entry| Item::Entry(entry.clone(), None)).collect();
         items.extend(state.items.iter().cloned().chain(state.final_stdin.map(Item::Stdin)));
         drop(state);
@@ -112,18 +124,18 @@ impl Check {
         let state = &mut *self.state();
         let read_annexes = || annexes.map(|annex| Ok(stored::decode(&annex.read()?))).collect::<io::Result<Vec<_>>>();
         let parts = match commit.and_then(|commit| stored::read_accepted(&self.folder, commit)) {
-            Some(Accepted { ranks, items }) if ranks == self.ranks => {
-                state.has_accepted_for_its_ranks = true;
-                vec![Some(items)]
-            }
             Some(Accepted { ranks, mut items }) => {
+                state.has_accepted_for_its_ranks = ranks == self.ranks;
+                let has_stdin = items.iter().any(|item| matches!(item, Item::Stdin(_)));
                 for item in read_annexes()?.into_iter().flatten().flatten() {
                     match item {
-                        Item::Entry(old, Some(place)) if !self.inputs.is_output(place.path.as_ref()) => {
+                        Item::Entry(old, Some(place))
+                            if ranks != self.ranks && !self.inputs.is_output(place.path.as_ref()) =>
+                        {
                             state.earlier_code.insert(old.name.once_loaded(), place);
                         }
                         // Hosts do not tell each other of the standard input, so the commit's stands.
-                        Item::Stdin(_) if !ranks.contains(&0) => items.push(item),
+                        Item::Stdin(_) if !has_stdin => items.push(item),
                         _ => {}
                     }
                 }
@@ -139,22 +151,25 @@ impl Check {
         // Of what is said about standard input, the last counts.
         for item in parts.into_iter().flatten().flatten().rev() {
             match item {
-                Item::Entry(Entry { name: Name::Input(path), .. }, _) | Item::Entry(_, Some(Place { path, .. }))
-                    if self.inputs.is_output(path.as_ref()) => {}
                 // An argument that named no file at the first launch stays off the list, whatever is accepted.
                 Item::Entry(ref entry @ Entry { name: Name::Input(ref path), digest: ABSENT }, _)
                     if !explicit.contains(path) =>
                 {
                     state.add(entry.clone(), None);
                 }
+                Item::Entry(entry @ Entry { name: Name::Reports | Name::Written(_), .. }, _) => state.add(entry, None),
                 Item::Entry(old, place) if state.accepted.is_some() => state.replace(old, place),
                 // No commit needs it, since each annex has its own places.
                 Item::Entry(entry @ Entry { name: Name::Place(_), .. }, _) => state.news.push(entry),
-                Item::Stdin(_) if state.accepted.is_some() => {}
+                Item::Entry(Entry { name: ref name @ (Name::Input(ref path) | Name::Passed(ref path)), .. }, _)
+                    if self.inputs.is_output(path.as_ref()) =>
+                {
+                    state.add(Entry { name: name.clone(), digest: GONE }, None);
+                }
                 // Another annex may have given its place.
                 Item::Entry(entry, None) if state.digest(&entry.name) == Some(&entry.digest) => {}
                 Item::Entry(entry, place) => state.add(entry, place),
-                Item::Stdin(taken) => _ = self.committed_stdin.set(taken),
+                Item::Stdin(taken) => _ = state.inherited_stdin.get_or_insert(taken),
             }
         }
         Ok(Ok(std::mem::take(&mut state.news)))

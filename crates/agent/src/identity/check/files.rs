@@ -1,4 +1,4 @@
-//! Listing the files and variables that a launch names, and seeing that the files stay as they are.
+//! Listing the files and variables that a launch names.
 
 use std::collections::HashSet;
 use std::os::unix::ffi::OsStrExt;
@@ -8,48 +8,16 @@ use hashferry_control::{Stamp, wire};
 use hashferry_protocol::Config;
 
 use super::{Check, State};
-use crate::identity::hashing::{Digests, is_newer, shorten};
+use crate::Error;
+use crate::identity::hashing::{is_newer, shorten};
 use crate::identity::inputs::{HASH_SEED, Input, Role, hash_seed};
-use crate::identity::way::{has_moved, way_to};
-use crate::identity::{ABSENT, Digest, Entry, Name, lock};
-use crate::{Error, system};
+use crate::identity::{ABSENT, Digest, Entry, GONE, Name};
 
 impl Check {
-    /// Fails unless all that the ranks have read so far is what the list says. Call before each vote.
-    pub fn check_inputs(&self) -> Result<(), Error> {
-        let watched = self.state().watched.clone();
-        for file in &watched {
-            let path = Path::new(&file.path);
-            if self.stamp_of(path)? != file.stamp {
-                return Err(self.refuse().edited(path));
-            }
-            let unstamped = file.stamp.and_then(|stamp| Some((stamp, *self.state().unstamped.get(&stamp)?)));
-            if let Some((stamp, digest)) = unstamped
-                && Digests::default()
-                    .of(path, stamp, &self.folder)
-                    .map_err(|error| self.refuse().unreadable(path, &error))?
-                    != Some(digest)
-            {
-                return Err(self.refuse().edited(path));
-            }
-        }
-        let mut gains = self.inputs.gains();
-        while let Some((folder, gain)) = self.folder.counted(|| gains.next()) {
-            if let Some(file) = gain.map_err(|error| self.refuse().unreadable(folder, &error))? {
-                return Err(self.refuse().edited(file.as_ref()));
-            }
-        }
-        let renamed = lock(&self.memory.renames).so_far();
-        for (step, stamp) in &self.inputs.way {
-            if (renamed.contains(step) || self.look(step.as_ref(), || has_moved(step.as_ref(), *stamp))?)
-                && let Some(file) = watched.iter().find(|file| way_to(file.path.as_ref()).contains(Path::new(step)))
-            {
-                return Err(self
-                    .refuse()
-                    .edited(format!("the way to {}, at {},", file.path.display(), step.display()).as_ref()));
-            }
-        }
-        Ok(())
+    /// For a host with no ranks, which may get some at any time. Returns what is new for the leader.
+    pub fn list_without_ranks(&self) -> Result<Vec<Entry>, Error> {
+        let state = &mut *self.state();
+        self.list_inputs_once(state).map(|()| self.news(state))
     }
 
     pub(super) fn list_inputs_once(&self, state: &mut State) -> Result<(), Error> {
@@ -58,8 +26,14 @@ impl Check {
     }
 
     fn list_inputs(&self, state: &mut State) -> Result<(), Error> {
-        for (name, digest) in self.committed().iter().filter(|(name, _)| matches!(name, Name::Unloaded(..))) {
-            state.unloaded.entry(name.once_loaded()).or_default().push(*digest);
+        for (name, digest) in self.committed() {
+            match name {
+                Name::Unloaded(..) => state.unloaded.entry(name.once_loaded()).or_default().push(*digest),
+                Name::Namesake(kind, name, _) => {
+                    state.namesakes.entry(Name::Code(*kind, name.clone())).or_default().push(*digest);
+                }
+                _ => {}
+            }
         }
         let mut entries = Vec::new();
         for file in &self.inputs.files {
@@ -75,17 +49,25 @@ impl Check {
         }
         let names: HashSet<_> = entries.iter().map(|entry| &entry.name).collect();
         let is_left_out = |(name, digest): &(&Name, &Digest)| match name {
-            Name::Code(..) | Name::Unloaded(..) | Name::Place(_) | Name::Ranks { .. } => false,
+            Name::Input(_) | Name::HostInput { .. } if **digest == GONE => false,
             Name::Input(_) if **digest == ABSENT => false,
             Name::HostInput { machine: other, .. } if other != machine => false,
-            _ => !names.contains(name),
+            Name::Command | Name::Input(_) | Name::HostInput { .. } | Name::Variable(_) => !names.contains(name),
+            _ => false,
         };
         if let Some((name, _)) = self.committed().iter().find(is_left_out) {
-            return Err(self.refuse().changed(format_args!("{name} is gone, or is no longer named")));
+            return Err(self.refuse().left_out(name));
         }
-        if let Some(name) = names.iter().find(|name| self.is_resuming() && !self.committed().contains_key(name)) {
-            return Err(self.refuse().changed(format_args!("{name} is new to the job")));
+        let is_part = |name: &Name| {
+            self.inputs.files.iter().any(|file| file.role == Role::Part && *name == Name::Input(file.path.clone()))
+        };
+        let is_new = |name: &&&Name| self.is_resuming() && !self.committed().contains_key(name) && !is_part(name);
+        if let Some(name) = names.iter().find(is_new) {
+            return Err(self.refuse().added(name));
         }
+        let gone = state.replaced.keys().filter(|name| matches!(name, Name::Input(_)) && !names.contains(name));
+        let gone: Vec<_> = gone.map(|name| Entry { name: name.clone(), digest: GONE }).collect();
+        entries.extend(gone.into_iter().chain([Entry { name: Name::Reports, digest: ABSENT }]));
         if !listing.host_inputs.is_empty() {
             let digest = shorten(blake3::hash(&wire::encode(&self.ranks)));
             entries.push(Entry { name: Name::Ranks { machine: *machine, processes: *processes }, digest });
@@ -98,11 +80,18 @@ impl Check {
         let (path, machine, machines) = (file.path.clone(), self.config.machine, self.config.machines());
         let name = match file.role {
             Role::Command => Name::Command,
-            Role::Input | Role::Argument => Name::Input(path),
+            Role::Input | Role::Argument | Role::Part | Role::Passed => Name::Input(path),
             Role::HostInput => Name::HostInput { path, machine, machines },
         };
+        let was_listed = self.committed().contains_key(&Name::Replaced(file.path.clone()));
         match (file.role, self.committed().get(&name), file.stamp) {
             (Role::Argument, Some(&ABSENT), _) => return Ok(None),
+            // It named no file at the first launch either.
+            (Role::Part, None, _) if self.committed().contains_key(&Name::Reports) && !was_listed => return Ok(None),
+            (Role::Argument, old, None) if was_listed || old == Some(&GONE) => {
+                state.watched.push(file.clone());
+                return Ok(Some(Entry { name, digest: GONE }));
+            }
             (Role::Argument, _, None) if self.is_resuming() => return Ok(None),
             (.., None) => {
                 state.watched.extend((file.role == Role::HostInput).then(|| file.clone()));
@@ -120,10 +109,7 @@ impl Check {
         let stamp = self.stamp_of(path)?.filter(is_what_ranks_read).ok_or_else(edited)?;
         let digest = self.digest(path, stamp)?.ok_or_else(edited)?;
         state.listed.insert(stamp);
-        if file.role != Role::Command && self.folder.counted(|| system::is_in_memory(path)) {
-            state.unstamped.insert(stamp, digest);
-        }
-        state.watched.push(Input { stamp: Some(stamp), ..file.clone() });
+        self.watch_input(state, Input { stamp: Some(stamp), ..file.clone() }, digest);
         Ok(Some(Entry { name, digest }))
     }
 }

@@ -3,7 +3,9 @@
 mod code;
 mod commit;
 mod files;
+mod passed;
 mod unloaded;
+mod watch;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
@@ -12,19 +14,20 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
-use hashferry_control::{CodeKind, Stamp};
+use hashferry_control::Stamp;
 use hashferry_protocol::{Config, Layout};
 use hashferry_store::{Commit, Folder};
 
 pub use self::code::RankCode;
+use self::watch::WatchedCode;
+use super::events::FolderEvents;
 use super::hashing::{Digests, patiently, stamp_of, unix_time};
 use super::inputs::{HASH_SEED, Input, Inputs, Role};
 use super::place::{Place, SearchPath};
 use super::refusals::Refusals;
-use super::stdin::{Feed, Taken};
+use super::stdin::{BadStdin, Feed, Taken};
 use super::stored::Item;
-use super::way::Renames;
-use super::{Digest, Entry, Name, lock};
+use super::{ABSENT, Digest, Entry, GONE, Name, lock};
 use crate::site::Site;
 use crate::{DiskWatch, Error, system};
 
@@ -33,7 +36,9 @@ pub struct Memory {
     /// The commit that the launch has found. A change is accepted against this one only.
     first_commit: OnceLock<Option<Commit>>,
     digests: Mutex<Digests>,
-    renames: Mutex<Renames>,
+    /// What all hosts had loaded in the attempts before the first commit. A host that takes their ranks must have it too.
+    uncommitted_code: Mutex<HashMap<Name, Digest>>,
+    events: Mutex<FolderEvents>,
 }
 
 impl Memory {
@@ -41,8 +46,8 @@ impl Memory {
         // An agent that is started again in mid-launch cannot tell which commit that was.
         let first_commit = if site.has_committed { OnceLock::from(None) } else { OnceLock::new() };
         let _watch = site.launch.inputs.as_ref().map(|_| DiskWatch::over_inputs(site.launch.timeout));
-        let renames = Renames::watch(site.launch.inputs.iter().flat_map(|inputs| inputs.way.keys()));
-        Self { first_commit, digests: Mutex::default(), renames: renames.into() }
+        let events = site.launch.inputs.as_deref().map(FolderEvents::watch).unwrap_or_default();
+        Self { first_commit, digests: Mutex::default(), events: events.into(), uncommitted_code: Mutex::default() }
     }
 }
 
@@ -61,7 +66,10 @@ pub struct Check {
     folder: Folder,
     memory: Arc<Memory>,
     feed: Option<Arc<Feed>>,
-    committed_stdin: OnceLock<Taken>,
+    /// What the commit has taken, or what has been accepted in its place.
+    committed_stdin: Mutex<Option<Taken>>,
+    /// An earlier attempt of this launch has got past all comparisons.
+    has_run: bool,
     /// The whole list of the commit, from all hosts. It is set before the ranks are welcomed.
     pub committed: OnceLock<HashMap<Name, Digest>>,
     state: Mutex<State>,
@@ -80,6 +88,7 @@ struct State {
     accepted: Option<Commit>,
     replaced: HashMap<Name, Digest>,
     replaced_code: Vec<(Entry, Place)>,
+    has_told_of_change: bool,
     /// Of listing all but code, which the first rank to speak brings about.
     inputs_verdict: Option<Result<(), Error>>,
     /// The files that are listed by their paths, and those of them that must not change while the ranks run.
@@ -89,6 +98,14 @@ struct State {
     unstamped: HashMap<Stamp, Digest>,
     /// The code that some rank has reported.
     loaded: HashMap<Name, Stamp>,
+    /// Its files, by the stamps that they had then.
+    code: HashMap<Stamp, WatchedCode>,
+    /// What ranks have been started with, hashed.
+    invocations: HashSet<u64>,
+    /// The files that rank 0 was given and that are newer than the launch, until they change again.
+    staged: Vec<Input>,
+    /// The commit's digests of the inputs that ranks load under one name.
+    namesakes: HashMap<Name, Vec<Digest>>,
     /// Those that the ranks have joined with, each with a process that has it.
     search_paths: HashMap<SearchPath, u32>,
     /// The digests that hosts have accepted for code which they had not loaded, by the name under which a rank would.
@@ -97,6 +114,7 @@ struct State {
     has_accepted_for_its_ranks: bool,
     /// If it ran others, this is the code that the commit has for these. It must find that where it was accepted.
     earlier_code: HashMap<Name, Place>,
+    inherited_stdin: Option<Taken>,
     saved_stdin: Option<Taken>,
     final_stdin: Option<Taken>,
     ready_ranks: usize,
@@ -114,6 +132,11 @@ impl State {
             self.news.push(entry.clone());
             self.items.push(Item::Entry(entry, place));
         }
+    }
+
+    /// Adds a name that says all by being there.
+    fn mark(&mut self, name: Name) {
+        self.add(Entry { name, digest: ABSENT }, None);
     }
 
     fn item(&self, name: &Name) -> Option<&Item> {
@@ -139,8 +162,13 @@ impl Check {
             is_takeover: layout.members.len() < site.hosts.len(),
             began: first_rank.and_then(system::start_time).unwrap_or_else(unix_time),
             working_folder: std::env::current_dir().unwrap_or_default(),
-            feed: if ranks.first() == Some(&0) { Feed::start(is_elsewhere())?.map(Arc::new) } else { None },
-            committed_stdin: OnceLock::new(),
+            feed: if ranks.first() == Some(&0) {
+                Feed::start(is_elsewhere(), inputs.withheld_stdin.clone())?.map(Arc::new)
+            } else {
+                None
+            },
+            committed_stdin: Mutex::default(),
+            has_run: site.has_committed,
             committed: OnceLock::new(),
             state: Mutex::default(),
             inputs,
@@ -157,16 +185,19 @@ impl Check {
     }
 
     /// A rank has reported all that it has loaded before it joined. Returns what is new for the leader.
-    pub fn note_ready(&self, pid: u32, code: &RankCode) -> Result<Vec<Entry>, Error> {
+    pub fn note_ready(&self, pid: u32, rank: u32, code: &mut RankCode) -> Result<Vec<Entry>, Error> {
         let state = &mut *self.state();
         self.list_inputs_once(state)?;
+        self.list_passed_files(state, pid, rank)?;
+        if rank == 0 {
+            self.check_linked(state, code)?;
+        }
+        code.has_joined = true;
         state.ready_ranks += 1;
         state.search_paths.insert(code.search_path.clone(), pid);
         if state.ready_ranks == self.ranks.len() {
             self.check_unloaded_code(state)?;
-            if let Some((feed, committed)) = self.feed.as_ref().zip(self.committed_stdin.get().copied()) {
-                feed.compare(committed, self.config.timeout).map_err(|why| self.refuse().stdin(why))?;
-            }
+            self.compare_stdin(state.accepted.is_some(), state.inherited_stdin)?;
             self.check_stdin()?;
         }
         Ok(self.news(state))
@@ -174,13 +205,13 @@ impl Check {
 
     /// Names a change that has been accepted, once.
     pub fn take_notice(&self) -> Option<String> {
-        let mut state = Some(self.state()).filter(|state| !state.replaced.is_empty())?;
+        let mut state = Some(self.state()).filter(|state| !state.replaced.is_empty() && !state.has_told_of_change)?;
         let notice = state.items.iter().find_map(|item| {
             let Item::Entry(Entry { name, digest }, _) = item else { return None };
             state.replaced.get(&name.once_loaded()).filter(|old| *old != digest)?;
             Some(format!("{name} has changed; carrying on anyway"))
         })?;
-        state.replaced.clear();
+        state.has_told_of_change = true;
         Some(notice)
     }
 
@@ -193,7 +224,18 @@ impl Check {
         }
         state.final_stdin = self.taken_stdin()?;
         drop(state);
-        self.check_inputs()
+        self.check_inputs()?;
+        // A wrapper may tidy up after its solver.
+        self.state().watched.retain(|file| file.role != Role::Passed);
+        Ok(())
+    }
+
+    /// The attempt is over. It takes what the hosts had agreed on, and waits for no disk.
+    pub fn remember(&self, list: impl FnOnce() -> Vec<Entry>) {
+        if self.committed.get().is_some_and(HashMap::is_empty) {
+            let code = list().into_iter().filter(|entry| matches!(entry.name, Name::Code(..) | Name::Origin(..)));
+            lock(&self.memory.uncommitted_code).extend(code.map(|entry| (entry.name, entry.digest)));
+        }
     }
 
     /// Fails if rank 0 has read a standard input that must not count. That may lie behind a rank's own error.
@@ -208,12 +250,16 @@ impl Check {
             (None, Some(command)) if *name == Name::Command => format!("{name} {}", command.path.display()),
             _ => name.to_string(),
         };
-        let unloaded = || state.unloaded.get(name)?.iter().find(|old| *old != digest);
-        match (self.committed().get(name).or_else(unloaded), state.digest(name)) {
+        // One host may have found a file gone that another has accepted.
+        let unloaded = || {
+            let all = state.unloaded.get(name)?;
+            all.iter().find(|old| *old != digest && (**old != GONE || all.len() == 1))
+        };
+        let namesake = || state.namesakes.get(name).filter(|old| !old.contains(digest))?.first();
+        let uncommitted = lock(&self.memory.uncommitted_code).get(name).copied();
+        match (self.committed().get(name).or_else(unloaded).or_else(namesake), state.digest(name)) {
             (Some(old), _) if old != digest => Err(self.refuse().changed(format_args!("{} has changed", title()))),
-            (None, _) if self.is_resuming() && matches!(name, Name::Code(CodeKind::Program, _)) => {
-                Err(self.refuse().changed(format_args!("{name} is new to the job")))
-            }
+            _ if uncommitted.is_some_and(|old| old != *digest) => Err(self.refuse().differs_from_before(title())),
             (_, Some(other)) if other != digest => Err(self.refuse().ranks_differ(name)),
             _ => {
                 // With no new commit, only the leader's list can bring a place to a host that takes these ranks later.
@@ -229,8 +275,18 @@ impl Check {
         if state.ready_ranks < self.ranks.len() { Vec::new() } else { std::mem::take(&mut state.news) }
     }
 
+    fn compare_stdin(&self, is_accepted: bool, committed: Option<Taken>) -> Result<(), Error> {
+        let (Some(feed), Some(committed)) = (&self.feed, committed) else { return Ok(()) };
+        let now = match feed.is_elsewhere() && !self.has_run {
+            true => Err(BadStdin::Elsewhere),
+            false => feed.compare(committed, is_accepted, self.config.timeout),
+        };
+        *lock(&self.committed_stdin) = Some(now.map_err(|why| self.refuse().stdin(why))?);
+        Ok(())
+    }
+
     fn taken_stdin(&self) -> Result<Option<Taken>, Error> {
-        let taken = self.feed.as_ref().map(|feed| feed.taken(self.committed_stdin.get().copied()));
+        let taken = self.feed.as_ref().map(|feed| feed.taken(*lock(&self.committed_stdin)));
         taken.unwrap_or(Ok(None)).map_err(|why| self.refuse().stdin(why))
     }
 
@@ -249,6 +305,16 @@ impl Check {
     /// Whether there is a list to compare with. Every list has this variable.
     fn is_resuming(&self) -> bool {
         self.committed().contains_key(&Name::Variable(HASH_SEED.into()))
+    }
+
+    /// Whether that list has all that ranks had when they joined.
+    fn has_reports(&self) -> bool {
+        self.is_resuming() && self.committed().contains_key(&Name::Reports)
+    }
+
+    /// From the working folder if it lies in that, so that a copy of the project has its own file.
+    fn shorten<'a>(&self, path: &'a Path) -> &'a Path {
+        path.strip_prefix(&self.working_folder).unwrap_or(path)
     }
 
     fn stamp_of(&self, path: &Path) -> Result<Option<Stamp>, Error> {

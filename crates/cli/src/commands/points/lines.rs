@@ -1,7 +1,8 @@
 //! The lines of `--points`, and a look at those that have come already.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
@@ -38,12 +39,32 @@ pub struct Source {
     pub path: PathBuf,
     /// After which a disk that hangs is named.
     pub timeout: Duration,
+    /// As it was opened.
+    pub first: Metadata,
+}
+
+impl Source {
+    /// A file that is removed, or replaced by a rename, keeps its bytes though its `ctime` is set.
+    fn is_unchanged(&self) -> io::Result<bool> {
+        let (old, now) = (&self.first, self.file.metadata()?);
+        let [old_change, change] = [old, &now].map(|file| (file.ctime(), file.ctime_nsec()));
+        Ok((old.len(), old.modified()?) == (now.len(), now.modified()?)
+            && (old_change == change || old.nlink() != now.nlink()))
+    }
 }
 
 impl Read for Source {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let _watch = DiskWatch::over(Some(&self.path), self.timeout);
-        DiskWatch::noting_life(&self.file).read(buffer)
+        let is_read_through = (1..=self.file.stream_position()?).contains(&self.first.len());
+        let count = DiskWatch::noting_life(&self.file).read(buffer)?;
+        if is_read_through {
+            return Ok(0);
+        }
+        if self.is_unchanged()? {
+            return Ok(count);
+        }
+        Err(io::Error::other("it has changed while the job ran, so only the old one's first lines have been answered"))
     }
 }
 
@@ -75,7 +96,8 @@ impl Lines {
             return Ok(Input::default());
         }
         let start = file.stream_position()?;
-        let copy = Source { file: file.try_clone()?, path: source.path.clone(), timeout: source.timeout };
+        let copy =
+            Source { file: file.try_clone()?, path: source.path.clone(), first: source.first.clone(), ..*source };
         let mut failure = None;
         let lines = Self::new(copy)?.map_while(|line| line.map_err(|error| failure = Some(error)).ok());
         let input = Input::of_file(lines.map(|line| line.text));

@@ -1,0 +1,132 @@
+"""Notes the files that this interpreter runs and the imports that fail, which `sys.modules` does not show.
+
+`hashferry.pth` loads this as a rank or a rank's child starts. It only listens, and replaces nothing of Python's. It
+lies outside the package, so that it brings in no NumPy, and it keeps no module or frame alive.
+"""
+
+import os
+import sys
+
+# A program may put mocks in their places.
+from posix import close, getcwd, getpid, pread, readlink, stat, write
+from posix import open as open_descriptor
+
+# Holds the path of a rank's memory file, to which its children add what they load.
+_VARIABLE = "HASHFERRY_LOADS"
+_STANDARD_LIBRARY = os.path.dirname(os.__file__) + "/"
+# A disk may keep only whole seconds, so a source up to this size is known by its bytes too.
+_COMPARED_BYTES = 1 << 20
+
+# Each load is whether it is of a library, the path, and the file's stamp at the time.
+_loads: list[tuple[bool, str, str]] = []
+_seen: set[str] = set()
+_last_opened = ""
+# The process that has made the memory file, its descriptor, and how much of it has been read.
+_owner, _children_log, _read_bytes = 0, -1, 0
+failed_imports: list[str] = []
+
+
+def _stamp(path: str) -> str:
+    """Empty if there is no such file."""
+    try:
+        file = stat(path)
+        stamp = f"{file.st_ino} {file.st_size} {file.st_mtime_ns}"
+        if file.st_mtime_ns % 10**9 or not 0 < file.st_size <= _COMPARED_BYTES or "-packages/" in path:
+            return stamp
+        descriptor = open_descriptor(path, os.O_RDONLY)
+        try:
+            # The hash of a number, unlike that of bytes, is the same under every seed.
+            return f"{stamp} {hash(int.from_bytes(pread(descriptor, file.st_size, 0), 'little'))}"
+        finally:
+            close(descriptor)
+    except OSError as error:
+        # One with no number comes from the program's own signal handler.
+        if error.errno is None:
+            raise
+        return ""
+
+
+def _is_log(path: str) -> bool:
+    return readlink(path).startswith(f"/memfd:{_VARIABLE}")
+
+
+def _note(path: str, is_library: bool = False) -> None:
+    if path.startswith("<") or "\0" in path or (path.startswith(_STANDARD_LIBRARY) and "-packages/" not in path):
+        return
+    try:
+        path = path if path.startswith("/") else f"{getcwd()}/{path}"
+        if path in _seen or not (stamp := _stamp(path)):
+            return
+        _seen.add(path)
+        _loads.append((is_library, path, stamp))
+        if _owner != getpid() and (log := os.environ.get(_VARIABLE)) and _is_log(log):
+            descriptor = open_descriptor(log, os.O_WRONLY | os.O_APPEND)
+            write(descriptor, os.fsencode(f"{is_library:d}\n{stamp}\n{path}\0"))
+            close(descriptor)
+    except OSError as error:
+        if error.errno is None:
+            raise
+
+
+def _hear(event: str, arguments: tuple[object, ...]) -> None:
+    global _last_opened
+    if event not in {"exec", "open", "compile", "import", "ctypes.dlopen"} or not callable(_note):
+        return
+    first = arguments[0]
+    if event == "exec":
+        _note(getattr(first, "co_filename", "<"))
+    elif event == "open":
+        _last_opened = os.fsdecode(first) if isinstance(first, str | os.PathLike) else ""
+    elif event == "compile":
+        # This is `exec(open(path).read())`, whose code does not know its file.
+        source, _last_opened = _last_opened, ""
+        if arguments[1] == "<string>" and source.endswith(".py") and _is_text_of(first, source):
+            _note(source)
+    elif event == "import":
+        # Only an extension module has its path here.
+        if isinstance(arguments[1], str):
+            _note(arguments[1])
+    elif isinstance(first, str | bytes | os.PathLike) and "/" in os.fsdecode(first):
+        _note(os.fsdecode(first), is_library=True)
+
+
+def _is_text_of(text: object, path: str) -> bool:
+    """By its length, with either kind of line end."""
+    lengths = (len(text), len(text) + text.count(b"\n")) if isinstance(text, bytes) else ()
+    return any(_stamp(path).split()[1:2] == [str(length)] for length in lengths)
+
+
+class _LastFinder:
+    """Python asks it only for what no other finder has."""
+
+    def find_spec(self, name: str, path: object = None, target: object = None) -> None:
+        if not isinstance(sys.meta_path[-1], _LastFinder):
+            sys.meta_path.append(_LastFinder())
+        elif sys.meta_path[-1] is self and name not in failed_imports:
+            failed_imports.append(name)
+
+
+def hear_children(is_rank: bool) -> None:
+    """A process that may itself be a rank's child leaves them to that rank."""
+    global _owner, _children_log, _read_bytes
+    if _owner != getpid() and (is_rank or _VARIABLE not in os.environ) and hasattr(os, "memfd_create"):
+        _owner, _children_log, _read_bytes = getpid(), os.memfd_create(_VARIABLE), 0
+        os.environ[_VARIABLE] = f"/proc/{_owner}/fd/{_children_log}"
+
+
+def loads_from(start: int) -> list[tuple[bool, str, bool]]:
+    """With whether each file is still as it was loaded, in place of its stamp."""
+    global _read_bytes
+    if _owner == getpid():
+        for record in pread(_children_log, stat(_children_log).st_size - _read_bytes, _read_bytes).split(b"\0")[:-1]:
+            _read_bytes += len(record) + 1
+            kind, stamp, path = os.fsdecode(record).split("\n", 2)
+            if path not in _seen:
+                _seen.add(path)
+                _loads.append((kind == "1", path, stamp))
+    # The rank looks at each file too, and knows a failed look from a file that has gone.
+    return [(is_library, path, _stamp(path) in (stamp, "")) for is_library, path, stamp in _loads[start:]]
+
+
+sys.addaudithook(_hear)
+sys.meta_path.append(_LastFinder())
