@@ -125,7 +125,7 @@ impl<A: Algebra> Propagator<A> {
                 found(world, pass, number)?;
             }
             points = &points[pass.len()..];
-            world.cheap_safe_point(|save| self.state.save(save))?;
+            engine::cheap_safe_point(world, |save| self.state.save(save))?;
         }
         Ok(())
     }

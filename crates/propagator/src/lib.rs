@@ -133,6 +133,7 @@ impl<A: Algebra> Propagator<A> {
             engine::commits_mut(world).claim_regions("propagator"),
             "a job has one propagator, made before any safe point"
         );
+        engine::own_safe_points(world, "a propagator");
         let tables = world.budget().reserve(limits::table_bytes(&circuit, world.size()))?;
         let point = point.into();
         let (threshold, clock) = (Threshold::new(min_coefficient), Instant::now());
