@@ -289,7 +289,10 @@ class Column:
 
     @property
     def values(self) -> NDArray[Any]:
-        """A view of the rows, by slot. It must not outlive its step, and no key can be added while it lives."""
+        """A view of the rows, by slot. It must not outlive its step, and no key can be added while it lives.
+
+        Assigning to it may round floats. Any other change of a value, as of 0.5 to 0, raises `ValueError`.
+        """
     @values.setter
     def values(self, values: ArrayLike) -> None: ...
 

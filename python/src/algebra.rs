@@ -2,10 +2,11 @@
 
 use hashferry::{Algebra, Result};
 use numpy::ndarray::{Array2, ShapeBuilder};
-use numpy::{Element, PyArray1, PyArray2, PyArrayMethods, PyUntypedArray, PyUntypedArrayMethods};
+use numpy::{Element, PyArray1, PyArray2, PyArrayDescrMethods, PyArrayMethods, PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
+use crate::array;
 use crate::error::{ensure, in_python};
 
 /// A call into numpy costs as much as some thousand keys do, so blocks are far larger than the cache would want.
@@ -35,10 +36,16 @@ impl Callbacks {
                 Some(shift) => function.call1(py, (PyArray1::from_slice(py, shift), keys)),
                 None => function.call1(py, (keys,)),
             }?;
+            // A flag counts by its truth.
+            let (mut answer, dtype) = (answer.into_bound(py), numpy::dtype::<T>(py));
+            match dtype.kind() {
+                b'b' => array::check_has_no_mask(name, &answer)?,
+                _ => answer = array::cast(name, &answer, &dtype, false)?,
+            }
             let answer = py.import("numpy")?.call_method1("asarray", (answer,))?.cast_into::<PyUntypedArray>()?;
             let shape = answer.shape();
             ensure!(shape == [count], PyValueError, "{name} got {count} keys, but its result has the shape {shape:?}");
-            let answer = answer.call_method1("astype", (numpy::dtype::<T>(py),))?.cast_into::<PyArray1<T>>()?;
+            let answer = answer.call_method1("astype", (dtype,))?.cast_into::<PyArray1<T>>()?;
             results.copy_from_slice(answer.readonly().as_slice()?);
             Ok(())
         });

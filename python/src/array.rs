@@ -15,10 +15,13 @@ use numpy::npyffi::{
 use numpy::{Element, PyArrayDescr, PyArrayDescrMethods, PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::error::ensure;
 use crate::number::{Kind, Number, with_number};
+
+pub const CASTS: &str = "hashferry._casts";
 
 /// An argument that has been checked, and can be used without the GIL. Its first axis counts rows.
 pub struct Array {
@@ -41,6 +44,7 @@ impl Array {
                 object.get_type().name()?
             )));
         };
+        check_has_no_mask(name, object)?;
         let dtype = array.dtype();
         ensure!(!dtype.has_object(), PyTypeError, "{name} has dtype {dtype}, whose elements are not plain data");
         let Some((&rows, row_shape)) = array.shape().split_first() else {
@@ -263,4 +267,25 @@ pub fn lend<'py>(
 
 pub fn size_bytes(dtype: &Bound<'_, PyArrayDescr>, shape: &[usize]) -> usize {
     shape.iter().fold(dtype.itemsize(), |bytes, &length| bytes.saturating_mul(length))
+}
+
+/// An array of that dtype, unless more than rounding would be lost. With `wraps`, integers may wrap.
+pub fn cast<'py>(
+    name: &str,
+    values: &Bound<'py, PyAny>,
+    dtype: &Bound<'py, PyArrayDescr>,
+    wraps: bool,
+) -> PyResult<Bound<'py, PyAny>> {
+    static CAST: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    if values.cast_exact::<PyUntypedArray>().is_ok_and(|array| array.dtype().is_equiv_to(dtype)) {
+        return Ok(values.clone());
+    }
+    CAST.import(values.py(), CASTS, "cast")?.call1((name, values, dtype, wraps))
+}
+
+pub fn check_has_no_mask(name: &str, values: &Bound<'_, PyAny>) -> PyResult<()> {
+    if values.get_type().is(values.py().get_type::<PyUntypedArray>()) || !values.is_instance_of::<PyUntypedArray>() {
+        return Ok(());
+    }
+    values.py().import(CASTS)?.call_method1("check_has_no_mask", (name, values)).map(drop)
 }

@@ -7,6 +7,7 @@ use pyo3::types::PyInt;
 
 use crate::array::Array;
 use crate::error::{UsageError, ensure, raise};
+use crate::number::Real;
 
 #[pyclass(name = "Circuit", module = "hashferry")]
 pub struct PyCircuit {
@@ -51,9 +52,9 @@ impl PyCircuit {
         Ok(Self { writer: Some(CircuitWriter::new(words, parameters as usize)), words, parameters })
     }
 
-    fn term(&mut self, key: &Bound<'_, PyAny>, coefficient: f64) -> PyResult<()> {
+    fn term(&mut self, key: &Bound<'_, PyAny>, coefficient: Real) -> PyResult<()> {
         let key = self.key(key)?;
-        unused(self.writer.as_mut())?.term_of_words(&key, coefficient).map_err(raise)
+        unused(self.writer.as_mut())?.term_of_words(&key, coefficient.0).map_err(raise)
     }
 
     #[pyo3(signature = (shift, test, *, angle=None, parameter=None, scale=None))]
@@ -61,13 +62,13 @@ impl PyCircuit {
         &mut self,
         shift: &Bound<'_, PyAny>,
         test: &Bound<'_, PyAny>,
-        angle: Option<f64>,
+        angle: Option<Real>,
         parameter: Option<u32>,
-        scale: Option<f64>,
+        scale: Option<Real>,
     ) -> PyResult<()> {
         let angle = match (angle, parameter, scale) {
-            (Some(angle), None, None) => Angle::Fixed(angle),
-            (None, Some(index), scale) => Angle::Parameter { index, scale: scale.unwrap_or(1.0) },
+            (Some(Real(angle)), None, None) => Angle::Fixed(angle),
+            (None, Some(index), scale) => Angle::Parameter { index, scale: scale.map_or(1.0, |scale| scale.0) },
             _ => return Err(PyValueError::new_err("a gate has either an angle, or a parameter and perhaps a scale")),
         };
         let (shift, test) = (self.key(shift)?, self.key(test)?);
@@ -78,13 +79,13 @@ impl PyCircuit {
     fn noise(
         &mut self,
         test: &Bound<'_, PyAny>,
-        rate: Option<f64>,
+        rate: Option<Real>,
         parameter: Option<u32>,
-        scale: Option<f64>,
+        scale: Option<Real>,
     ) -> PyResult<()> {
         let rate = match (rate, parameter, scale) {
-            (Some(rate), None, None) => Angle::Rate(rate),
-            (None, Some(index), scale) => Angle::RateParameter { index, scale: scale.unwrap_or(1.0) },
+            (Some(Real(rate)), None, None) => Angle::Rate(rate),
+            (None, Some(index), scale) => Angle::RateParameter { index, scale: scale.map_or(1.0, |scale| scale.0) },
             _ => return Err(PyValueError::new_err("noise has either a rate, or a parameter and perhaps a scale")),
         };
         let test = self.key(test)?;

@@ -1,13 +1,15 @@
 //! Reductions and broadcasts.
 
-use hashferry::World;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use hashferry::{Error, Result, Value, World};
 use numpy::{PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::array::{self, Array};
 use crate::error::ensure;
-use crate::number::{Number, with_number};
+use crate::number::{Kind, with_number};
 use crate::world::PyWorld;
 
 #[derive(Clone, Copy)]
@@ -18,7 +20,26 @@ enum Operation {
 }
 
 impl Operation {
-    fn apply<V: Number>(self, mut left: V, right: V) -> V {
+    /// `has_wrapped` is raised if a sum of integers does.
+    fn reduce<V: Value + PartialOrd>(
+        self,
+        world: &mut World,
+        values: &mut [V],
+        has_wrapped: Option<&AtomicBool>,
+    ) -> Result<()> {
+        world.expect_alike(&[self as u8]);
+        world.all_reduce(values, |left, right| {
+            let result = self.apply(left, right);
+            if let (Some(has_wrapped), Self::Sum) = (has_wrapped, self)
+                && (result < left) != (right < V::new_zeroed())
+            {
+                has_wrapped.store(true, Relaxed);
+            }
+            result
+        })
+    }
+
+    fn apply<V: Value + PartialOrd>(self, mut left: V, right: V) -> V {
         // A NaN wins, as in numpy.minimum, whichever rank has it.
         let is_nan = right.partial_cmp(&right).is_none();
         match self {
@@ -46,16 +67,39 @@ impl PyWorld {
             }
         };
         let py = values.py();
+        array::check_has_no_mask("values", values)?;
         let copy = py.import("numpy")?.call_method1("asarray", (values,))?.call_method0("copy")?;
         let is_scalar = copy.getattr("ndim")?.extract::<usize>()? == 0;
         let mut flat = Array::writable("values", &copy.call_method0("ravel")?)?;
         let kind = flat.number(py)?;
         let axes = array::long_axes(copy.cast::<PyUntypedArray>()?.shape());
-        with_number!(kind, V => self.call_with_dtype(&flat.dtype(py), &axes, |world| {
-            world.expect_alike(&[operation as u8]);
-            world.all_reduce(flat.elements_mut::<V>(), |left, right| operation.apply(left, right))
-        }))?;
-        match (is_scalar && !values.is_instance_of::<PyUntypedArray>(), values.hasattr("dtype")?) {
+        // numpy's integers wrap, and Python's must not.
+        let (has_dtype, has_wrapped) = (values.hasattr("dtype")?, AtomicBool::new(false));
+        if kind == Kind::I64 && flat.rows == 1 {
+            let mut wide = [i128::from(flat.elements::<i64>()[0])];
+            self.call_with_dtype(&flat.dtype(py), &axes, |world| operation.reduce(world, &mut wide, None))?;
+            if is_scalar && !has_dtype {
+                return Ok(wide[0].into_pyobject(py)?.into_any());
+            }
+            flat.elements_mut::<i64>()[0] = wide[0] as i64;
+            has_wrapped.store(i64::try_from(wide[0]).is_err(), Relaxed);
+        } else if kind == Kind::F64 && flat.rows == 1 {
+            // It travels as wide as an integer, so that ranks which mix the two are told of their types.
+            let mut wide = [[flat.elements::<f64>()[0], 0.0]];
+            self.call_with_dtype(&flat.dtype(py), &axes, |world| operation.reduce(world, &mut wide, None))?;
+            flat.elements_mut::<f64>()[0] = wide[0][0];
+        } else {
+            let watch = (!has_dtype && matches!(kind, Kind::I64 | Kind::U64)).then_some(&has_wrapped);
+            with_number!(kind, V => self.call_with_dtype(&flat.dtype(py), &axes, |world| {
+                operation.reduce(world, flat.elements_mut::<V>(), watch)
+            }))?;
+        }
+        if has_wrapped.into_inner() && !has_dtype {
+            // Only the ranks that added know of it, so it must end the job.
+            let refusal = "a sum of Python's integers does not fit in 64 bits; reduce them as floats, or in parts";
+            self.call(py, |_| Err::<(), _>(Error::Usage(refusal.to_owned())))?;
+        }
+        match (is_scalar && !values.is_instance_of::<PyUntypedArray>(), has_dtype) {
             (false, _) => Ok(copy),
             (true, true) => copy.get_item(()),
             (true, false) => copy.call_method0("item"),

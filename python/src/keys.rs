@@ -64,16 +64,21 @@ impl PyKeys {
         dtype: Option<Py<PyAny>>,
     ) -> PyResult<PyColumn> {
         let (py, Self { world, keys, .. }) = (fill.py(), table.get());
-        let row = py.import("numpy")?.call_method1("array", (fill, dtype))?.cast_into::<PyUntypedArray>()?;
+        let row =
+            py.import(array::CASTS)?.call_method1("cast", ("the fill", fill, dtype))?.cast_into::<PyUntypedArray>()?;
         let (dtype, bytes): (_, Vec<u8>) = (row.dtype(), row.call_method0("tobytes")?.extract()?);
         ensure!(!dtype.has_object(), PyTypeError, "the elements of dtype {dtype} are not plain data");
         ensure!(!bytes.is_empty(), PyValueError, "a row needs at least one byte");
         let fill = <[Untyped]>::ref_from_bytes(&bytes).expect("any bytes will do");
+        let shape = format!("rows of the shape {:?}", array::long_axes(row.shape()));
         // With its dtype in its name, a column cannot come back as another.
         let (column, lease) = match name.map(|name| format!("{name}: {dtype}")) {
             Some(name) => world
                 .get()
-                .declare_part(py, &name, |world| keys.wide_column(world, &name, fill))
+                .declare_part(py, &name, |world| {
+                    world.name_next_type(&shape);
+                    keys.wide_column(world, &name, fill)
+                })
                 .map(|(column, lease)| (column, Some(lease)))?,
             None => (keys.scratch(fill).map_err(raise)?, None),
         };
@@ -179,6 +184,8 @@ impl PyColumn {
     fn set_values(&self, values: &Bound<'_, PyAny>) -> PyResult<()> {
         // The library's refusal says more than numpy's would.
         drop(self.column.try_write().map_err(raise)?);
-        self.values(values.py())?.set_item(PyEllipsis::get(values.py()), values)
+        let py = values.py();
+        self.values(py)?
+            .set_item(PyEllipsis::get(py), array::cast("the assigned value", values, self.dtype.bind(py), false)?)
     }
 }

@@ -2,7 +2,27 @@
 
 use hashferry::Value;
 use numpy::{PyArrayDescr, PyArrayDescrMethods};
-use pyo3::Bound;
+use pyo3::prelude::*;
+use pyo3::types::{PyFloat, PyInt};
+
+/// A float that was no complex number. numpy's would drop their imaginary parts.
+#[derive(Clone, Copy)]
+pub struct Real(pub f64);
+
+impl FromPyObject<'_, '_> for Real {
+    type Error = PyErr;
+
+    fn extract(number: Borrowed<'_, '_, PyAny>) -> PyResult<Self> {
+        if number.is_instance_of::<PyFloat>() || number.is_instance_of::<PyInt>() {
+            return number.extract().map(Self);
+        }
+        number.py().import(crate::array::CASTS)?.call_method1("real", (number,))?.extract().map(Self)
+    }
+}
+
+pub fn reals(numbers: Vec<Real>) -> Vec<f64> {
+    numbers.into_iter().map(|Real(number)| number).collect()
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {

@@ -12,6 +12,7 @@ use pyo3::types::PyDict;
 use crate::algebra::{BLOCK_TERMS, Callbacks};
 use crate::circuit::PyCircuit;
 use crate::error::{UsageError, ensure, raise};
+use crate::number::{Real, reals};
 use crate::world::PyWorld;
 
 pyo3::create_exception!(
@@ -125,7 +126,7 @@ impl PyPropagator {
     fn new(
         world: Bound<'_, PyWorld>,
         circuit: &mut PyCircuit,
-        point: Vec<f64>,
+        point: Vec<Real>,
         is_negative: Py<PyAny>,
         worth: Py<PyAny>,
         keep: Option<Py<PyAny>>,
@@ -136,7 +137,7 @@ impl PyPropagator {
         error_terms: Option<u64>,
         is_bounded: bool,
     ) -> PyResult<Self> {
-        let py = world.py();
+        let (py, point) = (world.py(), reals(point));
         let are_functions = [&is_negative, &worth].into_iter().chain(&keep).all(|rule| rule.bind(py).is_callable());
         ensure!(are_functions, PyTypeError, "is_negative, worth and keep must be callable");
         ensure!(block_terms != Some(0), PyValueError, "a block has at least one term");
@@ -157,12 +158,13 @@ impl PyPropagator {
         Ok(Self { world: world.unbind(), inner: Mutex::new(Some(inner)), untold })
     }
 
-    fn __call__(&self, py: Python<'_>, point: Vec<f64>) -> PyResult<(f64, Py<PyArray1<f64>>)> {
+    fn __call__(&self, py: Python<'_>, point: Vec<Real>) -> PyResult<(f64, Py<PyArray1<f64>>)> {
         let PyEvaluation { value, gradient, .. } = self.evaluate_all(py, vec![point])?.remove(0);
         Ok((value, gradient))
     }
 
-    fn evaluate_all(&self, py: Python<'_>, points: Vec<Vec<f64>>) -> PyResult<Vec<PyEvaluation>> {
+    fn evaluate_all(&self, py: Python<'_>, points: Vec<Vec<Real>>) -> PyResult<Vec<PyEvaluation>> {
+        let points = Vec::from_iter(points.into_iter().map(reals));
         self.alone(|inner| points.iter().try_for_each(|point| inner.check(point)))?;
         let evaluations = self.together(py, |inner, world| inner.evaluate_all(world, &points))?;
         self.warn_of(py, &evaluations)?;
@@ -177,9 +179,9 @@ impl PyPropagator {
         Ok(summary)
     }
 
-    fn move_to(&self, point: Vec<f64>) -> PyResult<()> {
+    fn move_to(&self, point: Vec<Real>) -> PyResult<()> {
         self.untold.iter().for_each(|untold| *untold.lock().expect("nothing panics under it") = DOUBTS.into());
-        self.alone(|inner| inner.move_to(&point))
+        self.alone(|inner| inner.move_to(reals(point)))
     }
 
     fn expect(&self, evaluations: u64) -> PyResult<()> {

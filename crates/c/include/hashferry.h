@@ -561,6 +561,9 @@ typedef struct hf_bytes {
 // `uint8_t`, which also carries any struct that is never added.
 #define HF_U8 7
 
+// `int8_t`.
+#define HF_I8 8
+
 // From sources to targets. The values of combined entries are added.
 #define HF_FORWARD 1
 
@@ -667,6 +670,9 @@ hf_status hf_fail(struct hf_world *world, hf_status status, const char *message)
 
 // Names the type of what the next `hf_broadcast`, `hf_forward` or `hf_backward` sends as mere bytes. Ranks that differ
 // in that name, or in whether they give one, get an error.
+//
+// Before a column, variable or array is declared, or a step is run, it names the type of that or of its result. A
+// resumed job that gives another name is refused.
 hf_status hf_name_type(struct hf_world *world, const char *name);
 
 // Makes the next commit hold the state, and no journal. Call it before sending bytes that may differ when the round
@@ -872,7 +878,7 @@ hf_status hf_keys_find(struct hf_keys *keys, const uint64_t *data, size_t count,
 hf_status hf_keys_insert_own(struct hf_world *world, struct hf_keys *keys, const uint64_t *data, size_t count);
 
 // Sends keys to their owners in an open round, where they are inserted. Collective. `slots` is set to those of the
-// `hf_route_arrived` keys that came here, and lasts until the next insertion.
+// `hf_route_arrived` keys that came here, and lasts as long as the route, and at least until the next insertion.
 hf_status hf_keys_send(struct hf_world *world,
                        struct hf_keys *keys,
                        const uint64_t *data,
@@ -895,7 +901,7 @@ hf_status hf_keys_drop_index(struct hf_keys *keys);
 // for layers that no build could make again. Collective, and before any step. `describe` may be NULL.
 hf_status hf_keys_carry_layers(struct hf_world *world, struct hf_keys *keys, hf_describe describe, void *context);
 
-// Frees a table, or NULL. Free its columns first.
+// Frees a table, or NULL. Its columns can then only be freed.
 void hf_keys_free(struct hf_keys *keys);
 
 // Declares an array with a row of `width` elements for each key. Collective. It grows with the table, where a new key

@@ -30,7 +30,7 @@ trait AnyArray: Any {
     fn resize(&self, count: usize) -> Result<()>;
 }
 
-impl<V: Plain, P: Deref<Target = [V]> + 'static> AnyArray for Declared<P> {
+impl<V: Plain + Send, P: Deref<Target = [V]> + 'static> AnyArray for Declared<P> {
     /// The elements lie in pages of their own, so the pointer outlasts the borrow. A build that writes through it is
     /// refused when it ends.
     fn open(&self) -> Result<Span> {
@@ -39,7 +39,7 @@ impl<V: Plain, P: Deref<Target = [V]> + 'static> AnyArray for Declared<P> {
 
     fn resize(&self, count: usize) -> Result<()> {
         match (self as &dyn Any).downcast_ref::<Declared<Buffer<V>>>() {
-            Some(array) => array.try_write()?.resize(count, V::new_zeroed()),
+            Some(array) => array.try_resize(count),
             None => Err(Error::Usage("only an array from hf_array_declare can be resized".to_owned())),
         }
     }
@@ -47,7 +47,11 @@ impl<V: Plain, P: Deref<Target = [V]> + 'static> AnyArray for Declared<P> {
 
 /// The collective part of a declaration. Arguments are read before it, since they may be refused without harm.
 fn declare<A: AnyArray>(state: &mut State, declare: impl FnOnce(&mut World) -> Result<A>) -> Result<*mut hf_array> {
-    Ok(Box::into_raw(Box::new(hf_array(Box::new(state.exchange(declare)?)))))
+    state.hand_type_on()?;
+    let array = state.exchange(declare)?;
+    // A scratch column has not used it up.
+    state.world.name_next_type("");
+    Ok(Box::into_raw(Box::new(hf_array(Box::new(array)))))
 }
 
 /// Declares an array with a row of `width` elements for each key. Collective. It grows with the table, where a new key

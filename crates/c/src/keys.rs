@@ -2,8 +2,9 @@
 
 use std::ffi::{c_char, c_void};
 use std::ptr;
+use std::sync::Arc;
 
-use hashferry::{Buffer, Combine, Keys, Result, Table, World};
+use hashferry::{Buffer, Combine, Keys, Result, Table};
 
 use crate::foreign::{array, array_mut, free, one, one_mut, out, out_handle, text};
 use crate::limits::MAX_KEY_WORDS;
@@ -23,17 +24,13 @@ pub struct hf_keys {
     words: usize,
     /// Those of the last insertion.
     slots: Buffer<u32>,
+    /// Those of the last send. They are promised until an insertion, which may come within a call that reads them.
+    sent_slots: Option<Arc<Buffer<u32>>>,
 }
 
 impl hf_keys {
     unsafe fn read<'a>(&self, data: *const u64, count: usize) -> Result<&'a [u64]> {
         array(data, count.saturating_mul(self.words), "data")
-    }
-
-    /// A copy of keys that lie in the table or in a column, and so would move while they are being added.
-    fn copy_if_own(&self, world: &World, data: &[u64]) -> Result<Option<Buffer<u64>>> {
-        let is_own = self.keys.holds(data.as_ptr().cast())?;
-        is_own.then(|| Buffer::collect(world.budget(), data.iter().copied())).transpose()
     }
 }
 
@@ -57,7 +54,12 @@ pub unsafe extern "C" fn hf_keys_declare(
             Some(hash) => Keys::declare_with_hash(world, name, words, move |key| hash.hash(key)),
             None => Keys::declare(world, name, words),
         })?;
-        *handle = Box::into_raw(Box::new(hf_keys { keys, words, slots: Buffer::new(state.world.budget()) }));
+        *handle = Box::into_raw(Box::new(hf_keys {
+            keys,
+            words,
+            slots: Buffer::new(state.world.budget()),
+            sent_slots: None,
+        }));
         Ok(())
     })
 }
@@ -112,9 +114,12 @@ pub unsafe extern "C" fn hf_keys_insert(
 ) -> hf_status {
     guard(|| {
         let keys = one_mut(keys, "keys")?;
-        let (data, slots) = (keys.read(data, count)?, array_mut(slots, count, "slots")?);
+        let (data, mut address) = (keys.read(data, count)?, slots.expose_provenance());
+        array_mut(slots, count, "slots")?;
         keys.slots.clear();
-        keys.keys.insert(data, &mut keys.slots).map(|()| slots.copy_from_slice(&keys.slots))
+        keys.keys.insert_and_follow(data, &mut keys.slots, &mut address)?;
+        array_mut(ptr::with_exposed_provenance_mut(address), count, "slots")?.copy_from_slice(&keys.slots);
+        Ok(())
     })
 }
 
@@ -143,14 +148,13 @@ pub unsafe extern "C" fn hf_keys_insert_own(
     enter(world, |state| {
         let keys = one(keys, "keys")?;
         let data = keys.read(data, count)?;
-        let copy = keys.copy_if_own(&state.world, data)?;
-        let words = copy.as_deref().unwrap_or(data).iter().copied();
-        state.exchange(|world| keys.keys.insert_own(world, words))
+        let _loan = state.world.keep_readable(&[data.as_ptr().addr()]);
+        state.exchange(|world| keys.keys.insert_own(world, data.iter().copied()))
     })
 }
 
 /// Sends keys to their owners in an open round, where they are inserted. Collective. `slots` is set to those of the
-/// `hf_route_arrived` keys that came here, and lasts until the next insertion.
+/// `hf_route_arrived` keys that came here, and lasts as long as the route, and at least until the next insertion.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_keys_send(
     world: *mut hf_world,
@@ -165,13 +169,12 @@ pub unsafe extern "C" fn hf_keys_send(
         let (handle, slots, keys) = (out_handle(route, "route")?, out(slots, "slots")?, one_mut(keys, "keys")?);
         let (data, combine) = (keys.read(data, count)?, if combine { Combine::Equal } else { Combine::No });
         keys.keys.try_table()?;
-        let route;
-        (route, keys.slots) = state.exchange(|world| {
-            let copy = keys.copy_if_own(world, data)?;
-            keys.keys.send(world, copy.as_deref().unwrap_or(data), combine)
-        })?;
-        *handle = Box::into_raw(Box::new(hf_route(route)));
-        slots.write(keys.slots.as_ptr());
+        let _loan = state.world.keep_readable(&[data.as_ptr().addr()]);
+        let (route, arrived) = state.exchange(|world| keys.keys.send(world, data, combine))?;
+        slots.write(arrived.as_ptr());
+        keys.slots.release();
+        keys.sent_slots = Some(Arc::new(arrived));
+        *handle = Box::into_raw(Box::new(hf_route { route, _slots: keys.sent_slots.clone() }));
         Ok(())
     })
 }
@@ -183,8 +186,8 @@ pub unsafe extern "C" fn hf_keys_retain(keys: *mut hf_keys, is_kept: *const bool
     guard(|| {
         let (keys, flags) = (&one(keys, "keys")?.keys, array(is_kept, count, "is_kept")?);
         // Flags that lie in a column would lose rows while they are being read.
-        let copy = keys.holds(is_kept.cast())?.then(|| flags.to_vec());
-        keys.retain(copy.as_deref().unwrap_or(flags))
+        let _loan = keys.keep_readable(&[is_kept.addr()]);
+        keys.retain(flags)
     })
 }
 
@@ -197,7 +200,13 @@ pub unsafe extern "C" fn hf_keys_clear(keys: *mut hf_keys) -> hf_status {
 /// Frees the index. The next search builds it again.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_keys_drop_index(keys: *mut hf_keys) -> hf_status {
-    guard(|| one_mut(keys, "keys").and_then(|keys| keys.keys.drop_index().map(|()| keys.slots.release())))
+    guard(|| {
+        let hf_keys { keys, slots, sent_slots, .. } = one_mut(keys, "keys")?;
+        keys.drop_index()?;
+        sent_slots.take_if(|_| !slots.is_empty());
+        slots.release();
+        Ok(())
+    })
 }
 
 /// Says that the slots of all layers are this table's, so that they are split after a resize to more processes. It is
@@ -215,7 +224,7 @@ pub unsafe extern "C" fn hf_keys_carry_layers(
     })
 }
 
-/// Frees a table, or NULL. Free its columns first.
+/// Frees a table, or NULL. Its columns can then only be freed.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_keys_free(keys: *mut hf_keys) {
     free(keys);

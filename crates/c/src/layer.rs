@@ -38,7 +38,7 @@ pub unsafe extern "C" fn hf_retain(
     layer: *mut hf_layer,
 ) -> hf_status {
     enter(world, |state| {
-        let (hf_route(route), layer) = (one(route, "route")?, out(layer, "layer")?);
+        let (hf_route { route, .. }, layer) = (one(route, "route")?, out(layer, "layer")?);
         let (sources, targets) = (one(sources, "sources")?.read()?, one(targets, "targets")?.read()?);
         layer.write(state.idle()?.retain(route, sources, targets)?.0);
         Ok(())

@@ -2,6 +2,7 @@
 
 use std::ffi::{c_char, c_int, c_void};
 use std::ptr;
+use std::sync::Arc;
 
 use hashferry::{Arrivals, Buffer, Combine, Records, Result, Route, Value, World};
 
@@ -62,7 +63,11 @@ pub type hf_receive =
     Option<unsafe extern "C" fn(context: *mut c_void, count: usize, data: *const c_void, marks: *const u32) -> c_int>;
 
 /// The ways that a round's records took. Values follow them with no keys.
-pub struct hf_route(pub(crate) Route);
+pub struct hf_route {
+    pub(crate) route: Route,
+    /// Those that `hf_keys_send` gave out with it.
+    pub(crate) _slots: Option<Arc<Buffer<u32>>>,
+}
 
 type Receiver<'a> = &'a mut dyn FnMut(Arrivals<'_>) -> Result<()>;
 
@@ -75,6 +80,7 @@ unsafe fn run_round(
 ) -> Result<()> {
     let wanted = (!route.is_null()).then(|| out_handle(route, "route")).transpose()?;
     let (records, receive) = (one(records, "records")?, present(receive, "receive")?);
+    let _loan = state.world.keep_readable(&[records.hashes.addr(), records.data.addr(), records.marks.addr()]);
     let (type_name, records) = (optional_text(records.r#type).unwrap_or_default(), records.read()?);
     require!(!type_name.is_empty(), "an hf_records must name its `type`; see \"Porting a solver\" in CHANGELOG.md");
     let route = state.exchange(|world| {
@@ -85,7 +91,7 @@ unsafe fn run_round(
         })
     })?;
     if let Some(wanted) = wanted {
-        *wanted = Box::into_raw(Box::new(hf_route(route)));
+        *wanted = Box::into_raw(Box::new(hf_route { route, _slots: None }));
     }
     Ok(())
 }
@@ -130,13 +136,13 @@ pub unsafe extern "C" fn hf_shift_round(
 /// The records that this rank sent. 0 if `route` is NULL.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_route_sent(route: *const hf_route) -> usize {
-    route.as_ref().map_or(0, |route| route.0.sent())
+    route.as_ref().map_or(0, |route| route.route.sent())
 }
 
 /// The records that arrived here. 0 if `route` is NULL.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_route_arrived(route: *const hf_route) -> usize {
-    route.as_ref().map_or(0, |route| route.0.arrived())
+    route.as_ref().map_or(0, |route| route.route.arrived())
 }
 
 /// Frees a route, or NULL.
@@ -182,7 +188,7 @@ pub unsafe extern "C" fn hf_forward(
     arrived_count: usize,
 ) -> hf_status {
     enter(world, |state| {
-        let hf_route(route) = one(route, "route")?;
+        let hf_route { route, .. } = one(route, "route")?;
         let ends =
             [End("sent", sent, sent_count, route.sent()), End("arrived", arrived, arrived_count, route.arrived())];
         with_type!(r#type, V => move_values::<V>(state, route, width, ends, World::forward))
@@ -202,7 +208,7 @@ pub unsafe extern "C" fn hf_backward(
     answer_count: usize,
 ) -> hf_status {
     enter(world, |state| {
-        let hf_route(route) = one(route, "route")?;
+        let hf_route { route, .. } = one(route, "route")?;
         let ends = [
             End("replies", replies, reply_count, route.arrived()),
             End("answers", answers, answer_count, route.sent()),
@@ -223,7 +229,7 @@ pub unsafe extern "C" fn hf_route_keep(
     arrived_count: usize,
 ) -> hf_status {
     enter(world, |state| {
-        let hf_route(route) = one_mut(route, "route")?;
+        let hf_route { route, .. } = one_mut(route, "route")?;
         let (sent, arrived) = (route.sent(), route.arrived());
         require!((sent_count, arrived_count) == (sent, arrived), "the route needs {sent} and {arrived} flags");
         let flags = (array(sent_flags, sent, "sent_flags")?, array(arrived_flags, arrived, "arrived_flags")?);
@@ -237,7 +243,7 @@ pub unsafe extern "C" fn hf_route_keep(
 pub unsafe extern "C" fn hf_route_append(route: *mut hf_route, other: *const hf_route) -> hf_status {
     guard(|| {
         require!(route.is_null() || !ptr::eq(route, other), "a route cannot be appended to itself");
-        one_mut(route, "route")?.0.append(&one(other, "other")?.0)
+        one_mut(route, "route")?.route.append(&one(other, "other")?.route)
     })
 }
 

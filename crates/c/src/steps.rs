@@ -38,9 +38,14 @@ pub type hf_step = Option<unsafe extern "C" fn(context: *mut c_void, number: u64
 /// A single step. It fills in `result`, which starts as zeros, and returns `HF_OK`. Anything else ends the attempt.
 pub type hf_single_step = Option<unsafe extern "C" fn(context: *mut c_void, result: *mut c_void) -> hf_status>;
 
+/// No type is aligned to more than a page.
+const MOST_ALIGNMENT_BYTES: usize = 4096;
+
 /// A step writes its result here, so that the caller's own gets the saved bytes and no others, in every run.
 struct Room {
-    aligned: Vec<u128>,
+    padded: Vec<u8>,
+    /// Where the aligned room starts in that.
+    start: usize,
     result: *mut u8,
     bytes: usize,
 }
@@ -48,19 +53,23 @@ struct Room {
 impl Room {
     unsafe fn new(result: *mut c_void, bytes: usize) -> Result<Self> {
         array(result.cast::<u8>(), bytes, "result")?;
-        Ok(Self { aligned: vec![0; bytes.div_ceil(size_of::<u128>())], result: result.cast(), bytes })
+        // A type's alignment is at most its size.
+        let alignment = (1 << bytes.max(1).ilog2()).min(MOST_ALIGNMENT_BYTES);
+        let padded = vec![0u8; bytes + alignment - 1];
+        Ok(Self { start: padded.as_ptr().addr().wrapping_neg() % alignment, padded, result: result.cast(), bytes })
     }
 
     fn zeroed(&mut self) -> *mut c_void {
         if self.bytes == 0 {
             return std::ptr::null_mut();
         }
-        self.aligned.fill(0);
-        self.aligned.as_mut_ptr().cast()
+        let room = &mut self.padded[self.start..][..self.bytes];
+        room.fill(0);
+        room.as_mut_ptr().cast()
     }
 
     fn to_bytes(&self) -> Vec<u8> {
-        self.aligned.iter().flat_map(|word| word.to_ne_bytes()).take(self.bytes).collect()
+        self.padded[self.start..][..self.bytes].to_vec()
     }
 
     unsafe fn hand_over(&self, saved: &[u8]) -> Result<()> {

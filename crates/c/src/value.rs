@@ -23,11 +23,14 @@ pub const HF_U32: hf_type = 5;
 pub const HF_I32: hf_type = 6;
 /// `uint8_t`, which also carries any struct that is never added.
 pub const HF_U8: hf_type = 7;
+/// `int8_t`.
+pub const HF_I8: hf_type = 8;
 
 /// Evaluates `$body` with `$V` standing for the element type.
 macro_rules! with_type {
     ($type:expr, $V:ident => $body:expr) => {
-        with_type!($type, $V => $body; HF_F64 f64, HF_F32 f32, HF_U64 u64, HF_I64 i64, HF_U32 u32, HF_I32 i32, HF_U8 u8)
+        with_type!($type, $V => $body; HF_F64 f64, HF_F32 f32, HF_U64 u64, HF_I64 i64, HF_U32 u32, HF_I32 i32,
+                   HF_U8 u8, HF_I8 i8)
     };
     ($type:expr, $V:ident => $body:expr; $($code:ident $number:ty),+) => {
         match $type {

@@ -122,6 +122,12 @@ impl State {
         Ok(result)
     }
 
+    /// For a call that declares a part or runs a section.
+    pub fn hand_type_on(&mut self) -> Result<()> {
+        let name = self.type_name.take();
+        self.idle().map(|world| world.name_next_type(name.as_deref().unwrap_or_default()))
+    }
+
     /// Like [`exchange`](Self::exchange), for a call whose arguments only the library can check.
     pub fn exchange_unless_refused(&mut self, body: impl FnOnce(&mut World) -> Result<()>) -> Result<()> {
         self.exchange(|world| world.set_refusal_apart(body))?.map_err(Error::Usage)
@@ -137,7 +143,7 @@ pub(crate) struct Call<'a> {
 impl Call<'_> {
     /// Like [`State::exchange`], for a body that will [`lend`](Self::lend) the world to steps.
     pub fn section<T>(&mut self, body: impl FnOnce(&mut World, &mut Self) -> Result<T>) -> Result<T> {
-        self.idle()?;
+        self.hand_type_on()?;
         self.is_out_of_step = true;
         // SAFETY: the body uses `self` only to lend this very borrow.
         let result = body(unsafe { self.world.0.as_mut() }, self)?;
@@ -200,6 +206,9 @@ pub(crate) unsafe fn enter(world: *const hf_world, body: impl FnOnce(&mut Call<'
 
 /// Names the type of what the next `hf_broadcast`, `hf_forward` or `hf_backward` sends as mere bytes. Ranks that differ
 /// in that name, or in whether they give one, get an error.
+///
+/// Before a column, variable or array is declared, or a step is run, it names the type of that or of its result. A
+/// resumed job that gives another name is refused.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_name_type(world: *mut hf_world, name: *const c_char) -> hf_status {
     enter(world, |state| text(name, "name").map(|name| state.type_name = Some(name.to_owned())))

@@ -37,7 +37,7 @@ pub use printing::print_line_by_line;
 pub use round::{Arrivals, Combine, Direction, Post, Records, RoundKind, Route, Summand, Value};
 pub use serving::{Letter, SharedRequests};
 pub use state::{
-    Cells, Column, Declared, Digest, Keys, Kind, LoopEnd, Outcome, Part, Replicated, Single, Source, Variable,
+    Cells, Column, Declared, Digest, Keys, Kind, Loan, LoopEnd, Outcome, Part, Replicated, Single, Source, Variable,
     digest_of_bytes,
 };
 pub use vector::prefetch;

@@ -8,7 +8,7 @@ use pyo3::types::{PyByteArray, PyTuple};
 use zerocopy::IntoBytes;
 
 use super::key_rows;
-use crate::array::Array;
+use crate::array::{self, Array};
 use crate::error::{ensure, in_python};
 use crate::loans::Loans;
 use crate::number::Number;
@@ -52,7 +52,8 @@ impl Methods<'_> {
             let sums = back.map(|(_, sums)| (PyArray1::from_slice(py, sums), sums));
             arguments.extend(sums.iter().map(|(lent, _)| lent.clone().into_any()));
             let result = self.object.call_method1(py, name, PyTuple::new(py, arguments)?)?;
-            let result = numpy.call_method1("ascontiguousarray", (result, self.dtype))?;
+            let result = array::cast("a kernel's result", result.bind(py), self.dtype.bind(py), true)?;
+            let result = numpy.call_method1("ascontiguousarray", (result,))?;
             let got: Vec<usize> = result.getattr("shape")?.extract()?;
             ensure!(got == shape, PyValueError, "the result of {name} must have the shape {shape:?}, not {got:?}");
             values.copy_from_slice(Array::new("the result", &result)?.elements());

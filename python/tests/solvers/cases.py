@@ -488,6 +488,12 @@ def memoryview_is_kept(job):
     job.once(lambda: kept.append(memoryview(column.values)))
 
 
+@case(REFUSED, "while a view of it lives")
+def table_is_cleared_under_a_view(job):
+    table, column = job.table()
+    job.once(lambda: (column.values, table.clear()))
+
+
 @case(REFUSED, "only within a step")
 def method_is_kept(job):
     (table, _), kept = job.table(), []
@@ -627,6 +633,13 @@ def variable_differs_late_and_is_freed(job):
 def ranks_count_their_steps_differently(job):
     job.steps(3 + job.rank, lambda _: None)
     job.steps(3 - job.rank, lambda _: None)
+
+
+@case(REFUSED, "a propagator cannot have safe points of its own")
+def safe_point_beside_a_propagator(job):
+    (circuit := hashferry.Circuit(words=1, parameters=0)).term(1, 1.0)
+    hashferry.Propagator(job.world, circuit, [], is_negative=print, worth=lambda keys: np.ones(len(keys)))
+    job.safe_point({"step": 1})
 
 
 @case(REFUSED, "a reference cycle")

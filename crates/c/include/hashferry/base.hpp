@@ -59,7 +59,8 @@ constexpr hf_type scalar_type() {
     if (!std::is_integral_v<T> || std::is_same_v<T, bool>) return 0;
     if (sizeof(T) == 8) return std::is_signed_v<T> ? HF_I64 : HF_U64;
     if (sizeof(T) == 4) return std::is_signed_v<T> ? HF_I32 : HF_U32;
-    return sizeof(T) == 1 ? HF_U8 : 0;
+    if (sizeof(T) == 1) return std::is_signed_v<T> ? HF_I8 : HF_U8;
+    return 0;
 }
 
 // A value as the library sees it: `width` elements of one type. Anything but numbers travels as bytes.
@@ -82,7 +83,7 @@ struct Layout<std::complex<T>> : Layout<std::array<T, 2>> {};
 template <class T>
 const char* type_name() {
     if constexpr (Layout<T>::is_number)
-        return std::array{"", "f64", "f32", "u64", "i64", "u32", "i32", "u8"}[Layout<T>::type];
+        return std::array{"", "f64", "f32", "u64", "i64", "u32", "i32", "u8", "i8"}[Layout<T>::type];
     else return typeid(T).name();
 }
 

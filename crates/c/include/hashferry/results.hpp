@@ -8,7 +8,7 @@
 #include <new>
 #include <optional>
 
-#include "base.hpp"
+#include "saved.hpp"
 
 namespace hf {
 
@@ -27,9 +27,6 @@ using MayStop = std::optional<Stop<T>>;
 
 namespace detail {
 
-template <class T>
-using Bytes = std::array<std::byte, sizeof(T)>;
-
 // A view of declared state would be dead by the time it came back.
 template <class T>
 concept Savable = Plain<T> && !std::ranges::borrowed_range<T> && !std::input_iterator<T>;
@@ -47,23 +44,22 @@ R list_from(hf_bytes saved) {
 }
 
 // Puts what `make()` returns into zeroed room. Ranks compare those bytes, and a small struct comes back in registers
-// with anything in its padding. The built-in goes wrong in g++ 12 only where it loops, over arrays beyond 64 bytes.
+// with anything in its padding.
 template <class T>
 void save(auto&& make, void* room) {
     static_assert(Savable<T>,
                   "what a step returns is saved, so it must be trivially copyable, or a vector or string, and no "
                   "pointer or span");
-    [[maybe_unused]] T* result = new (room) T(make());
-#if __has_builtin(__builtin_clear_padding)
-    if constexpr (sizeof(T) <= 64) __builtin_clear_padding(result);
-#endif
+    tidy(*new (room) T(make()));
 }
 
 // How a loop goes on from a step that returns an R.
 template <class R>
 struct Flow {
-    static_assert(std::is_void_v<R> || std::is_convertible_v<R, bool>,
-                  "the step of a loop returns nothing, a bool or an hf::MayStop");
+    static_assert(std::is_void_v<R> || std::is_same_v<R, bool>,
+                  "the step of a loop returns nothing, a bool or an hf::MayStop, and no status: use hf::check");
+
+    using Result = void;
 
     static bool stops(auto&& step, void*) {
         if constexpr (std::is_void_v<R>) return step(), false;
@@ -75,6 +71,8 @@ struct Flow {
 
 template <class T>
 struct Flow<MayStop<T>> {
+    using Result = T;
+
     struct Saved {
         Bytes<T> value;
         bool has_stopped;

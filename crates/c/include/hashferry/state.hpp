@@ -16,9 +16,9 @@ class Keys {
 public:
     // A key belongs to the owner of its `hash`, or else of its mixing_hash.
     Keys(World& world, const std::string& name, size_t words = 1, const LinearHash* hash = nullptr)
-        : world_(&world), words_(words), handle_(detail::make<Handle>([&](auto keys) {
+        : world_(&world), words_(words), handle_(world.steps_under_way(), [&](auto keys) {
               return hf_keys_declare(world.get(), name.c_str(), words, hash ? hash->get() : nullptr, keys);
-          })) {}
+          }) {}
 
     size_t size() const { return open().second; }
 
@@ -43,7 +43,7 @@ public:
 
     struct Sent {
         Route route;
-        // Those of the keys that arrived here. They last until the next insertion.
+        // Those of the keys that arrived here. They last as long as the route, and at least until the next insertion.
         Slots slots;
     };
 
@@ -74,7 +74,7 @@ public:
     hf_keys* get() const noexcept { return handle_.get(); }
 
 private:
-    using Handle = detail::Handle<hf_keys, hf_keys_free>;
+    using Handle = detail::Declared<hf_keys, hf_keys_free>;
 
     std::pair<const uint64_t*, size_t> open() const {
         std::pair<const uint64_t*, size_t> keys;
@@ -118,7 +118,7 @@ public:
 
 protected:
     using Layout = detail::Layout<T>;
-    using Handle = detail::Handle<hf_array, hf_array_free>;
+    using Handle = detail::Declared<hf_array, hf_array_free>;
 
     explicit Elements(Handle handle) : handle_(std::move(handle)) {}
 
@@ -140,9 +140,11 @@ private:
 
     static auto declare(Keys& keys, const char* name, const T& fill) {
         using L = detail::Layout<T>;
-        return detail::make<typename Base::Handle>([&](auto array) {
+        const auto call = [&](auto array) {
+            keys.world().name_type<T>();
             return hf_column_declare(keys.world().get(), keys.get(), name, L::type, L::width, &fill, array);
-        });
+        };
+        return typename Base::Handle(keys.world().steps_under_way(), call, name != nullptr);
     }
 };
 
@@ -151,8 +153,10 @@ template <Plain T>
 class Array : public Elements<T> {
 public:
     Array(World& world, const std::string& name)
-        : Base(detail::make<typename Base::Handle>(
-              [&](auto array) { return hf_array_declare(world.get(), name.c_str(), Base::Layout::type, array); })) {}
+        : Base(typename Base::Handle(world.steps_under_way(), [&](auto array) {
+              world.name_type<T>();
+              return hf_array_declare(world.get(), name.c_str(), Base::Layout::type, array);
+          })) {}
 
     // New elements are zero.
     void resize(size_t count) {
@@ -181,7 +185,10 @@ template <Plain T>
 class Variable : private Elements<T> {
 public:
     Variable(World& world, const std::string& name, Shared, const T& initial = {})
-        : Variable(hf_variable_shared, world, name, initial) {}
+        : Variable(hf_variable_shared, world, name, tidied(initial)) {
+        if constexpr (has_choices)
+            world.steps_under_way().watch(untidy_ = std::make_shared<detail::Untidy>(std::type_identity<T>()));
+    }
 
     Variable(World& world, const std::string& name, Sum, const T& initial = {})
         : Variable(hf_variable_sum, world, name, initial) {
@@ -191,22 +198,40 @@ public:
     Variable(World& world, const std::string& name, Own, const T& initial = {})
         : Variable(hf_variable_own, world, name, initial) {}
 
-    Variable(World&, const std::string&, const T& = {}) : Base(nullptr) {
+    Variable(World&, const std::string&, const T& = {}) : Base(typename Base::Handle()) {
         static_assert(detail::is_ported<T>,
                       "a Variable is hf::shared, hf::sum or hf::own: see 'Porting a solver' in CHANGELOG.md");
     }
 
-    T& operator*() const { return *this->data(); }
-    T* operator->() const { return this->data(); }
+    T& operator*() const { return *operator->(); }
+
+    T* operator->() const {
+        T* const value = this->data();
+        if constexpr (has_choices)
+            if (untidy_) untidy_->note_opening(value);
+        return value;
+    }
+
     using Elements<T>::get;
 
 private:
     using Base = Elements<T>;
 
     Variable(decltype(hf_variable_own)* declare, World& world, const std::string& name, const T& initial)
-        : Base(detail::make<typename Base::Handle>([&](auto array) {
+        : Base(typename Base::Handle(world.steps_under_way(), [&](auto array) {
+              world.name_type<T>();
               return declare(world.get(), name.c_str(), Base::Layout::type, Base::Layout::width, &initial, array);
           })) {}
+
+    static constexpr bool has_choices = detail::Saving<T>::has_choices;
+
+    // The room is the caller's temporary, since a value that is returned may pick up stray bytes again.
+    static const T& tidied(const T& value, [[maybe_unused]] std::shared_ptr<T>&& room = nullptr) {
+        if constexpr (has_choices) return detail::tidy(*(room = std::make_shared<T>(value))), *room;
+        else return value;
+    }
+
+    std::shared_ptr<detail::Untidy> untidy_;
 };
 
 }  // namespace hf

@@ -95,10 +95,10 @@ public:
     AddTape(World& world, const std::string& name, const AddOptions& options = {})
         : world_(&world),
           options_{options.words, options.targets, options.has_tags, options.has_fixed_index},
-          handle_(detail::make<Handle>([&](auto tape) {
+          handle_(world.steps_under_way(), [&](auto tape) {
               using L = detail::Layout<T>;
               return hf_add_tape_declare(world.get(), name.c_str(), L::type, L::width, &options_, tape);
-          })) {}
+          }) {}
 
     // Records the next layer, within a step.
     void record(const Sends& sends, auto&& resolve) {
@@ -144,7 +144,7 @@ public:
     hf_add_tape* get() const noexcept { return handle_.get(); }
 
 private:
-    using Handle = detail::Handle<hf_add_tape, hf_add_tape_free>;
+    using Handle = detail::Declared<hf_add_tape, hf_add_tape_free>;
 
     hf_status raw_replay(Direction direction, Elements<T>& values, hf_weigh weigh, void* context) {
         return hf_add_tape_replay(world_->get(), get(), hf_direction(direction), values.get(), weigh, context);
@@ -173,12 +173,12 @@ public:
 
     // With `has_idle_terms`, layers also change terms that they do not pair.
     PairTape(World& world, const std::string& name, const LinearHash& hash, bool has_idle_terms = true)
-        : world_(&world), handle_(detail::make<Handle>([&](auto tape) {
+        : world_(&world), handle_(world.steps_under_way(), [&](auto tape) {
               using L = detail::Layout<T>;
               detail::require(hash(Key{}).size() == 1, "the hash is for other keys");
               return hf_pair_tape_declare(world.get(), name.c_str(), L::type, L::width, hash.get(), has_idle_terms,
                                           tape);
-          })) {}
+          }) {}
 
     // Records the next layer, within a step, from the terms that ask. `resolve(Key)` gives a partner's slot. Until the
     // tape is compiled, the layer can be replayed with Direction::both. See hf_pair_tape_record.
@@ -237,7 +237,7 @@ public:
     hf_pair_tape* get() const noexcept { return handle_.get(); }
 
 private:
-    using Handle = detail::Handle<hf_pair_tape, hf_pair_tape_free>;
+    using Handle = detail::Declared<hf_pair_tape, hf_pair_tape_free>;
 
     static const uint64_t* words(std::span<const Key> keys) { return keys.empty() ? nullptr : keys.front().data(); }
     static std::span<const T> values(const void* data, size_t count) { return {static_cast<const T*>(data), count}; }

@@ -8,6 +8,7 @@
 
 #include "results.hpp"
 #include "routes.hpp"
+#include "steps.hpp"
 
 namespace hf {
 
@@ -187,14 +188,20 @@ public:
         using Flow = detail::Flow<std::decay_t<decltype(step(count))>>;
         struct Context {
             decltype(step)& body;
+            detail::Steps& steps;
             detail::Relay relay;
-        } context{step, {}};
+        } context{step, steps_, {}};
         const hf_step callback = [](void* pointer, uint64_t number, void* result) noexcept {
             auto& self = *static_cast<Context*>(pointer);
             hf_status status = HF_ERROR_SOLVER;
-            self.relay.run([&] { status = Flow::stops([&] { return self.body(number); }, result) ? HF_STOP : HF_OK; });
+            self.relay.run([&] {
+                bool stops = false;
+                self.steps.run([&] { stops = Flow::stops([&] { return self.body(number); }, result); });
+                status = stops ? HF_STOP : HF_OK;
+            });
             return status;
         };
+        name_type<typename Flow::Result>();
         return Flow::finish([&](void* result, size_t bytes) {
             context.relay.check(hf_steps(get(), count, callback, &context, result, bytes));
         });
@@ -215,7 +222,7 @@ public:
     // write makes and closes a file there, which then becomes `path`. See hf_write.
     void write(const std::string& path, auto&& step) {
         detail::with_callback<const char*>(
-            [&](const char* draft) { step(draft); },
+            [&](const char* draft) { steps_.run([&] { step(draft); }); },
             [&](hf_write_step callback, void* context) { return hf_write(get(), path.c_str(), callback, context); });
     }
 
@@ -248,6 +255,15 @@ public:
     hf_world* get() const {
         detail::require(handle_, "this rank has left the job");
         return handle_;
+    }
+
+    // For the types that declare state.
+
+    detail::Steps& steps_under_way() noexcept { return steps_; }
+
+    template <class T>
+    void name_type() {
+        if constexpr (Plain<T>) check(hf_name_type(get(), detail::saved_type<T>().c_str()));
     }
 
 private:
@@ -296,7 +312,8 @@ private:
     auto single(auto section, auto& step) {
         using Result = std::decay_t<decltype(step())>;
         const auto run = [&](auto body, void* result, size_t bytes) {
-            detail::with_callback<void*>(body, [&](hf_single_step callback, void* context) {
+            const auto checked = [&](void* room) { steps_.run([&] { body(room); }); };
+            detail::with_callback<void*>(checked, [&](hf_single_step callback, void* context) {
                 return section(get(), callback, context, result, bytes);
             });
         };
@@ -305,21 +322,25 @@ private:
         } else if constexpr (detail::List<Result>) {
             Result list;
             hf_bytes saved{};
+            name_type<detail::Element<Result>>();
             run(
                 [&](void* room) {
                     list = step();
+                    for (auto& element : list) detail::tidy(element);
                     *static_cast<hf_bytes*>(room) = {list.data(), std::span(list).size_bytes()};
                 },
                 &saved, HF_ANY_SIZE);
             return detail::list_from<Result>(saved);
         } else {
             detail::Bytes<Result> saved;
+            name_type<Result>();
             run([&](void* room) { detail::save<Result>(step, room); }, &saved, sizeof saved);
             return std::bit_cast<Result>(saved);
         }
     }
 
     hf_world* handle_ = nullptr;
+    detail::Steps steps_;
 };
 
 // Charges the budget for memory that the solver allocates itself, for as long as this lives.

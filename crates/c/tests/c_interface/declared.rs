@@ -99,7 +99,25 @@ fn a_journal_leaves_a_declared_job_the_memory_that_it_was_promised() {
 #[test]
 fn a_table_takes_arguments_from_its_own_columns_and_searches_from_threads() {
     let (program, folder) = (compile_file("c++", "tests/programs/own_columns.cpp"), tempfile::tempdir().unwrap());
-    for way in ["retain", "send", "insert-own", "find"] {
+    for way in ["retain", "send", "insert-own", "find", "tape", "round", "slots", "sent"] {
         assert_eq!(succeed(launch("run -n 2 --no-commit", folder.path(), &program).arg(way)), "0\n", "{way}");
     }
+}
+
+#[test]
+fn values_keep_their_types_and_come_back_as_no_other() {
+    let (program, folder) = (compile_file("c++", "tests/programs/types.cpp"), tempfile::tempdir().unwrap());
+    let launch = || launch("run -n 2 --dir state", folder.path(), &program);
+    succeed(&mut launch());
+    for (edit, refusal) in [
+        ("member", "saved as struct { u64; u32; u32; } of 16 bytes, not as struct { f64;"),
+        ("sign", "saved as u8, not as i8"),
+        ("width", "saved as f64, not as 2 of f64"),
+        ("seed", "another owner hash"),
+        ("result", "a result of another type"),
+    ] {
+        let (status, log) = fail(launch().env("EDIT", edit));
+        assert!(status == 1 && log.contains(refusal), "{edit}: {log}");
+    }
+    succeed(launch().env("EDIT", "rename"));
 }

@@ -12,6 +12,7 @@ fn a_mistake_that_only_a_resume_would_show_is_refused_in_the_first_run() {
         ("freed", "a step has freed \"heat\""),
         ("result list stop", "differ in a shared variable or in the result of a step"),
         ("build", "\"heat\""),
+        ("swapped", "swapped or assigned the handles"),
         ("ignored", "layer 9"),
         ("handed-on", "no rank 99"),
         ("failed", "gave up"),
@@ -56,4 +57,11 @@ fn an_old_call_does_not_compile_and_points_to_the_changelog() {
     let counts =
         ["Porting a solver", "no pointer or span", "a sum is a number"].map(|words| log.matches(words).count());
     assert_eq!(counts, [2, 2, 1], "{log}");
+}
+
+#[test]
+fn a_step_that_returns_a_status_does_not_compile() {
+    let source =
+        "#include <hashferry.hpp>\nvoid solve(hf::World& world) { world.steps(2, [](auto) { return HF_OK; }); }";
+    assert!(complaint("status.cpp", source).contains("and no status"));
 }

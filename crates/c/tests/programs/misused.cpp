@@ -19,7 +19,7 @@ static hf_status fail_and_go_on(void* world, void*) {
 
 static void make(hf::World& world, std::string_view mistake) {
     hf::Keys keys(world, "keys");
-    hf::Column<double> heat(keys, "heat");
+    hf::Column<double> heat(keys, "heat"), next(keys, "next");
     hf::Variable<uint32_t> total(world, "total", hf::shared);
     world.once([&] { keys.insert(std::array<uint64_t, 1>{world.rank()}); });
 
@@ -36,6 +36,7 @@ static void make(hf::World& world, std::string_view mistake) {
     if (mistake == "stop") world.steps(3, [&](uint64_t) -> hf::MayStop<uint32_t> { return hf::Stop{world.rank()}; });
     if (mistake == "build") world.build([&] { heat[0] += 1; });
     if (mistake == "freed") world.once([&] { (void)hf::Column<double>(std::move(heat)); });
+    if (mistake == "swapped") world.steps(2, [&](uint64_t) { std::swap(heat, next); });
     if (mistake == "ignored") hf_once(world.get(), ignore_a_failure, world.get(), nullptr, 0);
     if (mistake == "handed-on") hf_once(world.get(), hand_on_a_refusal, world.get(), nullptr, 0);
     if (mistake == "failed") hf_once(world.get(), fail_and_go_on, world.get(), nullptr, 0);

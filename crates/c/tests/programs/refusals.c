@@ -124,7 +124,7 @@ static void bad_rounds_are_refused(void) {
 
 static void bad_replays_are_refused(void) {
     REFUSED(hf_replay(world, layer, 0, HF_F64, 1, values, values, 10), "0 is not an hf_direction");
-    REFUSED(hf_replay(world, layer, HF_FORWARD, 8, 1, values, values, 10), "8 is not an hf_type");
+    REFUSED(hf_replay(world, layer, HF_FORWARD, 9, 1, values, values, 10), "9 is not an hf_type");
     REFUSED(hf_replay(world, layer, HF_FORWARD, HF_F64, 0, values, values, 10), "the width is 0");
     REFUSED(hf_replay(world, layer, HF_FORWARD, HF_F64, SIZE_MAX, values, values, 10), "the width is");
     REFUSED(hf_replay(world, layer, HF_FORWARD, HF_F64, 2, values, values, SIZE_MAX), "larger than any array");

@@ -25,7 +25,7 @@ pub(super) enum Contents {
     Untyped,
     /// An array of `[f64; 2]` is one of `f64`. Elements that are not numbers have their size in the name.
     Array(String),
-    /// The types that make up a serialised value, with `_` for each that is not a scalar.
+    /// See [`types_within`].
     Value(String),
 }
 
@@ -39,7 +39,7 @@ impl Contents {
     }
 
     pub fn value_of<T: ?Sized>() -> Self {
-        Self::value(type_name::<T>())
+        Self::Value(types_within::<T>())
     }
 
     fn array(name: &str, element_bytes: usize) -> Self {
@@ -49,16 +49,17 @@ impl Contents {
         }
     }
 
-    fn value(name: &str) -> Self {
-        let mut words = words(name);
-        words.retain(|word| !WRAPPERS.contains(word));
-        words.iter_mut().filter(|word| !SCALARS.contains(word)).for_each(|word| *word = "_");
-        Self::Value(words.join(", "))
-    }
-
     pub fn can_be_read_as(&self, wanted: &Self) -> bool {
         self == wanted || *self == Self::Untyped || *wanted == Self::Untyped
     }
+}
+
+/// The types that make up a serialised value, with `_` for each that is not a scalar.
+pub(crate) fn types_within<T: ?Sized>() -> String {
+    let mut words = words(type_name::<T>());
+    words.retain(|word| !WRAPPERS.contains(word));
+    words.iter_mut().filter(|word| !SCALARS.contains(word)).for_each(|word| *word = "_");
+    words.join(", ")
 }
 
 /// The last segment of each path in a type's name.

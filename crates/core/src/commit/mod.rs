@@ -31,6 +31,7 @@ use hashferry_control::{Exposure, Level, Resume, Welcome};
 
 use self::by_stream::ByStream;
 pub use self::contents::Untyped;
+pub(crate) use self::contents::types_within;
 pub(crate) use self::cut::{Occasion, Onward, SafePoint, meet_for_commit};
 use self::forecast::Forecasts;
 use self::image::Stored;
@@ -111,6 +112,8 @@ pub struct Commits {
     regions: ByStream<Stored>,
     /// A value that the solver asked for, and the commit lacks.
     missing_value: Option<String>,
+    /// An array of `u8` may be read as one of `i8`.
+    pub(crate) has_bytes_without_sign: bool,
     /// How a new job has asked for its values.
     readers: Vec<Reader>,
     /// The engine that owns the job's safe points.
@@ -175,6 +178,7 @@ impl Commits {
             streams: ByStream(resume.map_or_else(Vec::new, |resume| resume.streams.clone())),
             regions: ByStream(Vec::new()),
             missing_value: None,
+            has_bytes_without_sign: false,
             readers: Vec::new(),
             owner: None,
             restored_kinds: Vec::new(),

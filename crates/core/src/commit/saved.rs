@@ -123,7 +123,9 @@ impl Saved<'_> {
             "the region {name:?} holds what it did wherever the last cut fell; restore it before the first safe point"
         );
         let Some(stored) = stored else { return Ok(None) };
-        require!(stored.contents.can_be_read_as(wanted), "the region {name:?} is {}, not {wanted}", stored.contents);
+        let gains_sign = || (&stored.contents, wanted) == (&Contents::array_of::<u8>(), &Contents::array_of::<i8>());
+        let fits = stored.contents.can_be_read_as(wanted) || (commits.has_bytes_without_sign && gains_sign());
+        require!(fits, "the region {name:?} is {}, not {wanted}", stored.contents);
         stored.was_read = true;
         Ok(Some(streams.length(&stream)))
     }

@@ -3,8 +3,10 @@
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::IntoBytes;
 
+use super::loans::Loans;
 use super::moving::{Shape, Share, read_old_ranks};
 use super::{Declared, Part};
 use crate::bounds::MOVED_ONE_IN;
@@ -26,13 +28,15 @@ pub struct Cells<T> {
     /// The row of a new key.
     fill: Vec<T>,
     pins: Arc<()>,
+    form: u64,
 }
 
 impl<T: Plain + Send + Sync> Cells<T> {
     pub(super) fn new(budget: &Budget, name: &str, table: Shape, fill: &[T]) -> Result<Self> {
         require!(size_of_val(fill) > 0, "a row of {name:?} needs at least one byte");
         let values = Buffer::named(budget, "a table's column");
-        Ok(Self { name: name.to_owned(), table, values, fill: fill.to_vec(), pins: Arc::default() })
+        let form = xxh3_64_with_seed(fill.as_bytes(), xxh3_64(table.name.as_bytes()));
+        Ok(Self { name: name.to_owned(), table, values, fill: fill.to_vec(), pins: Arc::default(), form })
     }
 
     /// The elements in a row.
@@ -103,10 +107,13 @@ impl<T: Plain + Send + Sync> Cells<T> {
 }
 
 /// A column of any type, as its table sees it.
-pub(super) trait Rows: Send + Sync {
+pub(super) trait Rows: Part {
     fn bytes(&self) -> &[u8];
 
     fn set_rows(&mut self, rows: usize) -> Result<()>;
+
+    /// See [`Loans::leave_behind`].
+    fn leave_loans_behind(&mut self, loans: &Loans) -> Result<()>;
 
     /// Gives the rows from `first` on the values of a new key.
     fn fill_from(&mut self, first: usize);
@@ -129,6 +136,10 @@ impl<T: Plain + Send + Sync> Rows for Cells<T> {
         self.values.set_len(len)?;
         self.fill_from(old.min(len) / self.width());
         Ok(())
+    }
+
+    fn leave_loans_behind(&mut self, loans: &Loans) -> Result<()> {
+        loans.leave_behind(&mut self.values)
     }
 
     fn fill_from(&mut self, first: usize) {
@@ -199,6 +210,10 @@ impl<T: Plain + Send + Sync> Part for Cells<T> {
             Ok(())
         })?;
         self.set_rows(rows)
+    }
+
+    fn form(&self) -> u64 {
+        self.form
     }
 }
 

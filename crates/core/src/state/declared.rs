@@ -29,7 +29,8 @@ impl<P: Part> Declared<P> {
     }
 
     pub(super) fn with_role(world: &mut World, name: &str, part: P, role: Role) -> Result<Self> {
-        let held = Held::new(Access::new(name, world.state.gate.clone(), role, world.state.place.depth()), part);
+        let access = Access::new(name, part.form(), world.state.gate.clone(), role, world.state.place.depth());
+        let held = Held::new(Access { type_name: std::mem::take(&mut world.state.next_type), ..access }, part);
         add_part(world, held.clone()).map(|()| Self(held))
     }
 }
@@ -89,6 +90,18 @@ impl<P> Declared<P> {
             Ok(value) => value,
             Err(error) => panic!("{}", self.0.access.gate.end_job(error)),
         }
+    }
+}
+
+impl<T: Plain + Send> Declared<Buffer<T>> {
+    /// For C, which may resize an array within a call that reads it. New elements are zero.
+    #[doc(hidden)]
+    pub fn try_resize(&self, len: usize) -> Result<()> {
+        let mut values = self.try_write()?;
+        if len != values.len() {
+            self.0.access.gate.loans.leave_behind(&mut values)?;
+        }
+        values.resize(len, T::new_zeroed())
     }
 }
 

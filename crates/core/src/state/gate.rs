@@ -8,6 +8,7 @@ use hashferry_control::env::TRUST_BUILDS;
 
 use super::column::Rows;
 use super::declared::Held;
+use super::loans::Loans;
 use super::{Part, SEE_PORTING, cannot_move};
 use crate::error::require;
 use crate::{Alarm, Error, Result};
@@ -54,6 +55,7 @@ pub(super) struct Gate {
     /// The parts are those of a checkpoint that is still to come, so they may hold any change already.
     pub is_before_checkpoint: Flag,
     scratch: Mutex<Vec<Weak<Held<dyn Rows>>>>,
+    pub loans: Loans,
     pub alarm: OnceLock<Alarm>,
 }
 
@@ -78,6 +80,10 @@ impl Gate {
 /// One part's side of the gate.
 pub(super) struct Access {
     pub name: String,
+    /// It is empty if none was given.
+    pub type_name: String,
+    /// Its [`Part::form`] as it was declared.
+    pub form: u64,
     pub gate: Arc<Gate>,
     pub role: Role,
     /// The steps that were under way when it was declared.
@@ -97,9 +103,9 @@ pub(super) enum Role {
 }
 
 impl Access {
-    pub fn new(name: &str, gate: Arc<Gate>, role: Role, depth: usize) -> Self {
-        let (was_written, is_stale, was_read_back) = Default::default();
-        Self { name: name.to_owned(), gate, role, depth, was_written, is_stale, was_read_back }
+    pub fn new(name: &str, form: u64, gate: Arc<Gate>, role: Role, depth: usize) -> Self {
+        let (type_name, was_written, is_stale, was_read_back) = Default::default();
+        Self { name: name.to_owned(), type_name, form, gate, role, depth, was_written, is_stale, was_read_back }
     }
 
     pub fn table(&self) -> Option<&Weak<Held<dyn Part>>> {
@@ -147,6 +153,16 @@ impl Access {
     pub fn open_to_either(&self) -> Result<()> {
         let may_go_unseen = self.gate.is_new_step.get() && self.gate.is_before_checkpoint.get();
         if self.is_read_only() && !may_go_unseen { self.open_to_read() } else { self.open_to_write() }
+    }
+
+    pub fn check_form(&self, form: u64) -> Result<()> {
+        require!(
+            form == self.form,
+            "{:?} was swapped with state of another fill, table, kind, length or setting, which no commit would hold; \
+             swap only the elements, as with `swap_with_slice`",
+            self.name
+        );
+        Ok(())
     }
 
     #[cold]

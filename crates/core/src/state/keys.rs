@@ -2,13 +2,15 @@
 
 use std::ops::Deref;
 use std::panic::{self, AssertUnwindSafe};
-use std::sync::{Arc, RwLockReadGuard, Weak};
+use std::sync::{Arc, RwLockReadGuard, RwLockWriteGuard, Weak};
 
+use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
 use super::column::{Rows, retain_rows};
 use super::declared::{Held, Lent};
 use super::gate::{Access, Role};
+use super::loans::{Loan, Loans, offset_in};
 use super::moving::{Shape, cannot_move};
 use super::section::with_own_rounds;
 use super::{Cells, Column, Declared, Part, Source};
@@ -32,6 +34,8 @@ struct KeysPart {
     budget: Budget,
     table: Table,
     columns: Vec<Weak<Held<dyn Rows>>>,
+    /// See [`sample_hash`].
+    samples: [u32; 4],
 }
 
 impl Keys {
@@ -50,10 +54,13 @@ impl Keys {
         hash: impl Fn(&[u64]) -> u32 + Send + Sync + 'static,
     ) -> Result<Self> {
         require!(words > 0, "a key needs at least one word");
-        world.expect_alike(mark_of_linear_hash(words, &hash).as_bytes());
+        let samples = sample_hash(words, &hash);
+        // Any other hash may know only the rank's own keys.
+        world.expect_alike(if is_linear(samples) { samples.as_bytes() } else { &[] });
+        world.name_next_type(&format!("keys of {words} words"));
         let (shape, budget) = (Shape { name: name.to_owned(), words, hash: Arc::new(hash) }, world.budget().clone());
         let table = Table::new(&budget, words);
-        let part = KeysPart { shape: shape.clone(), budget: budget.clone(), table, columns: Vec::new() };
+        let part = KeysPart { shape: shape.clone(), budget: budget.clone(), table, columns: Vec::new(), samples };
         Ok(Self { part: Declared::new(world, name, part)?, shape, budget })
     }
 
@@ -71,7 +78,8 @@ impl Keys {
     /// A column that is never saved. Each step finds it filled with `fill`, as a resumed run would.
     pub fn scratch<T: Plain + Send + Sync>(&self, fill: &[T]) -> Result<Column<T>> {
         let (gate, role) = (&self.part.0.access.gate, Role::Scratch { table: Arc::downgrade(&self.part.0) as _ });
-        let held = Held::new(Access::new("scratch", gate.clone(), role, 0), self.cells("scratch", fill)?);
+        let cells = self.cells("scratch", fill)?;
+        let held = Held::new(Access::new("scratch", cells.form(), gate.clone(), role, 0), cells);
         add_column(&mut gate.scratch(), Arc::downgrade(&held) as _);
         self.attach(Declared(held))
     }
@@ -104,12 +112,10 @@ impl Keys {
         self.part.try_read().map(TableGuard)
     }
 
-    /// For C: whether an address lies in the keys or in a column, which move when keys are added.
+    /// [`World::keep_readable`], for a call that takes no world.
     #[doc(hidden)]
-    pub fn holds(&self, address: *const u8) -> Result<bool> {
-        let (part, has) = (self.part.try_read()?, |bytes: &[u8]| bytes.as_ptr_range().contains(&address));
-        let mut columns = part.columns.iter().filter_map(Weak::upgrade);
-        Ok(has(part.table.keys().as_bytes()) || columns.any(|column| column.read().is_ok_and(|rows| has(rows.bytes()))))
+    pub fn keep_readable(&self, addresses: &[usize]) -> Loan {
+        Loan::new(&self.part.0.access.gate, &self.budget, addresses)
     }
 
     /// The owner hash of each key. It may be asked between steps too.
@@ -121,6 +127,12 @@ impl Keys {
     /// Appends the slot of each key to `slots`. Missing keys are added, with a row in each column. If that fails,
     /// none is.
     pub fn insert(&self, keys: &[u64], slots: &mut Buffer<u32>) -> Result<()> {
+        self.insert_and_follow(keys, slots, &mut 0)
+    }
+
+    /// For C, whose room for the slots may lie in a column. If that moves, `address` moves with it.
+    #[doc(hidden)]
+    pub fn insert_and_follow(&self, keys: &[u64], slots: &mut Buffer<u32>, address: &mut usize) -> Result<()> {
         let old_slots = slots.len();
         // A build may send to the keys that there are.
         if self.part.is_read_only() {
@@ -133,7 +145,7 @@ impl Keys {
         }
         let mut part = self.part.try_write()?;
         let old_words = part.table.keys().len();
-        part.table.insert(keys, slots).and_then(|()| part.fit_columns()).inspect_err(|_| {
+        part.insert(keys, slots, self.loans(), address).inspect_err(|_| {
             slots.truncate(old_slots);
             part.take_back(old_words);
         })
@@ -186,21 +198,24 @@ impl Keys {
             part.table.len(),
             is_kept.len()
         );
-        let columns: Vec<_> = part.columns.iter().filter_map(Weak::upgrade).collect();
-        let mut rows = columns.iter().map(|column| column.write()).collect::<Result<Vec<_>>>()?;
-        rows.iter().try_for_each(|rows| rows.check_is_not_pinned())?;
-        if is_kept.contains(&false) {
-            rows.iter_mut().for_each(|rows| rows.retain(is_kept));
-            part.table.remove_keys(|keys| retain_rows(keys, self.words(), is_kept));
-        }
-        Ok(())
+        let words = self.words();
+        part.with_unpinned_columns(|part, rows| {
+            if is_kept.contains(&false) {
+                part.leave_loans_behind(rows, self.loans())?;
+                rows.iter_mut().for_each(|rows| rows.retain(is_kept));
+                part.table.remove_keys(|keys| retain_rows(keys, words, is_kept));
+            }
+            Ok(())
+        })
     }
 
     /// Removes all keys, and empties the columns.
     pub fn clear(&self) -> Result<()> {
-        let part = &mut *self.part.try_write()?;
-        part.table = Table::new(&part.budget, part.shape.words);
-        part.fit_columns()
+        self.part.try_write()?.with_unpinned_columns(|part, rows| {
+            part.leave_loans_behind(rows, self.loans())?;
+            part.table = Table::new(&part.budget, part.shape.words);
+            rows.iter_mut().try_for_each(|rows| rows.set_rows(0))
+        })
     }
 
     /// Frees the index. The next search builds it again. It may be called between steps too.
@@ -239,6 +254,10 @@ impl Keys {
         })
     }
 
+    fn loans(&self) -> &Loans {
+        &self.part.0.access.gate.loans
+    }
+
     fn cells<T: Plain + Send + Sync>(&self, name: &str, fill: &[T]) -> Result<Cells<T>> {
         Cells::new(&self.budget, name, self.shape.clone(), fill)
     }
@@ -266,17 +285,18 @@ fn add_column(columns: &mut Vec<Weak<Held<dyn Rows>>>, column: Weak<Held<dyn Row
     columns.push(column);
 }
 
-/// What tells one linear hash from another. It is zero for any other hash, which may know only the rank's own keys.
-fn mark_of_linear_hash(words: usize, hash: impl Fn(&[u64]) -> u32) -> [u32; 2] {
+/// The hashes of the keys 0 to 3, or zeros if it panics on them.
+fn sample_hash(words: usize, hash: impl Fn(&[u64]) -> u32) -> [u32; 4] {
     let mut key = vec![0; words];
     let hash_of = |first_word| {
         key[0] = first_word;
         hash(&key)
     };
-    match panic::catch_unwind(AssertUnwindSafe(|| [0, 1, 2, 3].map(hash_of))) {
-        Ok([0, one, two, three]) if one ^ two == three && ![one, two, three].contains(&0) => [one, two],
-        _ => [0; 2],
-    }
+    panic::catch_unwind(AssertUnwindSafe(|| [0, 1, 2, 3].map(hash_of))).unwrap_or_default()
+}
+
+fn is_linear(samples: [u32; 4]) -> bool {
+    matches!(samples, [0, one, two, three] if one ^ two == three && ![one, two, three].contains(&0))
 }
 
 struct TableGuard<'a>(RwLockReadGuard<'a, KeysPart>);
@@ -289,7 +309,47 @@ impl Deref for TableGuard<'_> {
     }
 }
 
+type Columns<'a, 'b> = &'a mut [RwLockWriteGuard<'b, dyn Rows>];
+
 impl KeysPart {
+    fn insert(&mut self, keys: &[u64], slots: &mut Buffer<u32>, loans: &Loans, address: &mut usize) -> Result<()> {
+        let (old_len, old_slots) = (self.table.len(), slots.len());
+        // Nothing may move unless a key is new.
+        if loans.lie_in(self.table.keys().as_bytes()) {
+            self.table.find(keys, slots)?;
+            if !slots[old_slots..].contains(&Table::ABSENT) {
+                return Ok(());
+            }
+            slots.truncate(old_slots);
+            self.leave_loans_behind(&mut [], loans)?;
+        }
+        self.table.insert(keys, slots)?;
+        for column in self.columns.iter().filter(|_| self.table.len() > old_len).filter_map(Weak::upgrade) {
+            let mut rows = column.write()?;
+            let offset = offset_in(rows.bytes(), *address);
+            rows.leave_loans_behind(loans)?;
+            rows.set_rows(self.table.len())?;
+            *address = offset.map_or(*address, |offset| rows.bytes()[offset..].as_ptr().expose_provenance());
+        }
+        Ok(())
+    }
+
+    /// For a change that takes rows away.
+    fn with_unpinned_columns(&mut self, change: impl FnOnce(&mut Self, Columns<'_, '_>) -> Result<()>) -> Result<()> {
+        let columns: Vec<_> = self.columns.iter().filter_map(Weak::upgrade).collect();
+        let mut rows = columns.iter().map(|column| column.write()).collect::<Result<Vec<_>>>()?;
+        rows.iter().try_for_each(|rows| rows.check_is_not_pinned())?;
+        change(self, &mut rows)
+    }
+
+    fn leave_loans_behind(&mut self, columns: Columns<'_, '_>, loans: &Loans) -> Result<()> {
+        let mut outcome = columns.iter_mut().try_for_each(|rows| rows.leave_loans_behind(loans));
+        if outcome.is_ok() && loans.lie_in(self.table.keys().as_bytes()) {
+            self.table.remove_keys(|keys| outcome = loans.leave_behind(keys));
+        }
+        outcome
+    }
+
     fn fit_columns(&self) -> Result<()> {
         self.columns.iter().filter_map(Weak::upgrade).try_for_each(|column| column.write()?.set_rows(self.table.len()))
     }
@@ -326,5 +386,13 @@ impl Part for KeysPart {
             keys.clear();
             shape.each_share(world, 8 * shape.words, &mut |_, share| keys.extend_from_slice(share.arrived))
         })
+    }
+
+    fn placement(&self) -> u64 {
+        xxh3_64(self.samples.as_bytes())
+    }
+
+    fn is_placed_rightly(&self, world: &World) -> bool {
+        self.table.keys().chunks(self.shape.words).all(|key| world.owner((self.shape.hash)(key)) == world.rank())
     }
 }

@@ -9,6 +9,7 @@ mod column;
 mod declared;
 mod gate;
 mod keys;
+mod loans;
 mod moving;
 mod part;
 mod place;
@@ -17,6 +18,7 @@ mod rebuild;
 mod resume;
 mod section;
 mod steps;
+mod types;
 mod variable;
 mod write;
 
@@ -26,6 +28,7 @@ pub use self::column::{Cells, Column};
 pub use self::declared::{Declared, Source};
 use self::gate::Gate;
 pub use self::keys::Keys;
+pub use self::loans::Loan;
 pub use self::moving::{cannot_move, read_old_ranks};
 pub use self::part::Part;
 use self::part::Parts;
@@ -33,6 +36,7 @@ use self::place::Place;
 use self::rebuild::{PartDigests, Rebuilds};
 pub(crate) use self::section::finish_steps;
 pub use self::steps::{Digest, LoopEnd, Outcome, Single, digest_of_bytes, steps_after_check};
+use self::types::PartType;
 pub use self::variable::{Kind, Replicated, Variable};
 use crate::Layer;
 
@@ -60,6 +64,10 @@ pub(crate) struct State {
     expected_parts: Vec<String>,
     /// Those of them that have not been declared again.
     undeclared_parts: Vec<String>,
+    /// What that commit says of their types.
+    saved_types: Vec<PartType>,
+    /// The type of the next part or result, if it has been named.
+    next_type: String,
     pub collector: Option<Collector>,
     /// For each section under way that may only read, its depth and the parts as it found them.
     only_read: Vec<(usize, PartDigests)>,

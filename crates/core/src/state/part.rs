@@ -36,6 +36,22 @@ pub trait Part: Send + Sync + 'static {
     fn is_compared_sparsely(&self) -> bool {
         false
     }
+
+    /// A digest of what its declaration sets and no commit holds, such as a column's fill. A step that changes it, as by
+    /// swapping two parts, is refused.
+    fn form(&self) -> u64 {
+        0
+    }
+
+    /// A digest of the rule by which its contents are dealt to the ranks, such as an owner hash.
+    fn placement(&self) -> u64 {
+        0
+    }
+
+    /// Whether what it has restored suits that rule, where the commit was made under another.
+    fn is_placed_rightly(&self, _world: &World) -> bool {
+        false
+    }
 }
 
 /// A rank's own array. Nothing says where its elements belong at another P, so only an empty one allows a resize.
@@ -163,6 +179,7 @@ impl State {
         for held in self.gate.scratch().iter().filter_map(Weak::upgrade) {
             let mut rows = held.write()?;
             if held.access.was_written.take() {
+                held.access.check_form(rows.form())?;
                 rows.fill_from(0);
             }
         }
@@ -180,6 +197,9 @@ impl State {
         for entry in entries {
             let Some(held) = entry.part.upgrade() else { continue };
             let part = held.write()?;
+            if held.access.was_written.get() {
+                held.access.check_form(part.form())?;
+            }
             let is_chosen = match compared {
                 Compared::All => true,
                 Compared::AfterStep => !part.is_compared_sparsely(),

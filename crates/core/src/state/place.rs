@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::rebuild::Inputs;
+use super::types::ResultType;
 use super::{SEE_PORTING, cannot_move};
 use crate::error::require;
 use crate::{Error, Result};
@@ -37,6 +38,9 @@ struct Done {
     /// After a resize, what this rank's old ranks got, where those are other bytes.
     #[serde(skip)]
     other_results: Vec<Vec<u8>>,
+    /// A commit holds it apart, too.
+    #[serde(skip)]
+    result_type: ResultType,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -93,6 +97,10 @@ impl Bookmark {
     pub fn set_build_inputs(&mut self, inputs: Vec<Inputs>) {
         let builds = self.done().filter(|done| done.section == Section::Build);
         builds.zip(inputs).for_each(|(done, inputs)| done.inputs = inputs);
+    }
+
+    pub fn set_result_types(&mut self, types: Vec<ResultType>) {
+        self.done().zip(types).for_each(|(done, result_type)| done.result_type = result_type);
     }
 
     /// Without what may differ between ranks.
@@ -184,9 +192,8 @@ impl Place {
         self.level().needs_checkpoint = self.checkpoints_to_go().is_some();
         let (depth, index) = (self.depth(), self.level().done.len());
         let goal = self.target.as_mut().and_then(|target| target.get_mut(depth)).ok_or_else(another_way)?;
-        let (result, inputs, other_results) = Default::default();
-        goal.done
-            .insert(index, Done { section: Section::Once, result, layers: 0..0, sources: 0, inputs, other_results });
+        let (section, (result, inputs, other_results, result_type)) = (Section::Once, Default::default());
+        goal.done.insert(index, Done { section, result, layers: 0..0, sources: 0, inputs, other_results, result_type });
         Ok(())
     }
 
@@ -205,6 +212,16 @@ impl Place {
     pub fn build_inputs(&self) -> impl Iterator<Item = &Inputs> {
         let done = self.levels.iter().flat_map(|level| &level.done).filter(|done| done.section == Section::Build);
         done.map(|done| &done.inputs)
+    }
+
+    /// Those of the finished sections that a resumed run would come by, in order.
+    pub fn result_types(&self) -> impl Iterator<Item = ResultType> {
+        self.levels.iter().flat_map(|level| &level.done).map(|done| done.result_type)
+    }
+
+    /// For the section that has just ended.
+    pub fn take_result_as(&mut self, wanted: ResultType) -> Result<()> {
+        self.level().done.last_mut().expect("a section has ended").result_type.take_as(wanted)
     }
 
     pub fn will_rebuild(&self) -> bool {
@@ -291,8 +308,8 @@ impl Place {
         let level = &mut self.levels[depth];
         let Running { section, first_layer, skipped, owes_safe_point, .. } =
             level.running.take().expect("its step has ended");
-        let (layers, other_results) = (first_layer..next_layer, Vec::new());
-        let done = skipped.unwrap_or(Done { section, result, layers, sources, inputs, other_results });
+        let (layers, (other_results, result_type)) = (first_layer..next_layer, Default::default());
+        let done = skipped.unwrap_or(Done { section, result, layers, sources, inputs, other_results, result_type });
         let result = done.result.clone();
         level.done.push(done);
         if let (Some(_), Some(target)) = (self.rebuilding.take_if(|rebuilding| *rebuilding == depth), &self.target) {

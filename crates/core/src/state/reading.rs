@@ -70,8 +70,19 @@ pub(super) fn read_back(world: &mut World, held: &AnyPart) -> Result<()> {
     }
     held.access.was_read_back.raise();
     let (name, mut part) = (&held.access.name, held.write()?);
-    match world.inherited_size() {
-        Some(_) => with_own_rounds(world, |world| part.inherit(name, world)),
-        None => part.restore(name, &mut world.saved()),
+    let saved = world.state.saved_types.iter().find(|saved| saved.name == *name).cloned();
+    saved.iter().try_for_each(|saved| saved.check_is_that_of(held))?;
+    // Before the C++ header named types, it saved signed bytes as unsigned.
+    world.commits.has_bytes_without_sign =
+        !held.access.type_name.is_empty() && saved.as_ref().is_none_or(|saved| saved.type_name.is_empty());
+    if world.inherited_size().is_some() {
+        return with_own_rounds(world, |world| part.inherit(name, world));
     }
+    part.restore(name, &mut world.saved())?;
+    require!(
+        saved.is_none_or(|saved| saved.placement == part.placement()) || part.is_placed_rightly(world),
+        "{name:?} was saved under another owner hash, and lies at the wrong ranks for this one; declare it with the old \
+         hash and seed, or use a new folder"
+    );
+    Ok(())
 }

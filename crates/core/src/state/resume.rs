@@ -7,6 +7,7 @@ use super::place::{Bookmark, Section};
 use super::reading::{names_of_all_old_ranks, read_all_back};
 use super::rebuild::{INPUTS_REGION, saved_inputs};
 use super::steps::lacks_result;
+use super::types::{TYPES_REGION, Types};
 use super::{PLACE_REGION, Rebuilds, SEE_PORTING, STEPS_REGION, State};
 use crate::commit::Commits;
 use crate::error::require;
@@ -18,6 +19,7 @@ struct Goal {
     bookmark: Bookmark,
     lacks_new_steps: bool,
     steps_ended: u64,
+    types: Types,
 }
 
 fn read_goal(saved: &mut Saved<'_>) -> Result<Goal> {
@@ -26,6 +28,7 @@ fn read_goal(saved: &mut Saved<'_>) -> Result<Goal> {
         bookmark: saved.value(PLACE_REGION)?.ok_or_else(foreign)?,
         lacks_new_steps: !saved.has(INPUTS_REGION)?,
         steps_ended: saved.optional_value(STEPS_REGION)?.unwrap_or(0),
+        types: saved.optional_value(TYPES_REGION)?.unwrap_or_default(),
     })
 }
 
@@ -81,7 +84,9 @@ fn head_for_commit(world: &mut World) -> Result<()> {
     } else {
         return Ok(());
     }
-    let Goal { bookmark, lacks_new_steps, steps_ended } = goal;
+    let Goal { mut bookmark, lacks_new_steps, steps_ended, types } = goal;
+    bookmark.set_result_types(types.results);
+    world.state.saved_types = types.parts;
     (world.state.lacks_new_steps, world.state.steps_of_commit) = (lacks_new_steps, steps_ended);
     (world.state.expected_parts, world.state.undeclared_parts) = (bookmark.parts.clone(), bookmark.parts.clone());
     world.state.lacks_layers = is_resized && bookmark.has_layers_outside_builds;

@@ -6,6 +6,7 @@ use super::part::{Compared, mark};
 use super::place::Section;
 use super::rebuild::{INPUTS_REGION, Inputs, prepare_rebuild};
 use super::resume::{arrive, arrive_before_checkpoints, use_state};
+use super::types::{PartType, ResultType, TYPES_REGION, Types};
 use super::{LoopEnd, PLACE_REGION, SEE_PORTING, STEPS_REGION, State, cannot_move};
 use crate::commit::{Occasion, meet_for_commit};
 use crate::error::require;
@@ -40,6 +41,8 @@ impl SectionRun<'_> {
         mut step: impl FnMut(&mut World, u64) -> Result<Option<Vec<u8>>>,
     ) -> Result<Vec<u8>> {
         let Self { world, section, digest } = self;
+        let result_type = ResultType::named(&world.state.next_type);
+        world.state.next_type.clear();
         use_state(world)?;
         world.all_or_fail("a step", |world| {
             let mut run = SectionRun { world, section, digest };
@@ -55,7 +58,7 @@ impl SectionRun<'_> {
             drop(step);
             let (_, inputs) = run.world.state.only_read.pop_if(|_| only_reads).unwrap_or_default();
             run.world.state.parts.check_are_unchanged(&inputs)?;
-            run.end(result, Inputs::Digests(inputs))
+            run.end(result, result_type, Inputs::Digests(inputs))
         })
     }
 
@@ -105,7 +108,7 @@ impl SectionRun<'_> {
         Ok(LoopEnd::RanOut.encode())
     }
 
-    fn end(self, result: Vec<u8>, inputs: Inputs) -> Result<Vec<u8>> {
+    fn end(self, result: Vec<u8>, result_type: ResultType, inputs: Inputs) -> Result<Vec<u8>> {
         let Self { world, digest, .. } = self;
         let World { state, rounds, layers, .. } = world;
         let (was_catching_up, mut built) = (state.place.is_catching_up(), Default::default());
@@ -121,6 +124,7 @@ impl SectionRun<'_> {
             rounds.links.note_choice(digest);
         }
         let (result, safe_point) = state.place.end(result, layers.next().0, built)?;
+        state.place.take_result_as(result_type)?;
         if was_catching_up && !state.place.is_catching_up() {
             arrive(world, None)?;
         }
@@ -221,6 +225,12 @@ pub(super) fn pass_with_state(world: &mut World, occasion: Occasion) -> Result<(
         let bookmark = place.bookmark(names.clone().cloned().collect(), layers);
         save.value(PLACE_REGION, &bookmark).value(STEPS_REGION, &state.steps_ended);
         save.value(INPUTS_REGION, &place.build_inputs().cloned().collect::<Vec<_>>());
+        let types = parts.iter().zip(&guards).map(|(held, part)| PartType {
+            name: held.access.name.clone(),
+            type_name: held.access.type_name.clone(),
+            placement: part.placement(),
+        });
+        save.value(TYPES_REGION, &Types { parts: types.collect(), results: place.result_types().collect() });
         names.zip(&guards).for_each(|(name, part)| part.save(name, save));
     })
 }

@@ -11,6 +11,7 @@ use super::SEE_PORTING;
 use super::place::Section;
 use super::resume::allow_for_new_step;
 use super::section::SectionRun;
+use crate::commit::types_within;
 use crate::{Error, Result, World};
 
 /// What a step of a loop returns: `()`, or a [`ControlFlow`] that may stop the loop with a value.
@@ -125,6 +126,7 @@ impl World {
     /// A step returns `()`, or a [`ControlFlow`]. A `Break`, which must be the same on all ranks, ends the loop and is
     /// saved as its result.
     pub fn steps<S: Outcome>(&mut self, count: u64, mut step: impl FnMut(&mut Self, u64) -> Result<S>) -> Result<S> {
+        self.state.next_type = types_within::<S>();
         S::from_end(self.encoded_steps(count, digest_of_bytes, move |world, number| step(world, number)?.into_stop())?)
     }
 
@@ -230,6 +232,7 @@ fn single<T: Serialize + DeserializeOwned>(
     single: Single,
     step: impl FnOnce(&mut World) -> Result<T>,
 ) -> Result<T> {
+    world.state.next_type = if size_of::<T>() > 0 { types_within::<T>() } else { String::new() };
     // A result takes the same way in every run, so a type that cannot be read back fails in the first.
     decode(&world.encoded_once(single, digest_of_bytes, |world| encode(step(world)?))?)
 }

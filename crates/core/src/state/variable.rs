@@ -273,6 +273,15 @@ impl<T: Plain + Send + Sync> Part for Replicated<T> {
     fn shared_digest(&self) -> Option<u64> {
         self.kind.shared_digest(&self.values)
     }
+
+    fn form(&self) -> u64 {
+        let kind = match self.kind {
+            Kind::Shared { .. } | Kind::SharedSparsely { .. } => 0,
+            Kind::Sum { .. } => 1,
+            Kind::Own => 2,
+        };
+        3 * self.values.len() as u64 + kind
+    }
 }
 
 impl<T: Plain> Deref for Replicated<T> {

@@ -404,3 +404,19 @@ fn tapes_that_record_in_turn_free_all_their_layers() {
     })
     .unwrap();
 }
+
+#[test]
+fn parts_can_be_swapped_only_if_they_differ_in_nothing_but_their_elements() {
+    let swap_columns = |world: &mut World, fills: [u64; 2]| {
+        let keys = Keys::declare(world, "keys", 1)?;
+        let (heat, next) = (keys.column(world, "heat", fills[0])?, keys.scratch(&fills[1..])?);
+        world.once(|_| next.try_write().map(|mut next| std::mem::swap(&mut *heat.write(), &mut next)))
+    };
+    local::run(2, |world| swap_columns(world, [1, 1])).unwrap();
+    assert_refused("\"heat\" was swapped", |world| swap_columns(world, [1, 0]));
+    assert_refused("\"shared\" was swapped", |world| {
+        let shared = Declared::new(world, "shared", Replicated::<u64>::shared(world.budget(), 2)?)?;
+        let sum = Declared::new(world, "sum", Replicated::sum(world.budget(), 2)?)?;
+        world.once(|_| sum.try_write().map(|mut sum| std::mem::swap(&mut *shared.write(), &mut sum)))
+    });
+}

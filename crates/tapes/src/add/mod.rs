@@ -152,6 +152,11 @@ impl<V: Value + Send + Sync> Part for Additions<V> {
         check_was_empty(world, name, |head: Head| head.layers)?;
         Self::new(&self.budget, self.head.options).map(|empty| *self = empty)
     }
+
+    fn form(&self) -> u64 {
+        let AddOptions { words, targets, has_tags, has_fixed_index, schedule: _ } = self.head.options;
+        (words as u64) << 8 | (targets as u64) << 2 | u64::from(has_tags) << 1 | u64::from(has_fixed_index)
+    }
 }
 
 impl<V: Value + Send + Sync> AddTape<V> {

@@ -220,6 +220,18 @@ impl<V: Value + Send + Sync> Part for Pairings<V> {
     fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
         check_was_empty(world, name, |head: Head| head.layers)
     }
+
+    fn form(&self) -> u64 {
+        self.placement() << 1 | u64::from(self.options.has_idle_terms)
+    }
+
+    fn placement(&self) -> u64 {
+        hashferry_core::mixing_hash(zerocopy::IntoBytes::as_bytes(self.options.hash.columns())).into()
+    }
+
+    fn is_placed_rightly(&self, world: &World) -> bool {
+        self.head.layers == 0 || world.size() == 1
+    }
 }
 
 impl<V: Value + Send + Sync> PairTape<V> {

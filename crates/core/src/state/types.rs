@@ -1,0 +1,67 @@
+//! What a commit knows of the types of parts and results, beyond the elements of their regions.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::part::AnyPart;
+use crate::error::require;
+use crate::{Result, World};
+
+/// The region that holds the [`Types`]. Earlier releases' commits lack it.
+pub(super) const TYPES_REGION: &str = "the types of the solver's state";
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Types {
+    pub parts: Vec<PartType>,
+    /// One for each finished section of the place.
+    pub results: Vec<ResultType>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct PartType {
+    pub name: String,
+    /// It is empty if none was given.
+    pub type_name: String,
+    /// See [`Part::placement`](crate::Part::placement).
+    pub placement: u64,
+}
+
+impl PartType {
+    pub fn check_is_that_of(&self, part: &AnyPart) -> Result<()> {
+        let (Self { name, type_name: saved, .. }, wanted) = (self, &part.access.type_name);
+        require!(
+            saved.is_empty() || wanted.is_empty() || saved == wanted,
+            "{name:?} was saved as {saved}, not as {wanted}"
+        );
+        Ok(())
+    }
+}
+
+/// A digest of a type's name, or 0 if none was given.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct ResultType(u32);
+
+impl ResultType {
+    pub fn named(name: &str) -> Self {
+        Self(if name.is_empty() { 0 } else { xxh3_64(name.as_bytes()) as u32 | 1 })
+    }
+
+    /// Notes how the program takes the result.
+    pub fn take_as(&mut self, wanted: Self) -> Result<()> {
+        require!(
+            self.0 == 0 || wanted.0 == 0 || *self == wanted,
+            "a step that is skipped has saved a result of another type than it now returns; give it the old type again"
+        );
+        self.0 = self.0.max(wanted.0);
+        Ok(())
+    }
+}
+
+impl World {
+    /// For a binding: names the type of the next part that is declared, or of the next section's result. Neither can
+    /// come back under another name.
+    #[doc(hidden)]
+    pub fn name_next_type(&mut self, name: &str) {
+        name.clone_into(&mut self.state.next_type);
+    }
+}
