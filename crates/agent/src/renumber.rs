@@ -125,11 +125,11 @@ fn tell_renaming(old: &Path, new: &Path) -> String {
     format!("{} is now {}, as the hosts are in another order", old.display(), new.display())
 }
 
-fn commit_of(ledger: &Ledger) -> Option<Commit> {
-    ledger.record?.commit
+fn history_of(ledger: &Ledger) -> Option<(u64, Option<Commit>)> {
+    ledger.tenure.history(ledger.record)
 }
 
-/// The machine's own ledger, and those of the other folders that have a later commit.
+/// The machine's own ledger, and those of the other folders whose history is later.
 struct Neighbourhood {
     own: Ledger,
     /// Newest first. Where there are many folders, only the nearest numbers are read.
@@ -145,14 +145,14 @@ impl Neighbourhood {
         others.sort_by_key(|machine| machine.abs_diff(site.machine));
         let own = others.first().and_then(|_| read(site.machine)).unwrap_or_default();
         let ledgers = others.into_iter().take(MOST_UNUSED).filter_map(|machine| Some((machine, read(machine)?)));
-        let mut newer: Vec<_> = ledgers.filter(|(_, other)| commit_of(other) > commit_of(&own)).collect();
-        newer.sort_by_key(|(_, ledger)| std::cmp::Reverse(commit_of(ledger)));
+        let mut newer: Vec<_> = ledgers.filter(|(_, other)| history_of(other) > history_of(&own)).collect();
+        newer.sort_by_key(|(_, ledger)| std::cmp::Reverse(history_of(ledger)));
         Ok(Self { own, newer })
     }
 
-    /// A name binds only once a commit was made under it.
+    /// A name binds only once there is history under it.
     fn is_of_another_run(&self, other: &Ledger) -> bool {
-        let binds = |run: &Epoch| commit_of(&self.own).is_some_and(|commit| commit.epoch.counter >= run.counter);
+        let binds = |run: &Epoch| self.own.tenure.has_history_since(self.own.record, *run);
         self.own.tenure.run.filter(binds).is_some_and(|run| other.tenure.run != Some(run))
     }
 }
@@ -162,10 +162,10 @@ fn own_among_leftovers(site: &Site, dir: &Path) -> io::Result<Vec<u16>> {
     let (mut own, name) = (Vec::new(), &site.hosts[usize::from(site.machine)]);
     for (machine, ledger) in Neighbourhood::read(site, dir)?.newer {
         if last_host(&Folder::path_of(dir, machine))?.as_ref() != Some(name) {
-            own.retain(|(_, commit)| *commit > commit_of(&ledger));
+            own.retain(|(_, history)| *history > history_of(&ledger));
             break;
         }
-        own.push((machine, commit_of(&ledger)));
+        own.push((machine, history_of(&ledger)));
     }
     Ok(own.into_iter().map(|(machine, _)| machine).collect())
 }
@@ -219,11 +219,15 @@ impl NewerFolders {
         let is_left_behind = |other: &Ledger, reported: Commit| match job {
             Job::Survey { commit, .. } => {
                 let line = other.lineage.then(Some(reported));
-                let is_of_own_run = commit_of(&self.folders.own).is_some() && !self.folders.is_of_another_run(other);
+                let is_of_own_run = history_of(&self.folders.own).is_some() && !self.folders.is_of_another_run(other);
                 *commit < reported && (is_of_own_run || (line.reaches(*commit) && !line.bypasses(*commit)))
             }
             Job::Adopt(adoption) => {
-                adoption.record.commit.is_none() && (self.accepts_loss || other.tenure.run == Some(adoption.run))
+                let is_built_again =
+                    other.tenure.run == Some(adoption.run) && reported.epoch.counter < adoption.rebuilt;
+                adoption.record.commit.is_none()
+                    && !is_built_again
+                    && (self.accepts_loss || other.tenure.run == Some(adoption.run))
             }
             _ => false,
         };

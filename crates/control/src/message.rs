@@ -134,6 +134,12 @@ pub enum Sizing {
     },
     /// The attempt begins to take requests, with so much memory.
     Serving(Budgets),
+    /// The worst process needs so many bytes at least.
+    Need(u64),
+    /// A request has taken longer than any before it in this attempt.
+    LongestRequest(std::time::Duration),
+    /// The commit holds no finished points of the job file.
+    NoResults,
 }
 
 /// The memory of all ranks in an attempt, on which it depends whether a request fits.

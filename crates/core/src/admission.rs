@@ -5,6 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use hashferry_control::{Budgets, MAX_PROCESSES, Sizing, ToAgent, Welcome};
@@ -50,6 +51,11 @@ pub struct Admission {
     largest_image_bytes: u64,
     /// What it was accepted on.
     need_bytes: AtomicU64,
+    /// The largest need that the agent has been told.
+    told_need_bytes: AtomicU64,
+    /// When the ranks took the requests that they are working on, and the peak beyond which those show a need.
+    requests_began: Option<(Instant, u64)>,
+    longest_request: Duration,
     /// What the machine has for each of its ranks, if an agent has said.
     share_bytes: Option<u64>,
     /// What the disk has for this rank's cuts, if they are stored.
@@ -87,6 +93,9 @@ impl Admission {
             last_image_bytes: 0,
             largest_image_bytes: 0,
             need_bytes: 0.into(),
+            told_need_bytes: 0.into(),
+            requests_began: None,
+            longest_request: Duration::ZERO,
             share_bytes: welcome.map(|welcome| welcome.share_bytes),
             disk_bytes,
             shelf_disk,
@@ -284,7 +293,7 @@ impl Admission {
         self.is_known_to_fit.store(true, Relaxed);
         self.need_bytes.store(prediction.peak_bytes(), Relaxed);
         self.declared_journal_bytes.store(sizes.predict(self.size).journal_bytes, Relaxed);
-        Ok(prediction)
+        self.tell_need(prediction.peak_bytes()).map(|()| prediction)
     }
 
     pub(crate) fn admit(&mut self, need_bytes: u64, safe_point: u64) -> Result<()> {
@@ -292,6 +301,8 @@ impl Admission {
             self.is_addressed.store(true, Relaxed);
             self.is_known_to_fit = true.into();
             self.need_bytes = self.with_measured_floor(need_bytes).into();
+            let trial_bytes = if self.is_on_trial { self.budget.peak_bytes() } else { 0 };
+            self.tell_need(self.with_measured_floor(need_bytes).max(trial_bytes))?;
             let admitted = Sizing::Admitted { need_bytes, safe_point };
             return if std::mem::take(&mut self.is_on_trial) { self.tell_sizing(admitted) } else { Ok(()) };
         }
@@ -358,6 +369,42 @@ impl Admission {
     #[cold]
     pub(crate) fn tell_sizing(&self, news: Sizing) -> Result<()> {
         self.agent.as_ref().map_or(Ok(()), |agent| agent.tell_if_first(&ToAgent::Sizing(news)))
+    }
+
+    /// The job gives up a commit only for a new build that is known to fit, so the agent learns each larger need.
+    fn tell_need(&self, bytes: u64) -> Result<()> {
+        if self.told_need_bytes.fetch_max(bytes, Relaxed) < bytes {
+            self.tell_sizing(Sizing::Need(bytes))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Several at once take whatever memory is spare, which is no need.
+    pub(crate) fn begin_requests(&mut self, count: usize) {
+        self.requests_began = Some((Instant::now(), if count == 1 { self.budget.peak_bytes() } else { u64::MAX }));
+    }
+
+    /// This rank's peak, if the work since the last requests began has needed that.
+    pub(crate) fn new_peak_bytes(&self) -> u64 {
+        let peak_bytes = self.budget.peak_bytes();
+        if self.requests_began.is_none_or(|(_, bytes)| peak_bytes > bytes) { peak_bytes } else { 0 }
+    }
+
+    /// Notes that the last requests are done, and the highest new peak of any rank.
+    pub(crate) fn end_requests(&mut self, peak_bytes: u64) -> Result<()> {
+        let time = self.requests_began.map_or(Duration::ZERO, |(began, _)| began.elapsed());
+        if time > self.longest_request {
+            self.longest_request = time;
+            self.tell_sizing(Sizing::LongestRequest(time))?;
+        }
+        self.tell_need(peak_bytes)
+    }
+
+    /// Says that the commit holds no finished points of the job file, which building again would lose.
+    #[doc(hidden)]
+    pub fn report_no_results(&self) -> Result<()> {
+        self.tell_sizing(Sizing::NoResults)
     }
 
     /// Tells the launcher, once in an attempt, what memory its requests have. All ranks must call it.

@@ -53,15 +53,18 @@ impl World {
         let own = &agent.requests;
         self.admission.tell_budgets(&mut self.rounds)?;
         // This also waits for a slow rank that is still reading the last ones.
-        let mut has_other_files = [u8::from(own.is_own_to_write)];
-        self.all_reduce(&mut has_other_files, u8::max)?;
+        let mut most_of_all = [u64::from(own.is_own_to_write), self.admission.new_peak_bytes()];
+        self.all_reduce(&mut most_of_all, u64::max)?;
+        let [has_other_files, peak_bytes] = most_of_all;
+        self.admission.end_requests(peak_bytes)?;
         let waiting = if self.rank() == 0 { await_requests(self)? } else { None };
         let waiting = self.broadcast_value(&waiting)?;
         let refusable = waiting.as_ref().filter(|_| !self.is_on_trial()).map(|(id, _)| *id);
         agent.set_refusable(refusable);
         let Some((first_id, lengths)) = waiting else { return Ok(None) };
         let places: Vec<_> = places(&lengths).take(most.max(1)).collect();
-        if has_other_files == [1] {
+        self.admission.begin_requests(places.len());
+        if has_other_files == 1 {
             copy_requests(&mut self.rounds, own, places.last().map_or(0, |place| place.end))?;
         }
         Ok(Some(SharedRequests { first_id, file: own.file.clone(), places }))

@@ -27,20 +27,18 @@ pub fn folders<'a>(reports: &[&'a Report]) -> impl Iterator<Item = Folder<'a>> {
         .flat_map(|&report| report.standing.seats.iter().map(|seat| Folder { reader: report.from.machine, seat }))
 }
 
-/// The folder with the newest record. One without a commit is passed over if another run has one, or is more likely
+/// The folder with the newest record. One without history is passed over if another run has some, or is more likely
 /// to be meant.
 pub fn newest<'a>(reports: &[&'a Report]) -> Option<Folder<'a>> {
     let newest_where = |wanted: &dyn Fn(&Seat) -> bool| {
         folders(reports).filter(|folder| wanted(folder.seat)).max_by_key(|folder| folder.seat.record)
     };
-    let run = newest_where(&|seat| seat.commit().is_some()).map(|folder| folder.seat.tenure.run);
+    let run = newest_where(&Seat::has_history).map(|folder| folder.seat.tenure.run);
     let run = run.or_else(|| likeliest_run(reports));
-    newest_where(&|seat| {
-        seat.commit().is_some() || (seat.record.is_some() && run.is_none_or(|run| run == seat.tenure.run))
-    })
+    newest_where(&|seat| seat.has_history() || (seat.record.is_some() && run.is_none_or(|run| run == seat.tenure.run)))
 }
 
-/// Of runs that have no commit: the one that is under way, or else the one with most folders.
+/// Of runs that have no history: the one that is under way, or else the one with most folders.
 fn likeliest_run(reports: &[&Report]) -> Option<Option<Epoch>> {
     let mut runs = BTreeMap::<_, (bool, usize)>::new();
     for Folder { seat, .. } in folders(reports).filter(|folder| folder.seat.record.is_some()) {
@@ -85,9 +83,9 @@ impl<'a> Census<'a> {
         let newest = newest(reports)?.seat;
         let record @ Record { machines, .. } = newest.record?;
         let is_of_this_run = |seat: &Seat| match seat.record {
-            Some(record) => record.commit.is_some() || seat.tenure.run == newest.tenure.run,
+            Some(_) => seat.has_history() || seat.tenure.run == newest.tenure.run,
             // It has promised at the founding.
-            None => newest.commit().is_none(),
+            None => !newest.has_history(),
         };
         let of_this_run = folders(reports).filter(|folder| is_of_this_run(folder.seat));
         let fence = of_this_run.map(|folder| folder.seat.tenure.fence).max().unwrap_or(0);

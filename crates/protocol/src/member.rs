@@ -232,9 +232,9 @@ impl Member {
         let mut reach = |stage| (work.stage, attempt.is_busy) = (stage, false);
         match done {
             Done::Refused => self.leave("a newer attempt has begun".into(), actions),
-            Done::Promised(recap) => {
+            Done::Promised(recaps) => {
                 reach(Stage::Promised);
-                work.recap.clone_from(recap);
+                work.recaps.clone_from(recaps);
             }
             Done::Adopted => reach(Stage::Adopted),
             Done::Sealed => reach(Stage::Prepared),
@@ -344,7 +344,7 @@ impl Attempt {
                 Job::Survey { commit: *commit, provisional: *provisional, absent, looks_back: config.accept_loss }
             }
             (Phase::Adopt(adoption), Stage::Promised) => {
-                (self.adopted, work.recap) = (Some(adoption.record), None);
+                (self.adopted, work.recaps) = (Some(adoption.record), Vec::new());
                 actions.extend(adoption.recap.clone().map(|recap| Action::Crew(CrewOrder::Recap(recap))));
                 Job::Adopt(adoption.clone())
             }
@@ -486,7 +486,7 @@ impl Attempt {
                 (Some(old), Some(new)) if new.safe_point <= commits.provisional_until => {
                     Job::RecordProvisional(Provisional { old, new })
                 }
-                (_, commit) => Job::Record(Record { commit, machines: config.machines(), ..adopted }),
+                (_, commit) => Job::Record(Record { commit, machines: config.machines(), ..adopted }, directive.stake),
             };
             actions.push(Action::Disk(epoch, job));
         }

@@ -27,6 +27,10 @@ pub struct Membership {
     pub predecessor: Option<(Ident, Duration)>,
     /// When a machine was last heard for the first time.
     pub last_arrival: Duration,
+    /// Since when it has heard a majority, if it does.
+    majority_since: Option<Duration>,
+    /// Before that, it had lost the majority with which the job ran.
+    has_had_outage: bool,
     /// The longest silence that has ended since this was last cleared.
     pub lapse: Duration,
     pub health: Health,
@@ -44,6 +48,8 @@ impl Membership {
             woke: None,
             predecessor: None,
             last_arrival: now,
+            majority_since: None,
+            has_had_outage: false,
             lapse: Duration::ZERO,
             health: Health::default(),
             enrolled: BTreeMap::new(),
@@ -87,6 +93,26 @@ impl Membership {
         let unheard =
             self.predecessor.filter(|(agent, _)| agent.machine == machine).map_or(self.since, |(_, heard)| heard);
         now - self.entries.get(&machine).map_or(unheard, |entry| entry.heard)
+    }
+
+    pub fn note_majority(&mut self, now: Duration) {
+        self.majority_since.get_or_insert(now);
+    }
+
+    /// It is no outage while the machines are only coming to hear of this leader.
+    pub fn note_minority(&mut self, is_outage: bool) {
+        self.majority_since = None;
+        self.has_had_outage |= is_outage;
+    }
+
+    /// When the majority came back, if it was lost and is there now.
+    pub fn outage_end(&self) -> Option<Duration> {
+        self.majority_since.filter(|_| self.has_had_outage)
+    }
+
+    /// For how long a majority has been there. Any silence before that may have been the network's, or this machine's.
+    pub fn majority_time(&self, now: Duration) -> Duration {
+        self.majority_since.map_or(Duration::ZERO, |since| now - since.max(self.woke.unwrap_or_default()))
     }
 
     /// The members that have not been heard for over `lull`.

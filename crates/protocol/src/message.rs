@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_control::{Forecast, Order, Stats};
-use hashferry_store::{Adoption, Commit, Epoch, Findings, Point, Recap, Standing};
+use hashferry_store::{Adoption, Commit, Epoch, Findings, FoundRecap, Point, Recap, Stake, Standing};
 use serde::{Deserialize, Serialize};
 
 use super::health::{Sentence, Sickness};
@@ -86,8 +86,8 @@ pub struct Experience {
     /// The job has run with this much memory for each rank. If it fails with less, it waits for better machines.
     pub proven_budget_bytes: u64,
     pub has_committed: bool,
-    /// For how long the ranks have run since the job's start, if this launch has seen that.
-    pub age: Option<Duration>,
+    /// The ranks have begun at round 0 in this launch.
+    pub has_seen_start: bool,
 }
 
 /// The agents that a directive speaks to, besides those that have been in an attempt with its leader. A machine that
@@ -132,6 +132,8 @@ pub struct Directive {
     pub waiting: Option<Culprit>,
     /// Some ranks of the last commit are on no machine that is here, and the job may build again.
     pub lacks_ranks: bool,
+    /// What building again would take. Each record is stored with it.
+    pub stake: Stake,
     /// The machines that slow the job down, or are on probation for that.
     pub slow: Vec<Culprit>,
     /// The leader is one of those, and another is to take its place.
@@ -298,8 +300,8 @@ pub struct Work {
     /// What it last surveyed, and the ranks that it found whole.
     pub found: Option<(Surveyed, Arc<Vec<u32>>)>,
     pub findings: Findings,
-    /// Its folder's, from the promise until the adoption.
-    pub recap: Option<Recap>,
+    /// Those of its folders, from the promise until the adoption, each with the attempt that built again.
+    pub recaps: Vec<(u64, FoundRecap)>,
     /// The uncommitted cuts that are durable for every rank that it runs or copies. `None` if it has no such ranks.
     pub vote: Option<Vec<Point>>,
     /// The safe point of the last record that it wrote in this attempt.
@@ -406,6 +408,12 @@ pub struct CrewView {
     pub lacks_requests: bool,
     /// Up to this safe point, the ranks are finding out whether the job fits.
     pub trial_until: u64,
+    /// The most memory that a rank was admitted on, or has charged for a request.
+    pub need_bytes: u64,
+    /// Once the ranks take requests, the longest that one has taken.
+    pub longest_request: Option<Duration>,
+    /// They have found no finished points of the job file in their commit.
+    pub has_no_results: bool,
     /// Up to this one, their cuts are to leave the commit of the old P in place.
     pub provisional_until: u64,
     /// The solver passes no safe point twice, so each commit is progress.

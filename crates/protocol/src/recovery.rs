@@ -1,12 +1,12 @@
 //! The rules that decide whether some machines may carry on a job, and from which record.
 
-use hashferry_store::{Adoption, Commit, Epoch, Lineage, Recap, Record};
+use hashferry_store::{Adoption, Commit, Epoch, Lineage, Record, Stake};
 
 use super::census::{self, Census, Folder, Worth};
 use super::leader::Loans;
 use super::message::{Report, Work};
 use super::{Config, name_a_few, placement};
-use crate::{Error, ErrorKind, Pace, Rebuild};
+use crate::{Error, ErrorKind, Pace};
 
 /// What the disks of some machines allow.
 pub enum Ruling {
@@ -18,10 +18,6 @@ pub enum Ruling {
     Wait,
     /// Too many disks are gone, or cannot be read, to know the newest commit.
     Lost(Error),
-}
-
-pub fn newest_record(reports: &[&Report]) -> Option<Record> {
-    census::newest(reports)?.seat.record
 }
 
 pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
@@ -187,6 +183,7 @@ pub fn adoption(
             branch: None,
             parent_branch: None,
             rebuilt: 0,
+            stake: Stake::default(),
             recap: None,
             fence: 0,
             moves_fence: false,
@@ -206,27 +203,11 @@ pub fn adoption(
         branch: if leaves_originals { Some(epoch) } else { newest.tenure.branch },
         parent_branch: if leaves_originals { newest.settled_branch() } else { newest.tenure.parent_branch },
         rebuilt: newest.tenure.rebuilt,
+        stake: newest.tenure.stake,
         recap: None,
         fence: census.fence,
         moves_fence: !newcomers.is_empty() || record.machines != census.record.machines || commit != newest.commit(),
         newcomers,
-    }
-}
-
-/// The recap for an attempt that goes on with the build which attempt `rebuilt` began again.
-pub fn recap(config: &Config, rebuilt: u64, works: &[(&Report, &Work)]) -> Result<Recap, Error> {
-    let is_of_that = |report: &Report| report.standing.seats.first().is_some_and(|seat| seat.tenure.rebuilt == rebuilt);
-    let recap = works.iter().filter(|(report, _)| is_of_that(report)).find_map(|(_, work)| work.recap.clone());
-    match (recap, config.rebuild == Rebuild::WithRecap) {
-        (None, true) if !config.accept_loss => {
-            Err(loss("the job's steps were in the file `recap`, and no machine's folder has that whole"))
-        }
-        (Some(recap), false) if !recap.is_empty() => {
-            let message =
-                format!("{} holds steps that no commit has yet; launch it with --points first", config.folder);
-            Err(Error::new(ErrorKind::Usage, message))
-        }
-        (recap, _) => Ok(recap.unwrap_or_default()),
     }
 }
 
@@ -257,11 +238,14 @@ pub fn loss(what: &str) -> Error {
     Error::new(ErrorKind::Failed, format!("the last commit cannot be recovered: {what}. {advice}"))
 }
 
-/// Refuses a launch that does not continue the record's job. The fingerprint is known once ranks have joined.
-pub fn check_same_job(config: &Config, record: Record, fingerprint: Option<[u8; 32]>) -> Result<(), Error> {
+/// Refuses a launch that does not continue the job of these folders. The fingerprint is known once ranks have joined.
+pub fn check_same_job(config: &Config, reports: &[&Report], fingerprint: Option<[u8; 32]>) -> Result<(), Error> {
     let refuse = |message: String| Err(Error::new(ErrorKind::Usage, format!("{} {message}", config.folder)));
-    let Some(Commit { processes, .. }) = record.commit else { return Ok(()) };
-    if processes != config.processes && !config.resize {
+    let newest = census::newest(reports).map(|folder| folder.seat).filter(|seat| seat.has_history());
+    let Some((record, stake)) = newest.and_then(|seat| Some((seat.record?, seat.tenure.stake))) else { return Ok(()) };
+    // An earlier release did not note the P of a job that builds again.
+    let processes = record.commit.map_or(stake.processes, |commit| commit.processes);
+    if ![0, config.processes].contains(&processes) && !config.resize {
         let asked = config.processes;
         return refuse(format!("holds a job of {processes} processes, not {asked}; give another --dir, or --resize"));
     }

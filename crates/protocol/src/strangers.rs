@@ -44,10 +44,10 @@ fn maybe_reported(seat: &Seat) -> Option<Commit> {
 /// Why an older folder must not be caught up, though the newer one's line is not known to leave out a commit of it.
 fn unproven_descent(newer: &Seat, line: &Lineage, older: &Seat) -> Option<Clash> {
     // With no name, only the line can tell it from a folder of another run, or of a run that a backup has overtaken.
-    if !line.reaches(older.commit()?) && older.settled_run().is_none() {
+    if older.commit().is_some_and(|commit| !line.reaches(commit)) && older.settled_run().is_none() {
         return Some(Clash::Nameless);
     }
-    if !older.has_caught_up || older.is_copy {
+    if !older.has_history() || !older.has_caught_up || older.is_copy {
         return None;
     }
     // Every member has stored a branch by the time of its first commit. Until then, some may be on its parent.
@@ -64,7 +64,7 @@ impl<'a> Yardstick<'a> {
     fn clash(&self, other: &Seat) -> Option<Clash> {
         let own = self.folder.seat;
         // It has nothing to lose, and cannot win.
-        if other.commit().is_none() || Mutation::TrustStranger.is_active() {
+        if !other.has_history() || Mutation::TrustStranger.is_active() {
             return None;
         }
         // A folder that lacks the name has been away since before the run got it.
@@ -74,7 +74,7 @@ impl<'a> Yardstick<'a> {
                 seat.tenure.run != Some(run) && (seat.settled_run().is_some() || is_later(run.counter))
             })
         };
-        let is_new_job = own.is_warm && own.commit().is_none() && own.tenure.run != other.tenure.run;
+        let is_new_job = own.is_warm && !own.has_history() && own.tenure.run != other.tenure.run;
         if is_outside(own, other) || is_outside(other, own) || is_new_job {
             return Some(Clash::Runs);
         }
@@ -103,7 +103,10 @@ impl<'a> Yardstick<'a> {
 }
 
 fn name(config: &Config, folder: Folder<'_>) -> String {
-    format!("{} (round {})", folder.name(config), folder.seat.commit().map_or(0, |commit| commit.round))
+    match folder.seat.tenure.history(folder.seat.record) {
+        Some((_, None)) => format!("{} (building again)", folder.name(config)),
+        _ => format!("{} (round {})", folder.name(config), folder.seat.commit().map_or(0, |commit| commit.round)),
+    }
 }
 
 fn explain(config: &Config, strangers: &[Folder<'_>], others: &[Folder<'_>], clash: Clash) -> String {
@@ -152,7 +155,7 @@ pub fn intruders(config: &Config, reports: &[&Report], mustering: Option<Epoch>)
     let members: Vec<_> = reports.iter().copied().filter(is_member).collect();
     let counter = |seat: &Seat| seat.record.map(|record| record.epoch.counter);
     let is_ahead = |Folder { seat, .. }: &Folder<'_>| {
-        let is_newer = !seat.is_warm && seat.commit().is_some() && counter(seat) >= counter(yardstick.folder.seat);
+        let is_newer = !seat.is_warm && seat.has_history() && counter(seat) >= counter(yardstick.folder.seat);
         is_newer && !unaware_of(seat, &members, |seat| seat.is_warm).is_empty()
     };
     strangers.extend(census::folders(&members).filter(is_ahead).map(|folder| (folder, Clash::Attempts)));
@@ -182,7 +185,7 @@ pub fn check(config: &Config, reports: &[&Report]) -> Result<(), Error> {
     let Some(&(_, clash)) = strangers.first() else { return Ok(()) };
     let strangers: Vec<_> = strangers.into_iter().map(|(folder, _)| folder).collect();
     let is_other = |folder: &Folder<'_>| {
-        folder.seat.commit().is_some() && strangers.iter().all(|stranger| stranger.seat.machine != folder.seat.machine)
+        folder.seat.has_history() && strangers.iter().all(|stranger| stranger.seat.machine != folder.seat.machine)
     };
     let others: Vec<_> = census::folders(reports).filter(is_other).collect();
     let remedy =
@@ -195,7 +198,7 @@ pub fn check(config: &Config, reports: &[&Report]) -> Result<(), Error> {
 fn unaware_of<'a>(seat: &Seat, reports: &[&'a Report], trusted: impl Fn(&Seat) -> bool) -> Vec<Folder<'a>> {
     let Some(Record { epoch, machines, .. }) = seat.record else { return Vec::new() };
     let is_unaware = |Folder { seat, .. }: &Folder<'_>| {
-        let Some(own) = seat.record.filter(|own| own.commit.is_some() && own.machines == machines) else {
+        let Some(own) = seat.record.filter(|own| seat.has_history() && own.machines == machines) else {
             return false;
         };
         let has_rival = own.epoch.counter == epoch.counter && own.epoch != epoch;

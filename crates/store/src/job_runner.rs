@@ -18,8 +18,9 @@ use super::live::{Point, Store};
 use super::local_save::LocalSave;
 use super::origin::Origin;
 use super::provisional::{LOCAL_SAVE, PROVISIONAL, Provisional, number_beside};
-use super::recap::{self, RECAP, Recap};
+use super::recap::{self, FoundRecap, RECAP};
 use super::record::{Commit, Epoch, Record};
+use super::stake::Stake;
 use super::tenure::{Adoption, Seat, Tenure};
 use crate::bounds::{EARLY_FLUSH_BYTES, SIBLINGS_READ};
 use crate::mutation::Mutation;
@@ -49,7 +50,7 @@ pub enum Job {
     /// Make durable the cuts that all those ranks have reached.
     Sync,
     /// Write the record of a cut that all machines have voted for.
-    Record(Record),
+    Record(Record, Stake),
     /// A commit has been reported, so what it replaces may go.
     Settle(Commit),
     /// Like `Record`, but the ledger stays at the commit of the old P.
@@ -67,8 +68,8 @@ pub enum Job {
 pub enum Done {
     /// The ledger has promised a newer epoch.
     Refused,
-    /// With the recap, if the record calls for one and it can be read.
-    Promised(Option<Recap>),
+    /// With the recap of each of its folders that builds again, and the attempt which began that.
+    Promised(Vec<(u64, FoundRecap)>),
     Surveyed(Arc<Inventory>),
     Adopted,
     Opened(Arc<Store>),
@@ -230,15 +231,13 @@ impl JobRunner {
                 }
                 self.ledger.write(&self.folder)?;
                 self.change_orphans(|orphan| orphan.promise(epoch))?;
-                let is_rebuilding =
-                    self.ledger.tenure.rebuilt > 0 && self.ledger.record.is_some_and(|record| record.commit.is_none());
-                Done::Promised(is_rebuilding.then(|| recap::read(&self.folder)).flatten())
+                Done::Promised(self.read_recaps())
             }
             Job::Survey { commit, provisional, absent, looks_back } => {
                 Done::Surveyed(Arc::new(self.survey(commit, provisional, &absent, looks_back)))
             }
             Job::Adopt(adoption) if !self.ledger.accept(adoption.record) => Done::Refused,
-            Job::Record(record) if !self.ledger.accept(record) => Done::Refused,
+            Job::Record(record, _) if !self.ledger.accept(record) => Done::Refused,
             Job::Adopt(adoption) => {
                 adoption.recap.iter().try_for_each(|recap| recap::write(&self.folder, recap))?;
                 self.adopt(adoption);
@@ -246,7 +245,8 @@ impl JobRunner {
                 // The commit has proved whole without whatever the index does not name.
                 garbage::sweep(&self.folder).map(|()| Done::Adopted)?
             }
-            Job::Record(record) => {
+            Job::Record(record, stake) => {
+                self.ledger.tenure.stake = stake;
                 self.check_files()?;
                 // They know nothing of this commit, so they must never again pass for a majority.
                 self.change_orphans(|orphan| std::mem::take(&mut orphan.caught_up))?;
@@ -287,6 +287,18 @@ impl JobRunner {
                 Done::Settled(commit.safe_point)
             }
         })
+    }
+
+    fn read_recaps(&self) -> Vec<(u64, FoundRecap)> {
+        let mut recaps = Vec::<(u64, FoundRecap)>::new();
+        for (machine, ledger) in [(&self.machine, &self.ledger)].into_iter().chain(&self.orphans) {
+            if let Some((rebuilt, None)) = ledger.tenure.history(ledger.record)
+                && !recaps.iter().any(|(other, recap)| *other == rebuilt && matches!(recap, Ok(Some(_))))
+            {
+                recaps.push((rebuilt, recap::read(&self.folder.sibling(*machine))));
+            }
+        }
+        recaps
     }
 
     fn settle(&mut self, commit: Commit) -> io::Result<()> {
@@ -417,8 +429,8 @@ impl JobRunner {
         let is_newcomer = adoption.newcomers.binary_search(&self.machine).is_ok();
         let is_unlisted = ledger.tenure.added_to > adoption.record.machines;
         ledger.caught_up &= !is_newcomer || (ledger.origin == Origin::Copied && !is_unlisted);
-        let Adoption { run, fence, branch, parent_branch, rebuilt, .. } = *adoption;
-        ledger.tenure = Tenure { run: Some(run), fence, added_to: 0, branch, parent_branch, rebuilt };
+        let Adoption { run, fence, branch, parent_branch, rebuilt, stake, .. } = *adoption;
+        ledger.tenure = Tenure { run: Some(run), fence, added_to: 0, branch, parent_branch, rebuilt, stake };
         self.adoption = Some(adoption);
     }
 

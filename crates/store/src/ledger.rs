@@ -10,12 +10,13 @@ use super::format::{Chain, FORMAT_VERSION, Label};
 use super::lineage::Lineage;
 use super::origin::Origin;
 use super::record::{Commit, Epoch, Record};
+use super::stake::Stake;
 use super::tenure::Tenure;
 use super::write_count::WriteCount;
 use crate::mutation::Mutation;
 
 /// How many a copy has. It ends the second, where earlier releases overlook it.
-const FRAMES: u8 = 7;
+const FRAMES: u8 = 8;
 const COPY_BYTES: usize = 2048;
 const SLOT_BYTES: usize = 2 * COPY_BYTES;
 
@@ -101,7 +102,8 @@ impl Ledger {
         let branch = if frames < Some(5) { None } else { chain.pop(&mut copy)? };
         let parent_branch = if frames < Some(6) { None } else { chain.pop(&mut copy)? };
         let rebuilt = if frames < Some(7) { 0 } else { chain.pop(&mut copy)? };
-        let tenure = Tenure { run, fence, added_to, branch, parent_branch, rebuilt };
+        let stake = if frames < Some(8) { Stake::default() } else { chain.pop(&mut copy)? };
+        let tenure = Tenure { run, fence, added_to, branch, parent_branch, rebuilt, stake };
         Some(Self {
             writes,
             write_count: WriteCount::default(),
@@ -179,11 +181,12 @@ impl Ledger {
         chain.push(&mut copy, &Label::new(folder.identity, self.promised));
         chain.push(&mut copy, &(self.writes, self.record, self.caught_up, FRAMES));
         chain.push(&mut copy, &(self.origin, &self.lineage, self.reported));
-        let Tenure { run, fence, added_to, branch, parent_branch, rebuilt } = self.tenure;
+        let Tenure { run, fence, added_to, branch, parent_branch, rebuilt, stake } = self.tenure;
         chain.push(&mut copy, &(run, fence, added_to));
         chain.push(&mut copy, &branch);
         chain.push(&mut copy, &parent_branch);
         chain.push(&mut copy, &rebuilt);
+        chain.push(&mut copy, &stake);
         assert!(copy.len() <= COPY_BYTES, "the longest lineage fits");
         copy.resize(COPY_BYTES, 0);
         copy.repeat(2)
@@ -242,6 +245,13 @@ mod tests {
                 branch: Some(epoch(2)),
                 parent_branch: Some(epoch(3)),
                 rebuilt: u64::MAX,
+                stake: Stake {
+                    processes: u32::MAX,
+                    work_time: std::time::Duration::MAX,
+                    need_bytes: u64::MAX,
+                    trial_bytes: u64::MAX,
+                    ..Stake::default()
+                },
             },
         };
         let whole = &ledger.slot(&Folder::new(Arc::new(NoDisk), Path::new(""), 0, [2; 32]))[..COPY_BYTES];

@@ -6,19 +6,25 @@ use std::io;
 use std::sync::Arc;
 
 use super::disk::Folder;
+use super::error::proves_damage;
 use super::format::Chain;
+use super::inventory::Unread;
 
 pub const RECAP: &str = "recap";
 
 /// Requests that rank 0 gets before any other. The ranks carry them out without passing a safe point.
 pub type Recap = Arc<Vec<Vec<u8>>>;
 
-/// `None` if this folder cannot give it.
-pub fn read(folder: &Folder) -> Option<Recap> {
-    let file = folder.open(RECAP, false).ok()?;
-    let mut bytes = vec![0; file.bytes().ok()? as usize];
-    file.read_at(&mut bytes, 0).ok()?;
-    Chain::default().pop(&mut &bytes[..])
+/// What a folder that builds again has: its recap, or `None` if that is missing or damaged, or why it could not be read.
+pub type FoundRecap = Result<Option<Recap>, Box<Unread>>;
+
+pub fn read(folder: &Folder) -> FoundRecap {
+    let read = folder.open(RECAP, false).and_then(|file| {
+        let mut bytes = vec![0; file.bytes()? as usize];
+        file.read_at(&mut bytes, 0)?;
+        Ok(Chain::default().pop(&mut &bytes[..]))
+    });
+    read.or_else(|error| if proves_damage(&error) { Ok(None) } else { Err(Box::new(Unread::from(&error))) })
 }
 
 pub fn write(folder: &Folder, recap: &Recap) -> io::Result<()> {

@@ -5,8 +5,9 @@ use serde::{Deserialize, Serialize};
 use super::lineage::Lineage;
 use super::recap::Recap;
 use super::record::{Commit, Epoch, Record};
+use super::stake::Stake;
 
-/// The ledger's last four frames. Earlier releases wrote none, which reads as the default.
+/// The ledger's last five frames. Earlier releases wrote none, which reads as the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tenure {
     /// The attempt that founded the run, or first gave it a name. Its random id tells runs of one job apart.
@@ -21,6 +22,24 @@ pub struct Tenure {
     pub parent_branch: Option<Epoch>,
     /// The counter of the last attempt that gave up all earlier commits to build again, or 0.
     pub rebuilt: u64,
+    /// As of the record.
+    pub stake: Stake,
+}
+
+impl Tenure {
+    /// How far the history of a folder with this record has come, if it has any: the counter of the attempt that made its
+    /// commit, and that commit. A folder that builds again has none, yet holds all that is left of the earlier ones.
+    pub fn history(&self, record: Option<Record>) -> Option<(u64, Option<Commit>)> {
+        match record?.commit {
+            Some(commit) => Some((commit.epoch.counter, Some(commit))),
+            None => (self.rebuilt > 0).then_some((self.rebuilt, None)),
+        }
+    }
+
+    /// Whether every member of `attempt` is known to have adopted its record.
+    pub fn has_history_since(&self, record: Option<Record>, attempt: Epoch) -> bool {
+        self.history(record) > Some((attempt.counter, None))
+    }
 }
 
 /// What an attempt starts from.
@@ -32,6 +51,7 @@ pub struct Adoption {
     pub branch: Option<Epoch>,
     pub parent_branch: Option<Epoch>,
     pub rebuilt: u64,
+    pub stake: Stake,
     /// Present if the job has built again, and has no commit since.
     pub recap: Option<Recap>,
     /// The highest fence that its members knew.
@@ -69,17 +89,19 @@ impl Seat {
         self.record?.commit
     }
 
-    /// Its run, once that has a commit under its name. Until then a later attempt may choose another.
+    /// Whether it holds anything that must not be lost.
+    pub fn has_history(&self) -> bool {
+        self.tenure.history(self.record).is_some()
+    }
+
+    /// Its run, once that has history under its name. Until then a later attempt may choose another.
     pub fn settled_run(&self) -> Option<Epoch> {
-        self.tenure.run.filter(|run| self.has_commit_since(*run))
+        self.tenure.run.filter(|run| self.tenure.has_history_since(self.record, *run))
     }
 
-    /// The last of its branches that has a commit.
+    /// The last of its branches that has history.
     pub fn settled_branch(&self) -> Option<Epoch> {
-        self.tenure.branch.filter(|branch| self.has_commit_since(*branch)).or(self.tenure.parent_branch)
-    }
-
-    pub fn has_commit_since(&self, attempt: Epoch) -> bool {
-        self.commit().is_some_and(|commit| commit.epoch.counter >= attempt.counter)
+        let is_settled = |branch: &Epoch| self.tenure.has_history_since(self.record, *branch);
+        self.tenure.branch.filter(is_settled).or(self.tenure.parent_branch)
     }
 }

@@ -43,6 +43,7 @@ impl Attempt {
             parent_branch: None,
             fence: 0,
             rebuilt: 0,
+            stake: Default::default(),
             recap: None,
             moves_fence: false,
             newcomers,
@@ -111,7 +112,11 @@ impl Attempt {
     fn commit_cuts(&mut self) -> Commit {
         let epoch = self.record.epoch;
         let commit = Commit { epoch, safe_point: self.safe_point, round: 0, processes: RANKS };
-        for job in [Job::Sync, Job::Record(Record { commit: Some(commit), ..self.record }), Job::Settle(commit)] {
+        for job in [
+            Job::Sync,
+            Job::Record(Record { commit: Some(commit), ..self.record }, Default::default()),
+            Job::Settle(commit),
+        ] {
             self.runner.execute(epoch, job).unwrap();
         }
         self.runner.look_after().unwrap();
@@ -191,6 +196,7 @@ fn a_file_that_the_old_commit_shares_with_a_provisional_one_outlives_that() {
             parent_branch: None,
             fence: 0,
             rebuilt: 0,
+            stake: Default::default(),
             recap: None,
             moves_fence: false,
             newcomers,
@@ -458,7 +464,7 @@ fn a_ledger_refuses_older_epochs_after_a_restart() {
     for (epoch, job) in [
         (old.epoch, Job::Promise { founding: false, newest: None }),
         (rival, Job::Promise { founding: false, newest: None }),
-        (old.epoch, Job::Record(old)),
+        (old.epoch, Job::Record(old, Default::default())),
     ] {
         assert!(matches!(runner.execute(epoch, job), Ok(Done::Refused)));
     }

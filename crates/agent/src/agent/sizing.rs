@@ -23,7 +23,22 @@ pub fn note(sizing: Sizing, view: &mut CrewView, site: &mut Site) -> Option<Even
         }
         Sizing::Counted(count) => Some(Event::Counted(count)),
         Sizing::Interim(part) => Some(Event::Interim(part)),
-        Sizing::Serving(budgets) => Some(Event::Serving(budgets)),
+        Sizing::Serving(budgets) => {
+            view.longest_request.get_or_insert_default();
+            Some(Event::Serving(budgets))
+        }
+        Sizing::Need(bytes) => {
+            view.need_bytes = bytes;
+            None
+        }
+        Sizing::LongestRequest(time) => {
+            view.longest_request = Some(time);
+            None
+        }
+        Sizing::NoResults => {
+            view.has_no_results = true;
+            None
+        }
         Sizing::Admitted { need_bytes, safe_point } => {
             (site.admitted_bytes, view.trial_until) = (Some(need_bytes), safe_point);
             None

@@ -58,6 +58,18 @@ impl<A: Algebra> Propagator<A> {
         notes.extend(bytes)
     }
 
+    /// For notes that were carried over from a folder which [had earlier rules](Self::has_earlier_rules).
+    #[doc(hidden)]
+    pub fn inherit_earlier_rules(&mut self) {
+        self.state.has_earlier_rules = true;
+    }
+
+    /// Whether commits hold any finished evaluation or propagation, besides the notes.
+    #[doc(hidden)]
+    pub fn has_results(&self) -> bool {
+        !self.recorded().is_empty() || !self.state.afresh.results.is_empty()
+    }
+
     pub(crate) fn has_new_notes(&self) -> bool {
         self.state.afresh.notes.were_written
     }

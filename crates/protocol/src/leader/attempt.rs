@@ -7,16 +7,17 @@ use hashferry_control::Level;
 use hashferry_store::{Adoption, Commit, Epoch, Point, Recap, Record, uneven_safe_points};
 
 use super::Loans;
+use super::going_back::Leave;
 use super::slow::Relief;
 use super::stop::Stop;
-use super::summary;
 use super::survey::{self, Beside, Judgement};
+use super::{stake, summary};
 use crate::agreement::Agreement;
 use crate::blame::{self, Diagnosis, Finding, Scene};
 use crate::bounds::{ASSUMED_BYTES_PER_SECOND, REPEATED_SAFE_POINTS, RESTART_PASSES, beat, stop_patience};
 use crate::layout::Layout;
 use crate::membership::Membership;
-use crate::message::{CrewStage, CrewView, Directive, Experience, Ident, Phase, Report, Setback, Stage, Verdict, Work};
+use crate::message::{CrewStage, CrewView, Directive, Ident, Phase, Report, Setback, Stage, Verdict, Work};
 use crate::pace::{Pacer, fullest_bytes};
 use crate::recovery::{self, Ruling};
 use crate::{Config, Error, ErrorKind, Fault, Pace, strangers};
@@ -39,7 +40,7 @@ pub enum Turn {
     End(Verdict),
 }
 
-type Works<'a> = [(&'a Report, &'a Work)];
+pub type Works<'a> = [(&'a Report, &'a Work)];
 
 fn reports<'a>(works: &Works<'a>) -> Vec<&'a Report> {
     works.iter().map(|(report, _)| *report).collect()
@@ -71,9 +72,9 @@ pub struct Attempt {
     /// The provisional commit or the local save beside it, from which the ranks go on.
     provisional: Option<Commit>,
     /// Why the newest commit is given up, if it is.
-    loss: Option<String>,
+    pub loss: Option<String>,
     /// What to build again from, if the commit proves to lack ranks.
-    recap: Option<Recap>,
+    pub recap: Option<Recap>,
     /// The ledgers name a commit at this P, beside which local saves can stand.
     has_fallback: bool,
     /// The round of a lost local save, if that was all that its attempt had saved. Disks may go on being lost as often, so
@@ -351,7 +352,7 @@ impl Attempt {
                     let away = self.config.name_hosts(&self.away());
                     directive.notices.push(format!("the other machines take over the ranks of {away}"));
                 }
-                self.resume_from(commit, works)?
+                self.resume_from(commit, works, directive)?
             }
             Phase::Survey { commit, provisional, ref absent, ref lenders }
                 if works
@@ -367,6 +368,7 @@ impl Attempt {
                     });
                 }
                 let loans = self.loans(lenders, commit, membership).ok_or(Turn::Stay)?;
+                self.review_rebuild(membership, now);
                 self.judge_survey(commit, provisional, works, &loans, directive)?
             }
             Phase::Adopt(ref adoption) if have(Stage::Adopted) => {
@@ -426,9 +428,7 @@ impl Attempt {
         let continued = commit.filter(|commit| commit.processes == self.config.processes);
         self.resumed_from_safe_point = continued.map_or(0, |commit| commit.safe_point);
         self.resumed_from_round = commit.map_or(0, |commit| commit.round);
-        if commit.is_none() {
-            directive.experience.age = Some(Duration::ZERO);
-        }
+        directive.experience.has_seen_start |= commit.is_none();
         let fruitful = commit.map_or(0, |commit| commit.epoch.counter);
         self.fruitless = self.epoch.counter.saturating_sub(fruitful + 1).try_into().unwrap_or(u32::MAX);
         let mut round = self.resumed_from_round;
@@ -447,7 +447,7 @@ impl Attempt {
         strangers::check(&self.config, &reports).map_err(|_| Turn::Regroup)?;
         match recovery::rule(&self.config, &reports) {
             Ruling::Found => Ok(None),
-            Ruling::Resume(record) => match recovery::check_same_job(&self.config, record, Some(self.fingerprint)) {
+            Ruling::Resume(record) => match recovery::check_same_job(&self.config, &reports, Some(self.fingerprint)) {
                 Ok(()) => Ok(Some(record)),
                 Err(error) => Err(Turn::End(Err(error))),
             },
@@ -455,34 +455,19 @@ impl Attempt {
         }
     }
 
-    fn resume_from(&self, commit: Option<Commit>, works: &Works<'_>) -> Result<Phase, Turn> {
-        if let Some(commit) = commit {
-            return Ok(self.survey(commit, survey::named_beside(&self.config, commit, works).max()));
-        }
-        let mut adoption = self.adoption(None, works);
-        if adoption.rebuilt > 0 {
-            adoption.recap =
-                Some(recovery::recap(&self.config, adoption.rebuilt, works).map_err(|error| Turn::End(Err(error)))?);
-        }
-        Ok(Phase::Adopt(Arc::new(adoption)))
-    }
-
-    /// Gives up a commit that lacks ranks, if the leader has allowed that.
-    fn rebuild(
-        &mut self,
-        commit: Commit,
-        why: String,
+    pub fn resume_from(
+        &self,
+        commit: Option<Commit>,
         works: &Works<'_>,
         directive: &mut Directive,
     ) -> Result<Phase, Turn> {
-        let Some(recap) = self.recap.take() else { return Err(Turn::LacksRanks(why)) };
-        directive
-            .notices
-            .push(format!("warning: {why}; the job builds again from round 0, and its answers stay the same"));
-        let (rebuilt, recap) = (self.epoch.counter, Some(recap));
-        // The machines away keep their votes, as in any take-over.
-        let moves_fence = self.adoption(Some(commit), works).moves_fence;
-        Ok(Phase::Adopt(Arc::new(Adoption { rebuilt, recap, moves_fence, ..self.adoption(None, works) })))
+        let adoption = self.adoption(commit, works);
+        directive.stake = stake::resume(&self.config, commit, adoption.stake, directive.stake);
+        if let Some(commit) = commit {
+            return Ok(self.survey(commit, survey::named_beside(&self.config, commit, works).max()));
+        }
+        let recap = (adoption.rebuilt > 0).then(|| self.stored_recap(adoption.rebuilt, works, &mut directive.notices));
+        Ok(Phase::Adopt(Arc::new(Adoption { recap: recap.transpose()?, stake: directive.stake, ..adoption })))
     }
 
     fn survey(&self, commit: Commit, provisional: Option<Commit>) -> Phase {
@@ -490,7 +475,7 @@ impl Attempt {
         Phase::Survey { commit, provisional, absent, lenders: Vec::new() }
     }
 
-    fn adoption(&self, commit: Option<Commit>, works: &Works<'_>) -> Adoption {
+    pub fn adoption(&self, commit: Option<Commit>, works: &Works<'_>) -> Adoption {
         recovery::adoption(&self.config, &reports(works), self.epoch, commit, self.fingerprint)
     }
 
@@ -502,10 +487,8 @@ impl Attempt {
         loans: &Loans,
         directive: &mut Directive,
     ) -> Result<Phase, Turn> {
-        let Experience { age, proven_budget_bytes, .. } = directive.experience;
         // The user may still go back to the P of the commit.
-        let can_rebuild =
-            commit.processes == self.config.processes && self.config.can_rebuild(age, proven_budget_bytes > 0);
+        let can_rebuild = commit.processes == self.config.processes && self.config.can_rebuild(directive);
         match survey::judge(&self.config, &self.layout, commit, works, loans) {
             Judgement::Whole { mut sources, notices } => {
                 let beside = || {
@@ -536,23 +519,16 @@ impl Attempt {
                 self.tell_loss(Some(commit), directive);
                 Ok(Phase::Adopt(Arc::new(self.adoption(Some(commit), works))))
             }
-            Judgement::Wait(why) | Judgement::Lost(why) if can_rebuild => self.rebuild(commit, why, works, directive),
+            Judgement::Wait(why) | Judgement::Lost(why) if can_rebuild => {
+                self.leave_commit((commit, why), Leave::Rebuild, works, directive)
+            }
             Judgement::Lost(what) => Err(Turn::End(Err(recovery::loss(&what)))),
             Judgement::Wait(why) => Err(Turn::TooFew(why)),
             Judgement::End(error) => Err(Turn::End(Err(error))),
             Judgement::GoBack { what, older } => {
-                self.loss.get_or_insert(what);
-                if older.is_none() {
-                    self.tell_loss(None, directive);
-                }
-                self.resume_from(older, works)
+                self.leave_commit((commit, what), Leave::AcceptedLoss(older), works, directive)
             }
         }
-    }
-
-    fn tell_loss(&self, kept: Option<Commit>, directive: &mut Directive) {
-        let round = kept.map_or(0, |commit| commit.round);
-        directive.notices.extend(self.loss.iter().map(|what| format!("warning: {what}; going back to round {round}")));
     }
 
     fn run(

@@ -1,6 +1,7 @@
 //! What the one leading machine does: gathers enough machines for an attempt, and gives up when it must.
 
 mod attempt;
+mod going_back;
 mod leaving;
 mod loans;
 mod racks;
@@ -8,11 +9,12 @@ mod rebuild;
 mod returns;
 mod room;
 mod slow;
+mod stake;
 mod stop;
 mod summary;
 mod survey;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -46,11 +48,11 @@ pub struct Leader {
     lenders: Vec<Ident>,
     /// The machines that the last attempt did without, or lost.
     missed: Vec<u16>,
+    /// Since when each machine has been there but left out for a cut, in this gathering.
+    cut_since: BTreeMap<u16, Duration>,
     sharing: Sharing,
     patience: Patience,
     slowness: Slowness,
-    /// The running time that is not yet in the job's age.
-    uncounted_age: Duration,
     /// No attempt begins before then.
     backs_off_until: Duration,
     /// The failures that had been forgiven when this attempt began.
@@ -74,10 +76,10 @@ impl Leader {
             too_few: Vec::new(),
             lenders: Vec::new(),
             missed: Vec::new(),
+            cut_since: BTreeMap::new(),
             sharing: Sharing::ByCores,
             patience: Patience::default(),
             slowness: Slowness::default(),
-            uncounted_age: Duration::ZERO,
             backs_off_until: now,
             forgiven_before: 0,
             refused_since: None,
@@ -87,7 +89,7 @@ impl Leader {
 
     /// Takes the place of the leader of `last`, who was last heard at `heard`, and did without the machines `away`.
     pub fn succeed(&mut self, last: &Directive, heard: Duration, away: Vec<u16>) {
-        self.directive.progress = last.progress;
+        (self.directive.progress, self.directive.stake) = (last.progress, last.stake);
         self.membership.predecessor = Some((last.leader, heard));
         self.missed = away;
         if last.has_resigned {
@@ -110,11 +112,9 @@ impl Leader {
         if self.may_have_been_fenced(now, serial) || !self.screen(now) {
             return;
         }
-        self.directive.has_quorum =
-            2 * self.membership.fresh(now, self.config.lull()).count() >= self.config.hosts.len();
+        self.count_heads(now);
         if is_beat {
             self.look_for_slowness(now);
-            self.note_age();
         }
         self.learn(now, is_beat);
         self.answer_leavers();
@@ -132,6 +132,7 @@ impl Leader {
             None if now < self.backs_off_until => Turn::Stay,
             None => self.gather(now, is_beat),
         };
+        self.note_stake(is_beat);
         if self.carries_the_job() && !carried_the_job {
             self.note_proven_budget();
         }
@@ -160,11 +161,21 @@ impl Leader {
             let are_lost = self.config.can_do_without(&attempt.layout, &silent);
             self.missed = [attempt.away(), if are_lost { silent } else { Vec::new() }].concat();
         }
-        (self.directive.first_serial, self.since) = (serial, now);
+        (self.directive.first_serial, self.since, self.cut_since) = (serial, now, BTreeMap::new());
         let directive = &mut self.directive;
         (directive.epoch, directive.phase, directive.commits) = (None, Phase::Gather, Commits::default());
         (directive.waiting, directive.notices, directive.waits) = (None, Vec::new(), Vec::new());
         directive.list = Default::default();
+    }
+
+    fn count_heads(&mut self, now: Duration) {
+        let heard = self.membership.fresh(now, self.config.lull()).count();
+        self.directive.has_quorum = 2 * heard >= self.config.hosts.len();
+        if self.config.is_majority(heard) {
+            return self.membership.note_majority(now);
+        }
+        let has_run = self.last_counter > 0 || self.membership.predecessor.is_some();
+        self.membership.note_minority(has_run && self.is_surely_in_a_minority(now));
     }
 
     /// A leader that wakes may have been taken over, and what fails behind the fence must not end the job. So a failure
@@ -254,7 +265,7 @@ impl Leader {
                 experience.respite = experience.respite.max(earlier.respite);
                 experience.proven_budget_bytes = experience.proven_budget_bytes.max(earlier.proven_budget_bytes);
                 experience.locally_saved_time = experience.locally_saved_time.max(earlier.locally_saved_time);
-                experience.age = experience.age.max(earlier.age);
+                experience.has_seen_start |= earlier.has_seen_start;
                 if earlier.has_committed {
                     (experience.has_committed, experience.prices) = (true, earlier.prices);
                 }
@@ -366,17 +377,14 @@ impl Leader {
         let (excused, cut_off) = self.choose_sound_members(&mut here, suspect, now);
         let machines: Vec<_> = here.iter().map(|report| report.from.machine).collect();
         let away: Vec<_> = (0..config.machines()).filter(|machine| machines.binary_search(machine).is_err()).collect();
-        let limit = self.directive.patience(config);
-        let is_given_up = |machine: &u16| match cut_off.contains(machine) {
-            true => now - self.since >= config.timeout,
-            false if excused.contains_key(machine) => true,
-            false if self.missed.contains(machine) && !self.membership.entries.contains_key(machine) => true,
-            false => {
-                let was_missed = Some(*machine) == suspect || self.missed.contains(machine);
-                (has_settled || was_missed) && self.membership.silence(*machine, now) >= limit
-            }
-        };
-        let has_waited = away.iter().all(is_given_up);
+        // The links of a machine that comes back need a moment too.
+        let first_seen = if has_settled { now } else { self.since };
+        self.cut_since.retain(|machine, _| away.binary_search(machine).is_ok());
+        cut_off.iter().for_each(|machine| _ = self.cut_since.entry(*machine).or_insert(first_seen));
+        let has_waited = away.iter().all(|machine| match cut_off.contains(machine) {
+            true => now - self.cut_since[machine] >= config.timeout,
+            false => excused.contains_key(machine) || self.is_given_up(*machine, suspect, has_settled, now),
+        });
         let recap = self.recap_to_rebuild(&here, now);
         if recap.is_some() {
             self.too_few.clear();
@@ -385,9 +393,8 @@ impl Leader {
         if has_waited && let Err(error) = strangers::check(config, &here) {
             return Turn::End(Err(error));
         }
-        if let Some(Err(error)) = recovery::newest_record(&here)
-            .filter(|_| away.is_empty())
-            .map(|record| recovery::check_same_job(config, record, None))
+        if away.is_empty()
+            && let Err(error) = self.check_all(&here, too_few, now)
         {
             return Turn::End(Err(error));
         }
@@ -421,9 +428,12 @@ impl Leader {
         }
         let why = too_few.cloned().or_else(|| recovery::why_wait(config, &here));
         let mut culprit = self.first_away(&away, why.as_ref());
+        culprit.detail.extend(self.why_no_rebuild(&here).map(|why| format!("; {why}")));
         // Each timeout spent waiting stands for a restart that is not made.
         let patience = config.timeout.saturating_mul(self.restarts_left().saturating_add(1));
-        let is_overdue = now - self.since.max(self.membership.woke.unwrap_or_default()) >= patience;
+        let is_overdue = now
+            - self.since.max(self.membership.woke.max(self.membership.outage_end()).unwrap_or_default())
+            >= patience;
         let refusal_of = |machine: &u16| Some((*machine, here.iter().find_map(|report| report.refusals.get(machine))?));
         let is_new_launch = here.iter().all(|report| report.last_epoch == 0);
         let is_refused = matches!(ruling, Ruling::Wait) && away.iter().all(|away| refusal_of(away).is_some());
@@ -443,6 +453,24 @@ impl Leader {
         }
         self.directive.waiting = Some(culprit);
         Turn::Stay
+    }
+
+    /// Whether the others have waited long enough to take over from a machine that is not here.
+    fn is_given_up(&self, machine: u16, suspect: Option<u16>, has_settled: bool, now: Duration) -> bool {
+        let (entry, was_missed) = (self.membership.entries.get(&machine), self.missed.contains(&machine));
+        // After an outage, its link may only be the last to come back.
+        let outage_end = self.membership.outage_end().filter(|_| !was_missed && entry.is_none_or(|it| !it.is_gone));
+        let silence = self.membership.silence(machine, now).min(outage_end.map_or(Duration::MAX, |end| now - end));
+        let may_judge = has_settled || was_missed || Some(machine) == suspect;
+        (was_missed && entry.is_none()) || (may_judge && silence >= self.directive.patience(&self.config))
+    }
+
+    /// With every machine here, waiting mends neither another job nor a lost commit that the job has not built again.
+    fn check_all(&self, here: &[&Report], too_few: Option<&String>, now: Duration) -> Result<(), Error> {
+        recovery::check_same_job(&self.config, here, None)?;
+        let lost = too_few.filter(|_| self.directive.lacks_ranks && now - self.since >= self.config.timeout);
+        let why = || self.why_no_rebuild(here).map_or(String::new(), |why| format!("; {why}"));
+        lost.map_or(Ok(()), |what| Err(recovery::loss(&format!("{what}{}", why()))))
     }
 
     fn why_too_few(&self, here: &[&Report]) -> Option<&String> {

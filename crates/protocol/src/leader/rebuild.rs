@@ -1,60 +1,100 @@
-//! When a job gives up a commit that lacks some ranks, and makes its state again from the start.
+//! When a job may give up a commit that lacks some ranks, and make its state again from the start.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hashferry_store::Recap;
+use hashferry_store::{Recap, Results};
 
 use super::Leader;
-use crate::message::{Phase, Report};
+use crate::membership::Membership;
+use crate::message::{Directive, Report};
 use crate::placement::{Sharing, need_bytes, place, tightest_bytes};
-use crate::{Config, Rebuild};
+use crate::{Config, Means, Rebuild};
+
+impl Rebuild {
+    pub(super) fn serves(self) -> bool {
+        matches!(self, Self::Always | Self::WithRecap)
+    }
+}
 
 impl Config {
-    /// Whether the job may build again at all. `age` and `has_run` are what the launch has learnt of it.
-    pub(super) fn can_rebuild(&self, age: Option<Duration>, has_run: bool) -> bool {
-        let is_known = match self.rebuild {
+    /// Whether the job may build again at all, even if the ranks are gone for good.
+    pub(super) fn can_rebuild(&self, directive: &Directive) -> bool {
+        let is_allowed = match self.rebuild {
             Rebuild::Never => false,
-            Rebuild::IfQuick => age.is_some(),
-            Rebuild::Always => true,
-            Rebuild::WithRecap => has_run,
+            Rebuild::IfQuick => directive.experience.has_seen_start,
+            Rebuild::Always => directive.stake.results != Results::Unique,
+            // Its steps would end with the launch that has read them, and they weigh more than any result.
+            Rebuild::WithRecap => directive.experience.proven_budget_bytes > 0,
         };
-        is_known && self.machines() > 1 && !self.shared_storage
+        is_allowed && self.machines() > 1 && !self.shared_storage
+    }
+
+    /// Without it, a new build could answer nothing.
+    pub(super) fn is_reader_there(&self, membership: &Membership, now: Duration) -> bool {
+        self.reader.is_none_or(|reader| membership.fresh(now, self.lull()).any(|report| report.from.machine == reader))
     }
 }
 
 impl Leader {
-    /// Call it at each beat. Every change of the age is echoed by all machines, so it grows by whole timeouts.
-    pub(super) fn note_age(&mut self) {
-        if let (Some(age), Phase::Run) = (&mut self.directive.experience.age, &self.directive.phase) {
-            self.uncounted_age += self.config.beat();
-            if self.uncounted_age >= self.config.timeout {
-                *age += std::mem::take(&mut self.uncounted_age);
-            }
-        }
-    }
-
-    /// What these machines would build again from, if they lack ranks and have waited long enough for the others.
+    /// What these machines would build again from, if they lack ranks and may give the others up.
     pub(super) fn recap_to_rebuild(&self, here: &[&Report], now: Duration) -> Option<Recap> {
         let config = &*self.config;
-        let wait = match config.rebuild {
-            _ if !self.directive.lacks_ranks || here.is_empty() => return None,
-            Rebuild::IfQuick => self.directive.experience.age?.max(config.timeout),
-            _ => config.timeout,
-        };
+        if !self.directive.lacks_ranks || here.is_empty() || !config.is_reader_there(&self.membership, now) {
+            return None;
+        }
         let means = self.means_of(&Vec::from_iter(here.iter().map(|report| report.from)));
         // A sick machine has been asked for its ranks in vain, and counts as away since then.
         let absence = |machine| match self.membership.entries.get(&machine) {
             Some(entry) if self.membership.cannot_run_ranks(&entry.report, now) => now - self.since.min(entry.heard),
             _ => self.membership.silence(machine, now),
         };
-        let is_given_up = |machine| means.contains_key(&machine) || absence(machine) >= wait;
-        // A build needs more memory than its result, so the commit is not given up for one that is known not to fit.
-        let fits = || tightest_bytes(&place(config, &means, Sharing::ByRoom), &means) >= need_bytes(&means);
+        let waited = (0..config.machines()).filter(|machine| !means.contains_key(machine)).map(absence).min();
+        let is_enough = |waited: Duration| {
+            self.wait_before_rebuild().is_some_and(|wait| waited.min(self.membership.majority_time(now)) >= wait)
+        };
         match config.rebuild {
-            _ if !((0..config.machines()).all(is_given_up) && fits()) => None,
+            _ if !waited.is_none_or(is_enough) || !self.has_room_to_rebuild(&means) => None,
             // The reader may be left out.
             Rebuild::WithRecap => self.membership.fresh(now, config.lull()).find_map(|report| report.recap.clone()),
             _ => Some(Recap::default()),
         }
+    }
+
+    /// How long a majority waits for machines that may hold the missing ranks. `None` is for as long as the launch lasts.
+    fn wait_before_rebuild(&self) -> Option<Duration> {
+        let (stake, timeout) = (self.directive.stake, self.config.timeout);
+        // A job that serves would rather build than end, and take its driver with it.
+        let last_moment = timeout.saturating_mul(self.restarts_left());
+        let wait = match (self.config.rebuild, stake.results) {
+            (Rebuild::IfQuick, _) => stake.work_time,
+            (_, Results::None) => stake.work_time.min(last_moment),
+            (Rebuild::WithRecap, _) => last_moment,
+            _ => return None,
+        };
+        Some(wait.max(timeout))
+    }
+
+    /// While the need is unknown, only machines that have lost no memory have the room.
+    fn has_room_to_rebuild(&self, means: &BTreeMap<u16, Means>) -> bool {
+        let (layout, stake) = (place(&self.config, means, Sharing::ByRoom), self.directive.stake);
+        let budget_bytes = tightest_bytes(&layout, means);
+        let has_as_much = (1..=budget_bytes).contains(&self.directive.experience.proven_budget_bytes);
+        (means.len() == self.config.hosts.len() || (stake.covers_build && (stake.is_admitted || has_as_much)))
+            && budget_bytes >= need_bytes(means).max(stake.need_bytes)
+            && self.check_disks(&layout, means).is_ok()
+    }
+
+    /// What to add to the reason for a wait, if no wait can lead to a new build on these machines.
+    pub(super) fn why_no_rebuild(&self, here: &[&Report]) -> Option<&'static str> {
+        if !self.directive.lacks_ranks || !self.config.is_majority(here.len()) {
+            return None;
+        }
+        let means = self.means_of(&Vec::from_iter(here.iter().map(|report| report.from)));
+        let reasons = [
+            (self.wait_before_rebuild().is_none(), "building again would lose the job file's finished points"),
+            (!self.has_room_to_rebuild(&means), "a new build is not known to fit on these machines"),
+        ];
+        reasons.into_iter().find_map(|(holds, why)| holds.then_some(why))
     }
 }

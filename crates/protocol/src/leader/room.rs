@@ -52,7 +52,7 @@ impl Leader {
     }
 
     /// Each launcher has checked its disk for equal shares only.
-    fn check_disks(&self, layout: &Layout, means: &BTreeMap<u16, Means>) -> Result<(), Error> {
+    pub(super) fn check_disks(&self, layout: &Layout, means: &BTreeMap<u16, Means>) -> Result<(), Error> {
         for (&machine, means) in means {
             let (host, kept) = (self.config.host(machine), layout.kept_by(machine).len() as u64);
             if let Some(most) = means.most_ranks_kept.filter(|most| kept > *most) {

@@ -49,18 +49,19 @@ fn first_unread(
     works: &[(&Report, &Work)],
     pick: for<'a> fn(&'a Report, &'a Work) -> Option<&'a Unread>,
 ) -> Option<Unread> {
-    works.iter().find_map(|(report, work)| {
-        let Unread { what, is_limit } = pick(report, work)?;
-        Some(Unread { what: format!("on {}, {what}", config.host(report.from.machine)), is_limit: *is_limit })
-    })
+    works.iter().find_map(|(report, work)| Some(on_host(config, report.from.machine, pick(report, work)?)))
 }
 
-fn why_wait(ranks: &str, unread: Option<Unread>) -> String {
+pub fn on_host(config: &Config, machine: u16, Unread { what, is_limit }: &Unread) -> Unread {
+    Unread { what: format!("on {}, {what}", config.host(machine)), is_limit: *is_limit }
+}
+
+pub fn why_wait(ranks: &str, unread: Option<Unread>) -> String {
     let doubt = unread.map_or(String::new(), |unread| format!(", as far as can be read: {}", unread.what));
     format!("no other machine holds {ranks}{doubt}")
 }
 
-fn unreadable(ranks: &str, Unread { what, is_limit }: Unread, way_out: &str) -> Error {
+pub fn unreadable(ranks: &str, Unread { what, is_limit }: Unread, way_out: &str) -> Error {
     let (kind, remedy) = match is_limit {
         true => (ErrorKind::Limit, "Raise that limit, and launch again".into()),
         false => (ErrorKind::Resumable, format!("Launch again once it can be read, or {way_out}")),

@@ -7,10 +7,11 @@ use std::time::Duration;
 use hashferry_store::simulation::restore;
 use hashferry_store::{Done, Epoch, Inventory, Kind, Parcel};
 
+use super::absences::LAST_OF_A_BUILD;
 use super::ranks::{Crew, LAST_OF_A_TRIAL, LAST_SAFE_POINT, Rank};
 use super::world::{Checked, Due, World, millis};
 use crate::{
-    Action, CrewOrder, CrewStage, CrewView, Error, ErrorKind, Event, HeldBack, Layout, Pace, Price, neighbours,
+    Action, CrewOrder, CrewStage, CrewView, Error, ErrorKind, Event, HeldBack, Layout, Pace, Price, Rebuild, neighbours,
 };
 
 impl World {
@@ -19,7 +20,7 @@ impl World {
         agent.crew.as_mut().filter(|crew| crew.epoch == epoch).zip(agent.node.crew(epoch))
     }
 
-    fn are_joined(&self, one: u16, other: u16) -> bool {
+    pub fn are_joined(&self, one: u16, other: u16) -> bool {
         !self.cuts.contains(&(one, other)) && !self.cuts.contains(&(other, one))
     }
 
@@ -194,12 +195,13 @@ impl World {
                 let is_resizing = epoch.is_some_and(|epoch| self.oracle.is_resizing(epoch));
                 match (&event, epoch) {
                     (Event::Committed { round: ..=LAST_OF_A_TRIAL, is_count: true }, _) if is_resizing => {}
-                    (Event::Committed { round, .. }, Some(epoch)) => self.oracle.report(Some((epoch, *round)))?,
+                    (Event::Committed { round, .. }, Some(epoch)) => {
+                        self.note_commit(machine, epoch, *round);
+                        self.oracle.report(Some((epoch, *round)))?;
+                    }
                     (Event::Notice(notice), _) if notice.contains("is undone") => self.oracle.warn(notice, epoch)?,
                     (Event::Notice(notice), Some(epoch)) if notice.contains("builds again") => {
-                        if self.config.rebuild == crate::Rebuild::Never || self.config.shared_storage {
-                            return Err(format!("a job that must keep its commit says: {notice}"));
-                        }
+                        self.check_rebuild(machine, epoch)?;
                         self.oracle.hear_of_rebuild(epoch)
                     }
                     _ => {}
@@ -251,9 +253,13 @@ impl World {
             CrewOrder::Dismiss(_) => agent.crew.take().map(|_| Epoch::default()),
             _ => agent.crew.as_ref().map(|crew| crew.epoch),
         };
+        let serves = matches!(self.config.rebuild, Rebuild::Always | Rebuild::WithRecap);
         let (now, room_bytes) = (self.now, self.config_of(machine).means.room_bytes);
         let Some((crew, view)) = epoch.and_then(|epoch| self.crew(machine, epoch)) else { return Ok(()) };
         let (epoch, posts) = (crew.epoch, crew.ranks.len());
+        if matches!(order, CrewOrder::Committed(LAST_OF_A_BUILD..)) && serves {
+            view.longest_request = Some(Duration::ZERO);
+        }
         match order {
             CrewOrder::Recap(recap) => crew.recap = Some(recap),
             CrewOrder::EndFetches => crew.inventory = Arc::default(),
@@ -266,6 +272,7 @@ impl World {
                 self.crew(machine, epoch).expect("it was looked up just now").1.is_crowded = is_crowded;
             }
             CrewOrder::Start(_) => {
+                view.need_bytes = 1;
                 crew.ranks.iter_mut().for_each(|rank| rank.exposure.rest_until(now));
                 (0..posts).for_each(|post| self.soon(machine, Due::Rank(epoch, post)));
             }
@@ -293,6 +300,7 @@ impl World {
             return Err(format!("{epoch:?} starts anew without the steps"));
         }
         self.oracle.machine_resumes(epoch, place)?;
+        self.note_resume(machine, epoch, place.is_none());
         let from = store.resumed_from().or(from);
         let place = from.map(|commit| (commit.epoch, commit.safe_point));
         self.oracle.ranks_go_on(epoch, place)?;

@@ -2,6 +2,7 @@
 //!
 //! A seed fixes everything. `HASHFERRY_SEEDS=0..10000` picks the seeds of the random schedules.
 
+mod absences;
 mod agent;
 mod backups;
 mod cuts;

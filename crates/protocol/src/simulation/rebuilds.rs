@@ -72,10 +72,12 @@ fn the_pair_catches_up_when_it_returns_to_that_launch_or_to_the_next() {
 #[test]
 fn it_keeps_its_commit_if_building_again_would_lose_something_or_fail() {
     type Adjust = fn(&mut World);
-    let cases: [(Rebuild, Adjust); 4] = [
+    let cases: [(Rebuild, Adjust); 5] = [
         (Rebuild::Never, |_| {}),
         (Rebuild::WithRecap, |world| world.launcher_has_recap = false),
         (Rebuild::Always, |world| (world.config.means.room_bytes, world.config.means.need_bytes) = (2, 1)),
+        // Only its ranks know that.
+        (Rebuild::IfQuick, |world| world.config.means.room_bytes = 2),
         // It has run for longer than it may wait.
         (Rebuild::IfQuick, |world| world.work_time = 2 * TIMEOUT),
     ];
@@ -99,6 +101,72 @@ fn at_a_launch_only_a_job_with_nothing_to_lose_builds_again() {
             _ => drop(world.fail(ErrorKind::Failed, &["cannot be recovered"])),
         }
     }
+}
+
+#[test]
+fn an_outage_is_no_time_waited_for_those_whose_links_come_back_last() {
+    for late in [[1, 4], [0, 3], [1, 2]] {
+        let mut world = running(6, of_kind(Rebuild::Always));
+        world.all().for_each(|machine| world.partition(&[machine]));
+        world.wait(3 * TIMEOUT).unwrap();
+        world.cuts.retain(|(one, other)| late.contains(one) || late.contains(other));
+        world.wait(TIMEOUT * 3 / 4).unwrap();
+        world.cuts.clear();
+        assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8);
+        assert!(!world.was_told("take over"), "{late:?}");
+    }
+}
+
+#[test]
+fn a_job_that_serves_waits_for_its_reader() {
+    let mut world = running(6, |world| {
+        of_kind(Rebuild::Always)(world);
+        world.config.reader = Some(0);
+    });
+    [0, 3].into_iter().for_each(|machine| world.pause(machine, 5 * TIMEOUT));
+    assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8);
+}
+
+#[test]
+fn it_waits_as_long_as_its_build_took_but_builds_rather_than_ends() {
+    for (step_time, least_wait) in [(TIMEOUT, 3 * TIMEOUT), (2 * TIMEOUT, 5 * TIMEOUT)] {
+        let mut world = running(6, |world| {
+            of_kind(Rebuild::Always)(world);
+            (world.work_time, world.config.max_restarts) = (step_time, 7);
+        });
+        [1, 4].into_iter().for_each(|machine| world.kill(machine));
+        world.wait(least_wait).unwrap();
+        assert!(!world.was_told(BUILDS_AGAIN));
+        world.wait_for_rebuild();
+    }
+}
+
+#[test]
+fn a_launch_that_serves_gives_up_finished_points_only_if_they_are_gone_and_would_get_the_same_bits() {
+    let mut world = stopped(6, of_kind(Rebuild::IfQuick));
+    world.config.rebuild = Rebuild::Always;
+    [0, 2, 3, 5].into_iter().for_each(|machine| world.boot(machine));
+    world.fail(ErrorKind::Resumable, &["no other machine holds", "finished points"]);
+    [1, 4].into_iter().for_each(|machine| world.destroy(machine));
+    assert_eq!(world.succeed(None).resumed_from_round, 0);
+
+    let mut world = stopped(6, of_kind(Rebuild::IfQuick));
+    (world.config.processes, world.config.resize) = (13, true);
+    world.boot_all();
+    world.verdict().unwrap().unwrap();
+    [1, 4].into_iter().for_each(|machine| world.destroy(machine));
+    world.config.rebuild = Rebuild::Always;
+    world.boot_all();
+    world.fail(ErrorKind::Failed, &["cannot be recovered"]);
+}
+
+#[test]
+fn a_loss_that_no_new_build_can_mend_is_named_once_all_are_there() {
+    let mut world = running(6, of_kind(Rebuild::WithRecap));
+    world.launcher_has_recap = false;
+    [1, 4].into_iter().for_each(|machine| world.destroy(machine));
+    world.boot_all();
+    world.fail(ErrorKind::Failed, &["cannot be recovered", "rank 2"]);
 }
 
 /// A job that has begun to build again, and has stopped before any commit.
@@ -130,6 +198,57 @@ fn the_steps_outlive_their_launcher_and_its_disk_and_are_never_lost_unseen() {
     world.fail(ErrorKind::Failed, &["cannot be recovered", "recap"]);
 }
 
+#[test]
+fn nor_do_they_go_for_a_failed_read_or_another_p_or_a_launch_that_cannot_grow() {
+    let recaps = [0, 2, 3, 5].map(|machine| folder_of(machine).join("recap").to_string_lossy().into_owned());
+    for (rebuild, accept_loss) in [(Rebuild::IfQuick, false), (Rebuild::WithRecap, true)] {
+        let mut world = stopped_in_a_rebuild();
+        (world.config.rebuild, world.config.accept_loss) = (rebuild, accept_loss);
+        recaps.iter().for_each(|recap| world.files.lock().unwrap().fail_reads(recap, u32::MAX));
+        world.boot_all();
+        world.fail(ErrorKind::Resumable, &["recap", "may well be whole"]);
+        recaps.iter().for_each(|recap| world.files.lock().unwrap().fail_reads(recap, 0));
+        world.config.rebuild = Rebuild::WithRecap;
+        world.succeed(None);
+    }
+    let mut world = stopped_in_a_rebuild();
+    world.config.processes += 1;
+    world.boot_all();
+    world.fail(ErrorKind::Usage, &["--resize"]);
+    (world.config.rebuild, world.config.resize) = (Rebuild::IfQuick, true);
+    recaps.iter().for_each(|recap| world.files.lock().unwrap().ruin(recap));
+    world.boot_all();
+    world.fail(ErrorKind::Failed, &["cannot be recovered", "recap"]);
+}
+
+#[test]
+fn one_machine_that_is_given_the_others_folders_finds_the_steps_there() {
+    let mut world = stopped_in_a_rebuild();
+    world.destroy(0);
+    world.set_machines(1);
+    (world.config.shared_storage, world.config.rebuild) = (true, Rebuild::IfQuick);
+    world.boot_all();
+    world.fail(ErrorKind::Usage, &["--points"]);
+    world.config.rebuild = Rebuild::WithRecap;
+    world.succeed(None);
+}
+
+#[test]
+fn folders_that_build_again_neither_give_way_to_another_run_nor_replace_it() {
+    let mut other = World::new(77, 6, 12, Pace::EveryRounds(1));
+    other.boot_all();
+    other.commit_more(2);
+    other.black_out();
+    for strangers in [&[1][..], &[1, 2, 3, 4, 5]] {
+        let mut world = stopped_in_a_rebuild();
+        strangers.iter().for_each(|machine| world.put_in(*machine, &other.back_up(*machine)));
+        let contents = world.back_up(0);
+        world.boot_all();
+        world.fail(ErrorKind::Usage, &["two runs", "building again"]);
+        assert!(world.back_up(0) == contents);
+    }
+}
+
 /// Pairs go away and come back, amid other faults.
 fn run_rebuilds(seed: u64) -> Checked {
     let mut rng = Rng::with_seed(seed);
@@ -137,6 +256,10 @@ fn run_rebuilds(seed: u64) -> Checked {
     let mut world = World::new(rng.u64(..), machines, rng.u32(5..14), Pace::EveryRounds(rng.u64(1..6)));
     of_kind([Rebuild::IfQuick, Rebuild::Always, Rebuild::WithRecap][rng.usize(..3)])(&mut world);
     (world.config.max_restarts, world.loss_percent) = (1000, [0, 0, 5][rng.usize(..3)]);
+    world.config.reader = (world.config.rebuild != Rebuild::IfQuick && seed % 2 == 1).then_some(0);
+    if seed % 5 == 4 {
+        world.config.means.room_bytes = world.config.processes.div_ceil(machines.into()).into();
+    }
     world.boot_all();
     for _ in 0..rng.u32(3..14) {
         let (machine, told) = (rng.u16(..machines), world.events.len());
@@ -149,6 +272,12 @@ fn run_rebuilds(seed: u64) -> Checked {
         }
         world.wait(millis(rng.u64(..20)))?;
         match rng.u8(..10) {
+            0 if seed % 3 == 2 => {
+                world.all().for_each(|machine| world.partition(&[machine]));
+                world.wait(3 * TIMEOUT)?;
+                world.cuts.clear();
+                world.partition(&[machine, (machine + machines / 2) % machines]);
+            }
             0 => world.black_out(),
             1 => world.light_fuse(machine, rng.u64(..20), true),
             2 => world.kill_rank(machine),

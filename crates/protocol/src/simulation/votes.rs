@@ -23,7 +23,7 @@ impl World {
     }
 
     /// Unlike a backup, this gives the oracle no excuse for a loss.
-    fn put_in(&mut self, machine: u16, disk: &Backup) {
+    pub fn put_in(&mut self, machine: u16, disk: &Backup) {
         self.kill(machine);
         self.files.lock().unwrap().put_back(&folder_of(machine), disk, Restore::Snapshot);
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use hashferry_store::{Commit, Epoch, Folder, Inventory, Job, JobRunner, Recap, is_disk_error};
 
+use super::absences::Absences;
 use super::disk::{Files, MemoryDisk};
 use super::oracle::Oracle;
 use super::ranks::Crew;
@@ -118,6 +119,7 @@ pub struct World {
     /// The rack that each machine knows itself to be in.
     pub own_racks: Vec<u16>,
     pub oracle: Oracle,
+    pub absences: Absences,
     pub events: Vec<(Duration, u16, Event)>,
     pub endings: Vec<(u16, Ending)>,
     pub farewells: Vec<(u16, Farewell)>,
@@ -154,6 +156,7 @@ impl World {
             launcher_has_recap: false,
             own_racks: Vec::new(),
             oracle: Oracle::default(),
+            absences: Absences::default(),
             events: Vec::new(),
             endings: Vec::new(),
             farewells: Vec::new(),
@@ -213,6 +216,8 @@ impl World {
         let folder = Folder::new(disk, Path::new("job"), machine, [7; 32]);
         let (runner, _) = JobRunner::open(folder.clone(), machine, self.config.machines(), Arc::default()).unwrap();
         let (config, life) = (Arc::new(self.config_of(machine)), self.rng.u64(..));
+        // A test that repeats a seed repeats the lives too, and what was due to a dead agent must stay lapsed.
+        self.queue.retain(|_, (_, other, _)| *other != Some(life));
         let mut node = Node::new(config, life, runner.standing(), None, self.now);
         for other in crate::neighbours(machine, self.config.machines()) {
             node.link_up(other, self.now);
@@ -261,6 +266,7 @@ impl World {
 
     fn happen(&mut self, machine: u16, due: Due) -> Checked {
         let now = self.now;
+        self.note_absences();
         if let Err(error) = self.handle(machine, due) {
             self.suffer(machine, &error)?;
         }

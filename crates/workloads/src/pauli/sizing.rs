@@ -93,6 +93,9 @@ impl Sizer {
 
 /// Admits the job, or begins its trial.
 pub fn begin(world: &mut World, header: &Header, propagator: &Propagator<Strings>) -> Result<()> {
+    if header.mode.serve && !propagator.has_results() {
+        hashferry::engine::admission(world).report_no_results()?;
+    }
     // Its notes begin with the answer at its own point, and no count says what the next line takes.
     let grows = header.method == Method::Afresh && header.mode.serve;
     let is_admitted = (grows && propagator.notes_bytes() > 0) || world.admit_or_begin_trial(header.mode.need_bytes)?;

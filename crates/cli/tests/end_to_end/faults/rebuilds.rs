@@ -1,9 +1,10 @@
 //! A bundled job builds again when both copies of some ranks are lost.
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use super::TIMEOUT;
 use super::machines::Cluster;
+use super::{TIMEOUT, signal_all};
 use crate::support::{Running, Scratch, result_bits};
 
 const BUILDS_AGAIN: &str = "the job builds again";
@@ -81,6 +82,93 @@ fn a_short_job_with_no_points_does_all_of_its_work_again() {
     for finished in cluster.finish() {
         assert_eq!(result_bits(&finished.expect(0, &[BUILDS_AGAIN]).json()), right);
     }
+}
+
+impl Cluster {
+    fn boot_all(&mut self, options: &str) {
+        (0..self.runs.len()).for_each(|machine| self.boot(machine, options));
+    }
+
+    fn lose_pair_and_build_again(&mut self) {
+        [1, 3].into_iter().for_each(|machine| self.runs[machine].as_ref().unwrap().launcher().signal(Signal::STOP));
+        [1, 3].into_iter().for_each(|machine| self.kill(machine));
+        self.reader().wait_for_log(BUILDS_AGAIN);
+    }
+
+    fn end_well(&mut self) {
+        self.finish().into_iter().for_each(|finished| drop(finished.expect(0, &[])));
+    }
+}
+
+fn on_five_hosts(shared: Option<&'static str>, solve: &str) -> Cluster {
+    let mut cluster = Cluster::new(shared, 5, TIMEOUT);
+    cluster.command = cluster.command.replace(super::LOAD, solve);
+    cluster
+}
+
+#[test]
+fn a_launch_that_serves_waits_for_the_hosts_that_hold_finished_points() {
+    let mut cluster = on_five_hosts(None, "solve ising-ring.json -n 7");
+    cluster.boot_all("");
+    cluster.end_well();
+    cluster.boot_all("--points -");
+    cluster.reader().next_json();
+    let pair = [1, 3].map(|machine| cluster.runs[machine].as_ref().unwrap().launcher());
+    signal_all(&pair, Signal::STOP);
+    cluster.reader().wait_for_log("would lose the job file's finished points");
+    signal_all(&pair, Signal::CONT);
+    ask(cluster.reader(), POINT);
+    assert!(!cluster.reader().stderr().contains(BUILDS_AGAIN));
+}
+
+#[test]
+fn an_upgraded_job_builds_again_in_a_common_folder_and_keeps_its_marks() {
+    let mut cluster = on_five_hosts(Some("grown"), "solve growing.json -n 5 --resize --points -");
+    let store = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/folders/94b79f1");
+    let copy = ["-c", "cp -R \"$0\"/grown \"$0\"/growing.json \"$0\"/served-folders.json .", store];
+    assert!(cluster.scratch.program("sh").args(copy).status().unwrap().success());
+    cluster.scratch.vary("growing.json", "growing.json", json!({"preparation": []}));
+    let old_step = cluster.scratch.read_json("served-folders.json")["grown"]["lines"][0].to_string();
+    let launch = |cluster: &mut Cluster| {
+        cluster.boot_all("");
+        assert_eq!(cluster.reader().next_json()["grown_steps"], 2);
+        ask(cluster.reader(), r#"{"steps": 0}"#);
+        ask(cluster.reader(), &old_step)
+    };
+    let answer = launch(&mut cluster);
+    assert_eq!(answer["earlier_rules"], true);
+    ask(cluster.reader(), POINT);
+    cluster.lose_pair_and_build_again();
+    cluster.reader().wait_for_log("resumed from round 0");
+    [0, 2, 4].into_iter().for_each(|machine| cluster.kill(machine));
+    // The first makes the commit that replaces the recap, and the second reads that.
+    for _ in 0..2 {
+        assert_eq!(launch(&mut cluster), answer);
+        cluster.end_well();
+    }
+}
+
+#[test]
+fn a_line_that_is_too_large_gets_only_an_error_after_a_new_build_too() {
+    let mut cluster = on_five_hosts(None, "solve job.json -n 5 --points -");
+    let gates: Vec<_> = (0..40).map(|qubit| json!({"pauli": format!("X{qubit}"), "parameter": 0})).collect();
+    let all = Vec::from_iter((0..40).map(|qubit| format!("Z{qubit}"))).join(" ");
+    let job = json!({
+        "kind": "pauli", "qubits": 40, "observable": [{"pauli": all, "coefficient": 1}], "gates": gates,
+        "parameters": [1e-5], "min_coefficient": 1e-8, "gradient": false, "errors": false,
+    });
+    cluster.scratch.write("job.json", job.to_string());
+    cluster.boot_all("");
+    cluster.reader().next_json();
+    cluster.end_well();
+    // The host that runs out is the one that gives rank 0 the recap.
+    (0..5).for_each(|machine| cluster.boot(machine, if machine == 0 { "--memory 12MiB" } else { "--memory 64MiB" }));
+    cluster.reader().next_json();
+    cluster.lose_pair_and_build_again();
+    cluster.reader().send_line("[0.78]");
+    assert_eq!(cluster.reader().next_json()["out_of_memory"], true);
+    ask(cluster.reader(), "[2e-5]");
+    cluster.end_well();
 }
 
 /// A scratch folder with the served folders that 396046d6 left on five hosts. See `tests/folders/README.md`.

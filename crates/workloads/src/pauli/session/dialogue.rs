@@ -570,9 +570,10 @@ impl<'a> Dialogue<'a> {
     fn update_recap(&mut self) {
         let start = std::mem::replace(&mut self.recapped_bytes, self.notes.bytes.len());
         let parts = (start as u64..).step_by(NOTES_AT_ONCE).zip(self.notes.bytes[start..].chunks(NOTES_AT_ONCE));
-        (self.recap)(
-            parts.map(|(start, bytes)| request(&[], &Order::Restore { start, bytes: bytes.to_vec() })).collect(),
-        );
+        let mark =
+            (start == 0 && self.recapped_bytes > 0 && self.notes.earlier_rules).then_some(Order::RestoreEarlierRules);
+        let orders = parts.map(|(start, bytes)| Order::Restore { start, bytes: bytes.to_vec() }).chain(mark);
+        (self.recap)(orders.map(|order| request(&[], &order)).collect());
     }
 }
 

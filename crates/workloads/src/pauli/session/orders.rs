@@ -64,6 +64,7 @@ pub enum After {
     Part(u64),
 }
 
+/// Recaps store some of these, so a new one goes last.
 #[derive(Serialize, Deserialize)]
 pub enum Order {
     /// Report some of the notes.
@@ -80,6 +81,8 @@ pub enum Order {
     Restore { start: u64, bytes: Vec<u8> },
     /// Propagate this circuit in place of the job's, at the request's point, and keep nothing of it.
     Other(Vec<u8>),
+    /// Note, in ranks that start anew, that the answers which were stored without a mark follow earlier rules.
+    RestoreEarlierRules,
 }
 
 #[derive(Serialize, Deserialize)]

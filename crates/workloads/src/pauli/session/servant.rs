@@ -81,7 +81,15 @@ impl<'a> Servant<'a> {
                 }
                 Ok(Report::Done)
             }
-            Order::Restore { start, bytes } => self.propagator.write_notes(world, start, &bytes).map(|()| Report::Done),
+            Order::Restore { start, bytes } => {
+                self.propagator.write_notes(world, start, &bytes)?;
+                // Notes begin with the answer at the job's own point, which was its trial.
+                note_own_points_done(world).map(|()| Report::Done)
+            }
+            Order::RestoreEarlierRules => {
+                self.propagator.inherit_earlier_rules();
+                Ok(Report::Done)
+            }
             Order::Other(circuit) => {
                 self.unkept = None;
                 let found = self.propagator.propagate_other(world, Circuit::from_bytes(circuit)?, &point)?;
