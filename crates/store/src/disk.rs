@@ -145,7 +145,15 @@ impl Folder {
 
     /// Whether a machine has ever given its word here.
     pub fn has_history(&self) -> io::Result<bool> {
-        Ok(self.list()?.iter().any(|name| name == LEDGER || name == INDEX))
+        Ok(self.find(LEDGER)?.is_some() || self.find(INDEX)?.is_some())
+    }
+
+    /// Opens a file for reading, unless it is absent.
+    pub fn find(&self, name: &str) -> io::Result<Option<NamedFile>> {
+        match self.open(name, false) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            file => file.map(Some),
+        }
     }
 
     fn file(&self, name: &str, open: impl FnOnce(&Path) -> io::Result<Box<dyn DiskFile>>) -> io::Result<NamedFile> {
@@ -162,8 +170,15 @@ impl Folder {
         self.file(name, |path| self.disk.create_new(path))
     }
 
+    /// A file is absent only if the listing lacks it too. A file system that is spread over servers may hide it from either call.
     pub fn open(&self, name: &str, writable: bool) -> io::Result<NamedFile> {
-        patiently(|| self.file(name, |path| self.disk.open(path, writable)))
+        let open = || patiently(|| self.file(name, |path| self.disk.open(path, writable)));
+        match open() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound && self.list()?.iter().any(|other| other == name) => {
+                open()
+            }
+            file => file,
+        }
     }
 
     /// Fills a new file and gives it the name. A crash leaves the old file or the whole new one.

@@ -1,14 +1,16 @@
-//! Which of a folder's files may go. Whatever the store has not made stays.
+//! Which of a folder's files may go. Whatever the store has not made stays, and nothing goes because it was not seen.
 
 use std::collections::BTreeMap;
 use std::io;
 
 use super::disk::{Folder, INDEX, LEDGER};
 use super::format::{Chain, Label};
-use super::index::{Entry, IndexReader};
+use super::index::{Entry, IndexReader, Places, places};
+use super::inventory::Inventory;
+use super::ledger::Ledger;
 use super::provisional::{LOCAL_SAVE, PROVISIONAL};
 use super::recap::RECAP;
-use super::segment::SegmentId;
+use super::segment::{SegmentId, Streams};
 use super::write_count;
 use crate::bounds::TIDY_SLACK_BYTES;
 use crate::write_speed::SCRATCH;
@@ -63,13 +65,42 @@ fn is_draft(name: &str) -> bool {
 ///
 /// The caller must hold the folder, and make no more cuts in a store that is open.
 pub fn sweep(folder: &Folder) -> io::Result<()> {
+    if folder.find(INDEX)?.is_some() {
+        return named_ends(folder).map_or(Ok(()), |ends| free_beyond(folder, &ends, |_| true));
+    }
+    // Either the folder has never had an index, or that is away.
+    let Some(ledger) = Ledger::read(folder, &mut Vec::new())?.filter(|ledger| ledger.unread.is_none()) else {
+        return Ok(());
+    };
+    let commit = ledger.record.and_then(|record| record.commit);
+    let is_of_first_fetch =
+        |id: SegmentId| !ledger.caught_up && commit.is_some_and(|commit| id.epoch > commit.epoch.counter);
+    free_beyond(folder, &Ends::new(), |id| commit.is_none() || is_of_first_fetch(id))
+}
+
+/// The same once the commit has proved whole, with these ranks here and the others elsewhere.
+pub(super) fn sweep_surveyed(folder: &Folder, surveyed: &Inventory) -> io::Result<()> {
+    let ends = if matches!(folder.find(INDEX), Ok(None)) { Ok(Ends::new()) } else { named_ends(folder) };
+    let Ok(mut ends) = ends else { return Ok(()) };
+    surveyed.parts.values().flat_map(Streams::values).for_each(|extents| extend(&mut ends, places(extents)));
+    free_beyond(folder, &ends, |_| true)
+}
+
+/// Where the last block ends that is needed, in each segment.
+type Ends = BTreeMap<SegmentId, u64>;
+
+fn extend(ends: &mut Ends, places: Places) {
+    for (id, block) in places {
+        let end = ends.entry(id).or_default();
+        *end = (*end).max(block.offset + u64::from(block.bytes));
+    }
+}
+
+fn free_beyond(folder: &Folder, ends: &Ends, may_go: impl Fn(SegmentId) -> bool) -> io::Result<()> {
     let names = folder.list()?;
-    let segments = names.iter().filter_map(|name| Some((name, SegmentId::from_name(name)?)));
+    let segments = names.iter().filter_map(|name| Some((name, SegmentId::from_name(name).filter(|id| may_go(*id))?)));
     let sizes: Vec<_> =
         segments.filter_map(|(name, id)| Some((name, id, folder.open(name, false).ok()?.bytes().ok()?))).collect();
-    // What cannot be read may name anything.
-    let ends = if names.iter().any(|name| name == INDEX) { named_ends(folder).ok() } else { Some(BTreeMap::new()) };
-    let Some(ends) = ends else { return Ok(()) };
     let has_spare_end = |id, bytes| ends.get(id).is_none_or(|end| bytes >= end + TIDY_SLACK_BYTES);
     let spare: Vec<_> = sizes.iter().filter(|(_, id, bytes)| has_spare_end(id, *bytes)).collect();
     if !spare.is_empty() {
@@ -83,20 +114,16 @@ pub fn sweep(folder: &Folder) -> io::Result<()> {
     })
 }
 
-/// Where the last block ends that the index names, in each segment.
-fn named_ends(folder: &Folder) -> io::Result<BTreeMap<SegmentId, u64>> {
-    let ((mut index, _), mut ends) = (IndexReader::open(folder)?, BTreeMap::new());
+/// Fails unless the index was read to its end, since the rest may name anything.
+fn named_ends(folder: &Folder) -> io::Result<Ends> {
+    let ((mut index, _), mut ends) = (IndexReader::open(folder)?, Ends::new());
     while let Some(entry) = index.next()? {
-        let places = match entry {
-            Entry::Whole { streams, .. } => streams.into_iter().flat_map(|(_, places)| places).collect(),
-            Entry::Cut { appended, .. } => appended,
-        };
-        for (id, block) in places {
-            let end: &mut u64 = ends.entry(id).or_default();
-            *end = (*end).max(block.offset + u64::from(block.bytes));
+        match entry {
+            Entry::Whole { streams, .. } => streams.into_iter().for_each(|(_, places)| extend(&mut ends, places)),
+            Entry::Cut { appended, .. } => extend(&mut ends, appended),
         }
     }
-    Ok(ends)
+    if index.has_run_out()? { Ok(ends) } else { Err(index.file.damage("a frame fails its checksum")) }
 }
 
 /// Removes all that the job has in a folder.

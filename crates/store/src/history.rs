@@ -33,7 +33,7 @@ impl<'a, Visit: FnMut(io::Result<Moment<'_>>)> History<'a, Visit> {
     }
 
     fn replay(&mut self, commit: Commit) -> io::Result<()> {
-        if !self.folder.list()?.iter().any(|name| name == INDEX) {
+        if self.folder.find(INDEX)?.is_none() {
             return Ok(());
         }
         let (mut index, label) = IndexReader::open(self.folder)?;

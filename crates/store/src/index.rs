@@ -122,6 +122,15 @@ impl IndexReader {
         Ok(value)
     }
 
+    /// Whether reading stopped at the file's end, or at a frame that the file ends within, as after a full disk.
+    pub fn has_run_out(&self) -> io::Result<bool> {
+        let (room, mut length) = (self.end - self.offset, [0; 4]);
+        if room >= FRAME_HEADER_BYTES as u64 {
+            self.file.read_at(&mut length, self.offset)?;
+        }
+        Ok(FRAME_HEADER_BYTES as u64 + u64::from(u32::from_le_bytes(length)) > room && self.file.bytes()? == self.end)
+    }
+
     /// Where reading stopped, if that was before the end.
     pub fn unreadable_from(&self) -> Option<u64> {
         (self.offset < self.end).then_some(self.offset)

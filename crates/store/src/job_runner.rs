@@ -243,7 +243,7 @@ impl JobRunner {
                 self.adopt(adoption);
                 self.ledger.write(&self.folder)?;
                 // The commit has proved whole without whatever the index does not name.
-                garbage::sweep(&self.folder).map(|()| Done::Adopted)?
+                garbage::sweep_surveyed(&self.folder, &self.surveyed).map(|()| Done::Adopted)?
             }
             Job::Record(record, stake) => {
                 self.ledger.tenure.stake = stake;

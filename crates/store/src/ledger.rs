@@ -6,6 +6,7 @@
 use std::io;
 
 use super::disk::{Folder, LEDGER};
+use super::error::damaged;
 use super::format::{Chain, FORMAT_VERSION, Label};
 use super::lineage::Lineage;
 use super::origin::Origin;
@@ -47,11 +48,18 @@ impl Ledger {
     /// # Errors
     /// `InvalidInput` if the folder is of another job or format.
     pub fn read(folder: &Folder, damage: &mut Vec<String>) -> io::Result<Option<Self>> {
-        let names = folder.list()?;
-        if !names.iter().any(|name| name == LEDGER) {
-            return Ok(None);
+        let mut found = Vec::new();
+        let ledger = Self::read_once(folder, &mut found)?;
+        if found.is_empty() || ledger.as_ref().is_some_and(|ledger| ledger.unread.is_some()) {
+            damage.append(&mut found);
+            return Ok(ledger);
         }
-        let file = folder.open(LEDGER, false)?;
+        // One bad read of the newer slot would pass for a torn write, and take the job back a commit.
+        Self::read_once(folder, damage)
+    }
+
+    fn read_once(folder: &Folder, damage: &mut Vec<String>) -> io::Result<Option<Self>> {
+        let (names, Some(file)) = (folder.list()?, folder.find(LEDGER)?) else { return Ok(None) };
         let mut bytes = vec![0; file.bytes()?.min(2 * SLOT_BYTES as u64) as usize];
         let unread = file.read_parts(&mut bytes, SLOT_BYTES)?;
         let refuse =
@@ -143,6 +151,9 @@ impl Ledger {
     /// Makes this the folder's ledger, durably.
     pub fn write(&mut self, folder: &Folder) -> io::Result<()> {
         let is_first = self.writes == 0;
+        if is_first && Self::read(folder, &mut Vec::new())?.is_some() {
+            return Err(damaged(&folder.path, "it has a ledger that did not show before"));
+        }
         if self.origin == Origin::Unmarked {
             self.write_count.clear(folder)?;
             self.origin = Origin::mark(folder)?;

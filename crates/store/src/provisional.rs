@@ -33,15 +33,14 @@ pub struct Provisional {
 impl Provisional {
     /// `None` if the file is missing or damaged. One that merely cannot be read may be the only name of saved work.
     pub(super) fn read(folder: &Folder, name: &str) -> io::Result<Option<Self>> {
-        if !folder.list()?.iter().any(|other| other == name) {
-            return Ok(None);
-        }
-        let read = folder.open(name, false).and_then(|file| {
+        let read = || {
+            let Some(file) = folder.find(name)? else { return Ok(None) };
             let mut bytes = vec![0; file.bytes()?.min(MOST_BYTES) as usize];
             file.read_at(&mut bytes, 0)?;
-            Ok(Chain::default().pop(&mut &bytes[..]))
-        });
-        read.or_else(|error| if proves_damage(&error) { Ok(None) } else { Err(error) })
+            Chain::default().pop(&mut &bytes[..]).map(Some).ok_or_else(|| file.damage("it fails its checksum"))
+        };
+        let unless_damaged = |error| if proves_damage(&error) { Ok(None) } else { Err(error) };
+        read().or_else(|error| unless_damaged(error).and_then(|_| read())).or_else(unless_damaged)
     }
 
     pub(super) fn write(&self, folder: &Folder, name: &str) -> io::Result<()> {

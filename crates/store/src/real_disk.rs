@@ -171,7 +171,7 @@ impl DiskFile for File {
     }
 }
 
-/// For a job that stores nothing: writes vanish, and every file is empty.
+/// For a job that stores nothing: writes vanish, and no file is there to read.
 pub struct NoDisk;
 
 impl Disk for NoDisk {
@@ -187,8 +187,8 @@ impl Disk for NoDisk {
         self.create(path)
     }
 
-    fn open(&self, path: &Path, _: bool) -> io::Result<Box<dyn DiskFile>> {
-        self.create(path)
+    fn open(&self, path: &Path, writable: bool) -> io::Result<Box<dyn DiskFile>> {
+        if writable { self.create(path) } else { Err(io::ErrorKind::NotFound.into()) }
     }
 
     fn rename(&self, _: &Path, _: &Path) -> io::Result<()> {

@@ -593,3 +593,28 @@ fn the_store_answers_while_a_new_file_hangs() {
         assert!(has_answered);
     });
 }
+
+#[test]
+fn a_sweep_keeps_what_an_index_that_is_away_or_garbled_may_name() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = folder_in(dir.path());
+    let (mut attempt, index) = (Attempt::begin(&folder), folder.path.join("index"));
+    attempt.write("kept", &[1; 1 << 19]);
+    let commit = attempt.commit_cuts();
+    attempt.write("unsynced", &[2; 1 << 19]);
+    drop(attempt);
+    let whole = std::fs::read(&index).unwrap();
+    let data_bytes = || -> u64 {
+        let names = folder.list().unwrap().into_iter().filter(|name| name.starts_with("data-"));
+        names.map(|name| folder.open(&name, false).unwrap().bytes().unwrap()).sum()
+    };
+    let (before, mut garbled) = (data_bytes(), whole.clone());
+    *garbled.last_mut().unwrap() ^= 1;
+    std::fs::write(&index, garbled).and_then(|()| sweep(&folder)).unwrap();
+    std::fs::remove_file(&index).and_then(|()| sweep(&folder)).unwrap();
+    assert_eq!(data_bytes(), before);
+
+    // As a full disk leaves it.
+    std::fs::write(&index, [&whole[..], &[99, 0, 0, 0], &[5; 20]].concat()).and_then(|()| sweep(&folder)).unwrap();
+    assert!(data_bytes() < before && Inventory::survey(&folder, commit).parts.len() == RANKS as usize);
+}

@@ -9,6 +9,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use hashferry_store::{Disk, DiskFile, FileTimes};
 
+use super::glitches::Glitch;
 use crate::mutation::{Mutation, planted};
 
 #[derive(Clone, Default, PartialEq)]
@@ -33,6 +34,9 @@ pub struct Files {
     durable_names: BTreeMap<PathBuf, usize>,
     /// Moves on with every change.
     clock: Duration,
+    /// With the number of calls that go well before it.
+    pub glitch: Option<(Glitch, u64)>,
+    pub glitched_call: Option<&'static str>,
 }
 
 /// A folder's files as they were at one moment, by their paths within it.
@@ -185,28 +189,44 @@ impl MemoryDisk {
         self.files.lock().unwrap()
     }
 
-    fn change(&self) -> io::Result<MutexGuard<'_, Files>> {
+    /// Counts a call. Returns what is to be false in its answer.
+    fn call(&self, name: &'static str) -> io::Result<Option<Glitch>> {
+        let files = &mut *self.files();
+        let Some((glitch, calls_before)) = files.glitch else { return Ok(None) };
+        files.glitch = calls_before.checked_sub(1).map(|calls_before| (glitch, calls_before));
+        if calls_before > 0 {
+            return Ok(None);
+        }
+        files.glitched_call = Some(name);
+        if glitch == Glitch::Fails { Err(io::Error::from_raw_os_error(libc::EIO)) } else { Ok(Some(glitch)) }
+    }
+
+    fn change<T>(&self, name: &'static str, change: impl FnOnce(&mut Files) -> io::Result<T>) -> io::Result<T> {
         let mut fuse = self.fuse.lock().unwrap();
         *fuse = fuse.checked_sub(1).ok_or(io::ErrorKind::StorageFull)?;
-        Ok(self.files())
+        let (glitch, outcome) = (self.call(name)?, change(&mut self.files()));
+        if glitch == Some(Glitch::Denies) { Err(io::ErrorKind::NotFound.into()) } else { outcome }
     }
 }
 
 impl Disk for MemoryDisk {
     fn list(&self, folder: &Path) -> io::Result<Vec<String>> {
-        let files = self.files();
+        let (glitch, files) = (self.call("list")?, self.files());
         let visible = files.names.keys().filter(|path| self.only.as_ref().is_none_or(|only| path.starts_with(only)));
         let names: BTreeSet<_> =
             visible.filter_map(|path| path.strip_prefix(folder).ok()?.iter().next()?.to_str()).collect();
-        Ok(names.into_iter().map(String::from).collect())
+        let is_shown =
+            |name: &&str| glitch.is_none_or(|glitch| glitch == Glitch::Garbles && !["index", "ledger"].contains(name));
+        Ok(names.into_iter().filter(is_shown).map(String::from).collect())
     }
 
     fn create(&self, path: &Path) -> io::Result<Box<dyn DiskFile>> {
-        let mut files = self.change()?;
-        let (inode, times) = (files.inodes.len(), files.tick());
-        files.inodes.push(Inode { times, ..Inode::default() });
-        files.names.insert(path.into(), inode);
-        Ok(Box::new(MemoryFile(self.clone(), inode)))
+        self.change("create", |files| {
+            let (inode, times) = (files.inodes.len(), files.tick());
+            files.inodes.push(Inode { times, ..Inode::default() });
+            files.names.insert(path.into(), inode);
+            Ok(Box::new(MemoryFile(self.clone(), inode)) as _)
+        })
     }
 
     fn create_new(&self, path: &Path) -> io::Result<Box<dyn DiskFile>> {
@@ -215,28 +235,31 @@ impl Disk for MemoryDisk {
     }
 
     fn open(&self, path: &Path, _: bool) -> io::Result<Box<dyn DiskFile>> {
-        let inode = *self.files().names.get(path).ok_or(io::ErrorKind::NotFound)?;
+        let is_shown = self.call("open")?.is_none();
+        let inode = *self.files().names.get(path).filter(|_| is_shown).ok_or(io::ErrorKind::NotFound)?;
         Ok(Box::new(MemoryFile(self.clone(), inode)))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        let mut files = self.change()?;
-        let inode = files.names.remove(from).ok_or(io::ErrorKind::NotFound)?;
-        files.names.insert(to.into(), inode);
-        files.inodes[inode].times.changed = files.tick().changed;
-        Ok(())
+        self.change("rename", |files| {
+            let inode = files.names.remove(from).ok_or(io::ErrorKind::NotFound)?;
+            files.names.insert(to.into(), inode);
+            files.inodes[inode].times.changed = files.tick().changed;
+            Ok(())
+        })
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
-        self.change()?.names.remove(path).map(drop).ok_or(io::ErrorKind::NotFound.into())
+        self.change("remove", |files| files.names.remove(path).map(drop).ok_or(io::ErrorKind::NotFound.into()))
     }
 
     fn sync_folder(&self, folder: &Path) -> io::Result<()> {
-        let mut files = self.change()?;
-        if !Mutation::IgnoreSyncs(None).is_active() {
-            files.names_in(folder).into_iter().for_each(|path| files.make_name_durable(path));
-        }
-        Ok(())
+        self.change("sync", |files| {
+            if !Mutation::IgnoreSyncs(None).is_active() {
+                files.names_in(folder).into_iter().for_each(|path| files.make_name_durable(path));
+            }
+            Ok(())
+        })
     }
 
     fn sync_parents(&self, _: &Path) -> io::Result<()> {
@@ -248,11 +271,12 @@ struct MemoryFile(MemoryDisk, usize);
 
 impl DiskFile for MemoryFile {
     fn is_at(&self, path: &Path) -> io::Result<bool> {
-        Ok(self.0.files().names.get(path) == Some(&self.1))
+        Ok(self.0.call("stat")?.is_none() && self.0.files().names.get(path) == Some(&self.1))
     }
 
     fn bytes(&self) -> io::Result<u64> {
-        Ok(self.0.files().inodes[self.1].cached.len() as u64)
+        let (glitch, bytes) = (self.0.call("length")?, self.0.files().inodes[self.1].cached.len() as u64);
+        Ok(glitch.map_or(bytes, |glitch| if glitch == Glitch::Denies { 0 } else { bytes / 2 }))
     }
 
     fn times(&self) -> io::Result<FileTimes> {
@@ -260,43 +284,56 @@ impl DiskFile for MemoryFile {
     }
 
     fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<()> {
-        let mut files = self.0.files();
+        let (glitch, mut files) = (self.0.call("read")?, self.0.files());
         if let Some(failures) = files.inodes[self.1].failing_reads.checked_sub(1) {
             files.inodes[self.1].failing_reads = failures;
             return Err(io::Error::from_raw_os_error(libc::EIO));
         }
         let bytes = files.inodes[self.1].cached.get(offset as usize..offset as usize + into.len());
         into.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
+        match glitch {
+            Some(Glitch::Denies) => into.fill(0),
+            Some(_) if !into.is_empty() => into[into.len() / 2] ^= 1,
+            _ => {}
+        }
         Ok(())
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        let mut files = self.0.change()?;
-        let (times, inode) = (files.tick(), &mut files.inodes[self.1]);
-        inode.times = times;
-        put(&mut inode.cached, offset as usize, bytes);
-        inode.unsynced.push((offset as usize, bytes.into()));
-        Ok(())
+        self.0.change("write", |files| {
+            let (times, inode) = (files.tick(), &mut files.inodes[self.1]);
+            inode.times = times;
+            put(&mut inode.cached, offset as usize, bytes);
+            inode.unsynced.push((offset as usize, bytes.into()));
+            Ok(())
+        })
     }
 
     fn shorten(&self, bytes: u64) -> io::Result<()> {
-        let inode = &mut self.0.change()?.inodes[self.1];
-        inode.cached.truncate(bytes as usize);
-        inode.durable.truncate(bytes as usize);
-        Ok(())
+        self.0.change("shorten", |files| {
+            let inode = &mut files.inodes[self.1];
+            inode.cached.truncate(bytes as usize);
+            inode.durable.truncate(bytes as usize);
+            Ok(())
+        })
     }
 
     fn sync(&self) -> io::Result<()> {
-        let mut files = self.0.change()?;
-        if let Some(Mutation::IgnoreSyncs(Some(name))) = planted()
-            && files.names.iter().any(|(path, inode)| *inode == self.1 && path.ends_with(name))
-        {
-            return Ok(());
+        let synced = self.0.change("sync", |files| {
+            if let Some(Mutation::IgnoreSyncs(Some(name))) = planted()
+                && files.names.iter().any(|(path, inode)| *inode == self.1 && path.ends_with(name))
+            {
+                return Ok(());
+            }
+            let inode = &mut files.inodes[self.1];
+            for (offset, bytes) in inode.unsynced.drain(..) {
+                put(&mut inode.durable, offset, &bytes);
+            }
+            Ok(())
+        });
+        if synced.as_ref().is_err_and(|error| error.raw_os_error() == Some(libc::EIO)) {
+            self.0.files().inodes[self.1].unsynced.clear();
         }
-        let inode = &mut files.inodes[self.1];
-        for (offset, bytes) in inode.unsynced.drain(..) {
-            put(&mut inode.durable, offset, &bytes);
-        }
-        Ok(())
+        synced
     }
 }

@@ -10,6 +10,7 @@ mod disk;
 mod disk_faults;
 mod drains;
 mod faults;
+mod glitches;
 mod heirs;
 mod late_copies;
 mod loans;
