@@ -4,7 +4,6 @@
 fn main() -> std::process::ExitCode {
     hashferry::run("publishing", |world| {
         if !world.is_resumed() && world.inherited_size().is_none() && world.rank() == 0 {
-            world.publish(b"a draft")?;
             world.publish(format!("the answer of {} ranks", world.size()).as_bytes())?;
         }
         world.commit(|_| {})?;

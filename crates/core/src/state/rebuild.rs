@@ -131,6 +131,11 @@ fn has_changed_since_build(world: &mut World, held: &AnyPart) -> Result<bool> {
 }
 
 impl State {
+    /// Whether the code that is running may have run before the commit too.
+    pub(crate) fn may_repeat_code(&self) -> bool {
+        !self.is_used || self.place.is_catching_up() || self.place.build_depth() > 0
+    }
+
     /// Leaves the layers, the next handle and the radix of the commit. A build that was cut short starts again at
     /// `restarted_build`.
     pub(super) fn finish_rebuilds(

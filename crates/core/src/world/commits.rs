@@ -118,10 +118,14 @@ impl World {
         self.rounds.discard_journal();
     }
 
-    /// Hands the job's result to the launcher. Call it on rank 0, after a [`commit`](Self::commit) that covers it.
+    /// Adds to the job's result, on a new line. Call it on rank 0, after a [`commit`](Self::commit) that covers it.
     ///
-    /// Later commits hold it, so a solver that resumes from one need not publish it again.
+    /// Later commits hold it, so a solver that resumes from one need not publish it again. If one with safe points of
+    /// its own does, the same bytes are not added twice.
     pub fn publish(&mut self, result: &[u8]) -> Result<()> {
-        if self.state.has_published_here(&mut self.commits)? { Ok(()) } else { self.commits.hand_over(result.to_vec()) }
+        if self.state.has_published_here(&mut self.commits)? {
+            return Ok(());
+        }
+        self.commits.publish(result, self.state.may_repeat_code())
     }
 }

@@ -168,3 +168,28 @@ fn a_result_from_before_the_first_step_does_not_replace_a_committed_one() {
         assert_eq!(finished.stdout.lines().last(), Some("one found"), "{options}");
     }
 }
+
+#[test]
+fn each_publication_is_printed_once_wherever_the_job_crashes() {
+    let program = solver("solvers::each_publication_is_printed_once_wherever_the_job_crashes", |world| {
+        world.publish(b"title")?;
+        world.steps(3, |world, step| {
+            world.once(|world| world.publish(b"line\n"))?;
+            world.checkpoint()?;
+            world.publish(step.to_string().as_bytes())?;
+            world.once(|_| {
+                std::fs::File::create_new(format!("crashed-{step}")).map_or(Ok(()), |_| std::process::exit(9))
+            })
+        })?;
+        world.checkpoint()
+    });
+    let scratch = scratch();
+    for restarts in [3, 0] {
+        let finished = scratch.run(&format!("run -n 1 --dir state {program}")).expect(0, &[]);
+        let lines = Vec::from_iter(finished.stdout.lines().filter(|line| !line.starts_with("[rank 0]")));
+        assert_eq!(
+            (lines.join(" "), Log(&finished.stderr).restarts().len()),
+            ("title line 0 line 1 line 2".into(), restarts)
+        );
+    }
+}
