@@ -301,6 +301,7 @@ impl Site {
             commit_every: if let Pace::EveryRounds(rounds) = launch.pace { Some(rounds) } else { None },
             resume: None,
             is_resume_of_this_launch,
+            accepts_loss: launch.accept_loss,
             may_drop_journal: launch.accept_changes && launch.accept_loss,
             inherited: None,
         }

@@ -232,6 +232,8 @@ pub struct Welcome {
     pub is_resume_of_this_launch: bool,
     /// Whether the user has accepted both a change and the loss of the commits since the last image.
     pub may_drop_journal: bool,
+    /// The user has given `--accept-loss`.
+    pub accepts_loss: bool,
     /// When the job has changed its P and has no commit at the new one yet: the old P, and the state of each old
     /// rank `r` for which `r % size` is this rank.
     pub inherited: Option<(u32, Vec<(u32, Resume)>)>,

@@ -37,6 +37,7 @@ pub(crate) struct Agent {
     pub requests: RequestFile,
     rank: u32,
     pub is_first_on_machine: bool,
+    pub accepts_loss: bool,
     /// The request that is refused, in place of the job, if memory runs out.
     refusable: AtomicU64,
     line: Arc<Line>,
@@ -107,9 +108,20 @@ impl Agent {
                 let line = Arc::new(Line { socket, writing: Mutex::default() });
                 let code = welcome.lists_code.then(Mutex::default);
                 let (refusable, ended, held) = (NO_REQUEST.into(), OnceLock::new(), OnceLock::new());
-                let is_first_on_machine = welcome.post == 0;
+                let (is_first_on_machine, accepts_loss) = (welcome.post == 0, welcome.accepts_loss);
                 Ok((
-                    Self { post, requests, rank, is_first_on_machine, refusable, line, code, ended, held },
+                    Self {
+                        post,
+                        requests,
+                        rank,
+                        is_first_on_machine,
+                        accepts_loss,
+                        refusable,
+                        line,
+                        code,
+                        ended,
+                        held,
+                    },
                     welcome,
                     payload,
                     port,

@@ -145,6 +145,12 @@ impl<'a> Census<'a> {
         2 * (self.voters().len() + copies.count()) > usize::from(self.record.machines)
     }
 
+    /// Whether the list has become shorter, and some of the job's folders are not here. Those count as away, and not as gone.
+    pub fn has_unlisted(&self, config: &Config) -> bool {
+        let here = self.folders.iter().filter(|(folder, _)| folder.seat.record.is_some());
+        config.machines() < self.record.machines && here.count() < self.record.machines.into()
+    }
+
     /// The machines whose own folders have no vote.
     pub fn newcomers(&self) -> Vec<u16> {
         let is_new =

@@ -63,10 +63,13 @@ fn a_resize_fits_the_budget_that_plan_gives_and_says_what_it_kept() {
 }
 
 #[test]
-fn a_solver_that_ignores_a_resize_is_said_to_start_again() {
+fn a_solver_that_ignores_a_resize_starts_again_only_if_the_loss_is_accepted() {
     let (scratch, solver) = (Scratch::new(), crate::own_solvers::example("saving"));
     scratch.run(&format!("run -n 2 --dir state -- {solver} keep")).expect(0, &[]);
-    let log = scratch.run(&format!("run -n 3 --dir state --resize -- {solver} keep")).expect(0, &[]).stderr;
+    scratch.run(&format!("run -n 3 --dir state --resize -- {solver} keep")).expect(2, &["-n 2", "--accept-loss"]);
+    scratch.run(&format!("run -n 2 --dir state -- {solver} keep")).expect(0, &["resumed"]);
+    let log =
+        scratch.run(&format!("run -n 3 --dir state --resize --accept-loss -- {solver} keep")).expect(0, &[]).stderr;
     let (before, _) = log.split_once("resized from 2 to 3 processes, and kept nothing").expect(&log);
     assert!(!before.contains("resumed"), "{log}");
 }

@@ -126,6 +126,7 @@ impl SafePoint<'_> {
         let is_first = !std::mem::replace(&mut self.commits.is_under_way, true);
         if is_first {
             self.commits.check_values_were_found()?;
+            self.commits.check_old_state_was_read(self.rounds)?;
             self.commits.report_what_was_read()?;
         }
         let is_near_budget = self.admission.is_near_budget();

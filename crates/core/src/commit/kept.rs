@@ -2,10 +2,11 @@
 
 use hashferry_control::{Sizing, ToAgent};
 
-use super::{Commits, Occasion};
-use crate::Result;
+use super::{Commits, LAYERS_STREAM, Occasion, REGION_PREFIX};
 use crate::admission::Admission;
 use crate::agent::JOURNAL_STREAM;
+use crate::round::Rounds;
+use crate::{Error, Result};
 
 impl Commits {
     pub(crate) fn report_kept(&mut self, what: &str) -> Result<()> {
@@ -40,6 +41,25 @@ impl Commits {
     /// Puts rank 0's sentence into the job's log.
     pub(crate) fn notify(&self, notice: &str) -> Result<()> {
         self.agent.as_ref().map_or(Ok(()), |agent| agent.tell_if_first(&ToAgent::Notice(notice.into())))
+    }
+
+    /// The first cut at a new P replaces the old commit, so the solver must have taken something from that, or the user must have
+    /// given it up. All ranks must call it.
+    pub(super) fn check_old_state_was_read(&self, rounds: &mut Rounds) -> Result<()> {
+        let Some((old_size, shares)) = &self.inherited else { return Ok(()) };
+        let mut streams = shares.iter().flat_map(|(_, share)| &share.streams);
+        let has_state = streams.any(|(name, _)| name.starts_with(REGION_PREFIX) || name == LAYERS_STREAM);
+        let has_read = !self.inherited_names.is_empty() || self.has_moved_layers || self.has_reported_kept;
+        let mut on_any_rank =
+            [has_state, has_read || self.agent.as_ref().is_some_and(|agent| agent.accepts_loss)].map(u8::from);
+        rounds.all_reduce(&mut on_any_rank, u8::max)?;
+        if on_any_rank != [1, 0] {
+            return Ok(());
+        }
+        Err(Error::Input(format!(
+            "the solver has read nothing of its state at {old_size} processes, so a resize would lose all of it. Go on with \
+             -n {old_size}, have it read the inherited ranks, or give --accept-loss to start again"
+        )))
     }
 
     /// Says what a solver that has said nothing itself has taken from the old ranks.

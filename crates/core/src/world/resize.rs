@@ -27,7 +27,7 @@ impl World {
 
     /// The old P, if the job was launched with `--resize` and has not committed at the new one yet.
     ///
-    /// The world is then not [resumed](Self::is_resumed), so a solver that ignores this starts afresh. One that wants
+    /// The world is then not [resumed](Self::is_resumed), and a solver that ignores this is refused. One that wants
     /// its state reads the old ranks' regions before its first safe point, sends them to their new owners in
     /// rounds, and calls [`split_inherited_layers`](Self::split_inherited_layers) or builds its layers again.
     pub fn inherited_size(&self) -> Option<u32> {

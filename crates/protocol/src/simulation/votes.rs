@@ -252,6 +252,7 @@ fn with_a_copied_twin(machines: u16, twin_machines: u16) -> (World, World) {
     let (world, mut twin) = with_a_twin(machines, 0);
     twin.all().for_each(|machine| twin.put_back(machine, &twin.back_up(machine), Restore::CopyAll));
     twin.set_machines(twin_machines);
+    twin.config.accept_loss = twin_machines < machines;
     twin.boot_all();
     twin.commit_more(2);
     twin.black_out();
@@ -1056,4 +1057,18 @@ fn random_exchanges_of_disks_undo_no_commit() {
     // A leader that woke took old reports for proof against a sound folder.
     assert_eq!(run_exchanges(3183), Ok(()));
     assert_all_pass(run_exchanges);
+}
+
+#[test]
+fn machines_that_are_left_off_the_list_count_as_away() {
+    for (then, now, remedy) in [(2, 1, "--accept-loss"), (4, 2, "--accept-loss"), (3, 2, "--take-over")] {
+        let mut world = stopped(then, few_restarts);
+        world.set_machines(now);
+        world.refuse(&Vec::from_iter(0..now), ErrorKind::Failed, &["may hold a newer commit", remedy]);
+        (world.config.accept_loss, world.config.take_over) = (remedy == "--accept-loss", remedy == "--take-over");
+        assert!(world.succeed(None).resumed_from_round >= 8 && world.was_told("no longer listed"));
+    }
+    let mut world = stopped(4, few_restarts);
+    world.set_machines(3);
+    assert!(world.succeed(None).resumed_from_round >= 8 && !world.was_told("warning"));
 }

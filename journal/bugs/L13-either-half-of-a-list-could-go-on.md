@@ -1,0 +1,27 @@
+# Either half of a list of hosts could go on
+
+## Who found it
+
+A model that wrote none of the code, testing the operator's tools.
+
+## How it showed
+
+Of four hosts with their own disks, two were launched alone and answered a step. The other two were then launched alone, lacked the step,
+and ended with 0.
+
+## The cause
+
+If all listed hosts were there, the other folders counted as gone, and half of the folders were enough.
+
+## The fix
+
+Folders that a shorter list cannot see count as away. Such a launch needs the quorum of any take-over, or `--take-over` for a bare
+majority, or `--accept-loss`. It does not wait, since no listed host could help.
+
+## What it cost
+
+Two hosts of three, or one of two, now need an option. On shared storage nothing changes.
+
+## Tests
+
+`machines_that_are_left_off_the_list_count_as_away` in `crates/protocol/src/simulation/votes.rs`.
