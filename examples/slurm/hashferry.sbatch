@@ -27,7 +27,7 @@ export HASHFERRY_SECRET
 hashferry=${HASHFERRY:-hashferry}
 
 seen() { "$hashferry" status --dir "$dir" --json 2> /dev/null || true; }
-committed_round() { seen | grep -o '"committed_round":[0-9]*' || echo '"committed_round":0'; }
+saved() { seen | grep -o '"saved":[0-9]*' || echo '"saved":0'; }
 
 # Another allocation is no cure for a full disk, a quota, or whatever else stops a job before its next commit.
 has_room() {
@@ -37,7 +37,7 @@ has_room() {
     rm -f "$probe"
     return "$status"
 }
-was_getting_on() { [[ $(committed_round) != "$round_before" || $(seen) == *'stopped on a signal'* ]]; }
+was_getting_on() { [[ $(saved) != "$saved_before" ]]; }
 
 # Where answers cannot be kept, each launch begins a file of points anew. If two have run out of time, so will the next.
 is_stuck_in_points() {
@@ -53,7 +53,7 @@ has_finished_points() {
     [[ $1 == solve && " $*" == *' --points'* && $now == *'"state":"finished"'* && $now != "$seen_before" ]]
 }
 
-round_before=$(committed_round)
+saved_before=$(saved)
 seen_before=$(seen)
 
 # Each node's one task starts that node's ranks, so it needs all of the cores. No task may be killed because another
@@ -62,14 +62,14 @@ status=0
 srun --ntasks-per-node=1 --whole --cpu-bind=none --kill-on-bad-exit=0 --wait=0 \
     "$hashferry" "${1:?give a command: solve or run}" --dir "$dir" --shared-storage "${@:2}" || status=$?
 
-# srun gives the highest status of its tasks, so one that was killed hides what became of those that took over. If they
+# srun gives the highest status of its tasks, so one that left early hides what became of those that took over. If they
 # have finished, the next allocation only prints the result.
 if ((status != 75 && status <= 128)); then
     exit "$status"
 elif ((status == 253)); then
     echo "not requeueing: Slurm has killed a process for lack of memory; submit with more, and HASHFERRY_DIR=$dir" >&2
-elif ((status > 128)) && has_finished_points "$@"; then
-    echo "not requeueing: the job has finished its points; the status is that of a launcher that was killed" >&2
+elif has_finished_points "$@"; then
+    echo "not requeueing: the job has finished its points; the status is that of a launcher that left early" >&2
 elif ((${SLURM_RESTART_COUNT:-0} >= most_requeues)); then
     echo "not requeueing: the limit of $most_requeues requeues is reached; the state is in $dir" >&2
 elif [[ -d $dir ]] && ! has_room; then

@@ -130,6 +130,7 @@ fn ledger_of(folder: &Folder) -> Option<Ledger> {
 
 /// Unless an attempt runs, it is the ledgers that know what would survive.
 fn show_record(status: &mut Status, record: Record) {
+    status.safe_point = record.commit.map_or(0, |commit| commit.safe_point);
     let has_run_on = status.state != State::Stopped && status.progress.round > 0;
     let Some(commit) = record.commit.filter(|_| !has_run_on) else { return };
     let progress = &mut status.progress;

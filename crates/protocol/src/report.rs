@@ -247,6 +247,9 @@ pub struct Status {
     /// Its last commit only saved the count of a job that is not yet known to fit.
     #[serde(default)]
     pub is_count: bool,
+    /// That of the last commit. It comes from the ledgers, and not from the status file.
+    #[serde(skip)]
+    pub safe_point: u64,
     /// Some of the ranks that have waited for a while, each with the rank that it waits for.
     pub waits: Vec<(u32, u32)>,
     /// Who holds the job up or slows it down now, or else who ended the last attempt that failed.
@@ -283,6 +286,7 @@ impl Status {
             restarts,
             progress,
             is_count,
+            safe_point: 0,
             waits,
             culprit,
             stopped_because,

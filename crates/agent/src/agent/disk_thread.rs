@@ -19,7 +19,7 @@ use hashferry_store::{
 use super::fixtures::Fixtures;
 use super::input::Input;
 use crate::bounds::{FLUSH_INTERVAL, FREE_SPACE_INTERVAL};
-use crate::identity::Check;
+use crate::identity::{Check, forget_accepted_after};
 use crate::launcher_messages::ToLauncher;
 use crate::lock::{self, Lock};
 use crate::mailbox::Mailbox;
@@ -80,6 +80,9 @@ impl DiskThread {
             runner.expect_history();
         }
         let standing = runner.standing();
+        if site.launch.inputs.is_some() {
+            forget_accepted_after(&folder, standing.promised)?;
+        }
         let stall_detector = StallDetector::new(folder.calls.clone());
         let mut worker = Worker {
             life,
@@ -209,7 +212,8 @@ impl Worker {
         }
         if let (Job::Seal { .. }, Some(check)) = (&job, check) {
             let (commit, annexes) = self.runner.annexes();
-            let listed = check.inherit(commit, &annexes)?.map(|entries| self.inbox.send(Input::Listed(epoch, entries)));
+            let listed =
+                check.inherit(epoch, commit, &annexes)?.map(|entries| self.inbox.send(Input::Listed(epoch, entries)));
             if self.pass_on(listed.err()) {
                 return Ok(());
             }

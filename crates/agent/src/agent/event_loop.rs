@@ -170,7 +170,7 @@ impl<'a> Agent<'a> {
             self.relay.line().inspect(|line| line.beat());
             self.loan.iter().for_each(Loan::beat);
             if self.drain_listener.as_mut().is_some_and(DrainListener::has_news) {
-                self.node.ask_to_leave();
+                self.ask_to_leave();
             }
             if let Some((attempt, view, fixtures)) = self.current() {
                 view.disk_bytes = fixtures.written_bytes.load(Relaxed);
@@ -197,6 +197,14 @@ impl<'a> Agent<'a> {
         }
         self.mesh.iter_mut().for_each(|mesh| mesh.flush(now));
         self.status_writer.note(&self.node, now);
+    }
+
+    fn ask_to_leave(&mut self) {
+        if self.attempt.iter().flat_map(|attempt| &attempt.check).any(|check| check.has_stdin()) {
+            self.act(Action::Farewell(Err("it has rank 0's standard input".into())));
+        } else {
+            self.node.ask_to_leave();
+        }
     }
 
     /// Brings this machine's offer up to date with the leader's list of files. Returns whether it has changed.

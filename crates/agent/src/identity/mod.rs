@@ -24,6 +24,7 @@ pub use check::{Check, Memory, RankCode};
 use hashferry_protocol::{Digest, Entry, Name};
 pub use inputs::{HASH_SEED, Inputs, hash_seed};
 pub use source::{adopt_stdin, keep_stdin, note_stop, stdin_files};
+pub use stored::forget_accepted_after;
 
 /// Stands for no file, or for a variable that is not set.
 const ABSENT: Digest = [0; 16];

@@ -130,6 +130,15 @@ impl Feed {
         Ok(Some(Self { file: OwnedFd::from(pipe).into(), source, stamp, supply }))
     }
 
+    /// It has bytes, or has been read. An idle pipe, such as `ssh` leaves, has neither.
+    pub fn may_be_needed(&self) -> bool {
+        match &self.supply {
+            Supply::Pipe(given) => lock(given).hasher.count() > 0,
+            Supply::Empty => is_read(&self.file).unwrap_or(true),
+            _ => false,
+        }
+    }
+
     pub fn is_elsewhere(&self) -> bool {
         matches!(self.supply, Supply::Elsewhere)
     }

@@ -53,19 +53,36 @@ pub struct Accepted {
     pub items: Vec<Item>,
 }
 
-pub fn write_accepted(folder: &Folder, commit: Commit, accepted: &Accepted) -> io::Result<()> {
+pub fn write_accepted(folder: &Folder, commit: Commit, accepted: &Accepted, epoch: u64) -> io::Result<()> {
     let mut bytes = ACCEPTED_HEADING.to_vec();
-    Chain::default().push(&mut bytes, &(commit, accepted));
+    let mut chain = Chain::default();
+    chain.push(&mut bytes, &(commit, accepted));
+    chain.push(&mut bytes, &epoch);
     folder.replace(ACCEPTED, |file| file.write_at(&bytes, 0)).map(drop)
 }
 
 /// If it cannot be read, the commit's own list holds, and the change must be accepted again.
 pub fn read_accepted(folder: &Folder, commit: Commit) -> Option<Accepted> {
+    read(folder).filter(|(accepted_for, ..)| *accepted_for == commit).map(|(_, accepted, _)| accepted)
+}
+
+/// A backup that is unpacked over a folder takes its ledger back, and leaves a later list in place. That must go before
+/// new attempts reach its epoch again.
+pub fn forget_accepted_after(folder: &Folder, promised: u64) -> io::Result<()> {
+    match read(folder) {
+        Some((.., epoch)) if epoch > promised => folder.remove(ACCEPTED).and_then(|()| folder.sync()),
+        _ => Ok(()),
+    }
+}
+
+/// With the counter of the attempt that wrote it. Earlier releases left that out.
+fn read(folder: &Folder) -> Option<(Commit, Accepted, u64)> {
     let file = folder.open(ACCEPTED, false).ok()?;
     let mut bytes = vec![0; file.bytes().ok()?.min(hashferry_control::wire::MAX_MESSAGE_BYTES as u64) as usize];
     file.read_at(&mut bytes, 0).ok()?;
-    let (accepted_for, accepted): (Commit, _) = Chain::default().pop(&mut bytes.strip_prefix(ACCEPTED_HEADING)?)?;
-    (accepted_for == commit).then_some(accepted)
+    let (mut chain, mut rest) = (Chain::default(), bytes.strip_prefix(ACCEPTED_HEADING)?);
+    let (commit, accepted) = chain.pop(&mut rest)?;
+    Some((commit, accepted, if rest.is_empty() { 0 } else { chain.pop(&mut rest)? }))
 }
 
 #[test]

@@ -29,6 +29,7 @@ use crate::error::{Error, ErrorKind, Result, failed, usage};
 use crate::fit::program_key;
 use crate::launch::{self, Launcher};
 use crate::{input, limits};
+pub use kept::kept_bytes;
 
 /// The replies, and what tells their reader that some have been printed.
 #[derive(Clone, Default)]

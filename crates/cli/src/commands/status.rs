@@ -4,6 +4,7 @@ use bytesize::ByteSize;
 use hashferry_agent::{Fault, State};
 use serde::Serialize;
 
+use super::points::kept_bytes;
 use crate::args::Status;
 use crate::display::{Count, Report, Table, print, step_text};
 use crate::error::Result;
@@ -15,6 +16,7 @@ struct Seen {
     machines: u16,
     round: u64,
     committed_round: u64,
+    saved: u64,
     is_count: bool,
     terms: u64,
     work_done: u64,
@@ -112,6 +114,7 @@ pub fn status(arguments: &Status) -> Result<()> {
         machines: status.machines,
         round: status.progress.round,
         committed_round: status.progress.committed_round,
+        saved: status.safe_point + kept_bytes(&arguments.dir),
         is_count: status.is_count,
         terms: status.progress.terms,
         work_done: status.progress.work_done,

@@ -330,3 +330,20 @@ fn an_argument_may_be_a_pipe_only_to_write_to() {
     run_line(&scratch, "", "SOLVER <(echo 1)").expect(2, &["is a pipe, which could not be read again"]);
     run_line(&scratch, "", "SOLVER >(cat)").expect(0, &[]);
 }
+
+#[test]
+fn a_backup_that_is_unpacked_over_a_folder_undoes_a_later_accepted_change() {
+    let scratch = Scratch::new();
+    let run = |deck, options| {
+        scratch.write("deck", deck);
+        run_line(&scratch, &format!("--commit-every 5000 {options}"), "SOLVER deck")
+    };
+    run("1", "").expect(0, &[]);
+    shell(&scratch, "tar cf backup state");
+    run("2", "--accept-changes").expect(0, &[]);
+    shell(&scratch, "tar xf backup");
+    for _ in 0..2 {
+        run("2", "").expect(2, &["deck has changed"]);
+        run("1", "").expect(0, &[RESUMED]);
+    }
+}

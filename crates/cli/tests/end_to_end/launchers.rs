@@ -207,6 +207,30 @@ fn the_slurm_script_requeues_only_a_job_that_another_allocation_can_help() {
     }
 }
 
+#[test]
+fn the_slurm_script_takes_only_a_new_commit_or_answer_for_progress() {
+    let scratch = Scratch::new();
+    scratch.write("points", "[0.1, 0.2]\n".repeat(100_000));
+    // The job is stopped once it has printed a line with this text, so many times.
+    let requeues = |job: &str, text: &str, count: u32| {
+        let stop = format!("until (($(grep -c {text} out) >= {count})); do sleep 0.01; done; kill $!; wait; return 75");
+        let srun = format!(": > out; \"$HASHFERRY\" {} &> out & {stop}", job.replace("-n 2", "-n 2 --dir hashferry-7"));
+        let stand_ins = format!("srun() {{ {srun}; }}; scontrol() {{ echo \"$@\"; }}; . \"$0\" {job}");
+        let mut command = scratch.program("bash");
+        command.args(["-c", &stand_ins, SLURM_SCRIPT]).envs(SLURM_VARIABLES).env("SLURM_RESTART_COUNT", "1");
+        Running::start(&mut command).finish().expect(75, &[]).stdout.ends_with("requeue 7\n")
+    };
+    let solve = "solve three-qubits.json -n 2 --points points";
+    assert!(requeues(solve, "value", 1));
+    let answers = fs::read_to_string(scratch.path("out")).unwrap().matches("\"value\"").count();
+    assert!(requeues(solve, "value", answers as u32 + 100));
+    scratch.write("points", "[0.1, 0.2]\n");
+    assert!(!requeues(&format!("{solve} --json"), "processes", 1), "the file has been answered");
+    fs::remove_dir_all(scratch.path("hashferry-7")).unwrap();
+    let hung = format!("run -n 2 --timeout 1s -- {} busy", crate::own_solvers::example("lingering"));
+    assert!(!requeues(&hung, "started", 1));
+}
+
 /// `srun` gives 137 if one launcher was killed, even if the others went on to the end.
 #[test]
 fn the_slurm_script_does_not_have_a_finished_file_of_points_answered_again() {

@@ -260,3 +260,14 @@ fn nor_may_rank_0_start_without_one_that_it_had() {
     cluster.write("skip", "");
     cluster.expect(EVERYONE, "", 2, "own.so is no longer loaded at the start");
 }
+
+#[test]
+fn the_host_of_a_deck_on_standard_input_is_not_drained() {
+    let cluster = Cluster::new("exec SOLVER", "plodding");
+    cluster.scratch.write("host-0/stdin", "3\n");
+    let mut hosts = cluster.start(EVERYONE, "");
+    hosts[0].wait_for_log("committed round");
+    cluster.scratch.run("drain --dir host-0/state").expect(1, &["it has rank 0's standard input"]);
+    hosts[0].launcher().signal(rustix::process::Signal::TERM);
+    hosts.into_iter().for_each(|host| drop(host.finish().expect(75, &[])));
+}

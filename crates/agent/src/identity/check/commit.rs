@@ -5,7 +5,7 @@ use std::io;
 use std::sync::{Mutex, OnceLock};
 
 use hashferry_control::CodeKind;
-use hashferry_store::{Annex, Commit};
+use hashferry_store::{Annex, Commit, Epoch};
 
 use super::{Check, State};
 use crate::Error;
@@ -70,9 +70,15 @@ impl Check {
     }
 
     /// Takes over the part of the commit's list that this host's ranks hold. Returns it, for the leader.
-    pub fn inherit(&self, commit: Option<Commit>, annexes: &[Annex]) -> io::Result<Result<Vec<Entry>, Error>> {
-        let is_first = *self.memory.first_commit.get_or_init(|| commit) == commit;
-        self.state().accepted = commit.filter(|_| self.accepts_changes && is_first);
+    pub fn inherit(
+        &self,
+        epoch: Epoch,
+        commit: Option<Commit>,
+        annexes: &[Annex],
+    ) -> io::Result<Result<Vec<Entry>, Error>> {
+        let is_of_earlier_launch = self.memory.is_of_earlier_launch(commit);
+        self.state().epoch = epoch.counter;
+        self.state().accepted = commit.filter(|_| self.accepts_changes && is_of_earlier_launch);
         self.read_list(commit, self.own(annexes))
     }
 
@@ -106,9 +112,10 @@ impl Check {
             list.iter().filter(|entry| state.digest(&entry.name).is_none() && !matches!(entry.name, Name::Replaced(_)));
         let mut items: Vec<_> = others.map(|entry| Item::Entry(entry.clone(), None)).collect();
         items.extend(state.items.iter().cloned().chain(state.final_stdin.map(Item::Stdin)));
+        let epoch = state.epoch;
         drop(state);
         // Without the file, the change must only be accepted again.
-        let _ = stored::write_accepted(&self.folder, commit, &Accepted { ranks: self.ranks.clone(), items });
+        let _ = stored::write_accepted(&self.folder, commit, &Accepted { ranks: self.ranks.clone(), items }, epoch);
     }
 
     /// After a change of P, an old rank goes to the new one of the same remainder.

@@ -32,11 +32,12 @@ use crate::site::Site;
 use crate::{DiskWatch, Error, system};
 
 /// What an agent keeps from one attempt to the next.
+#[derive(Default)]
 pub struct Memory {
-    /// The commit that the launch has found. A change is accepted against this one only.
+    /// The commit that the launch has found. A change is accepted against no later one.
     first_commit: OnceLock<Option<Commit>>,
     digests: Mutex<Digests>,
-    /// What all hosts had loaded in the attempts before the first commit. A host that takes their ranks must have it too.
+    /// What all hosts had loaded before the launch's first commit. A host that takes their ranks must have it too.
     uncommitted_code: Mutex<HashMap<Name, Digest>>,
     events: Mutex<FolderEvents>,
 }
@@ -48,6 +49,11 @@ impl Memory {
         let _watch = site.launch.inputs.as_ref().map(|_| DiskWatch::over_inputs(site.launch.timeout));
         let events = site.launch.inputs.as_deref().map(FolderEvents::watch).unwrap_or_default();
         Self { first_commit, digests: Mutex::default(), events: events.into(), uncommitted_code: Mutex::default() }
+    }
+
+    /// The job goes back beyond the first if a local save is lost.
+    fn is_of_earlier_launch(&self, commit: Option<Commit>) -> bool {
+        commit <= *self.first_commit.get_or_init(|| commit)
     }
 }
 
@@ -89,6 +95,8 @@ struct State {
     replaced: HashMap<Name, Digest>,
     replaced_code: Vec<(Entry, Place)>,
     has_told_of_change: bool,
+    /// The attempt's counter.
+    epoch: u64,
     /// Of listing all but code, which the first rank to speak brings about.
     inputs_verdict: Option<Result<(), Error>>,
     /// The files that are listed by their paths, and those of them that must not change while the ranks run.
@@ -184,6 +192,11 @@ impl Check {
         self.feed.as_ref().map(|feed| feed.file.as_fd())
     }
 
+    /// Whether rank 0 may need this host's standard input again.
+    pub fn has_stdin(&self) -> bool {
+        self.feed.as_ref().is_some_and(|feed| feed.may_be_needed())
+    }
+
     /// A rank has reported all that it has loaded before it joined. Returns what is new for the leader.
     pub fn note_ready(&self, pid: u32, rank: u32, code: &mut RankCode) -> Result<Vec<Entry>, Error> {
         let state = &mut *self.state();
@@ -232,7 +245,7 @@ impl Check {
 
     /// The attempt is over. It takes what the hosts had agreed on, and waits for no disk.
     pub fn remember(&self, list: impl FnOnce() -> Vec<Entry>) {
-        if self.committed.get().is_some_and(HashMap::is_empty) {
+        if self.committed.get().is_some() && !self.is_resuming() {
             let code = list().into_iter().filter(|entry| matches!(entry.name, Name::Code(..) | Name::Origin(..)));
             lock(&self.memory.uncommitted_code).extend(code.map(|entry| (entry.name, entry.digest)));
         }
@@ -332,4 +345,14 @@ impl Check {
             digest => digest.map_err(|error| self.refuse().unreadable(path, &error)),
         }
     }
+}
+
+#[test]
+fn a_change_is_accepted_against_any_commit_of_an_earlier_launch() {
+    let memory = Memory::default();
+    let is_earlier = |(counter, safe_point)| {
+        let epoch = hashferry_store::Epoch { counter, id: 0 };
+        memory.is_of_earlier_launch(Some(Commit { epoch, safe_point, round: 0, processes: 1 }))
+    };
+    assert_eq!([(2, 9), (2, 5), (1, 4), (3, 6)].map(is_earlier), [true, true, true, false]);
 }

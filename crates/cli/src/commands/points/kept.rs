@@ -27,6 +27,11 @@ const ROOM_PER_FOLDER: u64 = 4;
 const FIRST_LINE: &[u8] = b"hashferry answers\n";
 const HEADER_BYTES: u64 = 8 + blake3::OUT_LEN as u64;
 
+/// It grows with each answer.
+pub fn kept_bytes(dir: &Path) -> u64 {
+    dir.join(NAME).metadata().map_or(0, |file| file.len())
+}
+
 /// A request's answer, or else what ran out.
 pub type Outcome<'a> = Result<&'a [u8], &'a str>;
 
