@@ -9,6 +9,7 @@ mod adopt;
 mod board;
 mod deposits;
 mod exposure;
+pub mod heap;
 mod identity;
 mod limit;
 pub mod mapping;

@@ -11,6 +11,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
+use hashferry_control::heap::ThreadHeap;
 use rustix::event::{EventfdFlags, eventfd};
 use socket2::Socket;
 
@@ -110,6 +111,8 @@ pub(crate) struct Common {
     pub may_poll: bool,
     /// Routers poll, and have no cores of their own for that.
     pub is_tight: bool,
+    /// Of the routers that have ended. They go after the desks, which may hold those routers' last records.
+    pub heaps: Mutex<Vec<ThreadHeap>>,
 }
 
 impl Common {
@@ -191,8 +194,18 @@ impl Routers {
         let shared_cores = (is_crowded && !is_alone).then_some((cores / layout.places).max(1));
         let (bells, rails) = (Arc::new(layout.bells(&file, 0..ranks.len())?), OnceLock::new());
         let is_tight = may_poll && cores < ranks.len() + layout.places;
-        let common =
-            Arc::new(Common { layout, bells, doorbells, desks, rails, is_tcp, shared_cores, may_poll, is_tight });
+        let common = Arc::new(Common {
+            layout,
+            bells,
+            doorbells,
+            desks,
+            rails,
+            is_tcp,
+            shared_cores,
+            may_poll,
+            is_tight,
+            heaps: Mutex::default(),
+        });
         Ok(Self {
             common,
             file,

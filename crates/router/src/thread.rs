@@ -11,6 +11,7 @@ use std::sync::atomic::fence;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
+use hashferry_control::heap::ThreadHeap;
 use hashferry_control::seal::Damaged;
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -108,6 +109,9 @@ impl Router {
         if let Err(error) = self.serve() {
             (self.report)(Loss { rank: self.switch.outlets.ranks[0], partner: None, error });
         }
+        let common = self.common.clone();
+        drop(self);
+        common.heaps.lock().expect("nobody panics with it locked").push(ThreadHeap::own());
     }
 
     fn serve(&mut self) -> io::Result<()> {

@@ -89,7 +89,7 @@ impl Attempt {
         )?;
         fixtures.crews_made += 1;
         let tally = Tally::new(config.clone(), layout.clone(), ranks.len());
-        system::keep_freed_memory();
+        hashferry_control::heap::keep_freed_memory();
         let routers = Arc::new(Routers::new(&ranks, site.transport(&layout, most_files - files))?);
         let (number, inbox) = (fixtures.crews_made, fixtures.inbox.clone());
         let trace = Trace::new(site, ranks.len());

@@ -28,7 +28,6 @@ pub use cpu_time::{CpuTime, cpu_time, own_cpu_times, worked_and_stolen_ticks};
 pub use file_call::{FileCall, file_call};
 pub use file_times::{clean_pages, is_layered};
 pub use hashferry_control::mapping::return_freed_memory;
-pub use heap::keep_freed_memory;
 pub use interfaces::{Interface, interfaces};
 pub use limits::blame;
 pub use lookup::addresses_of;

@@ -94,3 +94,28 @@ fn a_rank_holds_one_socket_wherever_its_partners_are() {
         run.finish().expect(0, &[]);
     }
 }
+
+#[test]
+fn restarts_add_nothing_to_an_agent() {
+    let program = solver("spreads::restarts_add_nothing_to_an_agent", |world| {
+        let hashes: Vec<u32> = (0..200_000_u32).map(|key| key.wrapping_mul(0x9e37_79b9)).collect();
+        let values = vec![1_u64; hashes.len()];
+        world.open_round(hashferry::Records::fixed(&hashes, &values, 1), hashferry::Combine::No, |_| Ok(()))?;
+        world.commit(|_| {}).map(|()| std::thread::sleep(std::time::Duration::MAX))
+    });
+    let scratch = scratch();
+    let mut run = scratch.start(&format!("run -n 66 --machines 3 {program}"));
+    let heap_kib = |pid: i32| -> Option<u64> {
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+        status.split_once("RssAnon:")?.1.split_whitespace().next()?.parse().ok()
+    };
+    let after_attempt = |attempt| {
+        super::wait_for_attempt(&mut run, attempt);
+        let agents = run.family().into_iter().filter(|process| process.rank.is_none());
+        let kib = agents.filter_map(|agent| heap_kib(agent.pid)).sum();
+        run.rank(1).signal(Signal::KILL);
+        kib
+    };
+    let heaps: Vec<u64> = (1..=11).map(after_attempt).collect();
+    assert!(heaps.iter().all(|kib| *kib < 2 * heaps[0]), "in KiB: {heaps:?}");
+}
