@@ -25,7 +25,7 @@ use self::notes::Notes;
 use self::remembered::Remembered;
 use super::build::{Build, OwnTerms, Setting, Threshold};
 use super::earlier::Heritage;
-use super::limits::{self, NEGLIGIBLE_IN_BUILD};
+use super::limits::{self, NEGLIGIBLE_IN_BUILD, keeps_faint_terms};
 use super::{Algebra, Capping, Circuit, CompensatedSum, ErrorMode, Phase, Point, Propagator, log};
 
 /// The result of a propagation at one point, with the pairs of that point.
@@ -121,6 +121,8 @@ pub struct Afresh {
     has_warned: bool,
     /// That of the process's start and of restoring its state, which no propagation runs.
     has_shed_code: bool,
+    /// See [`Propagator::expect_parts`].
+    whole_gain: f64,
     pub readout: Option<Arc<dyn Readout>>,
 }
 
@@ -136,6 +138,7 @@ impl Afresh {
             has_new_result: false,
             has_warned: false,
             has_shed_code: false,
+            whole_gain: 1.0,
             readout: None,
         })
     }
@@ -285,8 +288,7 @@ impl<A: Algebra> Propagator<A> {
             gauge.weighing(world, build, setting, &mut self.algebra)
         })?;
         let truncation = gauge.truncation(world, build)?;
-        let mut errors = gauge.errors(value, &position.values, truncation, &position.ledger);
-        errors.kept = Some(gauge.kept(losses));
+        let errors = gauge.errors(value, &position.values, [truncation, Some(gauge.kept(losses))], &position.ledger);
         let mut readings = position.readings.clone();
         if let Some(readout) = self.state.afresh.readout.as_deref().filter(|readout| readout.has_sums()) {
             let distance = gauge.distance(value, truncation, losses, position.ledger.turning + thinnings(build));
@@ -411,6 +413,7 @@ impl<A: Algebra> Propagator<A> {
             Some((at, build))
                 if at.request == request
                     && (!at.ledger.has_earlier_rules || build.gates_done() == gates)
+                    && keeps_faint_terms(at.ledger.gain.unwrap_or(1.0)) == keeps_faint_terms(circuit.gain(point)?)
                     && at.passed == Some(circuit.digest_up_to(build.gates_done().min(gates))?) =>
             {
                 at.seconds *= f64::from(at.circuit == circuit.digest());
@@ -439,7 +442,9 @@ impl<A: Algebra> Propagator<A> {
     ) -> Result<()> {
         let circuit = part.unwrap_or(&self.circuit);
         let (gates, threshold) = (circuit.gate_count(), self.fresh_threshold());
-        let fades_under = NEGLIGIBLE_IN_BUILD * self.threshold.least().min(self.circuit.unit());
+        let gain = self.state.afresh.run.as_ref().and_then(|(position, _)| position.ledger.gain);
+        let fades = !keeps_faint_terms(gain.unwrap_or(1.0).max(self.state.afresh.whole_gain));
+        let fades_under = f64::from(fades) * NEGLIGIBLE_IN_BUILD * self.threshold.least().min(self.circuit.unit());
         let gauge = Gauge::new(&self.circuit, &self.algebra)?;
         if !std::mem::replace(&mut self.state.afresh.has_shed_code, true) {
             world.budget().shed_finished_code();

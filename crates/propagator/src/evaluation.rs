@@ -109,6 +109,7 @@ impl<A: Algebra> Propagator<A> {
         {
             self.count_evaluations(1);
             self.state.afresh.drop_own_terms(world);
+            self.state.log.entries.name_point(world, entry, &self.circuit, point)?;
             let errors = self.state.log.entries.error_head(world, entry)?;
             self.warn_of(world, errors)?;
             found(world, &self.state.log.entries, entry)?;
@@ -122,6 +123,8 @@ impl<A: Algebra> Propagator<A> {
             for (number, point) in points[..pass.len()].iter().enumerate() {
                 let digest = log::digest(build, point);
                 engine::all_or_fail(world, "an evaluation", |world| self.state.log.push(world, digest, pass, number))?;
+                let entries = &mut self.state.log.entries;
+                entries.name_point(world, entries.len() - 1, &self.circuit, point)?;
                 found(world, pass, number)?;
             }
             points = &points[pass.len()..];

@@ -55,7 +55,7 @@ use self::errors::{Estimator, Findings};
 use self::growth::Growth;
 pub use self::growth::expected_growth;
 pub use self::ladder::{Ladder, LadderBound, Rung};
-pub use self::limits::{BLOCK_TERMS, MOST_POINTS};
+pub use self::limits::{BLOCK_TERMS, MOST_POINTS, keeps_faint_terms};
 use self::limits::{BUILD_WORK, PRUNE_WORK};
 use self::pace::Pace;
 use self::pass::Pass;
@@ -99,7 +99,7 @@ pub struct Propagator<A> {
     /// The program has been given stored results that were then dropped.
     has_stale_results: bool,
     has_told_of_earlier_rules: bool,
-    has_told_of_blind_spots: bool,
+    named_blind_spots: std::collections::BTreeSet<u32>,
     /// The digest of the last build that was.
     searched_for_blind_spots: Option<u64>,
     /// The safe point at which this attempt finished a build, or 0.
@@ -159,7 +159,7 @@ impl<A: Algebra> Propagator<A> {
             retracing: Retracing::default(),
             has_stale_results: false,
             has_told_of_earlier_rules: false,
-            has_told_of_blind_spots: false,
+            named_blind_spots: Default::default(),
             searched_for_blind_spots: None,
             built_at: 0,
             build_image_bytes: 0,

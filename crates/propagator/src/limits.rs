@@ -80,6 +80,11 @@ pub fn pairs_per_term(processes: u32) -> usize {
 /// The cosine of a Clifford angle takes a typical coefficient below it, and the term then need not travel.
 pub const NEGLIGIBLE_IN_BUILD: f64 = 4.0 * f64::EPSILON;
 
+/// Nothing is rounded so if negative rates could enlarge it by more than this, which would take it past the tolerance.
+pub fn keeps_faint_terms(gain: f64) -> bool {
+    gain > 1e3
+}
+
 /// A contribution must exceed `min_coefficient` by this share of it. Angles such as π/4 make many that equal a round
 /// cut-off but for rounding, which depends on P. The margin is far over that rounding, and puts the edge at no round number.
 pub const TIE_MARGIN: f64 = 1e-9;

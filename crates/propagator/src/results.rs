@@ -122,6 +122,7 @@ impl Evaluations {
     /// New rows are 0, and have no errors.
     pub(super) fn resize(&mut self, points: usize) -> Result<()> {
         self.earlier = self.earlier.min(points);
+        self.errors.forget_points_from(points);
         self.errors.resize(points.min(self.errors.len()))?;
         self.rows.resize(points as u64 * self.width)
     }

@@ -136,6 +136,18 @@ fn idle_parameters_change_no_slope_of_a_deep_lattice() {
 }
 
 #[test]
+fn an_answer_that_is_not_finite_has_an_unknown_accuracy() {
+    let found = local::run(1, |world| {
+        let qubit = Qubit { worth: f64::NAN, ..QUBIT };
+        let mut propagator = Propagator::new(world, circuit(&[(0, 1.0)], &[THETA])?, qubit, &[0.3], None)?;
+        let replayed = propagator.evaluate(world, &[0.3])?.errors.unwrap();
+        let afresh = propagator.propagate(world, &[0.3], &[], |_, _| Ok(Vec::new()))?.errors.unwrap();
+        Ok((replayed.value, [replayed.accuracy, afresh.accuracy]))
+    });
+    assert_eq!(found.unwrap(), [(f64::MAX, [hashferry::Accuracy::Unknown; 2])]);
+}
+
+#[test]
 fn worths_of_any_size_keep_the_gradient() {
     for (worth, coefficient) in [(1e-80, 1.0), (1e-300, 1e300), (1e308, 1e-300), (1e-310, 1e10)] {
         let found = evaluate(3, Qubit { worth, ..QUBIT }, &[(0, coefficient)], &[THETA; 8], 0.05);

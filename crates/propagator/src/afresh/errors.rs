@@ -167,11 +167,24 @@ impl Gauge {
     }
 
     pub fn limits(&self, value: f64, values: &[f64]) -> PropagationErrors {
-        self.errors(value, values, None, &Ledger::default())
+        self.errors(value, values, [None; 2], &Ledger::default())
     }
 
-    /// They do not say what is kept.
-    pub fn errors(&self, value: f64, values: &[f64], truncation: Option<f64>, ledger: &Ledger) -> PropagationErrors {
+    pub fn errors(
+        &self,
+        value: f64,
+        values: &[f64],
+        [truncation, kept]: [Option<f64>; 2],
+        ledger: &Ledger,
+    ) -> PropagationErrors {
+        let limit = self.with_gain(None).limit(value);
+        let is_swamped = self.gain > 1.0 && self.error(value, truncation, ledger.turning) >= limit;
+        let is_void = is_swamped || !values.iter().chain([&value]).all(|value| value.is_finite());
+        let accuracy = match truncation {
+            Some(0.0) => Accuracy::Exact,
+            Some(error) if error < limit => Accuracy::Estimated,
+            _ => Accuracy::Unknown,
+        };
         PropagationErrors {
             value: self.error(value, truncation, ledger.turning),
             values: values
@@ -179,12 +192,8 @@ impl Gauge {
                 .enumerate()
                 .map(|(number, &value)| self.error_at_stop(number, value, ledger))
                 .collect(),
-            kept: None,
-            accuracy: match truncation {
-                Some(0.0) => Accuracy::Exact,
-                Some(error) if error < self.with_gain(None).limit(value) => Accuracy::Estimated,
-                _ => Accuracy::Unknown,
-            },
+            kept,
+            accuracy: accuracy.settled(kept, is_void),
             operator: truncation.map(|error| self.with_rounding(error, ledger.turning, value)),
             norms: self.norms.with_gain(self.gain),
         }

@@ -28,6 +28,14 @@ impl<A: Algebra> Propagator<A> {
         Some((position.circuit, position.passed.is_some()))
     }
 
+    /// Says what holds for the whole circuit whose parts, or whose own gates, are passed next: its [gain](Circuit::gain), and
+    /// what `adapt` changes in its algebra. If that or [`keeps_faint_terms`](crate::keeps_faint_terms) differs from
+    /// what the terms have had, the parts must start again from the observable.
+    pub fn expect_parts(&mut self, gain: f64, adapt: impl FnOnce(&mut A)) {
+        self.state.afresh.whole_gain = gain;
+        adapt(&mut self.algebra);
+    }
+
     /// Takes the terms through the gates of `part`, which a [sequel](crate::CircuitWriter::sequel) has written.
     ///
     /// The terms are those that the last [circuit](Self::pass_circuit) or part has left, unless `part` has terms of its own.

@@ -11,10 +11,10 @@ use crate::{Algebra, Propagator};
 const NAMED: usize = 5;
 
 impl<A: Algebra> Propagator<A> {
-    /// Names the parameters whose cosine leaves a term too small to ask, unless this attempt has.
+    /// Names the parameters whose cosine leaves a term too small to ask, unless this attempt has named them.
     pub(crate) fn tell_of_blind_spots(&mut self, world: &mut World) -> Result<()> {
         let (least, mut blind) = (self.threshold.least(), BTreeSet::new());
-        if self.has_told_of_blind_spots || least == 0.0 || world.rank() != 0 {
+        if least == 0.0 || world.rank() != 0 {
             return Ok(());
         }
         let build = self.digest();
@@ -24,7 +24,10 @@ impl<A: Algebra> Propagator<A> {
         // Under a very coarse cut-off, ordinary angles would count.
         let least_cosine = (least / self.circuit.unit()).min(1e-3);
         each_varied_gate(&self.circuit, &self.point, |parameter, radians| {
-            if libm::cos(radians).abs() <= least_cosine && blind.len() <= NAMED {
+            if libm::cos(radians).abs() <= least_cosine
+                && blind.len() <= NAMED
+                && !self.named_blind_spots.contains(&parameter)
+            {
                 blind.insert(parameter);
             }
         })?;
@@ -35,7 +38,7 @@ impl<A: Algebra> Propagator<A> {
             2..=NAMED => format!("parameters {names} give"),
             _ => format!("parameters {names} and more give"),
         };
-        self.has_told_of_blind_spots = true;
+        self.named_blind_spots.extend(blind.iter().take(NAMED));
         engine::notify(
             world,
             &format!(

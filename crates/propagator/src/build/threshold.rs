@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::first_order::FirstOrder;
 use super::slopes::SlopeFloor;
-use crate::limits::{DUST, LARGEST_UNIT_IN_BUILD, NEGLIGIBLE_IN_BUILD, TIE_MARGIN};
+use crate::limits::{DUST, LARGEST_UNIT_IN_BUILD, NEGLIGIBLE_IN_BUILD, TIE_MARGIN, keeps_faint_terms};
 use crate::{Circuit, Point};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -29,6 +29,8 @@ pub struct Threshold {
     bar: f64,
     /// Smaller coefficients become 0.
     negligible: f64,
+    /// None does, since negative rates may enlarge it again.
+    keeps_faint_terms: bool,
     /// Afresh, the most terms that may be held, and the size that their [count](super::cap) takes for 0.
     cap: Option<(NonZero<u64>, f64)>,
 }
@@ -46,6 +48,7 @@ impl Threshold {
             shrink: 1.0,
             bar: 0.0,
             negligible: 0.0,
+            keeps_faint_terms: false,
             cap: None,
         }
     }
@@ -57,6 +60,7 @@ impl Threshold {
     pub fn find_slope_floor(&mut self, circuit: &Circuit, point: &Point<'_>) -> Result<()> {
         if self.has_cut_off() {
             self.slope_floor = self.slope_floor.at(circuit, point, self.least())?;
+            self.keeps_faint_terms = keeps_faint_terms(circuit.gain(point)?);
         }
         Ok(())
     }
@@ -69,7 +73,8 @@ impl Threshold {
     pub fn recorded(self, circuit: &Circuit) -> Self {
         let shrink = (LARGEST_UNIT_IN_BUILD / circuit.unit()).min(1.0);
         let least = shrink * self.least();
-        let (bar, negligible) = (Self::with_margin(least), NEGLIGIBLE_IN_BUILD * least);
+        let (bar, negligible) =
+            (Self::with_margin(least), f64::from(!self.keeps_faint_terms) * NEGLIGIBLE_IN_BUILD * least);
         let counts_squares = circuit.has_noise() && !self.only_marks();
         let per_unit = if counts_squares { (shrink * circuit.unit()).recip() } else { 1.0 };
         Self { shrink, bar, negligible, counts_squares, per_unit, ..self }

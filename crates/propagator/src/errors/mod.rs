@@ -68,6 +68,13 @@ pub enum Accuracy {
 }
 
 impl Accuracy {
+    /// The label of any answer, given what its errors rest on. It is void if a number has overflowed, or has an error
+    /// that says nothing.
+    pub(crate) fn settled(self, kept: Option<f64>, is_void: bool) -> Self {
+        let keeps_little = self == Self::Estimated && kept.is_some_and(|kept| kept < LEAST_KEPT);
+        if is_void || keeps_little { Self::Unknown } else { self }
+    }
+
     /// Its name in small letters.
     pub fn name(self) -> &'static str {
         match self {

@@ -157,10 +157,9 @@ impl<A: Algebra> Propagator<A> {
             (self.estimating().position.done, self.clock) = (number, Instant::now());
             self.show_errors(world, number, count);
             let sighting = allowance.map_or(Ok(None), |allowance| self.probe(world, point, allowance))?;
-            if self.circuit.term_values() > 0 {
-                self.judge_terms(world, (number, point), allowance)?;
-            }
-            self.judge(world, number, point, sighting.as_ref())?;
+            let has_void_term =
+                self.circuit.term_values() > 0 && self.judge_terms(world, (number, point), allowance)?;
+            self.judge(world, (number, point), sighting.as_ref(), has_void_term)?;
         }
         self.state.estimating = None;
         Ok(())
@@ -191,7 +190,13 @@ impl<A: Algebra> Propagator<A> {
         }
     }
 
-    fn judge(&mut self, world: &mut World, number: usize, point: &Point<'_>, seen: Option<&Sighting>) -> Result<()> {
+    fn judge(
+        &mut self,
+        world: &mut World,
+        (number, point): (usize, &Point<'_>),
+        seen: Option<&Sighting>,
+        has_void_term: bool,
+    ) -> Result<()> {
         let is_at_build = point.hash(0) == self.point.hash(0);
         let Phase::Ready(plan, pass) = &mut self.state.phase else { unreachable!("it was built") };
         let largest_worth = (2.0 * plan.worth_unit).max(seen.map_or(0.0, |seen| seen.largest_worth));
@@ -201,6 +206,7 @@ impl<A: Algebra> Propagator<A> {
             bounds: self.estimator.bounds(),
             findings: self.state.findings,
             is_at_build,
+            has_void_term,
             has_moved: !is_at_build && !self.circuit.only_adds_noise(point, &self.point)?,
             min_coefficient: self.threshold.least(),
             largest_worth: if self.algebra.is_bounded() { 1.0 } else { largest_worth.max(1.0) },

@@ -1,14 +1,16 @@
 //! The errors of some evaluations, spread over the ranks as those are.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use hashferry_core::{Result, World};
+use hashferry_probe::Limits;
 
 use super::{Accuracy, Bounds, Errors};
 use crate::dealt::{Dealt, pieces};
 use crate::results::{GRADIENT, VALUE, Visit};
-use crate::{Evaluations, Gathering};
+use crate::{Circuit, Evaluations, Gathering, Point};
 
 /// A row has the accuracy's number, the seconds, the value's error and `kept`, and then the errors of its derivatives.
 const HEAD: u64 = 4;
@@ -23,11 +25,13 @@ pub struct ErrorRows {
     pub are_shown: bool,
     /// What stands in for missing errors, and the first evaluation that is of its circuit.
     pub(super) bounds: Option<(usize, Arc<Bounds>)>,
+    /// The [gains](Circuit::gain) at the points of noisy evaluations that lack errors, as far as a program has named those.
+    gains: BTreeMap<usize, f64>,
 }
 
 impl ErrorRows {
     pub fn new(numbers: Dealt<f64>, parameters: usize) -> Self {
-        Self { numbers, width: Self::width(parameters), are_shown: true, bounds: None }
+        Self { numbers, width: Self::width(parameters), are_shown: true, bounds: None, gains: BTreeMap::new() }
     }
 
     pub fn width(parameters: usize) -> u64 {
@@ -79,20 +83,49 @@ impl ErrorRows {
         let head = self.numbers.read(world, self.place(point, 0)..self.place(point, HEAD))?;
         let [number, seconds, value, kept] = head.try_into().expect("a head has four numbers");
         let (accuracy, kept) = (ACCURACIES.get((number as usize).wrapping_sub(1)), (kept >= 0.0).then_some(kept));
-        Ok(accuracy.map(|&accuracy| Errors { seconds, ..Errors::of_value(value, kept, accuracy) }))
+        Ok(accuracy.map(|&accuracy| Errors { seconds, ..Errors::of_value(value, kept, accuracy.settled(kept, false)) }))
     }
 
     fn bounds(&self, point: usize) -> Option<&Bounds> {
         self.bounds.as_ref().filter(|&&(first, _)| self.are_shown && point >= first).map(|(_, bounds)| &**bounds)
     }
+
+    fn limits(&self, bounds: &Bounds, point: usize) -> Limits {
+        self.gains.get(&point).map_or_else(|| bounds.at_any_point(), |&gain| bounds.limits(gain))
+    }
+
+    /// The evaluations from this one on are gone.
+    pub fn forget_points_from(&mut self, first: usize) {
+        self.gains.split_off(&first);
+    }
 }
 
 impl Evaluations {
+    /// Says at which point an evaluation is, so that one without errors gets the limits of that point.
+    pub(crate) fn name_point(
+        &mut self,
+        world: &mut World,
+        number: usize,
+        circuit: &Circuit,
+        point: &Point<'_>,
+    ) -> Result<()> {
+        if circuit.has_noise() && self.errors.bounds.is_some() && self.errors.stored_head(world, number)?.is_none() {
+            self.errors.gains.insert(number, circuit.gain(point)?);
+        }
+        Ok(())
+    }
+
+    /// Whether all of a point's numbers are, on every rank.
+    pub(super) fn is_finite(&self, world: &mut World, point: usize) -> Result<bool> {
+        pieces(self.row(point)?)
+            .try_fold(true, |all, some| Ok(all && self.rows.read(world, some)?.iter().all(|own| own.is_finite())))
+    }
+
     /// A point's errors without the slopes', on every rank. One that was stored without errors gets the limits.
     pub(crate) fn error_head(&self, world: &mut World, point: usize) -> Result<Option<Errors>> {
         let stored = self.errors.stored_head(world, point)?;
         let (None, Some(bounds)) = (&stored, self.errors.bounds(point)) else { return Ok(stored) };
-        let value = bounds.at_any_point().of_value(self.value(world, point)?);
+        let value = self.errors.limits(bounds, point).of_value(self.value(world, point)?);
         Ok(Some(Errors::of_value(value, None, Accuracy::Unknown)))
     }
 
@@ -132,14 +165,14 @@ impl Evaluations {
                 Some(bounds) if self.terms().contains(&some.start) => self
                     .slopes(world, point, &some)?
                     .into_iter()
-                    .map(|value| bounds.at_any_point().of_term(value))
+                    .map(|value| self.errors.limits(bounds, point).of_term(value))
                     .collect(),
                 Some(bounds) => {
                     let (slopes, scales) = (self.slopes(world, point, &some)?, bounds.scales(world, some)?);
                     slopes
                         .into_iter()
                         .zip(scales)
-                        .map(|(slope, scales)| bounds.at_any_point().of_slope(slope, scales))
+                        .map(|(slope, scales)| self.errors.limits(bounds, point).of_slope(slope, scales))
                         .collect()
                 }
                 None => break,

@@ -14,13 +14,13 @@ const TOGETHER: usize = 512;
 const ONE_TERM: Norms = Norms { one: 1.0, two: 1.0, largest: 1.0, constant: 0.0 };
 
 impl<A: Algebra> Propagator<A> {
-    /// Writes them for one of a pass's points. All ranks must call it.
+    /// Writes them for one of a pass's points, and returns whether any is at its limit. All ranks must call it.
     pub(super) fn judge_terms(
         &mut self,
         world: &mut World,
         (number, point): (usize, &Point<'_>),
         allowance: Option<Allowance>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let Phase::Ready(plan, pass) = &mut self.state.phase else { unreachable!("it was built") };
         let (circuit, bounds, results) = (&self.circuit, self.estimator.bounds(), &mut pass.results);
         let (gain, rounding) = (circuit.gain(point)?, ONE_TERM.rounding(circuit.turning(point)?, 0.0));
@@ -33,7 +33,7 @@ impl<A: Algebra> Propagator<A> {
         let mut probe = allowance.map_or(Ok(None), |allowance| TermProbe::new(world, course, allowance))?;
 
         // For each term: its probe's value, and what that may be off by.
-        let (mut seen, mut places) = (Vec::<[f64; 2]>::new(), results.terms());
+        let (mut seen, mut places, mut is_void) = (Vec::<[f64; 2]>::new(), results.terms(), false);
         circuit.each_term_value(&mut |key, sign| {
             let is_own = (places.start + seen.len() as u64) % u64::from(world.size()) == u64::from(world.rank());
             seen.push(match &mut probe {
@@ -53,11 +53,14 @@ impl<A: Algebra> Propagator<A> {
             let mut errors = results.slopes(world, number, &some)?;
             for (value, [probed, doubt]) in errors.iter_mut().zip(seen.drain(..)) {
                 let error = if is_exact { gain * worth * rounding } else { (*value - probed).abs() + gain * doubt };
-                *value = finite(error).min(bounds.limits(gain).of_term(*value));
+                let error = if value.is_finite() { finite(error) } else { f64::MAX };
+                is_void |= error >= bounds.limits(1.0).of_term(*value);
+                *value = error.min(bounds.limits(gain).of_term(*value));
             }
             results.errors.set_slopes(number, some.start, &errors);
             places.start = some.end;
             Ok(())
-        })
+        })?;
+        Ok(is_void)
     }
 }

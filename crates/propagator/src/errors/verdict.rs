@@ -42,6 +42,8 @@ pub struct Verdict<'a> {
     pub has_moved: bool,
     pub min_coefficient: f64,
     pub largest_worth: f64,
+    /// The error of some term's value says nothing.
+    pub has_void_term: bool,
     pub evidence: Evidence<'a>,
 }
 
@@ -81,9 +83,9 @@ impl Verdict<'_> {
             (found, None) => found,
         };
         let is_swamped = gain > 1.0 && error >= self.bounds.limits(1.0).of_value(value);
-        let (value, accuracy) =
-            (error.min(limits.of_value(value)), if is_swamped { Accuracy::Unknown } else { accuracy });
-        Ok(Errors::of_value(value, self.findings.kept, accuracy))
+        let is_void = !pass.is_finite(world, number)? || is_swamped || self.has_void_term;
+        let error = if value.is_finite() { error.min(limits.of_value(value)) } else { f64::MAX };
+        Ok(Errors::of_value(error, self.findings.kept, accuracy.settled(self.findings.kept, is_void)))
     }
 
     /// Each error is the gap to the probe's answer, and what that may be off by.
@@ -148,7 +150,8 @@ impl Verdict<'_> {
             };
             for (((slope, scales), probed), parameter) in numbers.iter_mut().zip(scales).zip(probed).zip(some.clone()) {
                 let gap = (*slope - self.bounds.norms.largest * probed).abs();
-                *slope = error(parameter, gap, scales).min(limits.of_slope(*slope, scales));
+                let error = error(parameter, gap, scales).min(limits.of_slope(*slope, scales));
+                *slope = if slope.is_finite() { error } else { f64::MAX };
             }
             pass.errors.set_slopes(number, some.start, &numbers);
         }

@@ -4,7 +4,7 @@ use hashferry_core::{Budget, Buffer, Result};
 use hashferry_packed::columns::Column;
 use hashferry_packed::picked::Picked;
 use hashferry_packed::rounding::square_precisely;
-use hashferry_packed::tables::Lanes;
+use hashferry_packed::tables::{Lanes, zip};
 
 use super::block::{self, Factors, Scratch, Stage};
 use super::rotate::ByEnd;
@@ -12,6 +12,7 @@ use super::slopes::Slopes;
 use super::two::{Two, rounded, times};
 use crate::limits::{MOST_DISTINCT_ANGLES, stretch_pairs};
 use crate::plan::block::Block;
+use crate::plan::rates::factor;
 use crate::plan::turns::Turns;
 use crate::room::{Room, Rooms};
 use crate::window::Tests;
@@ -24,6 +25,18 @@ struct Entries {
     counts: Buffer<[f64; 2]>,
     /// The angles that some entry has.
     used: u64,
+}
+
+impl Entries {
+    #[cold]
+    fn damp<const L: usize>(&mut self, rates: &[Lanes<L>]) {
+        let len = self.factors.len() / L;
+        for (place, own) in self.factors.iter_mut().enumerate() {
+            let count = |angle: usize| self.counts[angle / 2 * len + place / L][angle % 2];
+            let rate = rates.iter().enumerate().map(|(angle, rates)| count(angle) * rates[place % L]).sum();
+            [*own] = rounded([*own * factor(rate)]);
+        }
+    }
 }
 
 pub struct Counted {
@@ -84,6 +97,18 @@ impl Counted {
         Ok(())
     }
 
+    /// Each angle's rate, at the points where one is negative. All else is 0.
+    fn opposed_rates<const L: usize>(&self, points: &[Point<'_>]) -> [Lanes<L>; MOST_DISTINCT_ANGLES] {
+        let mut rates = [[0.0; L]; MOST_DISTINCT_ANGLES];
+        for (lane, point) in points.iter().enumerate() {
+            let own = || self.angles.iter().map(|&angle| if angle.is_rate() { point.radians()(angle) } else { 0.0 });
+            if own().any(|rate| rate < 0.0) {
+                rates.iter_mut().zip(own()).for_each(|(rates, rate)| rates[lane] = rate);
+            }
+        }
+        rates
+    }
+
     pub fn run<const L: usize>(
         &mut self,
         scratch: &mut Scratch,
@@ -91,7 +116,16 @@ impl Counted {
         points: &[Point<'_>],
     ) -> Result<()> {
         let turns = Turns::new(self.angles.clone(), Tests::default(), points);
-        self.load::<L>(stage.contents.table, turns.cosines())?;
+        // A power of one rate may be negligible where another undoes it, so such rates are added up first.
+        let rates = self.opposed_rates::<L>(points);
+        let mut cosines = [[1.0; L]; MOST_DISTINCT_ANGLES];
+        for ((own, &cosine), &rate) in cosines.iter_mut().zip(turns.cosines()).zip(&rates) {
+            *own = zip(cosine, rate, |cosine, rate| if rate == 0.0 { cosine } else { 1.0 });
+        }
+        self.load::<L>(stage.contents.table, &cosines[..self.angles.len()])?;
+        if rates != [[0.0; L]; MOST_DISTINCT_ANGLES] {
+            self.entries.iter_mut().for_each(|entries| entries.damp(&rates[..self.angles.len()]));
+        }
         block::run(scratch, stage, &turns, &mut Loaded { entries: &self.entries, turns: &turns })
     }
 }

@@ -112,6 +112,7 @@ impl Damping {
 #[inline(never)]
 fn load<const L: usize>(damping: &mut Damping, mut rates: &[u8]) -> Result<()> {
     damping.factors.iter_mut().for_each(Buffer::clear);
+    let is_alone = damping.sums.len() == 1;
     for Sums { kind, values, entries, numbers } in &mut damping.sums {
         entries.iter_mut().try_for_each(|entries| Column::take(&mut rates).unpack(entries))?;
         let (&count, rest) = rates.split_first_chunk().expect("the entries were counted");
@@ -125,7 +126,9 @@ fn load<const L: usize>(damping: &mut Damping, mut rates: &[u8]) -> Result<()> {
             *own = times(values, [number; L]);
         }
         for own in damping.of_entries.iter_mut() {
-            [*own] = rounded([if kind.is_some() { factor(*own) } else { *own }]);
+            *own = if kind.is_some() { factor(*own) } else { *own };
+            // Another kind may undo this one.
+            [*own] = if is_alone { rounded([*own]) } else { [*own] };
         }
         for (factors, entries) in damping.factors.iter_mut().zip(entries) {
             let picked = Picked::new(entries, damping.of_entries.as_chunks::<L>().0);
@@ -136,6 +139,9 @@ fn load<const L: usize>(damping: &mut Damping, mut rates: &[u8]) -> Result<()> {
                 factors.as_chunks_mut().0.iter_mut().zip(picked.iter()).for_each(|(all, &own)| *all = times(*all, own));
             }
         }
+    }
+    for own in damping.factors.iter_mut().filter(|_| !is_alone).flat_map(|factors| factors.iter_mut()) {
+        [*own] = rounded([*own]);
     }
     Ok(())
 }

@@ -4,6 +4,7 @@
 //! fail it together. See `journal/blocks.md`.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use super::{Gate, PauliJob, majoranas};
 
@@ -29,7 +30,12 @@ impl PauliJob {
 
     /// Whether a block can leave strings over the limit to a rotation outside any block, where no partner can ask for them.
     pub(crate) fn has_loose_rotations_and_blocks(&self) -> bool {
-        let within: usize = self.additions.blocks.iter().map(ExactSizeIterator::len).sum();
-        within > 0 && self.gates.iter().filter(|gate| !gate.angle.is_rate()).count() > within
+        rotation_kinds(&self.gates, &self.additions.blocks) == [true; 2]
     }
+}
+
+/// Whether some rotations are within blocks, and whether some are not.
+pub(crate) fn rotation_kinds(gates: &[Gate], blocks: &[Range<usize>]) -> [bool; 2] {
+    let within: usize = blocks.iter().map(ExactSizeIterator::len).sum();
+    [within > 0, gates.iter().filter(|gate| !gate.angle.is_rate()).count() > within]
 }

@@ -14,6 +14,7 @@ mod synthetic;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use blocks::rotation_kinds;
 pub(crate) use clifford::{Absorbed, scaled};
 pub use clifford::{CLIFFORDS, Clifford};
 pub use order::TurnedAxes;

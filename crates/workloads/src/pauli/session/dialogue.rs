@@ -154,7 +154,7 @@ impl<'a> Dialogue<'a> {
         }
         dialogue.update_recap();
         let steps = dialogue.grown.count();
-        let known = dialogue.recorded(dialogue.question(steps, &point));
+        let known = dialogue.recorded(steps, &point);
         match dialogue.answer(steps, &point, false) {
             Ok(found) => Ok((dialogue, Standing { steps, found, warning: None })),
             // Each step has fitted by itself, and the job must stay within reach.
@@ -216,7 +216,7 @@ impl<'a> Dialogue<'a> {
     /// The reply may be given only after [`skip_operator`](Self::skip_operator), or else by [`repeat`](Self::repeat).
     pub fn pass_step(&mut self, line: &[u8]) -> Option<Reply> {
         let Place::After(steps) = self.place else { return None };
-        let known = self.recorded(Question { steps: steps + 1, point: None })?;
+        let known = self.recorded(steps + 1, &self.grown.job().parameters)?;
         let step = self.grown.job().parse_step(line).ok().filter(|_| known.operator.is_some())?;
         let is_repeat = steps < self.grown.count() && step.repeats(self.grown.step(steps + 1));
         (is_repeat && self.dropped_before(&step) == Ok(None)).then(|| {
@@ -357,8 +357,8 @@ impl<'a> Dialogue<'a> {
     /// The answer follows from the job and the line alone, and changes nothing, so no commit holds it.
     fn evaluate_other(&mut self, line: &[u8]) -> Result<Reply, Stop> {
         let other = self.grown.job().parse_other(line)?;
-        let (circuit, _) = Layout::new(&other).circuit();
-        match self.order(&other.parameters, &Order::Other(circuit.into_bytes()))? {
+        let ((circuit, _), all_zeros_ask) = (Layout::new(&other).circuit(), other.has_loose_rotations_and_blocks());
+        match self.order(&other.parameters, &Order::Other { circuit: circuit.into_bytes(), all_zeros_ask })? {
             Report::Read { found, .. } => Ok(Reply::Other(found)),
             _ => Err(Broken::Unreadable.into()),
         }
@@ -423,11 +423,11 @@ impl<'a> Dialogue<'a> {
     }
 
     /// It has errors if this launch wants them. One that was stored without any gets the limits.
-    fn recorded(&self, question: Question) -> Option<Found> {
-        let (job, found) = (self.grown.job(), self.notes.answer(question)?.clone());
+    fn recorded(&self, steps: usize, point: &[f64]) -> Option<Found> {
+        let (job, found) = (self.grown.job(), self.notes.answer(self.question(steps, point))?.clone());
         let limits = || {
             let norms = || Layout::new(job).observable().finish().norms().expect("a circuit in memory can be read");
-            let norms = self.norms.get_or_init(norms).with_gain(self.grown.most_gain());
+            let norms = self.norms.get_or_init(norms).with_gain(self.grown.gain(steps, point));
             let own = PropagationErrors::limits(norms, found.value, &found.values);
             let pool = job.additions.pool.iter().map(|terms| terms.iter().map(|term| term.coefficient.abs()).sum());
             Errors::afresh(&own, &found.slopes, pool)
@@ -438,7 +438,7 @@ impl<'a> Dialogue<'a> {
 
     /// An answer that was recorded is given again, whatever P is now. Only its operator may have to be made anew.
     fn answer(&mut self, steps: usize, point: &[f64], is_replaced: bool) -> Result<Found, Stop> {
-        let Some(known) = self.recorded(self.question(steps, point)) else {
+        let Some(known) = self.recorded(steps, point) else {
             return self.find(steps, point);
         };
         let Some(name) = known.operator else { return Ok(known) };

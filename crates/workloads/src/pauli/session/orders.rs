@@ -53,6 +53,15 @@ pub struct Part {
     /// It comes before the gates.
     pub renaming: Option<Renaming>,
     pub circuit: Vec<u8>,
+    pub whole: Whole,
+}
+
+/// What holds for all gates of a circuit, and so for each of its parts.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Whole {
+    pub gain: f64,
+    /// See [`Strings`](crate::pauli::strings::Strings).
+    pub all_zeros_ask: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -80,7 +89,7 @@ pub enum Order {
     /// Replace the end of the notes, in ranks that start anew. Their first commit then holds them.
     Restore { start: u64, bytes: Vec<u8> },
     /// Propagate this circuit in place of the job's, at the request's point, and keep nothing of it.
-    Other(Vec<u8>),
+    Other { circuit: Vec<u8>, all_zeros_ask: bool },
     /// Note, in ranks that start anew, that the answers which were stored without a mark follow earlier rules.
     RestoreEarlierRules,
 }

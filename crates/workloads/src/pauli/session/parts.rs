@@ -6,11 +6,13 @@
 
 use std::ops::RangeInclusive;
 
-use hashferry::CircuitWriter;
+use hashferry::{CircuitWriter, keeps_faint_terms};
 
-use super::orders::{After, Part};
+use super::orders::{After, Part, Whole};
 use super::renaming::Renaming;
-use crate::job::{Additions, Angle, CHOICE_OF_SIDES, Clifford, EarlierSteps, PauliJob, Side, Step, limits};
+use crate::job::{
+    Additions, Angle, CHOICE_OF_SIDES, Clifford, EarlierSteps, PauliJob, Side, Step, limits, rotation_kinds,
+};
 use crate::pauli::layout::Layout;
 
 /// A part ends once its gates name this many bits, with a few more for each gate. It is then 20 to 40 KiB.
@@ -24,8 +26,12 @@ struct Link {
     /// Whether its Clifford gates do not cancel, and the terms are renamed for them.
     renames: bool,
     /// The latest step up to this one that has all gates passed again, or 0. Such a step is at the end, or has Clifford
-    /// gates that do neither, and so change all gates after them.
+    /// gates that do neither, and so change all gates after them, or it changes the rule for zeros.
     frame: usize,
+    /// Whether the steps up to this one have blocks, and whether they have other rotations.
+    kinds: [bool; 2],
+    /// The sum of their negative rates at the job's own point.
+    negative_rates: f64,
     /// The gates and the factors of all steps up to this one.
     sizes: [u64; 2],
     /// Those steps, as the next one sees them.
@@ -69,8 +75,18 @@ impl Grown {
             at: None,
             blocks: job.additions.blocks.clone(),
         };
-        let own =
-            Link { sizes: sizes(&step), step, digest: 0, renames: false, frame: 0, earlier: EarlierSteps::default() };
+        let (kinds, negative_rates) =
+            (rotation_kinds(&step.gates, &step.blocks), negative_rates(&step, &job.parameters));
+        let own = Link {
+            sizes: sizes(&step),
+            kinds,
+            negative_rates,
+            step,
+            digest: 0,
+            renames: false,
+            frame: 0,
+            earlier: EarlierSteps::default(),
+        };
         Self { job, bare, links: vec![own], sequel: None }
     }
 
@@ -91,9 +107,29 @@ impl Grown {
         &self.links[number].step
     }
 
-    /// The largest gain that the circuit has at any point, after any of its steps.
-    pub fn most_gain(&self) -> f64 {
-        Angle::gain(self.links.iter().flat_map(|link| &link.step.gates).map(|gate| gate.angle.least_rate()).sum())
+    /// The circuit's gain at a point, before any step and after each.
+    fn gains(&self, point: &[f64]) -> impl Iterator<Item = f64> {
+        let is_own = point == self.job.parameters;
+        self.links.iter().scan(0.0, move |sum, link| {
+            *sum = if is_own { link.negative_rates } else { *sum + negative_rates(&link.step, point) };
+            Some(Angle::gain(*sum))
+        })
+    }
+
+    pub fn gain(&self, steps: usize, point: &[f64]) -> f64 {
+        self.gains(point).nth(steps).expect("it has so many steps")
+    }
+
+    /// That of a step's link, unless a later step has made the gain so large that faint terms count.
+    fn frame(&self, steps: usize, point: &[f64]) -> usize {
+        let enlarging = self.gains(point).take(steps + 1).position(keeps_faint_terms);
+        self.links[steps].frame.max(enlarging.filter(|_| !self.job.observable.is_empty()).unwrap_or(0))
+    }
+
+    /// That rule holds only under a limit on strings, with no cut-off on sizes.
+    fn all_zeros_ask(&self, kinds: [bool; 2]) -> bool {
+        let has_cut_off = self.job.min_coefficient > Some(0.0) || self.job.additions.max_terms.is_some();
+        kinds == [true; 2] && self.job.limits_strings() && !has_cut_off
     }
 
     /// Of the circuit after so many steps.
@@ -137,12 +173,16 @@ impl Grown {
         let goes_on = !self.is_met_first(&step);
         let keeps_frame = goes_on && (self.job.observable.is_empty() || step.cliffords_cancel());
         let renames = goes_on && !keeps_frame && self.renaming(&step).is_some();
-        let frame = if keeps_frame || renames { last.frame } else { self.links.len() };
+        let own_kinds = rotation_kinds(&step.gates, &step.blocks);
+        let kinds = [0, 1].map(|kind| last.kinds[kind] || own_kinds[kind]);
+        let keeps_rule = self.job.observable.is_empty() || self.all_zeros_ask(kinds) == self.all_zeros_ask(last.kinds);
+        let negative_rates = last.negative_rates + negative_rates(&step, &self.job.parameters);
+        let frame = if (keeps_frame || renames) && keeps_rule { last.frame } else { self.links.len() };
         // Commits name their parts by the digest that a step at the start has always had.
         let digest = if goes_on { digest(&(last.digest, &step)) } else { digest(&(last.digest, &step, Side::End)) };
         let digest = if step.blocks.is_empty() { digest } else { self::digest(&(digest, &step.blocks)) };
         let earlier = last.earlier.and(&self.job, self.latest_of(self.count()), &step);
-        self.links.push(Link { digest, step, renames, frame, sizes, earlier });
+        self.links.push(Link { digest, step, renames, frame, kinds, negative_rates, sizes, earlier });
         Ok(())
     }
 
@@ -158,22 +198,34 @@ impl Grown {
 
     /// The parts of step `steps` alone. `None` if the steps before it must be cut again too.
     pub fn last_parts(&mut self, steps: usize, point: &[f64]) -> Option<Vec<Part>> {
-        let follows = |&mut (last, _): &mut (usize, _)| last + 1 == steps && self.links[steps].frame < steps;
+        self.sequel_parts(steps, point, self.whole(steps, point))
+    }
+
+    fn whole(&self, steps: usize, point: &[f64]) -> (usize, Whole) {
+        (
+            self.frame(steps, point),
+            Whole { gain: self.gain(steps, point), all_zeros_ask: self.links[steps].kinds == [true; 2] },
+        )
+    }
+
+    fn sequel_parts(&mut self, steps: usize, point: &[f64], whole @ (frame, _): (usize, Whole)) -> Option<Vec<Part>> {
+        let follows = |&mut (last, _): &mut (usize, _)| last + 1 == steps && frame < steps;
         let (_, writer) = self.sequel.take_if(follows)?;
         let job = self.job_of(steps..=steps)?;
-        Some(self.cut(&Layout::new(&job), steps..=steps, writer, point))
+        Some(self.cut(&Layout::new(&job), steps..=steps, writer, point, whole))
     }
 
     /// All parts of the circuit up to the end of step `steps`, which is at least 1.
     pub fn all_parts(&mut self, steps: usize, point: &[f64]) -> Result<Vec<Part>, String> {
         // A step that renames the terms leaves the gates before it in their own frame.
-        let first_renaming = (self.links[steps].frame + 1..=steps).find(|&number| self.links[number].renames);
+        let whole @ (frame, _) = self.whole(steps, point);
+        let first_renaming = (frame + 1..=steps).find(|&number| self.links[number].renames);
         let together = first_renaming.map_or(steps, |number| number - 1);
         let job = self.job_of(0..=together).ok_or_else(too_large)?;
         let layout = Layout::new(&job);
-        let mut parts = self.cut(&layout, 0..=together, layout.observable(), point);
+        let mut parts = self.cut(&layout, 0..=together, layout.observable(), point, whole);
         for number in together + 1..=steps {
-            parts.extend(self.last_parts(number, point).ok_or_else(too_large)?);
+            parts.extend(self.sequel_parts(number, point, whole).ok_or_else(too_large)?);
         }
         Ok(parts)
     }
@@ -200,9 +252,9 @@ impl Grown {
         steps: RangeInclusive<usize>,
         mut writer: CircuitWriter,
         point: &[f64],
+        (frame, whole): (usize, Whole),
     ) -> Vec<Part> {
         let (first, last) = (*steps.start(), *steps.end());
-        let frame = self.links[last].frame;
         // A part is known by its step, and by how many of that step's gates are left after it.
         let seed = digest(&(point, self.links[frame].digest));
         let name = |number: usize, left: usize| digest(&(seed, self.links[number].digest, left));
@@ -227,6 +279,7 @@ impl Grown {
                     after,
                     renaming: renaming.take(),
                     circuit,
+                    whole,
                 }));
                 after = if left == 0 { after_step(number) } else { After::Part(name) };
             };
@@ -245,6 +298,10 @@ impl Grown {
         self.sequel = Some((last, writer));
         parts
     }
+}
+
+fn negative_rates(step: &Step, point: &[f64]) -> f64 {
+    step.gates.iter().filter(|gate| gate.angle.is_rate()).map(|gate| gate.angle.at(point).min(0.0)).sum()
 }
 
 fn sizes(step: &Step) -> [u64; 2] {

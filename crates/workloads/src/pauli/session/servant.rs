@@ -2,7 +2,7 @@
 
 use hashferry::{Circuit, Error, Point, Propagator, Result, Summary, World};
 
-use super::orders::{After, Found, NOTES_AT_ONCE, Order, Part, Report};
+use super::orders::{After, Found, NOTES_AT_ONCE, Order, Part, Report, Whole};
 use super::steps::{COUNTS_BYTES, last_counts};
 use crate::answer::Answer;
 use crate::pauli::afresh::Reader;
@@ -17,6 +17,8 @@ pub struct Servant<'a> {
     propagator: Propagator<Strings>,
     /// Whether the terms have been read for an answer that is yet to be kept, and the draft of its operator.
     unkept: Option<Option<Draft>>,
+    /// Of the job's own gates.
+    own: Whole,
 }
 
 /// Carries out orders until there are no more. The answer has the counts of the circuit as it has grown.
@@ -41,7 +43,9 @@ pub fn serve(world: &mut World, reader: &Reader, propagator: Propagator<Strings>
 impl<'a> Servant<'a> {
     pub fn new(reader: &'a Reader, mut propagator: Propagator<Strings>) -> Self {
         propagator.begin_serving();
-        Self { reader, propagator, unkept: None }
+        let mut own = Whole { gain: 1.0, all_zeros_ask: false };
+        propagator.expect_parts(own.gain, |strings| own.all_zeros_ask = strings.all_zeros_ask);
+        Self { reader, propagator, unkept: None, own }
     }
 
     pub fn obey(&mut self, world: &mut World, Request { point, growth }: Request) -> Result<Report> {
@@ -90,7 +94,8 @@ impl<'a> Servant<'a> {
                 self.propagator.inherit_earlier_rules();
                 Ok(Report::Done)
             }
-            Order::Other(circuit) => {
+            Order::Other { circuit, all_zeros_ask } => {
+                self.expect(Whole { gain: 1.0, all_zeros_ask });
                 self.unkept = None;
                 let found = self.propagator.propagate_other(world, Circuit::from_bytes(circuit)?, &point)?;
                 Ok(Report::Read { found: self.reader.complete(found)?, notes_bytes: self.propagator.notes_bytes() })
@@ -102,8 +107,13 @@ impl<'a> Servant<'a> {
         }
     }
 
+    fn expect(&mut self, whole: Whole) {
+        self.propagator.expect_parts(whole.gain, |strings| strings.all_zeros_ask = whole.all_zeros_ask);
+    }
+
     fn pass(&mut self, world: &mut World, point: &Point<'_>, part: Option<Part>) -> Result<Report> {
-        let (propagator, Some(Part { name, after, renaming, circuit })) = (&mut self.propagator, part) else {
+        self.expect(part.as_ref().map_or(self.own, |part| part.whole));
+        let (propagator, Some(Part { name, after, renaming, circuit, .. })) = (&mut self.propagator, part) else {
             return self.reader.pass(world, &mut self.propagator, point).map(|()| Report::Done);
         };
         // The launcher has all gates, so no new answer need rest on terms of earlier rules.

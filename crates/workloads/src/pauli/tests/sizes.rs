@@ -24,7 +24,7 @@ const SHAPES: [Shape; 14] = [
     Shape { side: 6, rotations: 400, angles: 1, largest_angle: 1.2, is_kicked: true, terms: 20_000, ..GRID },
     Shape { side: 8, rotations: 700, angles: 8, processes: 65, ..GRID },
     Shape { has_gradient: false, channels: 1, points: 2, ..GRID },
-    Shape { graph: Graph::Shuffled, side: 7, rows: Some(1), rotations: 500, terms: 4000, processes: 1, ..DENSE },
+    Shape { graph: Graph::Shuffled, side: 7, rows: Some(1), rotations: 500, terms: 1 << 14, processes: 1, ..DENSE },
     Shape { parameters: 8193, processes: 17, ..DENSE },
     Shape { angles: 9, has_term_values: true, channels: 1, points: 4, processes: 18, ..DENSE },
 ];

@@ -1,0 +1,17 @@
+# Noise that was undone left a value of 0
+
+**Found by** a model that wrote none of the code, testing circuits.
+
+**How it showed.** Noise and the negative rates that undo it gave 0 for 0.955. The errors covered that, but one answer was called exact.
+
+**Cause.** Small numbers were rounded to 0 as if nothing could enlarge them. A replay also took each rate's power by itself, and so lost terms that were never small.
+
+**Fix.** A build or a propagation rounds nothing away if negative rates could enlarge it over 1,000 times. A step that takes the circuit past that has all gates passed again.
+At a point with a negative rate, a replay with counts adds the rates up before it takes the exponential. One with stored sums rounds only their product.
+
+**Still open.** A replay loses a term that really is under 1e-60 at one of its pairs, and is then enlarged again. That takes a gain of over 1e48, and the answer is labelled unknown.
+The bound is a constant in the innermost loops, which keeps products of five factors from turning into slow denormals. I did not try to make it a variable.
+
+**Cost.** A replay looks at up to eight angles for each stage and point. With several kinds of rates it makes one more pass over a block's factors. Neither was timed.
+
+**Tests.** `noise_that_is_undone_leaves_the_noiseless_answer`, and the expected failure beside it, in `crates/cli/tests/end_to_end/one_answer.rs`.
