@@ -62,7 +62,7 @@ def converge(
     named = {"memory": memory, "max_restarts": max_restarts, "machines": machines}
     arguments = ["solve", "--fit", "--json", "--tidy", *within, *solve_options(processes, dir, timeout, options, named)]
     found = launch(job, arguments, lambda *_: None, LOGGED_DOUBTS).only_line()
-    results = list(map(result_of, found["evaluations"]))
+    results = [result_of({"operator": found.get("operator"), **own}) for own in found["evaluations"]]
     for accuracy, doubt in DOUBTS.items():
         if any(result.accuracy == accuracy for result in results):
             warnings.warn(doubt, AccuracyWarning, stacklevel=2)

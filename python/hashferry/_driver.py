@@ -15,7 +15,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from hashferry._launcher import DROPPED_SECONDS, Launcher, Reply
 from hashferry._native import AccuracyWarning, BudgetError, InputError, UsageError
-from hashferry._pipes import above_standard_streams
+from hashferry._pipes import LINES_AHEAD, above_standard_streams
 from hashferry._start import check_fields, guard_of
 from hashferry._strings import real
 
@@ -116,6 +116,10 @@ class Standing:
             self.parameters, self.steps = request.get("build", self.parameters), reply.get("steps", self.steps)
 
 
+class BadCallError(InputError, ValueError):
+    """A method was given bad input. The job stays as it was."""
+
+
 class PauliJob:
     """A `pauli` job that is built on native ranks, which then stay alive to evaluate it at any point.
 
@@ -152,6 +156,7 @@ class PauliJob:
         self._standing, self.summary, self._guard = Standing(), None, guard_of(job)
         check_fields(job)
         arguments = ["solve", "--points=-", "--json", "--tidy", *given]
+        self._has_refused = False
         self._told_doubts: dict[str, int] = {}
         self._launcher = launch(job, arguments, self._standing.note, (*LOGGED_DOUBTS, *self._expected_warnings))
         weakref.finalize(self, self._launcher.close, DROPPED_SECONDS).atexit = False
@@ -229,7 +234,12 @@ class PauliJob:
 
         Each has an `observable`, `gates` and perhaps `parameters`, and takes the job's qubits, state and cut-offs.
         """
-        replies = self._ask([job_text(circuit).encode() for circuit in circuits])
+        try:
+            lines = [job_text(circuit, allow_nan=False).encode() for circuit in circuits]
+        except ValueError:
+            raise BadCallError("a circuit has a number that is not finite") from None
+        # They share no pass, and an interrupted call must see through all that it has sent.
+        replies = self._ask(lines, ahead=2)
         self._tell_doubts(replies, stacklevel=3)
         return list(map(result_of, replies))
 
@@ -277,11 +287,14 @@ class PauliJob:
                 # Python shows one text once for each line of the caller, so the text names the build.
                 warnings.warn(f"build {self._standing.builds}: {DOUBTS[accuracy]}", AccuracyWarning, stacklevel)
 
-    def _ask(self, requests: Sequence[object]) -> list[dict[str, Any]]:
-        replies = self._launcher.ask(requests)
+    def _ask(self, requests: Sequence[object], ahead: int = LINES_AHEAD) -> list[dict[str, Any]]:
+        replies = self._launcher.ask(requests, ahead)
         for reply in replies:
             if "error" in reply:
-                raise (BudgetError if reply.get("out_of_memory") else ValueError)(reply["error"])
+                if reply.get("out_of_memory"):
+                    raise BudgetError(reply["error"])
+                self._has_refused = True
+                raise BadCallError(reply["error"])
         return replies
 
     def _request_of_call(self, point: ArrayLike) -> object:
@@ -290,14 +303,16 @@ class PauliJob:
     def _checked(self, parameters: ArrayLike) -> object:
         point = np.asarray(parameters).astype(np.float64, casting="same_kind")
         if point.shape != self._shape:
-            raise ValueError(f"the job's parameters have shape {self._shape}, not {point.shape}")
+            raise BadCallError(f"the job's parameters have shape {self._shape}, not {point.shape}")
         if not np.isfinite(point).all():
-            raise ValueError(f"the parameters must be finite, not {point}")
+            raise BadCallError(f"the parameters must be finite, not {point}")
         return point.tolist()
 
     def close(self) -> None:
         """Ends the ranks, and waits until they have gone. Dropping the job, or leaving Python, does the same."""
-        self.summary = self._launcher.close() or self.summary
+        # The launcher's status repeats a refusal that the caller has been given already.
+        with contextlib.suppress(InputError) if self._has_refused else contextlib.nullcontext():
+            self.summary = self._launcher.close() or self.summary
 
     def __enter__(self) -> "PauliJob":
         return self
@@ -357,8 +372,8 @@ def nameless_file() -> int:
         return os.dup(file.fileno())
 
 
-def job_text(job: Mapping[str, Any]) -> str:
-    return json.dumps(with_real_observable(job), default=plain)
+def job_text(job: Mapping[str, Any], *, allow_nan: bool = True) -> str:
+    return json.dumps(with_real_observable(job), default=plain, allow_nan=allow_nan)
 
 
 def with_real_observable(job: Mapping[str, Any]) -> dict[str, Any]:

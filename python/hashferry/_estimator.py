@@ -1,12 +1,14 @@
 """Qiskit's Estimator interface, on the ranks of one `pauli` job."""
 
 import functools
+import hashlib
 import inspect
 import math
 import threading
 import uuid
 import warnings
 from collections.abc import Iterable
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -42,6 +44,9 @@ class SilentJob(PauliJob):
     def _tell_doubts(self, replies: object, stacklevel: int) -> None:
         pass
 
+    def has_ended(self) -> bool:
+        return self._launcher.process.poll() is not None
+
 
 class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     """Expectations by Pauli propagation, for code that was written for any other `BaseEstimatorV2`.
@@ -50,7 +55,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     value is propagated by itself, and `stds` holds its error, which is a bound and no standard deviation. With
     `errors=False` that is NaN. A PUB's precision changes no value: an `AccuracyWarning` says if an error exceeds it.
 
-    The ranks start at the first `run`, and stay until `close`.
+    The ranks start at the first `run`, and stay until `close`. With a `dir`, each of its jobs has a folder there.
     """
 
     def __init__(self, processes: int, **fields: Any) -> None:
@@ -58,7 +63,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
             raise InputError(f"an Estimator takes no {min(unknown)!r}; it takes {', '.join(FIELDS + OPTIONS)}")
         self._options = {name: fields.pop(name) for name in OPTIONS if name in fields}
         self._processes, self._fields, self._lock = processes, fields, threading.RLock()
-        self._job: PauliJob | None = None
+        self._job: SilentJob | None = None
         self._job_text = ""
 
     @property
@@ -72,7 +77,12 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         circuits = {id(pub.circuit): pub.circuit for pub, _ in read}
         jobs = {name: self._converted(circuit) for name, circuit in circuits.items()}
         with self._lock:
-            results = [self._run_pub(pub, jobs[id(pub.circuit)], observables) for pub, observables in read]
+            try:
+                results = [self._run_pub(pub, jobs[id(pub.circuit)], observables) for pub, observables in read]
+            except hashferry.Error:
+                if self._job is not None and self._job.has_ended():
+                    self.close()
+                raise
         for (pub, _), result in zip(read, results, strict=True):
             if pub.precision and (error := np.max(result.data.stds, initial=0)) > pub.precision:
                 doubt = f"a value may be off by {error:.2g}, and the precision is {pub.precision}; truncate less"
@@ -108,17 +118,16 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         qubits = WORD_QUBITS * math.ceil(fields["qubits"] / WORD_QUBITS)
         job = self._started({**fields, "qubits": qubits, "observable": [], "gates": [], "parameters": []})
         step = 1 + GATES_AT_ONCE // (1 + len(fields["gates"]) + max((len(own) for own, _ in wanted), default=0))
-        try:
-            return [one for first in range(0, len(others), step) for one in job.others(others[first : first + step])]
-        except hashferry.JobError:
-            self.close()
-            raise
+        return [one for first in range(0, len(others), step) for one in job.others(others[first : first + step])]
 
     def _started(self, fields: Entry) -> PauliJob:
         text = job_text(dict(sorted(fields.items())))
         if self._job is None or text != self._job_text:
             self.close()
-            self._job, self._job_text = SilentJob(fields, self._processes, **self._options), text
+            options = dict(self._options)
+            if options.get("dir") is not None:
+                options["dir"] = Path(options["dir"], f"job-{hashlib.sha256(text.encode()).hexdigest()[:16]}")
+            self._job, self._job_text = SilentJob(fields, self._processes, **options), text
         return self._job
 
     def close(self) -> None:

@@ -49,7 +49,9 @@ def executable() -> Path:
     """The `hashferry` command that was installed with this package, whether or not it is on the PATH."""
     for file in importlib.metadata.files("hashferry") or ():
         if file.name == "hashferry":
-            return Path(file.locate()).resolve()
+            # `pip install --target` moves it there after writing the record.
+            moved = Path(__file__).parents[1] / "bin" / file.name
+            return (moved if moved.is_file() else Path(file.locate())).resolve()
     raise Error("this package was built without the hashferry executable; install it with `pip install .`")
 
 
@@ -117,22 +119,25 @@ class Launcher:
         self._ending = Call(self._end)
         self._follower = threading.Thread(target=self._follow_log, name="hashferry log", daemon=True)
         self._server = threading.Thread(target=self._serve, name="hashferry calls", daemon=True)
-        self._pipes = Pipes([executable(), *arguments], inherited_files)
-        self.process, has_threads = self._pipes.process, False
+        self._pipes, has_threads = Pipes(), False
         try:
+            self.process = self._pipes.start([executable(), *arguments], inherited_files)
             self._follower.start()
             self._server.start()
             has_threads = True
             LAUNCHERS.add(self)
             (self.ready,) = self._call(self._read_line)
         except BaseException:
-            self._stop(lambda: not has_threads)
+            if hasattr(self, "process"):
+                self._stop(lambda: not has_threads)
+            else:
+                self._pipes.close()
             raise
 
-    def ask(self, requests: Sequence[object]) -> list[Reply]:
+    def ask(self, requests: Sequence[object], ahead: int) -> list[Reply]:
         if os.getpid() != self._owner:
             raise UsageError("a job can be used only by the process that started it")
-        return self._call(functools.partial(self._exchange, requests))
+        return self._call(functools.partial(self._exchange, requests, ahead))
 
     def only_line(self) -> Reply:
         """For a command that ends after its first line."""
@@ -214,12 +219,12 @@ class Launcher:
             self._running.run()
             self._running = None
 
-    def _exchange(self, requests: Sequence[object], call: Call) -> list[Reply]:
+    def _exchange(self, requests: Sequence[object], ahead: int, call: Call) -> list[Reply]:
         if self._is_closed:
             raise UsageError(CLOSED)
         with self._explained():
             lines = [request if isinstance(request, bytes) else json.dumps(request).encode() for request in requests]
-            replies = list(map(json.loads, self._pipes.exchange(lines, lambda: not call.is_abandoned)))
+            replies = list(map(json.loads, self._pipes.exchange(lines, lambda: not call.is_abandoned, ahead)))
         for request, reply in zip(requests, replies, strict=False):
             self._note(request, reply)
         return replies

@@ -11,6 +11,7 @@ from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from hashferry._builds import Builds
 from hashferry._descent import Curvature, Sample, Vector, descend, dot
@@ -41,6 +42,9 @@ NUDGE_SHARE = 0.02
 
 # Its highest slope floor. It then sees what a start from angles of this size would, such as the slopes of weak terms.
 CONFIRMING_FLOOR = 0.1
+
+# A parameter that shows no slope nearby is turned by so many radians, whose sine is nearly 1.
+WIDE_TURN = 1.4
 
 # A slope's error is about that of so many of the largest paths that a floor hides.
 HIDDEN_PATHS = 10
@@ -175,7 +179,7 @@ class Walk:
 
     def look_around(self, max_builds: int) -> bool:
         """Goes to a lower point if searches around the best one find any. Returns whether they showed none."""
-        point, has_slopes = self.best.point, not self.builds.is_truncated
+        point, has_slope = self.best.point, np.full(len(self.best.point), not self.builds.is_truncated)
         floor = max(self.builds.fields.get("slope_floor") or 0, CONFIRMING_FLOOR)
         # Steps that lost may have shrunk the radius until no slope seemed worth following.
         promises = [Promise(*self.search(point, self.slopes, point, True, TURN * self.surroundings.units))]
@@ -187,11 +191,13 @@ class Walk:
                 if self.builds.moves >= max_builds:
                     return False
                 self.builds.move_to(point + offset, slope_floor=floor)
-                has_slopes |= bool(self.builds.at(point + offset).slopes.any())
+                has_slope |= self.builds.at(point + offset).slopes != 0
                 promises = self.surroundings.search(self.builds.replay, point, offset, self.slight, self.noise)
                 doubt = min(doubt, promises[0].gain)
                 if not self.refutes(promises, max_builds):
                     return False
+            if not self.refutes_unseen(self.surroundings.is_used & ~has_slope, max_builds):
+                return False
         except BudgetError as error:
             LOG.warning("the minimum is not confirmed, since the builds around it need more memory: %s", error)
             return False
@@ -199,7 +205,19 @@ class Walk:
         if doubt > max(self.slight, self.builds.cutoff):
             LOG.warning("all builds promise to gain %.3g nearby, and none does. Try a lower min_coefficient", doubt)
             return False
-        return has_slopes
+        return bool(has_slope.any())
+
+    def refutes_unseen(self, is_unseen: NDArray[np.bool_], max_builds: int) -> bool:
+        """As `refutes`, for parameters that have shown no slope. A weak term has pairs only at a large angle."""
+        if not (self.builds.cutoff and is_unseen.any()):
+            return True
+        if self.builds.moves >= max_builds:
+            return False
+        point, turns = self.best.point, WIDE_TURN * self.surroundings.units * is_unseen
+        self.builds.move_to(point + turns)
+        return self.refutes(
+            [Promise(*self.search(point, self.builds.at(point).slopes, point, True, turns))], max_builds
+        )
 
     def refutes(self, promises: list[Promise], max_builds: int) -> bool:
         """Whether builds show that none of them gains. The walk goes to the first that does."""

@@ -38,8 +38,12 @@ def above_standard_streams(descriptor: int) -> int:
 class Pipes:
     """One thread may use the input and the output, and another the log."""
 
-    def __init__(self, command: Sequence[str | Path], inherited_files: Sequence[int]) -> None:
+    def __init__(self) -> None:
         self._unread = bytearray()
+        self._open: set[int] = set()
+
+    def start(self, command: Sequence[str | Path], inherited_files: Sequence[int]) -> "subprocess.Popen[bytes]":
+        """Wherever this is interrupted, `close` closes what it has left open."""
         with LOCK:
             ends: list[int] = []
             try:
@@ -47,22 +51,24 @@ class Pipes:
                     ends.extend(map(above_standard_streams, os.pipe()))
                 stdin, self._input, self._output, stdout, self._log, stderr = ends
                 # Ctrl-C in a notebook or a debugger is for the driver, and must not cost the build.
-                self.process = subprocess.Popen(
+                process = subprocess.Popen(
                     command, stdin=stdin, stdout=stdout, stderr=stderr, pass_fds=inherited_files, start_new_session=True
                 )
-                OPEN.update((self._input, self._output, self._log))
+                self._open = {self._input, self._output, self._log}
+                OPEN.update(self._open)
             finally:
+                self._open &= OPEN
                 for end in set(ends) - OPEN:
                     os.close(end)
-        self._open = {self._input, self._output, self._log}
         os.set_blocking(self._input, False)
+        return process
 
-    def exchange(self, lines: Sequence[bytes], is_wanted: Callable[[], bool]) -> list[bytes]:
+    def exchange(self, lines: Sequence[bytes], is_wanted: Callable[[], bool], ahead: int) -> list[bytes]:
         """A reply for each line. Once it is not wanted, only the lines that have been begun are seen through."""
         replies: list[bytes] = []
         unsent, begun = bytearray(), 0
         while True:
-            while begun < min(len(lines), len(replies) + LINES_AHEAD) and (begun == 0 or is_wanted()):
+            while begun < min(len(lines), len(replies) + ahead) and (begun == 0 or is_wanted()):
                 unsent += lines[begun] + b"\n"
                 begun += 1
             if len(replies) == begun:

@@ -51,7 +51,7 @@ class Promise(NamedTuple):
 class Surroundings:
     def __init__(self, fields: Mapping[str, Any]) -> None:
         rates: dict[int, dict[int, float]] = collections.defaultdict(lambda: collections.defaultdict(float))
-        for gate in fields["gates"]:
+        for gate in (gate for entry in fields["gates"] for gate in entry.get("block") or [entry]):
             if gate.get("parameter") is not None and gate.get("scale") != 0:
                 for qubit in qubits_of(gate):
                     rates[qubit][int(gate["parameter"])] += abs(gate.get("scale") or 1)
@@ -63,6 +63,7 @@ class Surroundings:
             crowd[places] = np.maximum(crowd[places], len(own))
         self.units: Vector = 1 / np.where(fastest > 1e-100, fastest, 1)
         """The change in each parameter that turns no qubit by more than a radian."""
+        self.is_used = fastest > 1e-100
         self._turns = TURN * np.sqrt(FULL_TURNS / crowd)
         self._largest = largest_coefficient(fields)
         self._rounding = ROUNDING_SHARE * sum(abs(term["coefficient"]) for term in fields["observable"])

@@ -69,13 +69,17 @@ def in_blocks(gates: list[Entry]) -> list[Entry]:
     """A wide block would hardly be truncated, so these are as small as they can be.
 
     Strings belong together if they flip the same modes and agree on all others. If the whole generator conserves a
-    number of particles, so does each such part. Those of a hop need no block, since they change no string's length.
+    number of particles, so does each such part. A real hop gets no block, and is truncated as monoprop does it.
     """
     parts: dict[object, list[Entry]] = {}
-    for place, gate in enumerate(gates):
+    for gate in gates:
         modes = tuple(index // 2 for index in gate.get("majorana", ()))
-        parts.setdefault(place if len(modes) == 2 else modes or gate["pauli"].replace("Y", "X"), []).append(gate)
-    return [{"block": own} if len(own) > 1 else own[0] for own in parts.values()]
+        parts.setdefault(modes or gate["pauli"].replace("Y", "X"), []).append(gate)
+    return [entry for own in parts.values() for entry in (own if len(own) == 1 or is_hop(own) else [{"block": own}])]
+
+
+def is_hop(gates: list[Entry]) -> bool:
+    return all(len(own := gate.get("majorana", ())) == 2 and sum(own) % 2 == 1 for gate in gates)
 
 
 def preparation(state: FermionOperator) -> list[Entry]:

@@ -154,3 +154,10 @@ def test_a_point_where_truncation_stops_the_steps_is_not_called_a_minimum(seed: 
     fields = rough_job(seed) | {"min_coefficient": least}
     best = minimize(fields)
     assert not (best.is_converged and is_false_minimum(fields, best))
+
+
+@pytest.mark.parametrize("weak", [1.2e-3, 3.5e-3])
+def test_weak_terms_are_followed_beside_a_strong_one(weak: float) -> None:
+    terms = {f"X{qubit}": weak if qubit else 1 for qubit in range(6)}
+    best = hashferry.minimize(job(terms, [(f"Y{qubit}", qubit, 1) for qubit in range(6)], [0] * 6, 1e-3), 2)
+    assert best.is_converged and best.value == pytest.approx(-1 - 5 * weak, abs=1e-4)

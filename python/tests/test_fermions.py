@@ -167,3 +167,12 @@ def test_a_hamiltonian_has_the_same_terms_in_any_units(random: Callable) -> None
     hamiltonian, unit = random(3, seed=1), 2.0**-60
     expected = terms(openfermion.get_fermion_operator(hamiltonian))
     assert terms(hamiltonian * unit) == [{**term, "coefficient": term["coefficient"] * unit} for term in expected]
+
+
+@pytest.mark.parametrize(("power", "limit"), [(1, {"max_weight": 4}), (2, {"max_length": 2})])
+def test_single_excitations_keep_the_number_of_particles(power: int, limit: dict) -> None:
+    raised = [FermionOperator(text, 1j) for text in ("5^ 0", "6^ 0", "6^ 1", "7^ 1")]
+    gates = [gate for own in raised for gate in rotations(own + hermitian_conjugated(own), angle=1.0)]
+    fields = {"kind": "pauli", "qubits": 8, "initial_state": [0, 1], "gates": gates, "errors": False, **limit}
+    with hashferry.PauliJob({**fields, "observable": terms(openfermion.number_operator(8) ** power)}, 2) as job:
+        assert job.evaluate().value == pytest.approx(2**power)
