@@ -51,12 +51,16 @@ fn excitation(rng: &mut Rng) -> Vec<Value> {
 
 #[test]
 fn a_circuit_has_one_answer_as_a_job_as_a_line_and_as_steps() {
-    for seed in 0..16 {
+    for seed in 0..24 {
         let mut rng = Rng::with_seed(seed);
         let steps = Vec::from_iter((0..6).map(|_| excitation(&mut rng)));
-        let observable =
-            json!([{"majorana": [4, 5, 6, 7], "coefficient": 1}, {"majorana": [0, 1, 8, 9], "coefficient": 0.5}]);
-        let (own, mut gates) = (rng.usize(..3), Vec::new());
+        let observable = Vec::from_iter(
+            (0..6)
+                .flat_map(|b| (0..b).map(move |a| [2 * a, 2 * a + 1, 2 * b, 2 * b + 1]))
+                .map(|string| json!({"majorana": string, "coefficient": 0.1}))
+                .filter(|_| rng.u8(..3) == 0),
+        );
+        let (own, mut gates) = (rng.usize(..2), Vec::new());
         steps[..own].iter().for_each(|step| gates.extend_from_slice(step));
         let scratch = with_job(json!({
             "qubits": 6, "initial_state": [0, 1, 2], "observable": observable, "gates": gates, "max_length": 4,
