@@ -157,11 +157,10 @@ pub const FILE_CLOCK_LEAD: Duration = Duration::from_secs(300);
 /// The requests that rank 0 is shown at a time, so that it can answer them in one pass.
 pub const REQUESTS_AT_ONCE: usize = 8;
 
-/// Their bytes, unless the first alone has more. Each machine holds them once, and the first machine three times.
-pub const REQUEST_BYTES_AT_ONCE: usize = 8 << 20;
-
-/// The launcher reads no further request while those without an answer take this much.
-pub const WAITING_REQUEST_BYTES: usize = 2 * REQUEST_BYTES_AT_ONCE;
+/// The launcher reads no further request while those without an answer take this much, or this part of the free memory.
+/// Rank 0 is shown half as much at a time, unless the first alone has more.
+pub const WAITING_REQUEST_BYTES: u64 = 16 << 20;
+pub const WAITING_REQUEST_PARTS: u64 = 64;
 
 /// The newest exchanges that each machine's timeline keeps. A file then stays under about 60 MB.
 pub fn traced_exchanges(machines: usize) -> usize {

@@ -47,7 +47,7 @@ pub use launch::{Hosts, Launch, Placement, Reckoning};
 pub use launcher::{DefaultFolder, exit_on_early_signals, make_room_for_files, run, serve_child, tell_refusal};
 pub use net::{is_own, resolve_all};
 pub use recap::RecapSource;
-pub use room::{Room, shelf_folder};
+pub use room::{Room, has_room_for, read_ahead_bytes, shelf_folder};
 pub use system::{
     OWN_PROGRAM, blame, default_parent_dir, free_memory_bytes, mappable_bytes, prepare_for_limits, return_freed_memory,
     stop_signals,

@@ -1,8 +1,10 @@
 //! How much of a host's memory the ranks of a launch may take.
 
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
-use crate::system::{default_parent_dir, free_memory_bytes, is_in_memory};
+use crate::bounds::{WAITING_REQUEST_BYTES, WAITING_REQUEST_PARTS};
+use crate::system::{default_parent_dir, free_memory_bytes, is_in_memory, private_bytes};
 use crate::{Launch, Pace, Placement};
 
 /// An agent's own size, with its buffers for cuts and second copies.
@@ -48,6 +50,17 @@ impl Room {
         let _watch = crate::DiskWatch::over_folder(launch);
         Self::measure(agents, copies, launch.dir.as_deref())
     }
+}
+
+/// How far a launcher reads ahead of its answers. It is measured once.
+pub fn read_ahead_bytes() -> usize {
+    static BYTES: OnceLock<u64> = OnceLock::new();
+    *BYTES.get_or_init(|| WAITING_REQUEST_BYTES.min(free_memory_bytes() / WAITING_REQUEST_PARTS)) as usize
+}
+
+/// Whether this process may take so much more. It must keep room to encode what it holds, and for its lists to grow.
+pub fn has_room_for(bytes: u64) -> bool {
+    free_memory_bytes() > bytes + private_bytes(std::process::id()) / 2
 }
 
 /// Where ranks keep their shelves, given the state folder if there is one: in it, or in the nearest folder above it that

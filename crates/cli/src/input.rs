@@ -7,10 +7,10 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use hashferry_agent::{Blocking, DiskWatch};
+use hashferry_agent::{Blocking, DiskWatch, has_room_for};
 use hashferry_workloads::{Job, job};
 
-use crate::error::{Error, Result, usage};
+use crate::error::{Error, Result, budget, usage};
 use crate::limits;
 
 /// `-` is standard input.
@@ -49,8 +49,11 @@ fn read(path: &Path, most_bytes: u64, timeout: Option<Duration>) -> Result<Vec<u
 
 /// A launch gives its `timeout`, after which a disk that hangs is named.
 pub fn job(path: &Path, timeout: Option<Duration>) -> Result<Job> {
-    Job::parse(&read(path, job::limits::FILE_BYTES, timeout)?)
-        .map_err(|error| usage(format!("{}: {error}", path.display())))
+    let has_room = || has_room_for(2 * job::limits::BYTES_BETWEEN_LOOKS as u64);
+    Job::parse_while(&read(path, job::limits::FILE_BYTES, timeout)?, has_room).map_err(|error| {
+        let message = format!("{}: {error}", path.display());
+        if error.is_for_memory() { budget(message) } else { usage(message) }
+    })
 }
 
 /// A short file, without its byte-order mark.

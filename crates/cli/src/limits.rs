@@ -14,10 +14,7 @@ pub const SECRET_MIN_BYTES: usize = 16;
 /// Points that are read ahead of the one being evaluated.
 pub const POINTS_AHEAD: usize = 16;
 
-/// The text of the lines without a reply that is taken from a driver's pipe.
-pub const READ_AHEAD_BYTES: usize = 16 << 20;
-
-/// Of those, the lines that have been parsed. Each takes a few hundred bytes, however short it is.
+/// The lines without a reply that have been parsed. Each takes a few hundred bytes, however short it is.
 pub const REPLIES_DUE: usize = 4096;
 
 /// Between the progress lines of a log: often enough to see a stall, and under a megabyte a day.
@@ -51,3 +48,6 @@ pub const DRIVER_CHECK: Duration = Duration::from_millis(500);
 /// Up to this P, `plan` counts a job for several hosts at its own P, which gives an exact figure and takes little
 /// longer than on fewer.
 pub const EXACT_COUNT_PROCESSES: u32 = 256;
+
+/// What the launcher takes to read a step, keep it and pass it on, for each byte of its line.
+pub const BYTES_PER_BYTE_OF_STEP: u64 = 8;

@@ -14,8 +14,8 @@ use rustix::net::{
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// The longest message. The largest real ones are results and address lists.
-pub const MAX_MESSAGE_BYTES: usize = 1 << 28;
+/// The longest message. The largest real ones are results and address lists. A job at all its limits has one of about 550 MiB.
+pub const MAX_MESSAGE_BYTES: usize = 1 << 30;
 
 const MAX_FILES: usize = 5;
 

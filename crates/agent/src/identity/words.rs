@@ -106,13 +106,13 @@ impl Names<'_> {
         let (mut paths, mut name_start) = (Vec::new(), 0);
         for end in 0..=text.len() {
             let (parent, name) = text[..end].split_at(name_start);
+            let is_name = !matches!(name, b"" | b"." | b"..");
             let is_folder = text.get(end) == Some(&b'/');
-            if name.len() > NAME_BYTES || (is_folder && !matches!(name, b"" | b"." | b"..") && !self.has(parent, name))
-            {
+            if name.len() > NAME_BYTES || (is_folder && is_name && !self.has(parent, name)) {
                 break;
             } else if is_folder {
                 name_start = end + 1;
-            } else if ends_at(text, end) && !name.is_empty() && self.has(parent, name) {
+            } else if ends_at(text, end) && is_name && self.has(parent, name) {
                 paths.push(&text[..end]);
             }
         }

@@ -7,8 +7,8 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use hashferry_control::{Requests, random_bytes};
 use rustix::process::{Resource, getrlimit};
 
-use crate::bounds::{REQUEST_BYTES_AT_ONCE, REQUESTS_AT_ONCE, WAITING_REQUEST_BYTES};
-use crate::mailbox;
+use crate::bounds::REQUESTS_AT_ONCE;
+use crate::{mailbox, read_ahead_bytes};
 
 /// What a request takes while it waits, with its place in the queue and the allocator's share.
 fn held_bytes(request: &[u8]) -> usize {
@@ -47,7 +47,7 @@ impl Queue {
                 if !offer(Some(request)) {
                     return;
                 }
-                while bytes >= WAITING_REQUEST_BYTES {
+                while bytes >= read_ahead_bytes() {
                     let Ok(fewer) = freed.recv() else { return };
                     bytes -= fewer;
                 }
@@ -76,7 +76,7 @@ impl Queue {
     pub fn oldest(&self) -> Option<Requests> {
         let mut bytes = self.waiting.front()?.len();
         // They go into a memory file, which `ulimit -f` holds like any other.
-        let most_bytes = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX).min(REQUEST_BYTES_AT_ONCE as u64);
+        let most_bytes = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX).min(read_ahead_bytes() as u64 / 2);
         let further = self.waiting.iter().take(REQUESTS_AT_ONCE).skip(1).take_while(|request| {
             bytes += request.len();
             bytes as u64 <= most_bytes
@@ -109,7 +109,7 @@ mod tests {
                 queue.push(offered.recv().unwrap());
             }
             offered.try_iter().for_each(|request| queue.push(request));
-            assert!(queue.waiting.len() * BYTES < WAITING_REQUEST_BYTES + BYTES);
+            assert!(queue.waiting.len() * BYTES < read_ahead_bytes() + BYTES);
             let (id, shown) = queue.oldest().unwrap();
             assert_eq!((shown[0][0], shown.len()), (number as u8, 2.min(20 - number)));
             assert!(!queue.settle(id + 1) && queue.settle(id) && !queue.settle(id));

@@ -55,7 +55,8 @@ pub fn solve(arguments: &Solve) -> Result<()> {
         launcher.file_of_points = path.metadata().ok().filter(|file| file.is_file());
     }
     let mut series = Series::new(&job, arguments);
-    let job = PackedJob::new(job);
+    let mut job = PackedJob::new(job);
+    job.is_served = mode.serve;
     let watch = DiskWatch::over_folder(&launcher.launch);
     let setting = Setting::new(&job, options, &cluster);
     drop(watch);

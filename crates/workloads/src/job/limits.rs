@@ -45,3 +45,6 @@ pub const READINGS: u64 = 1 << 20;
 
 /// The gates of a block, of which every two must be shown to commute. A sixfold excitation has 2,048.
 pub const BLOCK_GATES: u64 = 1 << 12;
+
+/// The strings that are read between two looks at the free memory.
+pub const BYTES_BETWEEN_LOOKS: usize = 1 << 20;

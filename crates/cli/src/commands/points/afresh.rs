@@ -2,7 +2,7 @@
 
 use std::io;
 
-use hashferry_agent::RecapSource;
+use hashferry_agent::{RecapSource, has_room_for};
 use hashferry_workloads::answer::{Fresh, Outcome};
 use hashferry_workloads::job::PauliJob;
 use hashferry_workloads::pauli::{self, Broken, Dialogue, Found, Input, Standing};
@@ -12,6 +12,7 @@ use super::lines::{Ahead, Line, Ticket};
 use super::{Place, Server, evaluated};
 use crate::display::{Evaluation, operator_name, say};
 use crate::error::{budget, failed, usage};
+use crate::limits::BYTES_PER_BYTE_OF_STEP;
 
 #[derive(Serialize)]
 #[serde(untagged)]
@@ -156,6 +157,11 @@ impl Server {
 
     /// Asks the ranks, and keeps what their commits may not.
     fn reply(&self, dialogue: &mut Dialogue<'_>, line: &[u8], next: Option<&[u8]>) -> Result<pauli::Reply, Broken> {
+        let is_new_step = dialogue.name_step(line).is_some_and(|(_, is_new)| is_new);
+        if is_new_step && !has_room_for(BYTES_PER_BYTE_OF_STEP * line.len() as u64) && PauliJob::is_step(line) {
+            dialogue.skip_step();
+            return Ok(pauli::Reply::TooLarge("the first host has too little free memory to keep another step".into()));
+        }
         if self.replies().kept.is_none() {
             return dialogue.reply(line, next);
         }

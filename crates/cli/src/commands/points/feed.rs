@@ -5,9 +5,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 
-use hashferry_agent::Blocking;
-
-use crate::limits::READ_AHEAD_BYTES;
+use hashferry_agent::{Blocking, read_ahead_bytes};
 
 const BLOCK_BYTES: usize = 64 << 10;
 
@@ -46,7 +44,7 @@ impl Feed {
     fn fill(&self, pipe: &File) -> io::Result<()> {
         let mut buffer = vec![0; BLOCK_BYTES];
         loop {
-            drop(self.wait_until(|state| state.held_bytes < READ_AHEAD_BYTES || state.is_awaited));
+            drop(self.wait_until(|state| state.held_bytes < read_ahead_bytes() || state.is_awaited));
             let bytes = match Blocking(pipe).read(&mut buffer)? {
                 0 => return Ok(()),
                 count => &buffer[..count],
@@ -106,8 +104,8 @@ mod tests {
         let (reader, mut writer) = io::pipe().unwrap();
         rustix::io::ioctl_fionbio(&reader, true).unwrap();
         let mut feed = Feed::start(OwnedFd::from(reader).into()).unwrap();
-        let sent: Vec<u8> = (0..READ_AHEAD_BYTES + (1 << 20)).map(|place| (place % 251) as u8).collect();
-        let (ahead, rest) = sent.split_at(READ_AHEAD_BYTES);
+        let sent: Vec<u8> = (0..read_ahead_bytes() + (1 << 20)).map(|place| (place % 251) as u8).collect();
+        let (ahead, rest) = sent.split_at(read_ahead_bytes());
         ahead.chunks(10_007).for_each(|piece| writer.write_all(piece).unwrap());
         let mut got = Vec::new();
         std::thread::scope(|scope| {

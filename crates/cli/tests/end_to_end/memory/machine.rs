@@ -154,3 +154,47 @@ fn the_launcher_does_not_keep_a_large_observable_as_it_has_read_it() {
     });
     assert!(large_bytes < small_bytes + (8 << 20), "{large_bytes} against {small_bytes}");
 }
+
+#[test]
+fn term_values_and_readings_are_counted_too() {
+    let (term, gates) = (json!({"pauli": "Z0", "coefficient": 1}), vec![json!({"pauli": "X0", "parameter": 0}); 40]);
+    let mut job = json!({"kind": "pauli", "qubits": 1000, "observable": [&term], "gates": gates, "parameters": [0.3]});
+    job["evaluate_at"] = json!(Vec::from_iter((0..20).map(|angle| [angle])));
+    let values = json!({"observable": vec![term; 30_000], "term_values": true});
+    let readings =
+        json!({"gradient": false, "preparation": [], "weights": true, "values_of_last": Vec::from_iter(1..=40)});
+    for fields in [values, readings] {
+        let mut job = job.clone();
+        job.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+        assert_survives_the_smallest_cgroup(&job, "-n 2");
+    }
+}
+
+#[test]
+fn a_job_that_cannot_be_read_in_the_free_memory_is_refused() {
+    let (scratch, Some(cgroup)) = (Scratch::new(), memory_cgroup(48 << 20)) else { return };
+    let terms = Vec::from_iter((0..2000).map(|first| json!({"majorana": [first, 19_999], "coefficient": 1})));
+    scratch.write("job.json", json!({"kind": "pauli", "qubits": 10_000, "observable": terms, "gates": []}).to_string());
+    cgroup.run(&scratch, "solve job.json -n 2").expect(3, &["too little free memory to read"]);
+}
+
+#[test]
+fn long_points_are_read_no_further_ahead_than_there_is_room_for() {
+    let (scratch, Some(cgroup)) = (Scratch::new(), memory_cgroup(44 << 20)) else { return };
+    let point = json!(vec![1; 100_000]);
+    scratch.vary("three-qubits.json", "job.json", json!({"parameters": point, "evaluate_at": [], "errors": false}));
+    scratch.write("points", format!("{point}\n").repeat(40));
+    assert_not_killed(&cgroup.run(&scratch, "solve job.json -n 1 --points points").expect(0, &[]));
+}
+
+#[test]
+fn a_step_that_the_launcher_has_no_room_to_keep_gets_an_error() {
+    let (scratch, Some(cgroup)) = (Scratch::new(), memory_cgroup(36 << 20)) else { return };
+    let fields = json!({"gradient": false, "preparation": [], "evaluate_at": [], "max_terms": 100});
+    scratch.vary("three-qubits.json", "job.json", fields);
+    let step = json!({"grow": vec![json!({"pauli": "X0", "parameter": 0}); 2000], "at": "start"});
+    scratch.write("steps", format!("{step}\n").repeat(200));
+    let finished = cgroup.run(&scratch, "solve job.json -n 1 --points steps").expect(1, &[]);
+    assert_not_killed(&finished);
+    assert!(finished.stdout.contains("too little free memory to keep another step"));
+}

@@ -17,6 +17,7 @@ use node::Node;
 use super::{Job, PauliJob, Query, Rebuild, Step, limits};
 
 const BYTE_ORDER_MARK: char = '\u{feff}';
+const NO_ROOM: &str = "this host has too little free memory to read the job's strings";
 const LINE_ENDS: [char; 2] = ['\n', '\r'];
 
 /// What is wrong with a job, and where.
@@ -43,6 +44,11 @@ impl fmt::Display for JobError {
 }
 
 impl JobError {
+    /// The job may be sound, but there was no room to read it.
+    pub fn is_for_memory(&self) -> bool {
+        self.cause == NO_ROOM
+    }
+
     /// An error at the first character after `before`.
     fn after(before: &str, path: String, cause: String) -> Self {
         let last_line = before.rsplit(LINE_ENDS).next().unwrap_or_default();
@@ -96,15 +102,26 @@ fn text(bytes: &[u8]) -> Result<&str, JobError> {
 impl Job {
     /// Reads and checks the contents of a job file.
     pub fn parse(bytes: &[u8]) -> Result<Self, JobError> {
-        type Reader = fn(node::Object<'_>) -> Result<Job, JobError>;
-        let kinds: [(_, Reader); 2] = [("synthetic", synthetic::job), ("pauli", pauli::job)];
+        Self::parse_while(bytes, || true)
+    }
+
+    /// The same, but it gives up once `has_room` says no. A short file can spell out very long strings.
+    pub fn parse_while(bytes: &[u8], has_room: fn() -> bool) -> Result<Self, JobError> {
         let root = Node::root(text(bytes)?)?;
         let object = root.object()?;
-        object.required("kind")?.choice(&kinds)?(object)
+        let is_pauli = object.required("kind")?.choice(&[("synthetic", false), ("pauli", true)])?;
+        if is_pauli { pauli::job(object, has_room) } else { synthetic::job(object) }
     }
 }
 
 impl PauliJob {
+    /// Whether it has the field `grow`.
+    pub fn is_step(bytes: &[u8]) -> bool {
+        text(bytes)
+            .and_then(Node::root)
+            .is_ok_and(|root| root.object().is_ok_and(|line| line.optional("grow").is_some()))
+    }
+
     /// Reads `{"grow": [...]}`, and checks those gates against the job's own.
     pub fn parse_step(&self, bytes: &[u8]) -> Result<Step, JobError> {
         readout::step(self, Node::root(text(bytes)?)?)

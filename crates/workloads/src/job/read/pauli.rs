@@ -41,10 +41,10 @@ const FIELDS: &[&str] = &[
     "max_terms",
 ];
 
-pub fn job(object: Object<'_>) -> Result<Job, JobError> {
+pub fn job(object: Object<'_>, has_room: fn() -> bool) -> Result<Job, JobError> {
     let object = object.only(FIELDS)?;
     let qubits = object.required("qubits")?.whole(1..=limits::QUBITS)? as u32;
-    let mut strings = Strings::new(qubits);
+    let mut strings = Strings { has_room, ..Strings::new(qubits) };
     let observable = observable(object.required("observable")?, &mut strings)?;
     let parameters = object.optional("parameters");
     let count = parameters.map_or(Ok(0), |list| list.list(limits::PARAMETERS, |_| Ok(())).map(|all| all.len()))?;
@@ -273,14 +273,30 @@ pub struct Strings {
     qubits: u32,
     /// The factors that Majorana strings may still come to.
     room: u64,
+    has_room: fn() -> bool,
+    /// About what has been read since that was last asked.
+    unchecked_bytes: usize,
 }
 
 impl Strings {
     pub fn new(qubits: u32) -> Self {
-        Self { qubits, room: limits::FACTORS }
+        Self { qubits, room: limits::FACTORS, has_room: || true, unchecked_bytes: 0 }
     }
 
     fn read(&mut self, node: Node<'_>, entry: &Object<'_>) -> Result<Phased, JobError> {
+        let mut read = self.spell_out(node, entry)?;
+        read.string.shrink_to_fit();
+        self.unchecked_bytes += size_of_val(&read.string[..]) + 2 * size_of::<Gate>();
+        if self.unchecked_bytes > limits::BYTES_BETWEEN_LOOKS {
+            self.unchecked_bytes = 0;
+            if !(self.has_room)() {
+                return Err(node.error(super::NO_ROOM));
+            }
+        }
+        Ok(read)
+    }
+
+    fn spell_out(&mut self, node: Node<'_>, entry: &Object<'_>) -> Result<Phased, JobError> {
         let Some(list) = entry.optional("majorana") else {
             return Ok(Phased { string: string(entry.required("pauli")?, self.qubits)?, power: 0 });
         };
@@ -311,8 +327,8 @@ pub fn observable(list: Node<'_>, strings: &mut Strings) -> Result<Vec<Term>, Jo
         let entry = node.object()?.only(&["pauli", "coefficient", "majorana"])?;
         let read = strings.read(node, &entry)?;
         let sign = read.sign();
-        let place = *places.entry(read.string).or_insert_with_key(|pauli| {
-            terms.push(Term { pauli: pauli.clone(), coefficient: 0.0 });
+        let place = *places.entry(read.string).or_insert_with(|| {
+            terms.push(Term { pauli: Vec::new(), coefficient: 0.0 });
             terms.len() - 1
         });
         let coefficient = entry.required("coefficient")?;
@@ -322,6 +338,7 @@ pub fn observable(list: Node<'_>, strings: &mut Strings) -> Result<Vec<Term>, Jo
         }
         Ok(())
     })?;
+    places.into_iter().for_each(|(pauli, place)| terms[place].pauli = pauli);
     Ok(terms)
 }
 
