@@ -21,7 +21,7 @@ CONSTANTS = [float, int, np.float64, str, np.int64, bool, type(None), complex, b
 CONSTANTS += [np.dtype(code).type for code in "?" + np.typecodes["AllFloat"] + np.typecodes["AllInteger"]]
 
 # A later one would keep an array read-only.
-_PROTOCOL = 4
+PROTOCOL = 4
 _BLOCK_ELEMENTS = 1 << 15
 _HOOKS = {"__new__", "__reduce__", "__reduce_ex__", "__getstate__", "__setstate__", "__getattr__"}
 
@@ -34,7 +34,7 @@ class _Elements:
         return self.array.__reduce__()
 
 
-class _Pickler(pickle.Pickler):
+class Pickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         if type(value) is np.ndarray and not value.dtype.hasobject:
             # A copy's dtype is a new object, which would give the same value another pickle.
@@ -66,8 +66,8 @@ def _members_of_numpy_generators() -> dict[type, tuple[str, ...]]:
 
 def dumps(value: object) -> bytes:
     if type(value) in (int, float, bool, str):
-        return pickle.dumps(value, _PROTOCOL)
-    _Pickler(file := io.BytesIO(), _PROTOCOL).dump(value)
+        return pickle.dumps(value, PROTOCOL)
+    Pickler(file := io.BytesIO(), PROTOCOL).dump(value)
     return file.getvalue()
 
 
@@ -103,7 +103,7 @@ def compared_as(value: Any) -> object:
     if (sparse := sys.modules.get("scipy.sparse")) and sparse.issparse(value):
         return _entries(value)
     reducer: Callable[[Any], Any] | None = copyreg.dispatch_table.get(type(value))
-    parts = reducer(value) if reducer else value.__reduce_ex__(_PROTOCOL)
+    parts = reducer(value) if reducer else value.__reduce_ex__(PROTOCOL)
     if isinstance(parts, str):
         return parts
     maker, arguments, state, elements, items, *_ = list(parts) + [None] * 3
@@ -141,11 +141,31 @@ def add_shares(first: Any, second: Any) -> Any:
     """numpy would stretch one shape to fit another, which keeps the total only of a lone zero."""
     shapes = [np.shape(share) for share in (first, second) if np.ndim(share) or share != 0]
     if len(set(shapes)) > 1:
-        raise InputError(
-            "a `sum` variable cannot move to another number of processes, since its shares have the shapes "
-            f"{shapes[0]} and {shapes[1]}; the folder is unchanged, and carries on at the old number"
-        )
-    return first + second
+        raise _cannot_move(f"have the shapes {shapes[0]} and {shapes[1]}")
+    try:
+        with np.errstate(over="ignore"):
+            total = first + second
+    except OverflowError:
+        total = None
+    if total is None or _has_overflowed(first, second, total):
+        raise _cannot_move("overflow when they are added")
+    return np.asarray(total) if np.ndarray in (type(first), type(second)) else total
+
+
+def _has_overflowed(first: Any, second: Any, total: Any) -> bool:
+    """Integers of 64 bits are taken to wrap on purpose."""
+    if isinstance(total, int):
+        return False
+    if (dtype := np.result_type(total)).kind in "fc":
+        return bool(np.any(np.isfinite(first + 0.0) & np.isfinite(second + 0.0) & ~np.isfinite(total)))
+    return dtype.itemsize < 8 and bool(np.any(np.add(first, second, dtype=np.int64) != total))
+
+
+def _cannot_move(reason: str) -> InputError:
+    return InputError(
+        f"a `sum` variable cannot move to another number of processes, since its shares {reason}; "
+        "the folder is unchanged, and carries on at the old number"
+    )
 
 
 def zero_like(value: Any) -> Any:

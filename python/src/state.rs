@@ -1,6 +1,7 @@
 //! Safe points and restoring.
 //!
-//! Each name is two regions: a pickled head that says what it is, and the bytes of an array or a table's keys.
+//! Each name is two regions: a pickled head that says what it is, and the bytes of an array or a table's keys. Names
+//! that share something are pickled together, in the head of the first.
 
 use std::cell::OnceCell;
 use std::sync::Arc;
@@ -16,11 +17,12 @@ use crate::array::{self, Array};
 use crate::error::{UsageError, ensure, in_python};
 use crate::pickle::loads;
 use crate::table::PyTable;
-use crate::world::PyWorld;
+use crate::world::{PyWorld, Session};
 
 const ARRAY: &str = "array";
 const TABLE: &str = "table";
-const OBJECT: &str = "object";
+const GROUP: &str = "group";
+const MEMBER: &str = "member";
 
 fn head_region(name: &str) -> String {
     format!("head of {name}")
@@ -50,6 +52,7 @@ struct Saved {
 }
 
 impl Saved {
+    /// One that has no body has yet to get its head.
     fn new(name: String, value: &Bound<'_, PyAny>, is_appended: bool) -> PyResult<Self> {
         let py = value.py();
         // A subclass may hold more than its elements, such as a mask.
@@ -67,7 +70,7 @@ impl Saved {
                 let needed = "a Table, or a C-contiguous array of plain data";
                 return Err(PyTypeError::new_err(format!("'{name}' can be appended only if it is {needed}")));
             }
-            _ => (OBJECT, value.clone(), Body::None),
+            _ => return Ok(Self { name, head: Vec::new(), body: Body::None }),
         };
         let head = py.import("pickle")?.call_method1("dumps", ((form, detail),))?.extract()?;
         Ok(Self { name, head, body })
@@ -93,15 +96,50 @@ struct State {
 
 impl State {
     fn collect(&self, py: Python<'_>) -> PyResult<Vec<Saved>> {
-        let mut all = Vec::<Saved>::new();
+        let (mut all, objects, mut tables) = (Vec::<Saved>::new(), PyDict::new(py), Vec::new());
         for (values, is_appended) in [(&self.rewritten, false), (&self.appended, true)] {
             for (name, value) in values.iter().flat_map(|values| values.bind(py).iter()) {
                 let name: String = name.extract()?;
                 ensure!(all.iter().all(|saved| saved.name != name), UsageError, "'{name}' is saved twice");
+                if value.is_instance_of::<PyTable>() {
+                    ensure!(
+                        !tables.contains(&value.as_ptr()),
+                        UsageError,
+                        "'{name}' is a table that has another name too"
+                    );
+                    tables.push(value.as_ptr());
+                } else {
+                    objects.set_item(&name, &value)?;
+                }
                 all.push(Saved::new(name, &value, is_appended)?);
             }
         }
+        let arrays = Vec::from_iter(all.iter().filter(|one| matches!(one.body, Body::Array(_))).map(|one| &one.name));
+        let heads = py.import("hashferry._names")?.call_method1("heads", (objects, arrays))?.cast_into::<PyDict>()?;
+        for saved in &mut all {
+            if let Some(head) = heads.get_item(&saved.name)? {
+                (saved.head, saved.body) = (head.extract()?, Body::None);
+            }
+        }
         Ok(all)
+    }
+}
+
+impl Session {
+    fn read_group<'py>(&mut self, py: Python<'py>, first: &str, old_rank: Option<u32>) -> PyResult<Bound<'py, PyAny>> {
+        let head = self.call(py, |world| read::<u8>(world, old_rank, &head_region(first)))?;
+        loads(&PyBytes::new(py, &head))?.get_item(1)
+    }
+
+    /// Each is handed out once, so that the session keeps none alive.
+    fn restored_member<'py>(
+        &self,
+        py: Python<'py>,
+        name: &str,
+        old_rank: Option<u32>,
+    ) -> PyResult<Option<Bound<'py, PyAny>>> {
+        let Some(group) = self.restored_groups.get(&old_rank).map(|group| group.bind(py)) else { return Ok(None) };
+        group.contains(name)?.then(|| group.call_method1("pop", (name,))).transpose()
     }
 }
 
@@ -118,6 +156,7 @@ impl PyWorld {
         if !session.has_passed_safe_point {
             state.collect(py)?;
             session.has_passed_safe_point = true;
+            session.restored_groups.clear();
         }
         session.call(py, |world| {
             let held = OnceCell::new();
@@ -160,6 +199,9 @@ impl PyWorld {
     ) -> PyResult<Bound<'py, PyAny>> {
         let (py, mut session) = (default.py(), self.session()?);
         ensure!(!session.has_passed_safe_point, UsageError, "'{name}' must be restored before the first safe point");
+        if let Some(member) = session.restored_member(py, name, old_rank)? {
+            return Ok(member);
+        }
         let head = session.call(py, |world| read::<u8>(world, old_rank, &head_region(name)))?;
         if head.is_empty() {
             let is_new = old_rank.is_none() && !session.call(py, |world| Ok(world.is_resumed()))?;
@@ -180,6 +222,13 @@ impl PyWorld {
             TABLE => {
                 let keys = session.call(py, |world| read(world, old_rank, &body_region(name)))?;
                 Ok(Bound::new(py, PyTable::from_keys(&self.budget, detail.extract()?, keys)?)?.into_any())
+            }
+            GROUP | MEMBER => {
+                let group =
+                    if form == GROUP { detail } else { session.read_group(py, &detail.to_string(), old_rank)? };
+                let members = group.cast::<PyDict>()?.clone().unbind();
+                session.restored_groups.entry(old_rank).or_insert(members);
+                group.call_method1("pop", (name,))
             }
             _ => Ok(detail),
         }

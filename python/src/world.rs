@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use hashferry::{Alarm, Budget, Result, World};
 use pyo3::prelude::*;
+use pyo3::types::PyDict;
 
 use crate::budget::PyBudget;
 use crate::error::{UsageError, ensure, in_python, raise, report};
@@ -46,6 +47,8 @@ pub struct Session {
     /// A replay has begun, and holds the buffers that any other exchange would use.
     pub is_replaying: bool,
     pub has_passed_safe_point: bool,
+    /// By old rank, the names that came back together with one that has been restored.
+    pub restored_groups: BTreeMap<Option<u32>, Py<PyDict>>,
     pub is_entered: bool,
     /// How many sections are under way.
     pub sections: usize,
@@ -110,6 +113,7 @@ impl PyWorld {
             failure: None,
             is_replaying: false,
             has_passed_safe_point: false,
+            restored_groups: BTreeMap::new(),
             is_entered: false,
             sections: 0,
         };

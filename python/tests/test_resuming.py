@@ -47,7 +47,7 @@ def test_a_mistake_is_refused_in_the_first_run(name: str) -> None:
 def test_a_resize_that_would_be_wrong_is_refused(name: str, tmp_path: Path) -> None:
     stop(tmp_path / "state", name)
     # Shares are added only where ranks merge.
-    size = 1 if name == "partial_sums_of_two_shapes" else 3
+    size = 1 if name.startswith("partial_sums") else 3
     refused = run_ranks(f"-n {size} --resize --dir {tmp_path}/state", CASES, name)
     assert (refused.returncode, cases.RESIZE_REFUSED[name] in refused.stderr) == (2, True), refused.stderr
     assert run_ranks(f"-n 2 --dir {tmp_path}/state", CASES, name).returncode == 0
@@ -110,3 +110,31 @@ def test_no_difference_between_ranks_is_committed(what: str, tmp_path: Path, mon
     refused = run_ranks(f"-n 2 --dir {tmp_path}/state --commit-interval 1h", program, what)
     assert (refused.returncode, "differ" in refused.stderr) == (1, True), refused.stderr
     assert "committed round" not in refused.stderr
+
+
+def test_a_lone_ranks_table_of_its_own_moves_only_on_the_users_word(tmp_path, monkeypatch):
+    def launch(options):
+        return run_ranks(f"{options} --dir {tmp_path}/state", CASES, "every_rank_holds_a_table")
+
+    assert launch("-n 1 --commit-interval 1h").returncode == 0
+    refused = launch("-n 2 --resize")
+    assert (refused.returncode, "HASHFERRY_TRUST_TABLES=1" in refused.stderr) == (2, True), refused.stderr
+    monkeypatch.setenv("HASHFERRY_TRUST_TABLES", "1")
+    assert json.loads(launch("-n 2 --resize").stdout) == {"every_rank_holds_a_table": 10}
+
+
+FORGETFUL = """
+import hashferry
+
+with hashferry.join("forgetful") as world:
+    history = []
+    world.steps(2, history.append)
+    world.write("history.txt", lambda draft: draft.write_text(str(history)))
+"""
+
+
+def test_a_file_that_differs_after_restarts_fails_the_test_of_resuming(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("forgetful.py").write_text(FORGETFUL)
+    tested = command("test-resume", "-n", 1, "--", sys.executable, "forgetful.py")
+    assert (tested.returncode, 'history.txt" is written differently' in tested.stderr) == (1, True), tested.stderr

@@ -147,7 +147,12 @@ pub unsafe extern "C" fn hf_is_saved(world: *mut hf_world, name: *const c_char, 
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_saved_bytes(world: *const hf_world, name: *const c_char, bytes: *mut u64) -> hf_status {
     enter(world, |state| {
-        let saved = state.world.saved_bytes(text(name, "name")?);
+        let name = text(name, "name")?;
+        if state.world.inherited_size().is_some() {
+            // This only notes that the solver may take the region for new.
+            let _ = state.world.saved().has(name);
+        }
+        let saved = state.world.saved_bytes(name);
         out(bytes, "bytes")?.write(saved);
         Ok(())
     })

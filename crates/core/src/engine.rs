@@ -5,7 +5,7 @@
 //!
 //! | to | use |
 //! | --- | --- |
-//! | refuse a call, or do work that must not be left half done | [`require!`], [`all_or_fail`], [`steps_after_check`] |
+//! | refuse a call, or do work that must not be left half done | [`require!`], [`all_or_fail`], [`steps_after_check`], [`fetch_without_change`] |
 //! | have ranks that differ in its options refused | [`World::expect_alike`] |
 //! | learn its room, and say how its size stands | [`admission`], [`admission_mut`], [`all_have_margin`], [`show_building`] |
 //! | send bytes in [posts](World::post), and have values follow them | [`PostedRoute`], [`put_number`], [`age_posts`], [`trim_posts`], [`hand`] |
@@ -26,7 +26,7 @@ pub use hashferry_router::wire::{number_bytes, put_number, take_number};
 pub use crate::admission::Admission;
 pub use crate::agent::Writer;
 use crate::commit::Occasion;
-pub use crate::commit::{Commits, LazyArray, ORIGIN_REGION, Spare};
+pub use crate::commit::{Commits, LazyArray, ORIGIN_REGION, REHEARSAL_FILES, Spare};
 #[doc(inline)]
 pub use crate::error::require;
 pub use crate::layer::{
@@ -37,7 +37,7 @@ pub use crate::limits::{BLOCK, GROUP_RANKS, HUGE_FROM_START_BYTES};
 pub use crate::memory::{Charges, Seal};
 pub use crate::round::PostedRoute;
 pub use crate::shelf::{Shelf, ShelfReader, Shelving};
-pub use crate::state::{cannot_move, read_old_ranks, steps_after_check};
+pub use crate::state::{cannot_move, fetch_without_change, read_old_ranks, steps_after_check};
 pub use crate::vector::bounds;
 pub use crate::world::packed_layers::{
     has_part_in, pack_layer, replay_opposed_layers, replay_packed_layer, show_packed_layers,

@@ -345,6 +345,32 @@ def partial_sums_of_two_shapes(job):
     yield
 
 
+@case(RESIZE_REFUSED, "overflow when they are added")
+def partial_sums_fill_their_type(job):
+    job.add(1, counts := job.variable(np.zeros(2, np.int32), kind=Variable.sum), 2**30)
+    yield
+    return job.once(lambda: job.all_reduce(counts.value.astype(int))).tolist()
+
+
+# Tables that a resize would have to guess about
+
+
+@case(RESIZE_REFUSED, "claim the slots of all")
+def two_tables_carry_the_layers(job):
+    table, _ = job.table()
+    for carrier in table, hashferry.Keys(job.world, "other keys"):
+        carrier.carry_layers()
+    job.once(lambda: job.edges(table, 5))
+    yield
+
+
+def every_rank_holds_a_table(job):
+    table = hashferry.Keys(job.world, "rates")
+    job.once(lambda: table.insert(np.arange(10)))
+    yield
+    return job.once(lambda: job.all_reduce(len(table)))
+
+
 # Builds
 
 

@@ -84,8 +84,8 @@ struct Pass<'a> {
 
 /// A tape's value, and the elements of the arrays that can hold it.
 trait Elements: Value + Send + Sync {
-    type Plain: Plain;
-    type Signed: Plain;
+    type Plain: Plain + Send + Sync;
+    type Signed: Plain + Send + Sync;
 }
 
 macro_rules! elements {
@@ -107,13 +107,17 @@ where
 }
 
 /// `None` if the array does not have elements of type `E`.
-fn replay_over<E: Plain, V: Elements>(
+fn replay_over<E: Plain + Send + Sync, V: Elements>(
     tape: &AddTape<V>,
     world: &mut World,
     &Pass { direction, values, .. }: &Pass<'_>,
     weigh: impl FnMut(Entries<'_>, &[V], &mut [V]),
 ) -> Option<Result<()>> {
     if let Some(column) = values.part::<Cells<E>>() {
+        let (given, needed) = (column.width(), size_of::<V>() / size_of::<E>());
+        if given != needed {
+            return Some(Err(Error::Usage(format!("`values` has the width {given}, and the tape {needed}"))));
+        }
         Some(tape.replay_viewed(world, direction, column, weigh))
     } else if let Some(array) = values.part::<Buffer<E>>() {
         Some(tape.replay_viewed(world, direction, array, weigh))

@@ -37,6 +37,16 @@ static void make(hf::World& world, std::string_view mistake) {
     if (mistake == "build") world.build([&] { heat[0] += 1; });
     if (mistake == "freed") world.once([&] { (void)hf::Column<double>(std::move(heat)); });
     if (mistake == "swapped") world.steps(2, [&](uint64_t) { std::swap(heat, next); });
+    if (mistake == "tape-function") {
+        hf::PairTape<double, 1> tape(world, "tape", hf::LinearHash(1));
+        const auto slots = [&] { return ++*total, std::vector<uint32_t>(); };
+        tape.compile(keys, slots, slots);
+    }
+    if (mistake == "tape-width") {
+        hf::AddTape<double> tape(world, "tape");
+        hf::Column<std::complex<double>> wide(keys, "wide");
+        hf::check(hf_add_tape_replay(world.get(), tape.get(), HF_FORWARD, wide.get(), nullptr, nullptr));
+    }
     if (mistake == "ignored") hf_once(world.get(), ignore_a_failure, world.get(), nullptr, 0);
     if (mistake == "handed-on") hf_once(world.get(), hand_on_a_refusal, world.get(), nullptr, 0);
     if (mistake == "failed") hf_once(world.get(), fail_and_go_on, world.get(), nullptr, 0);

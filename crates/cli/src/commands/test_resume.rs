@@ -1,10 +1,11 @@
 //! `hashferry test-resume`: runs a solver straight through, and again with a restart at its safe points.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
+use hashferry::engine::REHEARSAL_FILES;
 use hashferry_control::{REHEARSAL_STOP, env};
 use indicatif::ProgressBar;
 
@@ -16,11 +17,15 @@ use crate::launch::own_command;
 /// A safe point's place, and each region's name and digest there.
 type SafePoint = (String, Vec<(String, String)>);
 
+const NO_DIFFERENCE: &str = "all that is saved is the same";
+
 struct Run {
     /// What was published, or else the last line that rank 0 printed.
     result: Option<String>,
     /// By rank.
     safe_points: Vec<Vec<SafePoint>>,
+    /// The path of each file that `write` has made, and the digest of its last form.
+    files: BTreeMap<String, String>,
     restarts: u64,
 }
 
@@ -41,10 +46,18 @@ pub fn test_resume(arguments: &TestResume) -> Result<()> {
     let ends_alike = straight.safe_points.iter().zip(&resumed.safe_points).all(|(a, b)| a.last() == b.last());
     if straight.result != resumed.result || (straight.result.is_none() && !ends_alike) {
         let [straight, resumed] = [straight, resumed].map(|run| run.result.unwrap_or_default());
-        let difference = difference.unwrap_or_else(|| "all that is saved is the same".to_owned());
+        let difference = difference.as_deref().unwrap_or(NO_DIFFERENCE);
         return Err(failed(format!(
             "the solver goes on from something that it does not save: {difference}\n  \
              straight through: {straight}\n  with restarts:    {resumed}"
+        )));
+    }
+    let mut paths = straight.files.keys().chain(resumed.files.keys());
+    if let Some(path) = paths.find(|&path| straight.files.get(path) != resumed.files.get(path)) {
+        return Err(failed(format!(
+            "{path} is written differently with restarts, and is left as that run wrote it. Unless it holds a time, the \
+             solver goes on from something that it does not save: {}",
+            difference.as_deref().unwrap_or(NO_DIFFERENCE)
         )));
     }
     if let Some(difference) = difference.filter(|_| !ends_alike) {
@@ -83,7 +96,9 @@ fn run(arguments: &TestResume, folder: &Path, every: u64, expected_restarts: u64
         if fs::remove_file(traces.join(REHEARSAL_STOP)).is_err() {
             progress.finish_and_clear();
             let safe_points = (0..arguments.processes).map(|rank| read_trace(traces.join(rank.to_string()))).collect();
-            return Ok(Run { result: published.or(printed), safe_points, restarts });
+            let list = fs::read_to_string(traces.join(REHEARSAL_FILES)).unwrap_or_default();
+            let files = list.lines().filter_map(name_and_digest).collect();
+            return Ok(Run { result: published.or(printed), safe_points, files, restarts });
         }
         progress.inc(1);
     }
@@ -94,10 +109,13 @@ fn read_trace(path: PathBuf) -> Vec<SafePoint> {
     let safe_point = |line: &str| {
         let mut fields = line.split('\t');
         let place = fields.next().unwrap_or_default().to_owned();
-        let regions = fields.filter_map(|field| field.rsplit_once(' '));
-        (place, regions.map(|(name, digest)| (name.to_owned(), digest.to_owned())).collect())
+        (place, fields.filter_map(name_and_digest).collect())
     };
     fs::read_to_string(path).unwrap_or_default().lines().map(safe_point).collect()
+}
+
+fn name_and_digest(text: &str) -> Option<(String, String)> {
+    text.rsplit_once(' ').map(|(name, digest)| (name.to_owned(), digest.to_owned()))
 }
 
 /// The earliest safe point at which the runs saved different things, in words.

@@ -39,6 +39,7 @@ pub use self::lazy::LazyArray;
 use self::leash::Leash;
 use self::peak::Peak;
 use self::readable::Reader;
+pub use self::rehearsal::REHEARSAL_FILES;
 use self::rehearsal::Rehearsal;
 use self::result::Publication;
 pub use self::save::Save;
@@ -88,6 +89,10 @@ pub struct Commits {
     pub(crate) is_saving_work: bool,
     /// The regions of old ranks that the solver has read.
     inherited_names: Vec<String>,
+    /// Those that it has asked for, even if it has read nothing of them.
+    asked_of_old_ranks: Vec<String>,
+    /// Those that it has asked of its own rank after a resize, where all are missing.
+    asked_in_vain: Vec<String>,
     pub(crate) has_moved_layers: bool,
     has_reported_kept: bool,
     pub(crate) rehearsal: Option<Rehearsal>,
@@ -165,6 +170,8 @@ impl Commits {
             has_said_old_commit_stays: false,
             is_saving_work: false,
             inherited_names: Vec::new(),
+            asked_of_old_ranks: Vec::new(),
+            asked_in_vain: Vec::new(),
             has_moved_layers: false,
             has_reported_kept: false,
             rehearsal: None,

@@ -1,14 +1,19 @@
 //! A rank's part in `hashferry test-resume`: it notes what each safe point names, and stops at some.
 
 use std::fs::{File, OpenOptions};
-use std::io::{BufRead, BufReader, Write};
-use std::path::PathBuf;
+use std::io::{self, BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
 
 use hashferry_control::{REHEARSAL_STOP, env as names};
+use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{Commits, Save, region_name};
 use crate::round::Rounds;
 use crate::{Error, Result};
+
+/// The file in a rehearsal's folder with a line for each file that `write` has made: its quoted path, and a digest.
+#[doc(hidden)]
+pub const REHEARSAL_FILES: &str = "files";
 
 /// Gives the solver's place in words, if it has steps.
 pub(crate) type DescribePlace<'a> = &'a dyn Fn() -> Option<String>;
@@ -22,6 +27,20 @@ pub(crate) struct Rehearsal {
     resumed_line: String,
     trace: File,
     folder: PathBuf,
+}
+
+impl Rehearsal {
+    /// Notes what a `write` has put at a path.
+    pub(crate) fn note_file(&self, path: &Path) -> io::Result<()> {
+        let (mut file, mut hasher) = (BufReader::new(File::open(path)?), Xxh3Default::new());
+        while let piece @ [_, ..] = file.fill_buf()? {
+            let len = piece.len();
+            hasher.update(piece);
+            file.consume(len);
+        }
+        let mut list = OpenOptions::new().create(true).append(true).open(self.folder.join(REHEARSAL_FILES))?;
+        list.write_all(format!("{path:?} {:x}\n", hasher.digest()).as_bytes())
+    }
 }
 
 impl Commits {

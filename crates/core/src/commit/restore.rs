@@ -100,8 +100,26 @@ impl Commits {
         is_first
     }
 
+    /// After a resize, a solver may start afresh or go on, but not do each with some of its state. Rank 0 judges, since
+    /// it may read for all.
+    pub(crate) fn check_mixes_no_old_and_new_state(&mut self) -> Result<()> {
+        if self.rank != 0 || self.inherited.is_none() || self.owner.is_some() || self.inherited_names.is_empty() {
+            return Ok(());
+        }
+        for name in std::mem::take(&mut self.asked_in_vain) {
+            if !self.asked_of_old_ranks.contains(&name) && self.inherited(0)?.stream_len(&region_stream(&name)) > 0 {
+                return Err(Error::Input(format!(
+                    "the solver goes on with state of the old ranks, but has taken {name:?} as a new job would, though \
+                     they have saved it; after a resize, restore it from an old rank or not at all. The folder is unchanged"
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// A solver that has missed one value and left another unread has misspelt a name, and started that part afresh.
-    pub(super) fn check_values_were_found(&self) -> Result<()> {
+    pub(super) fn check_values_were_found(&mut self) -> Result<()> {
+        self.check_mixes_no_old_and_new_state()?;
         let unread = self.regions.0.iter().find(|(_, one)| matches!(one.contents, Contents::Value(_)) && !one.was_read);
         let Some((missing, (stream, _))) = self.missing_value.as_ref().zip(unread) else { return Ok(()) };
         Err(Error::Usage(format!(

@@ -113,6 +113,13 @@ impl Saved<'_> {
     /// The length in bytes of a region, once it is known that it may be read.
     fn find(&mut self, name: &str, wanted: &Contents) -> Result<Option<u64>> {
         let (stream, commits) = (region_stream(name), &mut *self.commits);
+        if commits.inherited.is_some() {
+            let asked = match self.source {
+                Source::OldRank { .. } => &mut commits.asked_of_old_ranks,
+                Source::Own | Source::Nothing => &mut commits.asked_in_vain,
+            };
+            asked.extend(asked.iter().all(|other| other != name).then(|| name.to_owned()));
+        }
         let (stored, streams) = match &mut self.source {
             Source::Own => (commits.regions.get_mut(&stream), &commits.streams),
             Source::OldRank { streams, regions, .. } => (regions.get_mut(&stream), &*streams),

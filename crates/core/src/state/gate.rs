@@ -47,6 +47,8 @@ pub(super) struct Gate {
     pub was_passed: Flag,
     /// Earlier releases' commits lack that step, and would have its sections at another level.
     pub is_new_step: Flag,
+    /// That step has begun a round, from which any key that it inserts may have come.
+    pub has_begun_round: Flag,
     pub has_shown_layers: Flag,
     /// A build that runs again has listed the layers, and may have found more the first time.
     pub has_shown_too_few_layers: Flag,
@@ -62,6 +64,7 @@ pub(super) struct Gate {
 impl Gate {
     pub fn open(&self, build_depth: usize) {
         self.build_depth.store(build_depth, Relaxed);
+        self.has_begun_round.set(false);
         self.is_open.raise();
     }
 
@@ -92,6 +95,8 @@ pub(super) struct Access {
     pub was_written: Flag,
     /// A build is running again, and the part is not as that found it the first time.
     pub is_stale: Flag,
+    /// It is a table with keys that nothing has chosen for this rank.
+    pub has_unrouted_keys: Flag,
     /// It holds what the commit has.
     pub was_read_back: Flag,
 }
@@ -104,8 +109,19 @@ pub(super) enum Role {
 
 impl Access {
     pub fn new(name: &str, form: u64, gate: Arc<Gate>, role: Role, depth: usize) -> Self {
-        let (type_name, was_written, is_stale, was_read_back) = Default::default();
-        Self { name: name.to_owned(), type_name, form, gate, role, depth, was_written, is_stale, was_read_back }
+        let (type_name, was_written, is_stale, has_unrouted_keys, was_read_back) = Default::default();
+        Self {
+            name: name.to_owned(),
+            type_name,
+            form,
+            gate,
+            role,
+            depth,
+            was_written,
+            is_stale,
+            has_unrouted_keys,
+            was_read_back,
+        }
     }
 
     pub fn table(&self) -> Option<&Weak<Held<dyn Part>>> {

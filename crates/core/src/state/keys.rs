@@ -13,7 +13,7 @@ use super::gate::{Access, Role};
 use super::loans::{Loan, Loans, offset_in};
 use super::moving::{Shape, cannot_move};
 use super::section::with_own_rounds;
-use super::{Cells, Column, Declared, Part, Source};
+use super::{Cells, Column, Declared, Part, Source, State};
 use crate::error::require;
 use crate::limits::BLOCK;
 use crate::memory::{Buffer, Plain};
@@ -133,6 +133,17 @@ impl Keys {
     /// For C, whose room for the slots may lie in a column. If that moves, `address` moves with it.
     #[doc(hidden)]
     pub fn insert_and_follow(&self, keys: &[u64], slots: &mut Buffer<u32>, address: &mut usize) -> Result<()> {
+        self.insert_chosen(keys, slots, address, self.part.0.access.gate.has_begun_round.get())
+    }
+
+    /// `are_routed` says that the keys would be others at another P.
+    fn insert_chosen(
+        &self,
+        keys: &[u64],
+        slots: &mut Buffer<u32>,
+        address: &mut usize,
+        are_routed: bool,
+    ) -> Result<()> {
         let old_slots = slots.len();
         // A build may send to the keys that there are.
         if self.part.is_read_only() {
@@ -148,7 +159,11 @@ impl Keys {
         part.insert(keys, slots, self.loans(), address).inspect_err(|_| {
             slots.truncate(old_slots);
             part.take_back(old_words);
-        })
+        })?;
+        if !are_routed && part.table.keys().len() > old_words {
+            self.part.0.access.has_unrouted_keys.raise();
+        }
+        Ok(())
     }
 
     /// Appends the slot of each key to `slots`, or [`Table::ABSENT`]. Any number of threads may do so at once.
@@ -172,7 +187,7 @@ impl Keys {
             own.clear();
             own.extend(block.chunks(width).filter(|key| world.owner(hash(key)) == world.rank()).flatten());
             slots.clear();
-            self.insert(&own, &mut slots)?;
+            self.insert_chosen(&own, &mut slots, &mut 0, true)?;
         }
         Ok(())
     }
@@ -213,6 +228,7 @@ impl Keys {
     pub fn clear(&self) -> Result<()> {
         self.part.try_write()?.with_unpinned_columns(|part, rows| {
             part.leave_loans_behind(rows, self.loans())?;
+            self.part.0.access.has_unrouted_keys.set(false);
             part.table = Table::new(&part.budget, part.shape.words);
             rows.iter_mut().try_for_each(|rows| rows.set_rows(0))
         })
@@ -228,9 +244,15 @@ impl Keys {
     ///
     /// It is for layers that no [`build`](World::build) could make again, since building is faster and smaller.
     pub fn carry_layers(&self, world: &mut World, kind_of: impl Fn(Layer) -> RoundKind) -> Result<()> {
-        if !world.state.lacks_layers {
+        let State { carrier, lacks_layers, place, .. } = &mut world.state;
+        if let Some(first) = carrier.as_ref().filter(|first| **first != self.shape.name && place.is_catching_up()) {
+            let reason = format!("both {first:?} and {:?} claim the slots of all of them", self.shape.name);
+            return world.all_or_fail("the splitting of layers", |_| Err(cannot_move("the layers", &reason)));
+        }
+        if !*lacks_layers {
             return Ok(());
         }
+        *carrier = Some(self.shape.name.clone());
         if world.state.place.will_rebuild() || world.inherited_size() > Some(world.size()) {
             return Err(cannot_move(
                 "the layers",

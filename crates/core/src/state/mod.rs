@@ -7,6 +7,7 @@
 
 mod column;
 mod declared;
+mod fetching;
 mod gate;
 mod keys;
 mod loans;
@@ -26,6 +27,7 @@ use std::sync::Arc;
 
 pub use self::column::{Cells, Column};
 pub use self::declared::{Declared, Source};
+pub use self::fetching::fetch_without_change;
 use self::gate::Gate;
 pub use self::keys::Keys;
 pub use self::loans::Loan;
@@ -75,6 +77,8 @@ pub(crate) struct State {
     lacks_new_steps: bool,
     /// That commit has layers that no build would bring back at another P, and they have not been moved.
     pub lacks_layers: bool,
+    /// The table whose keys have split them.
+    carrier: Option<String>,
     /// The rounds run and the layers retained when the present stretch between steps began.
     between_since: (u64, u64),
     /// The steps that have ended. A commit keeps the count, so that a resumed run compares where the first would have.
@@ -95,6 +99,10 @@ impl State {
         self.is_used.then(|| self.place.to_string())
     }
 
+    pub fn note_round(&self) {
+        self.gate.has_begun_round.raise();
+    }
+
     /// The solver has seen the layers or the round counter, which a commit holds too. So no section may follow.
     pub fn note_look(&self) {
         self.gate.has_shown_layers.raise();
@@ -108,4 +116,9 @@ impl State {
             self.gate.has_shown_too_few_layers.raise();
         }
     }
+}
+
+/// Whether the user has set this variable of the environment to 1.
+fn is_vouched_for(variable: &str) -> bool {
+    std::env::var_os(variable).is_some_and(|value| value == "1")
 }

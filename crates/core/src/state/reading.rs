@@ -5,9 +5,12 @@
 
 use super::part::AnyPart;
 use super::section::with_own_rounds;
-use super::{cannot_move, read_old_ranks};
+use super::{cannot_move, is_vouched_for, read_old_ranks};
 use crate::error::require;
 use crate::{Error, Result, Saved, World};
+
+/// A user sets it to 1 to vouch that the keys of a lone rank's tables belong only at their owners.
+const TRUST_TABLES: &str = "HASHFERRY_TRUST_TABLES";
 
 /// Those of rank 0's names for which `is_here` holds on all ranks. All ranks must call it.
 fn common_names(world: &mut World, names: Vec<String>, is_here: impl Fn(&String) -> bool) -> Result<Vec<String>> {
@@ -75,7 +78,16 @@ pub(super) fn read_back(world: &mut World, held: &AnyPart) -> Result<()> {
     // Before the C++ header named types, it saved signed bytes as unsigned.
     world.commits.has_bytes_without_sign =
         !held.access.type_name.is_empty() && saved.as_ref().is_none_or(|saved| saved.type_name.is_empty());
-    if world.inherited_size().is_some() {
+    held.access.has_unrouted_keys.set(saved.as_ref().is_some_and(|saved| saved.has_unrouted_keys));
+    if let Some(old_size) = world.inherited_size() {
+        // On one rank, every key lies at its owner.
+        if old_size == 1 && held.access.has_unrouted_keys.get() && !is_vouched_for(TRUST_TABLES) {
+            let reason = format!(
+                "`insert` has added keys that came from no round, and on one rank nothing tells whether every rank \
+                 needs those (if only their owners do, launch with {TRUST_TABLES}=1)"
+            );
+            return Err(cannot_move(&format!("{name:?}"), &reason));
+        }
         return with_own_rounds(world, |world| part.inherit(name, world));
     }
     part.restore(name, &mut world.saved())?;

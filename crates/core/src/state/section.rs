@@ -229,6 +229,7 @@ pub(super) fn pass_with_state(world: &mut World, occasion: Occasion) -> Result<(
             name: held.access.name.clone(),
             type_name: held.access.type_name.clone(),
             placement: part.placement(),
+            has_unrouted_keys: held.access.has_unrouted_keys.get(),
         });
         save.value(TYPES_REGION, &Types { parts: types.collect(), results: place.result_types().collect() });
         names.zip(&guards).for_each(|(name, part)| part.save(name, save));

@@ -24,6 +24,7 @@ pub(super) struct PartType {
     pub type_name: String,
     /// See [`Part::placement`](crate::Part::placement).
     pub placement: u64,
+    pub has_unrouted_keys: bool,
 }
 
 impl PartType {

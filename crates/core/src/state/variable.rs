@@ -78,6 +78,7 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Variable<T> {
         T: Summand,
     {
         let add = |sum: &mut T, share: &T| {
+            check_has_room(sum.has_room_for(share))?;
             sum.add_share(share);
             Ok(())
         };
@@ -223,6 +224,7 @@ impl<T: Plain> Replicated<T> {
         T: Value,
     {
         let add = |sums: &mut Buffer<T>, shares: &Buffer<T>| {
+            check_has_room(sums.iter().zip(shares.iter()).all(|(sum, share)| sum.has_room_for(share)))?;
             sums.iter_mut().zip(shares.iter()).for_each(|(sum, &share)| sum.combine(share));
             Ok(())
         };
@@ -296,6 +298,10 @@ impl<T: Plain> DerefMut for Replicated<T> {
     fn deref_mut(&mut self) -> &mut [T] {
         &mut self.values
     }
+}
+
+fn check_has_room(has_room: bool) -> Result<()> {
+    if has_room { Ok(()) } else { Err(cannot_move("a `sum` variable", "its shares overflow when they are added")) }
 }
 
 fn is_own(name: &str) -> Error {

@@ -158,7 +158,9 @@ impl Writing {
                 }
                 draft.sync_all()?;
             }
-            names.iter().try_for_each(|name| fs::rename(drafts.join(name), self.folder.join(name)))
+            names.iter().try_for_each(|name| fs::rename(drafts.join(name), self.folder.join(name)))?;
+            let Some(rehearsal) = &world.commits.rehearsal else { return Ok(()) };
+            names.iter().try_for_each(|name| rehearsal.note_file(&self.folder.join(name)))
         })?;
         self.drafts.close(world)
     }

@@ -134,7 +134,8 @@ impl World {
 
     /// Leaves the job in good order, once every rank has finished.
     pub fn finish(mut self) -> Result<()> {
-        match finish_steps(&mut self).and_then(|()| self.commits.report_what_was_read()) {
+        let checked = finish_steps(&mut self).and_then(|()| self.commits.check_mixes_no_old_and_new_state());
+        match checked.and_then(|()| self.commits.report_what_was_read()) {
             Ok(()) => self.leave(),
             Err(error) => Err(self.fail(error)),
         }

@@ -14,6 +14,7 @@ impl World {
         combine: Combine,
         receive: impl FnMut(Arrivals<'_>) -> Result<()>,
     ) -> Result<Route> {
+        self.state.note_round();
         self.rounds.open_round(records, combine, receive)
     }
 
@@ -26,6 +27,7 @@ impl World {
         records: Records<'_>,
         receive: impl FnMut(Arrivals<'_>) -> Result<()>,
     ) -> Result<Route> {
+        self.state.note_round();
         self.rounds.shift_round(shift, records, receive)
     }
 
@@ -36,6 +38,7 @@ impl World {
         records: Records<'_>,
         receive: impl FnMut(Arrivals<'_>) -> Result<()>,
     ) -> Result<Route> {
+        self.state.note_round();
         self.rounds.round(kind, records, receive)
     }
 
@@ -86,6 +89,7 @@ impl World {
     /// # }).unwrap();
     /// ```
     pub fn post(&mut self, sizes: &mut [u32], has_more: bool) -> Result<Post<'_>> {
+        self.state.note_round();
         self.rounds.post(sizes, has_more, self.size())
     }
 

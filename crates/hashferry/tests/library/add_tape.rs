@@ -145,3 +145,34 @@ fn each_misuse_is_an_error() {
         assert!(matches!(&outcome, Err(Error::Usage(message)) if message.contains(words)), "{words}: {outcome:?}");
     }
 }
+
+#[test]
+fn layers_that_each_wait_for_the_last_take_room_in_proportion_to_their_number() {
+    let routing_bytes = |layers: u64| {
+        let mut right = Vec::from_iter(1..=4000u64);
+        for key in (0..layers).flat_map(|layer| (layer as usize % 100..4000).step_by(100)) {
+            right[(key + 1) % 4000] = right[(key + 1) % 4000].wrapping_add(right[key]);
+        }
+        let solve = |world: &mut World| {
+            let (table, values, tape) = declare(world, 4000, AddOptions::default())?;
+            world.steps(layers, |world, layer| {
+                let own = table.table().keys().to_vec();
+                let senders = (0..).zip(own).filter(|(_, key)| key % 100 == layer % 100);
+                let (slots, keys): (Vec<u32>, Vec<u64>) = senders.map(|(slot, key)| (slot, (key + 1) % 4000)).unzip();
+                let sends = Sends { slots: &slots, keys: &keys, hashes: &table.hashes(&keys)?, ..Sends::default() };
+                tape.record(world, sends, |keys, slots| table.find(keys, slots))
+            })?;
+            tape.finish(world, |keys, slots| table.find(keys, slots))?;
+            world.once(|_| restart(&table, &values))?;
+            tape.replay(world, Direction::Forward, &values, |_, from, to| to.copy_from_slice(from))?;
+            world.once(|world| {
+                assert!(table.table().keys().iter().map(|&key| &right[key as usize]).eq(values.read().iter()));
+                let mut bytes = [world.stats()?.routing_bytes];
+                world.all_reduce(&mut bytes, u64::max).map(|()| bytes[0])
+            })
+        };
+        local::run(2, solve).unwrap()[0]
+    };
+    let [short, long] = [200, 400].map(routing_bytes);
+    assert!(long <= 2 * short, "{short} bytes grow to {long}");
+}

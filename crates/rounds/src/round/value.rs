@@ -8,26 +8,41 @@ use crate::memory::Plain;
 pub trait Value: Plain {
     /// Adds `other` to this. It is called only in rounds that were built with [`Combine::Equal`](crate::Combine).
     fn combine(&mut self, other: Self);
+
+    /// Whether a wider type would give another sum. Integers of 64 bits and more are taken to wrap on purpose.
+    fn overflows_with(&self, _other: &Self) -> bool {
+        false
+    }
 }
 
 macro_rules! values {
-    ($add:expr => $($number:ty),+) => {$(
+    ($add:expr, $overflows:expr => $($number:ty),+) => {$(
         impl Value for $number {
             #[inline]
             fn combine(&mut self, other: Self) {
                 *self = $add(*self, other);
             }
+
+            fn overflows_with(&self, other: &Self) -> bool {
+                let overflows: fn(Self, Self) -> bool = $overflows;
+                overflows(*self, *other)
+            }
         }
     )+};
 }
 
-values!(Self::wrapping_add => u8, u16, u32, u64, u128, i8, i16, i32, i64, i128);
-values!(std::ops::Add::add => f32, f64);
+values!(Self::wrapping_add, |a, b| a.checked_add(b).is_none() => u8, u16, u32, i8, i16, i32);
+values!(Self::wrapping_add, |_, _| false => u64, u128, i64, i128);
+values!(std::ops::Add::add, |a, b| a.is_finite() && b.is_finite() && !(a + b).is_finite() => f32, f64);
 
 impl<V: Value, const N: usize> Value for [V; N] {
     #[inline]
     fn combine(&mut self, other: Self) {
         self.iter_mut().zip(other).for_each(|(mine, theirs)| mine.combine(theirs));
+    }
+
+    fn overflows_with(&self, other: &Self) -> bool {
+        self.iter().zip(other).any(|(mine, theirs)| mine.overflows_with(theirs))
     }
 }
 
@@ -66,6 +81,11 @@ pub trait Summand {
 
     /// Makes it a zero of the same shape.
     fn clear_share(&mut self);
+
+    /// Whether adding `other` keeps the total. If not, a resize that would add them is refused.
+    fn has_room_for(&self, _other: &Self) -> bool {
+        true
+    }
 }
 
 impl<V: Value> Summand for V {
@@ -75,6 +95,10 @@ impl<V: Value> Summand for V {
 
     fn clear_share(&mut self) {
         self.zero();
+    }
+
+    fn has_room_for(&self, other: &Self) -> bool {
+        !self.overflows_with(other)
     }
 }
 
@@ -88,4 +112,14 @@ impl<S: Summand + Clone> Summand for Vec<S> {
     fn clear_share(&mut self) {
         self.iter_mut().for_each(S::clear_share);
     }
+
+    fn has_room_for(&self, other: &Self) -> bool {
+        self.iter().zip(other).all(|(mine, theirs)| mine.has_room_for(theirs))
+    }
+}
+
+#[test]
+fn narrow_shares_have_no_room_for_a_sum_that_wraps() {
+    assert!(vec![[1, i32::MAX - 1]].has_room_for(&vec![[1, 1], [2, 2]]) && u64::MAX.has_room_for(&1));
+    assert!(!vec![[1, i32::MAX]].has_room_for(&vec![[1, 1]]) && !f32::MAX.has_room_for(&f32::MAX));
 }

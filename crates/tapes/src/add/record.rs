@@ -10,6 +10,16 @@ use crate::{Resolve, resolve_checked, slots_needed};
 /// Measuring the load takes a reduction, so after its first layers a tape lets this many pass between two.
 const MEASURED_LAYERS: u64 = 16;
 
+/// A send that has waited for more waves than this shows that they take in more layers than they get through.
+const MOST_WAITED_WAVES: u64 = 2;
+
+/// The sends that wait for a later wave, since they read what an earlier layer has yet to write.
+#[derive(PartialEq)]
+enum Backlog {
+    Small,
+    Growing,
+}
+
 impl<V: Value> Additions<V> {
     /// See [`AddTape::record`](crate::AddTape::record).
     pub fn record(
@@ -52,7 +62,15 @@ impl<V: Value> Additions<V> {
         };
         self.head.lone += u64::from(is_lone);
         self.note(layer);
-        self.measure(world)
+        if self.measure(world)? == Backlog::Growing {
+            // Each wave would store again all that waits, so the tape goes on with a layer an exchange.
+            self.head.schedule = *self.head.options.schedule.insert(WaveSchedule::default());
+            while !self.builder().is_drained(world)? {
+                let layer = self.retain_wave(world, self.open_kind(), resolve)?;
+                self.note(layer);
+            }
+        }
+        Ok(())
     }
 
     /// Makes one of the exchanges that end the recording, and returns whether it must be called again.
@@ -142,20 +160,26 @@ impl<V: Value> Additions<V> {
 
     /// Chooses the next waves from the load of the last layers. A wave is never longer than all before it together, so
     /// a few light layers at the start cannot make it large.
-    fn measure(&mut self, world: &mut World) -> Result<()> {
+    fn measure(&mut self, world: &mut World) -> Result<Backlog> {
         let head = &mut self.head;
         let ([layers, sends], all_layers) = (head.unmeasured, u64::from(head.layers));
         if head.options.schedule.is_some() || layers < MEASURED_LAYERS.min(all_layers / 2) {
-            return Ok(());
+            return Ok(Backlog::Small);
         }
-        let mut totals = [u64::from(head.slots), sends];
+        let (waiting, earliest) = self.builder.as_ref().map_or((0, None), WaveBuilder::backlog);
+        let waited = earliest.map_or(0, |step| all_layers - u64::from(step));
+        let is_late = waited > MOST_WAITED_WAVES * head.schedule.layers_per_wave;
+        let mut totals = [u64::from(head.slots), sends, waiting, is_late.into()];
         world.all_reduce(&mut totals, u64::saturating_add)?;
-        let [slots, sends] = totals;
+        let [slots, sends, waiting, late_ranks] = totals;
+        if waiting > sends && late_ranks > 0 {
+            return Ok(Backlog::Growing);
+        }
         let load = Load { slots, sending_one_in: slots.saturating_mul(layers) / sends.max(1) };
         head.schedule = WaveSchedule::for_load(load, head.options.targets, world.size());
         head.schedule.layers_per_wave = head.schedule.layers_per_wave.min(all_layers);
         head.unmeasured = [0; 2];
-        Ok(())
+        Ok(Backlog::Small)
     }
 }
 

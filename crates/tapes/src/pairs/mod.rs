@@ -279,7 +279,9 @@ impl<V: Value + Send + Sync> PairTape<V> {
             let copy = |slots: &[u32]| Buffer::collect(world.budget(), slots.iter().copied());
             let (inputs, outputs) = match &mut ends {
                 Some(ends) => ends,
-                None => ends.insert((copy(&terms.inputs.open()?)?, copy(&terms.outputs.open()?)?)),
+                None => ends.insert(engine::fetch_without_change(world, || {
+                    Ok((copy(&terms.inputs.open()?)?, copy(&terms.outputs.open()?)?))
+                })?),
             };
             let keys = terms.keys.open()?;
             let terms = Terms { keys: &keys[..], inputs: &inputs[..], outputs: &outputs[..] };

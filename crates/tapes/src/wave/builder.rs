@@ -185,6 +185,11 @@ impl WaveBuilder {
         Ok(pending == [0])
     }
 
+    /// The sends that wait for another wave, and the earliest step among them.
+    pub(crate) fn backlog(&self) -> (u64, Option<u32>) {
+        (self.steps.len() as u64, self.steps.first().copied())
+    }
+
     fn has_sends(&self) -> bool {
         // A contribution is held only for a send that is blocked.
         !self.slots.is_empty() || !self.deferrer.is_empty()

@@ -1,0 +1,21 @@
+# A resize guessed what state meant
+
+**Found by** two models that wrote none of the code, testing the bindings and following others' leads.
+
+Each of these gave a wrong answer with status 0. Each is now refused with 2, and the folder stays whole.
+
+| how it showed | cause | what is refused |
+| --- | --- | --- |
+| A solver moved its values, and took `restore("step", 0)` for its place: 3276800 for 102400. | After a resize, a rank's own regions are missing, as in a new job. | Reading state of the old ranks, while a name that they saved was asked for only in vain. |
+| Shares of `int32` wrapped as ranks merged: -2589934592 for 6000000000. | They were added in their own type. | A sum that wraps a narrow integer or overflows a float. An array of no axes also stays one. |
+| A table of rates that every rank inserts was dealt out: 1173 for 4500. | On one rank, every key lies at its owner. | Leaving one rank, if `insert` has added keys in a step before any round. |
+| Two tables each called `carry_layers`: 100246 for 100210. | The second call did nothing. | A second table's claim, in the resize only. |
+
+**What was weighed.** The report would refuse every default after a resize. But a solver may take the default first and then replace it from an old rank, as `resizable.py` does. It would also refuse any key that was
+inserted outside a round, which is how Python inserts all that arrive. Integers of 64 bits still wrap, since checksums rely on that.
+
+**What it cost.** A solver that picks its own keys with `owns` and then calls `insert` needs `HASHFERRY_TRUST_TABLES=1` to leave one rank.
+
+**What remains.** A table that every rank fills after a round of the same step is still dealt out from one rank. So is one in a commit of an earlier release.
+
+**Tests.** `test_a_resized_solver_takes_all_of_its_old_state_or_none`, `test_a_lone_ranks_table_of_its_own_moves_only_on_the_users_word`, and the cases `partial_sums_fill_their_type` and `two_tables_carry_the_layers`.

@@ -1,0 +1,60 @@
+"""Solvers that keep their own place: own_place.py NAME... With STOP in the environment, they end halfway."""
+
+import os
+import sys
+from types import SimpleNamespace
+
+import numpy as np
+
+import hashferry
+
+
+def shared_generator():
+    random = np.random.default_rng(1)
+    return {
+        "source": [random],
+        "sink": SimpleNamespace(random=random),
+    }, lambda state: state["source"][0].integers(1000) - state["sink"].random.integers(1000)
+
+
+def views():
+    def advance(state):
+        state["inner"][:] += state["grid"][:-2]
+        state["mirrored"][0][0] += state["same"][3]
+        return state["grid"] @ np.arange(10)
+
+    grid = np.ones(10, int)
+    return {"grid": grid, "same": grid, "inner": grid[1:-1], "mirrored": [grid[::-2]]}, advance
+
+
+def byte_order():
+    keys = np.arange(10).astype(">u8")
+    return (
+        {"chunks": [keys.copy()], "strided": keys[::2]},
+        lambda state: (
+            hashferry.mixing_hash(state["chunks"][0]).sum() + hashferry.mixing_hash(state["strided"].copy()).sum()
+        ),
+    )
+
+
+def order_of_a_set():
+    waiting = set(range(5000))
+    for key in range(5000):
+        if key % 101:
+            waiting.discard(key)
+    return {"waiting": waiting}, lambda state: state["waiting"].pop()
+
+
+with hashferry.join("own place") as world:
+    solvers = [globals()[name]() for name in sys.argv[1:]]
+    first = {"results": []} | {name: value for names, _ in solvers for name, value in names.items()}
+    state = {name: world.restore(name, value) for name, value in reversed(first.items())}
+    for name in os.environ.get("INHERITED", "").split():
+        state[name] = world.restore(name, None, old_rank=0)
+    while len(state["results"]) < 6:
+        state["results"].append([int(advance(state)) for _, advance in solvers])
+        world.commit(state)
+        if len(state["results"]) == 3 and "STOP" in os.environ:
+            raise RuntimeError("stopped as asked")
+    if world.rank == 0:
+        world.publish(str(state["results"]))

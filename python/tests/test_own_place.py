@@ -1,0 +1,45 @@
+"""A solver with its own safe points gets back the state that it had, or is refused."""
+
+from pathlib import Path
+
+import pytest
+
+from support import run_ranks
+
+PROGRAM = Path(__file__).parent / "solvers/own_place.py"
+
+
+def stop(folder, *names):
+    with pytest.MonkeyPatch.context() as changed:
+        changed.setenv("STOP", "1")
+        stopped = run_ranks(f"-n 2 --dir {folder}/state", PROGRAM, *names)
+    assert "stopped as asked" in stopped.stderr, stopped.stderr
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ["shared_generator", "views", "byte_order"],
+        pytest.param(
+            ["order_of_a_set"],
+            marks=pytest.mark.xfail(strict=True, reason="a known issue: a set comes back in another order"),
+        ),
+    ],
+)
+def test_state_comes_back_as_it_was(names, tmp_path):
+    stop(tmp_path, *names)
+    resumed = run_ranks(f"-n 2 --dir {tmp_path}/state", PROGRAM, *names)
+    assert (resumed.returncode, resumed.stdout) == (0, run_ranks("-n 1", PROGRAM, *names).stdout), resumed.stderr
+
+
+@pytest.mark.parametrize("inherited", ["", "results source sink"])
+def test_a_resized_solver_takes_all_of_its_old_state_or_none(inherited, tmp_path, monkeypatch):
+    def resize(names, options=""):
+        monkeypatch.setenv("INHERITED", names)
+        return run_ranks(f"-n 1 --resize {options} --dir {tmp_path}/state", PROGRAM, "shared_generator")
+
+    right = run_ranks("-n 1", PROGRAM, "shared_generator").stdout
+    stop(tmp_path, "shared_generator")
+    refused = resize("source sink")
+    assert (refused.returncode, 'results" as a new job would' in refused.stderr) == (2, True), refused.stderr
+    assert resize(inherited, "" if inherited else "--accept-loss").stdout == right
