@@ -239,7 +239,10 @@ impl Mesh {
     }
 
     fn accept(&mut self, now: Duration) {
-        while let Some((mut stream, _)) = self.listeners.iter().find_map(|listener| listener.accept().ok()) {
+        for _ in 0..MAX_STRANGERS {
+            let Some((mut stream, _)) = self.listeners.iter().find_map(|listener| listener.accept().ok()) else {
+                return;
+            };
             let strangers = || self.links.iter().filter(|(_, link)| link.dialled.is_none() && link.peer().is_none());
             if let Some((&oldest, _)) = strangers().nth_back(MAX_STRANGERS - 1) {
                 self.close(oldest, now);
@@ -248,6 +251,8 @@ impl Mesh {
             let handshake = stream.set_nodelay(true).and_then(|()| Handshake::answer(&mut stream));
             let _ = handshake.and_then(|handshake| self.add(Link::new(stream, handshake, None, now)));
         }
+        // A flood of calls must not keep the agent from its beats. The rest are taken after its next step.
+        self.next_tending = now;
     }
 
     fn add(&mut self, mut link: Link) -> io::Result<()> {

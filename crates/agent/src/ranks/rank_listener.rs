@@ -10,6 +10,9 @@ use rustix::net::sockopt::socket_peercred;
 
 use crate::bounds::FAREWELL;
 
+/// The calls that can wait at the socket. Further ones wait for room.
+const MAX_WAITING_CALLS: i32 = 4096;
+
 /// Answers a hello with the reason why the rank cannot join.
 pub fn refuse(mut socket: impl AsFd + Write, reason: &str) -> io::Result<()> {
     wire::send_files(&socket, &[])?;
@@ -38,6 +41,7 @@ impl RankListener {
     /// One whose socket another process has opened.
     pub fn around(listener: UnixListener, key: &Secret) -> io::Result<Self> {
         listener.set_nonblocking(true)?;
+        socket2::SockRef::from(&listener).listen(MAX_WAITING_CALLS)?;
         let (name, token) = Self::name_and_token(key);
         Ok(Self { socket: listener, name, token })
     }
@@ -59,7 +63,8 @@ impl RankListener {
 
     /// The next caller of this user's, and its process id. Any user can reach an abstract socket.
     pub fn accept(&self) -> io::Result<Option<(mio::net::UnixStream, u32)>> {
-        loop {
+        // Other users' calls must not keep the agent here. One that comes after these wakes it again.
+        for _ in 0..=MAX_WAITING_CALLS {
             let socket = match self.socket.accept() {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
                 accepted => accepted?.0,
@@ -71,5 +76,6 @@ impl RankListener {
                 return Ok(Some((mio::net::UnixStream::from_std(socket), caller.pid.as_raw_pid() as u32)));
             }
         }
+        Ok(None)
     }
 }
