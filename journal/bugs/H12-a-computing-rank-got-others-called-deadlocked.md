@@ -17,3 +17,4 @@ Agents now report which cut such a rank waits for, and that counts as a wait for
 **Cost.** A true deadlock is named a timeout after the last rank has blocked, and not while any rank computes or waits inside MPI.
 
 **Tests.** `crates/cli/tests/end_to_end/faults/deadlocks.rs` draws layers whose receiver is first late and then deserts. `crates/protocol/src/blame_tests.rs` draws waits, and asserts the very beat of the verdict.
+The first passed without the fix for as long as it drew the late rank too. With rank 1 as the late one, its hub fails under the old rule.

@@ -17,7 +17,7 @@ const FLOOD: usize = 600_000;
 fn draw_layer(world: &mut World, rng: &mut Rng, sink: u32, each: usize) -> Result<Layer> {
     let (rank, size) = (world.rank(), world.size());
     let after = |rank: u32| (rank + 1..).map(|next| next % size).find(|next| *next != sink).unwrap();
-    let (hub, has_hub) = (after(sink), size > 64);
+    let (hub, has_hub) = (0, size > 64);
     let floods: Vec<_> = (0..size).map(|rank| rank == hub || (!has_hub && rng.u8(..4) > 0)).collect();
     let mut receivers = vec![sink; each * usize::from(floods[rank as usize])];
     receivers.extend(if has_hub { vec![hub] } else { vec![after(rank); each] });
@@ -35,7 +35,8 @@ fn draw_layer(world: &mut World, rng: &mut Rng, sink: u32, each: usize) -> Resul
 /// The sink is first late for the replays, and then leaves them out.
 fn dawdle_then_desert(world: &mut World) -> Result<()> {
     let mut rng = Rng::with_seed(std::fs::read_to_string("seed")?.parse().unwrap());
-    let sink = rng.u32(..world.size());
+    // Frames leave in order of rank, so those for this sink hold up most others.
+    let sink = 1;
     let each = if world.size() > 64 { 200 } else { FLOOD / rng.choice([1, 3, 100]).unwrap() };
     let layer = draw_layer(world, &mut rng, sink, each)?;
     let replay = |world: &mut World| {
