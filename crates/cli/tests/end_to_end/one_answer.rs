@@ -51,9 +51,9 @@ fn excitation(rng: &mut Rng) -> Vec<Value> {
 
 #[test]
 fn a_circuit_has_one_answer_as_a_job_as_a_line_and_as_steps() {
-    for seed in 0..24 {
+    for seed in 0..10 {
         let mut rng = Rng::with_seed(seed);
-        let steps = Vec::from_iter((0..6).map(|_| excitation(&mut rng)));
+        let steps = Vec::from_iter((0..14).map(|_| excitation(&mut rng)));
         let observable = Vec::from_iter(
             (0..6)
                 .flat_map(|b| (0..b).map(move |a| [2 * a, 2 * a + 1, 2 * b, 2 * b + 1]))
