@@ -163,6 +163,45 @@ fn the_log_rounds_no_rungs_error_down() {
 }
 
 #[test]
+fn a_probe_that_fills_most_of_the_budget_does_not_end_the_ladder() {
+    let scratch = quench(16, 4, json!({"min_coefficient": 2e-3, "error_terms": 1e6}));
+    let need = scratch.json("plan job.json -n 2")["peak_rss_bytes"].as_u64().unwrap();
+    let fitted = scratch.json(&format!("solve job.json -n 2 --fit --memory {}", need * 11 / 10));
+    assert_eq!(fitted["min_coefficient"], 2e-3);
+}
+
+#[test]
+fn a_ladder_that_ends_at_the_size_of_rounding_does_not_blame_memory() {
+    let gates = Vec::from_iter((0..24).map(|qubit| json!({"pauli": format!("X{qubit}"), "parameter": 0})));
+    let observable = json!([{"pauli": z_factors((1 << 24) - 1), "coefficient": 1}]);
+    let scratch =
+        quench(24, 0, json!({"gates": gates, "observable": observable, "parameters": [std::f64::consts::PI]}));
+    assert_eq!(scratch.json("solve job.json -n 1 --fit --memory 16MiB")["limited_by"], "cut_off");
+}
+
+#[test]
+fn an_ended_ladder_says_if_more_memory_in_all_would_take_it_further() {
+    let scratch = quench(16, 9, json!({}));
+    for (options, has_more) in [
+        ("2 --memory 9MiB", false),
+        ("2 --memory 9MiB", false),
+        ("2 --memory 90MiB", true),
+        ("8 --memory 9MiB --resize", true),
+    ] {
+        let log = scratch.run(&format!("solve job.json --fit --dir state -n {options}")).expect(0, &[]).stderr;
+        assert_eq!(log.contains("ended under a smaller budget"), has_more, "{options}: {log}");
+    }
+}
+
+#[test]
+#[should_panic = "it has committed"]
+fn known_issue_a_ladder_of_which_no_rung_fits_is_refused_after_a_commit() {
+    let scratch = quench(16, 4, json!({"min_coefficient": 1e-2, "error_terms": 1e7}));
+    let log = scratch.run("solve job.json -n 2 --fit --memory 16MiB").expect(3, &[]).stderr;
+    assert!(!log.contains("committed round"), "it has committed");
+}
+
+#[test]
 fn a_ladder_ends_when_its_time_is_up() {
     let fitted = quench(16, 9, json!({})).json("solve job.json -n 3 --fit --within 1us");
     assert_eq!((cut_offs(&fitted), &fitted["limited_by"]), (vec![0.05], &json!("time")));

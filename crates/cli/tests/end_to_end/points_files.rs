@@ -65,6 +65,55 @@ fn a_job_with_no_gradient_keeps_more_answers_than_its_commits_hold_and_ends_with
     assert!(again.stderr.matches("committed round").count() <= 3, "{}", again.stderr);
 }
 
+fn other_circuit(angle: f64) -> String {
+    let gates = json!([{"pauli": "X0", "angle": angle}]);
+    format!("{}\n", json!({"observable": [{"pauli": "Z0", "coefficient": 1}], "gates": gates}))
+}
+
+#[test]
+fn the_answers_to_other_circuits_are_kept_too() {
+    let scratch = Scratch::new();
+    scratch.vary("three-qubits.json", "job.json", json!({"gradient": false}));
+    let lines = |count: u32| String::from_iter((1..=count).map(|line| other_circuit(f64::from(line) / 100.0)));
+    // The job cannot end while its replies fill the pipe.
+    scratch.write("points", lines(20_000));
+    let mut run = scratch.start("solve job.json -n 2 --points points --dir state");
+    (0..=40).for_each(|_| drop(run.next_json()));
+    run.launcher().signal(Signal::TERM);
+    run.finish().expect(75, &[]);
+    scratch.write("points", lines(40));
+    let [again, whole] = ["state", "whole"].map(|dir| {
+        let output =
+            scratch.run(&format!("solve job.json -n 2 --points points --json --dir {dir}")).expect(0, &[]).stdout;
+        let (replies, result) = output.trim_end().rsplit_once('\n').unwrap();
+        (replies.to_owned(), result.parse::<serde_json::Value>().unwrap())
+    });
+    assert_eq!((again.0, &again.1["rounds"]), (whole.0, &again.1["resumed_from_round"]));
+}
+
+#[test]
+fn another_circuit_at_the_top_of_a_file_is_not_taken_for_a_step() {
+    let scratch = Scratch::new();
+    scratch.vary("three-qubits.json", "job.json", json!({"gradient": false, "preparation": []}));
+    for lines in [json!({"grow": [{"pauli": "X0", "angle": 0.3}]}).to_string(), other_circuit(0.3) + "[0.1, 0.2]"] {
+        scratch.write("lines", lines);
+        scratch.run("solve job.json -n 2 --dir state --points lines").expect(0, &[]);
+    }
+}
+
+#[test]
+fn a_launch_without_a_count_keeps_the_build_of_a_line() {
+    let scratch = Scratch::new();
+    scratch.write("points", json!({"build": [0.3, 0.9]}).to_string());
+    let rounds = || {
+        let output = scratch.run("solve ising-ring.json -n 2 --points points --json --dir state").expect(0, &[]).stdout;
+        output.lines().last().unwrap().parse::<serde_json::Value>().unwrap()["rounds"].take()
+    };
+    let first = rounds();
+    std::fs::remove_file(scratch.path("state/count")).unwrap();
+    assert_eq!(rounds(), first);
+}
+
 #[test]
 fn a_file_that_could_not_be_read_through_makes_no_steps() {
     let scratch = Scratch::new();

@@ -81,7 +81,7 @@ impl Climb {
         if from <= finest {
             return Next::End(LadderBound::CutOff);
         }
-        if let Some(full) = last.shares.iter().position(|&share| share >= ENOUGH) {
+        if let Some(full) = (0..2).find(|&kind| self.grown_share(last, kind) >= ENOUGH) {
             return Next::End([LadderBound::Memory, LadderBound::Disk][full]);
         }
         let in_time = seconds.map_or(f64::INFINITY, |seconds| self.growth_in(seconds));
@@ -98,11 +98,18 @@ impl Climb {
         match self.too_fine {
             Some(failed) if from < failed * STEPS[0].powi(2) => Next::End(LadderBound::Memory),
             Some(failed) if wanted <= failed * STEPS[0] => match (from * failed).sqrt().max(from / STEPS[1]) {
-                between if between < FINEST * unit => Next::End(LadderBound::Memory),
+                between if between < FINEST * unit => Next::End(LadderBound::CutOff),
                 between => Next::Try(rounded(between)),
             },
             _ => Next::Try(wanted),
         }
+    }
+
+    /// A rung's share of the disk, or of the memory that the first rung has left. A probe or the results may fill most of
+    /// the memory at any cut-off.
+    fn grown_share(&self, finished: &Finished, kind: usize) -> f64 {
+        let fixed = Some(self.finished[0].shares[kind]).filter(|&share| kind == 0 && share < 1.0).unwrap_or(0.0);
+        (finished.shares[kind] - fixed) / (1.0 - fixed)
     }
 
     fn last_two(&self) -> Option<&[Finished; 2]> {
@@ -119,12 +126,12 @@ impl Climb {
 
     /// How many times the terms would bring one of the shares to the aim.
     fn growth_to_aim(&self, kind: usize) -> f64 {
-        let share = self.finished.last().map_or(0.0, |last| last.shares[kind]);
+        let share = self.finished.last().map_or(0.0, |last| self.grown_share(last, kind));
         let in_proportion = AIM / share;
         // Some of the room goes to buffers that do not grow with the terms.
         let along_line = self.last_two().map(|[before, last]| {
             let added_terms = 1.0 - before.rung.terms as f64 / last.rung.terms as f64;
-            1.0 + added_terms * (AIM - share) / (share - before.shares[kind])
+            1.0 + added_terms * (AIM - share) / (share - self.grown_share(before, kind))
         });
         along_line.filter(|&growth| growth > 1.0).map_or(in_proportion, |growth| growth.min(1.5 * in_proportion))
     }

@@ -37,7 +37,7 @@ pub struct Rung {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum LadderBound {
-    /// It has reached the propagator's own cut-off, or 0.
+    /// It has reached the propagator's own cut-off, or 0, or one that drops no more than rounding does.
     CutOff,
     /// The last rung has used most of the memory, or one just below it did not fit.
     Memory,
@@ -57,7 +57,7 @@ pub struct Ladder {
 }
 
 /// What a commit holds of a ladder. All ranks have the same.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Climbing {
     climb: Climb,
     /// The least memory of any rank, when the shares were measured.
@@ -68,7 +68,12 @@ pub struct Climbing {
 
 impl Climbing {
     pub fn restore(world: &mut World) -> Result<Option<Self>> {
-        common_value(world, REGION)
+        let mut climbing: Option<Self> = common_value(world, REGION)?;
+        if let Some((climbing, old_size)) = climbing.as_mut().zip(world.inherited_size()) {
+            // So much room would give today's ranks the old ones' shares.
+            climbing.room_bytes = climbing.room_bytes.saturating_mul(old_size.into()) / u64::from(world.size());
+        }
+        Ok(climbing)
     }
 
     pub fn save(&self, save: &mut Save<'_>) {
@@ -101,8 +106,8 @@ impl<A: Algebra> Propagator<A> {
         let (finest, warns) = (self.threshold.least(), std::mem::take(&mut self.estimator.warns));
         let seconds = world.broadcast_value(&seconds)?;
         let _margin = world.budget().reserve(size::margin_bytes(world))?;
-        self.take_up_ladder(world)?;
         let unit = self.circuit.largest_sum().filter(|&sum| sum > 0.0).unwrap_or(1.0);
+        self.take_up_ladder(world, |climb| !matches!(climb.next(unit, finest, seconds), Next::End(_)))?;
         let bound = loop {
             let climbing = self.climbing();
             let next = climbing.bound.map_or_else(|| climbing.climb.next(unit, finest, seconds), Next::End);
@@ -132,13 +137,23 @@ impl<A: Algebra> Propagator<A> {
         self.state.climbing.get_or_insert_default()
     }
 
-    fn take_up_ladder(&mut self, world: &mut World) -> Result<()> {
+    fn take_up_ladder(&mut self, world: &mut World, goes_on: impl Fn(&Climb) -> bool) -> Result<()> {
         world.admit_for_now(0)?;
         // An unfinished rung is spare work, which a later attempt can do without.
         self.begin_serving();
         let mut room_bytes = [engine::admission(world).room_bytes()];
         world.all_reduce(&mut room_bytes, u64::min)?;
-        self.climbing().allow_for_room(room_bytes[0]);
+        let mut climbing = self.climbing().clone();
+        climbing.allow_for_room(room_bytes[0]);
+        match climbing.bound {
+            None => *self.climbing() = climbing,
+            Some(_) if goes_on(&climbing.climb) => engine::notify(
+                world,
+                "warning: this folder's ladder ended under a smaller budget of memory or time, and keeps its answer; \
+                 another --dir finds a finer cut-off",
+            )?,
+            Some(_) => {}
+        }
         let outgrown = engine::admission(world).outgrown_work();
         let Some(failed) = world.broadcast_value(&outgrown)?.map(f64::from_bits) else { return Ok(()) };
         self.climbing().climb.too_fine = Some(failed);

@@ -98,8 +98,14 @@ pub fn begin(world: &mut World, header: &Header, propagator: &Propagator<Strings
     }
     // Its notes begin with the answer at its own point, and no count says what the next line takes.
     let grows = header.method == Method::Afresh && header.mode.serve;
-    let is_admitted = (grows && propagator.notes_bytes() > 0) || world.admit_or_begin_trial(header.mode.need_bytes)?;
-    if grows && is_admitted { world.admit_for_now(0) } else { Ok(()) }
+    // Those of a job with a gradient say that it has left its own build, and a count of that would drop the latest.
+    let has_moved = header.mode.serve && world.is_resumed();
+    let is_past_trial = (grows || has_moved) && propagator.notes_bytes() > 0;
+    if is_past_trial || (world.admit_or_begin_trial(header.mode.need_bytes)? && grows) {
+        world.admit_for_now(0)
+    } else {
+        Ok(())
+    }
 }
 
 /// With no gradient, a job's own points are its trial, and it fits if they have kept the budget.

@@ -145,6 +145,12 @@ impl Server {
         if let Some(point) = dialogue.name_point(line) {
             return self.recall(point);
         }
+        if let Some(name) = Dialogue::name_other(line) {
+            return self.recall((0, name)).map(|reply| match reply {
+                pauli::Reply::Found(_, found) => pauli::Reply::Other(found),
+                refusal => refusal,
+            });
+        }
         // The commits hold the steps that were added, and the launcher keeps the refusals of those that did not fit.
         if let Some((name, is_new)) = dialogue.name_step(line)
             && let (Some(refusal @ pauli::Reply::TooLarge(_)), true) = (self.recall((0, name)), is_new)
@@ -165,10 +171,11 @@ impl Server {
         if self.replies().kept.is_none() {
             return dialogue.reply(line, next);
         }
-        let (point, step) = (dialogue.name_point(line), dialogue.name_step(line));
+        let question = dialogue.name_point(line).map(|(_, name)| name).or_else(|| Dialogue::name_other(line));
+        let step = dialogue.name_step(line);
         let reply = dialogue.reply(line, next)?;
-        match (point, step, &reply) {
-            (Some((_, name)), ..) | (_, Some((name, true)), pauli::Reply::TooLarge(_)) => self.keep(name, &reply),
+        match (question, step, &reply) {
+            (Some(name), ..) | (_, Some((name, true)), pauli::Reply::TooLarge(_)) => self.keep(name, &reply),
             _ => {}
         }
         Ok(reply)
@@ -202,7 +209,7 @@ impl Server {
     fn keep(&self, name: blake3::Hash, reply: &pauli::Reply) {
         let Some(kept) = &mut self.replies().kept else { return };
         match reply {
-            pauli::Reply::Found(_, found) => {
+            pauli::Reply::Found(_, found) | pauli::Reply::Other(found) => {
                 kept.keep(name, Ok(&postcard::to_stdvec(found).expect("plain data serialises")))
             }
             pauli::Reply::TooLarge(cause) => kept.keep(name, Err(cause)),

@@ -284,6 +284,12 @@ impl<'a> Dialogue<'a> {
         Some((steps, blake3::hash(&Request::encode(&point, &self.grown.digest_after(steps).to_le_bytes()))))
     }
 
+    /// For a line with a circuit of its own: what names its answer, which no commit holds.
+    pub fn name_other(line: &[u8]) -> Option<blake3::Hash> {
+        (is_object(line) && PauliJob::asks_for_other(line))
+            .then(|| blake3::derive_key("hashferry circuit", line).into())
+    }
+
     /// For a line that may be a step: what names its refusal, and whether it would add to the folder's steps.
     pub fn name_step(&self, line: &[u8]) -> Option<(blake3::Hash, bool)> {
         let (&Place::After(steps), true) = (&self.place, is_object(line) && !PauliJob::asks_for_other(line)) else {

@@ -17,7 +17,7 @@ const MAKER_BITS: u32 = 24;
 pub struct Input {
     /// It follows from a file's lines.
     name: Option<u64>,
-    /// Its first object is no `steps` line, so the points before that may be meant for fewer steps.
+    /// Other circuits aside, its first object is no `steps` line, so the points before that may be meant for fewer steps.
     grows_unannounced: bool,
 }
 
@@ -28,8 +28,8 @@ impl Input {
         for line in lines {
             let line = without_mark(line.as_ref()).trim_ascii();
             hasher.update(line).update(b"\n");
-            if is_object(line) {
-                grows_unannounced.get_or_insert_with(|| !matches!(PauliJob::parse_step_count(line), Ok(Some(_))));
+            if grows_unannounced.is_none() && is_object(line) && !PauliJob::asks_for_other(line) {
+                grows_unannounced = Some(!matches!(PauliJob::parse_step_count(line), Ok(Some(_))));
             }
         }
         let digest = u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("it has 32 bytes"));

@@ -1,0 +1,17 @@
+# A ladder ended early, or gave a false reason
+
+**Found by** models that wrote none of the code, following the manual, testing circuits and testing resizes.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Under `error_terms`, `--fit` ended at its first rung | The probe took 70% of the memory at any cut-off | It steers by the share of what the first rung has left |
+| `memory` was named for a job that took 8% | The end at 1e-16 had that name | It is `cut_off` |
+| With 100 times the memory, the old answer was "the finest that fits" | An ended ladder keeps its answer, in silence | It asks whether it would go on under this launch's budgets, and warns if so |
+| After a resize it blamed memory at 57% | Shares were rescaled by a rank's room, but not by the number of ranks | They are by both |
+
+**Cost.** A ladder's cut-offs differ a little from those of `396046d6`. If the first rung really fills the memory with its terms, finer ones are now tried and given up.
+
+**Still open.** A stop can change the later cut-offs, since a resumed rung's peak is not that of an undisturbed one. Saving the peak would bring them nearer, but a resumed rank's buffers have other capacities,
+so only a figure that follows from the job and P would make them equal. A ladder of which no rung fits is refused only after its first commit. Neither has had an attempt.
+
+**Tests.** The three before the expected failure in `crates/cli/tests/end_to_end/fit.rs`.
