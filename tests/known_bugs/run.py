@@ -18,6 +18,11 @@ ISOLATED = ["unshare", "--map-root-user", "--net", "--mount"]
 ISOLATED += ["sh", "-c", 'PATH=$PATH:/usr/sbin:/sbin ip link set lo up && exec "$@"', "sh"]
 # These depend on timing, so they may pass. Every other script must show its bug.
 RACES = {
+    "a_checked_point_repeats_its_propagation_at_each_restart",
+    "a_served_line_passes_the_budget",
+    "a_served_pass_is_committed_without_its_results",
+    "a_stop_changes_the_cut_off_of_a_ladder",
+    "each_launch_writes_two_old_operators_and_drops_its_point",
     "a_fault_turns_a_refusal_into_acceptance",
     "a_job_that_is_hit_often_crawls",
     "a_job_that_is_hit_often_gives_up",
@@ -28,6 +33,7 @@ RACES = {
 }
 # These take over half a minute, or a gigabyte of memory.
 SLOW = {
+    "a_stop_changes_the_cut_off_of_a_ladder",
     "a_job_that_is_hit_often_crawls",
     "a_job_that_is_hit_often_gives_up",
     "build_is_not_saved_on_a_small_disk",
