@@ -27,6 +27,18 @@ of all parts, and marks are added up, so that it does not matter which ranks sti
 
 **What it cost.** A barrier and a decoding for each image of a solver with steps. An object with a cache of its own making, filled on some ranks only, is now refused at a cut.
 
+These times also include the checks of row W19. They are nanoseconds in a C++ solver that does next to no work, on 4 ranks of an idle 32-core EPYC, with a commit every 0.5 s. Each is the median and range of three alternating runs.
+
+| | `396046d6` | with the fixes |
+| --- | --- | --- |
+| a step that writes a column and a shared variable | 323 (321 to 436) | 431 (346 to 438) |
+| a step that holds a `once` with a result | 808 (790 to 923) | 982 (875 to 1,103) |
+| a step that holds a loop which stops at once | 470 (448 to 479) | 688 (674 to 691) |
+| inserting one key | 217 (215 to 243) | 238 (234 to 294) |
+| a step with a small round | 48,861 (46,586 to 61,792) | 36,953 (36,929 to 44,000) |
+
+Nothing in the fixes explains the faster round.
+
 **What remains.** A Rust solver with its own safe points that asks for its values only when it is resumed gives no type to try.
 
 **Tests.** `test_no_difference_between_ranks_is_committed`, the drawn programs of `lifetimes.py`, and those in `commit/readable.rs`.

@@ -240,6 +240,7 @@ impl<A: Algebra> Propagator<A> {
         let (point, gates) = (&point.into(), self.circuit.gate_count());
         require!(stops.is_sorted() && stops.last() <= Some(&gates), "stops must rise, up to the {gates} gates");
         self.ready_to_pass(world, point)?;
+        world.expect_alike(stops.as_bytes());
         let passed = engine::all_or_fail(world, "a propagation", |world| {
             self.take_up(world, point, stops)?;
             self.tell_own_stops(world, 0)?;
@@ -356,10 +357,13 @@ impl<A: Algebra> Propagator<A> {
         Ok(Some(Propagation { errors: (self.estimator.mode == ErrorMode::On).then(errors), ..found }))
     }
 
-    /// Changes to a circuit with the same words and parameters. If it only adds gates after those of the latest
+    /// Changes to a circuit with the same words, parameters and count of term values. If it only adds gates after those of the latest
     /// propagation, the next one at that point passes just those. An evaluation takes a new build.
     pub fn grow(&mut self, world: &mut World, circuit: Circuit) -> Result<()> {
         self.check_shape(&circuit)?;
+        // The stored evaluations have rows of one width.
+        let [old, new] = [&self.circuit, &circuit].map(Circuit::term_values);
+        require!(old == new, "a grown circuit must ask for the values of {old} terms, as before, and not of {new}");
         self.tables = world.budget().reserve(limits::table_bytes(&circuit, world.size()))?;
         self.circuit = circuit;
         engine::all_or_fail(world, "a build", |world| self.state.claim_plan(world, &self.circuit))?;
@@ -391,6 +395,7 @@ impl<A: Algebra> Propagator<A> {
     /// An unfinished build has the regions that the terms need.
     fn ready_to_pass(&mut self, world: &mut World, point: &Point<'_>) -> Result<()> {
         self.check(point)?;
+        world.expect_alike(&(self.request(point, &[]) ^ self.circuit.digest()).to_le_bytes());
         if matches!(self.state.phase, Phase::Building(_) | Phase::Pruning(_)) {
             self.forget_build(world)?;
         }

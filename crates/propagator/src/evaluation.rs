@@ -48,6 +48,8 @@ impl<A: Algebra> Propagator<A> {
         if points.is_empty() {
             return Ok(());
         }
+        self.use_build(world);
+        points.iter().take(MOST_POINTS).for_each(|point| world.expect_alike(&log::digest(0, point).to_le_bytes()));
         self.state.afresh.drop_terms(world);
         self.build_now(world)?;
         engine::all_or_fail(world, "an evaluation", |world| self.run_built_pass(world, points))
@@ -108,6 +110,7 @@ impl<A: Algebra> Propagator<A> {
             && let Some(entry) = self.recall(world, point)?
         {
             self.count_evaluations(1);
+            self.use_build(world);
             self.state.afresh.drop_own_terms(world);
             self.state.log.entries.name_point(world, entry, &self.circuit, point)?;
             let errors = self.state.log.entries.error_head(world, entry)?;

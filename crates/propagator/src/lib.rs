@@ -116,6 +116,8 @@ pub struct Propagator<A> {
     evaluations: [u64; 2],
     tables: Reservation,
     least_visit: u32,
+    /// The digests of the builds that this run has made or recalled, with the latest last.
+    used_builds: Vec<u64>,
 }
 
 impl<A: Algebra> Propagator<A> {
@@ -169,6 +171,7 @@ impl<A: Algebra> Propagator<A> {
             evaluations: [0; 2],
             tables,
             least_visit: 0,
+            used_builds: Vec::new(),
         };
         propagator.move_to(point)?;
         propagator.update_bounds(world)?;
@@ -209,6 +212,9 @@ impl<A: Algebra> Propagator<A> {
     /// The sizes of the build, which is made unless they are known. Those of every earlier build are, also in a resumed
     /// program.
     pub fn summary(&mut self, world: &mut World) -> Result<Summary> {
+        if !self.used_builds.contains(&self.digest()) {
+            self.use_build(world);
+        }
         if let Some(summary) = self.known_summary() {
             return Ok(summary);
         }
@@ -232,7 +238,22 @@ impl<A: Algebra> Propagator<A> {
     ///
     /// A resumed program gets the summary of a build that it has been through at once. Only a new evaluation makes that again.
     pub fn build(&mut self, world: &mut World) -> Result<Summary> {
+        self.use_build(world);
         self.retraced_summary(world)?.map_or_else(|| self.build_now(world), Ok)
+    }
+
+    /// All ranks must mean the same build. Making it drops the terms, so a run that only recalls it must do that too.
+    fn use_build(&mut self, world: &mut World) {
+        let build = self.digest();
+        world.expect_alike(&build.to_le_bytes());
+        if self.used_builds.last() != Some(&build) {
+            self.used_builds.retain(|&used| used != build);
+            self.used_builds.push(build);
+            // Parts may never be given again.
+            if self.latest_part().is_none() {
+                self.state.afresh.drop_own_terms(world);
+            }
+        }
     }
 
     fn build_now(&mut self, world: &mut World) -> Result<Summary> {

@@ -153,6 +153,7 @@ impl<A: Algebra> Propagator<A> {
     ///
     /// For a build that a later one has replaced, a resumed program gets at once what it got before.
     pub fn measure(&mut self, world: &mut World) -> Result<Size> {
+        self.use_build(world);
         if let Some(size) = self.retraced_size(world)? {
             return Ok(size);
         }

@@ -34,3 +34,10 @@ fn a_recalled_evaluation_drops_the_terms_that_the_real_one_dropped() {
     let first = scratch.run(&command).expect(0, &[]).stdout;
     assert_eq!(scratch.run(&command).expect(0, &["resumed"]).stdout, first);
 }
+
+#[test]
+fn a_recalled_summary_drops_the_terms_that_its_build_dropped() {
+    let (scratch, command) = (Scratch::new(), format!("run -n 1 --dir state -- {} summary", example("varying")));
+    let first = scratch.run(&command).expect(0, &[]).stdout;
+    assert_eq!(scratch.run(&command).expect(0, &["resumed"]).stdout, first);
+}

@@ -61,7 +61,22 @@ fn grow_and_evaluate(world: &mut World) -> Result<()> {
     world.publish(format!("{signs:?}").as_bytes())
 }
 
+/// Publishes how many signs a propagation asks for after a summary.
+fn summarise_and_propagate(world: &mut World) -> Result<()> {
+    let mut propagator = Propagator::new(world, circuit(3, 1, 1, 12)?, Chain(1), &[0.9], None)?;
+    propagator.pass_circuit(world, &[0.9], &[])?;
+    propagator.grow(world, circuit(3, 1, 1, 18)?)?;
+    propagator.summary(world)?;
+    propagator.commit(world)?;
+    let before = ASKED.load(Relaxed);
+    propagator.pass_circuit(world, &[0.9], &[])?;
+    world.publish((ASKED.load(Relaxed) - before).to_string().as_bytes())
+}
+
 fn main() -> std::process::ExitCode {
+    if std::env::args().any(|word| word == "summary") {
+        return hashferry::run("summary", summarise_and_propagate);
+    }
     if std::env::args().len() > 1 {
         return hashferry::run("growing", grow_and_evaluate);
     }

@@ -177,3 +177,32 @@ fn the_default_slope_floor_goes_by_terms_that_are_added_up() {
     assert_eq!(pairs(&[(0, 1.0), (1, 0.003), (0, -0.9)]), 2);
     assert_eq!(pairs(&[(0, 1.0), (1, 0.003)]), 1);
 }
+
+#[test]
+fn ranks_that_differ_in_a_point_or_a_circuit_are_refused() {
+    for (differing, is_afresh) in [(0, false), (1, false), (2, false), (0, true), (2, true)] {
+        let outcome = local::run(2, |world| {
+            let mut numbers = [0.5; 3];
+            numbers[differing] += f64::from(world.rank());
+            let [coefficient, built_at, at] = numbers;
+            let circuit = circuit(&[(0, coefficient)], &[THETA])?;
+            let mut propagator = Propagator::new(world, circuit, QUBIT, &[built_at], None)?;
+            match is_afresh {
+                true => propagator.propagate(world, &[at], &[], |_, _| Ok(Vec::new())).map(drop),
+                false => propagator.evaluate(world, &[at]).map(drop),
+            }
+        });
+        assert!(outcome.is_err_and(|error| error.to_string().contains("differ")), "{differing} {is_afresh}");
+    }
+}
+
+#[test]
+fn a_grown_circuit_keeps_its_count_of_term_values() {
+    let outcome = local::run(1, |world| {
+        let mut wider = CircuitWriter::new(1, 1);
+        wider.term(&[1], 1.0)?;
+        wider.term_value(&[1], 1.0)?;
+        Propagator::new(world, circuit(&[(0, 1.0)], &[THETA])?, QUBIT, &[0.5], None)?.grow(world, wider.finish())
+    });
+    assert!(outcome.unwrap_err().to_string().contains("the values of 0 terms"));
+}
