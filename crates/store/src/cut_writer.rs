@@ -101,6 +101,9 @@ impl CutWriter {
         let alignment = if edit.append_bytes >= ALIGNED_EDIT_BYTES { BLOCK_BYTES as u64 } else { 1 };
         self.parcel.appended.push(self.store.reserve(self.lanes[self.edit], bytes as u32, alignment)?);
         self.reserved_bytes += bytes;
+        if !matches!(self.parcel.kind, Kind::Deposit(_)) {
+            self.store.note_block_of(self.parcel.cut.safe_point);
+        }
         Ok(())
     }
 

@@ -13,6 +13,7 @@ use rustix::fs::Advice;
 
 use super::error::{at, damaged, is_full, is_limit, proves_damage};
 use super::real_disk::NoDisk;
+use super::shrinkage::Shrinkage;
 use super::stall_detector::DiskCalls;
 use crate::bounds::BLOCK_BYTES;
 
@@ -60,6 +61,8 @@ pub trait DiskFile: Send + Sync {
     fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<()>;
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn shorten(&self, bytes: u64) -> io::Result<()>;
+    /// Frees its blocks at once, if it has no name left.
+    fn free(&self) {}
     fn sync(&self) -> io::Result<()>;
     /// A hint for the page cache.
     fn advise(&self, _range: Range<u64>, _advice: Advice) {}
@@ -148,6 +151,11 @@ impl Folder {
         Ok(self.find(LEDGER)?.is_some() || self.find(INDEX)?.is_some())
     }
 
+    /// Whether a file is absent or empty.
+    pub fn lacks(&self, name: &str) -> io::Result<bool> {
+        self.find(name)?.map_or(Ok(true), |file| Ok(file.bytes()? == 0))
+    }
+
     /// Opens a file for reading, unless it is absent.
     pub fn find(&self, name: &str) -> io::Result<Option<NamedFile>> {
         match self.open(name, false) {
@@ -159,7 +167,14 @@ impl Folder {
     fn file(&self, name: &str, open: impl FnOnce(&Path) -> io::Result<Box<dyn DiskFile>>) -> io::Result<NamedFile> {
         let path = self.path.join(name);
         let file = self.calls.others.call(&path, || open(&path))?;
-        Ok(NamedFile { file, path, calls: self.calls.clone(), is_failing: false.into() })
+        Ok(NamedFile {
+            file,
+            path,
+            calls: self.calls.clone(),
+            is_failing: false.into(),
+            is_put_back: false.into(),
+            shrinkage: Shrinkage::default(),
+        })
     }
 
     pub fn create(&self, name: &str) -> io::Result<NamedFile> {
@@ -216,7 +231,7 @@ impl Folder {
         self.calls.looks.count(work)
     }
 
-    /// Gives a file that has lost its name a copy under that name.
+    /// Gives a file that has lost its name a copy under that name, and frees its room for the next.
     pub fn put_back(&self, file: &NamedFile) -> io::Result<()> {
         let (name, bytes) = (file.path.file_name().unwrap_or_default().to_string_lossy(), file.bytes()?);
         let mut buffer = Vec::new();
@@ -227,7 +242,10 @@ impl Folder {
                 draft.write_at(&buffer, offset)
             })
         };
-        self.replace(&name, copy).map(drop)
+        self.replace(&name, copy)?;
+        file.is_put_back.store(true, Relaxed);
+        self.calls.others.count(|| file.file.free());
+        Ok(())
     }
 
     pub fn remove(&self, name: &str) -> io::Result<()> {
@@ -258,12 +276,19 @@ pub struct NamedFile {
     calls: Arc<DiskCalls>,
     /// A read has failed in all its tries, so later ones get only one.
     is_failing: AtomicBool,
+    /// A copy has its name now.
+    is_put_back: AtomicBool,
+    pub(super) shrinkage: Shrinkage,
 }
 
 impl NamedFile {
     /// Whether its path still leads to it.
     pub fn has_name(&self) -> io::Result<bool> {
         self.look(|| self.file.is_at(&self.path))
+    }
+
+    pub fn is_put_back(&self) -> bool {
+        self.is_put_back.load(Relaxed)
     }
 
     pub fn bytes(&self) -> io::Result<u64> {
@@ -312,7 +337,9 @@ impl NamedFile {
     }
 
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.calls.others.call(&self.path, || self.file.write_at(bytes, offset))
+        self.calls.others.call(&self.path, || self.file.write_at(bytes, offset))?;
+        self.shrinkage.note_write(offset + bytes.len() as u64);
+        Ok(())
     }
 
     pub fn advise(&self, range: Range<u64>, advice: Advice) {

@@ -1,5 +1,7 @@
 //! Carries out, in order, the disk work that the protocol asks for.
 
+mod put_back;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -119,6 +121,8 @@ pub struct JobRunner {
     lost_history: Option<String>,
     /// The last that this runner has made.
     adoption: Option<Arc<Adoption>>,
+    /// The same process has had the folder before this runner, and it has not gone back since.
+    was_watched: bool,
     /// What the survey found in this machine's own folder.
     surveyed: Inventory,
     store: Option<(Arc<Store>, Option<IndexWriter>)>,
@@ -170,6 +174,7 @@ impl JobRunner {
                 inherited,
                 lost_history,
                 adoption: None,
+                was_watched: false,
                 surveyed,
                 store: None,
                 written_bytes,
@@ -199,7 +204,7 @@ impl JobRunner {
             has_caught_up: ledger.caught_up,
             is_copy: ledger.origin == Origin::Copied,
             unread: ledger.unread.clone(),
-            is_warm: machine == self.machine && self.adoption.is_some(),
+            is_warm: machine == self.machine && (self.adoption.is_some() || self.was_watched),
         };
         let seats: Vec<_> = [(&self.machine, &self.ledger)].into_iter().chain(&self.orphans).map(seat).collect();
         Standing {
@@ -349,7 +354,7 @@ impl JobRunner {
         Ok(())
     }
 
-    /// Fails if a file of the store has lost its name, as to a purger, after putting it back.
+    /// Fails if the index or a data file has been cut short, or has lost its name, as to a purger. Such a one is put back first.
     pub fn check_files(&self) -> io::Result<()> {
         let Some((store, Some(index))) = &self.store else { return Ok(()) };
         store.check_files(index)

@@ -151,6 +151,15 @@ impl Ledger {
     /// Makes this the folder's ledger, durably.
     pub fn write(&mut self, folder: &Folder) -> io::Result<()> {
         let is_first = self.writes == 0;
+        // Opened by name each time, so that one which was deleted under the agent is noticed. A copy's file may have a bad
+        // sector, or be a hard link to a backup.
+        let in_place = match (!is_first && !self.is_copy()).then(|| folder.open(LEDGER, true)).transpose() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.origin = Origin::Unmarked;
+                None
+            }
+            file => file?,
+        };
         if is_first && Self::read(folder, &mut Vec::new())?.is_some() {
             return Err(damaged(&folder.path, "it has a ledger that did not show before"));
         }
@@ -163,14 +172,12 @@ impl Ledger {
         }
         self.writes += 1;
         let slot = self.slot(folder);
-        // A copy's file may have a bad sector, or be a hard link to a backup.
-        let file = if is_first || self.origin == Origin::Copied {
-            folder.replace(LEDGER, |file| file.write_at(&slot.repeat(2), 0))?
-        } else {
-            // Opened by name each time, so that a folder which was deleted under the agent is noticed.
-            let file = folder.open(LEDGER, true)?;
-            file.write_at(&slot, self.writes % 2 * SLOT_BYTES as u64)?;
-            file.sync().map(|()| file)?
+        let file = match in_place {
+            None => folder.replace(LEDGER, |file| file.write_at(&slot.repeat(2), 0))?,
+            Some(file) => {
+                file.write_at(&slot, self.writes % 2 * SLOT_BYTES as u64)?;
+                file.sync().map(|()| file)?
+            }
         };
         // The old slot has done its duty. If it stayed, losing the new one would take the job back a commit unseen.
         file.write_at(&slot, self.spare_slot_offset())?;
@@ -180,7 +187,15 @@ impl Ledger {
     /// Notes that a commit has been reported. No vote rests on that, so it is worth no sync.
     pub fn note_reported(&mut self, commit: Commit, folder: &Folder) -> io::Result<()> {
         self.reported = Some(commit);
-        folder.open(LEDGER, true)?.write_at(&self.slot(folder), self.spare_slot_offset())
+        match folder.open(LEDGER, true) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => self.write(folder),
+            file => file?.write_at(&self.slot(folder), self.spare_slot_offset()),
+        }
+    }
+
+    /// Writes it again if its file has been removed or emptied.
+    pub fn put_back(&mut self, folder: &Folder) -> io::Result<()> {
+        if folder.lacks(LEDGER)? { self.write(folder) } else { Ok(()) }
     }
 
     fn spare_slot_offset(&self) -> u64 {

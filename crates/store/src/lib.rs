@@ -46,6 +46,7 @@ mod record;
 mod remote;
 mod segment;
 mod shares;
+mod shrinkage;
 mod stake;
 mod stall_detector;
 mod tenure;

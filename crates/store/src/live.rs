@@ -12,7 +12,7 @@ use hashferry_control::{Cut, Edit, Level, Resume};
 use serde::{Deserialize, Serialize};
 
 use super::annex::ANNEX;
-use super::disk::Folder;
+use super::disk::{Folder, NamedFile};
 use super::index::{Entry, IndexWriter, places};
 use super::lanes::Lane;
 use super::late_copy::LateCopy;
@@ -80,6 +80,8 @@ pub(super) struct State {
     /// How many segments the last tidy-up left, and whether one is under way.
     pub tidy_segments: usize,
     pub is_compacted: bool,
+    /// See [`Store::commit_progress`].
+    commit_progress: u64,
     is_closed: bool,
 }
 
@@ -298,7 +300,9 @@ impl Store {
             (state.segments.values().cloned().collect::<Vec<_>>(), std::mem::take(&mut state.has_unsynced_names))
         };
         let due: Vec<_> = segments.into_iter().filter(|segment| segment.needs_sync()).collect();
-        let sync = |segments: &[Arc<Segment>]| segments.iter().try_for_each(|segment| segment.sync());
+        let sync = |segments: &[Arc<Segment>]| {
+            segments.iter().try_for_each(|segment| segment.sync().map(|()| self.note_sync()))
+        };
         match due.iter().map(|segment| segment.bytes()).sum::<u64>() < HEAVY_FILE_WORK_BYTES {
             true => sync(&due)?,
             false => in_shares(&due, MAX_IO_THREADS, sync).into_iter().collect::<io::Result<()>>()?,
@@ -332,6 +336,26 @@ impl Store {
             }
             state.dead_bytes += bytes_in - bytes(&part.base);
         }
+    }
+
+    /// A count that rises for as long as the oldest uncommitted cut is being stored or synced. Deposits and later cuts bring
+    /// no commit nearer, and can go on while a disk hangs.
+    pub fn commit_progress(&self) -> u64 {
+        self.state().commit_progress
+    }
+
+    /// A block of the cut at this safe point is about to be written.
+    pub(super) fn note_block_of(&self, safe_point: u64) {
+        let state = &mut *self.state();
+        state.commit_progress +=
+            u64::from(state.schedule.front().is_none_or(|(oldest, _)| safe_point <= oldest.safe_point));
+    }
+
+    fn note_sync(&self) {
+        let state = &mut *self.state();
+        state.commit_progress += u64::from(
+            state.logged == 0 && state.schedule.front().is_some_and(|(_, arrived)| *arrived == state.parts.len()),
+        );
     }
 
     /// What the streams take, with their deposits.
@@ -421,17 +445,27 @@ impl Store {
         Ok(segment)
     }
 
-    /// Fails unless the index and every segment still have their names. Those that do not are put back first, since
-    /// their bytes last only while they are open.
+    /// Fails unless the index and every segment still have their names and their bytes. Those with no name are put back first,
+    /// since their bytes last only while they are open.
     pub(super) fn check_files(&self, index: &IndexWriter) -> io::Result<()> {
+        self.put_back_files(index, &self.folder)?;
+        self.each_file(index, |file| match file.is_put_back() {
+            true => Err(file.damage("it was removed or replaced while in use, and has been put back")),
+            false => file.shrinkage.check(file),
+        })
+    }
+
+    pub(super) fn put_back_files(&self, index: &IndexWriter, folder: &Folder) -> io::Result<()> {
+        self.each_file(
+            index,
+            |file| if file.is_put_back() || file.has_name()? { Ok(()) } else { folder.put_back(file) },
+        )
+    }
+
+    /// Visits all, and returns the first error.
+    fn each_file(&self, index: &IndexWriter, visit: impl Fn(&NamedFile) -> io::Result<()>) -> io::Result<()> {
         let segments: Vec<_> = self.state().segments.values().cloned().collect();
-        let mut verdict = Ok(());
-        for file in segments.iter().map(|segment| &segment.file).chain([&index.file]) {
-            if !file.has_name()? {
-                self.folder.put_back(file)?;
-                verdict = Err(file.damage("it was removed or replaced while in use, and has been put back"));
-            }
-        }
-        verdict
+        let outcomes: Vec<_> = segments.iter().map(|segment| &segment.file).chain([&index.file]).map(visit).collect();
+        outcomes.into_iter().collect()
     }
 }

@@ -54,6 +54,7 @@ impl Plot {
         let appended = (start..end).step_by(BLOCK_BYTES).zip(checksums).map(extent).collect();
         self.free.start = end;
         segment.note_write();
+        segment.file.shrinkage.note_write(end);
         store.written_bytes.fetch_add(edit.append_bytes, Relaxed);
         store.state().add_deposit(Parcel {
             kind: Kind::Deposit(segment.caching),

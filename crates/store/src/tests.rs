@@ -618,3 +618,28 @@ fn a_sweep_keeps_what_an_index_that_is_away_or_garbled_may_name() {
     std::fs::write(&index, [&whole[..], &[99, 0, 0, 0], &[5; 20]].concat()).and_then(|()| sweep(&folder)).unwrap();
     assert!(data_bytes() < before && Inventory::survey(&folder, commit).parts.len() == RANKS as usize);
 }
+
+#[test]
+fn only_the_oldest_uncommitted_cut_brings_a_commit_nearer() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut attempt = Attempt::begin(&folder_in(dir.path()));
+    let edit = Edit { stream: "record".into(), keep: 0..0, append_bytes: 3 };
+    CutWriter::of_deposit(attempt.store.clone(), 0, edit, Caching::WriteBack).write(b"abc").unwrap();
+    assert_eq!(attempt.store.commit_progress(), 0);
+    attempt.write("first", b"1");
+    let progress = attempt.store.commit_progress();
+    attempt.write("second", b"2");
+    assert!(progress > 0 && attempt.store.commit_progress() == progress);
+}
+
+#[test]
+fn a_file_that_was_cut_short_is_noticed_though_it_has_grown_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut attempt = Attempt::begin(&folder_in(dir.path()));
+    attempt.write("first", &[1; 1000]);
+    attempt.commit_cuts();
+    let segment = attempt.store.locate(0, false, "first", 0..1).unwrap()[0].segment.clone();
+    segment.file.shorten(500).unwrap();
+    segment.write_at(b"more", segment.reserve(4, 1)).unwrap();
+    assert!(attempt.runner.check_files().unwrap_err().to_string().contains("cut short"));
+}

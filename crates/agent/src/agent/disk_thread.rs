@@ -12,13 +12,13 @@ use std::time::{Duration, Instant};
 use hashferry_protocol::CrewView;
 use hashferry_protocol::stop_patience;
 use hashferry_store::{
-    Commit, Disk, Done, Epoch, Folder, Inventory, Job, JobRunner, NoDisk, StallDetector, Standing, measure_write_speed,
-    sweep,
+    Commit, Disk, Done, Epoch, Folder, Inventory, Job, JobRunner, NoDisk, Seat, StallDetector, Standing, is_full,
+    measure_write_speed, sweep,
 };
 
 use super::fixtures::Fixtures;
 use super::input::Input;
-use crate::bounds::{FLUSH_INTERVAL, FREE_SPACE_INTERVAL};
+use crate::bounds::{FLUSH_INTERVAL, FREE_SPACE_INTERVAL, disk_patience};
 use crate::identity::{Check, forget_accepted_after};
 use crate::launcher_messages::ToLauncher;
 use crate::lock::{self, Lock};
@@ -33,6 +33,15 @@ enum Task {
     ListWithoutRanks(Epoch, Arc<Check>),
     MeasureWriteSpeed,
     Lend(Epoch, Commit),
+}
+
+/// What the thread leaves to the next, if its agent starts afresh.
+#[derive(Default)]
+pub struct Legacy {
+    /// What the machine's own ledger said after the last job.
+    seat: Option<Seat>,
+    /// It has the files open, and could not put them back, since the folder's claim had gone.
+    stranded: Option<JobRunner>,
 }
 
 pub struct DiskThread {
@@ -62,6 +71,11 @@ impl DiskThread {
         let (site, outbox) = (&fixtures.site, fixtures.outbox.clone());
         let _watch = DiskWatch::over(site.dir.as_deref(), site.launch.timeout);
         let host = site.hosts[usize::from(site.machine)].clone();
+        // Whoever removes the folder itself means the job to lose it.
+        let is_folder_there = |_: &_| site.dir.as_ref().is_some_and(|dir| Folder::path_of(dir, site.machine).is_dir());
+        let Legacy { seat, stranded } =
+            fixtures.legacy.lock().map(|mut legacy| std::mem::take(&mut *legacy)).unwrap_or_default();
+        let stranded = stranded.filter(is_folder_there);
         let turn = renumber::take_turn(site);
         let renumbered = renumber::reclaim_folder(site, turn.is_some())?;
         let lock =
@@ -70,6 +84,12 @@ impl DiskThread {
         let disk = lock.as_ref().map_or(Arc::new(NoDisk) as Arc<dyn Disk>, Lock::disk);
         let folder =
             Folder::new(disk, site.dir.as_deref().unwrap_or(Path::new("")), site.machine, site.launch.identity);
+        let refilled = stranded.and_then(|runner| match runner.refill(&folder) {
+            Ok(is_refilled) => {
+                is_refilled.then(|| format!("{} was emptied, and has been put back", folder.path.display()))
+            }
+            Err(error) => Some(format!("an emptied folder cannot be filled again: {error}")),
+        });
         let (mut runner, damage) =
             JobRunner::open(folder.clone(), site.machine, site.hosts.len() as u16, fixtures.written_bytes.clone())?;
         // A launch that was killed could not free what had filled the disk.
@@ -79,6 +99,7 @@ impl DiskThread {
         if site.has_committed {
             runner.expect_history();
         }
+        seat.iter().for_each(|seat| runner.remember(seat));
         let standing = runner.standing();
         if site.launch.inputs.is_some() {
             forget_accepted_after(&folder, standing.promised)?;
@@ -96,30 +117,18 @@ impl DiskThread {
             free_bytes: site.dir.is_some().then(|| fixtures.free_bytes.clone()),
             folder_bytes: Arc::default(),
             next_look: Instant::now(),
+            seat,
+            patience: disk_patience(site.launch.timeout),
         };
-        renumbered.into_iter().chain(damage).for_each(&worker.tell);
+        renumbered.into_iter().chain(refilled).chain(damage).for_each(&worker.tell);
         folder.calls.spare_this_thread();
         let folder_bytes = worker.folder_bytes.clone();
         let ((jobs, queue), (present, presence)) = (channel(), channel());
+        let legacy = fixtures.legacy.clone();
         Builder::new().name("disk".into()).spawn(move || {
             let _held = (lock, present);
-            if let Err(error) = worker.work(&queue) {
-                worker.inbox.send(Input::Disk { life, result: Err(error) });
-            }
-            // The folder stays locked until the agent has written its status.
-            for task in queue {
-                if let Task::Lend(epoch, commit) = task {
-                    worker.folder.calls.close_files();
-                    worker.lend(epoch, commit);
-                }
-            }
-            // This is the last chance for files that a purger has taken.
-            // After a full disk, the next launch might have no room even for its claim.
-            if worker.runner.check_files().is_ok() && worker.folder.calls.has_found_disk_full() {
-                let _ = sweep(&worker.folder);
-            }
-            worker.folder.calls.close_files();
-            drop(worker);
+            let left = worker.run(&queue);
+            let _ = legacy.lock().map(|mut legacy| *legacy = left);
         })?;
         Ok((Self { jobs, presence, stall_detector, folder, folder_bytes, write_speed: None }, standing))
     }
@@ -170,9 +179,61 @@ struct Worker {
     free_bytes: Option<Arc<AtomicU64>>,
     folder_bytes: Arc<AtomicU64>,
     next_look: Instant,
+    /// For how long deleted files wait for room.
+    patience: Duration,
+    seat: Option<Seat>,
 }
 
 impl Worker {
+    fn run(mut self, queue: &Receiver<Task>) -> Legacy {
+        if let Err(error) = self.work(queue) {
+            let error = self.check_files().err().unwrap_or(error);
+            self.inbox.send(Input::Disk { life: self.life, result: Err(error) });
+        }
+        // The folder stays locked until the agent has written its status.
+        for task in queue {
+            if let Task::Lend(epoch, commit) = task {
+                self.folder.calls.close_files();
+                self.lend(epoch, commit);
+            }
+        }
+        // This is the last chance for files that a purger has taken.
+        let checked = self.check_files();
+        // After a full disk, the next launch might have no room even for its claim.
+        if checked.is_ok() && self.folder.calls.has_found_disk_full() {
+            let _ = sweep(&self.folder);
+        }
+        self.folder.calls.close_files();
+        let is_stranded = checked.is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+        Legacy { seat: self.seat, stranded: is_stranded.then_some(self.runner) }
+    }
+
+    /// Fails if a file was deleted or is damaged. Any other error is left for the next commit to meet.
+    fn check_files(&mut self) -> io::Result<()> {
+        let mut deadline = None;
+        while let Some(Err(error)) = self.free_bytes.is_some().then(|| self.runner.check_all_files()) {
+            if !is_full(&error) {
+                return if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) {
+                    Err(error)
+                } else {
+                    Ok(())
+                };
+            }
+            let deadline = deadline.get_or_insert_with(|| {
+                let seconds = self.patience.as_secs();
+                (self.tell)(format!(
+                    "deleted files of the last commit are lost unless you make room within {seconds} s: {error}"
+                ));
+                Instant::now() + std::mem::take(&mut self.patience)
+            });
+            if Instant::now() >= *deadline {
+                return Err(error);
+            }
+            std::thread::sleep(FREE_SPACE_INTERVAL);
+        }
+        Ok(())
+    }
+
     fn work(&mut self, queue: &Receiver<Task>) -> io::Result<()> {
         // Here it takes place while the ranks start.
         self.folder.sync_name()?;
@@ -193,6 +254,9 @@ impl Worker {
             }
             self.runner.look_after()?;
             self.folder.calls.close_files();
+            if Instant::now() >= self.next_look {
+                self.check_files()?;
+            }
             self.look_at_space();
         }
     }
@@ -249,7 +313,9 @@ impl Worker {
         }
         // What a successor may have missed must not be reported.
         self.folder.check_held()?;
-        self.inbox.send(Input::Disk { life: self.life, result: Ok((epoch, done, self.runner.standing())) });
+        let standing = self.runner.standing();
+        self.seat = standing.seats.first().cloned();
+        self.inbox.send(Input::Disk { life: self.life, result: Ok((epoch, done, standing)) });
         Ok(())
     }
 

@@ -2,9 +2,10 @@
 
 use std::net::TcpListener;
 use std::os::unix::net::UnixListener;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex};
 
+use super::disk_thread::Legacy;
 use super::input::Input;
 use crate::identity;
 use crate::mailbox::Mailbox;
@@ -33,6 +34,7 @@ pub struct Fixtures {
     pub identity: Arc<identity::Memory>,
     pub result: Option<Arc<Vec<u8>>>,
     pub last_answered: Option<u64>,
+    pub legacy: Arc<Mutex<Legacy>>,
     pub crews_made: u64,
     /// How often its disk has filled.
     pub full_disks: u32,

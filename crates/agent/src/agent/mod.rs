@@ -78,6 +78,7 @@ fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<FromLauncher
             free_bytes: Arc::new(u64::MAX.into()),
             result: None,
             last_answered: None,
+            legacy: Arc::default(),
             crews_made: 0,
             full_disks: 0,
             is_stopping: false,

@@ -19,6 +19,9 @@ use crate::launch::Launcher;
 struct Finished {
     /// What rank 0 published, if that is text.
     result: Option<String>,
+    /// Otherwise its bytes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    result_bytes: Option<Vec<u8>>,
     seconds: Seconds,
     #[serde(flatten)]
     usage: Usage,
@@ -54,8 +57,13 @@ pub fn run(Run { command, accept_changes, files, options }: &Run) -> Result<()> 
 }
 
 fn show(outcome: &Outcome, options: &Options, cluster: &Cluster<'_>, launched: Instant) -> Result<()> {
+    let (result, result_bytes) = match outcome.result.clone().map(String::from_utf8).transpose() {
+        Ok(text) => (text, None),
+        Err(error) => (None, Some(error.into_bytes())),
+    };
     let finished = Finished {
-        result: outcome.result.clone().and_then(|bytes| String::from_utf8(bytes).ok()),
+        result,
+        result_bytes,
         seconds: Seconds { total: launched.elapsed().as_secs_f64() },
         usage: Usage::new(outcome, options.processes, cluster.machines()),
     };

@@ -2,11 +2,15 @@
 
 use std::ops::Range;
 
-use hashferry_control::ToAgent;
+use hashferry_control::{ToAgent, wire};
 
 use super::blocks::Piece;
 use super::{Commits, RESULT_STREAM};
 use crate::Result;
+use crate::error::require;
+
+/// It travels in one message, beside the figures of all ranks.
+const MAX_RESULT_BYTES: usize = wire::MAX_MESSAGE_BYTES - (6 << 20);
 
 /// Where the result is.
 pub(super) enum Publication {
@@ -49,6 +53,12 @@ impl Commits {
     /// Adds to the result. With `may_repeat`, the commit may hold this very call, and then nothing is added.
     pub(crate) fn publish(&mut self, piece: &[u8], may_repeat: bool) -> Result<()> {
         let published = self.published()?;
+        let bytes = published.bytes.len() - if may_repeat { published.repeatable.len() } else { 0 } + piece.len();
+        require!(
+            bytes <= MAX_RESULT_BYTES,
+            "a result of {bytes} bytes is over the limit of {} MiB; put it in a file with `write`",
+            MAX_RESULT_BYTES >> 20
+        );
         published.add(piece, may_repeat);
         // The rest goes at the end, or each piece would cost as much as all before it.
         if published.handed_bytes.is_none() { self.tell_result() } else { Ok(()) }

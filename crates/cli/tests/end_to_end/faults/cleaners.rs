@@ -1,0 +1,111 @@
+//! Files are deleted or cut short under a running job.
+
+use std::fs;
+use std::path::PathBuf;
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use super::namespace::Namespace;
+use super::solvers::solver;
+use super::{processes_on, signal_all};
+use crate::support::{Running, Scratch};
+
+const SERVE: &str = "solve job.json -n 3 --points - --dir state";
+
+fn grow(run: &mut Running, steps: u64) {
+    run.send_line(&json!({"grow": [{"pauli": "X0 Y1", "angle": 0.3}], "at": "start"}).to_string());
+    assert_eq!(run.next_json()["steps"], steps);
+}
+
+/// A job that has answered one step, and waits for the next.
+fn serve(scratch: &Scratch, options: &str) -> Running {
+    let (observable, gates) = (json!([{"pauli": "Z0", "coefficient": 1}]), json!([{"pauli": "X0", "angle": 0.2}]));
+    let job = json!({"kind": "pauli", "qubits": 2, "gradient": false, "preparation": [], "observable": observable, "gates": gates});
+    scratch.write("job.json", job.to_string());
+    let mut run = scratch.start(&format!("{SERVE} {options}"));
+    run.next_json();
+    grow(&mut run, 1);
+    run
+}
+
+fn files(folder: PathBuf, start: &str) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).unwrap().flatten();
+    entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(start)).map(|entry| entry.path()).collect()
+}
+
+#[test]
+fn a_job_that_waits_puts_back_any_of_its_files() {
+    for start in ["data-", "ledger", ""] {
+        let scratch = Scratch::new();
+        let mut run = serve(&scratch, "");
+        files(scratch.path("state/machine-0"), start).into_iter().for_each(|file| drop(fs::remove_file(file)));
+        run.wait_for_log(if start == "ledger" { "" } else { "put back" });
+        run.wait_for("the ledger", |_| scratch.path("state/machine-0/ledger").exists().then_some(()));
+        run.crash();
+        assert_eq!(scratch.start(SERVE).next_json()["grown_steps"], 1, "{start}");
+    }
+}
+
+#[test]
+fn a_deleted_file_costs_a_running_machine_no_vote() {
+    let scratch = Scratch::new();
+    let mut run = serve(&scratch, "--machines 3 --timeout 2s");
+    let away = processes_on(&run, 2);
+    signal_all(&away, Signal::STOP);
+    grow(&mut run, 2);
+    fs::remove_file(scratch.path("state/machine-1/index")).unwrap();
+    run.wait_for_log("put back");
+    grow(&mut run, 3);
+}
+
+/// Commits three streams that never change. It commits again and again once there is the file `go`, and ends at `end`.
+fn keep_three_streams(world: &mut hashferry::World) -> hashferry::Result<()> {
+    let (names, table) = (["a", "b", "c"], vec![7u8; 1 << 20]);
+    assert!(!world.is_resumed() || world.restore::<u8>("a")?[..] == table);
+    for step in 0u64.. {
+        world
+            .commit(|save| _ = names.iter().fold(save.value("step", &step), |save, name| save.rewrite(name, &table)))?;
+        fs::write("committed", step.to_string())?;
+        while !fs::exists("go")? {
+            std::thread::sleep(std::time::Duration::from_millis(5));
+        }
+        if fs::exists("end")? {
+            break;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn no_commit_rests_on_a_file_that_was_cut_short() {
+    let program = solver("cleaners::no_commit_rests_on_a_file_that_was_cut_short", keep_three_streams);
+    let (scratch, command) = (Scratch::new(), format!("run -n 2 --machines 2 --dir state {program}"));
+    let mut run = scratch.start(&command);
+    run.wait_for("a commit", |_| scratch.path("committed").exists().then_some(()));
+    files(scratch.path("state/machine-0"), "data-").into_iter().for_each(|file| fs::write(file, "").unwrap());
+    scratch.write("go", "");
+    run.wait_for_log("cut short");
+    scratch.write("end", "");
+    run.finish().expect(0, &[]);
+    fs::remove_dir_all(scratch.path("state/machine-1")).unwrap();
+    scratch.run(&command).expect(0, &[]);
+}
+
+#[test]
+fn files_that_are_deleted_from_a_tight_disk_are_put_back_in_turn_once_there_is_room() {
+    let name = "cleaners::files_that_are_deleted_from_a_tight_disk_are_put_back_in_turn_once_there_is_room";
+    let (program, scratch) = (solver(name, keep_three_streams), Scratch::new());
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    mounts.run("mkdir state && mount -t tmpfs -o size=6500k small state");
+    let mut run = mounts.start(&format!("run -n 2 --dir state/job {program}"));
+    run.wait_for("a commit", |_| scratch.path("committed").exists().then_some(()));
+    let data = files(mounts.path("state/job/machine-0"), "data-");
+    let most_kib = data.iter().map(|file| file.metadata().unwrap().len() >> 10).max().unwrap();
+    data.into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    run.wait_for_log("make room");
+    mounts.run(&format!("mount -t tmpfs -o remount,size={}k small state", 6500 + most_kib));
+    run.wait_for_log("has been put back");
+    ["end", "go"].into_iter().for_each(|name| scratch.write(name, ""));
+    run.finish().expect(0, &[]);
+}
