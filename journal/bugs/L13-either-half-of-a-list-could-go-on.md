@@ -15,12 +15,18 @@ If all listed hosts were there, the other folders counted as gone, and half of t
 
 ## The fix
 
-Folders that a shorter list cannot see count as away. Such a launch needs the quorum of any take-over, or `--take-over` for a bare
-majority, or `--accept-loss`. It does not wait, since no listed host could help.
+Folders that a shorter list cannot see count as away. Such a launch needs a majority of them, or `--accept-loss`. It does not wait, since no listed host could help.
+
+## What did not work
+
+The first fix asked for the quorum of a take-over at a launch. That refused two hosts of three after the third had been drained.
+
+Each half can still go on beside as many empty hosts. Its folders then equal those of a job that has lost the other half for good, which
+must resume. With over two hosts, the log warns of that.
 
 ## What it cost
 
-Two hosts of three, or one of two, now need an option. On shared storage nothing changes.
+Half of a list now needs that option. On shared storage nothing changes.
 
 ## Tests
 

@@ -15,7 +15,7 @@ The rank and its agent held one result, and each call replaced it.
 ## The fix
 
 Each call adds to the result, on a new line, and a cut stores only what was added. With steps, the library knows which calls a commit
-holds. A solver with its own safe points may repeat any, so there a piece that the commit's result already has is not added again.
+holds. A propagator's program makes them all again. A solver with its own safe points may repeat any, so there a piece that the commit's result already has is not added again.
 
 ## What did not work
 

@@ -6,7 +6,7 @@ A model that wrote none of the code, using the product from its manual alone.
 
 ## How it showed
 
-A loop on the status never got on, and left a folder at each turn.
+A loop on the status of `solve` never got on, and left a folder at each turn.
 
 ## The cause
 
@@ -14,23 +14,26 @@ Each launch drew a new name for its default folder.
 
 ## The fix
 
-The folder gets an empty file that is named after the job, the arguments and the working folder. A launch looks for such a file that no
-launcher has locked. The file goes at any status but 75, and when the user names the folder with `--dir`.
+The folder of a `solve` gets an empty file that is named after the job, the arguments and the working folder. A launch looks for such a
+file that no launcher has locked. The file goes at any status but 75, and when the user names the folder with `--dir`. A file of points
+must be unchanged.
 
-A job that is resumed unasked must not give an answer that a new one would not. So the environment is part of the name for `run`, since
-a sweep may differ in nothing else. A solver that has been edited starts anew. A stream of points is never resumed, and a file of
-points only if it is unchanged.
+It is not fixed for `run`, for several hosts, or for a stream of points. Those still need the `--dir` that their log gives.
 
 ## What did not work
 
-A folder name that follows from the job would have kept equal commands from running side by side. Another status for jobs without
-`--dir` would have left the manual's sentence false.
+The first fix resumed `run` too, if its environment and its listed inputs were the same. Another model broke that within minutes. Ctrl-C,
+an edit to a file that the solver opens itself, and the same command gave 505 for 1000, with status 0. A starter's variables had to be
+left out of the comparison, and their prefix `PMI` took a user's `PMIN` with it. Yet a new login did not resume. No launcher can know
+what a solver has read, and a wrong answer is worse than a new start, so that part was undone.
+
+So was the part for several hosts, each of which decided alone whether it had found a folder. One that had been lost, or had kept its
+part, made the next job fail with 1 or print the old result. They would have to agree before they open their folders.
 
 ## What it cost
 
-A listing of the temporary folder at each launch. An input that is neither an argument nor named with `--input` now goes unchecked
-without `--dir` too. On several hosts, or with a piped input, an edited solver is refused once.
+A listing of the temporary folder at each launch.
 
 ## Tests
 
-`only_the_very_same_command_resumes_a_stopped_job` and four more in `crates/cli/tests/end_to_end/default_folders.rs`.
+`only_the_very_same_command_resumes_a_stopped_job` and three more in `crates/cli/tests/end_to_end/default_folders.rs`.

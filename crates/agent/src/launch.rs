@@ -30,7 +30,7 @@ pub struct Launch {
     /// Where commits go. `None` makes a new folder, which is removed on success.
     #[serde(with = "crate::any_path")]
     pub dir: Option<PathBuf>,
-    /// Stands for the whole command. With no `dir`, a launch goes on in the folder in which an equal one was stopped.
+    /// Stands for the whole command. With no `dir`, a launch on one host goes on in the folder in which an equal one was stopped.
     pub invocation: Option<[u8; 32]>,
     /// Each rank's budget. `None` shares out the host's [`Room`](crate::Room).
     pub memory_bytes: Option<u64>,

@@ -1,7 +1,7 @@
 //! From the options to a running job.
 
 use std::ffi::OsString;
-use std::fs::{File, Metadata};
+use std::fs::File;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use crate::args::Options;
 use crate::cluster::Cluster;
 use crate::display::{self, Monitor};
 use crate::error::{Error, ErrorKind, Result, failed, usage};
-use crate::{input, invocation};
+use crate::input;
 
 /// This binary, in one of its hidden roles.
 pub fn own_command(role: &str) -> Vec<OsString> {
@@ -37,7 +37,6 @@ pub struct Launcher {
     pub launch: Launch,
     /// This host's number.
     pub machine: u16,
-    pub file_of_points: Option<Metadata>,
     shares_log: bool,
     json: bool,
 }
@@ -77,20 +76,16 @@ impl Launcher {
         }
         hashferry_agent::prepare_for_limits();
         hashferry_agent::make_room_for_files(&launch);
-        Ok(Self { launch, machine, file_of_points: None, shares_log: cluster.shares_log(), json: options.json })
+        Ok(Self { launch, machine, shares_log: cluster.shares_log(), json: options.json })
     }
 
     /// Runs the job and shows its progress. It stops at once if `observe` fails, or a rank's line cannot be printed,
     /// so that no more work is committed whose output is lost.
     pub fn run(
-        mut self,
+        self,
         requests: Option<Receiver<Vec<u8>>>,
         mut observe: impl FnMut(&Event) -> Result<()>,
     ) -> Result<Finished> {
-        // Another launch's stream may have other lines.
-        if requests.is_none() || self.file_of_points.is_some() {
-            self.launch.invocation = invocation::digest(self.launch.inputs.is_some(), self.file_of_points.as_ref());
-        }
         let place_in_log = if self.shares_log { self.machine } else { 0 };
         let mut monitor = Monitor::new(place_in_log, self.json || requests.is_some());
         let mut loss = None;

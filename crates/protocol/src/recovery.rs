@@ -30,12 +30,12 @@ pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
         };
     };
     let (record, machines) = (census.record, usize::from(census.record.machines));
-    let is_enough = || census.is_quorum() || (config.take_over && census.is_quorum_on_trust());
     if !are_all_here {
-        return if is_enough() && can_take_over(config, &census) { Ruling::Resume(record) } else { Ruling::Wait };
+        let is_enough = census.is_quorum() || (config.take_over && census.is_quorum_on_trust());
+        return if is_enough && can_take_over(config, &census) { Ruling::Resume(record) } else { Ruling::Wait };
     }
     let [sound, copies] = [Worth::Sound, Worth::Copy].map(|worth| census.those(worth).len());
-    if census.has_unlisted(config) && !config.accept_loss && !is_enough() {
+    if census.has_unlisted(config) && !config.accept_loss && !census.is_quorum_on_trust() {
         return Ruling::Lost(too_short(config, &census));
     }
     // Every reported commit is on a majority, so half of the disks are enough to find it.
@@ -67,10 +67,8 @@ pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
 
 fn too_short(config: &Config, census: &Census<'_>) -> Error {
     let (then, now) = (census.record.machines, config.machines());
-    let flag =
-        if census.is_quorum_on_trust() { ", or give --take-over if no folder here is older than it was" } else { "" };
     let message = format!(
-        "the job ran on {then} machines, and those that are not among these {now} may hold a newer commit. List them too{flag}. \
+        "the job ran on {then} machines, and those that are not among these {now} may hold a newer commit. List them too. \
          If their folders are gone, give up any such commit with --accept-loss"
     );
     Error::new(ErrorKind::Failed, message)
@@ -174,10 +172,11 @@ pub fn doubt(config: &Config, reports: &[&Report]) -> Option<String> {
     if let Some(copies) = name_copies(config, &census).filter(|_| are_few) {
         return Some(format!("{copies}; if the job had committed beyond round {round}, that is undone"));
     }
-    if census.has_unlisted(config) {
-        return Some(format!(
-            "the job takes it that no machine which is no longer listed has a commit beyond round {round}"
-        ));
+    if reports.len() == config.hosts.len()
+        && !census.is_quorum_on_trust()
+        && (census.has_unlisted(config) || census.record.machines > 2)
+    {
+        return Some(format!("the job takes it that no folder which is not here has a commit beyond round {round}"));
     }
     (reports.len() < config.hosts.len()).then(|| {
         format!("as --take-over allows, the job takes it that no machine away has a commit beyond round {round}")

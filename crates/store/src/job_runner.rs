@@ -110,6 +110,7 @@ impl Standing {
 pub struct JobRunner {
     folder: Folder,
     machine: u16,
+    machines: u16,
     ledger: Ledger,
     provisional: Result<Option<Provisional>, Unread>,
     /// A name that cannot be read costs at most the work since the commit.
@@ -169,6 +170,7 @@ impl JobRunner {
                 local_save: Provisional::read(&folder, LOCAL_SAVE).unwrap_or_default(),
                 folder,
                 machine,
+                machines,
                 ledger,
                 orphans,
                 inherited,
@@ -379,7 +381,16 @@ impl JobRunner {
         };
         self.surveyed = survey(&self.folder);
         let mut all = self.surveyed.clone();
-        self.inherited.iter().chain(absent).for_each(|machine| all.borrow(survey(&self.folder.sibling(*machine))));
+        let is_inherited_by_absent =
+            |other: &u16| absent.iter().any(|heir| Folder::inherits(*heir, self.machines, *other));
+        let mut theirs =
+            if absent.is_empty() { Vec::new() } else { self.folder.visible_machines().unwrap_or_default() };
+        theirs.retain(is_inherited_by_absent);
+        self.inherited
+            .iter()
+            .chain(absent)
+            .chain(&theirs)
+            .for_each(|machine| all.borrow(survey(&self.folder.sibling(*machine))));
         all
     }
 

@@ -105,7 +105,7 @@ impl DiskThread {
             forget_accepted_after(&folder, standing.promised)?;
         }
         let stall_detector = StallDetector::new(folder.calls.clone());
-        let mut worker = Worker {
+        let worker = Worker {
             life,
             folder: folder.clone(),
             runner,

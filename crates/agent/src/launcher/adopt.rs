@@ -140,7 +140,7 @@ fn run(site: Site, listeners: Listeners) -> u8 {
         _ => {}
     };
     site.network().map(Event::Notice).into_iter().for_each(&mut events);
-    match run_site(site, vec![listeners], None, &mut events).map_err(super::Failure::into_error) {
+    match run_site(site, vec![listeners], None, &mut events) {
         Ok((outcome, Some(folder))) if !tells_news => {
             folder.release_after(outcome.first_machine).unwrap_or_else(|kept| say(format_args!("{kept}")));
             0

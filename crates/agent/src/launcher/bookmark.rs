@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use hashferry_store::DiskFile;
 
+use crate::Placement;
 use crate::site::Site;
 
 const PREFIX: &str = "resumed-by-";
@@ -21,10 +22,13 @@ pub(super) struct Bookmark {
 }
 
 impl Bookmark {
-    /// `None` for a launch that always starts anew.
+    /// `None` for a launch that always starts anew. So do several hosts, since each would decide alone.
     pub fn name(site: &Site) -> Option<String> {
-        let digest = blake3::keyed_hash(&site.launch.invocation?, &site.launch.identity);
-        Some(format!("{PREFIX}{}-{}", &digest.to_hex()[..32], site.machine))
+        let digest = blake3::keyed_hash(
+            &site.launch.invocation.filter(|_| !matches!(site.launch.placement, Placement::Hosts(_)))?,
+            &site.launch.identity,
+        );
+        Some(format!("{PREFIX}{}", &digest.to_hex()[..32]))
     }
 
     /// `None` where files cannot be locked.

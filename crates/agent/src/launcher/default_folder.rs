@@ -1,6 +1,5 @@
 //! The state folder of a launch that was given none.
 
-use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
@@ -44,8 +43,8 @@ impl DefaultFolder {
             // Ranks that start their own agents draw a new secret for each launch.
             _ => (site.placed.is_some() && site.hosts.len() > 1).then_some(""),
         };
-        let (bookmark, part) = (Bookmark::name(site), launch_name.map(|_| site.machine));
-        let made = match (bookmark.as_ref().and_then(|name| Self::find(&parent, name, part, timeout)), launch_name) {
+        let bookmark = Bookmark::name(site);
+        let made = match (bookmark.as_ref().and_then(|name| Self::find(&parent, name, timeout)), launch_name) {
             (Some(found), _) => Ok(found),
             (None, Some(launch)) => {
                 let name = blake3::Hash::from(site.secret.prove(&[b"folder", &site.terms(), launch.as_bytes()]));
@@ -65,17 +64,17 @@ impl DefaultFolder {
         Self { path, own: Some(own), timeout, bookmark: None, was_found: false, delivery: None }
     }
 
-    /// Of several, all hosts take the first by name.
-    fn find(parent: &Path, bookmark: &str, part: Option<u16>, timeout: Duration) -> Option<Self> {
+    fn find(parent: &Path, bookmark: &str, timeout: Duration) -> Option<Self> {
         let names = fs::read_dir(parent).ok()?.flatten().map(|entry| entry.file_name());
-        let names: BTreeSet<_> = names.filter(|name| name.as_encoded_bytes().starts_with(PREFIX.as_bytes())).collect();
-        names.into_iter().map(|name| parent.join(name)).find_map(|path| {
-            let bookmark = Bookmark::find_in(&path, bookmark)?;
-            let mut folder =
-                Self::new(path.clone(), part.map_or(path.clone(), |part| Folder::path_of(&path, part)), timeout);
-            (folder.bookmark, folder.was_found) = (Some(bookmark), true);
-            Some(folder)
-        })
+        names
+            .filter(|name| name.as_encoded_bytes().starts_with(PREFIX.as_bytes()))
+            .map(|name| parent.join(name))
+            .find_map(|path| {
+                let bookmark = Bookmark::find_in(&path, bookmark)?;
+                let mut folder = Self::new(path.clone(), path, timeout);
+                (folder.bookmark, folder.was_found) = (Some(bookmark), true);
+                Some(folder)
+            })
     }
 
     fn make_whole(parent: &Path, timeout: Duration) -> io::Result<Self> {
@@ -133,7 +132,7 @@ impl DefaultFolder {
         if self.delivery.as_ref().is_some_and(|delivery| delivery.is_announced_by(printer, self.timeout)) {
             return Ok(());
         }
-        let dir = self.keep_for_next_launch();
+        let dir = self.keep();
         Err(format!("the result may not have been printed, so this host keeps its part of {}", dir.display()))
     }
 }

@@ -23,8 +23,7 @@ pub use default_folder::DefaultFolder;
 use hashferry_control::MAX_PROCESSES;
 pub use last_resort::exit_on_early_signals;
 pub use refusal::tell_refusal;
-use run_site::{Failure, run_site, usage};
-use rustix::fs::{FileType, SeekFrom, fstat, seek, tell};
+use run_site::{run_site, usage};
 
 use crate::agent::Listeners;
 use crate::bounds::open_files_needed;
@@ -57,34 +56,6 @@ pub fn run(
         identity::keep_stdin()
             .map_err(|error| system::blame("cannot keep standard input", &error, ErrorKind::Failed))?;
     }
-    // Nobody has asked for a stopped launch's folder by name, so a solver that has been edited since starts anew. That takes
-    // a launcher that decides alone, and an input that can be read again.
-    let is_piped = fstat(io::stdin())
-        .is_ok_and(|input| matches!(FileType::from_raw_mode(input.st_mode), FileType::Fifo | FileType::Socket));
-    let may_start_anew = launch.dir.is_none()
-        && launch.inputs.is_some()
-        && !is_piped
-        && !matches!(launch.placement, Placement::Hosts(_));
-    if !may_start_anew {
-        return run_once(launch, requests, &mut events).map_err(Failure::into_error);
-    }
-    let input_start = tell(io::stdin());
-    loop {
-        match run_once(launch.clone(), None, &mut events) {
-            Err(Failure::CannotResume(error)) => {
-                events(Event::Notice(format!("starting anew, since that launch cannot go on ({error})")))
-            }
-            ended => return ended.map_err(Failure::into_error),
-        }
-        let _ = input_start.and_then(|start| seek(io::stdin(), SeekFrom::Start(start)));
-    }
-}
-
-fn run_once(
-    launch: Launch,
-    requests: Option<Receiver<Vec<u8>>>,
-    mut events: &mut dyn FnMut(Event),
-) -> Result<(Outcome, Option<DefaultFolder>), Failure> {
     let mut site = Site { takes_requests: requests.is_some(), ..Site::alone(launch) };
     let dir = site.launch.dir.as_deref().filter(|_| site.launch.pace != Pace::Never);
     let watch = DiskWatch::over(dir, site.launch.timeout);

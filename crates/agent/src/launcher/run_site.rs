@@ -12,33 +12,13 @@ use crate::site::Site;
 use crate::system::is_in_memory;
 use crate::{DiskWatch, Error, ErrorKind, Event, Outcome, Pace};
 
-/// Why a launch has no outcome.
-pub enum Failure {
-    /// It has found the default folder of a stopped launch, and that has refused it. The next launch will not find it.
-    CannotResume(Error),
-    Other(Error),
-}
-
-impl From<Error> for Failure {
-    fn from(error: Error) -> Self {
-        Self::Other(error)
-    }
-}
-
-impl Failure {
-    pub fn into_error(self) -> Error {
-        let (Self::CannotResume(error) | Self::Other(error)) = self;
-        error
-    }
-}
-
 /// Gives the agents a folder for as long as they run. There is one for each of `listeners`.
 pub fn run_site(
     mut site: Site,
     listeners: Vec<Listeners>,
     requests: Option<Receiver<Vec<u8>>>,
     events: &mut dyn FnMut(Event),
-) -> Result<(Outcome, Option<DefaultFolder>), Failure> {
+) -> Result<(Outcome, Option<DefaultFolder>), Error> {
     let temporary = match (site.launch.pace, &site.launch.dir) {
         (Pace::Never, _) | (_, Some(_)) => None,
         (_, None) => Some(DefaultFolder::find_or_make(&site, &listeners).map_err(|error| folder_error(&error))?),
@@ -89,11 +69,7 @@ pub fn run_site(
             if error.kind == ErrorKind::Resumable { DefaultFolder::keep_for_next_launch } else { DefaultFolder::keep };
         keep(folder);
     }
-    Err(match (is_refusal, found) {
-        (true, Some(_)) => Failure::CannotResume(Error { dir, ..error }),
-        (true, None) => Error { dir: None, ..error }.into(),
-        (false, _) => Error { dir, ..error }.into(),
-    })
+    Err(Error { dir: dir.filter(|_| !is_refusal || found.is_some()), ..error })
 }
 
 pub fn usage(error: io::Error) -> Error {

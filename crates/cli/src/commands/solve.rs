@@ -15,7 +15,7 @@ use crate::display::{Report, Results, Seconds, Series, Table, Usage, is_unread, 
 use crate::error::{Error, ErrorKind, Result, failed, usage};
 use crate::fit::{Admission, PackedJob, SavedCount, Setting};
 use crate::launch::{self, Launcher};
-use crate::{RANK_ROLE, input};
+use crate::{RANK_ROLE, input, invocation};
 
 #[derive(Serialize)]
 struct Solved {
@@ -49,11 +49,7 @@ pub fn solve(arguments: &Solve) -> Result<()> {
     let saved = SavedCount::new(&job, arguments.count.as_deref(), options);
     drop(watch);
     let (server, requests) = Server::start(arguments, &job, &cluster, &launcher)?.unzip();
-    if let Some(path) = arguments.points.as_deref() {
-        let _watch = input::watch(path, launcher.launch.timeout);
-        let path = if input::is_standard(path) { Path::new("/dev/stdin") } else { path };
-        launcher.file_of_points = path.metadata().ok().filter(|file| file.is_file());
-    }
+    launcher.launch.invocation = invocation::digest(arguments.points.as_deref(), launcher.launch.timeout);
     let mut series = Series::new(&job, arguments);
     let mut job = PackedJob::new(job);
     job.is_served = mode.serve;

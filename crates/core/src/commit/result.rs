@@ -2,15 +2,11 @@
 
 use std::ops::Range;
 
-use hashferry_control::{ToAgent, wire};
+use hashferry_control::ToAgent;
 
 use super::blocks::Piece;
-use super::{Commits, RESULT_STREAM};
+use super::{Commits, ORIGIN_REGION, RESULT_STREAM, region_stream};
 use crate::Result;
-use crate::error::require;
-
-/// It travels in one message, beside the figures of all ranks.
-const MAX_RESULT_BYTES: usize = wire::MAX_MESSAGE_BYTES - (6 << 20);
 
 /// Where the result is.
 pub(super) enum Publication {
@@ -28,6 +24,8 @@ pub(super) struct Published {
     handed_bytes: Option<usize>,
     /// Those of earlier attempts that this one has not yet published again.
     repeatable: Range<usize>,
+    /// In this attempt.
+    has_had_call: bool,
 }
 
 impl Published {
@@ -52,13 +50,16 @@ impl Published {
 impl Commits {
     /// Adds to the result. With `may_repeat`, the commit may hold this very call, and then nothing is added.
     pub(crate) fn publish(&mut self, piece: &[u8], may_repeat: bool) -> Result<()> {
+        let origin = region_stream(ORIGIN_REGION);
+        let mut old_streams =
+            self.inherited.iter().flat_map(|(_, shares)| shares).flat_map(|(_, share)| &share.streams);
+        let resumes_from_top = self.streams.length(&origin) > 0 || old_streams.any(|(name, _)| *name == origin);
         let published = self.published()?;
-        let bytes = published.bytes.len() - if may_repeat { published.repeatable.len() } else { 0 } + piece.len();
-        require!(
-            bytes <= MAX_RESULT_BYTES,
-            "a result of {bytes} bytes is over the limit of {} MiB; put it in a file with `write`",
-            MAX_RESULT_BYTES >> 20
-        );
+        // Such a program makes all of its calls again.
+        if resumes_from_top && !published.has_had_call {
+            *published = Published::default();
+        }
+        published.has_had_call = true;
         published.add(piece, may_repeat);
         // The rest goes at the end, or each piece would cost as much as all before it.
         if published.handed_bytes.is_none() { self.tell_result() } else { Ok(()) }
@@ -88,7 +89,7 @@ impl Commits {
         if let Publication::Earlier = self.publication {
             let bytes = self.read_result(None, self.streams.length(RESULT_STREAM))?;
             let (saved_bytes, repeatable) = (bytes.len(), 0..bytes.len());
-            self.publication = Publication::Held(Published { bytes, saved_bytes, handed_bytes: None, repeatable });
+            self.publication = Publication::Held(Published { bytes, saved_bytes, repeatable, ..Published::default() });
         }
         let Publication::Held(published) = &mut self.publication else { unreachable!("it has just been read") };
         Ok(published)

@@ -1061,14 +1061,14 @@ fn random_exchanges_of_disks_undo_no_commit() {
 
 #[test]
 fn machines_that_are_left_off_the_list_count_as_away() {
-    for (then, now, remedy) in [(2, 1, "--accept-loss"), (4, 2, "--accept-loss"), (3, 2, "--take-over")] {
+    for (then, now) in [(2, 1), (4, 2)] {
         let mut world = stopped(then, few_restarts);
         world.set_machines(now);
-        world.refuse(&Vec::from_iter(0..now), ErrorKind::Failed, &["may hold a newer commit", remedy]);
-        (world.config.accept_loss, world.config.take_over) = (remedy == "--accept-loss", remedy == "--take-over");
-        assert!(world.succeed(None).resumed_from_round >= 8 && world.was_told("no longer listed"));
+        world.refuse(&Vec::from_iter(0..now), ErrorKind::Failed, &["may hold a newer commit", "--accept-loss"]);
+        world.config.accept_loss = true;
+        assert!(world.succeed(None).resumed_from_round >= 8 && world.was_told("which is not here"));
     }
-    let mut world = stopped(4, few_restarts);
-    world.set_machines(3);
+    let mut world = stopped(3, few_restarts);
+    world.set_machines(2);
     assert!(world.succeed(None).resumed_from_round >= 8 && !world.was_told("warning"));
 }

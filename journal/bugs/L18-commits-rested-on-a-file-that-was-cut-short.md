@@ -1,0 +1,34 @@
+# Commits rested on a file that had been cut short
+
+## Who found it
+
+A model that wrote none of the code, testing other reports' leads.
+
+## How it showed
+
+After `truncate`, five more checkpoints returned, and SIGTERM gave 75. None could be resumed.
+
+## The cause
+
+The check before a record compared names, and no lengths.
+
+## The fix
+
+Each file knows how far it was written, and where its last byte lay that was not 0. A file that is shorter, or has a 0 there, is damaged.
+The job then goes on from the other copy.
+
+With one copy, the last commit is lost with those bytes, and the job says so at once. The ranks still hold their state, and are not asked
+to save all of it again. That is open.
+
+## What did not work
+
+Lengths alone are not enough: the next write goes to its old offset, and makes the file as long as it should be.
+
+## What it cost
+
+A `stat` for each file at each commit, and two small reads for each that has grown.
+
+## Tests
+
+`no_commit_rests_on_a_file_that_was_cut_short` in `crates/cli/tests/end_to_end/faults/cleaners.rs`, and
+`a_file_that_was_cut_short_is_noticed_though_it_has_grown_again` in `crates/store/src/tests.rs`.
