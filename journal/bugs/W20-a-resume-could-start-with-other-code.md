@@ -15,6 +15,8 @@ and rank 0 must have all the libraries that it had. Code that is an input is lis
 **What lost.** Comparing all that is loaded at the join as one set would refuse sound jobs: packages import less once their caches are warm, and MPI loads other plug-ins on another network. It would also say nothing of two hosts,
 since rank 0 may rightly load more. A failed import is exact, so the listener notes those. Inside MPI, only preloaded libraries count for the two rules of the join.
 
+The two rules of the join first held at a restart too, and ended a solver that loads a reader only once its own cache exists. Within a launch no variable changes, so old code that comes or goes is the solver's choice. Between launches that cannot be told.
+
 **Cost.** About 200 more short entries for a Python job. Hosts that differ in an optional package are now refused.
 
 **Tests.** The last two of `moved_inputs.rs`, and `test_an_optional_module_may_neither_appear_nor_go` with the three after it. Several older tests had let `LD_PRELOAD` stand for a step's library, and so asserted this bug. Their solver now loads it after the join.

@@ -18,4 +18,4 @@ The hook of `30f970d` replaced a method of Python's loader, [cut files short](W-
 
 **Tests.** `test_code_that_leaves_no_trace_in_the_process_is_checked` and `test_so_is_a_solver_that_another_module_runs`.
 
-**Still unseen.** A library that C, C++ or Rust loads and closes between two commits, and what a child loads that is no Python. The loader counts such loads and keeps no name.
+**Still unseen.** A library that C, C++ or Rust loads and closes between two commits, since the loader counts such loads and keeps no name. And what a child loads unless it is this Python with the rank's variables, since nothing else starts the listener.

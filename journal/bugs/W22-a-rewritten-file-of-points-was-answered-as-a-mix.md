@@ -8,7 +8,7 @@
 
 **Cause.** It was read as the job went, and never looked at again.
 
-**Fix.** Its size and times are compared after each read, before any of those lines is used. A file that is removed or replaced by a rename is still whole behind its descriptor, and stops nothing. Nor does an edit once all has been read.
+**Fix.** Its size and `mtime` are compared after each read, before any of those lines is used. A file that is moved, removed or replaced by a rename is still whole behind its descriptor, and stops nothing. Nor does an edit once all has been read.
 
 **Cost.** Two calls for each 64 KiB. Lines can no longer be appended to a running job's file.
 

@@ -14,3 +14,5 @@ A plain `stat` will do even on NFS, since no process of a host can have seen mor
 **Cost.** Rebuilding or editing loaded code now stops the job, with its last commit good. Each vote takes one `stat` for each file of code. Those of 3,000 modules took 12 ms from Python, on a local disk.
 
 **Tests.** `test_an_edit_to_code_that_is_loaded_already_stops_the_job_before_it_commits` and `a_program_that_is_rebuilt_while_the_job_runs_stops_it`. Both had asserted that the job goes on.
+
+**Still unseen.** An input in `/dev/shm` that is edited through a map and changed back. A lease would show that someone has it open for writing, but so has every `numpy.memmap` by default, and those jobs are sound.

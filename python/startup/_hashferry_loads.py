@@ -11,39 +11,58 @@ import sys
 from posix import close, getcwd, getpid, pread, readlink, stat, write
 from posix import open as open_descriptor
 
+# `typing` is slow to import.
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+    from typing import TypeVar
+
+    _Result = TypeVar("_Result")
+
 # Holds the path of a rank's memory file, to which its children add what they load.
 _VARIABLE = "HASHFERRY_LOADS"
 _STANDARD_LIBRARY = os.path.dirname(os.__file__) + "/"
 # A disk may keep only whole seconds, so a source up to this size is known by its bytes too.
 _COMPARED_BYTES = 1 << 20
+_MOST_OPENED = 64
 
 # Each load is whether it is of a library, the path, and the file's stamp at the time.
 _loads: list[tuple[bool, str, str]] = []
 _seen: set[str] = set()
-_last_opened = ""
+# The latest files of the user's that were opened to be read, with their sizes.
+_opened: dict[str, int] = {}
 # The process that has made the memory file, its descriptor, and how much of it has been read.
 _owner, _children_log, _read_bytes = 0, -1, 0
 failed_imports: list[str] = []
 
 
-def _stamp(path: str) -> str:
-    """Empty if there is no such file."""
+def _unless_refused(call: "Callable[[str], _Result]", path: str) -> "_Result | None":
     try:
-        file = stat(path)
-        stamp = f"{file.st_ino} {file.st_size} {file.st_mtime_ns}"
-        if file.st_mtime_ns % 10**9 or not 0 < file.st_size <= _COMPARED_BYTES or "-packages/" in path:
-            return stamp
-        descriptor = open_descriptor(path, os.O_RDONLY)
-        try:
-            # The hash of a number, unlike that of bytes, is the same under every seed.
-            return f"{stamp} {hash(int.from_bytes(pread(descriptor, file.st_size, 0), 'little'))}"
-        finally:
-            close(descriptor)
+        return call(path)
     except OSError as error:
         # One with no number comes from the program's own signal handler.
         if error.errno is None:
             raise
+        return None
+
+
+def _read(path: str) -> bytes:
+    descriptor = open_descriptor(path, os.O_RDONLY)
+    try:
+        return pread(descriptor, stat(descriptor).st_size, 0)
+    finally:
+        close(descriptor)
+
+
+def _stamp(path: str) -> str:
+    """Empty if there is no such file."""
+    if not (file := _unless_refused(stat, path)):
         return ""
+    stamp = f"{file.st_ino} {file.st_size} {file.st_mtime_ns}"
+    if file.st_mtime_ns % 10**9 or not 0 < file.st_size <= _COMPARED_BYTES or "-packages/" in path:
+        return stamp
+    # The hash of a number, unlike that of bytes, is the same under every seed.
+    return f"{stamp} {hash(int.from_bytes(_unless_refused(_read, path) or b'', 'little'))}"
 
 
 def _is_log(path: str) -> bool:
@@ -53,35 +72,33 @@ def _is_log(path: str) -> bool:
 def _note(path: str, is_library: bool = False) -> None:
     if path.startswith("<") or "\0" in path or (path.startswith(_STANDARD_LIBRARY) and "-packages/" not in path):
         return
-    try:
-        path = path if path.startswith("/") else f"{getcwd()}/{path}"
-        if path in _seen or not (stamp := _stamp(path)):
-            return
-        _seen.add(path)
-        _loads.append((is_library, path, stamp))
-        if _owner != getpid() and (log := os.environ.get(_VARIABLE)) and _is_log(log):
-            descriptor = open_descriptor(log, os.O_WRONLY | os.O_APPEND)
-            write(descriptor, os.fsencode(f"{is_library:d}\n{stamp}\n{path}\0"))
-            close(descriptor)
-    except OSError as error:
-        if error.errno is None:
-            raise
+    _unless_refused(lambda path: _add(path if path.startswith("/") else f"{getcwd()}/{path}", is_library), path)
+
+
+def _add(path: str, is_library: bool) -> None:
+    if path in _seen or not (stamp := _stamp(path)):
+        return
+    _seen.add(path)
+    _loads.append((is_library, path, stamp))
+    if _owner != getpid() and (log := os.environ.get(_VARIABLE)) and _is_log(log):
+        descriptor = open_descriptor(log, os.O_WRONLY | os.O_APPEND)
+        write(descriptor, os.fsencode(f"{is_library:d}\n{stamp}\n{path}\0"))
+        close(descriptor)
 
 
 def _hear(event: str, arguments: tuple[object, ...]) -> None:
-    global _last_opened
     if event not in {"exec", "open", "compile", "import", "ctypes.dlopen"} or not callable(_note):
         return
     first = arguments[0]
     if event == "exec":
         _note(getattr(first, "co_filename", "<"))
     elif event == "open":
-        _last_opened = os.fsdecode(first) if isinstance(first, str | os.PathLike) else ""
+        if isinstance(first, str | os.PathLike) and arguments[1] == "r":
+            _note_opening(os.fsdecode(first))
     elif event == "compile":
-        # This is `exec(open(path).read())`, whose code does not know its file.
-        source, _last_opened = _last_opened, ""
-        if arguments[1] == "<string>" and source.endswith(".py") and _is_text_of(first, source):
-            _note(source)
+        # This may be `exec(open(path).read())`, whose code does not know its file.
+        if arguments[1] == "<string>" and isinstance(first, bytes):
+            _note_text(first)
     elif event == "import":
         # Only an extension module has its path here.
         if isinstance(arguments[1], str):
@@ -90,10 +107,21 @@ def _hear(event: str, arguments: tuple[object, ...]) -> None:
         _note(os.fsdecode(first), is_library=True)
 
 
-def _is_text_of(text: object, path: str) -> bool:
-    """By its length, with either kind of line end."""
-    lengths = (len(text), len(text) + text.count(b"\n")) if isinstance(text, bytes) else ()
-    return any(_stamp(path).split()[1:2] == [str(length)] for length in lengths)
+def _note_opening(path: str) -> None:
+    if path.startswith(_STANDARD_LIBRARY) or "-packages/" in path or path.endswith(".pyc") or "\0" in path:
+        return
+    if file := _unless_refused(stat, path):
+        _opened[path] = file.st_size
+        for old in list(_opened)[:-_MOST_OPENED]:
+            _opened.pop(old, None)
+
+
+def _note_text(text: bytes) -> None:
+    """Notes each of those that holds just this, with either kind of line end."""
+    for form in {text, text.replace(b"\n", b"\r\n")} if text else ():
+        for path, size in list(_opened.items()):
+            if size == len(form) and _unless_refused(_read, path) == form:
+                _note(path)
 
 
 class _LastFinder:
@@ -130,3 +158,5 @@ def loads_from(start: int) -> list[tuple[bool, str, bool]]:
 
 sys.addaudithook(_hear)
 sys.meta_path.append(_LastFinder())
+if "HASHFERRY_AGENT" in os.environ:
+    hear_children(is_rank=False)

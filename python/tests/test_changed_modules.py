@@ -121,8 +121,8 @@ def test_an_edit_to_code_that_is_loaded_already_stops_the_job_before_it_commits(
 
 
 def test_but_a_new_link_to_it_does_not() -> None:
-    add_lines(in_the_step="world.rank or os.link('early.py', 'linked')")
-    expect_answer()
+    add_lines(in_the_step="world.rank or (os.link('early.py', 'linked'), os.link('solver.py', 'backup'))")
+    expect_answer(python="-B solver.py")
 
 
 @pytest.mark.parametrize(("name", "load"), [("own.py", "import own"), ("libown.so", "ctypes.CDLL('./libown.so')")])
@@ -415,6 +415,19 @@ def test_a_library_whose_name_begins_like_hashferrys_is_the_users() -> None:
     expect_refusal("libhashferry_model.so has changed")
 
 
+def test_the_package_hooks_nothing_outside_a_rank_and_replaces_nothing_in_one() -> None:
+    listen = "import sys; events = []; sys.addaudithook(lambda event, _: events.append(event)); import hashferry"
+    unheard = "assert 'sys.addaudithook' not in events and '_hashferry_loads' not in sys.modules"
+    subprocess.run([sys.executable, "-c", f"{listen}; {unheard}"], check=True)
+    owners = "[builtins, os, sys, *vars(importlib.machinery).values()]"
+    parts = f"[part for owner in {owners} for part in getattr(owner, '__dict__', dict()).values()]"
+    add_lines(
+        "import builtins, importlib.machinery",
+        f"assert all(getattr(part, '__module__', '') != '_hashferry_loads' for part in {parts})",
+    )
+    expect_answer()
+
+
 def test_the_listener_leaves_no_frame_in_a_traceback_and_no_file_unfinished() -> None:
     failure = "try:\n    import nowhere\nexcept ImportError as error:\n    assert not error.__traceback__.tb_next"
     add_lines(f"import gzip; log = gzip.open('log' + os.environ['HASHFERRY_RANK'], 'w'); log.write(b'1')\n{failure}")
@@ -428,7 +441,7 @@ LOADS = [
     "runpy.run_path('own.py')",
     "runpy.run_module('own')",
     "import own; del sys.modules['own']",
-    "exec(open('own.py').read())",
+    "text = open('own.py').read(); open('early.py').read(); exec(text)",
     SPEC,
     "subprocess.run([sys.executable, '-Bc', 'import own'])",
     "_ctypes.dlclose(ctypes.CDLL('./libown.so')._handle)",
@@ -469,6 +482,26 @@ def test_nor_may_one_machine_lack_it() -> None:
     expect_answer("--machines=2 --output 0")
 
 
+def test_a_restart_may_start_with_other_code_and_write_its_log_again() -> None:
+    write({"reader.py": "", "job": f"exec {sys.executable} -B solver.py log"})
+    write_library("libmesh.so")
+    start = "__import__('reader') if os.path.exists('mesh') else ctypes.CDLL('./libmesh.so')"
+    log = "import hashferry; time.sleep(0.02); open('log', 'a').write('began')"
+    add_lines(f"{start}; {log}")
+    crash = "world.checkpoint(); world.rank or os.path.exists('mesh') or (open('mesh', 'w'), os.kill(os.getpid(), 9))"
+    write({"solver.py": Path("solver.py").read_text().replace("world.checkpoint()", crash)})
+    ended = command("run", "-n2", "--dir=state", "--", "sh", "job")
+    assert ended.stdout == "6\n" and "restart 1" in ended.stderr, ended.stderr
+
+
+def test_ranks_may_run_their_own_scripts_of_one_name_from_a_copy_that_is_then_removed() -> None:
+    write({"0/params.py": "# 0", "1/params.py": "# 1"})
+    add_lines("import runpy", "runpy.run_path(f'{world.rank}/params.py')")
+    line = f"own=../copy-$HASHFERRY_RANK; mkdir $own; cp *.py $own; {sys.executable} -B $own/solver.py; rm -r $own"
+    ended = command("run", "-n2", "--dir=state", "--", "sh", "-c", line)
+    assert ended.stdout == "6\n", ended.stderr
+
+
 def test_a_plugin_that_is_new_at_the_start_is_refused() -> None:
     add_lines("os.path.exists('plugin.py') and __import__('plugin')")
     expect_answer()
@@ -505,7 +538,8 @@ def test_a_file_that_passes_through_an_input_folder_stops_the_job(options: str) 
 
 def test_but_not_the_draft_of_an_output() -> None:
     write({"lib/plot.py": ""})
-    add_lines(in_the_step="world.rank or (open('lib/new', 'w').close(), os.rename('lib/new', 'lib/log'))")
+    journal = "open('lib/log-journal', 'w').close(), os.remove('lib/log-journal')"
+    add_lines(in_the_step=f"world.rank or (open('lib/new', 'w').close(), os.rename('lib/new', 'lib/log'), {journal})")
     expect_answer("--input lib --output lib/log")
 
 
@@ -587,3 +621,65 @@ def test_their_arguments_are_checked_though_they_have_left_their_folder() -> Non
         assert run_alone("deck", PYTHONHASHSEED="1", PWD=os.getcwd()) == "6\n"
     edit("deck")
     assert "deck has changed" in run_alone("deck", PYTHONHASHSEED="1", PWD=os.getcwd())
+
+
+class KnownIssueError(Exception):
+    pass
+
+
+known_issue = pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="see tests/known_bugs/README.md")
+
+
+def should_end_with(status: int, ended: subprocess.CompletedProcess[str]) -> None:
+    assert ended.returncode in (0, 2), ended.stderr
+    if ended.returncode != status:
+        raise KnownIssueError
+
+
+@known_issue
+def test_a_module_of_a_child_with_variables_of_its_own_is_checked() -> None:
+    write({"own.py": ""})
+    add_lines("import subprocess; subprocess.run([sys.executable, '-Bc', 'import own'], env={}, check=True)")
+    expect_answer()
+    edit("own.py")
+    should_end_with(2, launch())
+
+
+@known_issue
+def test_so_is_a_library_that_compiled_code_has_closed_again() -> None:
+    write_library("libown.so")
+    add_lines(
+        "c = ctypes.CDLL(None); c.dlopen.restype = ctypes.c_void_p; c.dlclose.argtypes = [ctypes.c_void_p]",
+        "c.dlclose(c.dlopen(b'./libown.so', os.RTLD_NOW))",
+    )
+    expect_answer()
+    edit("libown.so")
+    should_end_with(2, launch())
+
+
+@known_issue
+def test_so_is_a_copy_that_a_wrapper_makes_for_another_rank_than_0() -> None:
+    write(
+        {"job": f"cp deck$HASHFERRY_RANK copy.$$; exec {sys.executable} -B solver.py copy.$$", "deck0": "", "deck1": ""}
+    )
+    assert command("run", "-n2", "--dir=state", "--", "sh", "job").returncode == 0
+    edit("deck1")
+    should_end_with(2, command("run", "-n2", "--dir=state", "--", "sh", "job"))
+
+
+@known_issue
+def test_an_edit_through_a_map_in_memory_is_seen_though_it_is_undone() -> None:
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
+        file.write(b"1")
+        file.flush()
+        deck = f"import mmap; deck = mmap.mmap(os.open('{file.name}', os.O_RDWR), 1); first = deck[0]"
+        add_lines(deck, "deck[0] = 0; deck[0] = first")
+        should_end_with(2, launch(f"--input {file.name}"))
+
+
+@known_issue
+def test_a_later_launch_may_start_with_other_code_by_its_own_choice() -> None:
+    write({"reader.py": ""})
+    add_lines("os.path.exists('mesh') and __import__('reader')", "open('mesh', 'w')")
+    expect_answer()
+    should_end_with(0, launch())

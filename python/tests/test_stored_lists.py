@@ -16,15 +16,14 @@ STORED = ROOT / "tests/folders/396046d6"
 UNLISTED = [os.path.realpath(sys.executable), sys.base_prefix, Path(numpy.__file__).parents[1]]
 
 
-def launch(deck="13\n"):
+def launch(deck="13\n", python=sys.executable):
     words = [hashferry.executable(), "run", "-n2", "--machines=2", "--dir=state", "--input=mesh", "--env=RATE"]
     words += [*(f"--output={path}" for path in UNLISTED), "--", "./job", "deck", "-imore", "result"]
-    variables = os.environ | {"PYTHON": sys.executable, "RATE": "11"}
+    variables = os.environ | {"PYTHON": python, "RATE": "11"}
     return subprocess.run(words, env=variables, input=deck, capture_output=True, text=True, check=False)
 
 
-@pytest.mark.parametrize("name", ["list-committed", "list-accepted"])
-def test_a_folder_resumes_and_refuses_a_change(name, tmp_path, monkeypatch):
+def unpack(name, tmp_path, monkeypatch):
     monkeypatch.delenv("PYTHONHASHSEED", raising=False)
     monkeypatch.chdir(shutil.copytree(STORED / "list-project", tmp_path / "project"))
     state = Path(shutil.copytree(STORED / name, "state"))
@@ -34,9 +33,22 @@ def test_a_folder_resumes_and_refuses_a_change(name, tmp_path, monkeypatch):
         path.write_text(path.read_text() + "# accepted\n")
     Path("result").write_text("the job's own")
 
+
+@pytest.mark.parametrize("name", ["list-committed", "list-accepted"])
+def test_a_folder_resumes_and_refuses_a_change(name, tmp_path, monkeypatch):
+    unpack(name, tmp_path, monkeypatch)
     ended = launch()
     assert (ended.returncode, ended.stdout) == (0, "30030\n"), ended.stderr
     assert "standard input has changed" in launch("17\n").stderr
     for edited in ["late.py", "deck"]:
         Path(edited).write_text("17")
         assert f"{edited} has changed" in launch().stderr
+
+
+def test_a_file_that_it_had_not_listed_may_be_the_jobs_own(tmp_path, monkeypatch):
+    unpack("list-committed", tmp_path, monkeypatch)
+    Path("python").write_text(f'#!/bin/sh\necho >> more; exec {sys.executable} "$@"')
+    Path("python").chmod(0o755)
+    Path("more").write_text("a log")
+    ended = launch(python="./python")
+    assert ended.stdout == "30030\n", ended.stderr

@@ -66,6 +66,8 @@ pub enum CodeKind {
     NoLibrary,
     /// No file, but the name of a module that is the interpreter's own, or was not found.
     NoModule,
+    /// No file, but the time at which the library was loaded. A wrapper's `exec` keeps the process's own time of start.
+    Start,
 }
 
 /// A file of code that a rank has loaded.
@@ -115,6 +117,12 @@ impl Code {
     /// For the kinds that have no file.
     pub fn name_only(kind: CodeKind, name: String) -> Self {
         Self { kind, name, path: OsString::new(), stamp: Err(0) }
+    }
+
+    /// At that Unix time.
+    pub fn start(changed: Duration) -> Self {
+        let stamp = Ok(Stamp { inode: (0, 0), bytes: 0, modified: (0, 0), changed });
+        Self { stamp, ..Self::name_only(CodeKind::Start, String::new()) }
     }
 
     /// The file at its path is not the one that was loaded.

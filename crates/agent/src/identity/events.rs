@@ -72,7 +72,9 @@ impl FolderEvents {
         let present = inputs.files_in(path)?;
         self.read();
         let arrivals = self.watches.get(&folder.path).and_then(|watch| self.arrivals.get(watch)).into_iter().flatten();
-        let arrivals = arrivals.map(|name| path.join(name)).filter(|file| !inputs.is_made_by_job(file));
+        let arrivals = arrivals
+            .map(|name| path.join(name))
+            .filter(|file| !inputs.is_made_by_job(file) && !is_beside_output(file, inputs));
         let gain = present.into_iter().chain(arrivals.map(OsString::from)).find(is_gain);
         if gain.is_some() || folder.stamp.is_none() {
             return Ok(gain);
@@ -108,4 +110,11 @@ impl FolderEvents {
             }
         }
     }
+}
+
+/// Whether it is named after one, as a database's journal is.
+fn is_beside_output(file: &Path, inputs: &Inputs) -> bool {
+    let name = file.file_name().unwrap_or_default().as_bytes();
+    let mut ends = (1..name.len()).filter(|end| !name[*end].is_ascii_alphanumeric());
+    ends.any(|end| inputs.is_output(&file.with_file_name(OsStr::from_bytes(&name[..end]))))
 }

@@ -61,7 +61,7 @@ pub fn file_time() -> Duration {
     clock_gettime(ClockId::RealtimeCoarse).try_into().unwrap_or_default()
 }
 
-/// Whether the file can have changed since that [`file_time`].
+/// Whether the file can have changed since that Unix time.
 pub fn may_be_newer(stamp: Stamp, time: Duration) -> bool {
     let time = if tick_of(stamp) == COARSE_TICK { Duration::from_secs(time.as_secs()) } else { time };
     time == stamp.changed || is_newer(stamp, time)

@@ -5,14 +5,14 @@ use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf, absolute};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use hashferry_control::{Listing, Stamp};
 use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 
-use super::hashing::{KERNEL_TICK, file_time, is_recent, patiently, shows_absence, stamp_of, tick_of};
+use super::hashing::{KERNEL_TICK, file_time, is_recent, patiently, shows_absence, stamp_of, tick_of, unix_time};
 use super::way::{own_stamp, way_to};
 use super::words;
 use crate::{DiskWatch, Error, ErrorKind, system};
@@ -39,6 +39,8 @@ pub enum Role {
     Part,
     /// A wrapper gives it to a rank.
     Passed,
+    /// It is named like an argument or a part, and is a pipe. Only one that the job has made itself may be.
+    Pipe,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,7 +76,7 @@ pub struct Inputs {
     pub(super) arguments: Vec<OsString>,
     /// Why this launcher does not get the standard input that the user gave, if it does not.
     pub withheld_stdin: Option<String>,
-    /// By the clock of files.
+    /// A Unix time.
     pub(super) found_at: Duration,
 }
 
@@ -94,7 +96,7 @@ impl Inputs {
             way,
             arguments: split,
             withheld_stdin: None,
-            found_at: file_time(),
+            found_at: unix_time(),
         };
         let named = [
             (Role::HostInput, listing.host_inputs),
@@ -127,6 +129,11 @@ impl Inputs {
 
     /// A write within the same tick as the last one would leave a file's times as they are. Some disks keep only seconds.
     fn let_clocks_tick(&self) {
+        // What the ranks write must not seem older than the launch either.
+        let began = Instant::now();
+        while file_time() <= self.found_at && began.elapsed() < 2 * KERNEL_TICK {
+            std::thread::sleep(KERNEL_TICK / 10);
+        }
         let stamps = self.files.iter().chain(&self.folders).filter_map(|file| file.stamp);
         let ticks = stamps.filter(|stamp| is_recent(*stamp)).map(tick_of);
         for _ in 0..ticks.max().unwrap_or_default().as_millis() / KERNEL_TICK.as_millis() {
@@ -173,10 +180,10 @@ impl Inputs {
             Ok(file)
                 if file.file_type().is_fifo() && !self.arguments.is_empty() && !system::is_open_for_writing(path) =>
             {
-                return refusal(
-                    "is a pipe, which could not be read again after a restart. Give a file, or pipe it into standard \
-                     input. If the job only writes to it, name it with --output",
-                );
+                if words::is_descriptor(path) {
+                    return Err(unrepeatable(path));
+                }
+                self.files.push(Input { role: Role::Pipe, ..input(None) });
             }
             _ if role == Role::Part => {}
             _ => self.files.push(input(None)),
@@ -190,6 +197,16 @@ impl Inputs {
         Ok(files.into_iter().filter(|file| !self.is_made_by_job(file)).map(Into::into).collect())
     }
 
+    pub(super) fn parts(&self) -> impl Iterator<Item = &Input> {
+        self.files.iter().filter(|file| file.role == Role::Part)
+    }
+
+    /// Whether it would be one, if there were such a file.
+    pub(super) fn is_part(&self, path: &OsStr) -> bool {
+        let mut whole = self.arguments.iter().flat_map(|argument| words::whole_paths(argument));
+        words::mention(&self.arguments, path) && whole.all(|other| other != path)
+    }
+
     pub(super) fn is_made_by_job(&self, file: &Path) -> bool {
         file.ends_with(BYTECODE) || self.is_output(file)
     }
@@ -197,6 +214,15 @@ impl Inputs {
     pub(super) fn is_output(&self, path: &Path) -> bool {
         self.listing.outputs.iter().any(|output| lies_in(path, output.as_ref()))
     }
+}
+
+pub fn unrepeatable(pipe: &Path) -> Error {
+    let message = format!(
+        "the input {} is a pipe, which could not be read again after a restart. Give a file, or pipe it into standard \
+         input. If the job only writes to it, name it with --output",
+        pipe.display()
+    );
+    Error::new(ErrorKind::Usage, message)
 }
 
 pub fn failed_look(path: &Path, error: &io::Error) -> String {

@@ -45,6 +45,10 @@ impl SearchPath {
         self.0.iter().find_map(|folder| look(folder.join(end)).transpose()).transpose()
     }
 
+    pub fn covers(&self, path: &Path) -> bool {
+        self.0.iter().any(|folder| path.strip_prefix(folder).is_ok_and(Path::is_relative))
+    }
+
     /// The shortest end of a file's path by which it is found.
     pub fn end_of(&self, path: &Path, reach: impl Fn(&Path) -> PathBuf) -> io::Result<Option<OsString>> {
         let ends = self.0.iter().filter_map(|folder| path.strip_prefix(folder).ok()).filter(|end| end.is_relative());

@@ -33,6 +33,11 @@ impl Refusals<'_> {
         self.changed(format_args!("{name} is gone, or is no longer named"))
     }
 
+    pub fn changed_by_wrapper(&self, path: &Path) -> Error {
+        let output = self.0.name_list("output");
+        self.changed(format_args!("{} has changed (if the job writes it, name it with {output})", path.display()))
+    }
+
     pub fn edited(&self, path: &Path) -> Error {
         self.here(format_args!(
             "{} has changed while the job ran, so nothing since then counts. If the job writes that file, name it with \

@@ -189,11 +189,12 @@ impl Feed {
             Supply::Terminal => return Err(BadStdin::Terminal),
             Supply::Elsewhere => return Err(BadStdin::Elsewhere),
         };
-        let unread_bytes = unread_bytes()?;
-        if let Some(error) = &given.failure {
-            let is_untouched = unread_bytes > 0 && given.hasher.count() == 0;
-            return if is_untouched { Ok(committed) } else { Err(io::Error::other(error.to_string()).into()) };
-        }
+        // A failure counts once the rank has read the mark that stands for it.
+        let unread_bytes = match (unread_bytes()?, &given.failure) {
+            (0, Some(error)) => return Err(io::Error::other(error.to_string()).into()),
+            (bytes, Some(_)) => bytes - NO_INPUT.len() as u64,
+            (bytes, None) => bytes,
+        };
         let (bytes, has_ended) = (given.hasher.count(), given.has_ended);
         if has_ended && bytes == 0 {
             return if unread_bytes > 0 { Ok(committed) } else { Err(BadStdin::Late) };

@@ -89,7 +89,7 @@ fn is_shells_output(before: &[u8]) -> bool {
     let end = before.iter().rposition(|byte| !br#" '""#.contains(byte)).map_or(0, |last| last + 1);
     BEFORE_OUTPUTS.iter().any(|sign| {
         let rest = before[..end].strip_suffix(*sign);
-        rest.is_some_and(|rest| sign[0] == b'>' || rest.trim_ascii_end().ends_with(b"|"))
+        rest.is_some_and(|rest| sign[0] == b'>' || matches!(rest.trim_ascii_end(), [.., b'|'] | [.., b'|', b'&']))
     })
 }
 
@@ -164,7 +164,7 @@ mod tests {
     fn a_shells_quotes_are_taken_off_and_its_outputs_left_out() {
         let folder = tempfile::tempdir().unwrap();
         ["my deck", "log"].iter().for_each(|name| fs::write(folder.path().join(name), "").unwrap());
-        for output in ["> log", "2>>'log'", "| tee log", "| tee -a log"] {
+        for output in ["> log", "2>>'log'", "| tee log", "|& tee -a log"] {
             let words = [format!("solver my\\ deck {output}").into()];
             assert_eq!(parts(&words, folder.path()), [OsString::from("my deck")].into());
         }

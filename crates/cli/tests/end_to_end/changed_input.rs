@@ -223,6 +223,20 @@ fn a_program_that_is_rebuilt_while_the_job_runs_stops_it() {
 }
 
 #[test]
+fn the_option_accepts_no_change_that_a_restart_finds() {
+    let scratch = Scratch::new();
+    shell(
+        &scratch,
+        &format!("mkdir old new; cp {} old/solver; cp old/solver new; echo >> new/solver", example("plodding")),
+    );
+    scratch.write("job", "[ -e round ] && exec new/solver; exec old/solver");
+    let mut run = scratch.start(&format!("run {STORED} -n 2 --accept-changes -- sh job"));
+    await_commit(&mut run);
+    run.rank(1).signal(Signal::KILL);
+    assert!(!run.finish().expect(2, &["restart 1", "new/solver has changed"]).stderr.contains(RESUMED));
+}
+
+#[test]
 fn what_a_wrapper_runs_is_checked_too() {
     let scratch = Scratch::new();
     shell(&scratch, &format!("cp {} first; cp first second; ln -s first solver", example("storing")));
@@ -289,6 +303,7 @@ fn a_deck_is_checked_however_it_is_handed_over() {
     let wrappers = [
         "exec SOLVER @'my deck'",
         "SOLVER < 'my deck'",
+        "SOLVER /dev/fd/7 7< 'my deck'",
         "cp my* copy.$$; exec SOLVER copy.$$",
         "cd state; exec SOLVER ../my*",
     ];
@@ -329,6 +344,26 @@ fn an_argument_may_be_a_pipe_only_to_write_to() {
     let scratch = Scratch::new();
     run_line(&scratch, "", "SOLVER <(echo 1)").expect(2, &["is a pipe, which could not be read again"]);
     run_line(&scratch, "", "SOLVER >(cat)").expect(0, &[]);
+    shell(&scratch, "rm -r state");
+    let makes_its_own = || run_line(&scratch, "", "sh -c 'mkfifo own; SOLVER'");
+    (0..2).for_each(|_| drop(makes_its_own().expect(0, &[])));
+    shell(&scratch, "rm -r state");
+    makes_its_own().expect(2, &["own is a pipe"]);
+}
+
+#[test]
+fn a_wrapper_may_pass_neither_more_decks_nor_fewer() {
+    let scratch = Scratch::new();
+    scratch.write("job", format!("exec {} deck-*", example("storing")));
+    for (change, status, text) in [
+        ("echo 1 > deck-a; echo 2 > deck-b", 0, "started"),
+        ("echo 3 > deck-c", 2, "deck-c is new to the job"),
+        ("mv deck-b deck-c", 0, RESUMED),
+        ("rm deck-a", 2, "deck-a is gone"),
+    ] {
+        shell(&scratch, change);
+        run_line(&scratch, "", "sh job").expect(status, &[text]);
+    }
 }
 
 #[test]
@@ -345,5 +380,16 @@ fn a_backup_that_is_unpacked_over_a_folder_undoes_a_later_accepted_change() {
     for _ in 0..2 {
         run("2", "").expect(2, &["deck has changed"]);
         run("1", "").expect(0, &[RESUMED]);
+    }
+}
+
+#[test]
+fn an_accepted_change_makes_no_input_of_what_the_job_has_written() {
+    let scratch = Scratch::new();
+    // Rank 0 writes the file in each round, and both ranks are given its name.
+    scratch.write("job", format!("exec {} $(cat rounds) -oround", example("plodding")));
+    for (rounds, options) in [("10", ""), ("20", "--accept-changes"), ("30", "")] {
+        scratch.write("rounds", rounds);
+        run_line(&scratch, &format!("--commit-every 2 {options}"), "sh job").expect(0, &[]);
     }
 }

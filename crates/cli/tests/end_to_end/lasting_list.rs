@@ -190,8 +190,10 @@ impl Checkouts {
     fn new() -> Option<Self> {
         let scratch = cluster_with_library([0, 1, 0])?.scratch;
         shell(&scratch, "mv host-0 old; mv host-1 new; cp -r new third; echo >> third/own.so");
-        let load = "case $LOADERS in *$HASHFERRY_RANK*) export LOAD=$PWD/$CHECKOUT/own.so; esac";
-        scratch.write("solver.sh", format!("{load}; exec {}", example("storing")));
+        // Rank 0 may not start without a library that it has started with, so it loads its own in a step.
+        let way = "way=LD_PRELOAD; [ $HASHFERRY_RANK = 0 ] && way=LOAD";
+        let load = "case $LOADERS in *$HASHFERRY_RANK*) export $way=$PWD/$CHECKOUT/own.so; esac";
+        scratch.write("solver.sh", format!("{way}; {load}; exec {}", example("storing")));
         Some(Self(scratch))
     }
 

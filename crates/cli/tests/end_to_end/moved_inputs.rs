@@ -194,8 +194,8 @@ fn a_host_that_lacks_a_ranks_library_does_not_take_it_over() {
 #[test]
 fn hosts_are_compared_on_libraries_that_they_load_in_different_launches() {
     let Some(cluster) = cluster_with_library([0, 1, 0]) else { return };
-    cluster.edit_wrapper("= 0 ] && export LD_PRELOAD", "= $(wc -c < ../turn) ] && export LOAD");
-    for (turn, status, text) in [("", 0, "started"), ("1", 2, "on 127.0.4.2, own.so has changed")] {
+    cluster.edit_wrapper("= 0 ]", "= $(wc -c < ../turn) ]");
+    for (turn, status, text) in [("22", 0, "started"), ("1", 2, "on 127.0.4.2, own.so has changed")] {
         cluster.scratch.write("turn", turn);
         cluster.expect(EVERYONE, "", status, text);
     }

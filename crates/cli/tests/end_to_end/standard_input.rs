@@ -188,3 +188,14 @@ fn the_copies_that_srun_gives_to_other_hosts_hold_nothing_up() {
     start_tasks(&scratch, &port, lines).into_iter().for_each(|task| _ = task.finish().expect(0, &[]));
     assert!(read(&scratch, "read-0") == read(&scratch, "deck"));
 }
+
+#[test]
+fn an_end_that_comes_with_a_stop_bars_no_commit_unless_it_is_read() {
+    let scratch = Scratch::new();
+    scratch.write("solver.sh", format!("read first; exec {}", example("plodding")));
+    let mut run = scratch.start("run -n 2 --commit-interval 1h --dir state -- sh solver.sh");
+    run.send_line("1");
+    run.wait_for_log("started");
+    run.launcher().signal(Signal::TERM);
+    assert!(!run.finish().expect(75, &["committed round"]).stderr.contains("standard input"));
+}

@@ -8,6 +8,7 @@ use std::io::{self, BufRead, BufReader};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use std::time::{Duration, UNIX_EPOCH};
 
 use hashferry_control::{Code, CodeKind, ToAgent};
 
@@ -36,6 +37,18 @@ pub(crate) type NewModules = Box<dyn FnMut() -> Result<Vec<Code>> + Send + Sync>
 /// Makes one for each job that this process joins.
 pub(crate) static FIND_MODULES: OnceLock<fn() -> NewModules> = OnceLock::new();
 
+/// When the loader ran [`NOTE_START`].
+static START: OnceLock<Duration> = OnceLock::new();
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static NOTE_START: extern "C" fn() = {
+    extern "C" fn note() {
+        START.get_or_init(|| UNIX_EPOCH.elapsed().unwrap_or_default());
+    }
+    note
+};
+
 /// What has been reported so far.
 #[derive(Default)]
 pub struct LoadedCode {
@@ -52,6 +65,7 @@ impl LoadedCode {
         let mut news = Vec::new();
         if self.library_loads.is_none() {
             self.new_modules = FIND_MODULES.get().map(|find| find());
+            news.extend(START.get().copied().map(Code::start));
             let stamp = Code::program(OWN_EXECUTABLE.as_ref()).stamp;
             news.push(Code { stamp, ..Code::program(&fs::read_link(OWN_EXECUTABLE)?) });
         }

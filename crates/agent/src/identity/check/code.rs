@@ -26,6 +26,8 @@ pub struct RankCode {
     sought: HashSet<u64>,
     pub(super) search_path: SearchPath,
     pub(super) has_joined: bool,
+    /// When the solver itself began, after any wrapper.
+    pub(super) started: Option<Duration>,
     /// The libraries that it has started with, until it joins.
     linked: Vec<(String, PathBuf)>,
 }
@@ -47,6 +49,7 @@ impl Check {
             let path = self.shorten(code.path.as_ref());
             match code.kind {
                 CodeKind::SearchFolder => rank.search_path.0.push(path.into()),
+                CodeKind::Start => rank.started = code.stamp.ok().map(|stamp| stamp.changed),
                 CodeKind::NoLibrary => self.list_outcome(state, rank, CodeKind::Library, &code.name, false)?,
                 CodeKind::NoModule => self.list_outcome(state, rank, CodeKind::Module, &code.name, false)?,
                 _ if self.inputs.is_output(path) => state.mark(Name::Excused(path.into())),
@@ -65,8 +68,12 @@ impl Check {
     ) -> Result<(), Error> {
         let (path, stamp) = (self.shorten(code.path.as_ref()), self.stamp_as_loaded(code)?);
         let (is_named, kind) = (state.listed.contains(&stamp), code.kind);
+        // This launch's ranks could have loaded it before, so nothing but the solver's own choice has changed.
+        let was_there = self.rejoining_rank.is_some() && !is_newer(stamp, self.inputs.found_at);
+        let was_missed = self.committed().get(&Name::Origin(kind, code.name.clone())) == Some(&ABSENT);
         // What a package loads of its own parts is up to the package.
-        if matches!(kind, CodeKind::Library | CodeKind::Module) && !(is_installed(path) && code.name.contains('.')) {
+        let is_exempt = (was_there && was_missed) || (is_installed(path) && code.name.contains('.'));
+        if matches!(kind, CodeKind::Library | CodeKind::Module) && !is_exempt {
             self.list_outcome(state, rank, kind, &code.name, true)?;
         }
         let is_at_start = !rank.has_joined && !is_installed(path) && !self.may_be_mpis(pid, code);
@@ -91,8 +98,11 @@ impl Check {
         self.watch_code(state, path, is_in_container.then_some(pid), stamp, digest);
 
         // No step can have loaded it, so the commit's ranks would have had it too.
-        let must_be_known =
-            if kind == CodeKind::Program { self.is_resuming() } else { is_at_start && self.has_reports() };
+        let must_be_known = if kind == CodeKind::Program {
+            self.is_resuming()
+        } else {
+            is_at_start && self.has_reports() && !was_there
+        };
         if must_be_known && !is_named && !self.is_known(state, &name) {
             return Err(self.refuse().added(&name));
         }
@@ -119,7 +129,10 @@ impl Check {
         let path = self.shorten(path.as_ref());
         let (name, by_path) =
             (Name::Code(*kind, name.clone()), Name::Code(*kind, Path::new(".").join(path).display().to_string()));
-        if self.is_known(state, &by_path) || rank.is_taken(&name, path) { by_path } else { name }
+        // No name has led to such a script, and others may share its file's. But a solver may lie elsewhere on each host.
+        let has_no_name =
+            *kind == CodeKind::Script && !rank.search_path.covers(path) && (path.is_relative() || rank.has_joined);
+        if has_no_name || self.is_known(state, &by_path) || rank.is_taken(&name, path) { by_path } else { name }
     }
 
     fn is_known(&self, state: &State, name: &Name) -> bool {
@@ -180,6 +193,7 @@ impl Check {
         for name in self.committed().keys() {
             if let Name::Linked(old, path) = name
                 && !self.inputs.is_output(path.as_ref())
+                && self.rejoining_rank != Some(0)
                 && linked.iter().all(|(name, _)| name != old)
             {
                 return Err(self.refuse().changed(format_args!("{name} is no longer loaded at the start")));

@@ -86,7 +86,7 @@ impl Check {
     pub fn annex(&self, rank: u32, safe_point: u64, stored_bytes: u64) -> Result<Vec<u8>, Error> {
         let (state, mut annex) =
             (&mut *self.state(), if stored_bytes == 0 { stored::HEADING.into() } else { Vec::new() });
-        if rank == 0 && !state.staged.is_empty() {
+        if rank == self.ranks[0] && !state.staged.is_empty() {
             self.folder.counted(|| state.note_written_files());
         }
         let saved = state.saved.range(..=safe_point).map(|(_, count)| *count).max().unwrap_or(0);

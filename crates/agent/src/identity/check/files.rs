@@ -10,7 +10,7 @@ use hashferry_protocol::Config;
 use super::{Check, State};
 use crate::Error;
 use crate::identity::hashing::{is_newer, shorten};
-use crate::identity::inputs::{HASH_SEED, Input, Role, hash_seed};
+use crate::identity::inputs::{HASH_SEED, Input, Role, hash_seed, unrepeatable};
 use crate::identity::{ABSENT, Digest, Entry, GONE, Name};
 
 impl Check {
@@ -52,15 +52,15 @@ impl Check {
             Name::Input(_) | Name::HostInput { .. } if **digest == GONE => false,
             Name::Input(_) if **digest == ABSENT => false,
             Name::HostInput { machine: other, .. } if other != machine => false,
-            Name::Command | Name::Input(_) | Name::HostInput { .. } | Name::Variable(_) => !names.contains(name),
+            // Only rank 0's host must still have the parts that it had.
+            Name::Input(path) => !names.contains(name) && !self.inputs.is_part(path),
+            Name::Command | Name::HostInput { .. } | Name::Variable(_) => !names.contains(name),
             _ => false,
         };
         if let Some((name, _)) = self.committed().iter().find(is_left_out) {
             return Err(self.refuse().left_out(name));
         }
-        let is_part = |name: &Name| {
-            self.inputs.files.iter().any(|file| file.role == Role::Part && *name == Name::Input(file.path.clone()))
-        };
+        let is_part = |name: &Name| self.inputs.parts().any(|file| *name == Name::Input(file.path.clone()));
         let is_new = |name: &&&Name| self.is_resuming() && !self.committed().contains_key(name) && !is_part(name);
         if let Some(name) = names.iter().find(is_new) {
             return Err(self.refuse().added(name));
@@ -80,14 +80,24 @@ impl Check {
         let (path, machine, machines) = (file.path.clone(), self.config.machine, self.config.machines());
         let name = match file.role {
             Role::Command => Name::Command,
-            Role::Input | Role::Argument | Role::Part | Role::Passed => Name::Input(path),
+            Role::Input | Role::Argument | Role::Part | Role::Passed | Role::Pipe => Name::Input(path),
             Role::HostInput => Name::HostInput { path, machine, machines },
         };
-        let was_listed = self.committed().contains_key(&Name::Replaced(file.path.clone()));
+        let was_listed = self.was_listed(file.path.as_ref());
         match (file.role, self.committed().get(&name), file.stamp) {
             (Role::Argument, Some(&ABSENT), _) => return Ok(None),
             // It named no file at the first launch either.
-            (Role::Part, None, _) if self.committed().contains_key(&Name::Reports) && !was_listed => return Ok(None),
+            (Role::Part | Role::Pipe, None, _) if self.committed().contains_key(&Name::Reports) && !was_listed => {
+                return Ok(None);
+            }
+            (Role::Part, ..) if self.committed().contains_key(&Name::Written(file.path.clone())) => return Ok(None),
+            (Role::Part, None, Some(stamp)) if self.is_resuming() && self.may_be_output(stamp) => {
+                let digest = self.digest(file.path.as_ref(), stamp)?;
+                state.staged.push(file.clone());
+                return Ok(digest.map(|digest| Entry { name, digest }));
+            }
+            (Role::Pipe, old, _) if old == Some(&ABSENT) || (old.is_none() && self.is_resuming()) => return Ok(None),
+            (Role::Pipe, ..) => return Err(unrepeatable(file.path.as_ref())),
             (Role::Argument, old, None) if was_listed || old == Some(&GONE) => {
                 state.watched.push(file.clone());
                 return Ok(Some(Entry { name, digest: GONE }));

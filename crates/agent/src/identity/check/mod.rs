@@ -12,7 +12,7 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use hashferry_control::Stamp;
 use hashferry_protocol::{Config, Layout};
@@ -37,6 +37,8 @@ pub struct Memory {
     /// The commit that the launch has found. A change is accepted against no later one.
     first_commit: OnceLock<Option<Commit>>,
     digests: Mutex<Digests>,
+    /// The first of the ranks that have passed their join on this host.
+    least_joined_rank: Mutex<Option<u32>>,
     /// What all hosts had loaded before the launch's first commit. A host that takes their ranks must have it too.
     uncommitted_code: Mutex<HashMap<Name, Digest>>,
     events: Mutex<FolderEvents>,
@@ -48,7 +50,9 @@ impl Memory {
         let first_commit = if site.has_committed { OnceLock::from(None) } else { OnceLock::new() };
         let _watch = site.launch.inputs.as_ref().map(|_| DiskWatch::over_inputs(site.launch.timeout));
         let events = site.launch.inputs.as_deref().map(FolderEvents::watch).unwrap_or_default();
-        Self { first_commit, digests: Mutex::default(), events: events.into(), uncommitted_code: Mutex::default() }
+        // The machines of one launcher have the same files and variables.
+        let least_joined_rank = (site.has_committed && site.shares_launcher()).then_some(0).into();
+        Self { first_commit, least_joined_rank, events: events.into(), ..Self::default() }
     }
 
     /// The job goes back beyond the first if a local save is lost.
@@ -76,6 +80,8 @@ pub struct Check {
     committed_stdin: Mutex<Option<Taken>>,
     /// An earlier attempt of this launch has got past all comparisons.
     has_run: bool,
+    /// The first rank that has joined here in such an attempt. If ranks now start with other old code, they choose to.
+    rejoining_rank: Option<u32>,
     /// The whole list of the commit, from all hosts. It is set before the ranks are welcomed.
     pub committed: OnceLock<HashMap<Name, Digest>>,
     state: Mutex<State>,
@@ -110,7 +116,7 @@ struct State {
     code: HashMap<Stamp, WatchedCode>,
     /// What ranks have been started with, hashed.
     invocations: HashSet<u64>,
-    /// The files that rank 0 was given and that are newer than the launch, until they change again.
+    /// The listed files that may be the job's own work, until they change again.
     staged: Vec<Input>,
     /// The commit's digests of the inputs that ranks load under one name.
     namesakes: HashMap<Name, Vec<Digest>>,
@@ -165,6 +171,7 @@ impl Check {
         let is_elsewhere = || !site.shares_launcher() && Layout::home(&config).machine_of[0] != site.machine;
         // Another launcher's first rank on this machine has started the agent.
         let first_rank = site.placed.as_ref().map(|_| std::os::unix::process::parent_id());
+        let rejoining_rank = *lock(&memory.least_joined_rank);
         Ok(Some(Self {
             accepts_changes: site.launch.accept_changes,
             is_takeover: layout.members.len() < site.hosts.len(),
@@ -176,6 +183,7 @@ impl Check {
                 None
             },
             committed_stdin: Mutex::default(),
+            rejoining_rank,
             has_run: site.has_committed,
             committed: OnceLock::new(),
             state: Mutex::default(),
@@ -201,7 +209,7 @@ impl Check {
     pub fn note_ready(&self, pid: u32, rank: u32, code: &mut RankCode) -> Result<Vec<Entry>, Error> {
         let state = &mut *self.state();
         self.list_inputs_once(state)?;
-        self.list_passed_files(state, pid, rank)?;
+        self.list_passed_files(state, pid, rank, code.started)?;
         if rank == 0 {
             self.check_linked(state, code)?;
         }
@@ -212,6 +220,7 @@ impl Check {
             self.check_unloaded_code(state)?;
             self.compare_stdin(state.accepted.is_some(), state.inherited_stdin)?;
             self.check_stdin()?;
+            *lock(&self.memory.least_joined_rank) = Some(self.rejoining_rank.unwrap_or(u32::MAX).min(self.ranks[0]));
         }
         Ok(self.news(state))
     }
@@ -323,6 +332,12 @@ impl Check {
     /// Whether that list has all that ranks had when they joined.
     fn has_reports(&self) -> bool {
         self.is_resuming() && self.committed().contains_key(&Name::Reports)
+    }
+
+    /// The job has made no file that is older than its folder.
+    fn may_be_output(&self, stamp: Stamp) -> bool {
+        let birth = || self.folder.counted(|| self.folder.path.join("..").metadata()?.created());
+        birth().ok().is_none_or(|birth| birth <= UNIX_EPOCH + stamp.changed)
     }
 
     /// From the working folder if it lies in that, so that a copy of the project has its own file.

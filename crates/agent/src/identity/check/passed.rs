@@ -1,18 +1,20 @@
 //! Listing the files that a wrapper gives a rank, in its arguments or as its standard input.
 //!
-//! These become known only at the join. One that is older than the launch is an input. A newer one is the job's own
-//! work, and is held against later launches only if it is rank 0's and the job leaves it alone, like a deck made from a
-//! template.
+//! These become known only at the join. One that is older than the launch is an input, and one that is newer than its
+//! solver is the job's own. In between lies what the wrapper has made, such as a deck from a template. That is held
+//! against later attempts if it is rank 0's, until it changes under the job.
 
 use std::collections::BTreeSet;
+use std::ffi::{OsStr, OsString};
 use std::hash::BuildHasher;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 use hashferry_control::{Stamp, path_from};
 
 use super::{Check, State};
 use crate::Error;
-use crate::identity::hashing::{may_be_newer, stamp_of};
+use crate::identity::hashing::{is_newer, may_be_newer, stamp_of};
 use crate::identity::inputs::{Input, Role};
 use crate::identity::{ABSENT, Entry, Name, words};
 use crate::system::{self, Invocation};
@@ -20,42 +22,74 @@ use crate::system::{self, Invocation};
 impl State {
     /// Marks the files of this launch that have changed again. Call before a cut takes the list.
     pub(super) fn note_written_files(&mut self) {
-        let is_written = |file: &mut Input| stamp_of(file.path.as_ref()).is_ok_and(|now| now != file.stamp);
+        let is_written =
+            |file: &mut Input| stamp_of(file.path.as_ref()).is_ok_and(|now| now.is_some() && now != file.stamp);
         let written: Vec<_> = self.staged.extract_if(.., is_written).collect();
         written.into_iter().for_each(|file| self.mark(Name::Written(file.path)));
     }
 }
 
 impl Check {
-    pub(super) fn list_passed_files(&self, state: &mut State, pid: u32, rank: u32) -> Result<(), Error> {
+    pub(super) fn list_passed_files(
+        &self,
+        state: &mut State,
+        pid: u32,
+        rank: u32,
+        started: Option<Duration>,
+    ) -> Result<(), Error> {
         let invocation = Invocation::of(pid);
         if !state.invocations.insert(state.invocations.hasher().hash_one((&invocation, rank == 0))) {
             return Ok(());
         }
+        let paths_in = |arguments: &[OsString]| self.folder.counted(|| self.paths_in(pid, arguments, &invocation));
+        // Only rank 0's words are on record. A file in one that named none at first is the job's own.
+        let is_known =
+            |word: &&OsString| self.committed().contains_key(&Name::Written(self.path_of(word, &invocation).into()));
+        let other_words: Vec<_> = invocation.arguments.iter().filter(|word| !is_known(word)).cloned().collect();
+        let has_words = rank == 0 && self.committed().contains_key(&Name::Reports);
+        let no_outputs = if has_words { paths_in(&other_words) } else { BTreeSet::new() };
         let mut files = Vec::new();
-        for path in self.folder.counted(|| self.paths_in(&invocation)) {
+        for path in paths_in(&invocation.arguments) {
             let Some(stamp) = self.stamp_of(&path)?.filter(|_| !self.folder.counted(|| path.is_dir())) else {
                 continue;
             };
+            files.push((path.clone(), stamp));
+            let is_listed = self.committed().contains_key(&Name::Passed(path.clone().into()));
+            let is_solvers = || {
+                let birth = self.folder.counted(|| path.metadata()?.created());
+                let is_new = birth.ok().is_none_or(|birth| birth >= UNIX_EPOCH + self.inputs.found_at.min(self.began));
+                (is_new && started.is_some_and(|time| is_newer(stamp, time)))
+                    || self.folder.counted(|| system::is_writing(pid, &path))
+            };
             if self.inputs.is_output(&path) {
-                if rank == 0 {
-                    state.mark(Name::Excused(path.into()));
-                }
+                (rank == 0).then(|| state.mark(Name::Excused(path.into())));
+            } else if self.is_settled(state, &path, stamp) {
                 continue;
-            }
-            if !self.is_settled(state, &path, stamp) && !self.folder.counted(|| system::is_writing(pid, &path)) {
+            } else if !is_listed && is_solvers() {
+                (rank == 0).then(|| state.mark(Name::Written(path.into())));
+            } else if is_listed
+                || (!self.has_reports() && (!has_words || no_outputs.contains(&path) || self.was_listed(&path)))
+            {
+                self.list_passed(state, &path, stamp, rank)?;
+            } else if no_outputs.contains(&path) && !self.is_staged(stamp) {
+                self.check_is_copy(&path, stamp)?;
                 self.list_passed(state, &path, stamp, rank)?;
             }
-            files.push((path, stamp));
         }
-        if rank == 0 && !self.is_resuming() {
+        if rank == 0 && !self.has_reports() {
             self.mark_future_outputs(state, &invocation)?;
         }
-        if rank == 0 { self.check_is_still_passed(&files) } else { Ok(()) }
+        if rank == 0 { self.check_is_still_passed(state, files) } else { Ok(()) }
+    }
+
+    fn path_of(&self, word: &OsStr, Invocation { folder, .. }: &Invocation) -> PathBuf {
+        let folder = folder.as_ref().map(|folder| path_from(&self.working_folder, folder));
+        self.shorten(&folder.unwrap_or_default().join(word)).into()
     }
 
     /// From the launch's working folder. A program may have left the folder in which it was started.
-    fn paths_in(&self, Invocation { arguments, folder, first_folder, stdin }: &Invocation) -> BTreeSet<PathBuf> {
+    fn paths_in(&self, pid: u32, arguments: &[OsString], invocation: &Invocation) -> BTreeSet<PathBuf> {
+        let Invocation { folder, first_folder, stdin, .. } = invocation;
         // A variable that no shell has set anew says nothing of this rank.
         let is_inherited = self.config.placed.is_none() && *first_folder == std::env::var_os("PWD").map(Into::into);
         let folders = folder.iter().chain(first_folder.iter().filter(|_| !is_inherited));
@@ -63,9 +97,31 @@ impl Check {
             let folder = path_from(&self.working_folder, &folder.canonicalize().unwrap_or_else(|_| folder.clone()));
             words::parts(arguments, &folder).into_iter().map(move |part| folder.join(part))
         };
-        let stdin = stdin.clone().filter(|path| path.is_absolute() && !words::is_made_by_kernel(path));
-        let paths = folders.flat_map(in_folder).chain(stdin).filter(|path| !words::is_descriptor(path));
-        paths.map(|path| self.shorten(&path).into()).collect()
+        let behind = |path: PathBuf| match words::is_descriptor(&path) {
+            true => Path::new(&format!("/proc/{pid}/fd")).join(path.file_name()?).read_link().ok(),
+            false => Some(path),
+        };
+        let paths = folders.flat_map(in_folder).filter_map(behind).chain(stdin.clone());
+        paths.filter(|path| !words::is_made_by_kernel(path)).map(|path| self.shorten(&path).into()).collect()
+    }
+
+    /// In the list that an accepted change replaces.
+    pub(super) fn was_listed(&self, path: &Path) -> bool {
+        self.committed().contains_key(&Name::Replaced(path.into()))
+    }
+
+    fn is_staged(&self, stamp: Stamp) -> bool {
+        may_be_newer(stamp, self.inputs.found_at.min(self.began))
+    }
+
+    /// A file that is new to rank 0 must be one that it had under another name.
+    fn check_is_copy(&self, path: &Path, stamp: Stamp) -> Result<(), Error> {
+        let digest = self.digest(path, stamp)?;
+        match self.committed().iter().any(|(name, old)| matches!(name, Name::PassedToFirst(_)) && Some(*old) == digest)
+        {
+            true => Ok(()),
+            false => Err(self.refuse().added(&Name::Passed(path.into()))),
+        }
     }
 
     /// Whether the list has the file under another name, or has it as no input.
@@ -80,11 +136,14 @@ impl Check {
 
     fn list_passed(&self, state: &mut State, path: &Path, stamp: Stamp, rank: u32) -> Result<(), Error> {
         let name = Name::Passed(path.into());
-        let (is_known, is_staged) =
-            (self.committed().contains_key(&name), may_be_newer(stamp, self.inputs.found_at.min(self.began)));
-        if !is_known && (self.has_reports() || (is_staged && rank != 0)) {
+        let is_known = self.committed().contains_key(&name);
+        if !is_known && self.is_staged(stamp) && rank != 0 {
             return Ok(());
         }
+        // A list does not say which files the job has made for other ranks, and an earlier release's for none.
+        let is_off_record = (self.is_resuming() || state.accepted.is_some())
+            && !(is_known || self.was_listed(path) || (rank == 0 && self.committed().contains_key(&Name::Reports)));
+        let is_staged = self.is_staged(stamp) || (is_off_record && self.may_be_output(stamp));
         let digest = match self.digest(path, stamp)? {
             Some(digest) => digest,
             None if is_staged && !is_known => {
@@ -93,6 +152,9 @@ impl Check {
             }
             None => return Err(self.refuse().edited(path)),
         };
+        if is_staged && self.committed().get(&name).is_some_and(|old| *old != digest) {
+            return Err(self.refuse().changed_by_wrapper(path));
+        }
         self.list(state, Entry { name, digest }, None)?;
         if rank == 0 {
             state.add(Entry { name: Name::PassedToFirst(path.into()), digest }, None);
@@ -108,11 +170,10 @@ impl Check {
 
     /// An accepted change must not turn them into inputs.
     fn mark_future_outputs(&self, state: &mut State, invocation: &Invocation) -> Result<(), Error> {
-        let Some(folder) = &invocation.folder else { return Ok(()) };
         for word in invocation.arguments.iter().flat_map(|argument| words::whole_paths(argument)) {
-            let path = self.shorten(&path_from(&self.working_folder, folder).join(word)).to_owned();
+            let path = self.path_of(&word, invocation);
             if !words::mention(&self.inputs.arguments, path.as_ref())
-                && !self.committed().contains_key(&Name::Replaced(path.clone().into()))
+                && !self.was_listed(&path)
                 && self.stamp_of(&path)?.is_none()
             {
                 state.mark(Name::Written(path.into()));
@@ -121,8 +182,14 @@ impl Check {
         Ok(())
     }
 
-    /// Rank 0 must get each file that it got before, or a copy of it.
-    fn check_is_still_passed(&self, files: &[(PathBuf, Stamp)]) -> Result<(), Error> {
+    /// Rank 0 must get each file that it got before, or a copy of it. The parts of the command count among them.
+    fn check_is_still_passed(&self, state: &mut State, mut files: Vec<(PathBuf, Stamp)>) -> Result<(), Error> {
+        for Input { path, stamp, .. } in self.inputs.parts() {
+            files.extend(stamp.map(|stamp| (path.into(), stamp)));
+            if let Some(&digest) = state.digest(&Name::Input(path.clone())) {
+                state.add(Entry { name: Name::PassedToFirst(path.clone()), digest }, None);
+            }
+        }
         for (name, digest) in self.committed() {
             let Name::PassedToFirst(old) = name else { continue };
             if files.iter().any(|(path, _)| path == Path::new(old))

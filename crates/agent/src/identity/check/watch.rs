@@ -29,21 +29,22 @@ pub struct WatchedCode {
 impl Check {
     /// Fails unless all that the ranks have read so far is what the list says. Call before each vote.
     pub fn check_inputs(&self) -> Result<(), Error> {
-        let watched = self.state().watched.clone();
-        for file in &watched {
-            let path = Path::new(&file.path);
-            let unstamped = file.stamp.and_then(|stamp| Some((stamp, *self.state().unstamped.get(&stamp)?)));
-            if self.stamp_of(path)? != file.stamp
-                || !unstamped.map_or(Ok(true), |(stamp, digest)| self.still_holds(path, stamp, digest))?
-            {
-                return Err(self.refuse().edited(path));
-            }
-        }
         let loaded: Vec<_> = self.state().code.keys().copied().collect();
         for first_stamp in loaded {
             let mut code = self.state().code[&first_stamp].clone();
             self.check_code(&mut code)?;
             self.state().code.insert(first_stamp, code);
+        }
+        let watched = self.state().watched.clone();
+        for file in &watched {
+            let path = Path::new(&file.path);
+            let stamp = file.stamp.map(|first| self.state().code.get(&first).map_or(first, |code| code.stamp));
+            let unstamped = stamp.and_then(|stamp| Some((stamp, *self.state().unstamped.get(&stamp)?)));
+            if self.stamp_of(path)? != stamp
+                || !unstamped.map_or(Ok(true), |(stamp, digest)| self.still_holds(path, stamp, digest))?
+            {
+                return Err(self.refuse().edited(path));
+            }
         }
         self.check_folders(&watched)
     }
@@ -82,6 +83,8 @@ impl Check {
         }
         let (links, stamp) = match now {
             Ok(file) => (file.nlink(), Stamp::from(file)),
+            // A wrapper may remove its copy of the solver.
+            Err(error) if shows_absence(&error) && self.state().done_ranks == self.ranks.len() => return Ok(()),
             Err(error) if shows_absence(&error) => return Err(self.refuse().edited(&code.path)),
             Err(error) => return Err(self.refuse().unreadable(&code.path, &error)),
         };

@@ -2,7 +2,6 @@
 
 use std::fs::{File, Metadata};
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
@@ -44,12 +43,10 @@ pub struct Source {
 }
 
 impl Source {
-    /// A file that is removed, or replaced by a rename, keeps its bytes though its `ctime` is set.
+    /// A file that is moved or removed keeps its bytes, so its `ctime` does not count.
     fn is_unchanged(&self) -> io::Result<bool> {
-        let (old, now) = (&self.first, self.file.metadata()?);
-        let [old_change, change] = [old, &now].map(|file| (file.ctime(), file.ctime_nsec()));
-        Ok((old.len(), old.modified()?) == (now.len(), now.modified()?)
-            && (old_change == change || old.nlink() != now.nlink()))
+        let now = self.file.metadata()?;
+        Ok((self.first.len(), self.first.modified()?) == (now.len(), now.modified()?))
     }
 }
 
