@@ -27,6 +27,10 @@ pub enum ToLauncher {
 pub enum FromLauncher {
     Request(Option<hashferry_control::Requests>),
     Recap(hashferry_store::Recap),
+    /// A line of the input has been answered since so many attempts failed.
+    Replied {
+        restarts: u32,
+    },
     /// Commit, then stop, on every machine.
     Stop,
     /// Stop now, on this machine.

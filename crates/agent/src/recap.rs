@@ -7,14 +7,21 @@ use hashferry_store::Recap;
 
 /// For [`Rebuild::WithRecap`](crate::Rebuild): requests that give new ranks all that the answered ones have left in the
 /// commits, beyond what follows from the job. The ranks must carry them out without passing a safe point.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 pub struct RecapSource(Arc<Mutex<State>>);
 
-#[derive(Debug, Default)]
+impl std::fmt::Debug for RecapSource {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("RecapSource").finish_non_exhaustive()
+    }
+}
+
+#[derive(Default)]
 struct State {
     requests: Recap,
     /// They cover every answer so far.
     is_complete: bool,
+    on_reply: Option<Arc<dyn Fn() + Send + Sync>>,
 }
 
 impl RecapSource {
@@ -23,6 +30,16 @@ impl RecapSource {
         let mut state = self.state();
         Arc::make_mut(&mut state.requests).extend(more);
         state.is_complete = true;
+    }
+
+    /// Says that the requests of a whole line are answered. A single one may be asked again, and so is no progress.
+    pub fn note_reply(&self) {
+        let on_reply = self.state().on_reply.clone();
+        on_reply.inspect(|on_reply| on_reply());
+    }
+
+    pub(crate) fn on_reply(&self, call: impl Fn() + Send + Sync + 'static) {
+        self.state().on_reply = Some(Arc::new(call));
     }
 
     pub(crate) fn note_answer(&self) {
@@ -47,6 +64,10 @@ pub struct Recapping {
 }
 
 impl Recapping {
+    pub fn has_id(&self, id: u64) -> bool {
+        id >= u64::MAX - self.requests.len() as u64
+    }
+
     /// The one that has no answer yet. Its id is above those of any launcher.
     pub fn due(&self) -> Option<Requests> {
         let request = self.requests.get(self.answered)?;

@@ -249,6 +249,8 @@ pub struct Report {
     pub setback: Option<Setback>,
     /// As of its last attempt.
     pub experience: Experience,
+    /// How many attempts had failed when its launcher last answered a line.
+    pub failures_before_reply: u32,
     /// The counter of the last epoch that it entered.
     pub last_epoch: u64,
     /// A signal has asked for a commit and a stop.
@@ -404,6 +406,8 @@ pub struct CrewView {
     pub private_bytes: u64,
     /// Rank 0 waits for a request, and there is none.
     pub is_idle: bool,
+    /// The last safe point that it had passed when it asked.
+    pub asked_after: u64,
     /// None can come, since the host that reads them is out of reach.
     pub lacks_requests: bool,
     /// Up to this safe point, the ranks are finding out whether the job fits.
@@ -437,8 +441,6 @@ pub struct CrewView {
     pub failure: Option<Error>,
     /// The last safe point of a rank that has run out of memory.
     pub failed_after: Option<u64>,
-    /// The ranks that this machine has taken over leave each of its ranks less memory than it would have.
-    pub is_crowded: bool,
     /// The request that it was working on, and what ran out.
     pub refused_request: Option<(u64, String)>,
     /// Once all are done.

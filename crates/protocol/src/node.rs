@@ -159,6 +159,11 @@ impl Node {
         self.member.report.experience.forgiven = failures;
     }
 
+    /// The same, as shown by a line of the input that has been answered since.
+    pub fn note_reply(&mut self, failures: u32) {
+        self.member.report.failures_before_reply = failures;
+    }
+
     /// Whether the leader of this machine's attempt has lately heard the machine that reads the requests.
     pub fn is_reader_heard(&self) -> bool {
         self.config.reader.zip(self.member.layout()).is_some_and(|(reader, layout)| {

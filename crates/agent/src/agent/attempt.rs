@@ -142,9 +142,6 @@ impl Attempt {
                 let disk_bytes = share_of_disk(fixtures) / self.layout.kept_by(site.machine).len().max(1) as u64;
                 let welcome =
                     Welcome { disk_bytes, refused, ..site.welcome(&self.layout, crew.ranks().len(), has_committed) };
-                let (home, room) =
-                    (Layout::home(&site.config()), |terms: &Welcome| terms.memory_bytes.min(terms.share_bytes));
-                view.is_crowded = room(&welcome) < room(&site.welcome(&home, home.ranks_of(site.machine).len(), false));
                 self.check.iter().for_each(|check| _ = check.committed.set(self.list.take_committed()));
                 let store = self.store.clone().expect("the store opens before the welcome");
                 late_copies.into_iter().for_each(|rank| self.copier.shipper.push(store.late_copy(rank)));
@@ -198,7 +195,7 @@ impl Attempt {
     ) -> Option<News> {
         let news = self.tally.note(&self.crew, post, news, view, now);
         // The job cannot go on without any part of a recap.
-        view.refused_request.take_if(|_| self.recapping.due().is_some());
+        view.refused_request.take_if(|(id, _)| self.recapping.has_id(*id));
         let up = match news? {
             News::WantsRequest if self.recapping.due().is_some() => {
                 self.crew.request(self.recapping.due());

@@ -365,7 +365,7 @@ impl<'a> Agent<'a> {
                     ((&self.config, &self.endpoint, &self.disk_thread.folder), self.last_crew.take());
                 match Attempt::begin(self.fixtures, agent, (epoch, layout), last_crew, self.queue.registry()) {
                     Ok(attempt) => self.attempt = Some(attempt),
-                    Err(error) => self.fail_to("the ranks cannot start", &error),
+                    Err(error) => self.fail_to_start(epoch, &error),
                 }
             }
             // The launcher has just looked up all names for the first attempt.
@@ -427,6 +427,16 @@ impl<'a> Agent<'a> {
     fn fail_to(&mut self, what: &str, error: &io::Error) {
         let error = system::blame(what, error, ErrorKind::Failed);
         self.fail(error.kind, &error.message);
+    }
+
+    /// A limit that these ranks pass ends only the attempt, since the leader may have a layout with fewer here.
+    fn fail_to_start(&mut self, epoch: Epoch, error: &io::Error) {
+        let error = system::blame("the ranks cannot start", error, ErrorKind::Failed);
+        let message = format!("on {}, {error}", self.config.host(self.config.machine));
+        match self.node.crew(epoch).filter(|_| error.kind == ErrorKind::Limit && self.config.machines() > 1) {
+            Some(view) => view.failure = Some(Error { message, ..error }),
+            None => self.fail(error.kind, &error.message),
+        }
     }
 
     /// Leaves the job to the other machines.
@@ -510,6 +520,7 @@ impl<'a> Agent<'a> {
                 self.status_writer.fall_silent();
                 self.take(Input::Launcher(FromLauncher::Interrupt), now);
             }
+            Input::Launcher(FromLauncher::Replied { restarts }) => self.node.note_reply(restarts),
             Input::Launcher(FromLauncher::Recap(recap)) => self.node.give_recap(recap),
             Input::Launcher(FromLauncher::Request(requests)) => match self.relay.line() {
                 Some(line) => line.send(&requests),

@@ -16,6 +16,8 @@ pub enum Message {
     Ended(usize, Option<ExitStatus>),
     /// `None` when no more will come.
     Request(Option<Vec<u8>>),
+    /// A line that took several requests has its reply.
+    Replied,
     Signal(FromLauncher),
     /// Something waits in the channel for signals, which go ahead of all else.
     Wake,

@@ -77,6 +77,8 @@ impl<'a> Supervisor<'a> {
         let pass_on = move |signal| drop(urgent.send(Message::Signal(signal)).map(|()| waker.try_send(Message::Wake)));
         let signals = watch_signals(explain, pass_on).map_err(failure)?;
         last_resort::hand_over();
+        let replies = messages.clone();
+        site.launch.recap.on_reply(move || drop(replies.send(Message::Replied)));
         let mut supervisor = Self {
             events,
             messages,
@@ -176,6 +178,9 @@ impl<'a> Supervisor<'a> {
                 if self.requests.settle(id) {
                     self.site.launch.recap.note_answer();
                     (self.events)(Event::Answer(answer));
+                    if self.site.launch.rebuild != crate::Rebuild::WithRecap {
+                        self.note_reply();
+                    }
                     last_resort::note_life();
                 }
             }
@@ -205,16 +210,27 @@ impl<'a> Supervisor<'a> {
                 self.is_stopping = true;
                 self.order(&order);
             }
+            Message::Replied => self.note_reply(),
             Message::Wake => {}
             Message::Ended(place, status) => self.bury(place, status)?,
         }
-        if !self.is_stopping {
+        // A line of a job that grows takes many requests, and the stop's commit may need the next one's safe point.
+        if !self.is_stopping
+            || (self.site.launch.rebuild == crate::Rebuild::WithRecap && self.requests.oldest().is_some())
+        {
             for orders in self.requests.take_askers().into_iter().filter_map(|place| self.agents[place].orders.as_ref())
             {
                 let _ = orders.send(FromLauncher::Request(self.requests.oldest()));
             }
         }
         Ok(())
+    }
+
+    /// A line that has its reply is never asked again, so that is progress even without a commit.
+    fn note_reply(&mut self) {
+        if std::mem::replace(&mut self.site.forgiven, self.restarts) < self.restarts {
+            self.order(&FromLauncher::Replied { restarts: self.restarts });
+        }
     }
 
     fn pass_on(&mut self, event: Event) {

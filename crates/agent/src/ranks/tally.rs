@@ -161,6 +161,10 @@ impl Tally {
                 }
             }
             News::Exited(status, last_words) => self.note_exit(crew, post, status, &last_words, view),
+            News::WantsRequest => {
+                view.asked_after = crew.shared.board.read(post as u32).safe_point;
+                return Some(news);
+            }
             other => return Some(other),
         }
         None

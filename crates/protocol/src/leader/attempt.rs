@@ -17,10 +17,12 @@ use crate::blame::{self, Diagnosis, Finding, Scene};
 use crate::bounds::{ASSUMED_BYTES_PER_SECOND, REPEATED_SAFE_POINTS, RESTART_PASSES, beat, stop_patience};
 use crate::layout::Layout;
 use crate::membership::Membership;
-use crate::message::{CrewStage, CrewView, Directive, Ident, Phase, Report, Setback, Stage, Verdict, Work};
+use crate::message::{CrewStage, CrewView, Directive, Ident, Phase, Report, Setback, Stage, Surveyed, Verdict, Work};
 use crate::pace::{Pacer, fullest_bytes};
 use crate::recovery::{self, Ruling};
 use crate::{Config, Error, ErrorKind, Fault, Pace, strangers};
+
+pub const TOO_LITTLE_MEMORY: &str = "the others have too little memory to take over";
 
 /// What comes next.
 pub enum Turn {
@@ -35,6 +37,10 @@ pub enum Turn {
     LacksRanks(String),
     /// Start another attempt, through nobody's fault.
     Regroup,
+    /// The same, with no ranks or copies on this member, for this reason.
+    StandAside(u16, String),
+    /// The same, with each rank on the machine that has its local save.
+    FollowSave(Vec<u16>),
     /// As a signal has asked.
     Stop,
     End(Verdict),
@@ -65,6 +71,12 @@ pub struct Attempt {
     pub lenders: Vec<Ident>,
     /// Those of them that the members fetch from.
     pub used_lenders: Vec<Ident>,
+    /// The members that have no ranks because those kept dying.
+    pub sick: Vec<Ident>,
+    pub may_follow_save: bool,
+    pub may_avoid_cuts: bool,
+    /// Since when rank 0 has waited for a request, and after which safe point.
+    idle_since: Option<(Duration, u64)>,
     pub began: Duration,
     fingerprint: [u8; 32],
     /// Where each rank of the adopted commit can be had.
@@ -121,6 +133,10 @@ impl Attempt {
             diagnosis: Diagnosis::new(now),
             lenders: Vec::new(),
             used_lenders: Vec::new(),
+            sick: Vec::new(),
+            may_follow_save: false,
+            may_avoid_cuts: false,
+            idle_since: None,
             began: now,
             fingerprint: [0; 32],
             sources: Arc::default(),
@@ -248,13 +264,12 @@ impl Attempt {
         if let Some(error) = works.iter().find_map(|(_, work)| work.crew.failure.clone()) {
             let refused_request = works.iter().find_map(|(_, work)| work.crew.refused_request.clone());
             // A failure that no rank has reported is the kernel's doing.
-            let is_for_crowding =
-                |crew: &CrewView| crew.failure.is_some() && (crew.is_crowded || crew.failed_after.is_none());
+            let is_for_crowding = |(report, Work { crew, .. }): &(&Report, &Work)| {
+                crew.failure.is_some() && (self.is_crowded(report) || crew.failed_after.is_none())
+            };
             return Some(match error.kind {
-                ErrorKind::Budget
-                    if self.is_takeover() && works.iter().any(|(_, work)| is_for_crowding(&work.crew)) =>
-                {
-                    Turn::Crowded("the others have too little memory to take over".into())
+                ErrorKind::Budget if self.is_takeover() && works.iter().any(is_for_crowding) => {
+                    Turn::Crowded(TOO_LITTLE_MEMORY.into())
                 }
                 ErrorKind::Limit if self.is_takeover() || !self.relief.lightened.is_empty() => {
                     Turn::Crowded(format!("the others cannot take over: {error}"))
@@ -299,6 +314,12 @@ impl Attempt {
             setback.culprit = config.lost_machine(&self.layout, leaver.from.machine, round, Fault::CutOff);
         }
         Some(Turn::Fail(setback))
+    }
+
+    /// Whether the ranks that a worker has taken over leave each of its own less memory.
+    fn is_crowded(&self, Report { from, means, .. }: &Report) -> bool {
+        let [own, all] = [&Layout::home(&self.config), &self.layout].map(|it| it.ranks_of(from.machine).len() as u32);
+        own > 0 && means.budget_bytes(all) < means.budget_bytes(own)
     }
 
     /// The reader is to get its ranks back. If it cannot run them, it is called again.
@@ -369,6 +390,7 @@ impl Attempt {
                 }
                 let loans = self.loans(lenders, commit, membership).ok_or(Turn::Stay)?;
                 self.review_rebuild(membership, now);
+                self.check_layout((commit, provisional), works, &loans, membership, now)?;
                 self.judge_survey(commit, provisional, works, &loans, directive)?
             }
             Phase::Adopt(ref adoption) if have(Stage::Adopted) => {
@@ -479,6 +501,22 @@ impl Attempt {
         recovery::adoption(&self.config, &reports(works), self.epoch, commit, self.fingerprint)
     }
 
+    /// Ends the attempt, before it has changed any folder, if the survey shows that another layout would do better.
+    fn check_layout(
+        &self,
+        (commit, provisional): Surveyed,
+        works: &Works<'_>,
+        loans: &Loans,
+        membership: &Membership,
+        now: Duration,
+    ) -> Result<(), Turn> {
+        let Ok(sources) = recovery::sources(commit, works, loans) else { return Ok(()) };
+        let has_save = self.may_follow_save && provisional.is_some_and(|save| save.processes == commit.processes);
+        let holders = has_save.then(|| survey::holders_of_save(&self.config, &self.layout, commit, works)).flatten();
+        let follow = holders.filter(|holders| *holders != self.layout.machine_of).map(Turn::FollowSave);
+        self.find_cut_borrower(&sources, membership, now).filter(|_| self.may_avoid_cuts).or(follow).map_or(Ok(()), Err)
+    }
+
     fn judge_survey(
         &mut self,
         commit: Commit,
@@ -554,7 +592,11 @@ impl Attempt {
             && self.lost_round <= Some(directive.progress.committed_round)
             && !crews.iter().any(|crew| crew.is_disk_tight);
         self.pacer.note_fault(directive.waiting.is_some(), now);
-        self.pacer.step(&mut directive.commits, &crews, is_urgent, now);
+        // A machine that asks to leave may go only after the first commit without it.
+        let is_awaited = !self.carries_the_job
+            && now - self.began > self.config.lull()
+            && membership.fresh(now, self.config.lull()).any(|it| it.wants_to_leave);
+        self.pacer.step(&mut directive.commits, &crews, is_urgent || is_awaited, now);
         directive.experience.gain = self.pacer.gain();
         directive.experience.locally_saved_time = self.pacer.locally_saved_time();
         if is_beat {
@@ -569,8 +611,7 @@ impl Attempt {
         if crews.iter().all(|crew| crew.stage >= CrewStage::Done) && have_whole_list(works, directive) {
             return Ok(Phase::Finish);
         }
-        let is_quiet = !self.pacer.is_cutting();
-        let is_safe = self.pacer.has_caught_up() || (is_quiet && crews.iter().any(|crew| crew.is_idle));
+        let is_safe = self.is_at_rest(&crews, directive, now) || self.pacer.has_caught_up();
         let is_overdue = !wants_stop && self.relief.is_overdue(directive.waiting.as_ref(), now);
         Err(match is_urgent && (is_safe || is_overdue) {
             true if wants_stop => Turn::Stop,
@@ -578,6 +619,18 @@ impl Attempt {
             true if directive.commits.committed == committed_before => Turn::Regroup,
             _ => Turn::Stay,
         })
+    }
+
+    /// Whether the ranks wait for a request, and no commit would save more. They also wait between the orders of one line,
+    /// so if they have passed a safe point since their commit, the next order gets a moment to come.
+    fn is_at_rest(&mut self, crews: &[&CrewView], directive: &Directive, now: Duration) -> bool {
+        let safe_point = crews.iter().find(|crew| crew.is_idle).map(|crew| crew.asked_after);
+        self.idle_since =
+            safe_point.map(|at| self.idle_since.filter(|(_, earlier)| *earlier == at).unwrap_or((now, at)));
+        let committed = directive.commits.committed.filter(|point| point.level == Level::Commit);
+        let saved = committed.map_or(self.resumed_from_safe_point, |point| point.safe_point);
+        !self.pacer.is_cutting()
+            && self.idle_since.is_some_and(|(since, at)| at <= saved || now - since > self.config.lull())
     }
 
     /// Says each reason once, and gives a new figure before the work at risk passes the last.
@@ -673,7 +726,7 @@ impl Attempt {
                 self.config.host(report.from.machine)
             ));
         }
-        self.has_help_returned(membership, now)
+        (self.has_help_returned(membership, now) || self.has_sick_member_recovered(membership, now))
             .then(|| "a machine has returned; committing, to give it its ranks again".into())
             .or_else(|| self.relief.why_regroup(&self.config, membership, now))
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::attempt::TOO_LITTLE_MEMORY;
 use super::{Attempt, Leader};
 use crate::health::DamagedLink;
 use crate::message::{Ident, Report};
@@ -59,7 +60,10 @@ impl Leader {
         while !excused.is_empty() {
             let mut rest = here.iter().copied().filter(|report| !excused.contains_key(&report.from.machine)).collect();
             let cut_off = self.choose_members(&mut rest, suspect);
-            if matches!(recovery::rule(&self.config, &rest), Ruling::Resume(_)) && self.why_too_few(&rest).is_none() {
+            if matches!(recovery::rule(&self.config, &rest), Ruling::Resume(_))
+                && self.why_too_few(&rest).is_none()
+                && !(here.iter().any(|report| report.wants_to_leave) && self.are_too_small(&rest))
+            {
                 *here = rest;
                 return (excused, cut_off);
             }
@@ -97,7 +101,16 @@ impl Leader {
 
     /// A new attempt takes in those that ask only if it cannot do without them.
     pub(super) fn refuse_leavers_among(&mut self, members: &[Ident]) {
-        let otherwise = if self.directive.lacks_ranks { "the others lack some ranks" } else { NO_MAJORITY };
+        let reports = members.iter().map(|agent| &*self.membership.entries[&agent.machine].report);
+        let rest: Vec<_> = reports.filter(|report| !report.wants_to_leave).collect();
+        if rest.len() == members.len() {
+            return;
+        }
+        let otherwise = match self.directive.lacks_ranks {
+            true => "the others lack some ranks",
+            false if self.are_too_small(&rest) => TOO_LITTLE_MEMORY,
+            false => NO_MAJORITY,
+        };
         let why = self.too_few.last().map_or(otherwise, |(_, why)| why);
         let askers = members.iter().filter(|agent| self.membership.entries[&agent.machine].report.wants_to_leave);
         for agent in askers {

@@ -12,7 +12,7 @@ use hashferry_store::Commit;
 use super::{Attempt, Leader, Turn};
 use crate::membership::Membership;
 use crate::message::{Directive, Ident, Phase, Report, Setback, Work};
-use crate::{Culprit, Fault, recovery};
+use crate::{Culprit, Fault, blame, recovery};
 
 /// The lenders' machines, with the ranks that each has found whole.
 pub type Loans = [(u16, Arc<Vec<u32>>)];
@@ -26,6 +26,15 @@ impl Leader {
             self.too_few.clear();
             self.lenders = lenders;
         }
+    }
+
+    /// Those that may hand over ranks to these members. Machines that are left out for a cut are the last resort, since
+    /// the cut's other end then stands idle too.
+    pub(super) fn lenders_to(&self, members: &[Ident], now: Duration) -> Vec<Ident> {
+        let heard = self.membership.fresh(now, self.config.lull()).map(|report| report.from);
+        let cut_off = heard.filter(|agent| self.asks_cut_off && self.cut_since.contains_key(&agent.machine));
+        let lenders: BTreeSet<_> = cut_off.chain(self.lenders.iter().copied()).collect();
+        lenders.into_iter().filter(|lender| !members.contains(lender)).collect()
     }
 
     /// Call it when an attempt has proved too few. It may have missed one of them for the points, too.
@@ -54,6 +63,18 @@ impl Attempt {
             let (host, ranks) = (self.config.host(machine), recovery::name_ranks(&ranks));
             notices.push(format!("{host} hands over {ranks}, which no other machine holds"));
         }
+    }
+
+    /// A member that would have to fetch from a lender which it is known not to reach.
+    pub(super) fn find_cut_borrower(&self, sources: &[u16], membership: &Membership, now: Duration) -> Option<Turn> {
+        let cuts = blame::cuts(&Vec::from_iter(membership.fresh(now, self.config.lull())));
+        let mut ends = cuts.into_iter().flat_map(|(one, other, _)| [(one, other), (other, one)]);
+        let (member, lender) = ends.find(|&(member, lender)| {
+            let is_lent = |rank: u32| sources.get(rank as usize) == Some(&lender);
+            !self.layout.members.contains(&lender) && self.layout.kept_by(member).into_iter().any(is_lent)
+        })?;
+        let why = format!("it cannot reach {}, which has the only copy of some ranks", self.config.host(lender));
+        Some(Turn::StandAside(member, why))
     }
 
     /// Ends the attempt if it waits for a lender that is lost, or that a member cannot reach.

@@ -8,6 +8,7 @@ mod racks;
 mod rebuild;
 mod returns;
 mod room;
+mod seating;
 mod slow;
 mod stake;
 mod stop;
@@ -21,6 +22,7 @@ use std::time::Duration;
 use attempt::{Attempt, Turn};
 use hashferry_store::{Epoch, Recap};
 pub use loans::Loans;
+use seating::Seating;
 
 use super::layout::Layout;
 use super::membership::{Entry, Membership};
@@ -46,11 +48,14 @@ pub struct Leader {
     too_few: Vec<(Vec<Ident>, String)>,
     /// The agents that those groups could ask for ranks, besides their members.
     lenders: Vec<Ident>,
+    /// Whichever end of a cut was left out, the rest have proved too few.
+    asks_cut_off: bool,
     /// The machines that the last attempt did without, or lost.
     missed: Vec<u16>,
     /// Since when each machine has been there but left out for a cut, in this gathering.
     cut_since: BTreeMap<u16, Duration>,
     sharing: Sharing,
+    seating: Seating,
     patience: Patience,
     slowness: Slowness,
     /// No attempt begins before then.
@@ -75,9 +80,11 @@ impl Leader {
             last_counter: 0,
             too_few: Vec::new(),
             lenders: Vec::new(),
+            asks_cut_off: false,
             missed: Vec::new(),
             cut_since: BTreeMap::new(),
             sharing: Sharing::ByCores,
+            seating: Seating::default(),
             patience: Patience::default(),
             slowness: Slowness::default(),
             backs_off_until: now,
@@ -135,6 +142,7 @@ impl Leader {
         self.note_stake(is_beat);
         if self.carries_the_job() && !carried_the_job {
             self.note_proven_budget();
+            self.asks_cut_off = false;
         }
         self.directive.lacks_ranks |= matches!(turn, Turn::LacksRanks(_));
         match self.look_for_room(turn) {
@@ -153,9 +161,20 @@ impl Leader {
                 self.forget_silent_lenders(now);
             }
             Some(Turn::Regroup) => self.too_few.clear(),
+            Some(Turn::StandAside(machine, why)) => {
+                self.seating.must_borrow_across_cuts = !self.seating.stand_aside(&self.config, machine, why);
+            }
+            Some(Turn::FollowSave(holders)) => {
+                (self.seating.saved, self.seating.has_tried_saved) = (Some(holders), true)
+            }
             None => {}
         }
+        self.gather_anew(serial, now);
+    }
+
+    fn gather_anew(&mut self, serial: u64, now: Duration) {
         if let Some(attempt) = self.attempt.take() {
+            attempt.sick.iter().for_each(|agent| _ = self.seating.bystanders.remove(&agent.machine));
             // Machines that have fallen silent together are given up together, unless it is this one that is cut off.
             let silent = self.membership.silent(&attempt.layout, now, self.config.lull());
             let are_lost = self.config.can_do_without(&attempt.layout, &silent);
@@ -259,6 +278,8 @@ impl Leader {
     fn learn(&mut self, now: Duration, is_beat: bool) {
         self.directive.probations = self.membership.health.sentences(now);
         let experience = &mut self.directive.experience;
+        let answered = self.membership.entries.get(&0).map_or(0, |entry| entry.report.failures_before_reply);
+        experience.forgiven = experience.forgiven.max(answered);
         if self.last_counter == 0 {
             for earlier in self.membership.entries.values().map(|entry| entry.report.experience) {
                 experience.forgiven = experience.forgiven.max(earlier.forgiven);
@@ -295,6 +316,7 @@ impl Leader {
             self.directive.experience.forgiven = self.forgiven_before;
         }
         self.note_failure(&setback.culprit, now);
+        self.note_broken_line();
         let is_last = setback.count.saturating_sub(self.directive.experience.forgiven) > self.config.max_restarts;
         if is_last {
             let kind = if setback.is_crash { ErrorKind::Failed } else { ErrorKind::Resumable };
@@ -338,10 +360,13 @@ impl Leader {
         self.refuse_leavers_among(&attempt.members);
         self.note_slow_members(&mut attempt, now);
         self.note_newcomers(&attempt.members, now);
-        attempt.lenders = self.lenders.iter().copied().filter(|lender| !attempt.members.contains(lender)).collect();
+        attempt.lenders = self.lenders_to(&attempt.members, now);
         let directive = &mut self.directive;
+        directive.excuses.extend(self.seating.bystanders.clone());
         if attempt.away().is_empty()
             && attempt.relief.lightened.is_empty()
+            && self.seating.bystanders.is_empty()
+            && self.seating.saved.is_none()
             && attempt.layout.machine_of != homes(&self.config)
         {
             directive.notices.push("a host is too small for an equal share, so the ranks go by free memory".into());
@@ -386,7 +411,8 @@ impl Leader {
             false => excused.contains_key(machine) || self.is_given_up(*machine, suspect, has_settled, now),
         });
         let recap = self.recap_to_rebuild(&here, now);
-        if recap.is_some() {
+        let is_stuck = !cut_off.is_empty() && self.why_too_few(&here).is_some();
+        if recap.is_some() || (is_stuck && !std::mem::replace(&mut self.asks_cut_off, true)) {
             self.too_few.clear();
         }
         let too_few = self.why_too_few(&here);
@@ -408,7 +434,9 @@ impl Leader {
                     return Turn::Stay;
                 }
                 self.directive.excuses = excused;
-                return self.plan(&here, recap, now);
+                let counter =
+                    here.iter().map(|it| it.standing.promised.max(it.last_epoch)).fold(self.last_counter, u64::max);
+                return self.plan(here.iter().map(|report| report.from).collect(), counter + 1, recap, now);
             }
             _ => {}
         }
@@ -566,15 +594,16 @@ impl Leader {
         culprit
     }
 
-    fn plan(&self, here: &[&Report], recap: Option<Recap>, now: Duration) -> Turn {
-        let counters = here.iter().map(|report| report.standing.promised.max(report.last_epoch));
-        let counter = counters.fold(self.last_counter, u64::max) + 1;
+    fn plan(&mut self, members: Vec<Ident>, counter: u64, recap: Option<Recap>, now: Duration) -> Turn {
         // This agent's life is random, and it never uses a counter twice.
         let epoch = Epoch { counter, id: self.directive.leader.life.wrapping_add(self.directive.serial) };
-        let members: Vec<_> = here.iter().map(|report| report.from).collect();
-        match self.lay_out(&members, now) {
-            Ok(layout) => Turn::Begin(Box::new(Attempt::new(self.config.clone(), epoch, members, layout, recap, now))),
-            Err(refusal) => Turn::End(Err(refusal)),
-        }
+        let sick = self.seat(&members, now);
+        let mut attempt = match self.lay_out(&members, now) {
+            Ok(layout) => Attempt::new(self.config.clone(), epoch, members, layout, recap, now),
+            Err(refusal) => return Turn::End(Err(refusal)),
+        };
+        attempt.may_follow_save = !self.seating.has_tried_saved && self.seating.bystanders.is_empty();
+        (attempt.sick, attempt.may_avoid_cuts) = (sick, !self.seating.must_borrow_across_cuts);
+        Turn::Begin(Box::new(attempt))
     }
 }

@@ -8,7 +8,7 @@ use hashferry_store::{Recap, Results};
 use super::Leader;
 use crate::membership::Membership;
 use crate::message::{Directive, Report};
-use crate::placement::{Sharing, need_bytes, place, tightest_bytes};
+use crate::placement::{need_bytes, tightest_bytes};
 use crate::{Config, Means, Rebuild};
 
 impl Rebuild {
@@ -77,7 +77,7 @@ impl Leader {
 
     /// While the need is unknown, only machines that have lost no memory have the room.
     fn has_room_to_rebuild(&self, means: &BTreeMap<u16, Means>) -> bool {
-        let (layout, stake) = (place(&self.config, means, Sharing::ByRoom), self.directive.stake);
+        let (layout, stake) = (self.by_room(means), self.directive.stake);
         let budget_bytes = tightest_bytes(&layout, means);
         let has_as_much = (1..=budget_bytes).contains(&self.directive.experience.proven_budget_bytes);
         (means.len() == self.config.hosts.len() || (stake.covers_build && (stake.is_admitted || has_as_much)))

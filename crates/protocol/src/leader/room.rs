@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::seating::Seating;
 use super::{Leader, Turn};
 use crate::health::Sickness;
-use crate::message::Ident;
-use crate::placement::{Sharing, less_noise, need_bytes, place, tightest_bytes};
+use crate::message::{Ident, Report};
+use crate::placement::{Sharing, less_noise, need_bytes, tightest_bytes};
 use crate::{Error, ErrorKind, Layout, Means};
 
 impl Leader {
@@ -25,12 +26,16 @@ impl Leader {
 
     /// Fails if all machines together are known to be too small. If some are away, it is for the ranks to find out,
     /// since a job that is built may need less than its peak.
-    pub(super) fn lay_out(&self, members: &[Ident], now: Duration) -> Result<Layout, Error> {
+    pub(super) fn lay_out(&mut self, members: &[Ident], now: Duration) -> Result<Layout, Error> {
         let means = self.means_to_use(members, now);
         let need_bytes = need_bytes(&means);
-        let mut layout = place(&self.config, &means, self.sharing);
+        let mut layout = self.seating.place(&self.config, &means, self.sharing);
         if tightest_bytes(&layout, &means) < need_bytes {
-            layout = place(&self.config, &means, Sharing::ByRoom);
+            self.seating.saved = None;
+            layout = self.by_room(&means);
+        }
+        if tightest_bytes(&layout, &means) < need_bytes && self.call_on_spares(&means) {
+            layout = self.by_room(&means);
         }
         let budget_bytes = tightest_bytes(&layout, &means);
         let is_first_verdict = members.len() == self.config.hosts.len() && !self.directive.experience.has_committed;
@@ -38,6 +43,7 @@ impl Leader {
             let (need, budget) = (need_bytes.div_ceil(1 << 10), budget_bytes >> 10);
             let has = match means.values().any(|means| means.holds_folder) {
                 true => "with a state folder held in memory the shares are equal, so the smallest host has",
+                false if self.config.arrangement.spares > 0 => "without their spares, the hosts together have",
                 false => "the hosts together have",
             };
             let message =
@@ -49,6 +55,32 @@ impl Leader {
             self.check_disks(&layout, &means)?;
         }
         Ok(layout)
+    }
+
+    pub(super) fn by_room(&self, means: &BTreeMap<u16, Means>) -> Layout {
+        self.seating.place(&self.config, means, Sharing::ByRoom)
+    }
+
+    /// A new job must fit without its spares, but one that has been accepted does not stop while they could help.
+    fn call_on_spares(&mut self, means: &BTreeMap<u16, Means>) -> bool {
+        let mut seats = self.membership.entries.values().flat_map(|entry| &entry.report.standing.seats);
+        let is_accepted =
+            seats.any(|it| it.has_history() && (it.tenure.stake.is_admitted || !it.tenure.stake.covers_build));
+        if self.seating.uses_spares || !is_accepted {
+            return false;
+        }
+        let without_bytes = tightest_bytes(&self.by_room(means), means);
+        self.seating.uses_spares = true;
+        self.seating.uses_spares = tightest_bytes(&self.by_room(means), means) > without_bytes;
+        self.seating.uses_spares
+    }
+
+    /// Whether these machines are known to lack the memory that the job has needed. An attempt would show that too late
+    /// to keep a machine that asks to leave, since ranks can start and wait with far less.
+    pub(super) fn are_too_small(&self, reports: &[&Report]) -> bool {
+        let means = self.means_of(&Vec::from_iter(reports.iter().map(|report| report.from)));
+        let need_bytes = self.directive.stake.need_bytes.min(self.possible_budget_bytes()).max(1);
+        means.values().map(|means| means.room_bytes / need_bytes).sum::<u64>() < self.config.processes.into()
     }
 
     /// Each launcher has checked its disk for equal shares only.
@@ -73,11 +105,11 @@ impl Leader {
         let unheard = Means { room_bytes: u64::MAX, allowed_bytes, ..Means::default() };
         let means_of = |machine| (machine, entries.get(&machine).map_or(unheard, |entry| entry.report.means));
         let all = (0..self.config.machines()).map(means_of).collect();
-        tightest_bytes(&place(&self.config, &all, Sharing::ByRoom), &all)
+        tightest_bytes(&Seating::default().place(&self.config, &all, Sharing::ByRoom), &all)
     }
 
-    /// What to do in place of `turn`, if that comes of memory which another layout or other machines would have.
-    /// `None` is to try the same machines again, by room.
+    /// What to do in place of `turn`, if that comes of room which another layout or other machines would have.
+    /// `None` is to try the same machines again, in another layout.
     pub(super) fn look_for_room(&mut self, turn: Turn) -> Option<Turn> {
         let Some(attempt) = &self.attempt else { return Some(turn) };
         let is_refusal = matches!(turn, Turn::End(Err(Error { kind: ErrorKind::Budget, .. })));
@@ -88,29 +120,48 @@ impl Leader {
         if !(is_refusal || is_request_refused || is_crowded) {
             return Some(turn);
         }
-        let means = self.means_of(&attempt.members);
-        let by_room = place(&self.config, &means, Sharing::ByRoom);
+        let failures: Vec<_> =
+            works().filter_map(|(report, work)| Some((report.from.machine, work.crew.failure.clone()?))).collect();
+        let (means, layout) = (self.means_of(&attempt.members), attempt.layout.clone());
+        let has_sick = !attempt.sick.is_empty();
+        // A request is refused only if no machine could give it more.
+        let refused_request = self.directive.refused_request.take_if(|_| is_request_refused);
+        let has_followed_save = self.seating.saved.take().is_some();
+        let by_room = self.by_room(&means);
         // An heir may also be short of disk or files, and any wider spread can mend that.
-        let helps = tightest_bytes(&by_room, &means) > tightest_bytes(&attempt.layout, &means)
-            || (is_crowded && by_room != *attempt.layout);
-        if self.sharing == Sharing::ByCores && helps {
+        let helps =
+            tightest_bytes(&by_room, &means) > tightest_bytes(&layout, &means) || (is_crowded && by_room != *layout);
+        if has_followed_save
+            || (self.sharing == Sharing::ByCores && helps)
+            || (!is_request_refused && self.call_on_spares(&means))
+        {
             self.sharing = Sharing::ByRoom;
-            self.directive.refused_request.take_if(|_| is_request_refused);
+            return None;
+        }
+        self.seating.needs_sick |= has_sick;
+        if has_sick || (is_crowded && self.relieve_full_machine(&failures)) {
             return None;
         }
         // A machine that is away or left out may have the room, though no attempt has shown that yet.
-        let possible_bytes = less_noise(self.possible_budget_bytes());
-        let could_have_more = |machine: u16| {
-            let ranks = attempt.layout.ranks_of(machine).len() as u32;
-            means[&machine].budget_bytes(ranks) < possible_bytes.max(self.directive.experience.proven_budget_bytes)
-        };
-        match works().find(|(report, work)| work.crew.failure.is_some() && could_have_more(report.from.machine)) {
-            Some((report, _)) if is_refusal => {
-                let host = self.config.host(report.from.machine);
-                Some(Turn::TooFew(format!("{host} has too little memory, and the others have none to spare")))
-            }
-            _ => Some(turn),
+        let possible_bytes =
+            less_noise(self.possible_budget_bytes()).max(self.directive.experience.proven_budget_bytes);
+        let could_have_more =
+            |machine: u16| means[&machine].budget_bytes(layout.ranks_of(machine).len() as u32) < possible_bytes;
+        let may_wait = is_refusal || (is_request_refused && means.len() < self.config.hosts.len());
+        if let Some((machine, _)) = failures.iter().find(|(machine, _)| may_wait && could_have_more(*machine)) {
+            let host = self.config.host(*machine);
+            return Some(Turn::TooFew(format!("{host} has too little memory, and the others have none to spare")));
         }
+        refused_request.into_iter().for_each(|request| self.directive.refused_request = Some(request));
+        Some(turn)
+    }
+
+    /// One heir that lacks disk or files does not speak for the others. But no machine gives way to one that asks to leave.
+    fn relieve_full_machine(&mut self, failures: &[(u16, Error)]) -> bool {
+        let is_voluntary = self.membership.entries.values().any(|entry| entry.report.wants_to_leave && !entry.is_gone)
+            || !self.directive.slow.is_empty();
+        let mut full = failures.iter().filter(|(_, error)| error.kind == ErrorKind::Limit && !is_voluntary);
+        full.any(|(machine, error)| self.seating.stand_aside(&self.config, *machine, error.message.clone()))
     }
 
     /// Call it when an attempt first shows that it carries the job.

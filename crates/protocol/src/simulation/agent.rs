@@ -11,7 +11,7 @@ use super::absences::LAST_OF_A_BUILD;
 use super::ranks::{Crew, LAST_OF_A_TRIAL, LAST_SAFE_POINT, Rank};
 use super::world::{Checked, Due, World, millis};
 use crate::{
-    Action, CrewOrder, CrewStage, CrewView, Error, ErrorKind, Event, HeldBack, Layout, Pace, Price, Rebuild, neighbours,
+    Action, CrewOrder, CrewStage, CrewView, Error, ErrorKind, Event, HeldBack, Pace, Price, Rebuild, neighbours,
 };
 
 impl World {
@@ -268,8 +268,6 @@ impl World {
             CrewOrder::Start(_) if posts as u64 > room_bytes => {
                 view.failure = Some(Error::new(ErrorKind::Budget, "it does not fit"));
                 view.failed_after = Some(0);
-                let is_crowded = posts > Layout::home(&self.config).ranks_of(machine).len();
-                self.crew(machine, epoch).expect("it was looked up just now").1.is_crowded = is_crowded;
             }
             CrewOrder::Start(_) => {
                 view.need_bytes = 1;

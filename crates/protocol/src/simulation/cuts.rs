@@ -15,6 +15,31 @@ impl World {
 }
 
 #[test]
+fn if_both_ends_of_a_cut_have_an_only_copy_the_one_that_is_left_out_hands_its_over() {
+    for seed in 0..8 {
+        let mut world = running(5, |world| (world.config.max_restarts, _) = (10, world.rng.seed(seed)));
+        // Machine 0 keeps the copies of both.
+        world.cut_apart(2, 4);
+        world.kill(0);
+        assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8);
+    }
+}
+
+#[test]
+fn rank_0_moves_if_its_machine_is_cut_from_a_reader_that_is_left_out() {
+    let mut world = running(5, |world| (world.config.max_restarts, world.config.reader) = (4, Some(0)));
+    world.fill_disk(0);
+    assert!(world.run_until(5 * TIMEOUT, |world| world.members(4) == Some(vec![1, 2, 3, 4])).unwrap());
+    let heir = world.layout(4).unwrap().machine_of[0];
+    while let Some(agent) = world.agent(heir) {
+        let crew = agent.crew.as_ref().filter(|crew| crew.layout.machine_of[0] == heir);
+        crew.and_then(|crew| agent.node.crew(crew.epoch)).into_iter().for_each(|view| view.lacks_requests = true);
+        world.wait(millis(10)).unwrap();
+    }
+    assert_eq!(world.verdict().unwrap().unwrap().restarts, 2);
+}
+
+#[test]
 fn the_other_end_of_a_cut_is_left_out_if_one_has_the_only_copy() {
     let mut world = running(6, |world| world.config.max_restarts = 6);
     // Machine 5 alone has its ranks then, and is to copy them to machine 0.

@@ -59,6 +59,38 @@ fn one_that_the_job_needs_hears_why_and_keeps_its_ranks() {
 }
 
 #[test]
+fn no_attempt_is_made_without_one_whose_memory_the_job_has_needed() {
+    let mut world = running(4, |world| world.config.means.room_bytes = 2);
+    world.agent(1).unwrap().node.ask_to_leave();
+    assert!(!world.run_until(TIMEOUT, |world| world.members(0) == Some(vec![0, 2, 3])).unwrap());
+    assert!(world.farewells[0].1.as_ref().is_err_and(|why| why.contains("too little memory")));
+}
+
+#[test]
+fn a_drain_does_not_wait_for_the_commit_interval() {
+    let mut world = World::new(1, 3, 3, Pace::Interval(600 * TIMEOUT));
+    world.boot_all();
+    world.wait(2 * TIMEOUT).unwrap();
+    world.agent(2).unwrap().node.ask_to_leave();
+    assert!(world.run_until(8 * TIMEOUT, |world| world.farewells == [(2, Ok(()))]).unwrap());
+}
+
+#[test]
+fn a_stop_between_two_orders_of_a_line_commits_the_first() {
+    let mut world = World::new(1, 3, 3, Pace::Interval(600 * TIMEOUT));
+    world.boot_all();
+    world.wait(5 * TIMEOUT).unwrap();
+    for is_idle in [true, false] {
+        let agent = world.agent(0).unwrap();
+        let view = agent.node.crew(agent.crew.as_ref().unwrap().epoch).unwrap();
+        (view.is_idle, view.asked_after) = (is_idle, 3);
+        agent.node.stop();
+        world.wait(millis(50)).unwrap();
+    }
+    world.fail(crate::ErrorKind::Resumable, &["stopped on a signal", "committed"]);
+}
+
+#[test]
 fn one_whose_partner_fails_just_then_hands_over_its_copies_and_leaves() {
     for harm in [World::destroy, World::fill_disk] {
         let mut world = running(8, |_| {});

@@ -210,3 +210,44 @@ fn a_take_over_does_not_wait_if_no_machine_could_raise_the_budget() {
     (0..3).for_each(|machine| world.boot(machine));
     world.fail(ErrorKind::Budget, &["does not fit"]);
 }
+
+#[test]
+fn a_new_job_must_fit_without_its_spares_but_an_accepted_one_uses_them_rather_than_stop() {
+    for need_bytes in [0, 1] {
+        let mut world = World::new(1, 3, 6, Pace::EveryRounds(1));
+        (world.config.means.room_bytes, world.config.means.need_bytes) = (2, need_bytes);
+        world.config.arrangement.spares = 1;
+        world.boot_all();
+        world.fail(ErrorKind::Budget, &["does not fit"]);
+        world.config.means.room_bytes = 3;
+        world.boot_all();
+        world.commit_more(8);
+        world.black_out();
+        world.config.means.room_bytes = 2;
+        assert!(world.succeed(None).resumed_from_round >= 8);
+    }
+}
+
+/// Whether a request that outgrows a rank of machine `full` is refused, once machine 2 is lost.
+fn is_request_refused(full: u16, adjust: fn(&mut World)) -> bool {
+    let mut world = super::rules::running(4, adjust);
+    world.kill(2);
+    world.commit_more(2);
+    let is_refused = |world: &World| world.events.iter().any(|(.., it)| matches!(it, crate::Event::TooLarge { .. }));
+    for _ in 0..50 {
+        let Some(agent) = world.agent(full) else { break };
+        if let Some(view) = agent.crew.as_ref().and_then(|crew| agent.node.crew(crew.epoch)) {
+            view.failure = Some(crate::Error::new(ErrorKind::Budget, "it does not fit"));
+            (view.failed_after, view.refused_request) = (Some(0), Some((1, "it does not fit".into())));
+        }
+        world.wait(super::world::millis(20)).unwrap();
+    }
+    is_refused(&world)
+}
+
+#[test]
+fn a_request_is_refused_in_a_take_over_only_if_the_lost_machine_would_not_help() {
+    // The small machine runs two ranks in place of one, which is still no more than an equal share.
+    assert!(!is_request_refused(1, |world| world.rooms = [(0, 1000), (1, 600), (2, 3000), (3, 1000)].into()));
+    assert!(is_request_refused(3, |world| world.config.arrangement.spares = 1));
+}

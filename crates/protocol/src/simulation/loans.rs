@@ -80,7 +80,7 @@ fn so_they_have_if_only_the_lender_is_left_out() {
 #[test]
 fn a_lender_that_is_lost_or_out_of_reach_is_named_and_the_commit_stays_whole() {
     let faults: [fn(&mut World); 3] =
-        [|world| world.kill(1), |world| world.lose_power(1), |world| world.cuts.extend((2..7).map(|to| (1, to)))];
+        [|world| world.kill(1), |world| world.lose_power(1), |world| world.partition(&[1])];
     for fault in faults {
         let mut world = lending(1);
         fault(&mut world);
@@ -88,6 +88,14 @@ fn a_lender_that_is_lost_or_out_of_reach_is_named_and_the_commit_stays_whole() {
         world.cuts.clear();
         assert!(world.succeed(Some(4)).resumed_from_round >= 8);
     }
+}
+
+#[test]
+fn one_that_reaches_a_single_member_hands_its_ranks_to_that() {
+    let mut world = lending(1);
+    world.cuts.extend((2..7).map(|to| (1, to)));
+    assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8);
+    assert!(world.restarts_told(0).iter().any(|(_, culprit)| culprit.machine == 1));
 }
 
 #[test]

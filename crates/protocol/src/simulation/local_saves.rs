@@ -65,6 +65,21 @@ fn a_dead_rank_or_a_power_cut_goes_back_only_to_the_local_save() {
 }
 
 #[test]
+fn so_it_does_if_the_ranks_go_by_free_memory_which_a_new_leader_does_not_know() {
+    for small_room in [0, 1] {
+        let mut world = World::new(small_room, MACHINES, 8, Pace::Timed);
+        world.are_copies_dear = Some(|_| true);
+        world.rooms.insert(2, small_room);
+        world.boot_all();
+        let saved = world.save_more(10);
+        world.black_out();
+        world.boot_all();
+        assert_eq!(world.next_start(), saved);
+        world.succeed(None);
+    }
+}
+
+#[test]
 fn a_lost_machine_or_a_damaged_save_goes_back_to_the_commit() {
     for seed in 0..20 {
         let (mut world, committed, _) = saved(seed, TIMEOUT);

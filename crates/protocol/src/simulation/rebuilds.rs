@@ -224,7 +224,7 @@ fn nor_do_they_go_for_a_failed_read_or_another_p_or_a_launch_that_cannot_grow() 
 #[test]
 fn one_machine_that_is_given_the_others_folders_finds_the_steps_there() {
     let mut world = stopped_in_a_rebuild();
-    world.destroy(0);
+    world.files.lock().unwrap().purge(&folder_of(0).join("recap").to_string_lossy());
     world.set_machines(1);
     (world.config.shared_storage, world.config.rebuild) = (true, Rebuild::IfQuick);
     world.boot_all();

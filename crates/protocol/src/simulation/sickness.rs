@@ -52,6 +52,32 @@ fn default_restarts(world: &mut World) {
 }
 
 #[test]
+fn a_new_job_is_founded_with_no_ranks_on_a_machine_where_they_keep_dying() {
+    let mut world = World::new(1, 5, 10, Pace::EveryRounds(1));
+    (world.config.max_restarts, world.work_time) = (10, TIMEOUT);
+    world.boot_all();
+    world.crash_ranks(5 * TIMEOUT, |_, machine| machine == 3);
+    assert!(world.reported_safe_point() > 0 && world.was_told("host3 is left out: its ranks keep dying"));
+    let has_ranks = |world: &World| world.layout(3).is_some_and(|layout| layout.ranks_of(3) == [6, 7]);
+    assert!(world.run_until(PROBATION_TIMEOUTS * TIMEOUT, has_ranks).unwrap());
+    assert_eq!(world.verdict().unwrap().unwrap().restarts, 3);
+}
+
+#[test]
+fn one_heir_without_disk_does_not_stop_a_take_over() {
+    let mut world = running(7, default_restarts);
+    world.destroy(1);
+    while let Some(agent) = world.agent(2) {
+        let crew = agent.crew.as_ref().filter(|crew| crew.layout.kept_by(2).len() > 4);
+        let failure = crate::Error::new(ErrorKind::Limit, "too little disk");
+        crew.and_then(|crew| agent.node.crew(crew.epoch)).map(|view| view.failure.insert(failure));
+        world.wait(millis(2)).unwrap();
+    }
+    assert!(world.was_told("host2 is left out: too little disk"));
+    assert_eq!(world.verdict().unwrap().unwrap().restarts, 1);
+}
+
+#[test]
 fn the_others_go_on_at_once_without_a_machine_whose_disk_is_full() {
     for (machines, sick) in [(3, 0), (3, 2), (4, 1), (20, 0), (20, 7)] {
         let mut world =
@@ -202,11 +228,8 @@ fn a_crash_that_follows_its_rank_is_the_solvers() {
 
 #[test]
 fn a_machine_that_the_job_needs_is_tried_until_the_restarts_are_used_up() {
-    let mut new = World::new(1, 3, 6, Pace::EveryRounds(1));
-    default_restarts(&mut new);
-    new.boot_all();
     let full = running(3, |world| (world.config.max_restarts, world.config.means.room_bytes) = (10, 2));
-    for mut world in [new, full, running(2, default_restarts)] {
+    for mut world in [full, running(2, default_restarts)] {
         world.crash_ranks(5 * TIMEOUT, |_, machine| machine == 0);
         world.fail(ErrorKind::Failed, &["giving up after 10 restarts: rank 0 on host0"]);
     }

@@ -81,8 +81,8 @@ impl Server {
         recap: &RecapSource,
     ) -> io::Result<()> {
         let parameters = job.parameters.clone();
-        let recap = |more| recap.complete(more);
-        let mut dialogue = match Dialogue::begin(job, input, ask, &recap) {
+        let add_to_recap = |more| recap.complete(more);
+        let mut dialogue = match Dialogue::begin(job, input, ask, &add_to_recap) {
             Ok((dialogue, standing)) => {
                 self.announce(standing, parameters);
                 dialogue
@@ -122,7 +122,10 @@ impl Server {
                 Some(reply) if !held.is_empty() => held.push((Line { text: Vec::new(), ..line }, reply)),
                 Some(reply) => self.deliver(reply, line.ticket),
                 None => match self.reply(&mut dialogue, &line.text, lines.peek().map(|next| &next.text[..])) {
-                    Ok(reply) => self.deliver(reply, line.ticket),
+                    Ok(reply) => {
+                        recap.note_reply();
+                        self.deliver(reply, line.ticket);
+                    }
                     Err(broken) => return self.give_up(&broken),
                 },
             }

@@ -294,3 +294,17 @@ fn one_of_two_is_not_drained() {
     held.signal(Signal::CONT);
     cluster.finish().into_iter().for_each(|host| assert_eq!(super::assert_unharmed(host)["restarts"], 0));
 }
+
+#[test]
+fn a_drain_is_refused_if_the_others_lack_the_files_for_its_ranks() {
+    let (mut cluster, limit) = (Cluster::new(None, 4, TIMEOUT), hashferry_agent::open_files_needed(2));
+    cluster.command = cluster.command.replace(LOAD, "solve ising-ring.json -n 8 --points -");
+    for machine in 0..4 {
+        let solve = format!("{} --machine {machine} --dir disk-{machine}", cluster.command);
+        let mut solve = cluster.scratch.command_after(&format!("ulimit -n {limit}"), &solve);
+        cluster.runs[machine] = Some(Running::start(&mut solve));
+    }
+    cluster.reader().next_json();
+    cluster.scratch.run("drain --dir disk-2").expect(1, &["open files"]);
+    ask(cluster.reader(), POINT);
+}

@@ -161,14 +161,30 @@ fn a_line_that_is_too_large_gets_only_an_error_after_a_new_build_too() {
     cluster.boot_all("");
     cluster.reader().next_json();
     cluster.end_well();
-    // The host that runs out is the one that gives rank 0 the recap.
-    (0..5).for_each(|machine| cluster.boot(machine, if machine == 0 { "--memory 12MiB" } else { "--memory 64MiB" }));
+    // The host that runs out is not the one that gives rank 0 the recap.
+    (0..5).for_each(|machine| cluster.boot(machine, if machine == 0 { "--memory 64MiB" } else { "--memory 12MiB" }));
     cluster.reader().next_json();
     cluster.lose_pair_and_build_again();
     cluster.reader().send_line("[0.78]");
     assert_eq!(cluster.reader().next_json()["out_of_memory"], true);
     ask(cluster.reader(), "[2e-5]");
     cluster.end_well();
+}
+
+#[test]
+fn a_job_without_commits_builds_again_as_often_as_it_answers_a_line_in_between() {
+    for changes in [json!({}), json!({"gradient": false})] {
+        let scratch = super::scratch();
+        scratch.vary("ising-ring.json", "job.json", changes);
+        let mut run = scratch.start("solve job.json -n 2 --points - --no-commit --max-restarts 2");
+        run.next_json();
+        for restart in 1..=5 {
+            run.rank(1).signal(Signal::KILL);
+            run.wait_for_log(&format!("restart {restart}"));
+            ask(&mut run, &format!("[0.{restart}, 0.2]"));
+        }
+        run.finish().expect(0, &[]);
+    }
 }
 
 /// A scratch folder with the served folders that 396046d6 left on five hosts. See `tests/folders/README.md`.

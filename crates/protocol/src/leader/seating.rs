@@ -1,0 +1,93 @@
+//! What a leader has learnt from earlier attempts about where ranks may go, and the layout that follows from it.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{Attempt, Leader};
+use crate::bounds::MAX_BYSTANDERS;
+use crate::health::Sickness;
+use crate::membership::Membership;
+use crate::message::Ident;
+use crate::placement::{Sharing, homes, place, with_copies};
+use crate::{Config, Layout, Means};
+
+/// It holds for one group of members, and is forgotten when they change.
+#[derive(Default)]
+pub struct Seating {
+    members: Vec<Ident>,
+    /// The members that vote, but neither run nor copy any rank, and why.
+    pub bystanders: BTreeMap<u16, String>,
+    /// The others lack the room for the ranks of those where they keep dying.
+    pub needs_sick: bool,
+    /// The job has outgrown its workers, and would stop if the spares stayed idle.
+    pub uses_spares: bool,
+    /// Where the ranks of a local save lie. They stay there unless that fails.
+    pub saved: Option<Vec<u16>>,
+    pub has_tried_saved: bool,
+    /// Too many members are cut from a lender for all to stand aside.
+    pub must_borrow_across_cuts: bool,
+}
+
+impl Seating {
+    pub fn place(&self, config: &Config, members: &BTreeMap<u16, Means>, sharing: Sharing) -> Layout {
+        if let Some(machine_of) = &self.saved {
+            return with_copies(config, members, machine_of.clone(), sharing);
+        }
+        let mut able = members.clone();
+        able.retain(|machine, _| !self.bystanders.contains_key(machine));
+        if sharing == Sharing::ByRoom && !self.uses_spares {
+            let workers = config.arrangement.workers(config.machines());
+            let lost = usize::from(workers) - able.range(..workers).count();
+            let mut spares: Vec<_> = able.range_mut(workers..).map(|(_, means)| means).collect();
+            spares.sort_by_key(|means| Reverse(means.room_bytes));
+            spares.into_iter().skip(lost).for_each(|means| means.room_bytes = 0);
+        }
+        Layout { members: members.keys().copied().collect(), ..place(config, &able, sharing) }
+    }
+
+    /// Takes a member's ranks and copies away. Returns false if it has none, or if the job cannot do without them.
+    pub fn stand_aside(&mut self, config: &Config, machine: u16, why: String) -> bool {
+        let is_anchored = homes(config).iter().take(config.anchored_ranks as usize).any(|home| *home == machine);
+        let most = MAX_BYSTANDERS.min(self.members.len().saturating_sub(2));
+        let may_go = !is_anchored && self.bystanders.len() < most && !self.bystanders.contains_key(&machine);
+        if may_go {
+            self.bystanders.insert(machine, why);
+            self.saved = None;
+        }
+        may_go
+    }
+}
+
+impl Leader {
+    /// Call it before laying out an attempt. A machine whose ranks keep dying is a member only for its vote.
+    pub(super) fn seat(&mut self, members: &[Ident], now: Duration) -> Vec<Ident> {
+        if self.seating.members != members {
+            self.seating = Seating { members: members.to_vec(), ..Seating::default() };
+        }
+        let (health, mut sick) = (&self.membership.health, members.to_vec());
+        sick.retain(|&agent| {
+            let why = health.probation((agent, Sickness::Deaths), now).and_then(|_| health.excuse(agent, now));
+            why.is_some_and(|why| {
+                !self.seating.needs_sick && self.seating.stand_aside(&self.config, agent.machine, why)
+            })
+        });
+        sick
+    }
+
+    /// If the line from a reader that is left out breaks twice, another machine is to run rank 0.
+    pub(super) fn note_broken_line(&mut self) {
+        let Some(attempt) = self.attempt.as_ref().filter(|_| self.directive.failures_in_a_row() > 0) else { return };
+        let mut works = self.membership.works(&attempt.members, attempt.epoch);
+        if let Some((report, _)) = works.find(|(_, work)| work.crew.lacks_requests) {
+            let why = format!("it cannot reach {}, which reads the points", self.config.host(0));
+            self.seating.stand_aside(&self.config, report.from.machine, why);
+        }
+    }
+}
+
+impl Attempt {
+    pub(super) fn has_sick_member_recovered(&self, membership: &Membership, now: Duration) -> bool {
+        self.sick.iter().any(|agent| membership.health.probation((*agent, Sickness::Deaths), now).is_none())
+    }
+}
