@@ -20,7 +20,10 @@ Others were made only by the first run, so a second launch forgot the refusal an
 **Fix.** Before an image is cut, each value is decoded, the inputs of a running build are checked, changed shared values are noted, and the ranks meet. A solver with its own safe points has each
 value tried as the type that it asked for at its start. The commit holds the count of ended steps, so a resumed run compares after the same steps as the first.
 Skipped results are compared, for the sake of older commits, unless the program wants no result. A freed variable is still compared, and so is the count of a loop.
-Sparse matrices are compared by their entries, and a `cached_property` is left out.
+Sparse matrices are compared by their entries, and a `cached_property` is left out if a copy computes the same. Python reads back what its own safe points pickle.
+
+**What failed.** A model that tested the fix found three faults in it. Leaving out every `cached_property` let one that steps add to differ between ranks: 270 for 198 after a resize.
+Sorting a matrix's entries in numpy took five times its memory. And it added repeated entries in another order than SciPy does, so equal matrices were refused. SciPy's own methods now make the form, and only if the matrix lacks it.
 
 **A trap.** A freed variable cannot be noted as it is freed, since one rank's collector may come sooner than another's, and equal values would then be refused. Its mark waits for the next comparison
 of all parts, and marks are added up, so that it does not matter which ranks still have the variable.

@@ -25,5 +25,6 @@ refusals are exceptions, so each would have needed a way back. To mark a part th
 runs its builds first.
 
 **What remains.** If a cycle has held a part, and an *inner* step then declares its name again, the collector's timing decides whether that is refused. The message gives the remedy, which is another name.
+A step may also take a handle out of the program's own list, before the last name goes between steps. That list is undeclared state, so a resumed run still has the handle, and is refused. The message says what to move, and the folder then opens.
 
 **Tests.** `test_a_drawn_program_is_refused_in_its_first_run_or_resumes_from_every_cut`, the cases under "Freeing" in `python/tests/solvers/cases.py`, and the folders `396046d6/solver-*`.

@@ -16,6 +16,8 @@ still at their owners. So a changed seed no longer leaves keys where no round fi
 **What was weighed.** The report proposed `typeid(T).name()`. That misses a struct whose members change under the same name, and the name of a local struct has the number of its lambda, so
 an unrelated edit would bar a resume. A plain struct is therefore named by its members, which the header learns by building one from objects that convert to anything.
 
+**What failed.** A model that tested the fix found that the list stopped at an optional, whose conversion was ambiguous, and that g++ 12 crashed on an anonymous union. I blamed the requires-expression, but it was `typeid` of that union.
+
 **What remains.** An optional within a struct still has its unused bytes compared. A Rust struct is known only as a struct, and a C one only if the program names it.
 
 **Tests.** `values_keep_their_types_and_come_back_as_no_other`, `a_step_that_returns_a_status_does_not_compile`, and the folders `396046d6/solver-cpp-*`.

@@ -12,6 +12,7 @@ No array argument may have masked elements. A lone `int64` is reduced in 128 bit
 **What was weighed.** The report proposed `same_kind`. That lets `int64` wrap into `int32`, and refuses `np.arange(n)` for a column of `uint64`. So values are compared, and not types.
 
 **What failed.** With only the integer widened, ranks that mix `0` and `0.5` were told of sizes and not of types. A lone float now travels as wide.
+A model that tested the fix found three casts that it had missed: tuples into a structure, a dtype with a shape, and a list of integers on both sides of 2^63, of which numpy makes floats.
 
 **What it cost.** An assignment from another dtype makes a temporary array, and compares it if the cast is not safe.
 

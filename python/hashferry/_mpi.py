@@ -1,12 +1,26 @@
 """Joining from inside an MPI job."""
 
+import atexit
 import os
+import signal
 from collections.abc import Sequence
 from datetime import timedelta
 from typing import Protocol
 
 from hashferry._launcher import executable
 from hashferry._native import World, join_gathered
+
+# How long a rank that has failed waits for the others, once it has begun to exit.
+_LONGEST_EXIT_SECONDS = 10
+
+_latest_world: list[World] = []
+
+
+def _bound_the_exit() -> None:
+    """`MPI_Finalize` waits for ever for a rank that waits for this one in MPI. A rank that dies makes MPI end all."""
+    if _latest_world[0]._has_failed:
+        signal.signal(signal.SIGALRM, signal.SIG_DFL)
+        signal.alarm(_LONGEST_EXIT_SECONDS)
 
 
 class Communicator(Protocol):
@@ -69,6 +83,10 @@ def join_among(
         "outputs": outputs,
         "env": env,
     }
-    return join_gathered(
+    world = join_gathered(
         communicator.rank, communicator.size, settings, fingerprint, lambda mine: b"".join(communicator.allgather(mine))
     )
+    if not _latest_world:
+        atexit.register(_bound_the_exit)
+    _latest_world[:] = [world]
+    return world

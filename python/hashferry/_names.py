@@ -3,7 +3,7 @@
 import io
 import itertools
 import pickle
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from enum import Enum
 from types import BuiltinFunctionType, FunctionType
 from typing import Any
@@ -16,58 +16,105 @@ from hashferry._values import CONSTANTS, PROTOCOL, Pickler
 # No program depends on whether two names share one of these.
 _UNCHANGING = (*CONSTANTS, tuple, frozenset, type, FunctionType, BuiltinFunctionType, Enum, np.dtype)
 _ALIGNMENT_BYTES = 16
+_VIEW_TYPES = (np.ndarray, np.recarray, np.matrix, np.void, np.record)
+
+# By the id of each array that overlaps another: an array that holds its bytes, and its offset there.
+_Views = dict[int, tuple[NDArray[Any], int]]
 
 
-class _ViewPickler(Pickler):
-    """It knows some arrays, by their ids, as the memory that they share and an offset in that."""
+class _GroupPickler(Pickler):
+    views: _Views
+    # The number of each array that is saved from where it lies, by its id.
+    hosts: dict[int, int]
 
-    views: dict[int, tuple[NDArray[np.uint8], int]]
+    def persistent_id(self, value: Any) -> int | None:
+        return self.hosts.get(id(value))
 
     def reducer_override(self, value: Any) -> Any:
         if view := self.views.get(id(value)):
-            return np.ndarray, (value.shape, value.dtype, *view, value.strides)
+            return view_of, (*view, type(value), value.dtype, value.shape, value.strides)
         return super().reducer_override(value)
 
 
-def heads(values: dict[str, Any], arrays: list[str]) -> dict[str, bytes]:
-    """The pickle of each name. `arrays` can be saved from where they lie, and get one only if they share something."""
+class _GroupUnpickler(pickle.Unpickler):
+    hosts: list[NDArray[Any]]
+
+    def persistent_load(self, number: int) -> NDArray[Any]:
+        return self.hosts[number]
+
+
+def view_of(host: NDArray[Any], offset: int, kind: Any, dtype: np.dtype[Any], shape: Any, strides: Any) -> Any:
+    """Commits name this function."""
+    view = np.ndarray(shape, dtype, host.reshape(-1).view(np.uint8), offset, strides)
+    return view.view(kind) if issubclass(kind, np.ndarray) else view[()]
+
+
+def load_group(pickled: bytes, hosts: list[NDArray[Any]]) -> Any:
+    (unpickler := _GroupUnpickler(io.BytesIO(pickled))).hosts = hosts
+    return unpickler.load()
+
+
+def heads(values: dict[str, Any], arrays: list[str]) -> dict[str, tuple[bytes, bool]]:
+    """The pickle of each name, and whether its bytes are still to be saved beside that.
+
+    `arrays` can be saved from where they lie, and get a pickle only if they share something.
+    """
     found, parts = {}, {name: [values[name]] for name in arrays}
     for name in [name for name in values if name not in parts]:
         (pickler := Pickler(file := io.BytesIO(), PROTOCOL)).dump(("object", values[name]))
-        found[name] = file.getvalue()
+        found[name] = file.getvalue(), False
         parts[name] = [part for _, part in pickler.memo.copy().values() if not isinstance(part, _UNCHANGING)]
-    views = _shared_views(itertools.chain(*parts.values()))
+        del pickler
+        # No commit may hold what cannot be read back.
+        pickle.loads(found[name][0])
+    hosts = {id(values[name]): name for name in arrays}
+    views = _shared_views(itertools.chain(*parts.values()), hosts)
+    memories = {id(memory) for memory, _ in views.values()}
     owners: dict[int, str] = {}
     tied = set()
     for name, its_parts in parts.items():
-        for part in its_parts:
-            if (owner := owners.setdefault(id(part), name)) != name or id(part) in views:
+        for part in map(id, its_parts):
+            if (owner := owners.setdefault(part, name)) != name or part in views or part in memories:
                 tied |= {owner, name}
-    if group := {name: value for name, value in values.items() if name in tied}:
-        first, *others = group
-        (together := _ViewPickler(file := io.BytesIO(), PROTOCOL)).views = views
-        together.dump(("group", group))
-        found |= {first: file.getvalue()} | dict.fromkeys(others, pickle.dumps(("member", first), PROTOCOL))
-    return found
+    group = {name: value for name, value in values.items() if name in tied}
+    return found | _heads_of_group(
+        group, [name for key, name in hosts.items() if name in tied and key not in views], views
+    )
 
 
-def _shared_views(parts: Iterable[Any]) -> dict[int, tuple[NDArray[np.uint8], int]]:
-    """For each array that overlaps another, the memory of all those together and its own offset there."""
-    arrays = {id(part): part for part in parts if type(part) is np.ndarray and part.size and not part.dtype.hasobject}
-    runs: list[list[NDArray[Any]]] = []
+def _heads_of_group(group: dict[str, Any], hosts: list[str], views: _Views) -> dict[str, tuple[bytes, bool]]:
+    if not group:
+        return {}
+    pickler = _GroupPickler(file := io.BytesIO(), PROTOCOL)
+    pickler.views, pickler.hosts = views, {id(group[name]): number for number, name in enumerate(hosts)}
+    pickler.dump(group)
+    first, layouts = next(iter(group)), [(name, (group[name].dtype, group[name].shape)) for name in hosts]
+    forms = dict.fromkeys(group, ("member", first)) | {first: ("group", (file.getvalue(), layouts))}
+    return {name: (pickle.dumps(form, PROTOCOL), name in hosts) for name, form in forms.items()}
+
+
+def _shared_views(parts: Iterable[Any], hosts: Container[int]) -> _Views:
+    """Arrays that overlap lie in one of the `hosts` if that covers them all, and otherwise in a copy."""
+    arrays = {id(part): np.asarray(part) for part in parts if type(part) in _VIEW_TYPES}
+    bounds = {key: _bounds(array) for key, array in arrays.items() if array.nbytes and not array.dtype.hasobject}
+    runs: list[list[int]] = []
     end = 0
-    for array in sorted(arrays.values(), key=_bounds):
-        if _bounds(array)[0] >= end:
+    for key in sorted(bounds, key=bounds.__getitem__):
+        if bounds[key][0] >= end:
             runs.append([])
-        runs[-1].append(array)
-        end = max(end, _bounds(array)[1])
-    views = {}
+        runs[-1].append(key)
+        end = max(end, bounds[key][1])
+    views: _Views = {}
     for run in (run for run in runs if len(run) > 1):
-        start = _bounds(run[0])[0] // _ALIGNMENT_BYTES * _ALIGNMENT_BYTES
-        memory = np.zeros(max(_bounds(array)[1] for array in run) - start, np.uint8)
-        for array in run:
-            views[id(array)] = memory, array.ctypes.data - start
-            np.ndarray(array.shape, array.dtype, *views[id(array)], array.strides)[...] = array
+        start, end = bounds[run[0]][0], max(bounds[key][1] for key in run)
+        if host := next((key for key in run if key in hosts and bounds[key] == (start, end)), None):
+            views |= {key: (arrays[host], arrays[key].ctypes.data - start) for key in run if key != host}
+            continue
+        start -= start % _ALIGNMENT_BYTES
+        memory = np.zeros(end - start, np.uint8)
+        for key in run:
+            views[key] = memory, (array := arrays[key]).ctypes.data - start
+            view_of(*views[key], np.ndarray, array.dtype, array.shape, array.strides)[...] = array
     return views
 
 

@@ -466,6 +466,8 @@ class World:
         """Combines all ranks' numbers or arrays in a fixed order, and gives each rank the same bits. Collective."""
     def broadcast(self, values: NDArray[Any], root: int = 0) -> None:
         """Overwrites `values` with those of `root`. Collective."""
+    @property
+    def _has_failed(self) -> bool: ...
     def barrier(self) -> None: ...
     def steps(self, count: int | None, step: Callable[[int], Stop[_T] | Outcome[None] | None]) -> Outcome[_T | None]:
         """Calls `step` with each number below `count`, or without end. Collective.

@@ -1,5 +1,7 @@
 """What the native code must know of classes in order to copy and compare the values of variables and steps."""
 
+import contextlib
+import copy
 import copyreg
 import functools
 import io
@@ -23,6 +25,8 @@ CONSTANTS += [np.dtype(code).type for code in "?" + np.typecodes["AllFloat"] + n
 # A later one would keep an array read-only.
 PROTOCOL = 4
 _BLOCK_ELEMENTS = 1 << 15
+_MOST_VERDICTS = 4096
+_MERE_CACHES: dict[tuple[str, object], bool] = {}
 _HOOKS = {"__new__", "__reduce__", "__reduce_ex__", "__getstate__", "__setstate__", "__getattr__"}
 
 
@@ -100,7 +104,7 @@ def compared_as(value: Any) -> object:
         return value.filled(), np.ma.getmaskarray(value)
     if isinstance(value, type | FunctionType):
         return f"{value.__module__}.{value.__qualname__}"
-    if (sparse := sys.modules.get("scipy.sparse")) and sparse.issparse(value):
+    if (sparse := sys.modules.get("scipy.sparse")) and sparse.issparse(value) and hasattr(value, "sum_duplicates"):
         return _entries(value)
     reducer: Callable[[Any], Any] | None = copyreg.dispatch_table.get(type(value))
     parts = reducer(value) if reducer else value.__reduce_ex__(PROTOCOL)
@@ -108,7 +112,9 @@ def compared_as(value: Any) -> object:
         return parts
     maker, arguments, state, elements, items, *_ = list(parts) + [None] * 3
     if type(state) is dict and (cached := _cached_properties(value.__class__)):
-        state = {name: member for name, member in state.items() if name not in cached}
+        state = {
+            name: member for name, member in state.items() if name not in cached or not _is_mere_cache(value, name)
+        }
     return maker, arguments, state, list(elements or ()), dict(items or ())
 
 
@@ -119,14 +125,33 @@ def _cached_properties(kind: type) -> set[str]:
     return {name for name, member in members.items() if isinstance(member, functools.cached_property)}
 
 
+def _is_mere_cache(value: Any, name: str) -> bool:
+    """Whether a cached property holds what it would compute now. It is tried on a copy, once for each state."""
+    whole = dumps(value)
+    if (key := (name, digest([whole]))) not in _MERE_CACHES:
+        if len(_MERE_CACHES) >= _MOST_VERDICTS:
+            _MERE_CACHES.clear()
+        cached = vars(twin := pickle.loads(whole)).pop(name)
+        try:
+            _MERE_CACHES[key] = dumps(pickle.loads(dumps(getattr(twin, name)))) == dumps(cached)
+        except Exception:
+            _MERE_CACHES[key] = False
+    return _MERE_CACHES[key]
+
+
 def _entries(matrix: Any) -> object:
     """Reading a sparse matrix can leave flags in it, sort its entries, and add up those that share a place."""
-    entries = matrix.tocoo(copy=True)
-    entries.sum_duplicates()
-    places = np.array(entries.coords if hasattr(entries, "coords") else (entries.row, entries.col), np.int64)
-    order = np.lexsort(places)
-    order = order[entries.data[order] != 0]
-    return type(matrix), matrix.shape, places[:, order], entries.data[order]
+    form = copy.copy(matrix)
+    # SciPy cannot sort every dtype, so no reading has either.
+    with contextlib.suppress(ValueError, TypeError):
+        # Only its own method adds in the order that a reading does, but that takes several copies of a COO matrix.
+        if matrix.format == "coo" and (form := form.tocsr()).nnz < matrix.nnz:
+            (form := matrix.copy()).sum_duplicates()
+            form = form.tocsr()
+        if not form.has_canonical_format:
+            (form := form.copy()).sum_duplicates()
+    places = (form.row, form.col) if form.format == "coo" else (form.indptr, form.indices)
+    return type(matrix), matrix.shape, places, form.data
 
 
 def _blocks(array: NDArray[Any]) -> Iterator[bytes]:

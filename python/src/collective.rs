@@ -6,6 +6,7 @@ use hashferry::{Error, Result, Value, World};
 use numpy::{PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+use pyo3::types::{PyList, PyTuple};
 
 use crate::array::{self, Array};
 use crate::error::ensure;
@@ -68,7 +69,11 @@ impl PyWorld {
         };
         let py = values.py();
         array::check_has_no_mask("values", values)?;
-        let copy = py.import("numpy")?.call_method1("asarray", (values,))?.call_method0("copy")?;
+        let copy = match values.is_instance_of::<PyList>() || values.is_instance_of::<PyTuple>() {
+            true => py.import(array::CASTS)?.call_method1("array_of", (values,))?,
+            false => py.import("numpy")?.call_method1("asarray", (values,))?,
+        }
+        .call_method0("copy")?;
         let is_scalar = copy.getattr("ndim")?.extract::<usize>()? == 0;
         let mut flat = Array::writable("values", &copy.call_method0("ravel")?)?;
         let kind = flat.number(py)?;

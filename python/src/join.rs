@@ -174,6 +174,7 @@ impl PyWorld {
         let Some(Seat::Owned(world)) = session.seat.take() else { return Ok(()) };
         let cause = exception.or_else(|| verdict.as_ref().err().map(|error| error.value(py).clone().into_any()));
         let Some(cause) = cause else { return py.detach(|| world.finish()).map_err(raise) };
+        self.has_failed.store(true, std::sync::atomic::Ordering::SeqCst);
         let error = report(&cause);
         match py.detach(|| world.fail(error)) {
             shown @ hashferry::Error::Aborted(_) => Err(raise(shown)),

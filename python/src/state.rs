@@ -7,7 +7,7 @@ use std::cell::OnceCell;
 use std::sync::Arc;
 
 use hashferry::{Buffer, Plain, Result, Save, Table, Untyped, World};
-use numpy::PyUntypedArray;
+use numpy::{PyArrayDescr, PyUntypedArray};
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict};
@@ -18,6 +18,8 @@ use crate::error::{UsageError, ensure, in_python};
 use crate::pickle::loads;
 use crate::table::PyTable;
 use crate::world::{PyWorld, Session};
+
+const NAMES: &str = "hashferry._names";
 
 const ARRAY: &str = "array";
 const TABLE: &str = "table";
@@ -115,31 +117,52 @@ impl State {
             }
         }
         let arrays = Vec::from_iter(all.iter().filter(|one| matches!(one.body, Body::Array(_))).map(|one| &one.name));
-        let heads = py.import("hashferry._names")?.call_method1("heads", (objects, arrays))?.cast_into::<PyDict>()?;
+        let heads = py.import(NAMES)?.call_method1("heads", (objects, arrays))?.cast_into::<PyDict>()?;
         for saved in &mut all {
             if let Some(head) = heads.get_item(&saved.name)? {
-                (saved.head, saved.body) = (head.extract()?, Body::None);
+                let has_body: bool;
+                (saved.head, has_body) = head.extract()?;
+                if !has_body {
+                    saved.body = Body::None;
+                }
             }
         }
         Ok(all)
     }
 }
 
-impl Session {
-    fn read_group<'py>(&mut self, py: Python<'py>, first: &str, old_rank: Option<u32>) -> PyResult<Bound<'py, PyAny>> {
-        let head = self.call(py, |world| read::<u8>(world, old_rank, &head_region(first)))?;
-        loads(&PyBytes::new(py, &head))?.get_item(1)
-    }
+/// An array's dtype and shape.
+type Layout<'py> = (Bound<'py, PyArrayDescr>, Vec<usize>);
 
-    /// Each is handed out once, so that the session keeps none alive.
-    fn restored_member<'py>(
-        &self,
-        py: Python<'py>,
+impl Session {
+    fn read_array<'py>(
+        &mut self,
         name: &str,
         old_rank: Option<u32>,
-    ) -> PyResult<Option<Bound<'py, PyAny>>> {
-        let Some(group) = self.restored_groups.get(&old_rank).map(|group| group.bind(py)) else { return Ok(None) };
-        group.contains(name)?.then(|| group.call_method1("pop", (name,))).transpose()
+        (dtype, shape): Layout<'py>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        array::wrap(self.call(dtype.py(), |world| read::<u8>(world, old_rank, &body_region(name)))?, dtype, &shape)
+    }
+
+    /// A member of the group in the head of `first`. The others wait in the session, which hands each out once.
+    fn read_member<'py>(
+        &mut self,
+        py: Python<'py>,
+        [first, name]: [&str; 2],
+        old_rank: Option<u32>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        if let Some(group) = self.restored_groups.get(&old_rank).map(|group| group.bind(py))
+            && group.contains(name)?
+        {
+            return group.call_method1("pop", (name,));
+        }
+        let head = self.call(py, |world| read::<u8>(world, old_rank, &head_region(first)))?;
+        let (pickle, layouts): (Bound<'py, PyAny>, Vec<(String, Layout<'py>)>) =
+            loads(&PyBytes::new(py, &head))?.get_item(1)?.extract()?;
+        let hosts = layouts.into_iter().map(|(host, layout)| self.read_array(&host, old_rank, layout));
+        let group = py.import(NAMES)?.call_method1("load_group", (pickle, hosts.collect::<PyResult<Vec<_>>>()?))?;
+        self.restored_groups.entry(old_rank).or_insert(group.cast::<PyDict>()?.clone().unbind());
+        group.call_method1("pop", (name,))
     }
 }
 
@@ -199,9 +222,6 @@ impl PyWorld {
     ) -> PyResult<Bound<'py, PyAny>> {
         let (py, mut session) = (default.py(), self.session()?);
         ensure!(!session.has_passed_safe_point, UsageError, "'{name}' must be restored before the first safe point");
-        if let Some(member) = session.restored_member(py, name, old_rank)? {
-            return Ok(member);
-        }
         let head = session.call(py, |world| read::<u8>(world, old_rank, &head_region(name)))?;
         if head.is_empty() {
             let is_new = old_rank.is_none() && !session.call(py, |world| Ok(world.is_resumed()))?;
@@ -215,21 +235,13 @@ impl PyWorld {
         let head = loads(&PyBytes::new(py, &head))?;
         let (form, detail): (String, Bound<'py, PyAny>) = head.extract()?;
         match &*form {
-            ARRAY => {
-                let (dtype, shape): (_, Vec<usize>) = detail.extract()?;
-                array::wrap(session.call(py, |world| read::<u8>(world, old_rank, &body_region(name)))?, dtype, &shape)
-            }
+            ARRAY => session.read_array(name, old_rank, detail.extract()?),
             TABLE => {
                 let keys = session.call(py, |world| read(world, old_rank, &body_region(name)))?;
                 Ok(Bound::new(py, PyTable::from_keys(&self.budget, detail.extract()?, keys)?)?.into_any())
             }
-            GROUP | MEMBER => {
-                let group =
-                    if form == GROUP { detail } else { session.read_group(py, &detail.to_string(), old_rank)? };
-                let members = group.cast::<PyDict>()?.clone().unbind();
-                session.restored_groups.entry(old_rank).or_insert(members);
-                group.call_method1("pop", (name,))
-            }
+            GROUP => session.read_member(py, [name, name], old_rank),
+            MEMBER => session.read_member(py, [&detail.to_string(), name], old_rank),
             _ => Ok(detail),
         }
     }

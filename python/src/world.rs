@@ -36,6 +36,8 @@ pub struct PyWorld {
     owner: u32,
     /// The end of the `with` block waits for another thread's call, and no further one may begin.
     is_leaving: AtomicBool,
+    /// That block has ended with an error.
+    pub has_failed: AtomicBool,
     alarm: Option<Alarm>,
 }
 
@@ -127,6 +129,7 @@ impl PyWorld {
             session: Mutex::new(session),
             owner,
             is_leaving: AtomicBool::new(false),
+            has_failed: AtomicBool::new(false),
             alarm,
         }
     }
@@ -204,6 +207,11 @@ impl PyWorld {
     #[getter]
     fn rounds(&self) -> PyResult<u64> {
         self.look(|world| Ok(world.rounds()))
+    }
+
+    #[getter]
+    fn _has_failed(&self) -> bool {
+        self.has_failed.load(Ordering::SeqCst)
     }
 
     #[getter(budget)]

@@ -52,6 +52,7 @@ def test_a_column_takes_what_it_can_hold(dtype, values, expected):
         (float, np.ma.array([1.0, 2.0], mask=[0, 1])),
         ("S3", ["ab", "abcd"]),
         (PAIR, np.full(2, 0.5, "f8, f8")),
+        (PAIR, [(1.5, 2), (2, 1)]),
     ],
 )
 def test_a_column_refuses_what_it_would_change(dtype, values):
@@ -59,6 +60,15 @@ def test_a_column_refuses_what_it_would_change(dtype, values):
         assigned(dtype, values)
     with hashferry.join("casts") as world, pytest.raises(ValueError, match="the fill"):
         hashferry.Keys(world, "keys").column("column", values, dtype)
+
+
+def test_a_fill_is_checked_against_a_dtype_with_a_shape():
+    with hashferry.join("casts") as world, pytest.raises(ValueError, match="the fill"):
+        hashferry.Keys(world, "keys").column("column", 0.5, "3i4")
+
+
+def test_a_list_of_integers_is_not_reduced_as_floats():
+    assert run_in_threads(2, lambda world: world.all_reduce([2**63 + 1, 1], "max").tolist())[0] == [2**63 + 1, 1]
 
 
 def test_a_sum_of_pythons_integers_never_wraps():

@@ -2,8 +2,10 @@
 
 from pathlib import Path
 
+import numpy as np
 import pytest
 
+from hashferry._names import heads
 from support import run_ranks
 
 PROGRAM = Path(__file__).parent / "solvers/own_place.py"
@@ -19,7 +21,7 @@ def stop(folder, *names):
 @pytest.mark.parametrize(
     "names",
     [
-        ["shared_generator", "views", "byte_order"],
+        ["shared_generator", "views", "records", "byte_order"],
         pytest.param(
             ["order_of_a_set"],
             marks=pytest.mark.xfail(strict=True, reason="a known issue: a set comes back in another order"),
@@ -32,7 +34,7 @@ def test_state_comes_back_as_it_was(names, tmp_path):
     assert (resumed.returncode, resumed.stdout) == (0, run_ranks("-n 1", PROGRAM, *names).stdout), resumed.stderr
 
 
-@pytest.mark.parametrize("inherited", ["", "results source sink"])
+@pytest.mark.parametrize("inherited", ["", "results source sink", "results sink source"])
 def test_a_resized_solver_takes_all_of_its_old_state_or_none(inherited, tmp_path, monkeypatch):
     def resize(names, options=""):
         monkeypatch.setenv("INHERITED", names)
@@ -43,3 +45,14 @@ def test_a_resized_solver_takes_all_of_its_old_state_or_none(inherited, tmp_path
     refused = resize("source sink")
     assert (refused.returncode, 'results" as a new job would' in refused.stderr) == (2, True), refused.stderr
     assert resize(inherited, "" if inherited else "--accept-loss").stdout == right
+
+
+def test_state_that_cannot_be_read_back_is_not_committed(tmp_path):
+    refused = run_ranks(f"-n 1 --dir {tmp_path}/state", PROGRAM, "unreadable")
+    assert "RecursionError" in refused.stderr, refused.stderr
+    assert "committed round" not in refused.stderr
+
+
+def test_an_array_is_not_copied_for_the_sake_of_its_view():
+    grid = np.zeros(100_000)
+    assert all(len(head) < 1000 for head, _ in heads({"grid": grid, "probe": grid[:9]}, ["grid", "probe"]).values())

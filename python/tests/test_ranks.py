@@ -152,3 +152,15 @@ def test_ranks_under_mpirun_join_and_resume(tmp_path: Path) -> None:
     assert failed.returncode != 0
     assert failed.stderr.count("RuntimeError: out of luck") == 1, failed.stderr
     assert (resumed.returncode, resumed.stdout) == (0, f"6 {3 * 45 + 30}\n"), resumed.stderr
+
+
+def test_an_exception_ends_a_job_whose_other_ranks_wait_in_mpi(tmp_path: Path) -> None:
+    (program := tmp_path / "typo.py").write_text("""
+import hashferry
+from mpi4py import MPI
+
+with hashferry.join_among(MPI.COMM_WORLD, "typo", no_commit=True) as world:
+    typo if world.rank == 1 else MPI.COMM_WORLD.allreduce(1)
+""")
+    failed = subprocess.run(under_mpirun(str(program)), capture_output=True, text=True, timeout=100)
+    assert (failed.returncode != 0, "NameError" in failed.stderr) == (True, True), failed.stderr

@@ -138,3 +138,33 @@ def test_a_file_that_differs_after_restarts_fails_the_test_of_resuming(tmp_path,
     Path("forgetful.py").write_text(FORGETFUL)
     tested = command("test-resume", "-n", 1, "--", sys.executable, "forgetful.py")
     assert (tested.returncode, 'history.txt" is written differently' in tested.stderr) == (1, True), tested.stderr
+
+
+WRITING = """
+import os
+import sys
+import hashferry
+
+def save(draft):
+    draft.write_text("saved")
+    if "KILL" in os.environ:
+        os.kill(os.getpid(), 9)
+
+with hashferry.join("writing") as world:
+    world.steps(2, lambda _: None)
+    world.write(sys.argv[1], save)
+"""
+
+
+def test_a_file_that_the_straight_run_makes_is_no_input_of_the_second(tmp_path):
+    (program := tmp_path / "writing.py").write_text(WRITING)
+    tested = command("test-resume", "-n", 1, "--", sys.executable, program, tmp_path / "out.txt")
+    assert tested.returncode == 0, tested.stderr
+
+
+def test_a_job_that_dies_in_every_write_gives_up(tmp_path, monkeypatch):
+    (program := tmp_path / "writing.py").write_text(WRITING)
+    monkeypatch.setenv("KILL", "1")
+    ended = run_ranks(f"-n 1 --max-restarts 1 --dir {tmp_path}/state", program, tmp_path / "out.txt")
+    assert ended.returncode in (1, 75), ended.stderr
+    assert "restart 4" not in ended.stderr

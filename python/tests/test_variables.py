@@ -188,7 +188,7 @@ def after(look: Callable[[Any], object], value: object) -> object:
 
 
 def unsorted() -> csr_array:
-    return csr_array(([1.0, 2.0, 3.0], [2, 0, 2], [0, 3]))
+    return csr_array(([0.1, 1.0, 0.2, 0.3], [2, 0, 2, 2], [0, 4]))
 
 
 GRID = np.arange(6.0).reshape(2, 3)
@@ -206,6 +206,7 @@ EQUAL = [
     (ring(30), ring(30)),
     (LazyBox(1), after(lambda box: box.text, LazyBox(1))),
     (unsorted(), after(csr_array.max, unsorted())),
+    (unsorted().tocoo(), after(lambda matrix: matrix.max(), unsorted().tocoo())),
     (Box({Spin.UP, len, np.add, Box}), Box({Box, np.add, len, Spin.UP})),
 ]
 UNEQUAL = [
@@ -229,6 +230,7 @@ UNEQUAL = [
     (collections.deque([1]), collections.deque([2])),
     (ring(30), ring(29)),
     (LazyBox(1), LazyBox(2)),
+    (LazyBox(1), after(lambda box: setattr(box, "text", "changed"), LazyBox(1))),
     (unsorted(), 2 * unsorted()),
     (csr_array(np.eye(2)), csr_array(np.eye(2)[::-1])),
 ]

@@ -3,7 +3,8 @@
 use std::ffi::{c_char, c_void};
 use std::ops::{Deref, DerefMut};
 use std::ptr::NonNull;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard, Once};
 
 use hashferry::{Budget, Error, Reservation, Result, World};
 
@@ -11,11 +12,26 @@ use crate::foreign::{array, one, out, text};
 use crate::replay::Pending;
 use crate::status::{Failure, HF_OK, catch, guard, hf_status, require};
 
+/// The forks that lie between this process and the first that joined a job. Asking for its id would take a system call.
+static FORKS: AtomicU32 = AtomicU32::new(0);
+
+fn count_forks() -> u32 {
+    static COUNTING: Once = Once::new();
+    extern "C" fn in_child() {
+        FORKS.fetch_add(1, Relaxed);
+    }
+    // SAFETY: the handler only adds to an atomic.
+    COUNTING.call_once(|| _ = unsafe { libc::pthread_atfork(None, None, Some(in_child)) });
+    FORKS.load(Relaxed)
+}
+
 /// This process's place in a job. It may move between threads; a call that overlaps another is refused.
 pub struct hf_world {
     rank: u32,
     size: u32,
     is_resumed: bool,
+    /// [`FORKS`] in the process that joined. A child shares its links, and must leave them alone.
+    forks: u32,
     pub(crate) inherited_size: u32,
     /// The account is outside the lock, since callbacks grow the solver's arrays.
     pub(crate) budget: Budget,
@@ -62,6 +78,7 @@ impl hf_world {
             rank: world.rank(),
             size: world.size(),
             is_resumed: world.is_resumed(),
+            forks: count_forks(),
             inherited_size: world.inherited_size().unwrap_or(0),
             budget: world.budget().clone(),
             reserved: Mutex::new(world.budget().reserve(0)?),
@@ -80,7 +97,8 @@ impl hf_world {
     pub(crate) unsafe fn lock<'a>(world: *const Self) -> Result<Call<'a>> {
         let in_use =
             |_| Error::Usage("the world is in use, by another thread or by the call that runs this callback".into());
-        let lock = &one(world, "world")?.state;
+        let Self { state: lock, forks, .. } = one(world, "world")?;
+        require!(*forks == FORKS.load(Relaxed), "a forked child cannot act for its rank");
         Ok(Call { lock, guard: Some(lock.try_lock().map_err(in_use)?) })
     }
 

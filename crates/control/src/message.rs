@@ -80,7 +80,7 @@ pub enum ToAgent {
         /// No other machine's follows.
         is_last: bool,
     },
-    /// From rank 0, before its first cut: the solver has steps, so it passes no safe point twice.
+    /// From rank 0, before a cut: the solver has ended steps that the commit which it resumed from lacks.
     HasSteps,
     /// Under [`Welcome::lists_code`], before `Ready`, a cut or `Done`: more code that the rank has loaded.
     Loaded(Vec<Code>),

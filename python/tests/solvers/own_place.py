@@ -27,6 +27,34 @@ def views():
     return {"grid": grid, "same": grid, "inner": grid[1:-1], "mirrored": [grid[::-2]]}, advance
 
 
+def records():
+    def advance(state):
+        state["fields"].x += 1
+        state["cell"]["x"] *= 2
+        state["halves"][0][2] += state["cells"]["x"].sum()
+        return state["halves"][1][0]
+
+    cells, line = np.zeros(2, [("x", int), ("v", float)]), np.zeros(4, int)
+    return {
+        "cells": cells,
+        "fields": cells.view(np.recarray),
+        "cell": cells[1],
+        "halves": [line[:3], line[2:]],
+    }, advance
+
+
+class Settings:
+    def __init__(self):
+        self.known = {}
+
+    def __getattr__(self, name):
+        return getattr(self.known, name)
+
+
+def unreadable():
+    return {"settings": Settings()}, len
+
+
 def byte_order():
     keys = np.arange(10).astype(">u8")
     return (

@@ -38,13 +38,14 @@ inline std::string last_name(const std::type_info& type) {
     return name.substr(start);
 }
 
-// Becomes any member of a struct, and writes down its type.
+// Becomes any member of a struct, and writes down its type. The `const` lets a member's own constructor win, as that of
+// an optional, where the choice would be ambiguous.
 struct Member {
     std::string& types;
 
     template <class M>
         requires std::is_trivially_copyable_v<M>
-    operator M() && {
+    operator M() const&& {
         types += saved_type<M>() + "; ";
         return std::bit_cast<M>(Bytes<M>{});
     }
@@ -72,11 +73,16 @@ struct Saving {
 
     // A plain struct goes by its members, so that it may be renamed. Listing them builds one on the stack.
     static std::string name() {
-        std::string members;
-        if constexpr (std::is_aggregate_v<T> && std::is_class_v<T> && sizeof(T) <= 1 << 16)
-            list_members<T>(members, std::make_index_sequence<32>());
-        const std::string name = members.empty() ? last_name(typeid(T)) : "struct { " + members + "}";
-        return name + " of " + std::to_string(sizeof(T)) + " bytes";
+        const std::string size = " of " + std::to_string(sizeof(T)) + " bytes";
+        // Either may be anonymous, and g++ 12 crashes on the typeid of such a type.
+        if constexpr (std::is_union_v<T> || (std::is_aggregate_v<T> && std::is_class_v<T> && sizeof(T) <= 1 << 16)) {
+            std::string members;
+            if constexpr (std::is_aggregate_v<T> && sizeof(T) <= 1 << 16)
+                list_members<T>(members, std::make_index_sequence<32>());
+            return (std::is_union_v<T> ? "union { " : "struct { ") + members + "}" + size;
+        } else {
+            return last_name(typeid(T)) + size;
+        }
     }
 
     // The built-in goes wrong in g++ 12 only where it loops, over arrays beyond 64 bytes.

@@ -111,6 +111,7 @@ fn values_keep_their_types_and_come_back_as_no_other() {
     succeed(&mut launch());
     for (edit, refusal) in [
         ("member", "saved as struct { u64; u32; u32; } of 16 bytes, not as struct { f64;"),
+        ("later", "\"mixed\" was saved as"),
         ("sign", "saved as u8, not as i8"),
         ("width", "saved as f64, not as 2 of f64"),
         ("seed", "another owner hash"),

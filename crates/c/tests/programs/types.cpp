@@ -1,4 +1,7 @@
 // Values whose types the header could mistake. With EDIT in the environment, it acts as an edited program would.
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include <hashferry.hpp>
 
 static void expect(bool holds, const char* what) {
@@ -42,6 +45,12 @@ static void check_values(hf::World& world) {
     world.once([] { return Wide<16>(); }), world.once([] { return Wide<32>(); }), world.once([] { return Wide<48>(); });
 }
 
+static void fork_a_child(hf::World& world) {
+    if (fork() == 0) _exit(hf_finish(world.get()) != HF_ERROR_USAGE);
+    int status = 1;
+    expect(wait(&status) > 0 && status == 0, "a forked child has acted for its rank");
+}
+
 // None of these moves is one that a resumed run would miss.
 static void move_handles(hf::World& world) {
     hf::Keys keys(world, "keys");
@@ -58,6 +67,16 @@ struct Tally {
     uint32_t misses[2];
 };
 
+template <class T>
+struct Mixed {
+    std::optional<double> best;
+    union {
+        int count;
+        float weight;
+    };
+    T hits;
+};
+
 struct Renamed {
     uint64_t found;
     uint32_t lost[2];
@@ -66,7 +85,7 @@ struct Renamed {
 int main() {
     return hf::run("types", [](hf::World& world) {
         const std::string edit = std::getenv("EDIT") ? std::getenv("EDIT") : "";
-        check_values(world), move_handles(world);
+        check_values(world), move_handles(world), fork_a_child(world);
         const auto declare = [&]<class T>(std::type_identity<T>, auto&&... arguments) -> std::shared_ptr<void> {
             return std::make_shared<T>(arguments...);
         };
@@ -76,6 +95,7 @@ int main() {
         const auto tally = edit == "member"   ? variable("tally", Tally<double>())
                            : edit == "rename" ? variable("tally", Renamed())
                                               : variable("tally", Tally<uint64_t>());
+        const auto mixed = edit == "later" ? variable("mixed", Mixed<double>()) : variable("mixed", Mixed<int64_t>());
         const auto byte = edit == "sign" ? variable("byte", int8_t()) : variable("byte", uint8_t());
         const auto array = edit == "width"
                                ? declare(std::type_identity<hf::Array<std::complex<double>>>(), world, "array")

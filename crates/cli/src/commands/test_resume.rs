@@ -1,7 +1,9 @@
 //! `hashferry test-resume`: runs a solver straight through, and again with a restart at its safe points.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ffi::OsStr;
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
@@ -34,13 +36,17 @@ pub fn test_resume(arguments: &TestResume) -> Result<()> {
         (hashferry_agent::default_parent_dir(), std::os::unix::fs::PermissionsExt::from_mode(0o700));
     let scratch = tempfile::Builder::new().prefix("hashferry-test-").permissions(private).tempdir_in(parent);
     let scratch = scratch.map_err(|error| failed(format!("cannot make a folder for the test: {error}")))?;
-    let straight = run(arguments, &scratch.path().join("straight"), 0, 0)?;
+    let mut outputs = absent_paths(&arguments.command);
+    let straight = run(arguments, &[], &scratch.path().join("straight"), 0, 0)?;
+    // The second run would take what the first has made for inputs.
+    outputs.retain(|path| path.exists());
     let safe_points = straight.safe_points[0].len() as u64;
     if safe_points < arguments.every {
         return Err(failed(format!("the solver passes {safe_points} safe points, so it would never be restarted")));
     }
     say(format_args!("the solver passes {safe_points} safe points; running it again with restarts"));
-    let resumed = run(arguments, &scratch.path().join("resumed"), arguments.every, safe_points / arguments.every)?;
+    let resumed =
+        run(arguments, &outputs, &scratch.path().join("resumed"), arguments.every, safe_points / arguments.every)?;
 
     let difference = first_difference(&straight, &resumed);
     let ends_alike = straight.safe_points.iter().zip(&resumed.safe_points).all(|(a, b)| a.last() == b.last());
@@ -66,8 +72,15 @@ pub fn test_resume(arguments: &TestResume) -> Result<()> {
     print(format_args!("the result is the same after {} restarts", resumed.restarts))
 }
 
+/// The words of a command, and the values of those like `--out=FILE`, that name nothing yet.
+fn absent_paths(command: &[impl AsRef<OsStr>]) -> Vec<&Path> {
+    let words = command.iter().map(|word| word.as_ref().as_bytes());
+    let values = words.clone().filter_map(|word| word.splitn(2, |&byte| byte == b'=').nth(1));
+    words.chain(values).map(|bytes| Path::new(OsStr::from_bytes(bytes))).filter(|path| !path.exists()).collect()
+}
+
 /// Launches the solver until it finishes. It stops by itself after `every` safe points, unless that is 0.
-fn run(arguments: &TestResume, folder: &Path, every: u64, expected_restarts: u64) -> Result<Run> {
+fn run(arguments: &TestResume, outputs: &[&Path], folder: &Path, every: u64, expected_restarts: u64) -> Result<Run> {
     let traces = folder.join("traces");
     fs::create_dir_all(&traces).map_err(|error| failed(format!("cannot make {}: {error}", traces.display())))?;
     let (own, progress) = (own_command("run"), ProgressBar::new(expected_restarts));
@@ -78,6 +91,7 @@ fn run(arguments: &TestResume, folder: &Path, every: u64, expected_restarts: u64
     for (option, values) in [("--input", input), ("--host-input", host_input), ("--output", output), ("--env", env)] {
         launch.args(values.iter().flat_map(|value| [option.as_ref(), value.as_os_str()]));
     }
+    launch.args(outputs.iter().flat_map(|path| ["--output".as_ref(), path.as_os_str()]));
     launch.arg("--").args(&arguments.command).stdin(Stdio::inherit());
     launch.env(env::REHEARSAL, format!("{every} {}", traces.display()));
     let (mut printed, mut published) = (None, None);

@@ -51,7 +51,10 @@ pub(super) fn read_all_back(world: &mut World, restarts_build: bool) -> Result<(
         let name = &part.access.name;
         return Err(match is_resized {
             true => cannot_move(&format!("{name:?}"), "it was never saved, or only some ranks have it"),
-            false => Error::Usage(format!("{name:?} was never saved: the commit has {expected:?}")),
+            false => Error::Usage(format!(
+                "{name:?} was never saved: the commit has {expected:?}. If a step has let go of a handle to it, do that \
+                 between the steps, since a resumed job skips them"
+            )),
         });
     }
     if let Some(name) = world.state.undeclared_parts.first() {

@@ -8,6 +8,7 @@ use super::rebuild::{INPUTS_REGION, Inputs, prepare_rebuild};
 use super::resume::{arrive, arrive_before_checkpoints, use_state};
 use super::types::{PartType, ResultType, TYPES_REGION, Types};
 use super::{LoopEnd, PLACE_REGION, SEE_PORTING, STEPS_REGION, State, cannot_move};
+use crate::agent::Agent;
 use crate::commit::{Occasion, meet_for_commit};
 use crate::error::require;
 use crate::layer::Layers;
@@ -173,7 +174,16 @@ impl State {
 
     /// A cut must pass every check that would otherwise come after it, since a resumed run may not make that. All ranks
     /// must call it.
-    pub(crate) fn check_before_cut(&self, rounds: &mut Rounds, occasion: Occasion) -> Result<()> {
+    pub(crate) fn check_before_cut(
+        &self,
+        rounds: &mut Rounds,
+        agent: Option<&Agent>,
+        occasion: Occasion,
+    ) -> Result<()> {
+        // The commit that opens a `write` may lie where this attempt began.
+        if self.steps_ended > self.steps_of_commit {
+            agent.iter().try_for_each(|agent| agent.tell_if_first(&ToAgent::HasSteps))?;
+        }
         self.only_read.iter().try_for_each(|(_, found)| self.parts.check_are_unchanged(found))?;
         // Ranks that await a commit have compared all, and met.
         if !self.is_used || occasion == Occasion::Awaited {
@@ -211,9 +221,6 @@ impl State {
 
 /// Passes a safe point that names the place and every part.
 pub(super) fn pass_with_state(world: &mut World, occasion: Occasion) -> Result<()> {
-    if !world.commits.is_under_way && world.commits.enabled {
-        world.agent.iter().try_for_each(|agent| agent.tell_if_first(&ToAgent::HasSteps))?;
-    }
     if occasion == Occasion::Awaited {
         world.state.compare_shared_parts(&mut world.rounds, Compared::All)?;
     }

@@ -63,8 +63,8 @@ impl World {
         occasion: Occasion,
         save: impl FnOnce(&State, &Layers, &mut Save<'a>),
     ) -> Result<()> {
-        let Self { commits, rounds, layers, admission, state, .. } = self;
-        let check = &|rounds: &mut _| state.check_before_cut(rounds, occasion);
+        let Self { commits, rounds, layers, admission, state, agent, .. } = self;
+        let check = &|rounds: &mut _| state.check_before_cut(rounds, agent.as_deref(), occasion);
         let mut point = SafePoint { commits, rounds, layers, admission, occasion, check, now: Instant::now() };
         match point.pass(&|| state.describe_place(), |layers, regions| save(state, layers, regions))? {
             Onward::GoOn => Ok(()),

@@ -167,7 +167,7 @@ fn act_as_told(world: &mut World) -> Result<()> {
         match act {
             "build" => _ = propagator.build(world)?,
             "commit" => propagator.commit(world)?,
-            "commit nothing" => world.commit(|_| {})?,
+            "commit nothing" => hashferry::engine::commit(world, |_| {})?,
             _ => {
                 let found = propagator.evaluate(world, &[0.4])?;
                 println!("found {:?}", (found.value, found.gradient));
