@@ -17,6 +17,11 @@ Any error of the step was the solver's, and only the next `write` removed drafts
 After a failed step, the rank tries a write of its own among the drafts, since numpy's error does not say why. If the disk is full, it
 removes the drafts and the job exits with 75. The mark goes first, so a rank that then finds room does not blame the solver.
 
+## What did not work
+
+That write alone missed h5py, which gives the room back before it raises, as another model found. So an error that names a full disk counts
+too, in Rust and in Python.
+
 ## What it cost
 
 Nothing.

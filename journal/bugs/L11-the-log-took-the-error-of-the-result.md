@@ -15,7 +15,7 @@ The summary was written between the result and its sync. It got the late error, 
 ## The fix
 
 If both streams are one file, and anything was printed, a failed line of the log counts as a failure of the output. A job inside MPI now
-syncs its result too.
+syncs its result too. Another model found that the rank dropped its agent's status there, so `finish` now fails with it.
 
 ## What it cost
 

@@ -1,5 +1,6 @@
 //! Steps as Python functions. Their results take the same way in every run, through a pickle.
 
+use std::io;
 use std::path::PathBuf;
 
 use hashferry::{Single, World};
@@ -54,6 +55,12 @@ fn check_has_run(result: &Bound<'_, PyAny>) -> PyResult<()> {
         );
     }
     Ok(())
+}
+
+/// A library may have given the room back by the time that it raises.
+fn as_full_disk(exception: &Bound<'_, PyAny>) -> Option<io::Error> {
+    let error = io::Error::from_raw_os_error(exception.getattr("errno").ok()?.extract().ok()?);
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded).then_some(error)
 }
 
 fn check_is_function(step: &Bound<'_, PyAny>) -> PyResult<()> {
@@ -137,7 +144,14 @@ impl PyWorld {
         check_is_function(step)?;
         let (py, step) = (step.py(), step.as_unbound());
         self.section(py, |world| {
-            world.write(path, |world, draft| self.step(world, |py| check_has_run(&step.bind(py).call1((draft,))?)))
+            world.write(path, |world, draft| {
+                let mut full_disk = None;
+                let outcome = self.step(world, |py| {
+                    let returned = step.bind(py).call1((draft,));
+                    check_has_run(&returned.inspect_err(|exception| full_disk = as_full_disk(exception.value(py)))?)
+                });
+                full_disk.map_or(outcome, |error| Err(error.into()))
+            })
         })
     }
 

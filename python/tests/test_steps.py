@@ -175,6 +175,16 @@ def test_a_file_is_replaced_only_by_a_whole_draft(tmp_path: Path) -> None:
     assert np.load(tmp_path / "heat.npy").tolist() == [0, 1, 2]
 
 
+def test_a_write_that_raises_for_a_full_disk_can_be_resumed(tmp_path: Path) -> None:
+    solver = f"""import errno, hashferry
+def fill(draft):
+    raise OSError(errno.ENOSPC, "the room has been given back")
+with hashferry.join("files") as world:
+    world.write("{tmp_path}/file", fill)"""
+    ended = command("run", "-n1", f"--dir={tmp_path}/state", "--", sys.executable, "-c", solver)
+    assert (ended.returncode, "No space left" in ended.stderr) == (75, True), ended.stderr
+
+
 def test_rows_follow_the_keys_that_are_retained() -> None:
     def step() -> None:
         table.insert(np.arange(10, 16))

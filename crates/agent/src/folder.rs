@@ -64,6 +64,13 @@ pub fn glance(dir: &Path) -> Result<Status, Error> {
     read_status(dir, SIBLINGS_READ)
 }
 
+/// The processes and the machines of the last commit, going by the same parts. The status may be that of an unfinished resize.
+pub fn committed_size(dir: &Path) -> Option<(u32, u16)> {
+    let folders = machine_folders(dir, [0; 32]).ok()?;
+    let record = folders.iter().take(SIBLINGS_READ).filter_map(|folder| ledger_of(folder)?.record).max()?;
+    Some((record.commit?.processes, record.machines))
+}
+
 fn read_status(dir: &Path, most_parts: usize) -> Result<Status, Error> {
     let unknown = |why: String| Error::new(ErrorKind::Usage, why);
     let mut folders = machine_folders(dir, [0; 32]).map_err(|error| unknown(error.to_string()))?;
@@ -77,6 +84,13 @@ fn read_status(dir: &Path, most_parts: usize) -> Result<Status, Error> {
         ))
     };
     let mut files: Vec<_> = folders.iter().filter_map(read).collect();
+    let ledgers: Vec<_> = folders.iter().filter_map(ledger_of).collect();
+    // A later leader's file outlives a restore, if the backup has none of that host.
+    if let Some(promised) = ledgers.iter().map(|ledger| ledger.promised.counter).max() {
+        let has_promised =
+            |file: &StatusFile| if file.status.state == State::Finished { file.status.epoch } else { file.promised };
+        files.retain(|(_, file)| has_promised(file) <= promised);
+    }
     // A machine may lead for a moment while the leader's agent restarts, and write after that has ended the launch.
     let has_ended = |file: &StatusFile| matches!(file.status.state, State::Stopped | State::Finished);
     let ended = files.iter().filter(|(_, file)| has_ended(file)).map(|(_, file)| file.promised).max().unwrap_or(0);
@@ -85,8 +99,8 @@ fn read_status(dir: &Path, most_parts: usize) -> Result<Status, Error> {
     let epoch = files.iter().map(|(_, file)| file.status.epoch).max().unwrap_or(0);
     files.retain(|(_, file)| [0, epoch].contains(&file.status.epoch));
     // A power cut may empty the status file, and a launch that was killed never brought it up to date.
-    let ledgers = || folders.iter().filter_map(ledger_of).map(|ledger| (ledger.record, ledger.reported));
-    let (record, reported) = ledgers().fold((None, None), |all, one| (one.0.max(all.0), one.1.max(all.1)));
+    let (record, reported) =
+        ledgers.iter().fold((None, None), |all, one| (one.record.max(all.0), one.reported.max(all.1)));
     // An end from before the last commit is that of an earlier launch.
     let committed = record.and_then(|record| record.commit).map_or(0, |commit| commit.epoch.counter);
     files.retain(|(_, file)| !(has_ended(file) && (1..committed).contains(&file.status.epoch)));

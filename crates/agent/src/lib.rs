@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | [`Launch`], [`Inputs`], [`run`], [`serve_child`] | what to run and where, and the calls that run it |
 //! | [`Event`], [`Outcome`], [`Error`] | what a launch tells its caller |
-//! | [`status`], [`glance`], [`drain`] | calls about a job, from outside it |
+//! | [`status`], [`glance`], [`committed_size`], [`drain`] | calls about a job, from outside it |
 //! | [`Room`], [`DiskWatch`], [`blame`] | what a host has room for, and which of its limits has been reached |
 
 mod agent;
@@ -37,7 +37,7 @@ mod trace;
 pub use bounds::open_files_needed;
 pub use disk_watch::DiskWatch;
 pub use drain::drain;
-pub use folder::{glance, status};
+pub use folder::{committed_size, glance, status};
 pub use hashferry_control::{Blocking, make_durable, write_whole};
 pub use hashferry_protocol::{
     Arrangement, Culprit, Error, ErrorKind, Event, Fault, Outcome, Pace, Progress, Rebuild, State, Status,

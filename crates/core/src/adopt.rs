@@ -10,6 +10,9 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hashferry_control::{Adoption, AgentAddress, MAX_PROCESSES, PROTOCOL_VERSION, Secret, Settings, wire};
@@ -74,6 +77,7 @@ impl World {
         // If the agent has gone by now, the world's next call says why.
         let _ = process.as_ref().map(|process| process.send(&()));
         let agent = world.agent.as_ref().expect("an invitation leads to an agent");
+        process.iter().for_each(|process| _ = agent.has_process_failed.set(process.has_failed.clone()));
         agent.hold_until_closed((process, PassingOn::begin()));
         Ok(world)
     }
@@ -179,6 +183,8 @@ fn garbled() -> Error {
 
 /// An agent that this rank has started. Dropping it waits for the agent, so the folder is free when the rank exits.
 pub(crate) struct AgentProcess {
+    /// Known once it is dropped.
+    has_failed: Arc<AtomicBool>,
     child: Child,
     socket: UnixStream,
 }
@@ -192,7 +198,7 @@ impl AgentProcess {
         let child = child.map_err(|error| {
             Error::Usage(format!("cannot run {program:?}: {error}; put hashferry on the PATH, or set `program`"))
         })?;
-        Ok(Self { child, socket })
+        Ok(Self { child, socket, has_failed: Arc::default() })
     }
 
     fn send(&self, message: &impl Serialize) -> io::Result<()> {
@@ -215,6 +221,6 @@ impl Drop for AgentProcess {
     fn drop(&mut self) {
         let _ = self.socket.shutdown(Shutdown::Both);
         // This fails only if the solver has reaped it already.
-        let _ = self.child.wait();
+        self.has_failed.store(self.child.wait().is_ok_and(|status| !status.success()), Relaxed);
     }
 }

@@ -9,8 +9,8 @@ use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixStream};
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
 use hashferry_control::trace::Exchange;
@@ -38,6 +38,8 @@ pub(crate) struct Agent {
     rank: u32,
     pub is_first_on_machine: bool,
     pub accepts_loss: bool,
+    /// If this rank has started the agent's process.
+    pub has_process_failed: OnceLock<Arc<AtomicBool>>,
     /// The request that is refused, in place of the job, if memory runs out.
     refusable: AtomicU64,
     line: Arc<Line>,
@@ -116,6 +118,7 @@ impl Agent {
                         rank,
                         is_first_on_machine,
                         accepts_loss,
+                        has_process_failed: OnceLock::new(),
                         refusable,
                         line,
                         code,

@@ -392,6 +392,8 @@ pub struct CrewView {
     pub uncopied_bytes: u64,
     /// All that its folder holds for this attempt, with the second copies of others.
     pub stored_bytes: u64,
+    /// It rises for as long as its oldest uncommitted cut is being stored, in either copy.
+    pub commit_progress: u64,
     /// How long deposits have held up the ranks.
     pub deposit_time: Duration,
     /// The bytes a second that its disk takes from one thread. It is measured once [`Self::needs_write_speed`].

@@ -78,12 +78,13 @@ pub fn sweep(folder: &Folder) -> io::Result<()> {
     free_beyond(folder, &Ends::new(), |id| commit.is_none() || is_of_first_fetch(id))
 }
 
-/// The same once the commit has proved whole, with these ranks here and the others elsewhere.
-pub(super) fn sweep_surveyed(folder: &Folder, surveyed: &Inventory) -> io::Result<()> {
+/// The same once the commit has proved whole, with these ranks here and the others elsewhere. Returns the segments that the
+/// index names.
+pub(super) fn sweep_surveyed(folder: &Folder, surveyed: &Inventory) -> io::Result<Vec<SegmentId>> {
     let ends = if matches!(folder.find(INDEX), Ok(None)) { Ok(Ends::new()) } else { named_ends(folder) };
-    let Ok(mut ends) = ends else { return Ok(()) };
+    let Ok(mut ends) = ends else { return Ok(Vec::new()) };
     surveyed.parts.values().flat_map(Streams::values).for_each(|extents| extend(&mut ends, places(extents)));
-    free_beyond(folder, &ends, |_| true)
+    free_beyond(folder, &ends, |_| true).map(|()| ends.into_keys().collect())
 }
 
 /// Where the last block ends that is needed, in each segment.

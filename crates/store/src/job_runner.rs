@@ -22,6 +22,7 @@ use super::origin::Origin;
 use super::provisional::{LOCAL_SAVE, PROVISIONAL, Provisional, number_beside};
 use super::recap::{self, FoundRecap, RECAP};
 use super::record::{Commit, Epoch, Record};
+use super::segment::SegmentId;
 use super::stake::Stake;
 use super::tenure::{Adoption, Seat, Tenure};
 use crate::bounds::{EARLY_FLUSH_BYTES, SIBLINGS_READ};
@@ -126,6 +127,7 @@ pub struct JobRunner {
     was_watched: bool,
     /// What the survey found in this machine's own folder.
     surveyed: Inventory,
+    named_segments: Vec<SegmentId>,
     store: Option<(Arc<Store>, Option<IndexWriter>)>,
     written_bytes: Arc<AtomicU64>,
     flushed_bytes: u64,
@@ -178,6 +180,7 @@ impl JobRunner {
                 adoption: None,
                 was_watched: false,
                 surveyed,
+                named_segments: Vec::new(),
                 store: None,
                 written_bytes,
                 flushed_bytes,
@@ -250,7 +253,8 @@ impl JobRunner {
                 self.adopt(adoption);
                 self.ledger.write(&self.folder)?;
                 // The commit has proved whole without whatever the index does not name.
-                garbage::sweep_surveyed(&self.folder, &self.surveyed).map(|()| Done::Adopted)?
+                self.named_segments = garbage::sweep_surveyed(&self.folder, &self.surveyed)?;
+                Done::Adopted
             }
             Job::Record(record, stake) => {
                 self.ledger.tenure.stake = stake;
@@ -423,6 +427,7 @@ impl JobRunner {
         let starts = [commit, provisional, local_save.map(|save| save.at)];
         let (folder, written_bytes) = (self.folder.clone(), self.written_bytes.clone());
         let store = Store::new(folder, epoch, processes, starts, origin, written_bytes);
+        store.state().once_named = std::mem::take(&mut self.named_segments);
         Ok(self.store.insert((Arc::new(store), None)).0.clone())
     }
 

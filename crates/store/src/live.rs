@@ -70,6 +70,8 @@ pub(super) struct State {
     /// How many of them are in the index.
     pub logged: usize,
     pub segments: BTreeMap<SegmentId, Arc<Segment>>,
+    /// Those of the index that the attempt found. They are the job's, even if their labels are damaged.
+    pub once_named: Vec<SegmentId>,
     pub lanes: BTreeMap<Lane, Arc<Segment>>,
     /// The furthest safe point at which a cut has begun to arrive.
     pub last_begun: u64,

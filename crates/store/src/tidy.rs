@@ -203,9 +203,11 @@ impl Store {
         let named = names.iter().filter_map(|name| Some((name, SegmentId::from_name(name)?)));
         let spare: Vec<_> = named.filter(|(_, id)| !state.segments.contains_key(id)).collect();
         // Freeing a large file is slow, and ranks must not wait for it.
+        let once_named = std::mem::take(&mut state.once_named);
         drop((state, making));
-        let is_garbage =
-            |(name, id): &(&String, _)| unused.contains_key(id) || garbage::is_own_segment(&self.folder, name);
+        let is_garbage = |(name, id): &(&String, _)| {
+            unused.contains_key(id) || once_named.contains(id) || garbage::is_own_segment(&self.folder, name)
+        };
         let mut garbage = spare.into_iter().filter(is_garbage).map(|(name, _)| name).collect::<Vec<_>>().into_iter();
         // A file that is open loses its name at once, and its blocks when it is closed.
         let is_heavy = unused.values().map(|segment| segment.bytes()).sum::<u64>() >= HEAVY_FILE_WORK_BYTES;

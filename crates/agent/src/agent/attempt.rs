@@ -286,6 +286,7 @@ impl Attempt {
             let store = self.store.as_ref().filter(|_| self.layout.buddy(fixtures.site.machine).is_some());
             view.uncopied_bytes = store.map_or(0, |store| store.uncopied_bytes()) / self.crew.io_threads();
             view.stored_bytes = store.map_or(0, |store| store.live_bytes()) / self.crew.io_threads();
+            view.commit_progress = self.store.as_ref().map_or(0, |store| store.commit_progress());
             view.deposit_time = self.crew.deposit_time();
             view.stopped = view.stopped.take().or_else(|| self.stalled_rank(&fixtures.site, view, now));
         }

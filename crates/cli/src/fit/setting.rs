@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use hashferry::Prediction;
-use hashferry_agent::{Reckoning, Room, Status};
+use hashferry_agent::{Reckoning, Room};
 use hashferry_workloads::{Count, Sizer};
 
 use super::PackedJob;
@@ -95,9 +95,17 @@ impl Setting {
     ///
     /// Only `plan` does. The folder may already hold some of the new ones, and a launch must not be refused for those.
     pub fn beside_old_commit(self, options: &Options) -> Self {
-        let stored = options.commits.dir.as_deref().filter(|_| self.copies > 0).map(hashferry_agent::glance);
-        let is_old = |status: &Status| (status.processes, status.machines.into()) != (self.processes, self.machines);
-        Self { old_bytes: stored.and_then(Result::ok).filter(is_old).map_or(0, |status| status.disk_bytes), ..self }
+        let is_other =
+            |(processes, machines): (u32, u16)| (processes, machines.into()) != (self.processes, self.machines);
+        let old = options
+            .commits
+            .dir
+            .as_deref()
+            .filter(|dir| self.copies > 0 && hashferry_agent::committed_size(dir).is_some_and(is_other));
+        Self {
+            old_bytes: old.and_then(|dir| hashferry_agent::glance(dir).ok()).map_or(0, |status| status.disk_bytes),
+            ..self
+        }
     }
 
     /// What this host tells the leader of several, for a job that needs at least so much.

@@ -178,3 +178,20 @@ fn known_issue_a_launch_on_a_commit_at_round_0_is_logged_as_a_resume() {
     let log = scratch.run(&launch).expect(0, &[]).stderr;
     assert!(log.contains("resumed from round 0"), "it is logged as a start: {log}");
 }
+
+#[test]
+fn status_and_plan_go_by_the_ledgers_where_a_status_file_says_otherwise() {
+    let scratch = Scratch::new();
+    let rounds = scratch.json("solve three-qubits.json -n 2 --dir state")["rounds"].take();
+    let need = |dir: &str| scratch.json(&format!("plan three-qubits.json -n 4 --dir {dir}"))["disk_bytes"].as_u64();
+    // As a resize leaves it that has saved work.
+    let mut file = scratch.read_json("state/machine-0/status.json");
+    (file["status"]["processes"], file["status"]["progress"]["committed_round"]) = (4.into(), 999.into());
+    scratch.write("state/machine-0/status.json", file.to_string());
+    assert!(need("state") > need("new"));
+    // As a later attempt leaves it, before a restore.
+    file["status"]["epoch"] = 9.into();
+    scratch.write("state/machine-0/status.json", file.to_string());
+    let status = scratch.json("status --dir state");
+    assert!(status["state"] == "stopped" && status["committed_round"] == rounds, "{status}");
+}

@@ -136,8 +136,17 @@ impl World {
     pub fn finish(mut self) -> Result<()> {
         let checked = finish_steps(&mut self).and_then(|()| self.commits.check_mixes_no_old_and_new_state());
         match checked.and_then(|()| self.commits.report_what_was_read()) {
-            Ok(()) => self.leave(),
-            Err(error) => Err(self.fail(error)),
+            Ok(()) => self.leave()?,
+            Err(error) => return Err(self.fail(error)),
+        }
+        // Inside MPI, the agent prints the result as it ends, and only a rank's status reaches the user.
+        let has_agent_failed = self.agent.as_ref().and_then(|agent| agent.has_process_failed.get().cloned());
+        drop(self);
+        match has_agent_failed.is_some_and(|has_failed| has_failed.load(std::sync::atomic::Ordering::Relaxed)) {
+            true => Err(Error::Aborted(
+                "this machine's agent has failed as it ended, so the result may not have been printed".into(),
+            )),
+            false => Ok(()),
         }
     }
 

@@ -9,7 +9,7 @@ use hashferry_store::{Adoption, Commit, Epoch, Point, Recap, Record, uneven_safe
 use super::Loans;
 use super::going_back::Leave;
 use super::slow::Relief;
-use super::stop::Stop;
+use super::stop::{self, Stop};
 use super::survey::{self, Beside, Judgement};
 use super::{stake, summary};
 use crate::agreement::Agreement;
@@ -205,9 +205,9 @@ impl Attempt {
         if let Some(turn) = trouble.or_else(|| self.watch_lenders(membership, &works, directive, now)) {
             return turn;
         }
-        let is_running = matches!(directive.phase, Phase::Start(_) | Phase::Run | Phase::Finish);
-        if wants_stop
-            && (!is_running || self.config.pace == Pace::Never || self.is_stop_overdue(&works, directive, now))
+        let has_work = matches!(directive.phase, Phase::Start(_) | Phase::Run | Phase::Finish)
+            || membership.entries.values().any(|entry| stop::has_uncopied_work(&self.config, &entry.report));
+        if wants_stop && (!has_work || self.config.pace == Pace::Never || self.is_stop_overdue(&works, directive, now))
         {
             return Turn::Stop;
         }

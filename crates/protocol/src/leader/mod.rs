@@ -60,6 +60,8 @@ pub struct Leader {
     slowness: Slowness,
     /// No attempt begins before then.
     backs_off_until: Duration,
+    /// When it first heard of a signal.
+    stop_asked: Option<Duration>,
     /// The failures that had been forgiven when this attempt began.
     forgiven_before: u32,
     /// Since when it has lacked only machines that have refused the job.
@@ -87,6 +89,7 @@ impl Leader {
             seating: Seating::default(),
             patience: Patience::default(),
             slowness: Slowness::default(),
+            stop_asked: None,
             backs_off_until: now,
             forgiven_before: 0,
             refused_since: None,
@@ -130,12 +133,18 @@ impl Leader {
             return self.end(Err(error));
         }
         let wants_stop = reports().any(|report| report.wants_stop);
+        let stop_age = wants_stop.then(|| now - *self.stop_asked.get_or_insert(now));
+        let may_start_for_stop = wants_stop
+            && stop_age < Some(crate::stop_patience(self.config.timeout) / 2)
+            && reports().any(|report| stop::has_uncopied_work(&self.config, report));
         let has_unfit_member = self.has_unfit_member();
         let carried_the_job = self.carries_the_job();
         let turn = match &mut self.attempt {
             Some(_) if has_unfit_member => Turn::Regroup,
             Some(attempt) => attempt.step(&self.membership, &mut self.directive, wants_stop, now, is_beat),
-            None if wants_stop => Turn::End(Err(self.disk_failure(now).unwrap_or_else(|| self.stopped()))),
+            None if wants_stop && !may_start_for_stop => {
+                Turn::End(Err(self.disk_failure(now).unwrap_or_else(|| self.stopped())))
+            }
             None if now < self.backs_off_until => Turn::Stay,
             None => self.gather(now, is_beat),
         };

@@ -225,3 +225,14 @@ fn accepting_the_loss_of_the_only_ledger_says_that_the_job_begins_again() {
     assert_eq!(world.succeed(None).resumed_from_round, 0);
     assert!(world.was_told("ledger is missing or damaged; going back to round 0"));
 }
+
+#[test]
+fn a_ruined_data_file_goes_once_its_ranks_are_fetched_again() {
+    let mut world = stopped(2, |_| {});
+    world.files.lock().unwrap().ruin("job/machine-0/data");
+    let mut ruined = world.files.lock().unwrap().contents();
+    ruined.retain(|path, _| path.to_string_lossy().starts_with("job/machine-0/data"));
+    world.succeed(None);
+    let left = world.files.lock().unwrap().contents();
+    assert!(!ruined.is_empty() && ruined.keys().all(|path| !left.contains_key(path)));
+}

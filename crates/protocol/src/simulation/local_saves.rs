@@ -197,3 +197,17 @@ fn run_relaunches(seed: u64) -> Checked {
 fn random_drains_resizes_and_new_lists_after_local_saves_lose_no_commit() {
     assert_pass(0..100, run_relaunches);
 }
+
+#[test]
+fn a_stop_during_a_restart_commits_the_local_save() {
+    for seed in 0..10 {
+        let (mut world, _, saved) = saved(seed, TIMEOUT);
+        world.kill_rank(1);
+        let has_failed = |world: &World| !world.agents[0].as_ref().unwrap().node.directive().is_running();
+        assert!(world.run_until(TIMEOUT, has_failed).unwrap());
+        world.wait(millis(seed)).unwrap();
+        world.agents[0].as_mut().unwrap().node.stop();
+        world.fail(crate::ErrorKind::Resumable, &["signal"]);
+        assert!(world.reported_safe_point() >= saved, "seed {seed}");
+    }
+}

@@ -1072,3 +1072,17 @@ fn machines_that_are_left_off_the_list_count_as_away() {
     world.set_machines(2);
     assert!(world.succeed(None).resumed_from_round >= 8 && !world.was_told("warning"));
 }
+
+/// Each half's folders equal those of a job that has lost the other half for good.
+#[test]
+#[should_panic = "reported"]
+fn known_issue_only_one_half_goes_on_beside_empty_hosts() {
+    let mut world = stopped(2, few_restarts);
+    let second = world.take_out(1);
+    world.boot_all();
+    world.commit_more(2);
+    world.black_out();
+    world.take_out(0);
+    world.put_in(1, &second);
+    world.succeed(None);
+}

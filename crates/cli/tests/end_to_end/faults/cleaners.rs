@@ -93,6 +93,19 @@ fn no_commit_rests_on_a_file_that_was_cut_short() {
 }
 
 #[test]
+#[should_panic = "the last commit cannot be recovered"]
+fn known_issue_ranks_save_again_what_an_only_copy_has_lost() {
+    let program = solver("cleaners::known_issue_ranks_save_again_what_an_only_copy_has_lost", keep_three_streams);
+    let scratch = Scratch::new();
+    let mut run = scratch.start(&format!("run -n 2 --dir state {program}"));
+    run.wait_for("a commit", |_| scratch.path("committed").exists().then_some(()));
+    files(scratch.path("state/machine-0"), "data-").into_iter().for_each(|file| fs::write(file, "").unwrap());
+    run.wait_for_log("cut short");
+    ["end", "go"].into_iter().for_each(|name| scratch.write(name, ""));
+    run.finish().expect(0, &[]);
+}
+
+#[test]
 fn files_that_are_deleted_from_a_tight_disk_are_put_back_in_turn_once_there_is_room() {
     let name = "cleaners::files_that_are_deleted_from_a_tight_disk_are_put_back_in_turn_once_there_is_room";
     let (program, scratch) = (solver(name, keep_three_streams), Scratch::new());

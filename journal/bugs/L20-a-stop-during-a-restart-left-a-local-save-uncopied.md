@@ -1,0 +1,26 @@
+# A stop during a restart left a local save uncopied
+
+## Who found it
+
+A model that wrote none of the code, testing storage.
+
+## How it showed
+
+SIGTERM came while an attempt started from a local save. The job exited at once, with that work on one disk each.
+
+## The cause
+
+The leader stopped at once unless ranks were running.
+
+## The fix
+
+If any machine has a local save beyond the commit, the attempt starts, and commits before it stops. Between attempts, the leader waits half
+of a stop's patience for its machines.
+
+## What it cost
+
+Such a stop takes as long as a restart and the copying.
+
+## Tests
+
+`a_stop_during_a_restart_commits_the_local_save` in `crates/protocol/src/simulation/local_saves.rs`.
