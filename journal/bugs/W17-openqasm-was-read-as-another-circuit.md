@@ -15,6 +15,7 @@ Reading the importer showed four more. `q[0:3]` of three qubits was clipped, `rx
 
 **What failed.** One annotation for each modifier: Qiskit cannot assign the parameters of an annotation within another. They are now one list.
 Renaming a gate's parameters so that they sort was the first plan, but a root within the body can only be taken once the angles are known.
+A model that wrote none of the fix then found two sound files refused: a root of `cp(a)` in a body, and 17 controls on `rz`. Both are mended.
 
 **Cost.** The importer's private methods are overridden, so its version is held to 0.6. A fractional power of a gate with a free input is refused, since it is not linear.
 

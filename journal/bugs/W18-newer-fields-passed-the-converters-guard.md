@@ -11,9 +11,10 @@ The time series of a decomposed quench was off by 0.15. Two examples ignored a `
 That showed one more: a sum over all sites is the same under any layout, and so passed without `laid_out`, though its terms' values were permuted.
 
 Nothing can tell where the steps of a reordered circuit were. A count of `values_of_last` passes if the parts on both sides have the same gates. Otherwise it is refused if it falls within an instruction, if it would cut elsewhere
-as a count of instructions, or if both parts together are in the very order that Qiskit's passes leave.
+as a count of instructions, or if half of the circuit around it is in the very order that Qiskit's passes leave.
 
 **Weighed and dropped.** Refusing all unequal parts would have refused brickwork circuits that are written by hand. Adding up a projector's strings would need a new field in job files.
+My first rule looked only at the two parts. A model that wrote none of it showed that two layers of a brick wall are in Qiskit's order by chance, and that a transpiler puts all of one chain before another, which leaves equal parts.
 
 **Cost.** A circuit with unequal steps that happens to be in Qiskit's order must be converted step by step. The check builds one DAG for each unequal cut.
 

@@ -6,7 +6,8 @@
 
 **Cause.** Only the main circuit was given the model and the factor, and every instruction was looked up by its label or else its name.
 
-**Fix.** The preparation is converted with the model, and refused if it has noise, since only Clifford gates can be absorbed. `gates` takes `noise_factor=True`, and a job with a factor refuses rates that lack it.
+**Fix.** The preparation is converted with the model, and refused if it has noise, since only Clifford gates can be absorbed. `gates` takes `noise_factor=True`, and a job with a factor refuses converted rates that lack it.
+At first it refused a fixed rate that was written by hand too, which a tester showed to be needless.
 Instructions are looked up as Aer does it.
 
 **Weighed and dropped.** Tying a step's rates to the factor unasked. A stored step would then differ from the same call's.

@@ -263,9 +263,10 @@ class PauliJob:
         If its `dir` holds steps already, `continue_from` must first say whether these are repeated or added to.
         A step that outgrows the budget raises `BudgetError`, and a bad one `ValueError`. Neither is added.
         """
+        gates = list(gates)
         request = {"grow": json.loads(json.dumps([dict(gate) for gate in gates], default=plain)), "at": at}
         if self._guard is not None:
-            self._guard.check_step(request["grow"], is_at_end=at == "end")
+            self._guard.check_step(gates, is_at_end=at == "end")
         try:
             (reply,) = self._ask([request])
         except (BudgetError, ValueError):

@@ -31,6 +31,9 @@ from hashferry._native import InputError
 
 Modifier: TypeAlias = ControlModifier | InverseModifier | PowerModifier
 
+# Each control doubles the converter's rotations. With more, Qiskit's circuit for a plain rotation is shorter.
+MOST_KEPT_CONTROLS = 6
+
 
 def load_openqasm_3(text: str, name: str) -> QuantumCircuit:
     try:
@@ -153,16 +156,21 @@ def modified(gate: Operation, modifier: Modifier) -> Operation:
         # Qiskit cannot assign the parameters of one that holds another.
         return AnnotatedOperation(gate.base_op, [*gate.modifiers, modifier])
     kept = AnnotatedOperation(gate, modifier)
-    if not CircuitInstruction(gate).is_standard_gate():
-        return kept
     is_root = isinstance(modifier, PowerModifier) and modifier.power != round(modifier.power)
+    if not CircuitInstruction(gate).is_standard_gate() or (is_root and gate.is_parameterized()):
+        return kept
     if isinstance(modifier, InverseModifier):
         plain = gate.inverse()
     elif isinstance(modifier, ControlModifier):
-        plain = gate.control(modifier.num_ctrl_qubits, ctrl_state=modifier.ctrl_state, annotated=True)
+        is_wide = modifier.num_ctrl_qubits > MOST_KEPT_CONTROLS and gate.name in ("p", "rx", "ry", "rz")
+        plain = gate.control(
+            modifier.num_ctrl_qubits, ctrl_state=modifier.ctrl_state, annotated=not is_wide or gate.is_parameterized()
+        )
+        if is_wide:
+            return plain
     else:
         plain = gate.power(modifier.power, annotated=True)
-    if not CircuitInstruction(plain).is_standard_gate() or (is_root and gate.is_parameterized()):
+    if not CircuitInstruction(plain).is_standard_gate():
         return kept
     # The principal root of a rotation is a part of its angle only if that is small.
     return kept if is_root and np.abs(Operator(plain).data - Operator(kept).data).max() > 1e-12 else plain

@@ -28,9 +28,7 @@ class ConvertedGates(list[Entry]):
             return
         given = {len(self) - int(count) for count in counts if 0 <= count <= len(self)}
         cuts = sorted({0, len(self), *given})
-        # What precedes a whole series need not be a step.
-        first = 1 if len(cuts) > 3 and 0 not in given else 0
-        for start, cut, end in zip(cuts[first:], cuts[first + 1 :], cuts[first + 2 :], strict=False):
+        for start, cut, end in zip(cuts, cuts[1:], cuts[2:], strict=False):
             if not are_alike(self[start:cut], self[cut:end]) and (doubt := self._doubt(start, cut, end, min(given))):
                 raise InputError(
                     f"the count {len(self) - cut} of values_of_last cuts the circuit into unequal steps, and {doubt}. "
@@ -39,12 +37,25 @@ class ConvertedGates(list[Entry]):
 
     def _doubt(self, start: int, cut: int, end: int, earliest: int) -> str | None:
         first, middle, last = (bisect.bisect_left(self.starts, place) for place in (start, cut, end))
+        # A few instructions may be in Qiskit's order by chance, so half of the circuit must be.
+        half = len(self.wires) // 2
+        windows = [(first, max(last, first + half)), (min(first, last - half), last)]
+        for low, high in windows:
+            if (
+                low >= 0
+                and high <= len(self.wires)
+                and may_be_reordered(self.wires[low:middle], self.wires[middle:high])
+            ):
+                return "`decompose` or `transpile` may have moved gates from one to the next"
+        # What precedes a whole series need only end in a like step.
+        if start == 0 and 2 * cut > end and are_alike(self[2 * cut - end : cut], self[cut:end]):
+            return None
         if self.starts[middle] != cut:
             return "falls within one of its instructions"
-        if len(self) - earliest <= len(self.wires) and self.starts[len(self.wires) - (len(self) - cut)] != cut:
-            return "counts the job's gates, which are not the circuit's instructions"
-        if may_be_reordered(self.wires[first:middle], self.wires[middle:last]):
-            return "`decompose` or `transpile` may have moved gates from one to the next"
+        if start > 0 or end == len(self):
+            count = len(self) - cut
+            if len(self) - earliest <= len(self.wires) and self.starts[len(self.wires) - count] != cut:
+                return "counts the job's gates, which are not the circuit's instructions"
         return None
 
 

@@ -12,6 +12,10 @@ NEUTRAL_FIELDS = {"kind", "qubits", "observable", "parameters", "evaluate_at", "
 NEUTRAL_FIELDS |= {"error_terms", "min_coefficient", "max_weight", "max_length", "max_terms", "slope_floor"}
 
 
+class ConvertedNoise(dict[str, Any]):
+    """A channel that the converter has made. A user who writes one has chosen its rate."""
+
+
 class GuardedQubits(int):
     """The `qubits` of a job whose gates do not show all that is known of its start and its end.
 
@@ -73,7 +77,7 @@ class GuardedQubits(int):
 
     def _check_rates(self, gates: Iterable[Mapping[str, Any]]) -> None:
         if self.noise_factor is not None and any(
-            "noise" in gate and gate.get("parameter") != self.noise_factor for gate in gates
+            isinstance(gate, ConvertedNoise) and gate.get("parameter") != self.noise_factor for gate in gates
         ):
             raise InputError(
                 "the job's noise_factor would miss some rates. Convert a step with "

@@ -18,7 +18,7 @@ from hashferry._qiskit_series import ConvertedGates
 from hashferry._qiskit_steps import CLIFFORDS as CLIFFORDS
 from hashferry._qiskit_steps import Named, Noise, Rotation, Step, steps, steps_by_instruction
 from hashferry._qiskit_terms import Observable, paulis, term_count, terms, unmerged_terms
-from hashferry._start import GuardedQubits, check_fields
+from hashferry._start import ConvertedNoise, GuardedQubits, check_fields
 from hashferry._strings import real, string
 
 __all__ = ["Estimator", "gates", "job", "load", "operator", "terms"]
@@ -263,7 +263,9 @@ def entries(all_steps: Iterable[Step], indices: Mapping[Parameter, int]) -> list
         if isinstance(step, Rotation):
             found += rotations(step, indices)
         elif isinstance(step, Noise):
-            found += ({"noise": string(letters, step.qubits), "rate": rate} for letters, rate in step.generators)
+            found += (
+                ConvertedNoise(noise=string(letters, step.qubits), rate=rate) for letters, rate in step.generators
+            )
         else:
             found.append({"gate": step.name, "qubits": step.qubits})
     return found

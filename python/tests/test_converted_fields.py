@@ -122,6 +122,17 @@ def test_a_series_of_unequal_layers_in_the_callers_order_is_answered_unless_its_
         job(tails[-1], "IIZIII", noise=model_of("rx", 1), **fields)
 
 
+def test_a_brick_wall_is_no_reordered_circuit_but_two_transpiled_dimers_are():
+    wall, dimers = QuantumCircuit(5), QuantumCircuit(4)
+    for _ in range(4):
+        wall.rxx(0.2, [0, 2, 1, 3], [1, 3, 2, 4])
+        dimers.rxx(0.4, [0, 2], [1, 3])
+        dimers.ry(0.5, range(4))
+    assert job(wall, "IIIIZ", values_of_last=[2, 4, 6, 8])["values_of_last"] == [2, 4, 6, 8]
+    with pytest.raises(InputError, match="may have moved gates"):
+        job(transpile(dimers, basis_gates=["rxx", "ry"], optimization_level=0), "IIIZ", values_of_last=[6, 12])
+
+
 def model_of(name, qubits):
     model = noise.NoiseModel()
     model.add_all_qubit_quantum_error(noise.depolarizing_error(0.05, qubits), name)
@@ -143,6 +154,8 @@ def test_the_noise_factor_multiplies_the_rates_of_steps():
     fields = job(step, "Z", noise=model, noise_factor=3, gradient=False, preparation=[])
     with pytest.raises(InputError, match="noise_factor=True"):
         evaluate({**fields, "gates": gates(step, noise=model) * 2})
+    flipped = evaluate({**fields, "gates": [*fields["gates"], {"noise": "X0", "rate": 0.01}]})
+    assert flipped.value == pytest.approx(np.cos(0.1) * 0.95**3 * np.exp(-0.02))
     with PauliJob(fields, 1) as driver:
         with pytest.raises(InputError, match="noise_factor=True"):
             driver.grow(gates(step, noise=model))

@@ -177,6 +177,13 @@ def test_what_has_no_clear_meaning_is_named(read, version, text, words):
         job(read(HEADS[version] + text), "ZZZ")
 
 
+def test_a_root_within_a_gate_and_many_controls_are_converted(read):
+    text = "gate own(a) c, d { pow(0.5) @ cp(a) c, d; } qubit[4] q; own(0.4) q[0], q[1];"
+    assert_is(gates(read(HEADS[3] + text)), [], product([(controlled(phase(0.2)), [0, 1])], QUBITS))
+    many = ", ".join(f"q[{qubit}]" for qubit in range(18))
+    assert 0 < len(gates(read(f"{HEADS[3]}qubit[18] q; ctrl(17) @ rz(0.3) {many};"))) < 5000
+
+
 def test_standard_gates_keep_the_names_that_a_noise_model_knows(read):
     model = noise.NoiseModel()
     model.add_all_qubit_quantum_error(noise.PauliLindbladError(["Z"], [0.1]), ["id", "sdg"])
