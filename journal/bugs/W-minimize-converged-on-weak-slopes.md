@@ -10,6 +10,9 @@
 
 **Weighed and dropped.** Doubting the minimum while `gradient_error` allows a gain. Those errors are wide for idle parameters too, and a job may have none.
 
+**Still open.** All such parameters are turned at once, so a second one on the same qubit can hide the weak term again. A model that wrote none of the fix showed that. A build for each depth would take too many,
+and a slope floor of 1 too much memory, by my reckoning; I built neither.
+
 **Cost.** One more build, if some parameter has no slope.
 
 **Test.** `test_weak_terms_are_followed_beside_a_strong_one` in `python/tests/test_convergence.py`.

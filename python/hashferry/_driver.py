@@ -234,6 +234,9 @@ class PauliJob:
 
         Each has an `observable`, `gates` and perhaps `parameters`, and takes the job's qubits, state and cut-offs.
         """
+        circuits = list(circuits)
+        if any(circuit.get("observable") is None for circuit in circuits):
+            raise BadCallError('each circuit needs an "observable"')
         try:
             lines = [job_text(circuit, allow_nan=False).encode() for circuit in circuits]
         except ValueError:
@@ -249,6 +252,8 @@ class PauliJob:
         Later answers have the bits of a job that was built there. A build that outgrows the budget raises
         `BudgetError`, and the job goes on with the one that it had.
         """
+        if "grown_steps" in self._launcher.ready:
+            raise BadCallError("a job with no gradient has no build")
         point = self._checked(parameters)
         floor = {} if slope_floor is None else {"slope_floor": float(slope_floor)}
         self._ask([{"build": point, **floor}])

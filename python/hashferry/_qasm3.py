@@ -156,15 +156,17 @@ def modified(gate: Operation, modifier: Modifier) -> Operation:
         # Qiskit cannot assign the parameters of one that holds another.
         return AnnotatedOperation(gate.base_op, [*gate.modifiers, modifier])
     kept = AnnotatedOperation(gate, modifier)
+    # A controlled gate's own `is_parameterized` is always false.
+    has_input = any(isinstance(angle, ParameterExpression) for angle in gate.params)
     is_root = isinstance(modifier, PowerModifier) and modifier.power != round(modifier.power)
-    if not CircuitInstruction(gate).is_standard_gate() or (is_root and gate.is_parameterized()):
+    if not CircuitInstruction(gate).is_standard_gate() or (is_root and has_input):
         return kept
     if isinstance(modifier, InverseModifier):
         plain = gate.inverse()
     elif isinstance(modifier, ControlModifier):
         is_wide = modifier.num_ctrl_qubits > MOST_KEPT_CONTROLS and gate.name in ("p", "rx", "ry", "rz")
         plain = gate.control(
-            modifier.num_ctrl_qubits, ctrl_state=modifier.ctrl_state, annotated=not is_wide or gate.is_parameterized()
+            modifier.num_ctrl_qubits, ctrl_state=modifier.ctrl_state, annotated=not is_wide or has_input
         )
         if is_wide:
             return plain

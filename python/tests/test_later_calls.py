@@ -27,12 +27,16 @@ def estimate(estimator, qubits):
     assert estimator.run([(circuit, "Z".rjust(qubits, "I"))]).result()[0].data.evs == pytest.approx(math.cos(0.3))
 
 
-@pytest.mark.parametrize("change", [{"parameters": [math.nan]}, {"observable": [{"pauli": "Z9", "coefficient": 1}]}])
+@pytest.mark.parametrize(
+    "change", [{"parameters": [math.nan]}, {"observable": None}, {"observable": [{"pauli": "Z9", "coefficient": 1}]}]
+)
 @pytest.mark.parametrize("goes_on", [False, True])
 def test_bad_input_raises_one_input_error(change, goes_on):
     with hashferry.PauliJob(JOB, 1) as job:
         with pytest.raises(hashferry.InputError):
             job.others([TURN | change])
+        with pytest.raises(hashferry.InputError):
+            job.rebuild([0.1])
         assert not goes_on or job.evaluate().value == pytest.approx(math.cos(0.3))
 
 
