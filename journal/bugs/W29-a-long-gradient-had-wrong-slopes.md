@@ -14,6 +14,9 @@ band too, which only a later sweep deals with. So it took off other stages' mask
 commit that lie ahead are dropped, with any pass or probe that was cut. The plan stays, and a warning says how many are made again. The test is made again whenever a circuit grows, since a
 solver may begin small. Kept answers of `--points` are keyed by the program's bytes, so no later program gives them out.
 
+A model that wrote none of the fix found one more place: what a solver had published of a wrong gradient. A resumed propagator's result now replaces the stored one.
+It also held 112 drawn long gradients against `reference`, of which `396046d6` got 67 wrong, and resumed 66 of its folders. All were right.
+
 **Weighed and dropped.** Raising the layout's number would have dropped every old plan, and a large build takes an hour. Dropping only the evaluations whose plan really had a wait past a band needs that plan, which
 a finished folder may lack. A right gradient of `30f970d` that `396046d6` has committed again cannot be told from one of its own, and is made again too.
 
