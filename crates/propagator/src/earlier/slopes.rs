@@ -21,13 +21,12 @@ impl State {
     }
 
     /// Call whenever the program comes to a circuit. If that release may have had its slopes wrong, this drops the evaluations
-    /// that lie ahead and what was published of them, and returns true. All ranks must call it.
+    /// that lie ahead, and returns true. All ranks must call it.
     pub fn drop_doubtful_slopes(&mut self, world: &mut World, circuit: &Circuit) -> Result<bool> {
         if !self.has_doubtful_slopes || !may_have_bands(circuit)? {
             return Ok(false);
         }
         self.has_doubtful_slopes = false;
-        engine::commits_mut(world).forget_earlier_result()?;
         let warning = format!(
             "warning: release 396046d6 wrote this folder, and could get this circuit's slopes wrong. Distrust any that it gave. \
              The folder's {} finished evaluations are made again, as is any that was under way",
