@@ -9,10 +9,10 @@ SIDE, PARAMETERS = 16, 8193
 
 with hashferry.join("a long gradient") as world:
     circuit, sites = hashferry.Circuit(words=8, parameters=PARAMETERS), range(SIDE**2)
-    for site in sites[3::20]:
+    for site in sites[3::5]:
         circuit.term(2 * 4**site, 1.0)
     bonds = [5 * 4**site for site in sites if (site + 1) % SIDE] + [(1 + 4**SIDE) * 4**site for site in sites[:-SIDE]]
-    for number, gate in enumerate(7 * ([(2 * bond, bond) for bond in bonds] + [(4**at, 2 * 4**at) for at in sites])):
+    for number, gate in enumerate(9 * ([(2 * bond, bond) for bond in bonds] + [(4**at, 2 * 4**at) for at in sites])):
         circuit.gate(*gate, parameter=number)
     point = 0.1 + np.arange(PARAMETERS) ** 2 % 5 / 10
     propagator = hashferry.Propagator(
