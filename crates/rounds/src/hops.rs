@@ -5,12 +5,14 @@ use hashferry_router::{Grid, GridStage};
 use crate::limits::{COMBINING_RADIX, GROUP_RANKS, MAX_GRID_PROCESSES, MAX_RADIX, quota_units, units};
 
 /// The rules by which rounds choose their routes. A journal has the frames of the rules that it was recorded under.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Routing {
     /// Commit format 3 and earlier had two hops from 17 processes on, and no quota in a round that combines.
     Format3,
     /// Format 4 chose spreads more often, and let every rank send a record beyond its quota at once.
     Format4,
+    /// Format 5 sent a shift round in one pass, however large.
+    Format5,
     /// Those of today's format.
     Current,
 }

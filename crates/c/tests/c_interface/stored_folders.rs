@@ -168,3 +168,13 @@ fn solvers_with_steps_go_on_from_the_folders_of_396046d6() {
         assert!(answer.trim() == list[name]["answer"] && log.contains("carrying on"), "{name}: {answer}{log}");
     }
 }
+
+#[test]
+fn a_journal_of_large_shift_rounds_is_replayed_in_the_passes_that_it_was_recorded_in() {
+    let scratch = tempfile::tempdir().unwrap();
+    let stored = format!("{CRATE}/../../tests/folders/396046d6/journaled-shifts");
+    succeed(command("cp").args(["-R", &stored]).arg(scratch.path()));
+    std::fs::copy(compile("cc", "stored_shifts"), scratch.path().join("stored_shifts")).unwrap();
+    let options = "run -n 2 --dir journaled-shifts --commit-every 1 --accept-changes";
+    assert_eq!(succeed(&mut launch(options, scratch.path(), Path::new("./stored_shifts"))), "[rank 0] 1 350000\n");
+}

@@ -11,7 +11,7 @@ use crate::round::DirectShifts;
 use crate::{Error, Result};
 
 /// The version of an image, of layer records and of the journal.
-const FORMAT_VERSION: u32 = 5;
+const FORMAT_VERSION: u32 = 6;
 
 /// From this one on, formats differ only in the [`Routing`] of their journals.
 const TYPED_VERSION: u32 = 3;
@@ -77,6 +77,7 @@ impl WorldImage {
         let routing = match version {
             ..=3 => Routing::Format3,
             4 => Routing::Format4,
+            5 => Routing::Format5,
             _ => Routing::Current,
         };
         Ok(Self { counters, regions, incomplete_layers, routing })

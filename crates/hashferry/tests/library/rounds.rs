@@ -217,3 +217,52 @@ fn outside_memory_and_declared_sizes_meet_the_same_budget() {
     })
     .unwrap();
 }
+
+/// Ranks send very different numbers of wide records, so that partners finish with each other at different times.
+fn check_large_shift(world: &mut hashferry::World, seed: u64) -> hashferry::Result<()> {
+    const WORDS: usize = 1 << 12;
+    let (rank, size, shift) = (world.rank(), world.size(), draw([seed, 0, 5]) as u32);
+    let own = first_hash(rank, size)..first_hash(rank + 1, size);
+    let count = [0, 3, 128, 129, 900][draw([seed, rank.into(), 6]) as usize % 5] * u64::from(rank % 200 < 8);
+    let hash = |index| (own.start + draw([seed, rank.into(), index]) % (own.end - own.start)) as u32 ^ shift;
+    let hashes: Vec<u32> = (0..count).map(hash).collect();
+    let words: Vec<_> = hashes.iter().flat_map(|hash| [hash.to_ne_bytes(); WORDS]).collect();
+    let (bytes, lengths) = (words.as_flattened(), vec![4 * WORDS as u32; hashes.len()]);
+    let records = if seed % 2 == 1 {
+        Records::ragged(&hashes, bytes, &lengths)
+    } else {
+        Records::fixed(&hashes, bytes, 4 * WORDS)
+    };
+    let mut arrived = Vec::new();
+    let route = world.shift_round(shift, records, |new| {
+        assert!(new.len() <= 128 * if size.is_power_of_two() { 1 } else { 6 }, "{} records at once", new.len());
+        arrived.extend(new.iter().map(|record| u32::from_ne_bytes(*record.last_chunk().unwrap())));
+        Ok(())
+    })?;
+    assert!(arrived.iter().all(|&hash| owner(hash, size) == rank));
+    let (mut values, mut answers) = (buffer::<u32>(world), buffer::<u32>(world));
+    world.forward(&route, 1, &hashes, &mut values)?;
+    world.backward(&route, 1, &arrived, &mut answers)?;
+    assert_eq!([&values[..], &answers[..]], [&arrived[..], &hashes[..]]);
+    Ok(())
+}
+
+#[test]
+fn a_large_shift_round_arrives_a_pass_at_a_time() {
+    for size in [1, 2, 3, 4, 5, 7] {
+        local::run(size, |world| (0..6).try_for_each(|seed| check_large_shift(world, seed))).unwrap();
+    }
+}
+
+#[test]
+fn so_it_does_through_relays() {
+    local::run(512, |world| {
+        world.set_radix(16)?;
+        // Only the first few hundred shifts go straight.
+        let nothing = Records::fixed::<u8>(&[], &[], 1);
+        (0..400).try_for_each(|shift| world.shift_round(shift << 23, nothing, |_| Ok(())).map(drop))?;
+        let relayed = (0..).filter(|&seed| draw([seed, 0, 5]) as u32 >> 23 >= 400);
+        relayed.take(2).try_for_each(|seed| check_large_shift(world, seed))
+    })
+    .unwrap();
+}

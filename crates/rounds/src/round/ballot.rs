@@ -37,7 +37,7 @@ impl Ballot {
     /// The vote on a pass with these outbound lanes, which are [counted](Self::count). At most `entries` are not empty.
     pub fn vote(&mut self, lanes: &[Lane], entries: usize) -> u32 {
         self.count(lanes);
-        if self.routing != Routing::Current {
+        if self.routing <= Routing::Format4 {
             return self.old_vote(lanes, entries);
         }
         let partners = lanes.iter().filter(|lane| lane.rank != self.rank && lane.count > 0).count();
@@ -54,7 +54,7 @@ impl Ballot {
     /// The way of a pass, given the largest vote and the windows that its lanes came in.
     pub fn outcome(&mut self, most: u32, windows: u32) -> Way {
         let is_spread = match self.routing {
-            Routing::Current => self.size > MAX_GRID_PROCESSES && most > MAX_RADIX && most != VETO,
+            Routing::Format5 | Routing::Current => self.size > MAX_GRID_PROCESSES && most > MAX_RADIX && most != VETO,
             Routing::Format3 | Routing::Format4 => most > MAX_RADIX || windows > 1,
         };
         if !is_spread {

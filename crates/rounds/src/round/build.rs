@@ -1,7 +1,7 @@
 //! Running a round: records cross its hops, and the route is written down as they go.
 //!
 //! Whether another pass follows spreads with the frames. In an open pass every rank hears from every other by way of
-//! relays, so all agree on it with no extra message.
+//! relays, so all agree on it with no extra message. In a shift round, each two partners go on until neither has more.
 
 use hashferry_router::{Grid, GridStage};
 
@@ -55,15 +55,23 @@ impl Step {
     }
 }
 
-/// What stays the same through a round.
+/// How a round is cut into passes.
+#[derive(Clone, Copy, PartialEq)]
+enum Passes {
+    /// The steps are the whole grid, so all ranks make the same.
+    OfAll,
+    BetweenPartners,
+    One,
+}
+
+/// How a round runs. Only its steps change, as partners finish with each other.
 struct Plan {
     label: Label,
     steps: Vec<Step>,
     combine: Combine,
     /// Every record takes digit 1 in every step.
     single_file: bool,
-    /// The steps are the whole grid, so passes can be agreed on.
-    in_passes: bool,
+    passes: Passes,
 }
 
 impl Plan {
@@ -73,7 +81,7 @@ impl Plan {
             steps: stages.into_iter().map(Step::of_grid).collect(),
             combine,
             single_file: false,
-            in_passes: true,
+            passes: Passes::OfAll,
         }
     }
 }
@@ -103,7 +111,7 @@ impl Rounds {
             stages = stages.map(|_| grid(GROUP_RANKS));
         }
         match stages {
-            Some(stages) => self.run_round(&Plan::of_grid(label, stages, combine), records, receive),
+            Some(stages) => self.run_round(Plan::of_grid(label, stages, combine), records, receive),
             None => self.spread_round(label, records, receive),
         }
     }
@@ -116,7 +124,7 @@ impl Rounds {
         mut receive: impl FnMut(Arrivals<'_>) -> Result<()>,
     ) -> Result<Route> {
         let plan = self.shift_plan(shift, &records)?;
-        self.run_round(&plan, records, &mut receive)
+        self.run_round(plan, records, &mut receive)
     }
 
     /// Runs a round of either kind.
@@ -155,7 +163,9 @@ impl Rounds {
             let relays = grid.stages().map(|stage| stage.target(stage.digit(partners[0])));
             relays.map(|relay| Step::direct(rank, vec![relay])).filter(|step| !step.sources.is_empty()).collect()
         };
-        Ok(Plan { label, steps, combine: Combine::No, single_file: size.is_power_of_two(), in_passes: false })
+        let passes =
+            if self.links.journal.routing() <= Routing::Format5 { Passes::One } else { Passes::BetweenPartners };
+        Ok(Plan { label, steps, combine: Combine::No, single_file: size.is_power_of_two(), passes })
     }
 
     fn round_label(&mut self, purpose: Purpose, setting: u64, records: &Records<'_>) -> Result<Label> {
@@ -171,23 +181,29 @@ impl Rounds {
         route
     }
 
-    fn run_round(&mut self, plan: &Plan, mut rest: Records<'_>, receive: Receiver<'_>) -> Result<Route> {
+    fn run_round(&mut self, mut plan: Plan, mut rest: Records<'_>, receive: Receiver<'_>) -> Result<Route> {
         let mut route = self.open_route(plan.label);
         // Only replays need this buffer, so the round borrows it.
         self.build.held.trade(&mut self.mover.ahead);
         // A lone process has no hop, but still combines, and hands over records that are aligned.
-        let alone = [Step::direct(self.rank(), Vec::new())];
-        let steps = if plan.steps.is_empty() { &alone } else { &plan.steps[..] };
+        if plan.steps.is_empty() {
+            plan.steps.push(Step::direct(self.rank(), Vec::new()));
+        }
+        let steps = plan.steps.len();
         let (mut pass, mut is_crowded) = (0, false);
         loop {
-            let (count, mut sequel) = self.next_pass(plan, &rest, is_crowded.then_some(pass))?;
+            let (count, mut sequel) = self.next_pass(&plan, &rest, is_crowded.then_some(pass))?;
             let (own, later) = rest.split_at(count);
-            for (index, step) in steps.iter().enumerate() {
-                let is_last = index + 1 == steps.len();
-                sequel =
-                    self.cross(plan, step, Some(&own).filter(|_| index == 0), &own, is_last, sequel, &mut route)?;
+            for index in 0..steps {
+                let (step, first, is_last) =
+                    (&plan.steps[index], Some(&own).filter(|_| index == 0), index + 1 == steps);
+                let partners;
+                (sequel, partners) = self.cross(&plan, step, first, &own, is_last, sequel, &mut route)?;
+                if plan.passes == Passes::BetweenPartners && !(is_last && sequel == Sequel::None) {
+                    plan.steps[index] = Step::direct(self.rank(), partners);
+                }
             }
-            route.end_pass(count, steps.len() == 1)?;
+            route.end_pass(count, steps == 1)?;
             self.build.held.hand_to(receive, &own)?;
             if sequel == Sequel::None {
                 self.build.held.trade(&mut self.mover.ahead);
@@ -200,7 +216,11 @@ impl Rounds {
 
     /// How many records go into the next pass, and what this rank needs after it. A crowded round gives its number.
     fn next_pass(&mut self, plan: &Plan, rest: &Records<'_>, crowded_pass: Option<u64>) -> Result<(usize, Sequel)> {
-        let mut count = if plan.in_passes { self.pass_length(rest, plan.combine)? } else { rest.len() };
+        let mut count = match plan.passes {
+            Passes::OfAll => self.pass_length(rest, plan.combine)?,
+            Passes::BetweenPartners => length_between_partners(rest),
+            Passes::One => rest.len(),
+        };
         let (records, _) = rest.split_at(count);
         if plan.combine == Combine::Equal {
             self.build.combiner.find_twins(&records)?;
@@ -208,7 +228,7 @@ impl Rounds {
         if let Some(pass) = crowded_pass {
             let stages: Vec<GridStage> = plan.steps.iter().filter_map(|step| step.stage).collect();
             count = self.admitted(&records, plan.combine, &stages, pass)?;
-        } else if plan.in_passes && !self.is_within_quota(&records, plan.combine)? {
+        } else if plan.passes == Passes::OfAll && !self.is_within_quota(&records, plan.combine)? {
             return Ok((0, Sequel::CrowdedPass));
         }
         Ok((count, if count < rest.len() { Sequel::Pass } else { Sequel::None }))
@@ -245,7 +265,8 @@ impl Rounds {
         Ok(records.len())
     }
 
-    /// Moves `own`, or else the records that are held, across one hop. Returns what follows the pass.
+    /// Moves `own`, or else the records that are held, across one hop. Returns what follows the pass, and the sources
+    /// with which this rank has yet to finish.
     #[expect(clippy::too_many_arguments, reason = "one call site, and no two of them belong together")]
     fn cross(
         &mut self,
@@ -256,7 +277,7 @@ impl Rounds {
         is_last: bool,
         mut sequel: Sequel,
         route: &mut Route,
-    ) -> Result<Sequel> {
+    ) -> Result<(Sequel, Vec<u32>)> {
         let Self { links, build: BuildScratch { held, combiner, .. }, mover, .. } = self;
         let records = own.copied().unwrap_or_else(|| held.as_records(form));
         let lanes = step.targets.len();
@@ -281,18 +302,33 @@ impl Rounds {
 
         held.clear();
         held.take(&outgoing[..ends[0]], form, !is_last)?;
-        let mut inbound = Vec::with_capacity(step.sources.len());
+        let (mut inbound, has_more, mut going_on) =
+            (Vec::with_capacity(step.sources.len()), sequel != Sequel::None, Vec::new());
         for (source, frame) in links.received() {
             let head = held.take(&incoming[frame], form, !is_last)?;
             let head = head.ok_or_else(|| Error::Malformed(format!("rank {source} sent a malformed frame")))?;
             inbound.push(Lane::new(source, head.count as usize));
             sequel = sequel.max(head.sequel());
+            going_on.extend((has_more || head.sequel() != Sequel::None).then_some(source));
         }
         let outbound: Vec<Lane> =
             step.targets.iter().zip(counts).map(|(&rank, count)| Lane::new(rank, count)).collect();
         route.push_hop(&outbound, &inbound);
-        Ok(sequel)
+        Ok((sequel, going_on))
     }
+}
+
+/// The records that the next pass of a shift round takes. A rank has few partners, so they need no quota.
+fn length_between_partners(records: &Records<'_>) -> usize {
+    if let Some(width) = records.width {
+        return records.len().min((PASS_UNITS / units(width)).max(1));
+    }
+    let mut total = 0;
+    let fills_it = |&length: &u32| {
+        total += units(length as usize);
+        total >= PASS_UNITS
+    };
+    records.marks.unwrap_or_default().iter().position(fills_it).map_or(records.len(), |last| last + 1)
 }
 
 #[multiversion::multiversion(targets("x86_64+avx2"))]

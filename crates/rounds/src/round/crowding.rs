@@ -65,7 +65,7 @@ impl Rounds {
             is_refused
         });
         let (drawn, _) = records.split_at(first_refused.unwrap_or(records.len()));
-        if !may_overflow || self.links.journal.routing() != Routing::Current {
+        if !may_overflow || self.links.journal.routing() <= Routing::Format4 {
             return Ok(drawn.len());
         }
 
