@@ -22,6 +22,9 @@ Every call to a chosen interface is padded too, so links pass over one that drop
 **What nearly went wrong.** The old clock began five beats late, which hid that it also stopped three beats late. Counting from the last byte alone would have failed an attempt for a pause just short of the timeout.
 So a router takes a link off its list of silent ones as soon as a byte comes.
 
+**What the fix broke.** A model that tested it took the whole chosen network down for over two timeouts. The silences then cleared pair by pair, and the first majority took over from sound hosts, in 5 of 5 tries.
+The leader's wait for a host that is cut off now counts only while the rest are a majority. `nobody_is_left_out_as_an_outage_of_the_chosen_network_heals` simulates that.
+
 **Cost.** A thread and a call a beat for each silent machine. A link over a chosen interface takes one more round trip and 18 KiB to open. A connection that stays dead after its network has healed is named a timeout after the healing.
 
 **Tests.** `any_cut_in_a_grid_with_relays_names_both_ends` and `a_host_that_gets_no_large_packets_on_its_chosen_interface_is_left_out`, in `crates/cli/tests/end_to_end/faults`.

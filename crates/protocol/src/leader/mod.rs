@@ -413,7 +413,8 @@ impl Leader {
         let away: Vec<_> = (0..config.machines()).filter(|machine| machines.binary_search(machine).is_err()).collect();
         // The links of a machine that comes back need a moment too.
         let first_seen = if has_settled { now } else { self.since };
-        self.cut_since.retain(|machine, _| away.binary_search(machine).is_ok());
+        // An outage heals pair by pair, so a wait counts only while the rest are a majority.
+        self.cut_since.retain(|machine, _| config.is_majority(here.len()) && away.binary_search(machine).is_ok());
         cut_off.iter().for_each(|machine| _ = self.cut_since.entry(*machine).or_insert(first_seen));
         let has_waited = away.iter().all(|machine| match cut_off.contains(machine) {
             true => now - self.cut_since[machine] >= config.timeout,

@@ -358,3 +358,21 @@ fn its_deadlines_for_a_silence_do_not_wait_for_a_beat() {
         assert_eq!(world.blamed(), [(victim, Fault::CutOff)]);
     }
 }
+
+/// Only the routers' links are cut, as under `--interface`. Each machine finds at a beat of its own that they have healed.
+#[test]
+fn nobody_is_left_out_as_an_outage_of_the_chosen_network_heals() {
+    let mut world = super::rules::running(5, |_| {});
+    let (timeout, beat) = (world.config.timeout, world.config.beat());
+    for machine in 0..5 {
+        world.agent(machine).unwrap().node.note_stalls((0..machine).map(|other| (other, timeout)).collect());
+    }
+    world.wait(3 * timeout).unwrap();
+    assert_eq!(world.members(0), None);
+    for machine in 0..5 {
+        world.agent(machine).unwrap().node.note_stalls([].into());
+        world.wait(beat).unwrap();
+    }
+    assert!(world.run_until(timeout, |world| world.members(0).is_some()).unwrap());
+    assert_eq!(world.members(0), Some(vec![0, 1, 2, 3, 4]));
+}
