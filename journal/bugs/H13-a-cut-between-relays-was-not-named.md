@@ -25,7 +25,10 @@ So a router takes a link off its list of silent ones as soon as a byte comes.
 **What the fix broke.** A model that tested it took the whole chosen network down for over two timeouts. The silences then cleared pair by pair, and the first majority took over from sound hosts, in 5 of 5 tries.
 The leader's wait for a host that is cut off now counts only while the rest are a majority. `nobody_is_left_out_as_an_outage_of_the_chosen_network_heals` simulates that.
 
-**Cost.** A thread and a call a beat for each silent machine. A link over a chosen interface takes one more round trip and 18 KiB to open. A connection that stays dead after its network has healed is named a timeout after the healing.
+It found two more. Each silent machine had a thread for its calls, so the loss of 8 of 21 hosts used up a limit on threads. And a call had one beat to connect, so with a longer round trip a healed cut never cleared.
+The agent's own loop now makes the calls, and keeps the oldest while it tries new ones. `a_silence_ends_with_a_call_that_takes_many_beats` tests that.
+
+**Cost.** A call a beat for each silent machine and interface. A link over a chosen interface takes one more round trip and 18 KiB to open. A connection that stays dead after its network has healed is named a timeout after the healing.
 
 **Tests.** `any_cut_in_a_grid_with_relays_names_both_ends` and `a_host_that_gets_no_large_packets_on_its_chosen_interface_is_left_out`, in `crates/cli/tests/end_to_end/faults`.
 `crates/agent/src/net/waits.rs` draws cuts, back-offs and ends of attempts, and asserts the clock at each beat. Its old test had asserted that the clock stands still while a machine is not heard.

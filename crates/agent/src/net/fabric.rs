@@ -3,10 +3,9 @@
 //! An agent listens on each, and tells those addresses to any other that calls it by name and asks.
 
 use std::collections::{BTreeMap, HashMap};
-use std::io::{self, Write};
-use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
+use std::io::{self, Read, Write};
+use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::sync::Mutex;
-use std::time::Duration;
 
 use hashferry_control::seal::Chain;
 use hashferry_control::wire;
@@ -25,6 +24,12 @@ pub enum Way {
     ByName,
     /// From one of this host's chosen interfaces to a door.
     Between(IpAddr, SocketAddr),
+}
+
+impl Way {
+    pub fn address(self, named: SocketAddr) -> SocketAddr {
+        if let Self::Between(_, door) = self { door } else { named }
+    }
 }
 
 pub struct Ways {
@@ -93,8 +98,7 @@ impl Fabric {
         caller.write_all(&Chain::default().chunk(&wire::encode(&self.doors)))
     }
 
-    pub fn hear(&self, machine: u16, answer: TcpStream, timeout: Duration) -> io::Result<()> {
-        answer.set_read_timeout(Some(timeout))?;
+    pub fn hear(&self, machine: u16, answer: impl Read) -> io::Result<()> {
         let doors = wire::receive(Inflow::new(answer))?;
         locked(&self.heard).insert(machine, doors);
         Ok(())

@@ -84,19 +84,6 @@ impl Purpose {
     }
 }
 
-/// How long a call may take to connect, and to get each answer.
-#[derive(Clone, Copy)]
-pub struct Patience {
-    pub connect: Duration,
-    pub answer: Duration,
-}
-
-impl From<Duration> for Patience {
-    fn from(answer: Duration) -> Self {
-        Self { connect: answer.min(CONNECT_PATIENCE), answer }
-    }
-}
-
 /// An error comes with the address that was called.
 type Called<T> = Result<T, (SocketAddr, io::Error)>;
 
@@ -182,10 +169,10 @@ impl Endpoint {
     ) -> Called<TcpStream> {
         let mut way = Way::ByName;
         if let Some(turn) = purpose.turn(machine) {
-            self.ask_for_doors(machine, named, failures, timeout.into())?;
+            self.ask_for_doors(machine, named, failures, timeout)?;
             way = self.fabric.ways(machine).map_or(way, |ways| ways.pick(turn, failures));
         }
-        self.call_over(way, (machine, named), purpose, timeout.into())
+        self.call_over(way, (machine, named), purpose, timeout)
     }
 
     /// Learns where a machine listens on its chosen interfaces. After a failure, its agent may have other doors.
@@ -194,47 +181,55 @@ impl Endpoint {
         machine: u16,
         named: SocketAddr,
         failures: usize,
-        patience: Patience,
+        timeout: Duration,
     ) -> Called<()> {
         if self.fabric.interfaces() == 0 || (failures == 0 && self.fabric.knows(machine)) {
             return Ok(());
         }
-        let answer = self.call_over(Way::ByName, (machine, named), Purpose::Doors, patience)?;
-        self.fabric.hear(machine, answer, patience.answer).map_err(|error| (named, error))
+        let answer = self.call_over(Way::ByName, (machine, named), Purpose::Doors, timeout)?;
+        let heard = answer.set_read_timeout(Some(timeout)).and_then(|()| self.fabric.hear(machine, answer));
+        heard.map_err(|error| (named, error))
     }
 
     /// A call to a door is padded, since the agents' own links test only the network of the names.
+    pub(super) fn prepare_call_over(
+        &self,
+        way: Way,
+        (machine, named): (u16, SocketAddr),
+        purpose: Purpose,
+    ) -> io::Result<(Socket, Handshake)> {
+        match way {
+            Way::ByName => self.prepare_call(machine, named, purpose),
+            Way::Between(own_ip, door) => {
+                Ok((socket_between(Some(own_ip), door)?, Handshake::dial(machine, purpose).padded()))
+            }
+        }
+    }
+
     pub(super) fn call_over(
         &self,
         way: Way,
         (machine, named): (u16, SocketAddr),
         purpose: Purpose,
-        patience: Patience,
+        timeout: Duration,
     ) -> Called<TcpStream> {
-        let (address, call) = match way {
-            Way::ByName => (named, self.prepare_call(machine, named, purpose)),
-            Way::Between(own_ip, door) => {
-                let handshake = Handshake { is_padded: true, ..Handshake::dial(machine, purpose) };
-                (door, socket_between(Some(own_ip), door).map(|socket| (socket, handshake)))
-            }
+        let address = way.address(named);
+        let call = |(socket, mut handshake): (Socket, Handshake)| {
+            socket.connect_timeout(&address.into(), timeout.min(CONNECT_PATIENCE))?;
+            let mut stream = TcpStream::from(socket);
+            stream.set_read_timeout(Some(timeout))?;
+            handshake.advance(&mut stream, self)?.ok_or_else(|| handshake.silence())?;
+            stream.set_read_timeout(None).map(|()| stream)
         };
-        call.and_then(|call| self.call(call, address, patience)).map_err(|error| (address, error))
+        self.prepare_call_over(way, (machine, named), purpose).and_then(call).map_err(|error| (address, error))
     }
+}
 
-    fn call(
-        &self,
-        (socket, mut handshake): (Socket, Handshake),
-        address: SocketAddr,
-        patience: Patience,
-    ) -> io::Result<TcpStream> {
-        socket.connect_timeout(&address.into(), patience.connect)?;
-        let mut stream = TcpStream::from(socket);
-        stream.set_read_timeout(Some(patience.answer))?;
-        match handshake.advance(&mut stream, self)? {
-            None if handshake.greeting.is_some() => Err(io::Error::from_raw_os_error(libc::EMSGSIZE)),
-            None => Err(io::ErrorKind::TimedOut.into()),
-            Some(_) => stream.set_read_timeout(None).map(|()| stream),
-        }
+pub fn begin_to_connect(socket: Socket, address: SocketAddr) -> io::Result<mio::net::TcpStream> {
+    socket.set_nonblocking(true)?;
+    match socket.connect(&address.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        _ => Ok(mio::net::TcpStream::from_std(socket.into())),
     }
 }
 
@@ -268,7 +263,7 @@ impl Handshake {
             dialled: Some(machine),
             purpose,
             own_ip: None,
-            is_padded: purpose == Purpose::Probe,
+            is_padded: false,
             greeting: None,
             has_padding: false,
             own_nonce: random_bytes(),
@@ -277,6 +272,15 @@ impl Handshake {
             sent_chain: Chain::default(),
             received_chain: Chain::default(),
         }
+    }
+
+    pub fn padded(self) -> Self {
+        Self { is_padded: true, ..self }
+    }
+
+    /// What it means if a dialler hears no more.
+    pub fn silence(&self) -> io::Error {
+        self.greeting.map_or(io::ErrorKind::TimedOut.into(), |_| io::Error::from_raw_os_error(libc::EMSGSIZE))
     }
 
     pub fn answer(stream: &mut impl Write) -> io::Result<Self> {
@@ -500,7 +504,7 @@ mod tests {
         let endpoints = [endpoint(0, b"right"), endpoint(1, b"right")];
         let mut sockets = [(); 2].map(|()| <[UnixStream; 2]>::from(UnixStream::pair().unwrap()));
         sockets.as_flattened().iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
-        let mut sides = [Handshake::dial(1, Purpose::Probe), Handshake::answer(&mut sockets[1][0]).unwrap()];
+        let mut sides = [Handshake::dial(1, Purpose::Doors).padded(), Handshake::answer(&mut sockets[1][0]).unwrap()];
         let (mut are_open, mut left) = ([false; 2], are_lost.map(|is_lost| if is_lost { 1000 } else { u64::MAX }));
         for side in [1, 0].repeat(4) {
             are_open[side] |= sides[side].advance(&mut sockets[side][0], &endpoints[side]).unwrap().is_some();

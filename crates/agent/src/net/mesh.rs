@@ -12,11 +12,11 @@ use hashferry_protocol::{Config, Gossip, Ident, neighbours};
 use mio::{Interest, Registry, Token};
 
 use super::failed_calls::FailedCalls;
-use super::handshake::{Endpoint, Greeting, Handshake, Purpose};
+use super::handshake::{Endpoint, Greeting, Handshake, Purpose, begin_to_connect};
 use super::link::{Link, Standing, Topic};
 use super::own_addresses::{address_facing, is_own};
 use super::probe::RoundTrip;
-use super::trial;
+use super::trial::TrialCalls;
 use crate::bounds::{DIAL_COURTESY, MAX_STRANGERS};
 use crate::system;
 
@@ -59,6 +59,7 @@ pub struct Mesh {
     neighbours: Vec<u16>,
     peers: BTreeMap<u16, Peer>,
     links: BTreeMap<usize, Link>,
+    trial_calls: TrialCalls,
     /// Tokens count up from the one that the listeners share.
     listener_token: usize,
     last_token: usize,
@@ -92,6 +93,7 @@ impl Mesh {
         Ok(Self {
             peers: neighbours.iter().map(peer).collect(),
             links: BTreeMap::new(),
+            trial_calls: TrialCalls::default(),
             listener_token: first_token,
             last_token: first_token,
             unflushed: BTreeSet::new(),
@@ -161,7 +163,13 @@ impl Mesh {
     /// For how long other connections have waited for each machine. Call it once a beat.
     pub fn stalls(&mut self, now: Duration) -> BTreeMap<u16, Duration> {
         let beat = self.config.beat();
-        self.endpoint.waits.look((now, beat), |machine| trial::start(self.endpoint.clone(), machine, beat))
+        let stalls = self.endpoint.waits.look(now, beat);
+        self.trial_calls.beat(&self.endpoint, (now, beat), |stream| {
+            self.last_token += 1;
+            let interest = Interest::READABLE | Interest::WRITABLE;
+            self.registry.register(stream, Token(self.last_token), interest).map(|()| self.last_token)
+        });
+        stalls
     }
 
     /// The packets that the link to a machine has sent, and those of them that it has sent again.
@@ -211,16 +219,9 @@ impl Mesh {
         let calls = self.links.iter().filter(|(_, link)| link.dialled == Some(machine) && link.peer().is_none());
         calls.skip(1).map(|(token, _)| *token).collect::<Vec<_>>().into_iter().for_each(|token| self.close(token, now));
         let (socket, handshake) = self.endpoint.prepare_call(machine, address, Purpose::Gossip)?;
-        socket.set_nonblocking(true)?;
-        match socket.connect(&address.into()) {
-            Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
-            _ => {
-                let stream = mio::net::TcpStream::from_std(socket.into());
-                let mut link = Link::new(stream, handshake, Some(machine), now);
-                link.address = Some(address);
-                self.add(link)
-            }
-        }
+        let mut link = Link::new(begin_to_connect(socket, address)?, handshake, Some(machine), now);
+        link.address = Some(address);
+        self.add(link)
     }
 
     fn note_failed_dial(&mut self, machine: u16, address: SocketAddr, error: &io::Error) {
@@ -283,6 +284,7 @@ impl Mesh {
         if token == self.listener_token {
             return self.accept(now);
         }
+        self.trial_calls.serve(&self.endpoint, token, now);
         if let Err(error) = self.try_serve(token, now) {
             let sender = self.links.get(&token).and_then(Link::peer);
             if let Some(Ident { machine, .. }) = sender.filter(|_| Damaged::caused(&error)) {
@@ -576,6 +578,30 @@ mod tests {
         drop(mesh);
         assert_eq!(messages(&mut older), [(Gossip::Beat, true)]);
         assert!(matches!(messages(&mut newer)[..], [(Gossip::Beat, true), (Gossip::Echo(_), false)]));
+    }
+
+    #[test]
+    fn a_silence_ends_with_a_call_that_takes_many_beats() {
+        let (mut near, mut far, listener) = (mesh(), mesh(), TcpListener::bind("127.0.0.1:0").unwrap());
+        Arc::get_mut(&mut far.endpoint).unwrap().me = PEER;
+        Arc::get_mut(&mut far.config).unwrap().machine = PEER.machine;
+        near.endpoint.directory.note_proof(PEER.machine, listener.local_addr().unwrap());
+        let (wait, beat) = (near.endpoint.waits.watch_begun(PEER.machine, "a test", 0), near.config.beat());
+        (1..=3).for_each(|beats| _ = near.stalls(beats * beat));
+        drop(wait);
+        assert!((4..9).all(|beats| near.stalls(beats * beat)[&PEER.machine] == beats * beat));
+        // Only the first call is answered.
+        let (mut stream, now) = (listener.accept().unwrap().0, 9 * beat);
+        stream.set_nonblocking(true).unwrap();
+        let handshake = Handshake::answer(&mut stream).unwrap();
+        far.add(Link::new(mio::net::TcpStream::from_std(stream), handshake, None, now)).unwrap();
+        let began = std::time::Instant::now();
+        while !near.stalls(now).is_empty() {
+            assert!(began.elapsed() < AFTER_A_STALL);
+            near.serve(near.listener_token + 1, now);
+            far.serve(far.last_token, now);
+            std::thread::sleep(Duration::from_millis(1));
+        }
     }
 
     #[test]

@@ -37,9 +37,9 @@ impl Probe {
         let probe = Self { pings, findings: findings.clone() };
         let call = move |endpoint: &Endpoint, failures: usize| {
             let named = endpoint.directory.address(machine)?;
-            endpoint.ask_for_doors(machine, named, failures, timeout.into()).ok()?;
+            endpoint.ask_for_doors(machine, named, failures, timeout).ok()?;
             let way = endpoint.fabric.ways(machine)?.pick(interface.into(), 0);
-            End::new(endpoint.call_over(way, (machine, named), Purpose::Probe, timeout.into()).ok()?, timeout).ok()
+            End::new(endpoint.call_over(way, (machine, named), Purpose::Probe, timeout).ok()?, timeout).ok()
         };
         let work = move || {
             for mut end in due.iter().enumerate().filter_map(|(failures, ())| call(&endpoint, failures)) {

@@ -66,7 +66,7 @@ impl Clock {
 #[derive(Default)]
 struct Clocks {
     all: Vec<Clock>,
-    trials: BTreeMap<u16, Arc<Mutex<Trial>>>,
+    trials: BTreeMap<u16, Trial>,
     last_look: Duration,
     beat: Duration,
 }
@@ -101,11 +101,7 @@ impl Waits {
     }
 
     /// Call it once a beat. Returns the longest wait for each machine.
-    pub fn look(
-        &self,
-        (now, beat): (Duration, Duration),
-        mut start_trial: impl FnMut(u16) -> Option<Arc<Mutex<Trial>>>,
-    ) -> BTreeMap<u16, Duration> {
+    pub fn look(&self, now: Duration, beat: Duration) -> BTreeMap<u16, Duration> {
         let Clocks { all, trials, last_look, beat: known_beat } = &mut *locked(&self.clocks);
         *known_beat = beat;
         // This agent's own pause says nothing of the others.
@@ -114,9 +110,9 @@ impl Waits {
         all.retain_mut(|clock| {
             // Its owner may end a wait and then drop it, so this is read first.
             let is_dropped = Arc::get_mut(&mut clock.wait).is_some();
-            let trial = trials.get(&clock.wait.machine).map(|trial| locked(trial));
-            let has_lasted = clock.advance(time, trial.as_ref().map_or(0, |trial| trial.healings));
-            let is_kept = !is_dropped || (has_lasted && trial.is_some_and(|trial| !trial.is_through));
+            let trial = trials.get(&clock.wait.machine);
+            let has_lasted = clock.advance(time, trial.map_or(0, |trial| trial.healings));
+            let is_kept = !is_dropped || (has_lasted && trial.is_some_and(|trial| !trial.is_through()));
             if is_kept && has_lasted {
                 let longest = longest.entry(clock.wait.machine).or_default();
                 *longest = clock.silence.max(*longest);
@@ -124,9 +120,17 @@ impl Waits {
             is_kept
         });
         let silent = longest.iter().filter(|(_, silence)| **silence >= BEATS_BEFORE_A_TRIAL * beat);
-        let mut trial_of = |machine| Some((machine, trials.remove(&machine).or_else(|| start_trial(machine))?));
-        *trials = silent.filter_map(|(machine, _)| trial_of(*machine)).collect();
+        *trials = silent.map(|(machine, _)| (*machine, trials.remove(machine).unwrap_or_default())).collect();
         longest
+    }
+
+    /// The machines that are to be called, ascending, each with whether its last calls have failed.
+    pub fn on_trial(&self) -> Vec<(u16, bool)> {
+        locked(&self.clocks).trials.iter().map(|(machine, trial)| (*machine, trial.has_failed())).collect()
+    }
+
+    pub fn update_trial(&self, machine: u16, update: impl FnOnce(&mut Trial)) {
+        locked(&self.clocks).trials.get_mut(&machine).map(update);
     }
 
     /// What has been awaited from a machine for longer than `least`.
@@ -139,15 +143,14 @@ impl Waits {
 
     /// What has become of the padded calls to a machine, unless they get through.
     pub fn failed_calls(&self, machine: u16) -> Option<String> {
-        let trial = locked(&self.clocks).trials.get(&machine)?.clone();
-        let trial = locked(&trial);
-        Some(trial.failed_calls.to_string()).filter(|calls| !calls.is_empty() && !trial.is_through)
+        let clocks = locked(&self.clocks);
+        let trial = clocks.trials.get(&machine)?;
+        Some(trial.failed_calls.to_string()).filter(|_| trial.has_failed())
     }
 
     /// The agent has ended, so nobody needs to call any more.
     pub fn close(&self) {
         self.is_closed.store(true, Relaxed);
-        locked(&self.clocks).trials.clear();
     }
 
     pub fn is_closed(&self) -> bool {
@@ -180,12 +183,9 @@ mod tests {
 
         /// Looks after a beat in which any call has passed, or failed. Returns the seconds of silence.
         fn beat(&mut self, do_calls_pass: bool) -> u64 {
-            for trial in locked(&self.waits.clocks).trials.values() {
-                locked(trial).is_through = do_calls_pass;
-                locked(trial).note(Way::ByName, do_calls_pass);
-            }
+            self.waits.update_trial(3, |trial| trial.note(Way::ByName, do_calls_pass));
             self.now += BEAT;
-            self.waits.look((self.now, BEAT), |_| Some(Arc::default())).get(&3).map_or(0, Duration::as_secs)
+            self.waits.look(self.now, BEAT).get(&3).map_or(0, Duration::as_secs)
         }
 
         fn beats<const COUNT: usize>(&mut self, do_calls_pass: bool) -> [u64; COUNT] {
