@@ -106,7 +106,8 @@ fn read_status(dir: &Path, most_parts: usize) -> Result<Status, Error> {
     files.retain(|(_, file)| !(has_ended(file) && (1..committed).contains(&file.status.epoch)));
     let newest = files.into_iter().max_by_key(|(modified, _)| *modified);
     let status = newest.map(|(_, file)| file.status).or(record.map(|record| Status::stopped(0, record.machines)));
-    let mut status = status.ok_or_else(|| unknown(format!("{} holds no job", dir.display())))?;
+    let no_job = || first_read_error(&folders).unwrap_or_else(|| unknown(format!("{} holds no job", dir.display())));
+    let mut status = status.ok_or_else(no_job)?;
 
     let paths: Vec<_> = folders.iter().map(|folder| folder.path.clone()).collect();
     status.state = match (lock::is_any_held(&paths), status.state) {
@@ -124,6 +125,14 @@ fn read_status(dir: &Path, most_parts: usize) -> Result<Status, Error> {
     let bytes: u64 = paths.iter().map(|path| bytes_in(path)).sum();
     status.disk_bytes = (u128::from(bytes) * u128::from(parts) / paths.len() as u128) as u64;
     Ok(status)
+}
+
+/// A folder that cannot be read is not empty.
+fn first_read_error(folders: &[Folder]) -> Option<Error> {
+    folders.iter().flat_map(|folder| [LEDGER, STATUS].map(|name| folder.path.join(name))).find_map(|path| {
+        let error = fs::read(&path).err().filter(|error| error.kind() != io::ErrorKind::NotFound)?;
+        Some(Error::new(ErrorKind::Failed, format!("{} could not be read: {error}", path.display())))
+    })
 }
 
 /// Each file counts with all of its blocks. Otherwise a disk would seem to shrink as the job stores files there.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hashferry_store::{Commit, Epoch, Record, Seat};
+use hashferry_store::{Commit, Epoch, Lineage, Record, Seat};
 
 use super::Config;
 use super::message::Report;
@@ -36,6 +36,18 @@ pub fn newest<'a>(reports: &[&'a Report]) -> Option<Folder<'a>> {
     let run = newest_where(&Seat::has_history).map(|folder| folder.seat.tenure.run);
     let run = run.or_else(|| likeliest_run(reports));
     newest_where(&|seat| seat.has_history() || (seat.record.is_some() && run.is_none_or(|run| run == seat.tenure.run)))
+}
+
+/// A folder's line, as far back as these machines have told it.
+pub fn whole_line(seat: &Seat, reports: &[&Report]) -> Lineage {
+    let told = reports.iter().filter_map(|report| report.whole_line.as_ref());
+    told.fold(seat.lineage.clone(), |line, told| line.with_past(told))
+}
+
+/// The machine to ask, if the newest line is too long for a ledger.
+pub fn line_teller<'a>(reports: &[&'a Report]) -> Option<&'a Report> {
+    let able = reports.iter().copied().filter(|report| report.standing.line_excess > 0);
+    able.max_by_key(|report| (report.standing.record, report.standing.line_excess))
 }
 
 /// Of runs that have no history: the one that is under way, or else the one with most folders.

@@ -116,6 +116,8 @@ impl Member {
                 return self.end(Ending { verdict: Err(error), has_quorum: false }, actions);
             }
         }
+        let is_teller = directive.line_teller == Some(self.config.machine);
+        self.report.whole_line = is_teller.then(|| self.report.standing.whole_line.clone());
         self.report.recap.take_if(|_| !directive.lacks_ranks);
         let count = |setback: &Option<Setback>| setback.as_ref().map(|setback| setback.count);
         let goes_on_without_us = directive.epoch.is_some() && directive.epoch != self.entered;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_control::{Forecast, Order, Stats};
-use hashferry_store::{Adoption, Commit, Epoch, Findings, FoundRecap, Point, Recap, Stake, Standing};
+use hashferry_store::{Adoption, Commit, Epoch, Findings, FoundRecap, Lineage, Point, Recap, Stake, Standing};
 use serde::{Deserialize, Serialize};
 
 use super::health::{Sentence, Sickness};
@@ -132,6 +132,8 @@ pub struct Directive {
     pub waiting: Option<Culprit>,
     /// Some ranks of the last commit are on no machine that is here, and the job may build again.
     pub lacks_ranks: bool,
+    /// The machine that is to report its whole line of history.
+    pub line_teller: Option<u16>,
     /// What building again would take. Each record is stored with it.
     pub stake: Stake,
     /// The machines that slow the job down, or are on probation for that.
@@ -271,6 +273,8 @@ pub struct Report {
     pub is_disk_hung: bool,
     /// Its launcher's, while the job lacks ranks.
     pub recap: Option<Recap>,
+    /// While the leader asks for it.
+    pub whole_line: Option<Lineage>,
     pub work: Option<Work>,
     pub loan: Option<Box<Loan>>,
 }

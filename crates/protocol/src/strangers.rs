@@ -57,8 +57,8 @@ fn unproven_descent(newer: &Seat, line: &Lineage, older: &Seat) -> Option<Clash>
 }
 
 impl<'a> Yardstick<'a> {
-    fn new(config: &'a Config, folder: Folder<'a>) -> Self {
-        Self { config, folder, line: line_of(folder.seat) }
+    fn new(config: &'a Config, folder: Folder<'a>, reports: &[&Report]) -> Self {
+        Self { config, folder, line: census::whole_line(folder.seat, reports).then(folder.seat.commit()) }
     }
 
     fn clash(&self, other: &Seat) -> Option<Clash> {
@@ -139,14 +139,14 @@ fn explain(config: &Config, strangers: &[Folder<'_>], others: &[Folder<'_>], cla
 pub fn intruders(config: &Config, reports: &[&Report], mustering: Option<Epoch>) -> Vec<(u16, String)> {
     let warm = || census::folders(reports).filter(|folder| folder.seat.is_warm);
     let Some(newest) = warm().max_by_key(|folder| folder.seat.record) else { return Vec::new() };
-    let mut yardstick = Yardstick::new(config, newest);
+    let mut yardstick = Yardstick::new(config, newest, reports);
     let mut strangers = yardstick.strangers(reports);
     let hosts = strangers.chunk_by(|(one, _), (other, _)| one.reader == other.reader).count();
     // Then the warm one is left over from an earlier launch.
     if config.is_majority(hosts)
         && let Some((newest, _)) = strangers.iter().max_by_key(|(folder, _)| folder.seat.record)
     {
-        yardstick = Yardstick::new(config, *newest);
+        yardstick = Yardstick::new(config, *newest, reports);
         strangers = yardstick.strangers(reports);
     }
     // A copy of the job that has run on by itself may have all of the job's commits. An old report would be unaware
@@ -173,7 +173,7 @@ pub fn intruders(config: &Config, reports: &[&Report], mustering: Option<Epoch>)
 /// Refuses folders that are not all of one history.
 pub fn check(config: &Config, reports: &[&Report]) -> Result<(), Error> {
     let Some(newest) = census::newest(reports) else { return Ok(()) };
-    let mut strangers = Yardstick::new(config, newest).strangers(reports);
+    let mut strangers = Yardstick::new(config, newest, reports).strangers(reports);
     if strangers.is_empty() {
         // Folders that have only gone back look the same, so this is left for when neither name nor line can tell.
         let line = line_of(newest.seat);

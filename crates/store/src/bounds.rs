@@ -30,7 +30,7 @@ pub const MAX_IO_THREADS: usize = 16;
 /// Threads that verify a commit. They outrun any disk.
 pub const MAX_VERIFIERS: usize = 4;
 
-/// How many attempts back a returning machine's last commit can be placed. They must fit in a copy of the ledger.
+/// How many attempts of its line a ledger holds. They must fit in a copy of it.
 pub const MAX_LINEAGE: usize = 32;
 
 /// The ranks' edits go to one more file for each so many bytes that they have. Less is not worth another sync.

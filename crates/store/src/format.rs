@@ -3,10 +3,13 @@
 //! A frame is a little-endian `u32` length, a `u32` CRC-32, then that many bytes of postcard. Each checksum
 //! continues from the one before it, so a frame is valid only behind its own parent.
 
+use std::io;
+
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Epoch;
+use super::disk::Folder;
 
 /// Changes whenever a folder of an earlier release could be misread.
 pub const FORMAT_VERSION: u32 = 1;
@@ -30,6 +33,22 @@ impl Label {
 /// The checksum of the last frame written or read.
 #[derive(Clone, Copy, Default)]
 pub struct Chain(u32);
+
+impl Folder {
+    /// Reads a file of one frame. `None` if that is damaged.
+    pub(crate) fn read_frame<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
+        let file = self.open(name, false)?;
+        let mut bytes = vec![0; file.bytes()? as usize];
+        file.read_at(&mut bytes, 0)?;
+        Ok(Chain::default().pop(&mut &bytes[..]))
+    }
+
+    pub(crate) fn write_frame(&self, name: &str, content: &impl Serialize) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        Chain::default().push(&mut bytes, content);
+        self.replace(name, |file| file.write_at(&bytes, 0)).map(drop)
+    }
+}
 
 impl Chain {
     pub fn push(&mut self, onto: &mut Vec<u8>, value: &impl Serialize) {

@@ -8,6 +8,7 @@ use super::format::{Chain, Label};
 use super::index::{Entry, IndexReader, Places, places};
 use super::inventory::Inventory;
 use super::ledger::Ledger;
+use super::lineage::LINEAGE;
 use super::provisional::{LOCAL_SAVE, PROVISIONAL};
 use super::recap::RECAP;
 use super::segment::{SegmentId, Streams};
@@ -16,8 +17,9 @@ use crate::bounds::TIDY_SLACK_BYTES;
 use crate::write_speed::SCRATCH;
 
 /// The files with fixed names, besides the ledger. Only earlier releases write `sources` and `shards`.
-const OTHER_FILES: [&str; 12] = [
+const OTHER_FILES: [&str; 13] = [
     INDEX,
+    LINEAGE,
     LOCAL_SAVE,
     PROVISIONAL,
     RECAP,

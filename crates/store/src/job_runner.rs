@@ -16,6 +16,7 @@ use super::garbage;
 use super::index::IndexWriter;
 use super::inventory::{Inventory, Unread};
 use super::ledger::Ledger;
+use super::lineage::Lineage;
 use super::live::{Point, Store};
 use super::local_save::LocalSave;
 use super::origin::Origin;
@@ -97,6 +98,11 @@ pub struct Standing {
     pub local_save: Option<Box<Provisional>>,
     /// Its own folder, and those that it has inherited.
     pub seats: Vec<Seat>,
+    /// That of the newest of those. It travels only if the leader asks for it.
+    #[serde(skip)]
+    pub whole_line: Lineage,
+    /// Its [`Lineage::excess`].
+    pub line_excess: usize,
     /// A sign that the job has run before, though this machine has no record of it.
     pub lost_history: Option<String>,
 }
@@ -120,6 +126,7 @@ pub struct JobRunner {
     orphans: BTreeMap<u16, Ledger>,
     /// All such folders. One that has lost its ledger may still hold ranks.
     inherited: Vec<u16>,
+    whole_line: Lineage,
     lost_history: Option<String>,
     /// The last that this runner has made.
     adoption: Option<Arc<Adoption>>,
@@ -166,6 +173,9 @@ impl JobRunner {
         }
         let (ledger, flushed_bytes) = (ledger.unwrap_or_default(), written_bytes.load(Relaxed));
         let surveyed = Inventory::default();
+        let newest = orphans.iter().filter(|(_, orphan)| orphan.record > ledger.record).max_by_key(|(_, it)| it.record);
+        let (number, newest) = newest.unwrap_or((&machine, &ledger));
+        let whole_line = newest.lineage.with_past(&Lineage::read(&folder.sibling(*number)));
         Ok((
             Self {
                 provisional: Provisional::read(&folder, PROVISIONAL).map_err(|error| Unread::from(&error)),
@@ -176,6 +186,7 @@ impl JobRunner {
                 ledger,
                 orphans,
                 inherited,
+                whole_line,
                 lost_history,
                 adoption: None,
                 was_watched: false,
@@ -219,6 +230,8 @@ impl JobRunner {
             unread_name: self.provisional.clone().err().map(Box::new),
             local_save: self.local_save.map(Box::new),
             seats,
+            whole_line: self.whole_line.clone(),
+            line_excess: self.whole_line.excess(),
             lost_history: self.lost_history.clone(),
         }
     }
@@ -250,6 +263,9 @@ impl JobRunner {
             Job::Record(record, _) if !self.ledger.accept(record) => Done::Refused,
             Job::Adopt(adoption) => {
                 adoption.recap.iter().try_for_each(|recap| recap::write(&self.folder, recap))?;
+                if adoption.lineage.excess() > 0 {
+                    adoption.lineage.write(&self.folder)?;
+                }
                 self.adopt(adoption);
                 self.ledger.write(&self.folder)?;
                 // The commit has proved whole without whatever the index does not name.
@@ -443,7 +459,7 @@ impl JobRunner {
         let ledger = &mut self.ledger;
         // If the attempt undoes a reported commit, the user has allowed that.
         ledger.reported = ledger.reported.filter(|reported| !adoption.lineage.bypasses(*reported));
-        ledger.lineage = adoption.lineage.clone();
+        (ledger.lineage, self.whole_line) = (adoption.lineage.recent(), adoption.lineage.clone());
         // Other folders have stood in for the slot that could not be read.
         ledger.unread = None;
         // With this record, a folder that has missed the fence would pass for one that has not.

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use super::disk::Folder;
 use super::error::proves_damage;
-use super::format::Chain;
 use super::inventory::Unread;
 
 pub const RECAP: &str = "recap";
@@ -19,16 +18,10 @@ pub type Recap = Arc<Vec<Vec<u8>>>;
 pub type FoundRecap = Result<Option<Recap>, Box<Unread>>;
 
 pub fn read(folder: &Folder) -> FoundRecap {
-    let read = folder.open(RECAP, false).and_then(|file| {
-        let mut bytes = vec![0; file.bytes()? as usize];
-        file.read_at(&mut bytes, 0)?;
-        Ok(Chain::default().pop(&mut &bytes[..]))
-    });
+    let read = folder.read_frame(RECAP);
     read.or_else(|error| if proves_damage(&error) { Ok(None) } else { Err(Box::new(Unread::from(&error))) })
 }
 
 pub fn write(folder: &Folder, recap: &Recap) -> io::Result<()> {
-    let mut bytes = Vec::new();
-    Chain::default().push(&mut bytes, recap);
-    folder.replace(RECAP, |file| file.write_at(&bytes, 0)).map(drop)
+    folder.write_frame(RECAP, recap)
 }

@@ -84,12 +84,15 @@ impl Server {
             job.observable = Vec::new();
         }
         let source = Source { file, path: path.clone(), timeout: launch.timeout, first };
+        let has_commits = launch.pace != Pace::Never;
         let read = move || {
             if let Err(error) = reader.serve(source, job, &sender, &answers, &recap) {
                 let what = format!("cannot read {}", path.display());
                 reader.replies().broken.get_or_insert(hashferry_agent::blame(&what, &error, ErrorKind::Usage));
             }
             reader.replies().is_reading = false;
+            let last_request = reader.replies().last_request.take().filter(|_| !has_commits);
+            let _ = last_request.map(|request| sender.send(request));
         };
         spawn("points", read).map_err(cannot_start)?;
         Ok(Some((server, receiver)))

@@ -38,7 +38,12 @@ impl Admission {
         let fits =
             if is_pooled { Fit::new(sizer, count.as_ref(), &setting.with_endless_room()).fits() } else { fit.fits() };
         if !is_finished && fits == Some(false) {
-            fit.verdict().inspect_err(|error| hashferry_agent::tell_refusal(launch, mode.serve, error))?;
+            // The others would take a lack of memory for the end of their trial.
+            let kind =
+                if fit.prediction.peak_bytes() > fit.budget_bytes { ErrorKind::Budget } else { ErrorKind::Limit };
+            let tell =
+                |error: &Error| hashferry_agent::tell_refusal(launch, mode.serve, &Error { kind, ..error.clone() });
+            fit.verdict().inspect_err(tell)?;
         }
         let need_bytes = (fits == Some(true)).then(|| fit.prediction.peak_bytes());
         let mode = Mode { need_bytes, ..mode };

@@ -450,6 +450,7 @@ impl Attempt {
         let continued = commit.filter(|commit| commit.processes == self.config.processes);
         self.resumed_from_safe_point = continued.map_or(0, |commit| commit.safe_point);
         self.resumed_from_round = commit.map_or(0, |commit| commit.round);
+        directive.line_teller = None;
         directive.experience.has_seen_start |= commit.is_none();
         let fruitful = commit.map_or(0, |commit| commit.epoch.counter);
         self.fruitless = self.epoch.counter.saturating_sub(fruitful + 1).try_into().unwrap_or(u32::MAX);

@@ -31,7 +31,7 @@ use super::patience::Patience;
 use super::placement::{Sharing, homes};
 use super::recovery::{self, Ruling};
 use super::slowness::Slowness;
-use super::{Config, blame, strangers};
+use super::{Config, blame, census, strangers};
 use crate::bounds::{PROBATION_TIMEOUTS, back_off};
 use crate::{Culprit, Error, ErrorKind, Fault};
 
@@ -409,6 +409,11 @@ impl Leader {
         }
         let suspect = self.directive.setback.as_ref().map(|setback| setback.culprit.machine);
         let (excused, cut_off) = self.choose_sound_members(&mut here, suspect, now);
+        let teller = census::line_teller(&here);
+        self.directive.line_teller = teller.map(|report| report.from.machine);
+        if teller.is_some_and(|report| report.whole_line.is_none()) {
+            return Turn::Stay;
+        }
         let machines: Vec<_> = here.iter().map(|report| report.from.machine).collect();
         let away: Vec<_> = (0..config.machines()).filter(|machine| machines.binary_search(machine).is_err()).collect();
         // The links of a machine that comes back need a moment too.
@@ -467,16 +472,23 @@ impl Leader {
         let why = too_few.cloned().or_else(|| recovery::why_wait(config, &here));
         let mut culprit = self.first_away(&away, why.as_ref());
         culprit.detail.extend(self.why_no_rebuild(&here).map(|why| format!("; {why}")));
-        // Each timeout spent waiting stands for a restart that is not made.
-        let patience = config.timeout.saturating_mul(self.restarts_left().saturating_add(1));
-        let is_overdue = now
-            - self.since.max(self.membership.woke.max(self.membership.outage_end()).unwrap_or_default())
-            >= patience;
-        let refusal_of = |machine: &u16| Some((*machine, here.iter().find_map(|report| report.refusals.get(machine))?));
+        let refusal_of =
+            |machine: &u16| Some((*machine, here.iter().find_map(|report| report.refusals.get(machine))?.clone()));
         let is_new_launch = here.iter().all(|report| report.last_epoch == 0);
         let is_refused = matches!(ruling, Ruling::Wait) && away.iter().all(|away| refusal_of(away).is_some());
         self.refused_since = (is_new_launch && is_refused).then(|| self.refused_since.unwrap_or(now));
-        if let Some((machine, refusal)) = away.iter().find_map(refusal_of) {
+        self.wait_for(culprit, away.iter().find_map(refusal_of), now)
+    }
+
+    /// Says whom the job waits for, or gives up. `refusal` is that of a machine which is away.
+    fn wait_for(&mut self, mut culprit: Culprit, refusal: Option<(u16, Error)>, now: Duration) -> Turn {
+        let config = &*self.config;
+        // Each timeout spent waiting stands for a restart that is not made.
+        let patience = config.timeout.saturating_mul(self.restarts_left().saturating_add(1));
+        let since =
+            self.membership.woke.into_iter().chain(self.membership.outage_end()).fold(self.since, Duration::max);
+        let is_overdue = now - since >= patience;
+        if let Some((machine, refusal)) = refusal {
             // A script may try again there with more memory. A job that has committed never stops for memory.
             let (host, is_final) =
                 (config.host(machine), self.refused_since.is_some_and(|since| now - since >= config.timeout));
@@ -597,6 +609,10 @@ impl Leader {
         let machine = away.first().or(smallest).copied().unwrap_or(config.machine);
         let mut culprit =
             known.cloned().unwrap_or_else(|| config.lost_machine(&Layout::home(config), machine, round, Fault::Absent));
+        if away.is_empty() && smallest.is_some() {
+            (culprit.fault, culprit.detail) =
+                (Fault::Stalled, "all machines are there, and its own is the smallest".into());
+        }
         if away.len() > 1 {
             culprit.detail += &format!("; the machines away are {}", config.name_hosts(away));
         }

@@ -74,15 +74,16 @@ impl World {
 
     /// Judges the first word that an attempt builds again, which is its leader's.
     pub fn check_rebuild(&mut self, leader: u16, epoch: Epoch) -> Checked {
+        if self.config.rebuild == Rebuild::Never || self.config.shared_storage {
+            return Err(format!("{epoch:?} builds again, though it must keep its commit"));
+        }
         if !self.absences.checked.insert(epoch) {
             return Ok(());
         }
         let (agent, config) = (self.agents[usize::from(leader)].as_ref().expect("it speaks"), &self.config);
-        let (layout, directive) = (&agent.crew.as_ref().map(|crew| crew.layout.clone()), agent.node.directive());
         let mut crews = self.agents.iter().flatten().filter_map(|agent| agent.crew.as_ref());
-        let Some(layout) = layout.clone().or_else(|| Some(crews.find(|it| it.epoch == epoch)?.layout.clone())) else {
-            return Ok(());
-        };
+        let crew = crews.find(|crew| crew.epoch == epoch).ok_or(format!("{epoch:?} builds again with no member"))?;
+        let (layout, directive) = (&crew.layout, agent.node.directive());
         let most = if config.rebuild == Rebuild::IfQuick {
             u32::MAX
         } else {
@@ -97,7 +98,6 @@ impl World {
         };
         let room_bytes: u64 = layout.members.iter().map(|machine| self.config_of(*machine).means.room_bytes).sum();
         let faults = [
-            (config.rebuild == Rebuild::Never || config.shared_storage, "it must keep its commit"),
             (room_bytes < config.processes.into(), "it cannot fit"),
             (self.now - self.absences.reader_seen > 2 * slack, "its reader is away"),
             (layout.away(config.machines()).iter().any(is_late), "no majority has waited as long as the work took"),

@@ -20,6 +20,7 @@ fn if_both_ends_of_a_cut_have_an_only_copy_the_one_that_is_left_out_hands_its_ov
         let mut world = running(5, |world| (world.config.max_restarts, _) = (10, world.rng.seed(seed)));
         // Machine 0 keeps the copies of both.
         world.cut_apart(2, 4);
+        world.agent(2).unwrap().node.note_stalls([(4, TIMEOUT)].into());
         world.kill(0);
         assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8);
     }

@@ -58,7 +58,7 @@ fn the_same_holds_when_a_rack_is_lost() {
 
 #[test]
 fn any_rack_may_follow_a_lost_machine_though_each_knows_only_its_own_rack() {
-    const RACKS: [u16; 12] = [0, 0, 0, 0, 2, 2, 2, 2, 1, 1, 1, 1];
+    const RACKS: [u16; 12] = [0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2, 2];
     for (first, rack) in [1, 6, 11].into_iter().flat_map(|first| (0..3).map(move |rack| (first, rack))) {
         let mut world = running(12, |world| {
             (world.config.processes, world.config.max_restarts, world.own_racks) = (36, 5, RACKS.into());

@@ -217,6 +217,45 @@ fn a_copy_that_has_run_on_beyond_the_reach_of_its_line_is_refused() {
     world.refuse(&[0, 1], ErrorKind::Usage, &["two histories", "job/machine-0 on host0", "job/machine-1 on host1"]);
 }
 
+/// A resize lets the short job run again, so each of these launches makes commits.
+fn outgrow_the_ledgers_line(world: &mut World, machines: &[u16]) {
+    (world.config.resize, world.config.take_over) = (true, true);
+    for launch in 1..=36 {
+        world.config.processes = 6 + launch % 2;
+        world.boot_these(machines);
+        world.verdict().unwrap().unwrap();
+    }
+}
+
+#[test]
+fn a_clone_on_most_machines_is_refused_however_long_it_has_run_but_a_machine_away_as_long_catches_up() {
+    let (mut world, mut twin) = with_a_twin(3, 0);
+    world.boot_all();
+    world.commit_more(2);
+    world.wait(millis(50)).unwrap();
+    world.all().for_each(|machine| world.kill(machine));
+    outgrow_the_ledgers_line(&mut twin, &[1, 2]);
+    [1, 2].into_iter().for_each(|machine| world.put_in(machine, &twin.back_up(machine)));
+    world.refuse(&[0, 1, 2], ErrorKind::Usage, &["two histories", "job/machine-0 on host0"]);
+    twin.succeed(None);
+    assert!(twin.files.lock().unwrap().contents().contains_key(&folder_of(0).join("lineage")));
+}
+
+/// Machine 1 misses the enrolment of a new folder, so its own has no vote, though the two that are lost were no majority.
+#[test]
+#[should_panic = "have lost their folders"]
+fn known_issue_a_whole_commit_resumes_though_disks_are_lost_while_a_folder_has_no_vote() {
+    let mut world = running(5, few_restarts);
+    world.lose_power(1);
+    world.commit_more(2);
+    world.destroy(2);
+    world.boot(2);
+    world.commit_more(6);
+    world.black_out();
+    [3, 4].into_iter().for_each(|machine| world.destroy(machine));
+    world.succeed(None);
+}
+
 impl World {
     fn change_ledger(&mut self, machine: u16, change: impl FnOnce(&mut Ledger)) {
         let disk = MemoryDisk { files: self.files.clone(), only: None, fuse: Arc::new(u64::MAX.into()) };

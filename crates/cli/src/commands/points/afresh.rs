@@ -131,6 +131,7 @@ impl Server {
             }
         }
         unread.map_or(Ok(()), Err)?;
+        self.replies().last_request = Some(dialogue.last_request());
         self.replies().lacks_step = dialogue.lacks_step();
         if dialogue.lacks_operator() {
             let why = "the operator that the last answer names could not be made again; give a larger --memory";

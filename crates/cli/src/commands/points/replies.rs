@@ -98,6 +98,8 @@ pub struct Replies {
     pub lacks_step: bool,
     /// This launch has reported a committed round.
     pub has_committed: bool,
+    /// What ranks without commits must be told once all lines are answered.
+    pub last_request: Option<Vec<u8>>,
     /// Why no more points are taken, if that is not the end of the input.
     pub broken: Option<Error>,
     /// Why a reply could not be printed. No later one is, and the job stops.

@@ -308,3 +308,27 @@ fn a_drain_is_refused_if_the_others_lack_the_files_for_its_ranks() {
     cluster.scratch.run("drain --dir disk-2").expect(1, &["open files"]);
     ask(cluster.reader(), POINT);
 }
+
+#[test]
+fn a_host_that_lacks_disk_is_not_said_to_lack_memory() {
+    let scratch = super::scratch();
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    mounts.run("mkdir disk-1 && mount -t tmpfs -o size=64k small disk-1");
+    let start = |machine| {
+        let place = format!("--hosts 127.0.0.[1-2] --port 7431 --machine {machine} --dir disk-{machine}/state");
+        let solve = format!("solve ising-ring.json -n 2 {TIMEOUT} {place}");
+        mounts.start_after("export HASHFERRY_SECRET='a secret of the tests'", &solve)
+    };
+    let mut sound = start(0);
+    sound.wait_for_log("waiting");
+    start(1).finish().expect(3, &["too little disk"]);
+    let log = sound.finish().expect(3, &["too little disk"]).stderr;
+    assert!(!log.contains("does not fit in memory"), "{log}");
+}
+
+#[test]
+fn status_does_not_take_a_folder_that_cannot_be_read_for_an_empty_one() {
+    let scratch = Scratch::new();
+    std::fs::create_dir_all(scratch.path("state/machine-0/ledger")).unwrap();
+    scratch.run("status --dir state").expect(1, &["machine-0/ledger could not be read"]);
+}

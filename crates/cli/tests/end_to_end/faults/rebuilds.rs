@@ -187,6 +187,19 @@ fn a_job_without_commits_builds_again_as_often_as_it_answers_a_line_in_between()
     }
 }
 
+#[test]
+fn it_ends_with_the_counts_of_its_last_step_though_its_ranks_have_restarted_since() {
+    let scratch = super::scratch();
+    scratch.vary("ising-ring.json", "job.json", json!({"gradient": false}));
+    let mut run = scratch.start("solve job.json -n 2 --points - --no-commit --json");
+    run.next_json();
+    let reply = ask(&mut run, STEP);
+    run.rank(1).signal(Signal::KILL);
+    run.wait_for_log("restart 1");
+    let result: Value = run.finish().expect(0, &[]).stdout.lines().last().unwrap().parse().unwrap();
+    assert_eq!([&result["terms"], &result["pairs"]], [&reply["terms"], &reply["pairs"]]);
+}
+
 /// A scratch folder with the served folders that 396046d6 left on five hosts. See `tests/folders/README.md`.
 fn stored_on_five_hosts() -> Scratch {
     let (scratch, store) = (Scratch::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/folders/396046d6"));

@@ -315,6 +315,11 @@ impl<'a> Dialogue<'a> {
         matches!(self.place, Place::Before(_))
     }
 
+    /// The request that ends a job without commits, whose ranks lose the notes at each restart.
+    pub fn last_request(&self) -> Vec<u8> {
+        request(&[], &Order::Finish(self.notes.counts))
+    }
+
     /// Why the input has not been carried out, if it ends here.
     pub fn doubt(&self) -> Option<String> {
         self.place.doubt()

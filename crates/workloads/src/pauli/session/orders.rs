@@ -92,6 +92,8 @@ pub enum Order {
     Other { circuit: Vec<u8>, all_zeros_ask: bool },
     /// Note, in ranks that start anew, that the answers which were stored without a mark follow earlier rules.
     RestoreEarlierRules,
+    /// End with these terms and pairs. It gets no answer, so ranks that restart without their notes are given it again.
+    Finish([u64; 2]),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -19,6 +19,7 @@ pub struct Servant<'a> {
     unkept: Option<Option<Draft>>,
     /// Of the job's own gates.
     own: Whole,
+    last_counts: Option<[u64; 2]>,
 }
 
 /// Carries out orders until there are no more. The answer has the counts of the circuit as it has grown.
@@ -26,6 +27,9 @@ pub fn serve(world: &mut World, reader: &Reader, propagator: Propagator<Strings>
     let mut servant = Servant::new(reader, propagator);
     while let Some((id, request)) = next_request(world)? {
         let report = servant.obey(world, request)?;
+        if servant.last_counts.is_some() {
+            break;
+        }
         if world.rank() == 0 {
             world.answer(id, &postcard::to_stdvec(&report).expect("plain data serialises"))?;
         }
@@ -36,7 +40,7 @@ pub fn serve(world: &mut World, reader: &Reader, propagator: Propagator<Strings>
         propagator.read_notes(world, propagator.notes_bytes().saturating_sub(COUNTS_BYTES as u64), COUNTS_BYTES)?;
     note_own_points_done(world)?;
     propagator.commit(world)?;
-    let [terms, pairs] = last_counts(counts.try_into().unwrap_or_default());
+    let [terms, pairs] = servant.last_counts.unwrap_or(last_counts(counts.try_into().unwrap_or_default()));
     publish(world, Summary { terms, pairs, seconds: 0.0 }, Findings::default())
 }
 
@@ -45,7 +49,7 @@ impl<'a> Servant<'a> {
         propagator.begin_serving();
         let mut own = Whole { gain: 1.0, all_zeros_ask: false };
         propagator.expect_parts(own.gain, |strings| own.all_zeros_ask = strings.all_zeros_ask);
-        Self { reader, propagator, unkept: None, own }
+        Self { reader, propagator, unkept: None, own, last_counts: None }
     }
 
     pub fn obey(&mut self, world: &mut World, Request { point, growth }: Request) -> Result<Report> {
@@ -89,6 +93,10 @@ impl<'a> Servant<'a> {
                 self.propagator.write_notes(world, start, &bytes)?;
                 // Notes begin with the answer at the job's own point, which was its trial.
                 note_own_points_done(world).map(|()| Report::Done)
+            }
+            Order::Finish(counts) => {
+                self.last_counts = Some(counts);
+                Ok(Report::Done)
             }
             Order::RestoreEarlierRules => {
                 self.propagator.inherit_earlier_rules();

@@ -100,7 +100,8 @@ pub struct Notes {
     pub earlier_rules: bool,
     answers: HashMap<Question, Found>,
     steps: usize,
-    counts: [u64; 2],
+    /// The terms and the pairs of the latest circuit.
+    pub counts: [u64; 2],
     point_bytes: usize,
 }
 

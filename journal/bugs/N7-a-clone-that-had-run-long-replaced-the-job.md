@@ -1,0 +1,17 @@
+# A clone that had run for long replaced the job
+
+**Found by** a model that wrote none of the code, reading what the manual called limits.
+
+**How it showed.** A snapshot was cloned, and made commits in over 32 attempts. If most hosts were then given its folders, the job's own folders caught up with it, and their commits since the snapshot were gone.
+
+**Cause.** A ledger holds only the last 32 attempts of its line. Beyond those, a folder of another history looked like one that had been away.
+
+**Fix.** A longer line is kept in the file `lineage`, which each adoption writes. The leader asks the machine with the newest record for it before each attempt, and judges the other folders by that.
+If every report carried it, a thousand hosts would send it at each beat. Refusing all unproven descent would have turned away hosts that were only away for long.
+
+What an earlier release has cut off a line cannot come back. A new build also starts the line anew, so a clone that has built again is still followed.
+Two folders that go back unseen [have no fix](L6-a-disk-that-goes-back-votes.md).
+
+**Cost.** From the 33rd attempt that has committed, each start takes one more round trip and one more synced file, of about 16 bytes for each attempt.
+
+**Test.** `a_clone_on_most_machines_is_refused_however_long_it_has_run_but_a_machine_away_as_long_catches_up`, in `crates/protocol/src/simulation/votes.rs`.
