@@ -1092,7 +1092,7 @@ hf_status hf_add_tape_replay(struct hf_world *world,
 // Forgets all layers. Collective, and within a step.
 hf_status hf_add_tape_clear(struct hf_world *world, struct hf_add_tape *tape);
 
-// Frees a tape, or NULL. Its layers stay retained unless it was cleared.
+// Frees a tape, or NULL. Its layers go when a step next begins or ends.
 void hf_add_tape_free(struct hf_add_tape *tape);
 
 // Declares an empty tape, for terms that `hash` gives their owners. Collective. Values are as for
@@ -1145,7 +1145,7 @@ hf_status hf_pair_tape_results(const struct hf_pair_tape *tape, struct hf_pair_r
 // Forgets all layers, so that others can be recorded. Collective, and within a step.
 hf_status hf_pair_tape_clear(struct hf_world *world, struct hf_pair_tape *tape);
 
-// Frees a tape, or NULL. Its layers stay retained unless it was cleared.
+// Frees a tape, or NULL. Once it is compiled, its layers go with it.
 void hf_pair_tape_free(struct hf_pair_tape *tape);
 
 // Marks a place from which the solver can resume, given these regions and its layers. Collective, but it mostly

@@ -35,6 +35,10 @@ impl Reel {
         Layer(run.handles.start + index - run.first_index)
     }
 
+    pub fn handles(&self) -> Vec<Range<u64>> {
+        self.runs.iter().map(|run| run.handles.clone()).collect()
+    }
+
     /// Keeps the first `len` layers, and frees the others.
     pub fn truncate(&mut self, world: &mut World, len: u64) {
         let mut freed = Vec::new();

@@ -254,7 +254,7 @@ pub unsafe extern "C" fn hf_add_tape_clear(world: *mut hf_world, tape: *mut hf_a
     enter(world, |state| one(tape, "tape")?.tape.clear(state.idle()?))
 }
 
-/// Frees a tape, or NULL. Its layers stay retained unless it was cleared.
+/// Frees a tape, or NULL. Its layers go when a step next begins or ends.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_add_tape_free(tape: *mut hf_add_tape) {
     free(tape);

@@ -366,7 +366,7 @@ pub unsafe extern "C" fn hf_pair_tape_clear(world: *mut hf_world, tape: *mut hf_
     enter(world, |state| one(tape, "tape")?.tape.clear(state.idle()?))
 }
 
-/// Frees a tape, or NULL. Its layers stay retained unless it was cleared.
+/// Frees a tape, or NULL. Once it is compiled, its layers go with it.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_pair_tape_free(tape: *mut hf_pair_tape) {
     free(tape);

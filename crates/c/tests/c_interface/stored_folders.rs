@@ -61,7 +61,14 @@ fn go_on_from(release: &str, program: &Path) {
         let (status, log) = fail(&mut job(&format!("--dir {name}")));
         assert!(status == 2 && log.contains("--accept-changes"), "{log}");
 
-        let report = json(&succeed(&mut job(&format!("--dir {name} --accept-changes --json"))));
+        let mut upgrade = job(&format!("--dir {name} --accept-changes --json"));
+        // These lie between two single steps.
+        if ["cpp-declared-journal", "cpp-declared-within-a-step"].contains(&name.as_str()) {
+            let (status, log) = fail(&mut upgrade);
+            assert!(status == 2 && log.contains("HASHFERRY_TRUST_PORT=1"), "{log}");
+            upgrade.env("HASHFERRY_TRUST_PORT", "1");
+        }
+        let report = json(&succeed(&mut upgrade));
         assert_eq!(report["resumed_from_round"], stored["round"]);
         let result = json(report["result"].as_str().unwrap());
         assert_eq!(result["steps"], stored["steps"], "a step that was done is not run again");

@@ -75,6 +75,8 @@ pub(crate) struct State {
     only_read: Vec<(usize, PartDigests)>,
     /// That commit was made before the program was ported.
     lacks_new_steps: bool,
+    /// The solver has come to that commit by single steps alone, one of which could be new and lack its mark.
+    may_have_arrived_early: bool,
     /// That commit has layers that no build would bring back at another P, and they have not been moved.
     pub lacks_layers: bool,
     /// The table whose keys have split them.

@@ -1,5 +1,6 @@
 //! The parts of a solver's state, and the world's list of them.
 
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -9,6 +10,7 @@ use super::moving::{cannot_move, read_old_ranks};
 use super::resume::use_state;
 use super::{PLACE_REGION, SEE_PORTING, State};
 use crate::error::require;
+use crate::layer::Arena;
 use crate::memory::{Buffer, Plain};
 use crate::round::Rounds;
 use crate::{Error, Result, Save, Saved, World};
@@ -35,6 +37,11 @@ pub trait Part: Send + Sync + 'static {
     /// Whether that is done [only after some steps](crate::Kind::SharedSparsely).
     fn is_compared_sparsely(&self) -> bool {
         false
+    }
+
+    /// For a part that retains layers: those that go when it is freed, as ascending ranges of handles.
+    fn own_layers(&self) -> Option<Vec<Range<u64>>> {
+        None
     }
 
     /// A digest of what its declaration sets and no commit holds, such as a column's fill. A step that changes it, as by
@@ -78,7 +85,7 @@ pub(super) type AnyPart = Arc<Held<dyn Part>>;
 
 struct Entry {
     part: Weak<Held<dyn Part>>,
-    /// A part that is compared sparsely outlasts its handles, since it may have changed after its last comparison.
+    /// A part outlasts its handles if it has layers to drop, or may have changed after its last comparison.
     kept: Option<AnyPart>,
     /// A column goes with its table, without which it can be neither opened nor read back.
     table: Option<Weak<Held<dyn Part>>>,
@@ -133,6 +140,8 @@ pub(super) struct Parts {
     /// The marks of parts that were freed before the next such comparison. They wait for it, since a garbage collector
     /// may free a part sooner on one rank than on another.
     marks_of_freed: u64,
+    /// The [`Part::own_layers`] of each freed part, until they are dropped.
+    layers_of_freed: Vec<Vec<Range<u64>>>,
 }
 
 impl Parts {
@@ -150,8 +159,15 @@ impl Parts {
                  beside its declaration, and {SEE_PORTING}"
             );
             self.marks_of_freed = self.marks_of_freed.wrapping_add(entry.uncompared_mark(self.comparisons)?);
+            if let Some(held) = &entry.kept {
+                self.layers_of_freed.extend(held.read()?.own_layers());
+            }
         }
         Ok(())
+    }
+
+    pub fn drop_layers_of_freed(&mut self, arena: &mut Arena) {
+        self.layers_of_freed.drain(..).for_each(|ranges| arena.drop_ranges(ranges));
     }
 
     /// Stands for all changes that have yet to be compared.
@@ -188,7 +204,7 @@ impl State {
 
     /// Compares those of the chosen parts that have changed. It fails if any part is borrowed.
     pub(super) fn compare_shared_parts(&mut self, rounds: &mut Rounds, compared: Compared) -> Result<()> {
-        let Parts { entries, comparisons, marks_of_freed } = &mut self.parts;
+        let Parts { entries, comparisons, marks_of_freed, .. } = &mut self.parts;
         let mut moment = self.steps_ended;
         if let Compared::All = compared {
             rounds.links.note_shared("", std::mem::take(marks_of_freed));
@@ -252,9 +268,10 @@ pub(super) fn add_part(world: &mut World, part: AnyPart) -> Result<()> {
         name != PLACE_REGION && state.parts.live().all(|other| other.access.name != *name),
         "{name:?} is declared twice"
     );
+    let is_kept = part.read().map(|part| part.is_compared_sparsely() || part.own_layers().is_some())?;
     state.parts.entries.push(Entry {
         part: Arc::downgrade(&part),
-        kept: part.read()?.is_compared_sparsely().then(|| part.clone()),
+        kept: is_kept.then(|| part.clone()),
         table: part.access.table().cloned(),
         origin: (name.clone(), part.access.depth),
         shared_digest: None,

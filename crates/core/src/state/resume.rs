@@ -8,7 +8,7 @@ use super::reading::{names_of_all_old_ranks, read_all_back};
 use super::rebuild::{INPUTS_REGION, saved_inputs};
 use super::steps::lacks_result;
 use super::types::{TYPES_REGION, Types};
-use super::{PLACE_REGION, Rebuilds, SEE_PORTING, STEPS_REGION, State};
+use super::{PLACE_REGION, Rebuilds, SEE_PORTING, STEPS_REGION, State, is_vouched_for};
 use crate::commit::Commits;
 use crate::error::require;
 use crate::{Error, Layer, Result, Saved, World};
@@ -105,6 +105,23 @@ pub(super) fn allow_for_new_step(world: &mut World, has_result: bool) -> Result<
         true if world.state.place.checkpoints_to_go().is_some() => Ok(()),
         true => Err(lacks_result("a new step")),
         false => world.state.place.add_finished_step(),
+    })
+}
+
+/// Call it before a single step. If the last one was new and lacked its mark, this one is in the commit already.
+pub(super) fn check_has_not_arrived_early(world: &mut World) -> Result<()> {
+    /// A user sets it to 1 to vouch that a port has marked all its new steps.
+    const TRUST_PORT: &str = "HASHFERRY_TRUST_PORT";
+    use_state(world)?;
+    if !world.state.may_have_arrived_early || is_vouched_for(TRUST_PORT) {
+        return Ok(());
+    }
+    world.all_or_fail("a step", |_| {
+        Err(Error::Input(format!(
+            "the commit was made by an earlier release, and lies between two single steps, so the second would run twice \
+             if the port has added an unmarked one before it. The folder is unchanged. Check that every added step is \
+             marked as new, and launch once with {TRUST_PORT}=1; {SEE_PORTING}"
+        )))
     })
 }
 

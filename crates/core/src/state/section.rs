@@ -66,8 +66,10 @@ impl SectionRun<'_> {
     fn begin(&mut self) -> Result<()> {
         let World { state, rounds, layers, .. } = self.world;
         state.gate.is_open.set(false);
+        state.may_have_arrived_early = false;
         state.check_is_between_steps(rounds, layers)?;
         state.parts.forget_freed(state.place.depth())?;
+        state.parts.drop_layers_of_freed(&mut layers.arena);
         require!(
             !state.gate.is_new_step.get(),
             "a step that writes a file or is marked as new cannot start a section; {SEE_PORTING}"
@@ -93,8 +95,9 @@ impl SectionRun<'_> {
         while let Some(number) = world.state.place.begin_step() {
             world.state.open_step(&world.rounds, &world.layers);
             let outcome = step(world, number);
-            let World { state, rounds, .. } = world;
+            let World { state, rounds, layers, .. } = world;
             let result = state.close_step(rounds, outcome)?;
+            state.parts.drop_layers_of_freed(&mut layers.arena);
             let has_safe_point = state.place.end_step(result.is_some())?;
             if let Some(result) = result {
                 if state.place.running_build().is_none() {
@@ -112,6 +115,9 @@ impl SectionRun<'_> {
     fn end(self, result: Vec<u8>, result_type: ResultType, inputs: Inputs) -> Result<Vec<u8>> {
         let Self { world, digest, .. } = self;
         let World { state, rounds, layers, .. } = world;
+        // The step's closure may have taken a part with it.
+        state.parts.forget_freed(state.place.depth())?;
+        state.parts.drop_layers_of_freed(&mut layers.arena);
         let (was_catching_up, mut built) = (state.place.is_catching_up(), Default::default());
         if let Some(first_layer) = state.place.running_build() {
             built = (layers.count_sources(rounds, Layer(first_layer))?, inputs);

@@ -176,3 +176,19 @@ fn layers_that_each_wait_for_the_last_take_room_in_proportion_to_their_number() 
     let [short, long] = [200, 400].map(routing_bytes);
     assert!(long <= 2 * short, "{short} bytes grow to {long}");
 }
+
+#[test]
+fn a_tape_that_is_freed_takes_its_layers_with_it() {
+    let layers_after = |clears: bool| {
+        let solve = |world: &mut World| {
+            world.once(|world| {
+                let (table, _, tape) = declare(world, 500, AddOptions::default())?;
+                record(world, &table, &tape, 1, 500, false)?;
+                world.once(|world| if clears { tape.write().clear(world) } else { Ok(()) })
+            })?;
+            Ok(Vec::from_iter(world.layers()))
+        };
+        local::run(2, solve).unwrap()
+    };
+    assert_eq!(layers_after(false), layers_after(true));
+}

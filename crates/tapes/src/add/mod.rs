@@ -153,6 +153,10 @@ impl<V: Value + Send + Sync> Part for Additions<V> {
         Self::new(&self.budget, self.head.options).map(|empty| *self = empty)
     }
 
+    fn own_layers(&self) -> Option<Vec<std::ops::Range<u64>>> {
+        Some(self.head.exchanges.handles())
+    }
+
     fn form(&self) -> u64 {
         let AddOptions { words, targets, has_tags, has_fixed_index, schedule: _ } = self.head.options;
         (words as u64) << 8 | (targets as u64) << 2 | u64::from(has_tags) << 1 | u64::from(has_fixed_index)

@@ -221,6 +221,11 @@ impl<V: Value + Send + Sync> Part for Pairings<V> {
         check_was_empty(world, name, |head: Head| head.layers)
     }
 
+    /// Until it is compiled, the solver has their handles too.
+    fn own_layers(&self) -> Option<Vec<std::ops::Range<u64>>> {
+        Some(if self.head.phase == Phase::Recording { Vec::new() } else { self.head.retained.handles() })
+    }
+
     fn form(&self) -> u64 {
         self.placement() << 1 | u64::from(self.options.has_idle_terms)
     }

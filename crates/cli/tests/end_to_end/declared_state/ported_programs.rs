@@ -32,6 +32,7 @@ impl Folder {
         let name = words.split(' ').next().unwrap();
         assert!(self.scratch.program("ln").args(["-sf", port, name]).status().unwrap().success());
         let mut command = self.scratch.command(&format!("run {size} --dir state --accept-changes -- ./{words}"));
+        command.envs((liberty == "vouched for").then_some(("HASHFERRY_TRUST_PORT", "1")));
         Running::start(command.env("PORT", liberty)).finish()
     }
 
@@ -62,7 +63,7 @@ fn stored_folders_of_an_example_keep_their_bits_and_move() {
 #[test]
 fn stored_folders_get_each_new_steps_change_exactly_once() {
     let port = example("stepping");
-    for place in ["growing", "before-a-change", "after-a-change", "at-a-checkpoint", "after-the-last-step"] {
+    for place in ["growing", "after-a-change", "at-a-checkpoint", "after-the-last-step"] {
         SIZES
             .iter()
             .for_each(|size| Folder::copy(&format!("everything-{place}")).assert_gives_the_answer(size, &port, ""));
@@ -130,5 +131,15 @@ fn stored_folders_of_396046d6_keep_their_bits() {
             folder.open("-n 2", &example(solver), "").expect(0, &["resumed"]).stdout.trim(),
             folder.listed["answer"]
         );
+    }
+}
+
+#[test]
+fn a_stored_folder_between_single_steps_goes_on_only_if_the_marks_are_vouched_for() {
+    let port = example("stepping");
+    for size in SIZES {
+        let folder = Folder::copy("everything-before-a-change");
+        folder.open(size, &port, "").expect(2, &["between two single steps", "HASHFERRY_TRUST_PORT=1"]);
+        folder.assert_gives_the_answer(size, &port, "vouched for");
     }
 }

@@ -1,0 +1,16 @@
+# A port with a missing mark ran a step twice
+
+**Found by** a model that drew ports with a quarter of their marks left out. 12 of 976 folders went wrong, and the manual listed that as a limit.
+
+**How it showed.** A port adds a plain `once` before an old one, and resumes a folder of `30f970d` or earlier whose commit follows the old one. The new step is skipped in its place, and the old one runs again, with status 0.
+
+**Cause.** Those commits count steps and do not name them, so that port [has a sound twin](../steps-are-functions.md#old-folders) with the same calls.
+
+**Fix.** Both twins are refused, with the folder whole, where the mistake is possible: the solver arrives by skipping an unmarked single step, and another single step follows. `HASHFERRY_TRUST_PORT=1` goes on.
+That is narrower than refusing every commit between sections.
+
+**What it cost.** Six of the stored folders, all with sound programs, need that setting for one launch.
+
+**What remains.** Two mistakes around an old commit's checkpoint have twins too, and are not refused, since nearly every finished folder lies at a checkpoint. The manual lists them.
+
+**Test.** `a_stored_folder_between_single_steps_goes_on_only_if_the_marks_are_vouched_for`.
