@@ -7,6 +7,7 @@
 **Cause.** Sharing by free memory counted spares as workers.
 
 **Fix.** It uses only as many spares as workers are away. A job that has been accepted uses the others only where it would otherwise stop, since it must not stop for memory once it has committed.
+My first version forgot the spares when it asked whether a host that is away could help. In 4 of 3,000 random schedules, an accepted job then exited with 3 where it should have waited.
 
 **Cost.** Such a new job is refused with 3, and needs fewer `--spares`.
 

@@ -61,12 +61,14 @@ impl Leader {
         self.seating.place(&self.config, means, Sharing::ByRoom)
     }
 
+    fn is_accepted(&self) -> bool {
+        let mut seats = self.membership.entries.values().flat_map(|entry| &entry.report.standing.seats);
+        seats.any(|it| it.has_history() && (it.tenure.stake.is_admitted || !it.tenure.stake.covers_build))
+    }
+
     /// A new job must fit without its spares, but one that has been accepted does not stop while they could help.
     fn call_on_spares(&mut self, means: &BTreeMap<u16, Means>) -> bool {
-        let mut seats = self.membership.entries.values().flat_map(|entry| &entry.report.standing.seats);
-        let is_accepted =
-            seats.any(|it| it.has_history() && (it.tenure.stake.is_admitted || !it.tenure.stake.covers_build));
-        if self.seating.uses_spares || !is_accepted {
+        if self.seating.uses_spares || !self.is_accepted() {
             return false;
         }
         let without_bytes = tightest_bytes(&self.by_room(means), means);
@@ -79,7 +81,8 @@ impl Leader {
     /// to keep a machine that asks to leave, since ranks can start and wait with far less.
     pub(super) fn are_too_small(&self, reports: &[&Report]) -> bool {
         let means = self.means_of(&Vec::from_iter(reports.iter().map(|report| report.from)));
-        let need_bytes = self.directive.stake.need_bytes.min(self.possible_budget_bytes()).max(1);
+        let need_bytes =
+            self.directive.stake.need_bytes.min(self.possible_budget_bytes(self.seating.uses_spares)).max(1);
         means.values().map(|means| means.room_bytes / need_bytes).sum::<u64>() < self.config.processes.into()
     }
 
@@ -99,13 +102,15 @@ impl Leader {
     }
 
     /// The most that the tightest rank could have with every machine there. One that was never heard may be of any size.
-    fn possible_budget_bytes(&self) -> u64 {
+    fn possible_budget_bytes(&self, uses_spares: bool) -> u64 {
         let entries = &self.membership.entries;
         let allowed_bytes = entries.values().filter_map(|entry| entry.report.means.allowed_bytes).min();
         let unheard = Means { room_bytes: u64::MAX, allowed_bytes, ..Means::default() };
         let means_of = |machine| (machine, entries.get(&machine).map_or(unheard, |entry| entry.report.means));
         let all = (0..self.config.machines()).map(means_of).collect();
-        tightest_bytes(&Seating::default().place(&self.config, &all, Sharing::ByRoom), &all)
+        let mut seating = Seating::default();
+        seating.uses_spares = uses_spares;
+        tightest_bytes(&seating.place(&self.config, &all, Sharing::ByRoom), &all)
     }
 
     /// What to do in place of `turn`, if that comes of room which another layout or other machines would have.
@@ -143,8 +148,8 @@ impl Leader {
             return None;
         }
         // A machine that is away or left out may have the room, though no attempt has shown that yet.
-        let possible_bytes =
-            less_noise(self.possible_budget_bytes()).max(self.directive.experience.proven_budget_bytes);
+        let possible_bytes = less_noise(self.possible_budget_bytes(is_refusal && self.is_accepted()))
+            .max(self.directive.experience.proven_budget_bytes);
         let could_have_more =
             |machine: u16| means[&machine].budget_bytes(layout.ranks_of(machine).len() as u32) < possible_bytes;
         let may_wait = is_refusal || (is_request_refused && means.len() < self.config.hosts.len());

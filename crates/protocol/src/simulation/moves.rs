@@ -125,5 +125,7 @@ fn random_moves_of_copies_lose_no_commit() {
 fn random_moves_among_unequal_machines_never_stop_for_memory() {
     // A take-over ended with 3 while the large machine was away.
     assert_eq!([1241, 1280].map(run_unequal_moves), [Ok(()), Ok(())]);
+    // So it did while that was a spare.
+    assert_eq!([1564, 2665].map(run_unequal_moves), [Ok(()), Ok(())]);
     assert_all_pass(run_unequal_moves);
 }
