@@ -55,7 +55,12 @@ impl Walk {
         // A resize makes a new commit.
         self.cluster.processes = 3 + self.random.next_u32() % 2;
         let mut options = "--commit-every 5000 --resize".to_owned();
-        options.extend(accepts.then_some(" --accept-changes").into_iter().chain(takes_over.then_some(" --take-over")));
+        options.extend(
+            accepts
+                .then_some(" --accept-changes")
+                .into_iter()
+                .chain(takes_over.then_some(" --take-over --max-restarts 1")),
+        );
         options.extend(output.map(|file| format!(" --output {}", FILES[file])));
         self.history.push(format!("{:?} -n {} {options}", self.files, self.cluster.processes));
 
@@ -64,6 +69,8 @@ impl Walk {
         for run in runs.into_iter().map(|run| run.finish()) {
             let is_right = match run.status {
                 Some(0) => accepts || is_equal,
+                // Heirs that lack a library wait for the host that may have it.
+                Some(75) => takes_over && !is_equal && run.stderr.contains("a host lacks own.so"),
                 status => status == Some(2) && !accepts && (!is_equal || self.may_be_refused),
             };
             assert!(is_right, "{:#?}\nlisted: {:?}\n{}", self.history, self.listed, run.stderr);
