@@ -2,6 +2,8 @@
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::thread;
 
@@ -45,6 +47,12 @@ struct Order {
     times: usize,
     /// If given, only the links of this machine.
     machine: Option<u16>,
+}
+
+struct Connection {
+    link: u8,
+    ends: [u16; 2],
+    is_damaged: AtomicBool,
 }
 
 #[derive(Clone, Default)]
@@ -101,13 +109,13 @@ impl Proxy {
         let greeting = read_chunk(caller)?;
         let (calling, .., link): (u16, u64, SocketAddr, [u8; 32], u8) =
             postcard::from_bytes(&greeting[GREETING_OFFSET..]).unwrap();
-        let ends = [calling, called];
-        agent.write_all(&self.damage(greeting, link, ends, &[Place::Handshake]))?;
+        let connection = &Connection { link, ends: [calling, called], is_damaged: false.into() };
+        agent.write_all(&self.damage(greeting, connection, &[Place::Handshake]))?;
         caller.write_all(&read_chunk(agent)?)?;
         thread::scope(|scope| {
             for (from, mut to) in [(caller, agent), (agent, caller)] {
                 scope.spawn(move || {
-                    let damage = |chunk| self.damage(chunk, link, ends, &[Place::Length, Place::Body]);
+                    let damage = |chunk| self.damage(chunk, connection, &[Place::Length, Place::Body]);
                     while read_chunk(from).and_then(|chunk| to.write_all(&damage(chunk))).is_ok() {}
                     to.shutdown(Shutdown::Write)
                 });
@@ -116,13 +124,16 @@ impl Proxy {
         Ok(())
     }
 
-    fn damage(&self, mut chunk: Vec<u8>, link: u8, ends: [u16; 2], places: &[Place]) -> Vec<u8> {
+    fn damage(&self, mut chunk: Vec<u8>, connection: &Connection, places: &[Place]) -> Vec<u8> {
+        let Connection { link, ends, is_damaged } = connection;
         if let Some(order) = &mut *self.0.lock().unwrap()
-            && order.link as u8 == link
+            && order.link as u8 == *link
             && places.contains(&order.place)
             && chunk.len() >= SEAL_BYTES + order.least_bytes
             && order.machine.is_none_or(|machine| ends.contains(&machine))
             && order.times > 0
+            // Nobody may read on after the first damage, so a single flip would be lost there.
+            && (!is_damaged.swap(true, Relaxed) || order.times > 1)
         {
             let byte = if order.place == Place::Length { 2 } else { chunk.len() - 1 };
             chunk[byte] ^= 0x10;
