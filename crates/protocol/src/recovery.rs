@@ -216,7 +216,7 @@ pub fn adoption(
     Adoption {
         // Machines that were just added hold nothing yet, and would pass for lost. They count from the next commit.
         record: Record { machines: record.machines.min(census.record.machines), ..record },
-        lineage: census::whole_line(newest, reports).then(commit),
+        lineage: newest.line_to(census::whole_line(newest, reports), commit),
         run: newest.tenure.run.unwrap_or(epoch),
         branch: if leaves_originals { Some(epoch) } else { newest.tenure.branch },
         parent_branch: if leaves_originals { newest.settled_branch() } else { newest.tenure.parent_branch },

@@ -33,7 +33,7 @@ struct Yardstick<'a> {
 }
 
 fn line_of(seat: &Seat) -> Lineage {
-    seat.lineage.then(seat.commit())
+    seat.line_to(seat.lineage.clone(), seat.commit())
 }
 
 /// The commit that a folder must not lose. An earlier release may have reported its commit without noting that.
@@ -58,7 +58,11 @@ fn unproven_descent(newer: &Seat, line: &Lineage, older: &Seat) -> Option<Clash>
 
 impl<'a> Yardstick<'a> {
     fn new(config: &'a Config, folder: Folder<'a>, reports: &[&Report]) -> Self {
-        Self { config, folder, line: census::whole_line(folder.seat, reports).then(folder.seat.commit()) }
+        Self {
+            config,
+            folder,
+            line: folder.seat.line_to(census::whole_line(folder.seat, reports), folder.seat.commit()),
+        }
     }
 
     fn clash(&self, other: &Seat) -> Option<Clash> {
@@ -82,8 +86,9 @@ impl<'a> Yardstick<'a> {
             true => (other, &line_of(other), own),
             false => (own, &self.line, other),
         };
-        let is_left_out =
-            |reported: &Commit| line.bypasses(*reported) && reported.epoch.counter >= newer.tenure.rebuilt;
+        // An earlier release began the line anew when it built again.
+        let known_from = if line.has_commit_before(newer.tenure.rebuilt) { 0 } else { newer.tenure.rebuilt };
+        let is_left_out = |reported: &Commit| line.bypasses(*reported) && reported.epoch.counter >= known_from;
         let Some(left_out) = maybe_reported(older).filter(is_left_out) else {
             return unproven_descent(newer, line, older);
         };

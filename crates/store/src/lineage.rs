@@ -57,6 +57,11 @@ impl Lineage {
         self.0.first().is_some_and(|first| first.is_none_or(|first| first.epoch.counter <= commit.epoch.counter))
     }
 
+    /// Whether it has a commit of any attempt before this one.
+    pub fn has_commit_before(&self, counter: u64) -> bool {
+        self.0.iter().flatten().next().is_some_and(|first| first.epoch.counter < counter)
+    }
+
     /// Whether the line is known to have left out a commit.
     pub fn bypasses(&self, commit: Commit) -> bool {
         let covers = |later: &Commit| later.epoch == commit.epoch && later.safe_point >= commit.safe_point;

@@ -94,6 +94,11 @@ impl Seat {
         self.tenure.history(self.record).is_some()
     }
 
+    /// Its `line`, carried on to a commit. One that builds again keeps the line of the commit that it has given up.
+    pub fn line_to(&self, line: Lineage, commit: Option<Commit>) -> Lineage {
+        if self.has_history() && self.commit().or(commit).is_none() { line } else { line.then(commit) }
+    }
+
     /// Its run, once that has history under its name. Until then a later attempt may choose another.
     pub fn settled_run(&self) -> Option<Epoch> {
         self.tenure.run.filter(|run| self.tenure.has_history_since(self.record, *run))

@@ -50,9 +50,16 @@ impl Attempt {
         directive.notices.push(format!("warning: {why}; the job builds again from round 0, and {outcome}"));
         directive.stake = stake::resume(&self.config, None, directive.stake, directive.stake);
         let (rebuilt, recap, stake) = (self.epoch.counter, Some(recap), directive.stake);
-        // The machines away keep their votes, as in any take-over.
-        let moves_fence = self.adoption(Some(commit), works).moves_fence;
-        Ok(Phase::Adopt(Arc::new(Adoption { rebuilt, recap, stake, moves_fence, ..self.adoption(None, works) })))
+        // The machines away keep their votes, as in any take-over, and their commits stay on the line.
+        let Adoption { moves_fence, lineage, .. } = self.adoption(Some(commit), works);
+        Ok(Phase::Adopt(Arc::new(Adoption {
+            rebuilt,
+            recap,
+            stake,
+            moves_fence,
+            lineage,
+            ..self.adoption(None, works)
+        })))
     }
 
     pub(super) fn tell_loss(&self, kept: Option<Commit>, directive: &mut Directive) {

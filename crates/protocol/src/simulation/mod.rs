@@ -12,6 +12,7 @@ mod drains;
 mod faults;
 mod glitches;
 mod heirs;
+mod known_stops;
 mod late_copies;
 mod loans;
 mod local_saves;

@@ -249,6 +249,18 @@ fn folders_that_build_again_neither_give_way_to_another_run_nor_replace_it() {
     }
 }
 
+#[test]
+fn a_clone_of_a_snapshot_that_has_built_again_does_not_replace_the_job() {
+    let [mut world, mut twin] = [(); 2].map(|()| running(6, of_kind(Rebuild::Always)));
+    world.commit_more(4);
+    world.black_out();
+    [1, 4].into_iter().for_each(|machine| twin.kill(machine));
+    assert!(twin.run_until(5 * TIMEOUT, |twin| twin.reported_safe_point() == 0).unwrap());
+    [0, 2, 3, 5].into_iter().for_each(|machine| world.put_in(machine, &twin.back_up(machine)));
+    world.boot_all();
+    world.fail(ErrorKind::Usage, &["two histories"]);
+}
+
 /// Pairs go away and come back, amid other faults.
 fn run_rebuilds(seed: u64) -> Checked {
     let mut rng = Rng::with_seed(seed);
