@@ -57,6 +57,11 @@ impl Lineage {
         self.0.first().is_some_and(|first| first.is_none_or(|first| first.epoch.counter <= commit.epoch.counter))
     }
 
+    /// Whether it goes back to the job's start, and has no commit of another P.
+    pub fn is_all_at(&self, processes: u32) -> bool {
+        self.0.first() == Some(&None) && self.0.iter().flatten().all(|commit| commit.processes == processes)
+    }
+
     /// Whether it has a commit of any attempt before this one.
     pub fn has_commit_before(&self, counter: u64) -> bool {
         self.0.iter().flatten().next().is_some_and(|first| first.epoch.counter < counter)

@@ -27,9 +27,9 @@ pub struct Stake {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Results {
     None,
-    /// They would get the same bits again.
+    /// They were all made at this P, under today's rules.
     Repeatable,
-    /// They may be of another P or release.
+    /// They may be of another P, or follow earlier rules.
     #[default]
     Unique,
 }

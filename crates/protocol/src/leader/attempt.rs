@@ -485,7 +485,7 @@ impl Attempt {
         directive: &mut Directive,
     ) -> Result<Phase, Turn> {
         let adoption = self.adoption(commit, works);
-        directive.stake = stake::resume(&self.config, commit, adoption.stake, directive.stake);
+        directive.stake = stake::resume(&self.config, commit, stake::stored(&adoption), directive.stake);
         if let Some(commit) = commit {
             return Ok(self.survey(commit, survey::named_beside(&self.config, commit, works).max()));
         }

@@ -2,11 +2,23 @@
 
 use std::time::Duration;
 
-use hashferry_store::{Commit, Results, Stake};
+use hashferry_store::{Adoption, Commit, Results, Stake};
 
 use super::Leader;
 use crate::message::{CrewView, Directive};
 use crate::{Config, Rebuild};
+
+/// What the ledgers say. An earlier release stored no stake, but its line shows any resize. And the releases that named
+/// their runs from the start had today's rules of truncation.
+pub fn stored(Adoption { stake, record, lineage, run, .. }: &Adoption) -> Stake {
+    let is_repeatable = |processes| lineage.is_all_at(processes) && !lineage.has_commit_before(run.counter);
+    match record.commit {
+        Some(Commit { processes, .. }) if stake.processes == 0 && is_repeatable(processes) => {
+            Stake { processes, results: Results::Repeatable, ..*stake }
+        }
+        _ => *stake,
+    }
+}
 
 /// The stake of an attempt that goes on from `commit`. `stored` is the ledgers', and `known` that of this launch's last
 /// attempt, which may have learnt more since its last record.

@@ -227,3 +227,16 @@ fn stored_folders_from_before_during_and_after_a_new_build_answer_the_same_lines
         run.finish().expect(0, &[]);
     }
 }
+
+#[test]
+fn a_stored_folder_that_has_served_builds_again_if_a_pair_is_gone_at_the_upgrade() {
+    let scratch = stored_on_five_hosts();
+    for machine in [1, 3] {
+        std::fs::remove_dir_all(scratch.path(&format!("five-served/machine-{machine}"))).unwrap();
+    }
+    let mut run = scratch.start("solve five-gathered.json -n 5 --machines 5 --dir five-served --points -");
+    run.next_json();
+    let right = &scratch.read_json("five-folders.json")["five-served"]["replies"][0];
+    assert_eq!(ask(&mut run, POINT)["gradient"], right["gradient"]);
+    run.finish().expect(0, &[BUILDS_AGAIN]);
+}
