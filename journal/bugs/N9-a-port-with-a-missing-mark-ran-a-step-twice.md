@@ -6,8 +6,10 @@
 
 **Cause.** Those commits count steps and do not name them, so that port [has a sound twin](../steps-are-functions.md#old-folders) with the same calls.
 
-**Fix.** Both twins are refused, with the folder whole, where the mistake is possible: the solver arrives by skipping an unmarked single step, and another single step follows. `HASHFERRY_TRUST_PORT=1` goes on.
+**Fix.** Both twins are refused, with the folder whole, where the mistake is possible: the solver arrives by skipping an unmarked single step, and another single step, a `write` or a checkpoint follows. `HASHFERRY_TRUST_PORT=1` goes on.
 That is narrower than refusing every commit between sections.
+
+**What failed.** At first only a `once` was checked. A model that tested the fix put a `write` in between, and got 400 for 200.
 
 **What it cost.** Six of the stored folders, all with sound programs, need that setting for one launch.
 

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <hashferry.hpp>
+#include <variant>
 
 static void expect(bool holds, const char* what) {
     if (!holds) throw std::runtime_error(what);

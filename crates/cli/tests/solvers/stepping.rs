@@ -52,6 +52,9 @@ fn everything(world: &mut World) -> Result<()> {
             let mut total = [pairs.read().iter().fold(0, |sum: u64, value| sum.wrapping_add(*value))];
             world.all_reduce(&mut total, u64::wrapping_add).map(|()| total[0] | 1)
         })?;
+        if std::env::var("PORT").is_ok_and(|liberty| liberty == "write") {
+            world.write("sums", |_, _| Ok(()))?;
+        }
         world.new_once(|_| sums.try_write().map(|mut sums| sums.fill(sweep)))?;
         world.steps(3, |world, step| {
             let (mut pairs, mut sums) = (pairs.write(), sums.write());

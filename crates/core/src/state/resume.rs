@@ -32,7 +32,25 @@ fn read_goal(saved: &mut Saved<'_>) -> Result<Goal> {
     })
 }
 
+/// A user sets it to 1 to vouch that a port has marked all its new steps.
+const TRUST_PORT: &str = "HASHFERRY_TRUST_PORT";
+
 impl State {
+    /// If the last single step was new and lacked its mark, the next one is in the commit already. A `write` or a
+    /// checkpoint may have been added before that.
+    pub(super) fn check_has_not_arrived_early(&mut self, next: Section) -> Result<()> {
+        let is_in_doubt =
+            std::mem::take(&mut self.may_have_arrived_early) && matches!(next, Section::Once | Section::Commit);
+        if !is_in_doubt || is_vouched_for(TRUST_PORT) {
+            return Ok(());
+        }
+        Err(Error::Input(format!(
+            "the commit was made by an earlier release, and may lie between two single steps, so the second would run \
+             twice if the port has added an unmarked one before it. The folder is unchanged. Check that every added step \
+             is marked as new, and launch once with {TRUST_PORT}=1; {SEE_PORTING}"
+        )))
+    }
+
     /// Whether the solver is skipping steps, and the commit holds the work of later ones.
     pub(crate) fn is_repeating_code_between_steps(&self, commits: &Commits) -> bool {
         match self.is_used {
@@ -105,23 +123,6 @@ pub(super) fn allow_for_new_step(world: &mut World, has_result: bool) -> Result<
         true if world.state.place.checkpoints_to_go().is_some() => Ok(()),
         true => Err(lacks_result("a new step")),
         false => world.state.place.add_finished_step(),
-    })
-}
-
-/// Call it before a single step. If the last one was new and lacked its mark, this one is in the commit already.
-pub(super) fn check_has_not_arrived_early(world: &mut World) -> Result<()> {
-    /// A user sets it to 1 to vouch that a port has marked all its new steps.
-    const TRUST_PORT: &str = "HASHFERRY_TRUST_PORT";
-    use_state(world)?;
-    if !world.state.may_have_arrived_early || is_vouched_for(TRUST_PORT) {
-        return Ok(());
-    }
-    world.all_or_fail("a step", |_| {
-        Err(Error::Input(format!(
-            "the commit was made by an earlier release, and lies between two single steps, so the second would run twice \
-             if the port has added an unmarked one before it. The folder is unchanged. Check that every added step is \
-             marked as new, and launch once with {TRUST_PORT}=1; {SEE_PORTING}"
-        )))
     })
 }
 

@@ -64,9 +64,9 @@ impl SectionRun<'_> {
     }
 
     fn begin(&mut self) -> Result<()> {
+        self.world.state.check_has_not_arrived_early(self.section)?;
         let World { state, rounds, layers, .. } = self.world;
         state.gate.is_open.set(false);
-        state.may_have_arrived_early = false;
         state.check_is_between_steps(rounds, layers)?;
         state.parts.forget_freed(state.place.depth())?;
         state.parts.drop_layers_of_freed(&mut layers.arena);

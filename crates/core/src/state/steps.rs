@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::place::Section;
-use super::resume::{allow_for_new_step, check_has_not_arrived_early};
+use super::resume::{allow_for_new_step, use_state};
 use super::section::SectionRun;
 use super::{SEE_PORTING, State};
 use crate::commit::types_within;
@@ -191,9 +191,7 @@ impl World {
         digest: Digest,
         step: impl FnOnce(&mut Self) -> Result<Vec<u8>>,
     ) -> Result<Vec<u8>> {
-        if single != Single::Build {
-            check_has_not_arrived_early(self)?;
-        }
+        use_state(self)?;
         let was_skipping = self.state.place.is_skipping();
         match single {
             Single::New { has_result } => allow_for_new_step(self, has_result)?,

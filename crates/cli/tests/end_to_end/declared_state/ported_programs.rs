@@ -139,7 +139,9 @@ fn a_stored_folder_between_single_steps_goes_on_only_if_the_marks_are_vouched_fo
     let port = example("stepping");
     for size in SIZES {
         let folder = Folder::copy("everything-before-a-change");
-        folder.open(size, &port, "").expect(2, &["between two single steps", "HASHFERRY_TRUST_PORT=1"]);
+        for liberty in ["", "write"] {
+            folder.open(size, &port, liberty).expect(2, &["between two single steps", "HASHFERRY_TRUST_PORT=1"]);
+        }
         folder.assert_gives_the_answer(size, &port, "vouched for");
     }
 }
