@@ -6,7 +6,9 @@
 
 **Cause.** The launcher kept only the answers to points. A launch without a stored count made the job's own build, just to count it.
 
-**Fix.** Answers to other circuits are kept too, with their refusals. A resumed job that has left its own build is past its trial.
+**Fix.** Answers to other circuits are kept too, with their refusals. A job that leaves its own build notes the need on which it was admitted, and later launches are judged by that.
+
+**What failed.** Skipping the trial for such a job. That brought back [an older bug](B-a-folder-that-took-a-build-line-skipped-admission.md), whose test caught it.
 
 **Cost.** Those answers take disk until the file ends.
 

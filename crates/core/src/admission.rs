@@ -168,6 +168,11 @@ impl Admission {
         self.with_measured_floor(need_bytes) <= self.room_bytes()
     }
 
+    /// What this process was accepted on, or 0.
+    pub fn need_bytes(&self) -> u64 {
+        self.need_bytes.load(Relaxed)
+    }
+
     /// Whether the job has been accepted on a need that covers all of it.
     pub fn is_known_to_fit(&self) -> bool {
         self.is_known_to_fit.load(Relaxed)

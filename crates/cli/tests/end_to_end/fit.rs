@@ -194,11 +194,10 @@ fn an_ended_ladder_says_if_more_memory_in_all_would_take_it_further() {
 }
 
 #[test]
-#[should_panic = "it has committed"]
-fn known_issue_a_ladder_of_which_no_rung_fits_is_refused_after_a_commit() {
+fn a_ladder_of_which_no_rung_fits_is_refused_before_any_commit() {
     let scratch = quench(16, 4, json!({"min_coefficient": 1e-2, "error_terms": 1e7}));
     let log = scratch.run("solve job.json -n 2 --fit --memory 16MiB").expect(3, &[]).stderr;
-    assert!(!log.contains("committed round"), "it has committed");
+    assert!(!log.contains("committed round"), "{log}");
 }
 
 #[test]

@@ -149,3 +149,24 @@ fn a_file_that_is_written_anew_stops_the_job_and_one_that_is_replaced_does_not()
         assert_eq!(values.len(), 1);
     }
 }
+
+#[test]
+fn a_line_that_is_answered_has_kept_the_budget() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", scratch.run("example ising-1m").stdout);
+    scratch.write("points", scratch.read_json("job.json")["parameters"].to_string());
+    scratch.vary("job.json", "job.json", json!({"gradient": false, "evaluate_at": [], "parameters": [0.01, 1.4]}));
+    let peak = |budget: u64| {
+        let finished = scratch.run(&format!("solve job.json -n 2 --json --points points --memory {budget}"));
+        let result = finished.stdout.lines().last().filter(|_| finished.status == Some(0))?;
+        result.parse::<serde_json::Value>().unwrap()["exact_peak_rss_bytes"]["max"].as_u64()
+    };
+    let ample = peak(100 << 20).unwrap();
+    let mut budgets = [ample * 3 / 4, ample * 5 / 4];
+    for _ in 0..9 {
+        let budget = budgets[0].midpoint(budgets[1]);
+        let found = peak(budget);
+        assert!(found <= Some(budget), "{found:?} of {budget}");
+        budgets[usize::from(found.is_some())] = budget;
+    }
+}

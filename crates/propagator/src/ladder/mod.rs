@@ -138,7 +138,10 @@ impl<A: Algebra> Propagator<A> {
     }
 
     fn take_up_ladder(&mut self, world: &mut World, goes_on: impl Fn(&Climb) -> bool) -> Result<()> {
-        world.admit_for_now(0)?;
+        match self.climbing().climb.finished.is_empty() {
+            true => world.begin_trial()?,
+            false => world.admit_for_now(0)?,
+        }
         // An unfinished rung is spare work, which a later attempt can do without.
         self.begin_serving();
         let mut room_bytes = [engine::admission(world).room_bytes()];
@@ -196,6 +199,7 @@ impl<A: Algebra> Propagator<A> {
         engine::all_or_fail(world, "a rung", |world| self.state.log.keep_only_latest(world))?;
         engine::admission(world).name_optional_work(None);
         engine::discard_journal(world);
+        world.admit_for_now(0)?;
         self.climbing().climb.push(Finished { rung, shares });
         engine::notify(world, &format!("{rung}, {:.0}% of the memory", 100.0 * shares[0]))
     }

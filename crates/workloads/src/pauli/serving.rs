@@ -78,9 +78,20 @@ impl Asked {
     }
 }
 
-/// Whether the last commit may hold another build than the job's own. Its notes are then the summary of that one.
+/// Whether the last commit may hold another build than the job's own. Its notes are then the summary of that one,
+/// the P and the need at which it was admitted.
 fn has_moved(header: &Header, propagator: &Propagator<Strings>) -> bool {
     header.method != Method::Afresh && propagator.notes_bytes() > 0
+}
+
+/// The need in those notes, if it is for this P. A count of the job's own build would drop the latest one.
+pub fn noted_need(world: &mut World, header: &Header, propagator: &Propagator<Strings>) -> Result<Option<u64>> {
+    if !(header.mode.serve && has_moved(header, propagator)) {
+        return Ok(None);
+    }
+    // Earlier releases noted only the summary.
+    let notes = postcard::from_bytes::<(Summary, u32, u64)>(&propagator.read_notes(world, 0, usize::MAX)?).ok();
+    Ok(notes.and_then(|(_, processes, need_bytes)| (processes == world.size()).then_some(need_bytes)))
 }
 
 /// Answers requests until there are no more. The answer has the counts of the job's own build.
@@ -137,8 +148,13 @@ fn leave_own_build(
     if has_moved(header, propagator) {
         return Ok(());
     }
+    let need_bytes = world.broadcast_value(&hashferry::engine::admission(world).need_bytes())?;
     world.admit_for_now(0)?;
-    propagator.write_notes(world, 0, &postcard::to_stdvec(&own).expect("plain numbers serialise"))
+    propagator.write_notes(
+        world,
+        0,
+        &postcard::to_stdvec(&(own, world.size(), need_bytes)).expect("plain numbers serialise"),
+    )
 }
 
 fn answer_build(world: &mut World, id: u64, propagator: &mut Propagator<Strings>) -> Result<()> {

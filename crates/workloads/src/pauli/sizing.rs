@@ -6,6 +6,7 @@ use super::afresh::Reader;
 use super::circuit::{Header, Payload};
 use super::layout::Layout;
 use super::readouts::{STOP_BYTES, SUM_BYTES};
+use super::serving::noted_need;
 use super::strings::Strings;
 use crate::job::{ErrorFields, Method, PauliJob};
 
@@ -98,14 +99,9 @@ pub fn begin(world: &mut World, header: &Header, propagator: &Propagator<Strings
     }
     // Its notes begin with the answer at its own point, and no count says what the next line takes.
     let grows = header.method == Method::Afresh && header.mode.serve;
-    // Those of a job with a gradient say that it has left its own build, and a count of that would drop the latest.
-    let has_moved = header.mode.serve && world.is_resumed();
-    let is_past_trial = (grows || has_moved) && propagator.notes_bytes() > 0;
-    if is_past_trial || (world.admit_or_begin_trial(header.mode.need_bytes)? && grows) {
-        world.admit_for_now(0)
-    } else {
-        Ok(())
-    }
+    let need_bytes = header.mode.need_bytes.or(noted_need(world, header, propagator)?);
+    let is_admitted = (grows && propagator.notes_bytes() > 0) || world.admit_or_begin_trial(need_bytes)?;
+    if grows && is_admitted { world.admit_for_now(0) } else { Ok(()) }
 }
 
 /// With no gradient, a job's own points are its trial, and it fits if they have kept the budget.
@@ -113,13 +109,25 @@ pub fn note_own_points_done(world: &mut World) -> Result<()> {
     if !world.is_on_trial() {
         return Ok(());
     }
-    // Safe points read the real size only now and then, so a short peak of what is not charged can pass them.
-    let peak_bytes = world.budget().resident()?.peak_bytes;
-    if peak_bytes > world.budget().limit_bytes() {
-        return Err(Error::Budget(format!("the count has taken {} KiB", peak_bytes >> 10)));
-    }
+    check_peak(world, "the count")?;
     // Any need but 0 tells the later attempts of this launch that the trial is over.
     world.admit_for_now(Prediction::floor_bytes(world.size()))
+}
+
+/// Safe points read the real size only now and then, so a short peak of what is not charged can pass them.
+fn check_peak(world: &World, what: &str) -> Result<()> {
+    let peak_bytes = world.budget().resident()?.peak_bytes;
+    if peak_bytes > world.budget().limit_bytes() {
+        return Err(Error::Budget(format!("{what} has taken {} KiB", peak_bytes >> 10)));
+    }
+    Ok(())
+}
+
+/// Refuses a line that has passed this rank's budget. A reduction must follow before it is answered.
+pub fn check_line(world: &World) -> Result<()> {
+    // Reading the size takes longer than a small line does.
+    let is_near = world.budget().peak_bytes() > world.budget().limit_bytes() / 2;
+    if is_near { check_peak(world, "the line") } else { Ok(()) }
 }
 
 /// Builds, and judges the count as `plan` would. Returns whether the job goes on.

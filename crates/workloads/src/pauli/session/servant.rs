@@ -9,7 +9,7 @@ use crate::pauli::afresh::Reader;
 use crate::pauli::operator::Draft;
 use crate::pauli::requests::{Request, next_request};
 use crate::pauli::results::{Findings, publish};
-use crate::pauli::sizing::note_own_points_done;
+use crate::pauli::sizing::{check_line, note_own_points_done};
 use crate::pauli::strings::Strings;
 
 pub struct Servant<'a> {
@@ -106,6 +106,7 @@ impl<'a> Servant<'a> {
                 self.expect(Whole { gain: 1.0, all_zeros_ask });
                 self.unkept = None;
                 let found = self.propagator.propagate_other(world, Circuit::from_bytes(circuit)?, &point)?;
+                check_line(world).and_then(|()| world.barrier())?;
                 Ok(Report::Read { found: self.reader.complete(found)?, notes_bytes: self.propagator.notes_bytes() })
             }
             Order::FindOperator(name) => {
@@ -146,6 +147,7 @@ impl<'a> Servant<'a> {
     }
 
     fn read(&mut self, world: &mut World) -> Result<Report> {
+        check_line(world)?;
         let (propagation, draft) = self.reader.read(world, &mut self.propagator)?;
         let (draft, operator) = draft.unzip();
         self.unkept = Some(draft);
