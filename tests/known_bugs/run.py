@@ -19,7 +19,6 @@ ISOLATED += ["sh", "-c", 'PATH=$PATH:/usr/sbin:/sbin ip link set lo up && exec "
 # These depend on timing, so they may pass. Every other script must show its bug.
 RACES = {
     "a_checked_point_repeats_its_propagation_at_each_restart",
-    "a_served_line_passes_the_budget",
     "a_served_pass_is_committed_without_its_results",
     "a_stop_changes_the_cut_off_of_a_ladder",
     "each_launch_writes_two_old_operators_and_drops_its_point",
