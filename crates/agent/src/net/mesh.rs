@@ -36,6 +36,13 @@ pub enum Arrival {
     Damaged(u16),
 }
 
+impl Arrival {
+    /// A leader that lags would otherwise hold every report that has queued up in its sockets.
+    fn is_outdated_by(&self, relay: u16, agent: Ident, serial: u64) -> bool {
+        matches!(self, Self::Gossip(machine, Gossip::Report(old)) if (*machine, old.from) == (relay, agent) && old.serial <= serial)
+    }
+}
+
 #[derive(Default)]
 struct Peer {
     life: Option<u64>,
@@ -319,6 +326,9 @@ impl Mesh {
                             partner: machine,
                             took: arrived.saturating_sub(sent),
                         })),
+                        (Gossip::Report(report), _) => {
+                            self.arrivals.retain(|earlier| !earlier.is_outdated_by(machine, report.from, report.serial))
+                        }
                         _ => {}
                     }
                     self.arrivals.push(Arrival::Gossip(machine, gossip));
@@ -602,6 +612,23 @@ mod tests {
             far.serve(far.last_token, now);
             std::thread::sleep(Duration::from_millis(1));
         }
+    }
+
+    #[test]
+    fn only_each_agents_newest_report_waits_for_a_step() {
+        let report = |serial: u64| {
+            let mut gossip = Gossip::Report(Arc::default());
+            if let Gossip::Report(report) = &mut gossip {
+                let report = Arc::make_mut(report);
+                (report.from.machine, report.serial) = (serial as u16 % 2, serial);
+            }
+            gossip
+        };
+        let (mut mesh, frames) = (mesh(), Vec::from_iter((0..20).flat_map(|serial| wire::encode(&report(serial)))));
+        let _far = link(&mut mesh, &Chain::default().chunk(&frames));
+        mesh.serve(mesh.last_token, Duration::ZERO);
+        let gossip = |arrival| if let Arrival::Gossip(_, gossip) = arrival { Some(gossip) } else { None };
+        assert_eq!(Vec::from_iter(mesh.arrivals.drain(..).filter_map(gossip)), [18, 19].map(report));
     }
 
     #[test]
