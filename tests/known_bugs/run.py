@@ -18,6 +18,7 @@ ISOLATED = ["unshare", "--map-root-user", "--net", "--mount"]
 ISOLATED += ["sh", "-c", 'PATH=$PATH:/usr/sbin:/sbin ip link set lo up && exec "$@"', "sh"]
 # These depend on timing, so they may pass. Every other script must show its bug.
 RACES = {
+    "the_leader_grows_with_the_machines",
     "a_checked_point_repeats_its_propagation_at_each_restart",
     "a_served_pass_is_committed_without_its_results",
     "a_stop_changes_the_cut_off_of_a_ladder",
@@ -32,6 +33,7 @@ RACES = {
 }
 # These take over half a minute, or a gigabyte of memory.
 SLOW = {
+    "the_leader_grows_with_the_machines",
     "a_stop_changes_the_cut_off_of_a_ladder",
     "a_job_that_is_hit_often_crawls",
     "a_job_that_is_hit_often_gives_up",

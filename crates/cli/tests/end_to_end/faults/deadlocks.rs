@@ -22,7 +22,11 @@ fn draw_layer(world: &mut World, rng: &mut Rng, sink: u32, each: usize) -> Resul
     let mut receivers = vec![sink; each * usize::from(floods[rank as usize])];
     receivers.extend(if has_hub { vec![hub] } else { vec![after(rank); each] });
     receivers.retain(|_| rank != sink);
-    let hashes: Vec<_> = receivers.iter().map(|to| first_hash(*to, size) as u32).collect();
+    layer_to(world, &receivers)
+}
+
+fn layer_to(world: &mut World, receivers: &[u32]) -> Result<Layer> {
+    let hashes: Vec<_> = receivers.iter().map(|to| first_hash(*to, world.size()) as u32).collect();
     let mut arrived = 0;
     let route = world.open_round(Records::fixed(&hashes, &hashes, 1), Combine::No, |new| {
         arrived += new.elements::<u32>().len();
@@ -74,10 +78,7 @@ fn ranks_that_lack_credit_are_deadlocked_only_once_their_receiver_has_finished()
 fn a_deadlock_is_named_though_another_rank_waits_only_for_its_cuts_to_be_committed() {
     let name = "deadlocks::a_deadlock_is_named_though_another_rank_waits_only_for_its_cuts_to_be_committed";
     let program = solver(name, |world| {
-        let to = Vec::from_iter((world.rank() == 0).then(|| first_hash(1, world.size()) as u32));
-        let route = world.open_round(Records::fixed(&to, &to, 1), Combine::No, |_| Ok(()))?;
-        let [sources, targets] = [0, 1].map(|rank| Vec::from_iter((world.rank() == rank).then_some(0)));
-        let layer = world.retain(&route, Ends::new(&sources), Ends::new(&targets))?;
+        let layer = layer_to(world, if world.rank() == 0 { &[1] } else { &[] })?;
         // Rank 1 waits for rank 0 in vain. The others make a cut that is so large that their agent reads no further.
         if world.rank() == 1 {
             world.replay(layer, Direction::Forward, 1, |_, sent| sent.fill(1.0), |_, _| {})?;
@@ -93,4 +94,26 @@ fn a_deadlock_is_named_though_another_rank_waits_only_for_its_cuts_to_be_committ
     namespace.run("mkdir disk && mount -t tmpfs -o size=32m,mode=700 none disk");
     let command = format!("run -n 3 --dir disk/state --commit-interval 200ms {TIMEOUT} --max-restarts 0 {program}");
     namespace.start(&command).finish().expect(1, &["is deadlocked"]);
+}
+
+#[test]
+#[should_panic = "the agent holds"]
+fn known_issue_the_frames_for_a_late_rank_fit_its_agents_allowance() {
+    let program = solver("deadlocks::known_issue_the_frames_for_a_late_rank_fit_its_agents_allowance", |world| {
+        let layer = layer_to(world, &[0; 200])?;
+        if world.rank() == 0 {
+            std::thread::sleep(Duration::MAX);
+        }
+        (0..1000).try_for_each(|_| world.replay(layer, Direction::Forward, 1, |_, sent| sent.fill(1.0), |_, _| {}))?;
+        Ok(std::fs::write(format!("sent-{}", world.rank()), "")?)
+    });
+    let scratch = Scratch::new();
+    let mut run = scratch.start(&format!("run -n 32 --tcp {program}"));
+    run.wait_for("the senders", |_| (1..32).all(|rank| scratch.path(&format!("sent-{rank}")).exists()).then_some(()));
+    // Some frames may still be in rings and sockets.
+    for _ in 0..300 {
+        let kib = run.launcher().heap_kib().unwrap();
+        assert!(kib <= 16 << 10, "the agent holds {kib} KiB");
+        std::thread::sleep(Duration::from_millis(100));
+    }
 }

@@ -6,7 +6,7 @@ use serde_json::json;
 use super::namespace::{Namespace, both_ways};
 use super::solvers::solver;
 use super::{Log, TIMEOUT, scratch, wait_for_commit, wait_for_news};
-use crate::support::{Scratch, result_bits};
+use crate::support::{Process, Scratch, result_bits};
 
 const SOLVE: &str = "solve wide.json -n 70 --json";
 
@@ -105,14 +105,10 @@ fn restarts_add_nothing_to_an_agent() {
     });
     let scratch = scratch();
     let mut run = scratch.start(&format!("run -n 66 --machines 3 {program}"));
-    let heap_kib = |pid: i32| -> Option<u64> {
-        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-        status.split_once("RssAnon:")?.1.split_whitespace().next()?.parse().ok()
-    };
     let after_attempt = |attempt| {
         super::wait_for_attempt(&mut run, attempt);
         let agents = run.family().into_iter().filter(|process| process.rank.is_none());
-        let kib = agents.filter_map(|agent| heap_kib(agent.pid)).sum();
+        let kib = agents.filter_map(Process::heap_kib).sum();
         run.rank(1).signal(Signal::KILL);
         kib
     };

@@ -61,6 +61,11 @@ impl Process {
         })
     }
 
+    pub fn heap_kib(self) -> Option<u64> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).ok()?;
+        status.split_once("RssAnon:")?.1.split_whitespace().next()?.parse().ok()
+    }
+
     /// Where it accepts TCP connections.
     pub fn listens_on(self) -> Vec<SocketAddr> {
         const LISTEN: &str = "0A";
