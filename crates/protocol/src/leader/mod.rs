@@ -613,6 +613,10 @@ impl Leader {
             (culprit.fault, culprit.detail) =
                 (Fault::Stalled, "all machines are there, and its own is the smallest".into());
         }
+        if known.is_none() && self.cut_since.contains_key(&machine) {
+            (culprit.fault, culprit.detail) =
+                (Fault::CutOff, "its machine has joined, but cannot reach some others".into());
+        }
         if away.len() > 1 {
             culprit.detail += &format!("; the machines away are {}", config.name_hosts(away));
         }

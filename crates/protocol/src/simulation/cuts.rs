@@ -27,6 +27,18 @@ fn if_both_ends_of_a_cut_have_an_only_copy_the_one_that_is_left_out_hands_its_ov
 }
 
 #[test]
+fn machines_that_are_heard_but_cut_apart_are_not_called_absent() {
+    let mut world = stopped(3, |world| world.config.max_restarts = 2);
+    world.boot_all();
+    for machine in 1..3 {
+        world.agent(machine).unwrap().node.note_stalls((0..machine).map(|other| (other, TIMEOUT)).collect());
+    }
+    let error = world.fail(ErrorKind::Resumable, &["cut off"]);
+    let is_absent = |event: &crate::Event| matches!(event, crate::Event::Waiting(it) if it.fault == Fault::Absent);
+    assert!(!world.events.iter().any(|(.., event)| is_absent(event)), "{error}");
+}
+
+#[test]
 fn rank_0_moves_if_its_machine_is_cut_from_a_reader_that_is_left_out() {
     let mut world = running(5, |world| (world.config.max_restarts, world.config.reader) = (4, Some(0)));
     world.fill_disk(0);
