@@ -30,7 +30,8 @@ error with the file.
 
 ## What it cost
 
-On a network disk, shelves go through the agent, which copies each byte three times.
+On a network disk, shelves go through the agent, which copies each byte three times. With a local disk made to pass for one,
+`ising-10m` at P = 8 took 4.16 to 4.43 s in six runs, against 3.97 to 4.46 s. That machine had cores to spare, and room for the plan.
 
 ## Tests
 
