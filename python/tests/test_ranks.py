@@ -147,10 +147,14 @@ def test_ranks_under_mpirun_take_an_interface_and_an_interval_for_commits(tmp_pa
 
 
 def test_ranks_under_mpirun_fail_if_their_result_cannot_be_printed(tmp_path: Path) -> None:
-    *mpirun, python, solver, state = under_mpirun("under_mpi.py", tmp_path / "state")
-    program = [*mpirun, "sh", "-c", 'exec "$@" > /dev/full', "sh", python, solver, state]
-    _, resumed = (subprocess.run(program, capture_output=True, text=True, timeout=50) for _ in range(2))
-    assert (resumed.returncode != 0, "cannot write the result" in resumed.stderr) == (True, True), resumed.stderr
+    solver = """import hashferry, mpi4py.MPI, sys
+with hashferry.join_among(mpi4py.MPI.COMM_WORLD, "result", dir=sys.argv[1]) as world:
+    world.checkpoint()
+    world.publish("10")"""
+    *mpirun, python, _ = under_mpirun("")
+    program = [*mpirun, "sh", "-c", 'exec "$@" > /dev/full', "sh", python, "-c", solver, tmp_path / "state"]
+    ended = subprocess.run(program, capture_output=True, text=True, timeout=50)
+    assert (ended.returncode != 0, "cannot write the result" in ended.stderr) == (True, True), ended.stderr
 
 
 def test_ranks_under_mpirun_join_and_resume(tmp_path: Path) -> None:
