@@ -22,7 +22,7 @@ Folders that a shorter list cannot see count as away. Such a launch needs a majo
 The first fix asked for the quorum of a take-over at a launch. That refused two hosts of three after the third had been drained.
 
 Each half can still go on beside as many empty hosts. Its folders then equal those of a job that has lost the other half for good, which
-must resume. With over two hosts, the log warns of that.
+must resume. The log warns of that, and of a bare majority on a shorter list, which trusts that no folder has gone back.
 
 ## What it cost
 

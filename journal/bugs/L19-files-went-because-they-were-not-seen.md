@@ -21,6 +21,11 @@ empty listings made a job start anew over its commit.
 - With no index and no survey, it frees only a folder with no commit, or the first fetch of one that has no vote.
 - A ledger or the name of a local save that seems damaged is read again. One bad read of the newer slot would have passed for a torn write.
 
+## What did not work
+
+The first form of the property passed with the old `sweep`. It always ran on to the next commit, which put the deleted files back. It now also
+cuts the power just after the false answer.
+
 ## What it cost
 
 A few more calls at a launch. After a power cut that has garbled the end of an index, its garbage stays until the next seal.

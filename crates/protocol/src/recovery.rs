@@ -172,10 +172,7 @@ pub fn doubt(config: &Config, reports: &[&Report]) -> Option<String> {
     if let Some(copies) = name_copies(config, &census).filter(|_| are_few) {
         return Some(format!("{copies}; if the job had committed beyond round {round}, that is undone"));
     }
-    if reports.len() == config.hosts.len()
-        && !census.is_quorum_on_trust()
-        && (census.has_unlisted(config) || census.record.machines > 2)
-    {
+    if reports.len() == config.hosts.len() && (census.has_unlisted(config) || !census.is_quorum_on_trust()) {
         return Some(format!("the job takes it that no folder which is not here has a commit beyond round {round}"));
     }
     (reports.len() < config.hosts.len()).then(|| {

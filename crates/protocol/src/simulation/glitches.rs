@@ -14,8 +14,13 @@ pub enum Glitch {
     Garbles,
 }
 
-/// Returns the call that has gone wrong, if the launch has made so many.
-fn launch_with(glitch: Glitch, calls_before: u64, (machines, is_shared): (u16, bool)) -> Option<&'static str> {
+/// Returns the call that has gone wrong, if the launch has made so many. The power fails `at_once`, or two commits later.
+fn launch_with(
+    glitch: Glitch,
+    calls_before: u64,
+    (machines, is_shared): (u16, bool),
+    at_once: bool,
+) -> Option<&'static str> {
     let mut world = running(machines, |world| {
         world.rng.seed(calls_before);
         (world.config.shared_storage, world.config.max_restarts) = (is_shared, 1);
@@ -24,7 +29,11 @@ fn launch_with(glitch: Glitch, calls_before: u64, (machines, is_shared): (u16, b
     world.files.lock().unwrap().glitch = Some((glitch, calls_before));
     let goal = world.reported_safe_point() + 2;
     world.boot_all();
-    let is_over = |world: &World| world.reported_safe_point() >= goal || world.agents.iter().any(Option::is_none);
+    let is_over = |world: &World| {
+        (at_once && world.files.lock().unwrap().glitched_call.is_some())
+            || world.reported_safe_point() >= goal
+            || world.agents.iter().any(Option::is_none)
+    };
     let faulty = world.run_until(millis(20_000), is_over);
     let call = world.files.lock().unwrap().glitched_call?;
     let what = format!("call {calls_before}, a {call}, {glitch:?} on {machines} machines; shared: {is_shared}");
@@ -40,7 +49,14 @@ fn launch_with(glitch: Glitch, calls_before: u64, (machines, is_shared): (u16, b
 fn try_each_call(disks: (u16, bool), step: usize) {
     for (first, glitch) in (0..).zip([Glitch::Fails, Glitch::Denies, Glitch::Garbles]) {
         let numbers = (first % step as u64..).step_by(step);
-        let calls = Vec::from_iter(numbers.map_while(|calls_before| launch_with(glitch, calls_before, disks)));
+        let try_both = |calls_before| {
+            // A call that fails ends its attempt anyway.
+            if glitch != Glitch::Fails {
+                launch_with(glitch, calls_before, disks, true);
+            }
+            launch_with(glitch, calls_before, disks, false)
+        };
+        let calls = Vec::from_iter(numbers.map_while(try_both));
         assert!(["list", "open", "read", "write", "sync"].iter().all(|kind| calls.contains(kind)), "{calls:?}");
     }
 }

@@ -1109,7 +1109,7 @@ fn machines_that_are_left_off_the_list_count_as_away() {
     }
     let mut world = stopped(3, few_restarts);
     world.set_machines(2);
-    assert!(world.succeed(None).resumed_from_round >= 8 && !world.was_told("warning"));
+    assert!(world.succeed(None).resumed_from_round >= 8 && world.was_told("which is not here"));
 }
 
 /// Each half's folders equal those of a job that has lost the other half for good.
