@@ -627,7 +627,7 @@ class KnownIssueError(Exception):
     pass
 
 
-known_issue = pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="see tests/known_bugs/README.md")
+known_issue = pytest.mark.xfail(raises=KnownIssueError, strict=True, reason="a known issue: see tests/known_bugs")
 
 
 def should_end_with(status: int, ended: subprocess.CompletedProcess[str]) -> None:
