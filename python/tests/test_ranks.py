@@ -150,7 +150,7 @@ def test_ranks_under_mpirun_fail_if_their_result_cannot_be_printed(tmp_path: Pat
     solver = """import hashferry, mpi4py.MPI, sys
 with hashferry.join_among(mpi4py.MPI.COMM_WORLD, "result", dir=sys.argv[1]) as world:
     world.checkpoint()
-    world.publish("10")"""
+    world.rank or world.publish("10")"""
     *mpirun, python, _ = under_mpirun("")
     program = [*mpirun, "sh", "-c", 'exec "$@" > /dev/full', "sh", python, "-c", solver, tmp_path / "state"]
     ended = subprocess.run(program, capture_output=True, text=True, timeout=50)
