@@ -24,7 +24,7 @@ empty listings made a job start anew over its commit.
 ## What did not work
 
 The first form of the property passed with the old `sweep`. It always ran on to the next commit, which put the deleted files back. It now also
-cuts the power just after the false answer.
+kills the launch just after the false answer. A power cut there was not enough, since it can undo a removal.
 
 ## What it cost
 

@@ -14,7 +14,7 @@ pub enum Glitch {
     Garbles,
 }
 
-/// Returns the call that has gone wrong, if the launch has made so many. The power fails `at_once`, or two commits later.
+/// Returns the call that has gone wrong, if the launch has made so many. It is killed `at_once`, or loses power two commits later.
 fn launch_with(
     glitch: Glitch,
     calls_before: u64,
@@ -39,7 +39,11 @@ fn launch_with(
     let what = format!("call {calls_before}, a {call}, {glitch:?} on {machines} machines; shared: {is_shared}");
     faulty.expect(&what);
 
-    world.black_out();
+    if at_once {
+        world.all().for_each(|machine| world.kill(machine))
+    } else {
+        world.black_out()
+    }
     world.endings.clear();
     let reported = world.reported_safe_point();
     assert!(world.finish(None).expect(&what).expect(&what).resumed_from_round >= reported, "{what}");
