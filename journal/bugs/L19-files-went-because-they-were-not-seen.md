@@ -23,8 +23,9 @@ empty listings made a job start anew over its commit.
 
 ## What did not work
 
-The first form of the property passed with the old `sweep`. It always ran on to the next commit, which put the deleted files back. It now also
-kills the launch just after the false answer. A power cut there was not enough, since it can undo a removal.
+The first form of the property passed with the old `sweep`. Each call's number was also its seed, so the runs differed, and some calls never
+had their turn. Two wrong guesses came first: that the next commit had put the deleted files back, and that a power cut had undone their
+removal. Both can happen, so a launch is also killed just after the false answer.
 
 ## What it cost
 

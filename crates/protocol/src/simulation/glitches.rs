@@ -22,7 +22,8 @@ fn launch_with(
     at_once: bool,
 ) -> Option<&'static str> {
     let mut world = running(machines, |world| {
-        world.rng.seed(calls_before);
+        // With one seed for all of its calls, each has its turn.
+        world.rng.seed(glitch as u64);
         (world.config.shared_storage, world.config.max_restarts) = (is_shared, 1);
     });
     world.black_out();
