@@ -683,3 +683,29 @@ def test_a_later_launch_may_start_with_other_code_by_its_own_choice() -> None:
     add_lines("os.path.exists('mesh') and __import__('reader')", "open('mesh', 'w')")
     expect_answer()
     should_end_with(0, launch())
+
+
+def run_wrapper(before: str, arguments: str) -> subprocess.CompletedProcess[str]:
+    write({"job": f"{before}; exec {sys.executable} -B solver.py {arguments}"})
+    return command("run", "-n1", "--dir=state", "--", "sh", "job")
+
+
+@known_issue
+def test_a_wrapper_may_pass_a_log_that_it_adds_to_at_each_start() -> None:
+    assert run_wrapper("echo >> log", "log").returncode == 0
+    should_end_with(0, run_wrapper("echo >> log", "log"))
+
+
+@known_issue
+def test_a_wrappers_decks_may_not_swap_places() -> None:
+    write({"a": "1", "b": "2", "order": "a b"})
+    assert run_wrapper(":", "$(cat order)").returncode == 0
+    write({"order": "b a"})
+    should_end_with(2, run_wrapper(":", "$(cat order)"))
+
+
+@known_issue
+def test_an_edit_to_a_wrappers_deck_before_the_first_join_stops_the_job() -> None:
+    write({"deck": "1"})
+    add_lines("open('deck').read(); open('deck', 'w').write('2')")
+    should_end_with(2, run_wrapper(":", "deck"))
