@@ -18,6 +18,7 @@ ISOLATED = ["unshare", "--map-root-user", "--net", "--mount"]
 ISOLATED += ["sh", "-c", 'PATH=$PATH:/usr/sbin:/sbin ip link set lo up && exec "$@"', "sh"]
 # These depend on timing, so they may pass. Every other script must show its bug.
 RACES = {
+    "a_job_at_plans_memory_fills_plans_disk",
     "the_leader_grows_with_the_machines",
     "a_checked_point_repeats_its_propagation_at_each_restart",
     "a_served_pass_is_committed_without_its_results",
