@@ -193,3 +193,18 @@ fn each_publication_is_printed_once_wherever_the_job_crashes() {
         );
     }
 }
+
+/// With safe points of its own, a call that is made again cannot be told from the next one.
+#[test]
+#[should_panic = "both are printed"]
+fn known_issue_a_result_that_is_published_again_with_other_bytes_is_printed_once() {
+    let program =
+        solver("solvers::known_issue_a_result_that_is_published_again_with_other_bytes_is_printed_once", |world| {
+            world.commit(|_| {})?;
+            world.publish(format!("the result of process {}", std::process::id()).as_bytes())?;
+            world.commit(|_| {})
+        });
+    let scratch = scratch();
+    let [_, again] = [(); 2].map(|()| scratch.run(&format!("run -n 1 --dir state {program}")).expect(0, &[]).stdout);
+    assert!(again.matches("the result of").count() < 2, "both are printed");
+}
