@@ -64,6 +64,25 @@ fn more_than_4_gib_reach_one_partner_in_one_round() {
     assert_eq!(arrived.unwrap(), [vec![], (0..RECORDS as u64).collect()]);
 }
 
+/// No pass can split a record.
+#[test]
+fn so_they_do_in_one_frame() {
+    const MARK_EVERY: usize = 1 << 17;
+    const MARKS: usize = 4100;
+    let arrived = local::run(2, |world| {
+        let count = usize::from(world.rank() == 0);
+        let mut words = hashferry::Buffer::<u64>::zeroed(world.budget(), count * MARKS * MARK_EVERY)?;
+        words.chunks_mut(MARK_EVERY).zip(0..).for_each(|(part, number)| part[MARK_EVERY - 1] = number);
+        let mut numbers = vec![];
+        world.shift_round(1 << 31, Records::fixed(&vec![1 << 31; count], &words, MARKS * MARK_EVERY), |records| {
+            numbers.extend(records.elements::<u64>().chunks(MARK_EVERY).map(|part| part[MARK_EVERY - 1]));
+            Ok(())
+        })?;
+        Ok(numbers)
+    });
+    assert_eq!(arrived.unwrap(), [vec![], (0..MARKS as u64).collect()]);
+}
+
 #[test]
 fn idle_ranks_self_sends_and_empty_layers_replay() {
     let sums = local::run(4, |world| {
