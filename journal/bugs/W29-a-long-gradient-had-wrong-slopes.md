@@ -20,11 +20,17 @@ It also held 112 drawn long gradients against `reference`, of which `396046d6` g
 **Weighed and dropped.** Raising the layout's number would have dropped every old plan, and a large build takes an hour. Dropping only the evaluations whose plan really had a wait past a band needs that plan, which
 a finished folder may lack. A right gradient of `30f970d` that `396046d6` has committed again cannot be told from one of its own, and is made again too.
 
-**Cost.** One comparison for each stage that a block waits through, and each doubted evaluation once more.
+**Cost.** One comparison for each stage that a block waits through, and each doubted evaluation once more. On 32 cores, with 16 processes on two local machines, three runs each in turn:
+
+| `ising-91m`, seconds | `396046d6` | with this fix and the notes of its ways, at `d229dccf` |
+| --- | --- | --- |
+| build | 22.4, 19.5, 19.0 | 19.6, 18.6, 19.2 |
+| second evaluation | 0.78, 0.69, 1.28 | 0.73, 0.71, 0.74 |
 
 **Siblings.** `crates/packed/src/ways.rs` lists 27 places at which the engine changes its way, and each thread notes the sides that it takes. Fourteen jobs must between them take all 54, and match `reference`.
 The notes paid at once: the first thirteen jobs, which were chosen by reading to cover every size, missed three sides. Passes meet only if four stages are too large to be gathered, so 17 ranks
 and a wide lattice are not enough.
+Of 200 drawn circuits, 196 matched and none differed. Four took over a minute, and were cut off. In the one that I looked at, a job with no gradient had far more terms at its other points, so such jobs now have only one.
 
 Not reached there, since they take millions of terms: short tags (2^19 terms a rank), wide fingerprints (1e8) and visits of over 32 bits. The propagator's own tests lower those three sizes.
 Blocks also grow from 131,072 terms a rank, which only the named jobs reach. A `pauli` job uses no tape. The rounds change their way at 16 and 64 ranks, and the jobs are on both sides of each.

@@ -197,6 +197,14 @@ def test_a_controlled_product_rotation_keeps_its_phase(label, annotated):
     assert evaluate(job(circuit, GENERIC)).value == pytest.approx(right)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: Qiskit merges them as the gate is made")
+def test_a_multiplexer_keeps_blocks_that_are_nearly_equal():
+    circuit = QuantumCircuit(2)
+    circuit.x(1)
+    circuit.append(library.UCGate([library.RYGate(angle).to_matrix() for angle in (1, 1 + 5e-6)]), [0, 1])
+    assert evaluate(job(circuit, "IZ")).value == pytest.approx(np.cos(1 + 5e-6), abs=1e-9)
+
+
 def test_a_pauli_error_physical_qubits_and_a_matrix_on_two_targets_are_converted():
     circuit, wide = QuantumCircuit(2), turned()
     circuit.ry(0.7, range(2))

@@ -363,6 +363,16 @@ fn folders_that_have_served_points_or_grown_answer_the_same_lines_again() {
 }
 
 #[test]
+#[should_panic = "left == right"]
+fn known_issue_serving_an_old_folder_keeps_its_counts() {
+    let (scratch, name) = (copy_of("0.1.0"), "pauli-from-zero-finished");
+    let stored = &scratch.read_json("bundled-folders.json")[name];
+    scratch.write("points", scratch.read_json(&job_file(stored))["parameters"].to_string());
+    scratch.run(&format!("{} --points points", solve(name, stored))).expect(0, &[]);
+    assert_counts(&scratch.json(&solve(name, stored)), &stored["answer"]);
+}
+
+#[test]
 fn an_old_command_that_needs_an_upgrade_step_is_refused_with_its_folder_whole() {
     let scratch = unedited_copy_of("94b79f1");
     let (pooled, grown) = (

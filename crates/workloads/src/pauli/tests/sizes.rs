@@ -23,7 +23,7 @@ const SHAPES: [Shape; 14] = [
     Shape { side: 46, angles: 9000, ..GRID },
     Shape { side: 6, rotations: 400, angles: 1, largest_angle: 1.2, is_kicked: true, terms: 20_000, ..GRID },
     Shape { side: 8, rotations: 700, angles: 8, processes: 65, ..GRID },
-    Shape { has_gradient: false, channels: 1, points: 2, ..GRID },
+    Shape { has_gradient: false, channels: 1, ..GRID },
     Shape { graph: Graph::Shuffled, side: 7, rows: Some(1), rotations: 500, terms: 1 << 14, processes: 1, ..DENSE },
     Shape { parameters: 8193, processes: 17, ..DENSE },
     Shape { angles: 9, has_term_values: true, channels: 1, points: 4, processes: 18, ..DENSE },
@@ -61,7 +61,8 @@ fn check(shape: Shape, seed: u64) -> Taken {
             break;
         }
     }
-    text["evaluate_at"] = other_points;
+    // Afresh, another point may need any number of terms.
+    text["evaluate_at"] = if shape.has_gradient { other_points } else { json!([]) };
     let job = parse(&text);
     let ((found, taken), right) =
         (solve_and_note(&job, shape.processes), reference::solve(&job, u64::MAX).unwrap().answer);

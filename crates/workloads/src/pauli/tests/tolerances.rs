@@ -81,6 +81,12 @@ fn a_value_holds_through_thousands_of_small_gates_that_round_at_their_worst() {
 }
 
 #[test]
+#[should_panic = "they lie apart"]
+fn known_issue_any_number_of_small_gates_keep_the_tolerance() {
+    assert!(spread(&worst_waits(40_000, 0))[0] < 1e-12, "they lie apart");
+}
+
+#[test]
 fn the_errors_cover_the_rounding_of_more_small_gates_than_the_tolerances_do() {
     let job = worst_waits(40_000, 101);
     let ([value, slope], errors) = (spread(&job), results(&solve(&job, 1)).2[0].errors.clone().unwrap());
