@@ -56,6 +56,9 @@ fn look_halfway(world: &mut World) -> Result<u64> {
 
 fn look_after_a_change(world: &mut World) -> Result<u64> {
     let scale = Variable::shared(world, "scale", 1)?;
+    if has_liberty("moved") {
+        world.checkpoint()?;
+    }
     added(world, |_| scale.try_write().map(|mut scale| *scale *= 2))?;
     let seen = world.new_once(|_| Ok(scale.get()))?;
     if has_liberty("late-write") {

@@ -145,3 +145,11 @@ fn a_stored_folder_between_single_steps_goes_on_only_if_the_marks_are_vouched_fo
         folder.assert_gives_the_answer(size, &port, "vouched for");
     }
 }
+
+#[test]
+#[should_panic = "ran twice"]
+fn known_issue_a_step_that_a_port_has_moved_behind_the_commits_checkpoint_runs_once() {
+    let folder = Folder::copy("change-finished");
+    let finished = folder.open("-n 2", &example("ported"), "moved");
+    assert!(finished.status != Some(0) || finished.stdout.trim() == folder.listed["answer"], "the step ran twice");
+}
