@@ -25,6 +25,10 @@ A failed sync also keeps the kind of a full disk now, so such a host is swept an
 
 ## What did not work
 
+The first fix overlooked the agent's own threads, and its script failed once more under load. One thread's write took the error of an
+earlier write, and the disk's thread then synced that file with success. Now a remote file keeps its first error, and a sync waits for
+the writes under way and fails with it.
+
 Syncing in the ranks was rejected, as a second protocol for durability. So was a description of its own for each rank: FUSE keeps the
 error with the file.
 
