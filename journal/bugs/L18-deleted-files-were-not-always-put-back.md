@@ -23,6 +23,10 @@ The agent looked only at a commit, only at the index and the data, and kept ever
 
 ## What did not work
 
+The first fix restarted the job at the first file that its look found missing. That closed the others, and another model lost a commit by
+deleting them one by one during a long step. The look now only makes copies, and the restart comes at the next commit. A file that is
+deleted within a restart is still lost to that copy.
+
 Making the claim again was rejected, since a successor may have removed it. So was punching holes during a copy, which would destroy a
 backup made of hard links.
 

@@ -173,6 +173,7 @@ impl Folder {
             calls: self.calls.clone(),
             is_failing: false.into(),
             is_put_back: false.into(),
+            has_stand_in: false.into(),
             shrinkage: Shrinkage::default(),
         })
     }
@@ -233,7 +234,30 @@ impl Folder {
 
     /// Gives a file that has lost its name a copy under that name, and frees its room for the next.
     pub fn put_back(&self, file: &NamedFile) -> io::Result<()> {
-        let (name, bytes) = (file.path.file_name().unwrap_or_default().to_string_lossy(), file.bytes()?);
+        match self.copy_back(file) {
+            Err(error) if is_full(&error) && file.has_stand_in.swap(false, Relaxed) => {
+                self.remove(&file.name()).and_then(|()| self.copy_back(file))?
+            }
+            copied => copied?,
+        }
+        file.is_put_back.store(true, Relaxed);
+        self.calls.others.count(|| file.file.free());
+        Ok(())
+    }
+
+    /// Like [`put_back`](Self::put_back), but the file stays in use, so it must be put back before a commit rests on it. Returns
+    /// whether a copy was needed.
+    pub fn stand_in_for(&self, file: &NamedFile) -> io::Result<bool> {
+        if file.is_put_back() || file.has_name()? || (file.has_stand_in.load(Relaxed) && !self.lacks(&file.name())?) {
+            return Ok(false);
+        }
+        self.copy_back(file)?;
+        file.has_stand_in.store(true, Relaxed);
+        Ok(true)
+    }
+
+    fn copy_back(&self, file: &NamedFile) -> io::Result<()> {
+        let bytes = file.bytes()?;
         let mut buffer = Vec::new();
         let copy = |draft: &NamedFile| {
             (0..bytes).step_by(BLOCK_BYTES).try_for_each(|offset| {
@@ -242,10 +266,7 @@ impl Folder {
                 draft.write_at(&buffer, offset)
             })
         };
-        self.replace(&name, copy)?;
-        file.is_put_back.store(true, Relaxed);
-        self.calls.others.count(|| file.file.free());
-        Ok(())
+        self.replace(&file.name(), copy).map(drop)
     }
 
     pub fn remove(&self, name: &str) -> io::Result<()> {
@@ -278,6 +299,7 @@ pub struct NamedFile {
     is_failing: AtomicBool,
     /// A copy has its name now.
     is_put_back: AtomicBool,
+    has_stand_in: AtomicBool,
     pub(super) shrinkage: Shrinkage,
 }
 
@@ -285,6 +307,10 @@ impl NamedFile {
     /// Whether its path still leads to it.
     pub fn has_name(&self) -> io::Result<bool> {
         self.look(|| self.file.is_at(&self.path))
+    }
+
+    fn name(&self) -> String {
+        self.path.file_name().unwrap_or_default().to_string_lossy().into()
     }
 
     pub fn is_put_back(&self) -> bool {

@@ -457,6 +457,16 @@ impl Store {
         })
     }
 
+    /// Returns whether any file needed one.
+    pub(super) fn make_stand_ins(&self, index: &IndexWriter) -> io::Result<bool> {
+        let is_any = std::cell::Cell::new(false);
+        self.each_file(index, |file| {
+            is_any.set(self.folder.stand_in_for(file)? | is_any.get());
+            file.shrinkage.check(file)
+        })?;
+        Ok(is_any.get())
+    }
+
     pub(super) fn put_back_files(&self, index: &IndexWriter, folder: &Folder) -> io::Result<()> {
         self.each_file(
             index,

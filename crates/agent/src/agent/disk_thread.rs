@@ -254,8 +254,14 @@ impl Worker {
             }
             self.runner.look_after()?;
             self.folder.calls.close_files();
-            if Instant::now() >= self.next_look {
-                self.check_files()?;
+            if self.free_bytes.is_some() && Instant::now() >= self.next_look {
+                match self.runner.watch_files() {
+                    Ok(false) => {}
+                    Ok(true) => {
+                        (self.tell)(format!("files were removed from {}, and are put back", self.folder.path.display()))
+                    }
+                    Err(_) => self.check_files()?,
+                }
             }
             self.look_at_space();
         }

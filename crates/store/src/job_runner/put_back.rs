@@ -15,6 +15,14 @@ impl JobRunner {
         self.check_files().and(small)
     }
 
+    /// Puts back what is missing, and returns whether any data were. The attempt goes on until its next commit, since a restart
+    /// closes the other files, and a cleaner may still be at work.
+    pub fn watch_files(&mut self) -> io::Result<bool> {
+        self.put_back_small_files()?;
+        let Some((store, Some(index))) = &self.store else { return Ok(false) };
+        store.make_stand_ins(index)
+    }
+
     fn put_back_small_files(&mut self) -> io::Result<()> {
         let Some(adoption) = &self.adoption else { return Ok(()) };
         for (name, content) in [(PROVISIONAL, self.provisional.clone().unwrap_or(None)), (LOCAL_SAVE, self.local_save)]

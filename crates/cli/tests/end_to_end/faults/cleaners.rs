@@ -48,6 +48,20 @@ fn a_job_that_waits_puts_back_any_of_its_files() {
 }
 
 #[test]
+fn no_restart_closes_the_files_that_a_slow_cleaner_has_yet_to_take() {
+    let scratch = Scratch::new();
+    let mut run = serve(&scratch, "");
+    for file in ["data-", "index"].into_iter().flat_map(|start| files(scratch.path("state/machine-0"), start).pop()) {
+        fs::remove_file(&file).unwrap();
+        run.wait_for("the file", |_| file.exists().then_some(()));
+    }
+    assert!(!run.stderr().contains("restart"), "{}", run.stderr());
+    grow(&mut run, 2);
+    run.crash();
+    assert_eq!(scratch.start(SERVE).next_json()["grown_steps"], 2);
+}
+
+#[test]
 fn a_deleted_file_costs_a_running_machine_no_vote() {
     let scratch = Scratch::new();
     let mut run = serve(&scratch, "--machines 3 --timeout 2s");
