@@ -120,6 +120,25 @@ fn known_issue_ranks_save_again_what_an_only_copy_has_lost() {
 }
 
 #[test]
+#[should_panic = "the last commit cannot be recovered"]
+fn known_issue_files_that_are_deleted_within_a_restart_are_put_back() {
+    while fs::exists("ranks-wait").unwrap() {
+        std::thread::sleep(std::time::Duration::from_millis(5));
+    }
+    let program =
+        solver("cleaners::known_issue_files_that_are_deleted_within_a_restart_are_put_back", keep_three_streams);
+    let scratch = Scratch::new();
+    let mut run = scratch.start(&format!("run -n 2 --dir state {program}"));
+    run.wait_for("a commit", |_| scratch.path("committed").exists().then_some(()));
+    fs::remove_file(scratch.path("state/machine-0/index")).unwrap();
+    ["ranks-wait", "go"].into_iter().for_each(|name| scratch.write(name, ""));
+    run.wait_for_log("restart 1");
+    files(scratch.path("state/machine-0"), "data-").into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    fs::rename(scratch.path("ranks-wait"), scratch.path("end")).unwrap();
+    run.finish().expect(0, &[]);
+}
+
+#[test]
 fn files_that_are_deleted_from_a_tight_disk_are_put_back_in_turn_once_there_is_room() {
     let name = "cleaners::files_that_are_deleted_from_a_tight_disk_are_put_back_in_turn_once_there_is_room";
     let (program, scratch) = (solver(name, keep_three_streams), Scratch::new());
