@@ -16,6 +16,7 @@ and rank 0 must have all the libraries that it had. Code that is an input is lis
 since rank 0 may rightly load more. A failed import is exact, so the listener notes those. Inside MPI, only preloaded libraries count for the two rules of the join.
 
 The two rules of the join first held at a restart too, and ended a solver that loads a reader only once its own cache exists. Within a launch no variable changes, so old code that comes or goes is the solver's choice. Between launches that cannot be told.
+That exception at first let in a module that had been missing, after a take-over or the move of a folder. Such a module now passes only if a step has added its folder to the search path.
 
 **Cost.** About 200 more short entries for a Python job. Hosts that differ in an optional package are now refused.
 

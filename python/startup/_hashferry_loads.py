@@ -117,8 +117,8 @@ def _note_opening(path: str) -> None:
 
 
 def _note_text(text: bytes) -> None:
-    """Notes each of those that holds just this, with either kind of line end."""
-    for form in {text, text.replace(b"\n", b"\r\n")} if text else ():
+    """Notes each of those that holds just this, with either kind of line end. A literal is only data."""
+    for form in {text, text.replace(b"\n", b"\r\n")} if text[:1] not in b"[{(-0123456789" else ():
         for path, size in list(_opened.items()):
             if size == len(form) and _unless_refused(_read, path) == form:
                 _note(path)

@@ -475,6 +475,21 @@ def test_an_optional_module_may_neither_appear_nor_go(folders: list[str], monkey
     expect_refusal("the origin of the module tuning")
 
 
+def test_nor_may_it_be_moved_into_place_before_a_restart() -> None:
+    write({"later/__init__.py": ""})
+    add_lines("try: import tuning\nexcept ImportError: pass")
+    move = "os.rename('later', 'tuning'), time.sleep(0.05), os.kill(os.getpid(), 9)"
+    crash = f"world.checkpoint(); world.rank or os.path.exists('tuning') or ({move})"
+    write({"solver.py": Path("solver.py").read_text().replace("world.checkpoint()", crash)})
+    ended = launch()
+    assert ended.returncode == 2 and "the origin of the module tuning" in ended.stderr, ended.stderr
+
+
+def test_a_job_may_evaluate_its_own_notes() -> None:
+    add_lines(in_the_step="world.rank or (open('notes', 'w').write('[1]'), eval(open('notes').read()))")
+    expect_answer()
+
+
 def test_nor_may_one_machine_lack_it() -> None:
     write({"0/tuning.py": ""})
     add_lines("sys.path.append(os.environ['HASHFERRY_MACHINE'])\ntry: import tuning\nexcept ImportError: pass")
@@ -709,3 +724,11 @@ def test_an_edit_to_a_wrappers_deck_before_the_first_join_stops_the_job() -> Non
     write({"deck": "1"})
     add_lines("open('deck').read(); open('deck', 'w').write('2')")
     should_end_with(2, run_wrapper(":", "deck"))
+
+
+@known_issue
+def test_a_wrapper_may_not_pass_one_more_copy() -> None:
+    write({"decks/a": "1"})
+    assert run_wrapper("cp -r decks $$", "$$/*").returncode == 0
+    write({"decks/b": "2"})
+    should_end_with(2, run_wrapper("cp -r decks $$", "$$/*"))

@@ -76,7 +76,7 @@ impl Check {
                 self.list_passed(state, &path, stamp, rank)?;
             }
         }
-        if rank == 0 && !self.has_reports() {
+        if rank == 0 {
             self.mark_future_outputs(state, &invocation)?;
         }
         if rank == 0 { self.check_is_still_passed(state, files) } else { Ok(()) }
@@ -174,6 +174,7 @@ impl Check {
             let path = self.path_of(&word, invocation);
             if !words::mention(&self.inputs.arguments, path.as_ref())
                 && !self.was_listed(&path)
+                && !self.committed().contains_key(&Name::Passed(path.clone().into()))
                 && self.stamp_of(&path)?.is_none()
             {
                 state.mark(Name::Written(path.into()));
