@@ -393,7 +393,9 @@ impl Admission {
     /// This rank's peak, if the work since the last requests began has needed that.
     pub(crate) fn new_peak_bytes(&self) -> u64 {
         let peak_bytes = self.budget.peak_bytes();
-        if self.requests_began.is_none_or(|(_, bytes)| peak_bytes > bytes) { peak_bytes } else { 0 }
+        // Ranks that start after a refusal have read back what the refused request had built.
+        let is_needed = self.requests_began.map_or(self.refused.is_none(), |(_, bytes)| peak_bytes > bytes);
+        if is_needed { peak_bytes } else { 0 }
     }
 
     /// Notes that the last requests are done, and the highest new peak of any rank.
@@ -424,4 +426,16 @@ impl Admission {
         let ([bytes, sure_bytes], has_journal) = (all, self.has_journal);
         self.tell_sizing(Sizing::Serving(Budgets { bytes, sure_bytes, has_journal }))
     }
+}
+
+#[test]
+fn what_a_refused_request_has_left_is_no_need() {
+    let budget = Budget::unlimited();
+    let (mut admission, _restored) = (Admission::new(1, &budget, None, None), budget.reserve(1000).unwrap());
+    assert_eq!(admission.new_peak_bytes(), 1000);
+    admission.refused = Some(7);
+    assert_eq!(admission.new_peak_bytes(), 0);
+    admission.begin_requests(1);
+    let _more = budget.reserve(1).unwrap();
+    assert_eq!(admission.new_peak_bytes(), 1001);
 }
