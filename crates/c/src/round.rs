@@ -47,13 +47,30 @@ impl hf_records {
         require!(count <= u32::MAX as usize, "a rank sends at most {} records in a round", u32::MAX);
         require!(width <= MAX_WIDTH_BYTES, "a record has at most {MAX_WIDTH_BYTES} bytes, not {width}");
         let hashes = array(self.hashes, count, "hashes")?;
-        let marks = array(self.marks, if form == HF_FIXED { 0 } else { count }, "marks")?;
+        let marks = self.marks()?;
         let data = |bytes| array(self.data.cast::<u8>(), bytes, "data");
         Ok(match form {
             HF_FIXED => Records::fixed(hashes, data(count * width)?, width),
             HF_TAGGED => Records::tagged(hashes, data(count * width)?, width, marks),
             _ => Records::ragged(hashes, data(marks.iter().map(|&length| length as usize).sum())?, marks),
         })
+    }
+
+    /// The same records in memory of their own, which comes with them. They must have been read without an error.
+    unsafe fn copy(&self, world: &World) -> Result<(Self, impl Sized + use<>)> {
+        let (hashes, marks) = (array(self.hashes, self.count, "hashes")?, self.marks()?);
+        let ragged_bytes = marks.iter().map(|&length| length as usize).sum();
+        let bytes = if self.form == HF_RAGGED { ragged_bytes } else { self.count * self.width };
+        let (mut numbers, mut data) = (Buffer::new(world.budget()), Buffer::new(world.budget()));
+        numbers.extend_from_slice(hashes)?;
+        numbers.extend_from_slice(marks)?;
+        data.extend_from_slice(array(self.data.cast::<u8>(), bytes, "data")?)?;
+        let (hashes, marks) = (numbers.as_ptr(), numbers[self.count..].as_ptr());
+        Ok((Self { hashes, data: data.as_ptr().cast(), marks, ..*self }, (numbers, data)))
+    }
+
+    unsafe fn marks<'a>(&self) -> Result<&'a [u32]> {
+        array(self.marks, if self.form == HF_FIXED { 0 } else { self.count }, "marks")
     }
 }
 
@@ -129,6 +146,10 @@ pub unsafe extern "C" fn hf_shift_round(
     route: *mut *mut hf_route,
 ) -> hf_status {
     enter(world, |state| {
+        let given = one(records, "records")?;
+        // `receive` may overwrite the records that later passes send.
+        let copy = (!given.read()?.fit_one_pass()).then(|| given.copy(&state.world)).transpose()?;
+        let records = copy.as_ref().map_or(given, |(records, _buffers)| records);
         run_round(state, records, (receive, context), route, |world, records, to| world.shift_round(shift, records, to))
     })
 }

@@ -6,6 +6,11 @@ use std::sync::LazyLock;
 use crate::support::*;
 
 #[test]
+fn a_large_shift_round_may_receive_into_the_array_that_it_sends() {
+    succeed(command("hashferry").args(["run", "-n", "2", "--"]).arg(compile("cc", "in_place")));
+}
+
+#[test]
 fn every_kind_of_round_and_replay_works_from_c() {
     let program = compile("cc", "rounds");
     for placement in [&["-n", "1"][..], &["-n", "4"], &["-n", "7", "--machines", "2"]] {

@@ -318,6 +318,14 @@ impl Rounds {
     }
 }
 
+impl Records<'_> {
+    /// Whether a shift round reads them all before it hands over any that arrive.
+    #[doc(hidden)]
+    pub fn fit_one_pass(&self) -> bool {
+        length_between_partners(self) == self.len()
+    }
+}
+
 /// The records that the next pass of a shift round takes. A rank has few partners, so they need no quota.
 fn length_between_partners(records: &Records<'_>) -> usize {
     if let Some(width) = records.width {

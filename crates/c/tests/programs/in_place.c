@@ -1,0 +1,23 @@
+// Two ranks swap more records than a pass takes, and store them back to front in the array that they send.
+#include "expect.h"
+
+enum { RECORDS = 200000 };
+
+static uint32_t hashes[RECORDS], cells[RECORDS], unfilled = RECORDS;
+
+static int store(void* context, size_t count, const void* data, const uint32_t* marks) {
+    (void)context, (void)marks;
+    for (size_t at = 0; at < count; at++) cells[--unfilled] = ((const uint32_t*)data)[at];
+    return 0;
+}
+
+int main(void) {
+    hf_world* world;
+    OK(hf_join("in place", 8, &world));
+    const uint32_t rank = hf_rank(world);
+    for (size_t at = 0; at < RECORDS; at++) hashes[at] = hf_hash_for_rank(1 - rank, 2), cells[at] = rank;
+    const hf_records records = {.count = RECORDS, .hashes = hashes, .data = cells, .width = 4, .type = "uint32_t"};
+    OK(hf_shift_round(world, &records, 1u << 31, store, NULL, NULL));
+    for (size_t at = 0; at < RECORDS; at++) EXPECT(cells[at] == 1 - rank);
+    return hf_finish(world);
+}
