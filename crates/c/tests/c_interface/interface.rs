@@ -5,9 +5,18 @@ use std::sync::LazyLock;
 
 use crate::support::*;
 
+static IN_PLACE: std::sync::LazyLock<std::path::PathBuf> = std::sync::LazyLock::new(|| compile("cc", "in_place"));
+
 #[test]
 fn a_large_shift_round_may_receive_into_the_array_that_it_sends() {
-    succeed(command("hashferry").args(["run", "-n", "2", "--"]).arg(compile("cc", "in_place")));
+    succeed(command("hashferry").args(["run", "-n", "2", "--"]).arg(&*IN_PLACE));
+}
+
+#[test]
+#[should_panic = "cells[at] == 1 - rank is false"]
+fn known_issue_so_may_a_large_open_round() {
+    let run = ["run", "-n", "2", "--max-restarts", "0", "--"];
+    succeed(command("hashferry").args(run).arg(&*IN_PLACE).arg("open"));
 }
 
 #[test]

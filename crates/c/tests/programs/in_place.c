@@ -11,13 +11,15 @@ static int store(void* context, size_t count, const void* data, const uint32_t* 
     return 0;
 }
 
-int main(void) {
+int main(int words, char** word) {
+    const bool is_open = words > 1 && strcmp(word[1], "open") == 0;
     hf_world* world;
     OK(hf_join("in place", 8, &world));
     const uint32_t rank = hf_rank(world);
     for (size_t at = 0; at < RECORDS; at++) hashes[at] = hf_hash_for_rank(1 - rank, 2), cells[at] = rank;
     const hf_records records = {.count = RECORDS, .hashes = hashes, .data = cells, .width = 4, .type = "uint32_t"};
-    OK(hf_shift_round(world, &records, 1u << 31, store, NULL, NULL));
+    OK(is_open ? hf_open_round(world, &records, false, store, NULL, NULL)
+               : hf_shift_round(world, &records, 1u << 31, store, NULL, NULL));
     for (size_t at = 0; at < RECORDS; at++) EXPECT(cells[at] == 1 - rank);
     return hf_finish(world);
 }
