@@ -732,3 +732,15 @@ def test_a_wrapper_may_not_pass_one_more_copy() -> None:
     assert run_wrapper("cp -r decks $$", "$$/*").returncode == 0
     write({"decks/b": "2"})
     should_end_with(2, run_wrapper("cp -r decks $$", "$$/*"))
+
+
+@known_issue
+def test_a_deck_that_another_ranks_wrapper_makes_late_is_checked() -> None:
+    add_lines("import hashferry; open('began', 'w').close()\nwhile not os.path.exists('made'): time.sleep(0.01)")
+    make = "until [ -e began ]; do sleep 0.01; done; sleep 0.05; cp template deck; touch made"
+    write({"job": f"[ $HASHFERRY_RANK = 0 ] || ({make}); exec {sys.executable} -B solver.py deck", "template": ""})
+    assert command("run", "-n2", "--dir=state", "--", "sh", "job").returncode == 0
+    for name in ["began", "made"]:
+        os.remove(name)
+    edit("template")
+    should_end_with(2, command("run", "-n2", "--dir=state", "--", "sh", "job"))
