@@ -51,6 +51,45 @@ so the code and tests that they name may be gone.
 - [Folders that were put back in place kept their votes](L-folders-put-back-in-place-kept-their-votes.md)
 - [`--accept-loss` let another branch replace the job](L-accept-loss-let-another-branch-pass.md)
 - [A tried backup was met with the wrong advice](L-a-tried-backup-was-met-with-the-wrong-advice.md)
+- [A rank took the error of a write that a file server had refused](L11-a-rank-took-the-error-of-a-refused-write.md)
+- [A repeated `mkdir` left a `write` undone](L11-a-repeated-mkdir-left-a-write-undone.md)
+- [A `write` that filled the disk left it full](L11-a-write-that-filled-the-disk-left-it-full.md)
+- [Files beside a draft were synced only from another host](L11-files-beside-a-draft-were-synced-from-another-host.md)
+- [The log took the error that had lost the result](L11-the-log-took-the-error-of-the-result.md)
+- [Without commits, a woken host put an old file back](L11-without-commits-a-woken-host-put-an-old-file-back.md)
+- [A cut was not held to the checks of its resume](L12-a-cut-was-not-held-to-the-checks-of-its-resume.md)
+- [A resume judged parts that the commit did not hold](L12-a-resume-judged-parts-that-the-commit-did-not-hold.md)
+- [A solver's own safe points beside a propagator barred a resume](L12-own-safe-points-beside-a-propagator-barred-a-resume.md)
+- [Either half of a list of hosts could go on](L13-either-half-of-a-list-could-go-on.md)
+- [The advice to `--resize` erased a solver's work](L13-the-advice-to-resize-erased-a-solvers-work.md)
+- [A host with two names kept both copies](L14-a-host-with-two-names-kept-both-copies.md)
+- [A take-over under Slurm left both copies in one rack](L14-a-take-over-under-slurm-left-both-copies-in-one-rack.md)
+- [Spares put both copies on neighbours](L14-spares-put-both-copies-on-neighbours.md)
+- [A commit was given up for a build that could not fit](L15-a-commit-was-given-up-for-a-build-that-could-not-fit.md)
+- [A job built again without its reader](L15-a-job-built-again-without-its-reader.md)
+- [A launch that served gave up finished points](L15-a-launch-that-served-gave-up-finished-points.md)
+- [An outage counted as time waited](L15-an-outage-counted-as-time-waited.md)
+- [A folder that was building again passed for an empty one](L16-a-folder-that-built-again-passed-for-empty.md)
+- [An unreadable recap was given up](L16-an-unreadable-recap-was-given-up.md)
+- [The recap was incomplete](L16-the-recap-was-incomplete.md)
+- [A second `publish` dropped the first](L17-a-second-publish-dropped-the-first.md)
+- [A table left out answers whose folder was then removed](L17-a-table-left-out-answers-whose-folder-was-then-removed.md)
+- [Hosts removed their parts before the result was printed](L17-hosts-removed-their-parts-before-the-result-was-printed.md)
+- [`--json` dropped a result that was no text](L17-json-dropped-a-result-that-was-no-text.md)
+- [Without `--dir`, the same command started anew after status 75](L17-the-same-command-started-anew-after-a-75.md)
+- [A deleted file cost a running host its vote](L18-a-deleted-file-cost-a-running-host-its-vote.md)
+- [Commits rested on a file that had been cut short](L18-commits-rested-on-a-file-that-was-cut-short.md)
+- [Deleted files were not always put back](L18-deleted-files-were-not-always-put-back.md)
+- [Files were deleted or replaced because they were not seen](L19-files-went-because-they-were-not-seen.md)
+- [A build that a resize runs again is never saved](L20-a-build-that-a-resize-runs-again-is-never-saved.md)
+- [A new leader dropped the local save of unequal hosts](L20-a-new-leader-dropped-the-local-save-of-unequal-hosts.md)
+- [A step that stopped its loop had no safe point](L20-a-step-that-stopped-its-loop-had-no-safe-point.md)
+- [A stop between two orders of a line committed nothing](L20-a-stop-between-two-orders-committed-nothing.md)
+- [A stop during a restart left a local save uncopied](L20-a-stop-during-a-restart-left-a-local-save-uncopied.md)
+- [A stop went by the wrong signs of life](L20-a-stop-went-by-the-wrong-signs-of-life.md)
+- [A ladder was refused after its last rung](L-a-ladder-was-refused-after-its-last-rung.md)
+- [A served job repeated finished work at each launch](L-a-served-job-repeated-finished-work.md)
+- [A clone that had run for long replaced the job](N7-a-clone-that-had-run-long-replaced-the-job.md)
 
 ## Wrong answers
 
@@ -144,6 +183,47 @@ so the code and tests that they name may be gone.
 - [A skipped operator was never replaced](W-a-skipped-operator-was-never-replaced.md)
 - [A result from the top of a program replaced the committed one](W-an-early-result-replaced-the-committed-one.md)
 - [A branch that was moved replaced its original](W-a-moved-branch-replaced-its-original.md)
+- [A port with a missing mark ran a step twice](N9-a-port-with-a-missing-mark-ran-a-step-twice.md)
+- [A controlled rotation about the identity lost its phase](W17-a-controlled-rotation-lost-its-phase.md)
+- [OpenQASM was read as another circuit](W17-openqasm-was-read-as-another-circuit.md)
+- [Newer fields passed the converter's guard](W18-newer-fields-passed-the-converters-guard.md)
+- [A noise model missed parts of a circuit](W18-noise-missed-parts-of-a-circuit.md)
+- [A C tape replayed a column of another width](W19-a-c-tape-replayed-a-column-of-another-width.md)
+- [A call read memory that had moved](W19-a-call-read-memory-that-had-moved.md)
+- [C++ mistook the types of values](W19-cpp-mistook-the-types-of-values.md)
+- [Python cast values in silence](W19-python-cast-values-in-silence.md)
+- [Swapped columns gave wrong answers](W19-swapped-columns-gave-wrong-answers.md)
+- [A resume could start with other code, if no listed file had changed](W20-a-resume-could-start-with-other-code.md)
+- [Code that an accepted change gave to a finished step was never checked](W20-code-that-an-accepted-change-added-was-never-checked.md)
+- [Code that Python ran and did not keep was not listed](W20-code-that-python-ran-and-did-not-keep-was-not-listed.md)
+- [Inputs that `30f970d` had checked went unchecked](W20-inputs-that-30f970d-checked-went-unchecked.md)
+- [A restore kept a change that was accepted later](W21-a-restore-kept-a-change-that-was-accepted-later.md)
+- [Hosts with no ranks were not held against the list](W21-hosts-with-no-ranks-were-not-held-against-the-list.md)
+- [The list lost names](W21-the-list-lost-names.md)
+- [A late clock hid an edit between an import and the join](W22-a-late-clock-hid-an-edit-to-code.md)
+- [A file that passed through an input folder left no trace](W22-a-passing-file-in-an-input-folder-left-no-trace.md)
+- [A rewritten file of points was answered as a mix](W22-a-rewritten-file-of-points-was-answered-as-a-mix.md)
+- [An edit to code reached a running job](W22-an-edit-to-code-reached-a-running-job.md)
+- [A starter's standard input did not reach rank 0](W23-a-starters-standard-input-did-not-reach-rank-0.md)
+- [A stop committed half of a piped deck](W23-a-stop-committed-half-of-a-piped-deck.md)
+- [Damage to a piped deck's copy changed the answer](W23-damage-to-a-piped-decks-copy-changed-the-answer.md)
+- [A recalled summary changed the bits of a propagation](W24-a-recalled-summary-changed-the-bits-of-a-propagation.md)
+- [A resize guessed what state meant](W24-a-resize-guessed-what-state-meant.md)
+- [A Python safe point gave back other objects](W24-a-safe-point-gave-back-other-objects.md)
+- [A tape's function changed state twice](W24-a-tapes-function-changed-state-twice.md)
+- [Growing the term values garbled stored evaluations](W24-growing-the-term-values-garbled-stored-evaluations.md)
+- [`test-resume` passed a solver whose file differed](W24-test-resume-passed-a-solver-whose-file-differed.md)
+- [Ranks that evaluated different points got a mixed answer](W25-ranks-that-evaluated-different-points-got-a-mixed-answer.md)
+- [A served circuit took its host's rule for zeros](W26-a-served-circuit-took-its-hosts-rule-for-zeros.md)
+- [Noise that was undone left a value of 0](W26-undone-noise-left-a-value-of-0.md)
+- [A ladder ended early, or gave a false reason](W27-a-ladder-gave-a-false-reason.md)
+- [A warning and a limit ignored the point](W28-a-warning-and-a-limit-ignored-the-point.md)
+- [Labels were given in many places](W28-labels-were-given-in-many-places.md)
+- [A long gradient had wrong slopes](W29-a-long-gradient-had-wrong-slopes.md)
+- [A restart without commits gave a result of 0 terms](W-a-restart-without-commits-gave-a-result-of-0-terms.md)
+- [A single excitation had no block](W-a-single-excitation-had-no-block.md)
+- [`converge` dropped its operator's name](W-converge-dropped-its-operators-name.md)
+- [`minimize` converged on the slopes of weak terms](W-minimize-converged-on-weak-slopes.md)
 
 ## Hangs and crashes
 
@@ -207,6 +287,30 @@ so the code and tests that they name may be gone.
 - [The start-up hook swallowed a signal handler's exception](H-the-hook-swallowed-a-timeout.md): ended by [the list of files](../a-job-is-a-list.md)
 - [An import under a mock hung or failed](H-an-import-under-a-mock.md): ended by [the list of files](../a-job-is-a-list.md)
 - [One failed look picked another program of `PATH`](H-a-failed-look-picked-another-program.md)
+- [A C rank's forked child hung the job](H9-a-c-ranks-forked-child-hung-the-job.md)
+- [An answer within the limits was computed and never given](H11-an-answer-within-the-limits-was-never-given.md)
+- [Each restart added to the agent, until the kernel killed the job](H11-each-restart-added-to-the-agent.md)
+- [The kernel killed the launcher of an accepted job](H11-the-kernel-killed-the-launcher.md)
+- [A rank that computed got others called deadlocked](H12-a-computing-rank-got-others-called-deadlocked.md)
+- [A cut between relays was not named](H13-a-cut-between-relays-was-not-named.md)
+- [A host with the first of two interfaces down was out of reach](H13-a-host-with-its-first-interface-down-was-out-of-reach.md)
+- [A probe's link had no checksum](H13-a-probes-link-had-no-checksum.md)
+- [Resetting the first host's links named a sound host](H13-resetting-the-first-hosts-links-named-a-sound-host.md)
+- [A leader that got no large packets started another attempt](H14-a-deaf-leader-started-another-attempt.md)
+- [A drain ended the job](H15-a-drain-ended-the-job.md)
+- [A new job was accepted on its spares](H15-a-new-job-was-accepted-on-its-spares.md)
+- [A sound line was refused in a take-over](H15-a-sound-line-was-refused-in-a-take-over.md)
+- [One unfit member stopped a job that had a layout](H15-one-unfit-member-stopped-a-job-that-had-a-layout.md)
+- [A rank that was killed in every `write` restarted for ever](H16-a-rank-that-was-killed-in-every-write-restarted-for-ever.md)
+- [An exception inside MPI hung the job](H16-an-exception-inside-mpi-hung-the-job.md)
+- [Answers without commits were not progress](H16-answers-without-commits-were-not-progress.md)
+- [The Slurm script requeued a hung job, and a finished one](H16-the-slurm-script-requeued-hung-and-finished-jobs.md)
+- [Another user could stop a drain](H17-another-user-could-stop-a-drain.md)
+- [One call spoilt later ones](H18-one-call-spoilt-later-ones.md)
+- [Sound circuits crashed the converter](H18-sound-circuits-crashed-the-converter.md)
+- [A test's flipped bit went to a closed link](H-a-tests-flip-went-to-a-closed-link.md)
+- [`--accept-changes` lapsed when a local save was lost](H-accept-changes-lapsed-when-a-local-save-was-lost.md)
+- [`drain` let the host of standard input go](H-drain-let-the-host-of-standard-input-go.md)
 
 ## Broken bounds and promises
 
@@ -302,6 +406,20 @@ so the code and tests that they name may be gone.
 - [A file that was run again answered lines that had been refused](B-a-rerun-file-answered-refused-lines.md)
 - [A job that had grown to its budget stopped for memory](B2-a-full-grown-job-stopped-for-memory.md)
 - [A folder of 752b25e is refused at the budget that `plan` gives](B-an-old-plan-is-refused-at-the-budget-of-plan.md)
+- [The agent is the largest process](B13-the-agent-is-the-largest-process.md)
+- [A damaged data file was never removed](B14-a-damaged-data-file-was-never-removed.md)
+- [A freed tape kept its layers](B14-a-freed-tape-kept-its-layers.md)
+- [A large shift round travelled in one piece](B14-a-large-shift-round-travelled-in-one-piece.md)
+- [A served line passed the budget](B14-a-served-line-passed-the-budget.md)
+- [A tape of dependent layers grew with their square](B14-a-tape-of-dependent-layers-grew-with-their-square.md)
+- [`status` and `plan` believed a status file over the ledgers](B14-status-and-plan-believed-a-status-file-over-the-ledgers.md)
+- [A full disk was reported as too little memory](B15-a-full-disk-was-reported-as-too-little-memory.md)
+- [A host that was there was called absent](B15-a-host-that-was-there-was-called-absent.md)
+- [`status` took a failed disk for an empty one](B15-status-took-a-failed-disk-for-an-empty-one.md)
+- [`test-resume` failed a solver that named its output](B15-test-resume-failed-a-solver-that-named-its-output.md)
+- [A woken leader ended the job that had taken it over](B-a-woken-leader-ended-the-job.md)
+- [Another circuit was taken for a step](B-another-circuit-was-taken-for-a-step.md)
+- [A whole commit needs `--accept-loss`](N8-a-whole-commit-needs-accept-loss.md)
 
 ## Seen once, or only in the code
 
