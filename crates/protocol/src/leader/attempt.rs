@@ -222,6 +222,11 @@ impl Attempt {
             Phase::Run => self.run(membership, &works, directive, wants_stop, now, is_beat),
             _ => self.advance(membership, &works, directive, now),
         };
+        // A stop waits only to commit a local save, so it must never drop one.
+        if wants_stop && matches!(next, Ok(Phase::Adopt(_))) && self.provisional.is_none() {
+            directive.notices.clear();
+            return Turn::Stop;
+        }
         next.map_or_else(
             |turn| turn,
             |phase| {

@@ -199,6 +199,22 @@ fn random_drains_resizes_and_new_lists_after_local_saves_lose_no_commit() {
 }
 
 #[test]
+fn a_stop_keeps_the_local_save_for_a_machine_that_is_away() {
+    for seed in 0..10 {
+        let (mut world, _, saved) = saved(seed, TIMEOUT);
+        world.kill(2);
+        let has_failed = |world: &World| !world.agents[0].as_ref().unwrap().node.directive().is_running();
+        assert!(world.run_until(2 * TIMEOUT, has_failed).unwrap());
+        world.agents[0].as_mut().unwrap().node.stop();
+        world.wait(20 * TIMEOUT).unwrap();
+        assert!(!world.was_told("going back"), "seed {seed}");
+        world.black_out();
+        world.boot_all();
+        assert!(world.next_start() >= saved, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_stop_during_a_restart_commits_the_local_save() {
     for seed in 0..10 {
         let (mut world, _, saved) = saved(seed, TIMEOUT);
