@@ -27,6 +27,9 @@ The first fix restarted the job at the first file that its look found missing. T
 deleting them one by one during a long step. The look now only makes copies, and the restart comes at the next commit. A file that is
 deleted within a restart is still lost to that copy.
 
+On a full disk, that copy was then removed to make room for a newer one, which did not fit either, and a model lost a commit so. The copy
+is now brought up to date where it lies.
+
 Making the claim again was rejected, since a successor may have removed it. So was punching holes during a copy, which would destroy a
 backup made of hard links.
 
@@ -36,4 +39,4 @@ A few `stat` calls a second.
 
 ## Tests
 
-Three tests in `crates/cli/tests/end_to_end/faults/cleaners.rs`.
+The tests in `crates/cli/tests/end_to_end/faults/cleaners.rs`.

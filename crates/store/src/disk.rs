@@ -235,8 +235,11 @@ impl Folder {
     /// Gives a file that has lost its name a copy under that name, and frees its room for the next.
     pub fn put_back(&self, file: &NamedFile) -> io::Result<()> {
         match self.copy_back(file) {
-            Err(error) if is_full(&error) && file.has_stand_in.swap(false, Relaxed) => {
-                self.remove(&file.name()).and_then(|()| self.copy_back(file))?
+            // The stand-in may be all that the last commit has, so it is updated where it lies. That commit's bytes stay the same.
+            Err(error) if is_full(&error) && file.has_stand_in.load(Relaxed) && !self.lacks(&file.name())? => {
+                let stand_in = self.open(&file.name(), true)?;
+                file.copy_to(&stand_in)?;
+                stand_in.shorten(file.bytes()?).and_then(|()| stand_in.sync())?
             }
             copied => copied?,
         }
@@ -257,16 +260,7 @@ impl Folder {
     }
 
     fn copy_back(&self, file: &NamedFile) -> io::Result<()> {
-        let bytes = file.bytes()?;
-        let mut buffer = Vec::new();
-        let copy = |draft: &NamedFile| {
-            (0..bytes).step_by(BLOCK_BYTES).try_for_each(|offset| {
-                buffer.resize((bytes - offset).min(BLOCK_BYTES as u64) as usize, 0);
-                file.read_at(&mut buffer, offset)?;
-                draft.write_at(&buffer, offset)
-            })
-        };
-        self.replace(&file.name(), copy).map(drop)
+        self.replace(&file.name(), |draft| file.copy_to(draft)).map(drop)
     }
 
     pub fn remove(&self, name: &str) -> io::Result<()> {
@@ -307,6 +301,15 @@ impl NamedFile {
     /// Whether its path still leads to it.
     pub fn has_name(&self) -> io::Result<bool> {
         self.look(|| self.file.is_at(&self.path))
+    }
+
+    fn copy_to(&self, other: &Self) -> io::Result<()> {
+        let (bytes, mut buffer) = (self.bytes()?, Vec::new());
+        (0..bytes).step_by(BLOCK_BYTES).try_for_each(|offset| {
+            buffer.resize((bytes - offset).min(BLOCK_BYTES as u64) as usize, 0);
+            self.read_at(&mut buffer, offset)?;
+            other.write_at(&buffer, offset)
+        })
     }
 
     fn name(&self) -> String {

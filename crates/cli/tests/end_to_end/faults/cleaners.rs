@@ -155,3 +155,44 @@ fn files_that_are_deleted_from_a_tight_disk_are_put_back_in_turn_once_there_is_r
     ["end", "go"].into_iter().for_each(|name| scratch.write(name, ""));
     run.finish().expect(0, &[]);
 }
+
+fn retain_layers(world: &mut hashferry::World, count: u32) -> hashferry::Result<()> {
+    use hashferry::{Combine, Ends, Records};
+    let slots: Vec<_> = (0..10_000u32).map(|slot| hashferry::mixing_hash(&slot.to_le_bytes()) / 2).collect();
+    let hashes = vec![world.rank() << 31; slots.len()];
+    let route = world.open_round(Records::fixed(&hashes, &slots, 1), Combine::No, |_| Ok(()))?;
+    (0..count).try_for_each(|_| world.retain(&route, Ends::new(&slots), Ends::new(&slots)).map(drop))?;
+    world.commit(|save| _ = save.value("count", &count))
+}
+
+/// Commits a few layers, and many once there is the file `go`.
+fn commit_more(world: &mut hashferry::World) -> hashferry::Result<()> {
+    if world.is_resumed() {
+        return Ok(());
+    }
+    (0..3).try_for_each(|_| retain_layers(world, 4))?;
+    fs::write("committed", "")?;
+    while !fs::exists("go")? {
+        std::thread::sleep(std::time::Duration::from_millis(5));
+    }
+    retain_layers(world, 400)
+}
+
+#[test]
+fn a_full_disk_leaves_the_files_that_were_put_back() {
+    let program = solver("cleaners::a_full_disk_leaves_the_files_that_were_put_back", commit_more);
+    let (scratch, command) = (Scratch::new(), format!("run -n 2 --timeout 2s --dir state/job {program}"));
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    mounts.run("mkdir state && mount -t tmpfs -o size=12m small state");
+    let mut run = mounts.start(&command);
+    run.wait_for("a commit", |_| scratch.path("committed").exists().then_some(()));
+    for file in files(mounts.path("state/job/machine-0"), "data-") {
+        fs::remove_file(&file).unwrap();
+        run.wait_for("the file", |_| file.exists().then_some(()));
+    }
+    scratch.write("go", "");
+    run.wait_for_log("No space left");
+    run.crash();
+    mounts.run("mount -t tmpfs -o remount,size=64m small state");
+    mounts.start(&command).finish().expect(0, &[]);
+}
