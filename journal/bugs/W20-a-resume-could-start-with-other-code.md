@@ -17,6 +17,8 @@ since rank 0 may rightly load more. A failed import is exact, so the listener no
 
 The two rules of the join first held at a restart too, and ended a solver that loads a reader only once its own cache exists. Within a launch no variable changes, so old code that comes or goes is the solver's choice. Between launches that cannot be told.
 That exception at first let in a module that had been missing, after a take-over or the move of a folder. Such a module now passes only if a step has added its folder to the search path.
+That change brought the refusal of the cache's reader back at a take-over, since one flag served both rules. They now have one each. It also took any text that began with a bracket for a literal, and so missed a dict of lambdas.
+A literal is now an expression that compiles to no name and no function.
 
 **Cost.** About 200 more short entries for a Python job. Hosts that differ in an optional package are now refused.
 

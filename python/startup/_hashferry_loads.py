@@ -116,11 +116,19 @@ def _note_opening(path: str) -> None:
             _opened.pop(old, None)
 
 
+def _is_literal(text: bytes) -> bool:
+    try:
+        code = compile(text.lstrip(b" \t"), "<literal>", "eval")
+    except (SyntaxError, ValueError):
+        return False
+    return not code.co_names and not any(isinstance(constant, type(code)) for constant in code.co_consts)
+
+
 def _note_text(text: bytes) -> None:
     """Notes each of those that holds just this, with either kind of line end. A literal is only data."""
-    for form in {text, text.replace(b"\n", b"\r\n")} if text[:1] not in b"[{(-0123456789" else ():
+    for form in {text, text.replace(b"\n", b"\r\n")} if text else ():
         for path, size in list(_opened.items()):
-            if size == len(form) and _unless_refused(_read, path) == form:
+            if size == len(form) and _unless_refused(_read, path) == form and not _is_literal(text):
                 _note(path)
 
 

@@ -490,6 +490,26 @@ def test_a_job_may_evaluate_its_own_notes() -> None:
     expect_answer()
 
 
+def test_but_functions_in_brackets_are_code() -> None:
+    write({"rules": "[lambda: 1]"})
+    add_lines("eval(open('rules').read())")
+    expect_answer()
+    write({"rules": "[lambda: 2]"})
+    expect_refusal("rules has changed")
+
+
+def test_a_take_over_may_start_with_a_module_that_the_solvers_cache_calls_for() -> None:
+    write({"reader.py": ""})
+    add_lines("if os.path.exists('cache'): import reader")
+    freeze = "open('cache', 'w'), os.kill(os.getppid(), 19), time.sleep(60)"
+    fault = f"world.checkpoint(); world.rank != 1 or os.path.exists('cache') or ({freeze})"
+    write({"solver.py": Path("solver.py").read_text().replace("world.checkpoint()", fault)})
+    ended = command(
+        "run", "-n3", "--machines=3", "--timeout=2s", "--dir=state", "--", sys.executable, "-B", "solver.py"
+    )
+    assert (ended.returncode, ended.stdout) == (0, "6\n"), ended.stderr
+
+
 def test_nor_may_one_machine_lack_it() -> None:
     write({"0/tuning.py": ""})
     add_lines("sys.path.append(os.environ['HASHFERRY_MACHINE'])\ntry: import tuning\nexcept ImportError: pass")
@@ -700,9 +720,34 @@ def test_a_later_launch_may_start_with_other_code_by_its_own_choice() -> None:
     should_end_with(0, launch())
 
 
+@known_issue
+def test_a_job_may_evaluate_its_own_notes_that_are_no_literal() -> None:
+    add_lines(in_the_step="world.rank or (open('notes', 'w').write('set()'), eval(open('notes').read()))")
+    should_end_with(0, launch())
+
+
+@known_issue
+def test_a_restart_may_find_a_module_on_a_path_that_the_solver_adds_before_it_joins() -> None:
+    write({"lib/helper.py": ""})
+    find = "sys.path.append('lib'); import helper"
+    add_lines(f"try: import helper\nexcept ImportError: pass\nif os.path.exists('cache'): {find}", find)
+    crash = "world.checkpoint(); world.rank or os.path.exists('cache') or (open('cache', 'w'), os.kill(os.getpid(), 9))"
+    write({"solver.py": Path("solver.py").read_text().replace("world.checkpoint()", crash)})
+    should_end_with(0, launch())
+
+
 def run_wrapper(before: str, arguments: str) -> subprocess.CompletedProcess[str]:
     write({"job": f"{before}; exec {sys.executable} -B solver.py {arguments}"})
     return command("run", "-n1", "--dir=state", "--", "sh", "job")
+
+
+@known_issue
+def test_a_finished_job_may_write_its_report_twice_under_a_new_name() -> None:
+    write({"solver.py": f"import sys{SOLVER}open(sys.argv[1], 'w').write('6')"})
+    for name in ["monday", "tuesday"]:
+        write({"name": name})
+        assert run_wrapper(":", "$(cat name)").returncode == 0
+    should_end_with(0, run_wrapper(":", "$(cat name)"))
 
 
 @known_issue

@@ -69,15 +69,17 @@ impl Check {
         let (path, stamp) = (self.shorten(code.path.as_ref()), self.stamp_as_loaded(code)?);
         let (is_named, kind) = (state.listed.contains(&stamp), code.kind);
         // This launch's ranks could have loaded it before, so nothing but the solver's own choice has changed.
-        let was_there =
-            self.rejoining_rank.is_some_and(|first| first <= self.ranks[0]) && !is_newer(stamp, self.inputs.found_at);
-        let was_missed = self.committed().get(&Name::Origin(kind, code.name.clone())) == Some(&ABSENT);
+        let was_there = self.rejoining_rank.is_some() && !is_newer(stamp, self.inputs.found_at);
+        // Another host may really have lacked it.
+        let was_missed_here = self.rejoining_rank.is_some_and(|first| first <= self.ranks[0])
+            && self.committed().get(&Name::Origin(kind, code.name.clone())) == Some(&ABSENT);
         // Only a folder that a step has added to the search path explains that it is found now.
         let depth = code.name.split('.').count() + usize::from(path.ends_with("__init__.py"));
         let is_off_path =
             rank.has_joined && rank.search_path.0.iter().all(|folder| path.ancestors().nth(depth) != Some(folder));
         // What a package loads of its own parts is up to the package.
-        let is_exempt = (was_there && was_missed && is_off_path) || (is_installed(path) && code.name.contains('.'));
+        let is_exempt =
+            (was_there && was_missed_here && is_off_path) || (is_installed(path) && code.name.contains('.'));
         if matches!(kind, CodeKind::Library | CodeKind::Module) && !is_exempt {
             self.list_outcome(state, rank, kind, &code.name, true)?;
         }
