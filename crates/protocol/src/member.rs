@@ -211,6 +211,8 @@ impl Member {
 
     fn leave(&mut self, reason: String, actions: &mut Vec<Action>) {
         if self.attempt.take().zip(self.report.work.take()).is_some() {
+            // A busy agent hears of an attempt's start and end at once. Nobody would be left to judge its ranks' failure.
+            actions.retain(|action| !matches!(action, Action::Crew(CrewOrder::Spawn(..))));
             actions.push(Action::Crew(CrewOrder::Dismiss(reason)));
         }
     }

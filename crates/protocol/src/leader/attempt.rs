@@ -73,6 +73,8 @@ pub struct Attempt {
     pub used_lenders: Vec<Ident>,
     /// The members that have no ranks because those kept dying.
     pub sick: Vec<Ident>,
+    /// The job has last run in another layout.
+    pub is_move: bool,
     pub may_follow_save: bool,
     pub may_avoid_cuts: bool,
     /// Since when rank 0 has waited for a request, and after which safe point.
@@ -134,6 +136,7 @@ impl Attempt {
             lenders: Vec::new(),
             used_lenders: Vec::new(),
             sick: Vec::new(),
+            is_move: false,
             may_follow_save: false,
             may_avoid_cuts: false,
             idle_since: None,
@@ -279,6 +282,7 @@ impl Attempt {
                 ErrorKind::Limit if self.is_takeover() || !self.relief.lightened.is_empty() => {
                     Turn::Crowded(format!("the others cannot take over: {error}"))
                 }
+                ErrorKind::Limit if self.is_move && !self.carries_the_job => Turn::Crowded(error.message),
                 ErrorKind::Budget if refused_request.is_some() => {
                     directive.refused_request = refused_request;
                     Turn::Regroup

@@ -28,7 +28,7 @@ use super::layout::Layout;
 use super::membership::{Entry, Membership};
 use super::message::{Audience, Commits, Directive, Ident, Phase, Report, Setback, Verdict};
 use super::patience::Patience;
-use super::placement::{Sharing, homes};
+use super::placement::homes;
 use super::recovery::{self, Ruling};
 use super::slowness::Slowness;
 use super::{Config, blame, census, strangers};
@@ -54,7 +54,10 @@ pub struct Leader {
     missed: Vec<u16>,
     /// Since when each machine has been there but left out for a cut, in this gathering.
     cut_since: BTreeMap<u16, Duration>,
-    sharing: Sharing,
+    /// The most members that have had to share out the ranks by room. More may do with equal shares.
+    most_crowded: usize,
+    /// That of the last attempt which has carried the job.
+    proven_layout: Option<Arc<Layout>>,
     seating: Seating,
     patience: Patience,
     slowness: Slowness,
@@ -85,7 +88,8 @@ impl Leader {
             asks_cut_off: false,
             missed: Vec::new(),
             cut_since: BTreeMap::new(),
-            sharing: Sharing::ByCores,
+            most_crowded: 0,
+            proven_layout: None,
             seating: Seating::default(),
             patience: Patience::default(),
             slowness: Slowness::default(),
@@ -150,7 +154,7 @@ impl Leader {
         };
         self.note_stake(is_beat);
         if self.carries_the_job() && !carried_the_job {
-            self.note_proven_budget();
+            self.note_proven_layout();
             self.asks_cut_off = false;
         }
         self.directive.lacks_ranks |= matches!(turn, Turn::LacksRanks(_));
@@ -632,6 +636,7 @@ impl Leader {
             Ok(layout) => Attempt::new(self.config.clone(), epoch, members, layout, recap, now),
             Err(refusal) => return Turn::End(Err(refusal)),
         };
+        attempt.is_move = self.proven_layout.as_ref().is_some_and(|proven| *proven != attempt.layout);
         attempt.may_follow_save = !self.seating.has_tried_saved && self.seating.bystanders.is_empty();
         (attempt.sick, attempt.may_avoid_cuts) = (sick, !self.seating.must_borrow_across_cuts);
         Turn::Begin(Box::new(attempt))

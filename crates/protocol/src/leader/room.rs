@@ -29,7 +29,7 @@ impl Leader {
     pub(super) fn lay_out(&mut self, members: &[Ident], now: Duration) -> Result<Layout, Error> {
         let means = self.means_to_use(members, now);
         let need_bytes = need_bytes(&means);
-        let mut layout = self.seating.place(&self.config, &means, self.sharing);
+        let mut layout = self.seating.place(&self.config, &means, self.sharing(means.len()));
         if tightest_bytes(&layout, &means) < need_bytes {
             self.seating.saved = None;
             layout = self.by_room(&means);
@@ -55,6 +55,10 @@ impl Leader {
             self.check_disks(&layout, &means)?;
         }
         Ok(layout)
+    }
+
+    pub(super) fn sharing(&self, members: usize) -> Sharing {
+        if members <= self.most_crowded { Sharing::ByRoom } else { Sharing::ByCores }
     }
 
     pub(super) fn by_room(&self, means: &BTreeMap<u16, Means>) -> Layout {
@@ -137,10 +141,10 @@ impl Leader {
         let helps =
             tightest_bytes(&by_room, &means) > tightest_bytes(&layout, &means) || (is_crowded && by_room != *layout);
         if has_followed_save
-            || (self.sharing == Sharing::ByCores && helps)
+            || (self.sharing(means.len()) == Sharing::ByCores && helps)
             || (!is_request_refused && self.call_on_spares(&means))
         {
-            self.sharing = Sharing::ByRoom;
+            self.most_crowded = self.most_crowded.max(means.len());
             return None;
         }
         self.seating.needs_sick |= has_sick;
@@ -170,11 +174,12 @@ impl Leader {
     }
 
     /// Call it when an attempt first shows that it carries the job.
-    pub(super) fn note_proven_budget(&mut self) {
+    pub(super) fn note_proven_layout(&mut self) {
         if let Some(attempt) = &self.attempt {
             let bytes = less_noise(tightest_bytes(&attempt.layout, &self.means_of(&attempt.members)));
             let proven_bytes = &mut self.directive.experience.proven_budget_bytes;
             *proven_bytes = bytes.max(*proven_bytes);
+            self.proven_layout = Some(attempt.layout.clone());
         }
     }
 }

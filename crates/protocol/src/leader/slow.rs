@@ -189,7 +189,7 @@ impl Leader {
             rest.get_mut(&machine)?.is_slow = true;
             Sickness::SlowButNeeded
         };
-        let relieved = place(config, &rest, self.sharing);
+        let relieved = place(config, &rest, self.sharing(rest.len()));
         let kept = relieved.ranks_of(machine).len() as f32 / layout.ranks_of(machine).len().max(1) as f32;
         let crowding = most_ranks_a_core(&relieved, &all) / most_ranks_a_core(layout, &all);
         let loads = layout.loads();

@@ -244,6 +244,9 @@ impl World {
                 });
                 self.oracle.attempt_begins(epoch, self.config.processes);
                 self.began.entry(epoch).or_insert(self.now);
+                if self.lacks_files(machine, epoch) {
+                    return Ok(());
+                }
                 match self.joining_time {
                     Duration::ZERO => self.soon(machine, Due::Crew(epoch, CrewStage::Joined)),
                     time => self.after(time, machine, Due::Crew(epoch, CrewStage::Joined)),
@@ -285,6 +288,21 @@ impl World {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Returns whether the ranks that were just ordered pass their machine's limit, and reports that as an agent does.
+    fn lacks_files(&mut self, machine: u16, epoch: Epoch) -> bool {
+        let most = self.most_ranks.get(&machine).copied().unwrap_or(usize::MAX);
+        let agent = self.agent(machine).expect("it lives");
+        if agent.crew.iter().all(|crew| crew.ranks.len() <= most) {
+            return false;
+        }
+        let error = Error::new(ErrorKind::Limit, "too few open files");
+        match agent.node.crew(epoch) {
+            Some(view) => view.failure = Some(error),
+            None => agent.node.fail(error),
+        }
+        true
     }
 
     fn welcome(&mut self, machine: u16, epoch: Epoch, late_copies: &[u32]) -> Checked {

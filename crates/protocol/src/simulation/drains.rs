@@ -67,6 +67,42 @@ fn no_attempt_is_made_without_one_whose_memory_the_job_has_needed() {
 }
 
 #[test]
+fn a_drain_is_refused_though_one_heir_hears_of_its_ranks_only_after_another_has_lacked_the_files() {
+    for late in [1, 3] {
+        let mut world = running(4, |world| world.most_ranks = world.all().map(|machine| (machine, 2)).collect());
+        world.starved.insert(late);
+        world.agent(2).unwrap().node.ask_to_leave();
+        assert_eq!(world.verdict().unwrap().unwrap().restarts, 0);
+        assert!(matches!(&world.farewells[..], [(2, Err(why))] if why.contains("open files")));
+    }
+}
+
+#[test]
+fn a_refused_drain_leaves_the_ranks_where_they_were() {
+    let mut world = running(4, |world| {
+        world.most_ranks = world.all().map(|machine| (machine, 2)).collect();
+        world.rooms.insert(1, 3000);
+    });
+    let before = world.layout(0);
+    assert!(world.drain(2).unwrap_err().contains("open files"));
+    world.commit_more(2);
+    assert_eq!(world.layout(0), before);
+}
+
+#[test]
+fn a_machine_that_returns_with_too_few_files_does_not_end_the_job() {
+    for (machines, lost) in [(3, 0), (3, 2), (6, 1)] {
+        let mut world = running(machines, |world| world.work_time = millis(400));
+        world.destroy(lost);
+        world.commit_more(2);
+        world.most_ranks.insert(lost, 1);
+        world.boot(lost);
+        assert_eq!(world.verdict().unwrap().unwrap().restarts, 1);
+        assert!(world.was_told(&format!("host{lost} is left out: too few open files")));
+    }
+}
+
+#[test]
 fn a_drain_does_not_wait_for_the_commit_interval() {
     let mut world = World::new(1, 3, 3, Pace::Interval(600 * TIMEOUT));
     world.boot_all();

@@ -98,6 +98,10 @@ pub struct World {
     pub config: Config,
     /// The machines whose room is not that of `config`.
     pub rooms: BTreeMap<u16, u64>,
+    /// Those that lack the open files for more than so many ranks.
+    pub most_ranks: BTreeMap<u16, usize>,
+    /// Those whose agents queue for a core, and so act only on several messages at once.
+    pub starved: BTreeSet<u16>,
     pub files: Arc<Mutex<Files>>,
     pub agents: Vec<Option<Agent>>,
     /// What the first of a pair sends does not reach the second.
@@ -143,6 +147,8 @@ impl World {
             now: Duration::ZERO,
             config: config(machines, processes, pace),
             rooms: BTreeMap::new(),
+            most_ranks: BTreeMap::new(),
+            starved: BTreeSet::new(),
             files: Arc::default(),
             agents: (0..machines).map(|_| None).collect(),
             cuts: BTreeSet::new(),
@@ -265,10 +271,13 @@ impl World {
     }
 
     fn happen(&mut self, machine: u16, due: Due) -> Checked {
-        let now = self.now;
+        let (now, reads_on) = (self.now, matches!(due, Due::Gossip(..)) && self.starved.contains(&machine));
         self.note_absences();
         if let Err(error) = self.handle(machine, due) {
             self.suffer(machine, &error)?;
+        }
+        if reads_on {
+            return Ok(());
         }
         if let Some(agent) = self.agent(machine) {
             agent.has_run |= agent.crew.as_ref().is_some_and(|crew| crew.store.is_some());
