@@ -96,13 +96,3 @@ fn types_agree_exactly_when_their_bytes_mean_the_same() {
     assert_ne!(Contents::value_of::<(Layer, i32)>(), Contents::value_of::<(Layer, u32)>());
     assert_ne!(Contents::value_of::<u64>(), Contents::array_of::<u64>());
 }
-
-#[test]
-#[should_panic = "one type"]
-fn known_issue_a_struct_does_not_come_back_with_other_fields() {
-    #[derive(Serialize)]
-    struct Unsigned(u64);
-    #[derive(Serialize)]
-    struct Signed(i64);
-    assert!(!Contents::value_of::<Unsigned>().can_be_read_as(&Contents::value_of::<Signed>()), "they are one type");
-}

@@ -11,7 +11,7 @@ use super::contents::Contents;
 use super::image::{Counters, Stored, WorldImage};
 use super::rehearsal::DescribePlace;
 use super::save::{Producer, Region};
-use super::{Commits, LAYERS_STREAM, PEAK_STREAM, RESULT_STREAM, Save, WORLD_STREAM, region_name};
+use super::{Commits, Fields, LAYERS_STREAM, PEAK_STREAM, RESULT_STREAM, Save, WORLD_STREAM, region_name};
 use crate::admission::Admission;
 use crate::agent::{Agent, JOURNAL_STREAM, Writer};
 use crate::bounds::{CHECKED_PER_WRITTEN, JOURNAL_PER_IMAGE, JOURNAL_TIME, RESIDENT_CHECK, UNSETTLING_IMAGE_BYTES};
@@ -82,7 +82,8 @@ impl SafePoint<'_> {
         let is_due = is_due && !self.declines_order(&save)?;
         let stops = self.commits.rehearse(self.rounds, &save, place)?;
         if is_due || stops {
-            save.check_values_can_be_read(if self.commits.owner.is_none() { &self.commits.readers } else { &[] })?;
+            let names_its_regions = self.commits.owner.is_none() && !self.commits.has_steps;
+            save.check_values_can_be_read(if names_its_regions { &self.commits.readers } else { &[] })?;
             (self.check)(self.rounds)?;
             self.cut_image(save, stops || self.occasion == Occasion::Awaited)?;
         }
@@ -125,6 +126,7 @@ impl SafePoint<'_> {
         self.rounds.links.check_no_round_is_unfinished()?;
         let is_first = !std::mem::replace(&mut self.commits.is_under_way, true);
         if is_first {
+            self.commits.standing.first_round.get_or_insert(self.rounds.round);
             self.commits.check_values_were_found()?;
             self.commits.check_old_state_was_read(self.rounds)?;
             self.commits.report_what_was_read()?;
@@ -191,6 +193,14 @@ impl SafePoint<'_> {
         let is_provisional = self.commits.announce_image(self.admission, self.occasion)?;
         let (result, peak) = (self.commits.take_unsaved_result(), self.commits.peak()?);
         let (regions, mut changes) = self.commits.compare(&save, self.occasion);
+        let is_kept_whole = |(stream, pieces): &Change<'_>| {
+            pieces.iter().all(|(_, new)| new.is_empty())
+                && pieces.iter().map(|(kept, _)| kept.end - kept.start).sum::<u64>()
+                    == self.commits.streams.length(stream)
+                && self.commits.regions.get(stream).is_some()
+        };
+        let is_unchanged = regions.0.len() == self.commits.regions.0.len() && changes.iter().all(is_kept_whole);
+        self.commits.note_standing(self.rounds.round, is_unchanged);
         let shelved_bytes = save.unsaved_shelved_bytes();
         let (handles, kept_layers, new_layers) = self.layers.arena.image(save.omits_layers);
         let counters = Counters {
@@ -204,6 +214,7 @@ impl SafePoint<'_> {
             regions,
             incomplete_layers: self.layers.incomplete.to_save(),
             routing: Routing::Current,
+            restated_from: self.commits.standing.restated_from,
         };
         let world = image.encode();
         self.commits.regions = image.regions;
@@ -319,6 +330,7 @@ impl Commits {
                             is_settled: false,
                             was_read: false,
                             seal: None,
+                            fields: Fields::UNKNOWN,
                         }),
                         Vec::new(),
                     )
@@ -332,7 +344,8 @@ impl Commits {
                         false => blocks::compare(old_checksums, old_len as usize, bytes),
                     };
                     let is_settled = occasion == Occasion::Awaited;
-                    (Some(Stored { contents: contents.clone(), checksums, is_settled, was_read: false, seal }), pieces)
+                    let (contents, fields) = (contents.clone(), save.fields_of(stream));
+                    (Some(Stored { contents, checksums, is_settled, was_read: false, seal, fields }), pieces)
                 }
             };
             regions.set(stream, stored);

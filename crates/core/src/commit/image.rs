@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Fields;
 use super::by_stream::ByStream;
 use super::contents::Contents;
 use crate::hops::Routing;
@@ -38,6 +39,9 @@ pub(super) struct Stored {
     pub was_read: bool,
     #[serde(skip)]
     pub seal: Option<Seal>,
+    /// An image holds these in its [`Tail`].
+    #[serde(skip)]
+    pub fields: Fields,
 }
 
 impl Stored {
@@ -52,22 +56,34 @@ pub(super) struct WorldImage {
     pub regions: ByStream<Stored>,
     pub incomplete_layers: Vec<Incomplete>,
     pub routing: Routing,
+    /// See [`Standing`](super::Standing).
+    pub restated_from: Option<u64>,
+}
+
+/// The end of an image. Those of `29a4b4a2` and earlier lack it.
+#[derive(Default, Serialize, Deserialize)]
+struct Tail {
+    restated_from: Option<u64>,
+    /// For each region.
+    fields: Vec<Fields>,
 }
 
 impl WorldImage {
     pub fn encode(&self) -> Vec<u8> {
-        let parts = (FORMAT_VERSION, &self.counters, &self.regions, &self.incomplete_layers);
+        let fields = self.regions.0.iter().map(|(_, stored)| stored.fields).collect();
+        let tail = Tail { restated_from: self.restated_from, fields };
+        let parts = (FORMAT_VERSION, &self.counters, &self.regions, &self.incomplete_layers, tail);
         postcard::to_stdvec(&parts).expect("plain numbers serialise")
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let malformed = |error: postcard::Error| Error::Malformed(format!("the commit does not decode: {error}"));
         let (version, rest) = postcard::take_from_bytes(bytes).map_err(malformed)?;
-        let (counters, regions, incomplete_layers) = match version {
-            TYPED_VERSION..=FORMAT_VERSION => postcard::from_bytes(rest).map_err(malformed)?,
+        let ((counters, mut regions, incomplete_layers), tail) = match version {
+            TYPED_VERSION..=FORMAT_VERSION => postcard::take_from_bytes(rest).map_err(malformed)?,
             UNTYPED_VERSION => {
                 let (counters, regions): (_, Vec<_>) = postcard::from_bytes(rest).map_err(malformed)?;
-                (counters, ByStream(regions.into_iter().map(untyped).collect()), Vec::new())
+                ((counters, ByStream(regions.into_iter().map(untyped).collect()), Vec::new()), &[][..])
             }
             _ => {
                 let formats = format!("formats {UNTYPED_VERSION} to {FORMAT_VERSION}");
@@ -80,14 +96,17 @@ impl WorldImage {
             5 => Routing::Format5,
             _ => Routing::Current,
         };
-        Ok(Self { counters, regions, incomplete_layers, routing })
+        let Tail { restated_from, fields } =
+            if tail.is_empty() { Tail::default() } else { postcard::from_bytes(tail).map_err(malformed)? };
+        regions.0.iter_mut().zip(fields).for_each(|((_, stored), fields)| stored.fields = fields);
+        Ok(Self { counters, regions, incomplete_layers, routing, restated_from })
     }
 }
 
 /// Without checksums, the region is written whole at the next cut.
 fn untyped((stream, _sample, depends_on_timing): (String, u64, bool)) -> (String, Stored) {
-    let is_settled = !depends_on_timing;
-    (stream, Stored { contents: Contents::Untyped, checksums: Vec::new(), is_settled, was_read: false, seal: None })
+    let (contents, is_settled, fields) = (Contents::Untyped, !depends_on_timing, Fields::UNKNOWN);
+    (stream, Stored { contents, checksums: Vec::new(), is_settled, was_read: false, seal: None, fields })
 }
 
 #[cfg(test)]

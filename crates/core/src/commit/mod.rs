@@ -8,6 +8,7 @@ mod blocks;
 mod by_stream;
 mod contents;
 mod cut;
+mod fields;
 mod forecast;
 mod image;
 mod inherit;
@@ -33,6 +34,7 @@ use self::by_stream::ByStream;
 pub use self::contents::Untyped;
 pub(crate) use self::contents::types_within;
 pub(crate) use self::cut::{Occasion, Onward, SafePoint, meet_for_commit};
+pub(crate) use self::fields::Fields;
 use self::forecast::Forecasts;
 use self::image::Stored;
 pub use self::lazy::LazyArray;
@@ -41,7 +43,7 @@ use self::peak::Peak;
 use self::readable::Reader;
 pub use self::rehearsal::REHEARSAL_FILES;
 use self::rehearsal::Rehearsal;
-use self::result::Publication;
+use self::result::{Publication, Standing};
 pub use self::save::Save;
 pub use self::saved::Saved;
 pub use self::spare::Spare;
@@ -119,7 +121,9 @@ pub struct Commits {
     missing_value: Option<String>,
     /// An array of `u8` may be read as one of `i8`.
     pub(crate) has_bytes_without_sign: bool,
-    /// How a new job has asked for its values.
+    /// The solver has steps or declared state, so the library names its regions.
+    pub(crate) has_steps: bool,
+    /// How the solver has asked for its values.
     readers: Vec<Reader>,
     /// The engine that owns the job's safe points.
     pub(crate) owner: Option<&'static str>,
@@ -128,6 +132,7 @@ pub struct Commits {
     /// Whether this attempt has passed a safe point.
     pub(crate) is_under_way: bool,
     publication: Publication,
+    standing: Standing,
     image_time: Instant,
     /// What the last image cost, in bytes written, for each kind of safe point.
     image_bytes: [u64; 3],
@@ -186,11 +191,13 @@ impl Commits {
             regions: ByStream(Vec::new()),
             missing_value: None,
             has_bytes_without_sign: false,
+            has_steps: false,
             readers: Vec::new(),
             owner: None,
             restored_kinds: Vec::new(),
             is_under_way: false,
             publication: Publication::Earlier,
+            standing: Standing::default(),
             image_time: Instant::now(),
             image_bytes: [0; 3],
             checked_time: None,

@@ -5,24 +5,31 @@ use serde::de::DeserializeOwned;
 
 use super::contents::Contents;
 use super::save::Region;
-use super::{Save, region_name, region_stream};
+use super::{Fields, Save, region_name, region_stream};
 use crate::{Error, Result};
 
 /// How a resumed solver will read one value.
 pub(crate) struct Reader {
     stream: String,
     contents: Contents,
-    read: fn(&[u8]) -> postcard::Result<()>,
+    /// If the solver may be reading an earlier form of its state, the name of the type that it reads.
+    only_for: Option<&'static str>,
+    read: fn(&[u8]) -> postcard::Result<Fields>,
 }
 
 impl Reader {
     pub(super) fn of<T: DeserializeOwned>(name: &str) -> Self {
-        let read = |bytes: &[u8]| decode_value::<T>(bytes).map(drop);
-        Self { stream: region_stream(name), contents: Contents::value_of::<T>(), read }
+        let read = |bytes: &[u8]| decode_value::<T>(bytes).map(|(_, fields)| fields);
+        Self { stream: region_stream(name), contents: Contents::value_of::<T>(), only_for: None, read }
     }
 
-    fn reads(&self, stream: &str, contents: &Contents) -> bool {
-        self.stream == stream && self.contents == *contents
+    /// One that reads only what is saved as this very type.
+    pub(super) fn only_of<T: DeserializeOwned>(name: &str) -> Self {
+        Self { only_for: Some(std::any::type_name::<T>()), ..Self::of::<T>(name) }
+    }
+
+    fn reads(&self, stream: &str, contents: &Contents, written_as: Option<&str>) -> bool {
+        self.stream == stream && self.contents == *contents && (self.only_for.is_none() || self.only_for == written_as)
     }
 
     /// Replaces any other reader of its value.
@@ -33,11 +40,8 @@ impl Reader {
 }
 
 /// From all the bytes of its region.
-pub(super) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<T> {
-    match postcard::take_from_bytes(bytes.get(1..).unwrap_or_default())? {
-        (value, []) => Ok(value),
-        _ => Err(postcard::Error::DeserializeBadEncoding),
-    }
+pub(super) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<(T, Fields)> {
+    Fields::decode(bytes.get(1..).unwrap_or_default())
 }
 
 impl Save<'_> {
@@ -47,21 +51,27 @@ impl Save<'_> {
         self.value(name, value)
     }
 
-    /// Reads each value whose reader it knows, or finds among `others`.
-    pub(crate) fn check_values_can_be_read(&self, others: &[Reader]) -> Result<()> {
+    /// Reads each value whose reader it knows, or finds among `others`, and notes its fields.
+    pub(crate) fn check_values_can_be_read(&mut self, others: &[Reader]) -> Result<()> {
         for (stream, region) in self.regions.iter().filter(|_| self.error.is_none()) {
-            if let Region::Given(contents, bytes) = region
-                && let Some(reader) = self.readers.iter().chain(others).find(|reader| reader.reads(stream, contents))
-                && let Err(error) = (reader.read)(bytes)
-            {
-                return Err(Error::Usage(format!(
+            let Region::Given(contents, bytes) = region else { continue };
+            let written_as = self.value_types.iter().find(|(other, _)| other == stream).map(|(_, name)| *name);
+            let mut readers = self.readers.iter().chain(others);
+            let Some(reader) = readers.find(|reader| reader.reads(stream, contents, written_as)) else { continue };
+            let fields = (reader.read)(bytes).map_err(|error| {
+                Error::Usage(format!(
                     "{:?} could not be read back from a commit ({error}); its type must do without serde's `tag`, \
                      `untagged`, `flatten` and `skip_serializing_if`, and hold JSON as text",
                     region_name(stream)
-                )));
-            }
+                ))
+            })?;
+            self.fields.push((stream.clone(), fields));
         }
         Ok(())
+    }
+
+    pub(super) fn fields_of(&self, stream: &str) -> Fields {
+        self.fields.iter().find(|(other, _)| other == stream).map_or(Fields::UNKNOWN, |(_, fields)| *fields)
     }
 }
 
@@ -95,7 +105,7 @@ mod tests {
         local::run(1, |world| {
             world.restore_value::<Terse>("search")?;
             for best in [Some(1), None] {
-                let save = Save::of(|save| _ = save.value("search", &Terse { best }));
+                let mut save = Save::of(|save| _ = save.value("search", &Terse { best }));
                 assert_eq!(save.check_values_can_be_read(&world.commits.readers).is_ok(), best.is_some());
             }
             Ok(())

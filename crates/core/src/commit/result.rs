@@ -28,28 +28,61 @@ pub(super) struct Published {
     has_had_call: bool,
 }
 
+/// What tells which calls a solver with its own safe points makes again.
+#[derive(Default)]
+pub(super) struct Standing {
+    /// The safe point and the round of the last image.
+    last_image: Option<(u64, u64)>,
+    /// The result from this byte on was published between two images of one state. A solver that resumes from the
+    /// second cannot tell it from the first, so what it publishes there takes the place of these bytes.
+    pub restated_from: Option<u64>,
+    /// The round at which a resumed or resized solver is at the place of its commit.
+    pub first_round: Option<u64>,
+    /// It has read regions of that commit. One that reads none starts from its top.
+    pub knows_its_place: bool,
+}
+
+impl Standing {
+    pub fn at_image(safe_point: u64, round: u64, restated_from: Option<u64>) -> Self {
+        Self { last_image: Some((safe_point, round)), restated_from, first_round: Some(round), knows_its_place: false }
+    }
+}
+
 impl Published {
-    fn add(&mut self, piece: &[u8], may_repeat: bool) {
+    /// Passes over the piece, if an earlier attempt has published it.
+    fn skip_repeated(&mut self, piece: &[u8]) -> bool {
         let Self { bytes, repeatable, .. } = self;
         let is_edge = |place: usize| place == 0 || place >= repeatable.end || bytes[place - 1] == b'\n';
         let is_repeated = |start: &usize| {
             let end = start + piece.len();
             is_edge(*start) && bytes[*start..repeatable.end].starts_with(piece) && (is_edge(end) || bytes[end] == b'\n')
         };
-        if may_repeat && let Some(start) = repeatable.clone().find(is_repeated) {
-            repeatable.start = start + piece.len();
-            return;
+        repeatable.clone().find(is_repeated).map(|start| repeatable.start = start + piece.len()).is_some()
+    }
+
+    /// Drops the last pieces of earlier attempts, from this byte on, unless they have been repeated.
+    fn withdraw(&mut self, from: usize) {
+        if self.repeatable.end == self.bytes.len() {
+            self.bytes.truncate(from.max(self.repeatable.start));
+            (self.repeatable.end, self.saved_bytes) = (self.bytes.len(), self.saved_bytes.min(self.bytes.len()));
+            self.handed_bytes = None;
         }
-        if bytes.last().is_some_and(|last| *last != b'\n') {
-            bytes.push(b'\n');
+    }
+
+    fn add(&mut self, piece: &[u8]) {
+        if self.bytes.last().is_some_and(|last| *last != b'\n') {
+            self.bytes.push(b'\n');
         }
-        bytes.extend(piece);
+        self.bytes.extend(piece);
     }
 }
 
 impl Commits {
     /// Adds to the result. With `may_repeat`, the commit may hold this very call, and then nothing is added.
-    pub(crate) fn publish(&mut self, piece: &[u8], may_repeat: bool) -> Result<()> {
+    pub(crate) fn publish(&mut self, piece: &[u8], round: u64, may_repeat: bool) -> Result<()> {
+        let Standing { last_image, restated_from, first_round, knows_its_place } = self.standing;
+        let is_past_commit = knows_its_place && first_round.is_some_and(|first| round > first);
+        let restated_from = restated_from.filter(|_| may_repeat && last_image == Some((self.safe_point, round)));
         let origin = region_stream(ORIGIN_REGION);
         let mut old_streams =
             self.inherited.iter().flat_map(|(_, shares)| shares).flat_map(|(_, share)| &share.streams);
@@ -60,7 +93,10 @@ impl Commits {
             *published = Published::default();
         }
         published.has_had_call = true;
-        published.add(piece, may_repeat);
+        if !may_repeat || is_past_commit || !published.skip_repeated(piece) {
+            restated_from.into_iter().for_each(|from| published.withdraw(from as usize));
+            published.add(piece);
+        }
         // The rest goes at the end, or each piece would cost as much as all before it.
         if published.handed_bytes.is_none() { self.tell_result() } else { Ok(()) }
     }
@@ -111,6 +147,14 @@ impl Commits {
         told
     }
 
+    /// Call before each image. `is_unchanged` says that it has the regions of the last.
+    pub(super) fn note_standing(&mut self, round: u64, is_unchanged: bool) {
+        let Standing { last_image, restated_from, .. } = &mut self.standing;
+        let follows_at_once = last_image.replace((self.safe_point, round)) == Some((self.safe_point - 1, round));
+        let from = restated_from.unwrap_or(self.streams.length(RESULT_STREAM));
+        *restated_from = (follows_at_once && is_unchanged).then_some(from);
+    }
+
     /// What the image under way must add to the result.
     pub(super) fn take_unsaved_result(&mut self) -> Option<Vec<u8>> {
         let Publication::Held(Published { bytes, saved_bytes, .. }) = &mut self.publication else { return None };
@@ -133,7 +177,9 @@ fn only_whole_pieces_of_an_earlier_attempt_count_as_repeated() {
     for (piece, may_repeat) in
         [("1", true), ("0", true), ("20", true), ("30", false), ("30", true), ("30\n", true), ("20", true)]
     {
-        published.add(piece.as_bytes(), may_repeat);
+        if !may_repeat || !published.skip_repeated(piece.as_bytes()) {
+            published.add(piece.as_bytes());
+        }
     }
     assert_eq!(published.bytes, b"10\n20\n30\n1\n0\n30\n30\n20");
 }

@@ -7,9 +7,9 @@ use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
-use super::Commits;
 use super::contents::Contents;
 use super::readable::Reader;
+use super::{Commits, Fields};
 use crate::Result;
 use crate::agent::Writer;
 use crate::memory::{Plain, Seal};
@@ -24,7 +24,11 @@ pub struct Save<'a> {
     /// Those of them that may be only partly read.
     pub(super) lazy: Vec<(String, Seal)>,
     pub(super) shelves: Vec<&'a Shelf>,
+    /// The name of each value's type, by stream.
+    pub(super) value_types: Vec<(String, &'static str)>,
     pub(super) readers: Vec<Reader>,
+    /// What those have found, by stream.
+    pub(super) fields: Vec<(String, Fields)>,
     pub(super) omits_layers: bool,
     pub(super) error: Option<postcard::Error>,
 }
@@ -55,6 +59,7 @@ impl<'a> Save<'a> {
     pub fn value<T: Serialize>(&mut self, name: &str, value: &T) -> &mut Self {
         // The leading byte keeps a value of no size from looking like a missing one.
         let bytes = postcard::to_extend(value, vec![0]).map_err(|error| self.error = Some(error)).unwrap_or_default();
+        self.value_types.push((super::region_stream(name), std::any::type_name::<T>()));
         self.add(name, Region::Given(Contents::value_of::<T>(), bytes.into()))
     }
 

@@ -76,13 +76,14 @@ impl Saved<'_> {
     ///
     /// To catch a misspelt name, the first safe point fails if one value was missing here and another was left unread.
     pub fn value<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>> {
-        // A resumed solver may be reading an earlier form of its state.
-        if matches!(self.source, Source::Own) && !self.commits.is_resumed() {
-            Reader::of::<T>(name).add_to(&mut self.commits.readers);
-        }
+        let is_new = matches!(self.source, Source::Own) && !self.commits.is_resumed();
+        if is_new { Reader::of::<T>(name) } else { Reader::only_of::<T>(name) }.add_to(&mut self.commits.readers);
         let Some(bytes) = self.value_bytes(name, &Contents::value_of::<T>())? else { return Ok(None) };
         let misfit = |_| Error::Usage(format!("the region {name:?} holds another kind of value"));
-        decode_value(&bytes).map(Some).map_err(misfit)
+        let ((value, fields), stream) = (decode_value(&bytes).map_err(misfit)?, region_stream(name));
+        let mut stored = self.regions().iter().filter(|(other, _)| *other == stream);
+        stored.try_for_each(|(_, stored)| stored.fields.check_are(fields, &format_args!("{name:?}")))?;
+        Ok(Some(value))
     }
 
     /// A value that is often missing, which is no sign of a misspelt name.
@@ -133,7 +134,7 @@ impl Saved<'_> {
         let gains_sign = || (&stored.contents, wanted) == (&Contents::array_of::<u8>(), &Contents::array_of::<i8>());
         let fits = stored.contents.can_be_read_as(wanted) || (commits.has_bytes_without_sign && gains_sign());
         require!(fits, "the region {name:?} is {}, not {wanted}", stored.contents);
-        stored.was_read = true;
+        (stored.was_read, commits.standing.knows_its_place) = (true, !commits.has_steps);
         Ok(Some(streams.length(&stream)))
     }
 

@@ -41,6 +41,7 @@ pub use self::steps::{Digest, LoopEnd, Outcome, Single, digest_of_bytes, steps_a
 use self::types::PartType;
 pub use self::variable::{Kind, Replicated, Variable};
 use crate::Layer;
+use crate::commit::Fields;
 
 /// The region that holds a [`Bookmark`](place::Bookmark).
 const PLACE_REGION: &str = "the solver's place";
@@ -70,6 +71,8 @@ pub(crate) struct State {
     saved_types: Vec<PartType>,
     /// The type of the next part or result, if it has been named.
     next_type: String,
+    /// What finds the fields of the next result, if Rust has encoded it.
+    next_fields: Option<fn(&[u8]) -> Fields>,
     pub collector: Option<Collector>,
     /// For each section under way that may only read, its depth and the parts as it found them.
     only_read: Vec<(usize, PartDigests)>,

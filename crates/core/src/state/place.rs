@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::rebuild::Inputs;
 use super::types::ResultType;
 use super::{SEE_PORTING, cannot_move};
+use crate::commit::Fields;
 use crate::error::require;
 use crate::{Error, Result};
 
@@ -99,8 +100,9 @@ impl Bookmark {
         builds.zip(inputs).for_each(|(done, inputs)| done.inputs = inputs);
     }
 
-    pub fn set_result_types(&mut self, types: Vec<ResultType>) {
+    pub fn set_result_types(&mut self, types: Vec<ResultType>, fields: Vec<Fields>) {
         self.done().zip(types).for_each(|(done, result_type)| done.result_type = result_type);
+        self.done().zip(fields).for_each(|(done, fields)| done.result_type.fields = fields);
     }
 
     /// Without what may differ between ranks.

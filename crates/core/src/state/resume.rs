@@ -7,9 +7,9 @@ use super::place::{Bookmark, Section};
 use super::reading::{names_of_all_old_ranks, read_all_back};
 use super::rebuild::{INPUTS_REGION, saved_inputs};
 use super::steps::lacks_result;
-use super::types::{TYPES_REGION, Types};
+use super::types::{FIELDS_REGION, TYPES_REGION, Types};
 use super::{PLACE_REGION, Rebuilds, SEE_PORTING, STEPS_REGION, State, is_vouched_for};
-use crate::commit::Commits;
+use crate::commit::{Commits, Fields};
 use crate::error::require;
 use crate::{Error, Layer, Result, Saved, World};
 
@@ -20,6 +20,7 @@ struct Goal {
     lacks_new_steps: bool,
     steps_ended: u64,
     types: Types,
+    result_fields: Vec<Fields>,
 }
 
 fn read_goal(saved: &mut Saved<'_>) -> Result<Goal> {
@@ -29,6 +30,7 @@ fn read_goal(saved: &mut Saved<'_>) -> Result<Goal> {
         lacks_new_steps: !saved.has(INPUTS_REGION)?,
         steps_ended: saved.optional_value(STEPS_REGION)?.unwrap_or(0),
         types: saved.optional_value(TYPES_REGION)?.unwrap_or_default(),
+        result_fields: saved.optional_value(FIELDS_REGION)?.unwrap_or_default(),
     })
 }
 
@@ -80,7 +82,7 @@ pub(super) fn use_state(world: &mut World) -> Result<()> {
         return Ok(());
     }
     require!(!world.commits.is_under_way, "a solver that has its own safe points cannot also have steps");
-    world.state.is_used = true;
+    (world.state.is_used, world.commits.has_steps) = (true, true);
     world.alarm().into_iter().for_each(|alarm| _ = world.state.gate.alarm.set(alarm));
     world.all_or_fail("reading the commit", head_for_commit)
 }
@@ -102,8 +104,8 @@ fn head_for_commit(world: &mut World) -> Result<()> {
     } else {
         return Ok(());
     }
-    let Goal { mut bookmark, lacks_new_steps, steps_ended, types } = goal;
-    bookmark.set_result_types(types.results);
+    let Goal { mut bookmark, lacks_new_steps, steps_ended, types, result_fields } = goal;
+    bookmark.set_result_types(types.results, result_fields);
     world.state.saved_types = types.parts;
     (world.state.lacks_new_steps, world.state.steps_of_commit) = (lacks_new_steps, steps_ended);
     (world.state.expected_parts, world.state.undeclared_parts) = (bookmark.parts.clone(), bookmark.parts.clone());

@@ -6,10 +6,10 @@ use super::part::{Compared, mark};
 use super::place::Section;
 use super::rebuild::{INPUTS_REGION, Inputs, prepare_rebuild};
 use super::resume::{arrive, arrive_before_checkpoints, use_state};
-use super::types::{PartType, ResultType, TYPES_REGION, Types};
+use super::types::{FIELDS_REGION, PartType, ResultType, TYPES_REGION, Types};
 use super::{LoopEnd, PLACE_REGION, SEE_PORTING, STEPS_REGION, State, cannot_move};
 use crate::agent::Agent;
-use crate::commit::{Occasion, meet_for_commit};
+use crate::commit::{Fields, Occasion, meet_for_commit};
 use crate::error::require;
 use crate::layer::Layers;
 use crate::limits::AUTOMATIC_RADIX;
@@ -44,6 +44,8 @@ impl SectionRun<'_> {
         let Self { world, section, digest } = self;
         let result_type = ResultType::named(&world.state.next_type);
         world.state.next_type.clear();
+        let fields_of = world.state.next_fields.take().unwrap_or(|_| Fields::UNKNOWN);
+        let result_type = |result: &[u8]| result_type.with_fields(fields_of(result));
         use_state(world)?;
         world.all_or_fail("a step", |world| {
             let mut run = SectionRun { world, section, digest };
@@ -112,7 +114,7 @@ impl SectionRun<'_> {
         Ok(LoopEnd::RanOut.encode())
     }
 
-    fn end(self, result: Vec<u8>, result_type: ResultType, inputs: Inputs) -> Result<Vec<u8>> {
+    fn end(self, result: Vec<u8>, result_type: impl Fn(&[u8]) -> ResultType, inputs: Inputs) -> Result<Vec<u8>> {
         let Self { world, digest, .. } = self;
         let World { state, rounds, layers, .. } = world;
         // The step's closure may have taken a part with it.
@@ -131,7 +133,7 @@ impl SectionRun<'_> {
             rounds.links.note_choice(digest);
         }
         let (result, safe_point) = state.place.end(result, layers.next().0, built)?;
-        state.place.take_result_as(result_type)?;
+        state.place.take_result_as(result_type(&result))?;
         if was_catching_up && !state.place.is_catching_up() {
             arrive(world, None)?;
         }
@@ -245,6 +247,7 @@ pub(super) fn pass_with_state(world: &mut World, occasion: Occasion) -> Result<(
             has_unrouted_keys: held.access.has_unrouted_keys.get(),
         });
         save.value(TYPES_REGION, &Types { parts: types.collect(), results: place.result_types().collect() });
+        save.value(FIELDS_REGION, &Vec::from_iter(place.result_types().map(|result| result.fields)));
         names.zip(&guards).for_each(|(name, part)| part.save(name, save));
     })
 }

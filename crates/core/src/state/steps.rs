@@ -11,7 +11,7 @@ use super::place::Section;
 use super::resume::{allow_for_new_step, use_state};
 use super::section::SectionRun;
 use super::{SEE_PORTING, State};
-use crate::commit::types_within;
+use crate::commit::{Fields, types_within};
 use crate::{Error, Result, World};
 
 /// What a step of a loop returns: `()`, or a [`ControlFlow`] that may stop the loop with a value.
@@ -21,6 +21,12 @@ pub trait Outcome: Sized {
 
     /// What the loop returns.
     fn from_end(end: LoopEnd) -> Result<Self>;
+
+    /// Those of an encoded value.
+    #[doc(hidden)]
+    fn fields(_value: &[u8]) -> Fields {
+        Fields::UNKNOWN
+    }
 }
 
 impl Outcome for () {
@@ -40,6 +46,10 @@ impl<T: Serialize + DeserializeOwned> Outcome for ControlFlow<T> {
 
     fn from_end(end: LoopEnd) -> Result<Self> {
         end.value()?.map_or(Ok(Self::Continue(())), |bytes| decode(&bytes).map(Self::Break))
+    }
+
+    fn fields(value: &[u8]) -> Fields {
+        Fields::of::<T>(value)
     }
 }
 
@@ -127,6 +137,7 @@ impl World {
     /// saved as its result.
     pub fn steps<S: Outcome>(&mut self, count: u64, mut step: impl FnMut(&mut Self, u64) -> Result<S>) -> Result<S> {
         self.state.next_type = types_within::<S>();
+        self.state.next_fields = Some(|end| end.strip_prefix(&[1]).map_or(Fields::UNKNOWN, S::fields));
         S::from_end(self.encoded_steps(count, digest_of_bytes, move |world, number| step(world, number)?.into_stop())?)
     }
 
@@ -241,6 +252,7 @@ fn single<T: Serialize + DeserializeOwned>(
     step: impl FnOnce(&mut World) -> Result<T>,
 ) -> Result<T> {
     world.state.next_type = if size_of::<T>() > 0 { types_within::<T>() } else { String::new() };
+    world.state.next_fields = (size_of::<T>() > 0).then_some(Fields::of::<T>);
     // A result takes the same way in every run, so a type that cannot be read back fails in the first.
     decode(&world.encoded_once(single, digest_of_bytes, |world| encode(step(world)?))?)
 }

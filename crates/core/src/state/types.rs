@@ -4,11 +4,15 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::part::AnyPart;
+use crate::commit::Fields;
 use crate::error::require;
 use crate::{Result, World};
 
 /// The region that holds the [`Types`]. Earlier releases' commits lack it.
 pub(super) const TYPES_REGION: &str = "the types of the solver's state";
+
+/// The one that holds the [`Fields`] of each finished section's result. Commits of `29a4b4a2` lack it too.
+pub(super) const FIELDS_REGION: &str = "the fields of the solver's results";
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Types {
@@ -38,22 +42,31 @@ impl PartType {
     }
 }
 
-/// A digest of a type's name, or 0 if none was given.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct ResultType(u32);
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct ResultType {
+    /// A digest of its name, or 0 if none was given.
+    name: u32,
+    #[serde(skip)]
+    pub fields: Fields,
+}
 
 impl ResultType {
     pub fn named(name: &str) -> Self {
-        Self(if name.is_empty() { 0 } else { xxh3_64(name.as_bytes()) as u32 | 1 })
+        Self { name: if name.is_empty() { 0 } else { xxh3_64(name.as_bytes()) as u32 | 1 }, fields: Fields::UNKNOWN }
+    }
+
+    pub fn with_fields(self, fields: Fields) -> Self {
+        Self { fields, ..self }
     }
 
     /// Notes how the program takes the result.
     pub fn take_as(&mut self, wanted: Self) -> Result<()> {
         require!(
-            self.0 == 0 || wanted.0 == 0 || *self == wanted,
+            self.name == 0 || wanted.name == 0 || self.name == wanted.name,
             "a step that is skipped has saved a result of another type than it now returns; give it the old type again"
         );
-        self.0 = self.0.max(wanted.0);
+        self.fields.check_are(wanted.fields, &"the result of a step that is skipped")?;
+        *self = Self { name: self.name.max(wanted.name), fields: self.fields.max(wanted.fields) };
         Ok(())
     }
 }

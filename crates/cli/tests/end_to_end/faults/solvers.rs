@@ -194,17 +194,94 @@ fn each_publication_is_printed_once_wherever_the_job_crashes() {
     }
 }
 
-/// With safe points of its own, a call that is made again cannot be told from the next one.
+#[test]
+fn a_result_that_is_published_again_with_other_bytes_is_printed_once() {
+    let program = solver("solvers::a_result_that_is_published_again_with_other_bytes_is_printed_once", |world| {
+        world.restore_value::<u64>("step")?;
+        world.publish(b"title")?;
+        world.commit(|save| _ = save.value("step", &10u64))?;
+        world.publish(format!("the result of process {}", std::process::id()).as_bytes())?;
+        world.commit(|save| _ = save.value("step", &10u64))
+    });
+    let scratch = scratch();
+    for _ in 0..3 {
+        let printed = scratch.run(&format!("run -n 1 --dir state {program}")).expect(0, &[]).stdout;
+        assert_eq!(["title", "the result of"].map(|text| printed.matches(text).count()), [1, 1], "{printed}");
+    }
+}
+
+/// Three steps with a round and a commit each. The first attempt crashes after one.
+fn step_with_own_commits(world: &mut World, line: Option<&[u8]>) -> hashferry::Result<()> {
+    for step in world.restore_value("step")?.unwrap_or(0u64)..3 {
+        world.open_round(hashferry::Records::fixed(&[0], &[step], 1), hashferry::Combine::No, |_| Ok(()))?;
+        line.iter().try_for_each(|line| world.publish(line))?;
+        world.commit(|save| _ = save.value("step", &(step + 1)))?;
+        if !world.is_resumed() {
+            std::process::exit(9);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn equal_lines_of_later_steps_are_not_taken_for_repeats() {
+    let program = solver("solvers::equal_lines_of_later_steps_are_not_taken_for_repeats", |world| {
+        step_with_own_commits(world, Some(b"converged"))
+    });
+    let printed = scratch().run(&format!("run -n 1 --dir state {program}")).expect(0, &[]).stdout;
+    assert_eq!(printed.matches("converged").count(), 3, "{printed}");
+}
+
+/// It makes the same calls as a loop that publishes a line at the top of each step.
 #[test]
 #[should_panic = "both are printed"]
-fn known_issue_a_result_that_is_published_again_with_other_bytes_is_printed_once() {
-    let program =
-        solver("solvers::known_issue_a_result_that_is_published_again_with_other_bytes_is_printed_once", |world| {
-            world.commit(|_| {})?;
-            world.publish(format!("the result of process {}", std::process::id()).as_bytes())?;
-            world.commit(|_| {})
-        });
-    let scratch = scratch();
-    let [_, again] = [(); 2].map(|()| scratch.run(&format!("run -n 1 --dir state {program}")).expect(0, &[]).stdout);
-    assert!(again.matches("the result of").count() < 2, "both are printed");
+fn known_issue_a_title_with_other_bytes_at_each_start_is_printed_once() {
+    let program = solver("solvers::known_issue_a_title_with_other_bytes_at_each_start_is_printed_once", |world| {
+        world.publish(format!("the title of process {}", std::process::id()).as_bytes())?;
+        step_with_own_commits(world, None)
+    });
+    let printed = scratch().run(&format!("run -n 1 --dir state {program}")).expect(0, &[]).stdout;
+    assert!(printed.matches("the title of").count() < 2, "both are printed");
+}
+
+#[test]
+fn an_edited_struct_does_not_read_the_old_bytes_as_other_fields() {
+    #[derive(Default, serde::Serialize, serde::Deserialize)]
+    struct Old {
+        low: f64,
+        high: f64,
+    }
+    #[derive(Default, serde::Serialize, serde::Deserialize)]
+    struct New {
+        high: f64,
+        low: f64,
+    }
+    fn hold<T>(world: &mut World, way: &str) -> hashferry::Result<()>
+    where
+        T: Default + serde::Serialize + serde::de::DeserializeOwned + Send + Sync + 'static,
+    {
+        if way == "own" {
+            let value: T = world.restore_value("bounds")?.unwrap_or_default();
+            return world.commit(|save| _ = save.value("bounds", &value));
+        }
+        let _held = (way == "variable").then(|| hashferry::Variable::shared(world, "bounds", T::default()));
+        match way {
+            "once" => drop(world.once(|_| Ok(T::default()))?),
+            "loop" => drop(world.steps(1, |_, _| Ok(std::ops::ControlFlow::Break(T::default())))?),
+            _ => {}
+        }
+        world.checkpoint()
+    }
+    let program = solver("solvers::an_edited_struct_does_not_read_the_old_bytes_as_other_fields", |world| {
+        let way = std::fs::read_to_string("way")?;
+        if std::fs::exists("edited")? { hold::<New>(world, &way) } else { hold::<Old>(world, &way) }
+    });
+    for (way, options) in [("own", "-n 1"), ("variable", "-n 1"), ("once", "-n 2 --resize"), ("loop", "-n 1")] {
+        let scratch = scratch();
+        let launch = |options| scratch.run(&format!("run {options} --dir state {program}"));
+        scratch.write("way", way);
+        (0..2).for_each(|_| _ = launch("-n 1").expect(0, &[]));
+        scratch.write("edited", "");
+        launch(options).expect(1, &["was saved with other fields"]);
+    }
 }
