@@ -12,7 +12,10 @@
 
 **What the fix broke.** A model that tested it had a C solver receive into the array that it sent. Later passes then sent what earlier ones had brought, and 137,856 of 200,000 cells were wrong, with status 0.
 So `hf_shift_round` makes one charged copy of records that exceed a pass, and in C and C++ such a round's memory still follows its size. `a_large_shift_round_may_receive_into_the_array_that_it_sends` tests that.
-A large open round still has this bug, as `known_issue_so_may_a_large_open_round` shows. No fix was tried.
+
+A large open round had the same bug in every release, and now sends a copy too. `declare` has no room for that, so to copy always would have ended sound jobs with 3. It copies if the budget has eight times
+the records to spare. Otherwise it takes their checksums before and after, and ends with 3 only if they changed while passes were still to come. So a C or C++ rank with memory to spare holds its records twice
+during an open round. `so_may_a_large_open_round_unless_the_budget_has_no_room_for_a_copy` tests all three ways.
 
 **Cost.** If P is no power of two, a shift round of over 65,536 records or 2 MiB a rank has another order of arrival, so the last bits of its sums change. The commit format rises to 6, and older journals are replayed in one pass.
 `declare` still allows for a whole round.

@@ -14,11 +14,9 @@ A journal holds what arrived in each round since the last image, and fits only a
 If any host has `--accept-changes` and `--accept-loss`, the rounds of an earlier launch's journal run again from its image, between the ranks, and the log names them. The
 error names that remedy.
 
-Padding in C still stops the resume that meets it. The library gets only bytes, so it cannot tell padding from a field that differs, and to ignore
-the difference would give a solver that is not repeatable a mixed state. [Zeroing it](W10-gaps-between-fields-are-hashed.md) works in Python, and failed in C++.
-
-So the C++ header only asks whether a type has padding, and if so calls the new `hf_skip_journal` before it sends one. The next commit is then an image. That costs an image for each commit under `--commit-every`, for such solvers only.
-A compiler without `__builtin_clear_padding` takes every struct with a float for padded. A C solver can make the call itself. To make it for all of C was weighed and dropped, since every sound C solver would pay.
+In C the library gets only bytes, so it cannot tell padding from a field that differs, and to ignore the difference would give a solver that is not repeatable a mixed state. So no journal holds
+a round unless the name of its type is a number's or starts with `dense `, nor values of several `HF_U8`. The next commit is then an image. The C++ header gives that name to types with no padding.
+That costs an image for each commit under `--commit-every`, for solvers that send structs. At first C was left to call `hf_skip_journal` itself, and a solver that did not needed `--accept-loss`.
 
 ## What failed
 At first `--accept-changes` was enough. The independent check's trial `changes-26137-0` then saw round 781 reported after round 918: every accepted change undid
@@ -29,4 +27,4 @@ The change applies from the image on, which is up to 5 s of work before the last
 A resume with a journal begins with one reduction.
 
 ## The test
-`an_accepted_change_runs_the_rounds_of_a_journal_afresh`, and `the_padding_of_a_struct_stops_no_resume`.
+`an_accepted_change_runs_the_rounds_of_a_journal_afresh`, `the_padding_of_a_struct_stops_no_resume` and `stray_padding_stops_no_resume`.

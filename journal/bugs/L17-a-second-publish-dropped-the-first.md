@@ -23,10 +23,29 @@ Refusing the second call was rejected. The next launch would skip the step with 
 
 ## What it cost
 
-Rank 0 keeps its result in memory. A solver that published drafts now prints them all. One with its own safe points that publishes other
-bytes again after a resume prints both.
+Rank 0 keeps its result in memory. A solver that published drafts now prints them all.
+
+## What the fix broke
+
+A solver with its own safe points that published other bytes again after a resume printed both. And a model that wrote none of the code, checking a record of results, found that new lines
+which equalled old ones were dropped: four verdicts of six.
+
+Two rules mend that. A call is new once the solver has run a round, or a safe point has named other state than the commit's. And lines that were published between two images of the same state are
+replaced, since a solver cannot tell those images apart. The image now ends with where such lines begin. Rank 0 of a resumed solver with a result sums its regions once more.
+
+## What has no fix
+
+Before that round or safe point, these pairs make the same calls on the same commit:
+
+| the call is a repeat | the call is new |
+| --- | --- |
+| a title with the time, then a loop | a loop with a line at the top of each step |
+| the verdict of a finished phase, then a loop | a loop with no rounds, whose next verdict is the same |
+
+Going by the place of the call in the program was weighed. Under `test-resume` each attempt runs one step, so the loop calls from one place once in each attempt, just as the title does. A refusal would bar
+the sound twin's only resume. So other bytes are added, and equal ones are not. `known_issue_a_title_with_other_bytes_at_each_start_is_printed_once` shows the first pair.
 
 ## Tests
 
-`each_publication_is_printed_once_wherever_the_job_crashes` in `crates/cli/tests/end_to_end/faults/solvers.rs`, and a test in
+`each_publication_is_printed_once_wherever_the_job_crashes` and the three after it in `crates/cli/tests/end_to_end/faults/solvers.rs`, and a test in
 `crates/core/src/commit/result.rs`.

@@ -171,6 +171,8 @@ typedef struct hf_records {
     // One for each, unless they are fixed.
     const uint32_t *marks;
     // The name of their type, such as "uint64_t" or "struct walker". Ranks that differ in it get an error.
+    // Under `--commit-every`, a journal holds the round only if it is a number's, or starts with "dense ", which says
+    // that the type has no padding.
     const char *type;
 } hf_records;
 
@@ -676,7 +678,7 @@ hf_status hf_fail(struct hf_world *world, hf_status status, const char *message)
 hf_status hf_name_type(struct hf_world *world, const char *name);
 
 // Makes the next commit hold the state, and no journal. Call it before sending bytes that may differ when the round
-// is run again, such as the padding of a struct. It matters only under `--commit-every`.
+// is run again. The library does so itself for the padding of structs. It matters only under `--commit-every`.
 hf_status hf_skip_journal(struct hf_world *world);
 
 // This process's number, from 0. `UINT32_MAX` if `world` is NULL.

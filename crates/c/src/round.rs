@@ -4,10 +4,11 @@ use std::ffi::{c_char, c_int, c_void};
 use std::ptr;
 use std::sync::Arc;
 
-use hashferry::{Arrivals, Buffer, Combine, Records, Result, Route, Value, World};
+use hashferry::{Arrivals, Buffer, Combine, Error, Records, Result, RoundKind, Route, Value, World, engine};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::foreign::{array, array_mut, free, one, one_mut, optional_text, out_handle, present};
-use crate::limits::MAX_WIDTH_BYTES;
+use crate::limits::{MAX_WIDTH_BYTES, SPARE_PER_COPIED};
 use crate::status::{guard, hf_status, require, returned};
 use crate::value::{elements, hf_type, with_type};
 use crate::world::{State, enter, hf_world};
@@ -37,6 +38,8 @@ pub struct hf_records {
     /// One for each, unless they are fixed.
     pub marks: *const u32,
     /// The name of their type, such as "uint64_t" or "struct walker". Ranks that differ in it get an error.
+    /// Under `--commit-every`, a journal holds the round only if it is a number's, or starts with "dense ", which says
+    /// that the type has no padding.
     pub r#type: *const c_char,
 }
 
@@ -56,17 +59,30 @@ impl hf_records {
         })
     }
 
-    /// The same records in memory of their own, which comes with them. They must have been read without an error.
-    unsafe fn copy(&self, world: &World) -> Result<(Self, impl Sized + use<>)> {
-        let (hashes, marks) = (array(self.hashes, self.count, "hashes")?, self.marks()?);
-        let ragged_bytes = marks.iter().map(|&length| length as usize).sum();
-        let bytes = if self.form == HF_RAGGED { ragged_bytes } else { self.count * self.width };
-        let (mut numbers, mut data) = (Buffer::new(world.budget()), Buffer::new(world.budget()));
-        numbers.extend_from_slice(hashes)?;
-        numbers.extend_from_slice(marks)?;
-        data.extend_from_slice(array(self.data.cast::<u8>(), bytes, "data")?)?;
-        let (hashes, marks) = (numbers.as_ptr(), numbers[self.count..].as_ptr());
-        Ok((Self { hashes, data: data.as_ptr().cast(), marks, ..*self }, (numbers, data)))
+    /// The bytes of the hashes, the marks and the data. The records must have been read without an error.
+    unsafe fn bytes<'a>(&self) -> Result<[&'a [u8]; 3]> {
+        let marks = self.marks()?;
+        let ragged_bytes = || marks.iter().map(|&length| length as usize).sum();
+        let data_bytes = if self.form == HF_RAGGED { ragged_bytes() } else { self.count * self.width };
+        Ok([
+            array(self.hashes.cast(), self.count * size_of::<u32>(), "hashes")?,
+            array(self.marks.cast(), size_of_val(marks), "marks")?,
+            array(self.data.cast(), data_bytes, "data")?,
+        ])
+    }
+
+    /// The same records in `room`.
+    unsafe fn copy_to(&self, room: &mut Buffer<u32>) -> Result<Self> {
+        let parts = self.bytes()?;
+        room.set_len(parts.iter().map(|part| part.len().div_ceil(size_of::<u32>())).sum())?;
+        let mut next = room.as_mut_ptr().cast::<u8>();
+        let [hashes, marks, data] = parts.map(|part| {
+            let start = next;
+            start.copy_from_nonoverlapping(part.as_ptr(), part.len());
+            next = start.add(part.len());
+            start
+        });
+        Ok(Self { hashes: hashes.cast(), data: data.cast(), marks: marks.cast(), ..*self })
     }
 
     unsafe fn marks<'a>(&self) -> Result<&'a [u32]> {
@@ -86,26 +102,65 @@ pub struct hf_route {
     pub(crate) _slots: Option<Arc<Buffer<u32>>>,
 }
 
-type Receiver<'a> = &'a mut dyn FnMut(Arrivals<'_>) -> Result<()>;
+/// Whether a round should send a copy of its records, since `receive` may overwrite those of later passes.
+fn wants_copy(world: &World, kind: RoundKind, records: &Records<'_>, bytes: u64) -> bool {
+    let admission = engine::admission(world);
+    match kind {
+        // What `declare` predicts has room for a whole shift round, and for no copy of an open one.
+        RoundKind::Shift(_) => !records.fit_one_pass(),
+        RoundKind::Open(_) => {
+            let taken_bytes = admission.need_bytes().max(world.budget().used_bytes());
+            bytes <= admission.room_bytes().saturating_sub(taken_bytes) / SPARE_PER_COPIED
+        }
+    }
+}
+
+/// Whether a type's name says that it has no padding. Padding need not repeat, so no journal may depend on it.
+fn is_dense(type_name: &str) -> bool {
+    let is_number = |word: &str| {
+        let stem = word.trim_end_matches("_t").trim_end_matches(|letter: char| letter.is_ascii_digit());
+        ["char", "short", "int", "long", "signed", "unsigned", "float", "double", "size_t"].contains(&word)
+            || stem != word && ["int", "uint", "i", "u", "f"].contains(&stem)
+    };
+    type_name.starts_with("dense ") || type_name.split(' ').all(is_number) && type_name != "long double"
+}
 
 unsafe fn run_round(
     state: &mut State,
+    kind: RoundKind,
     records: *const hf_records,
     (receive, context): (hf_receive, *mut c_void),
     route: *mut *mut hf_route,
-    round: impl FnOnce(&mut World, Records<'_>, Receiver<'_>) -> Result<Route>,
 ) -> Result<()> {
     let wanted = (!route.is_null()).then(|| out_handle(route, "route")).transpose()?;
-    let (records, receive) = (one(records, "records")?, present(receive, "receive")?);
-    let _loan = state.world.keep_readable(&[records.hashes.addr(), records.data.addr(), records.marks.addr()]);
-    let (type_name, records) = (optional_text(records.r#type).unwrap_or_default(), records.read()?);
+    let (given, receive) = (hf_records { ..*one(records, "records")? }, present(receive, "receive")?);
+    let _loan = state.world.keep_readable(&[given.hashes.addr(), given.data.addr(), given.marks.addr()]);
+    let (type_name, records) = (optional_text(given.r#type).unwrap_or_default(), given.read()?);
     require!(!type_name.is_empty(), "an hf_records must name its `type`; see \"Porting a solver\" in CHANGELOG.md");
+    let bytes = given.bytes()?.iter().map(|part| part.len() as u64).sum();
+    let mut room = Buffer::named(state.world.budget(), "a copy of a round's records");
+    let digests = || given.bytes().map(|parts| parts.map(xxh3_64));
+    let (records, digests_before) = match wants_copy(&state.world, kind, &records, bytes) {
+        true => (given.copy_to(&mut room)?.read()?, None),
+        false => (records, matches!(kind, RoundKind::Open(_)).then(digests).transpose()?),
+    };
     let route = state.exchange(|world| {
         world.expect_alike(type_name.to_bytes());
-        round(world, records, &mut |arrivals| {
+        if !type_name.to_str().is_ok_and(is_dense) {
+            world.skip_journal();
+        }
+        let route = world.round(kind, records, |arrivals: Arrivals<'_>| {
             let marks = if arrivals.tags().is_empty() { ptr::null() } else { arrivals.tags().as_ptr() };
             returned(receive(context, arrivals.len(), arrivals.elements::<u8>().as_ptr().cast(), marks), "receive")
-        })
+        })?;
+        if digests_before.is_some() && !route.was_sent_at_once() && digests_before != Some(digests()?) {
+            return Err(Error::Budget(format!(
+                "out of budget: `receive` has changed the records that its round was sending, and a copy of those needs \
+                 {} bytes to spare; run the same command with a larger --memory, or receive into another array",
+                bytes * SPARE_PER_COPIED
+            )));
+        }
+        Ok(route)
     })?;
     if let Some(wanted) = wanted {
         *wanted = Box::into_raw(Box::new(hf_route { route, _slots: None }));
@@ -127,11 +182,7 @@ pub unsafe extern "C" fn hf_open_round(
     route: *mut *mut hf_route,
 ) -> hf_status {
     let combine = if combine { Combine::Equal } else { Combine::No };
-    enter(world, |state| {
-        run_round(state, records, (receive, context), route, |world, records, to| {
-            world.open_round(records, combine, to)
-        })
-    })
+    enter(world, |state| run_round(state, RoundKind::Open(combine), records, (receive, context), route))
 }
 
 /// Sends records whose hashes are hashes of this rank XOR `shift`. Collective, but a rank waits only for its few
@@ -145,13 +196,7 @@ pub unsafe extern "C" fn hf_shift_round(
     context: *mut c_void,
     route: *mut *mut hf_route,
 ) -> hf_status {
-    enter(world, |state| {
-        let given = one(records, "records")?;
-        // `receive` may overwrite the records that later passes send.
-        let copy = (!given.read()?.fit_one_pass()).then(|| given.copy(&state.world)).transpose()?;
-        let records = copy.as_ref().map_or(given, |(records, _buffers)| records);
-        run_round(state, records, (receive, context), route, |world, records, to| world.shift_round(shift, records, to))
-    })
+    enter(world, |state| run_round(state, RoundKind::Shift(shift), records, (receive, context), route))
 }
 
 /// The records that this rank sent. 0 if `route` is NULL.
@@ -189,6 +234,10 @@ unsafe fn move_values<V: Value>(
         array(values.cast::<V>(), elements::<V>(*given, width)?, name)?;
     }
     let [End(name, from, count, _), End(to_name, to, ..)] = ends;
+    // Bytes may be those of a struct, whose padding need not repeat.
+    if size_of::<V>() == 1 && width > 1 {
+        state.idle()?.skip_journal();
+    }
     let mut moved = Buffer::new(state.world.budget());
     state.exchange(|world| how(world, route, width, array(from.cast(), count * width, name)?, &mut moved))?;
     // Copying only now lets the two arrays overlap.

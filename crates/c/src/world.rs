@@ -233,7 +233,7 @@ pub unsafe extern "C" fn hf_name_type(world: *mut hf_world, name: *const c_char)
 }
 
 /// Makes the next commit hold the state, and no journal. Call it before sending bytes that may differ when the round
-/// is run again, such as the padding of a struct. It matters only under `--commit-every`.
+/// is run again. The library does so itself for the padding of structs. It matters only under `--commit-every`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_skip_journal(world: *mut hf_world) -> hf_status {
     enter(world, |state| state.idle().map(World::skip_journal))

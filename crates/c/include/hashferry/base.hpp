@@ -87,25 +87,6 @@ const char* type_name() {
     else return typeid(T).name();
 }
 
-// The built-in only tells. It is not used to zero records, since g++ 12 can clear the wrong bytes. Hence the spare
-// room.
-template <class T>
-bool may_have_padding() {
-    if constexpr (Layout<T>::is_number || std::has_unique_object_representations_v<T>) return false;
-#if __has_builtin(__builtin_clear_padding)
-    else {
-        static const bool has_padding = [] {
-            alignas(T) static unsigned char bytes[2 * sizeof(T)];
-            std::memset(bytes, 1, sizeof(T));
-            __builtin_clear_padding(reinterpret_cast<T*>(bytes));
-            return std::memchr(bytes, 0, sizeof(T)) != nullptr;
-        }();
-        return has_padding;
-    }
-#endif
-    return true;
-}
-
 // For the static_assert of a call that is gone.
 template <class>
 constexpr bool is_ported = false;
@@ -181,12 +162,6 @@ template <class R>
 concept NumberRange = PlainRange<R> && Number<detail::Element<R>>;
 
 // A hash for keys with no structure.
-template <PlainRange R>
-uint32_t mixing_hash(const R& key) {
-    const auto bytes = std::as_bytes(std::span(key));
-    return bytes.empty() ? hf_mixing_hash("", 0) : hf_mixing_hash(bytes.data(), bytes.size());
-}
-
 inline uint32_t mixing_hash(uint64_t key) { return hf_mixing_hash(&key, sizeof key); }
 
 // A hash with `hash(k ^ g) == hash(k) ^ hash(g)`. It spreads the span of the generators evenly over the ranks.

@@ -3,7 +3,7 @@
 #ifndef HASHFERRY_ROUTES_HPP
 #define HASHFERRY_ROUTES_HPP
 
-#include "base.hpp"
+#include "saved.hpp"
 
 namespace hf {
 
@@ -13,6 +13,27 @@ enum class Combine : bool { no, equal };
 enum class Direction : hf_direction { forward = HF_FORWARD, backward = HF_BACKWARD, both = HF_BOTH };
 
 using Layer = hf_layer;
+
+// A hash for keys with no structure.
+template <PlainRange R>
+uint32_t mixing_hash(const R& key) {
+    using T = detail::Element<R>;
+    const auto bytes = std::as_bytes(std::span(key));
+    if (bytes.empty()) return hf_mixing_hash("", 0);
+    if (!detail::has_unused_bytes<T>()) return hf_mixing_hash(bytes.data(), bytes.size());
+    return hf_mixing_hash(detail::tidy_copy<T>(bytes.data(), std::size(key)).data(), bytes.size());
+}
+
+namespace detail {
+
+// See hf_records.
+template <class T>
+const char* record_type() {
+    static const std::string name = (has_unused_bytes<T>() ? "padded " : "dense ") + std::string(type_name<T>());
+    return name.c_str();
+}
+
+}  // namespace detail
 
 // A view of the records that one rank sends in a round, which are made of T. Each goes to the owner of its hash.
 template <Plain T>
@@ -25,7 +46,7 @@ template <PlainRange R>
 Records<detail::Element<R>> fixed(Slots hashes, const R& data, size_t width = 1) {
     detail::require(std::size(data) == hashes.size() * width, "a round needs one record for each hash");
     return {{hashes.size(), hashes.data(), std::data(data), width * sizeof(detail::Element<R>), HF_FIXED, nullptr,
-             detail::type_name<detail::Element<R>>()}};
+             detail::record_type<detail::Element<R>>()}};
 }
 
 // The same, with a number that travels beside each.
@@ -47,7 +68,7 @@ Records<detail::Element<R>> ragged(Slots hashes, const R& data, Slots lengths) {
     detail::require(lengths.size() == hashes.size(), "a round needs one length for each hash");
     detail::require(std::size(data) == bytes, "the lengths do not add up to the records' bytes");
     return {{hashes.size(), hashes.data(), std::data(data), 0, HF_RAGGED, lengths.data(),
-             detail::type_name<detail::Element<R>>()}};
+             detail::record_type<detail::Element<R>>()}};
 }
 
 // The ways that a round's records took. Values follow them with no keys.

@@ -11,7 +11,7 @@
 #include <optional>
 #include <variant>
 
-#include "base.hpp"
+#include "padding.hpp"
 
 namespace hf::detail {
 
@@ -23,6 +23,9 @@ const std::string& saved_type();
 
 template <class T>
 void tidy(T& value);
+
+template <class T>
+struct Saving;
 
 // A type's name without the namespace, function or lambda around it, which an edit may change.
 inline std::string last_name(const std::type_info& type) {
@@ -38,16 +41,16 @@ inline std::string last_name(const std::type_info& type) {
     return name.substr(start);
 }
 
-// Becomes any member of a struct, and writes down its type. The `const` lets a member's own constructor win, as that of
-// an optional, where the choice would be ambiguous.
+// Becomes any member of a struct, with the bytes that `make(std::type_identity<M>)` returns. The `const` lets a
+// member's own constructor win, as that of an optional, where the choice would be ambiguous.
+template <class Make>
 struct Member {
-    std::string& types;
+    Make make;
 
     template <class M>
         requires std::is_trivially_copyable_v<M>
     operator M() const&& {
-        types += saved_type<M>() + "; ";
-        return std::bit_cast<M>(Bytes<M>{});
+        return std::bit_cast<M>(make(std::type_identity<std::remove_cv_t<M>>()));
     }
 };
 
@@ -56,12 +59,93 @@ struct Member {
 #pragma GCC diagnostic ignored "-Wmissing-braces"
 #pragma GCC diagnostic ignored "-Wmissing-field-initializers"
 
-// Lists as many of a struct's first members as it has, up to the number of indices.
+// The bytes of a struct with as many of its first members made so as it has, up to the number of indices.
+template <class T, class Make, size_t... Indices>
+Bytes<T> from_members(Make make, std::index_sequence<Indices...>) {
+    if constexpr (sizeof...(Indices) == 0) return (void)make, Bytes<T>{};
+    else if constexpr (requires { T{(void(Indices), Member<Make>{make})...}; })
+        return std::bit_cast<Bytes<T>>(T{(void(Indices), Member<Make>{make})...});
+    else return from_members<T>(make, std::make_index_sequence<sizeof...(Indices) - 1>());
+}
+
+struct Zeros {
+    template <class M>
+    Bytes<M> operator()(std::type_identity<M>) const {
+        return {};
+    }
+};
+
+using FirstMembers = std::make_index_sequence<32>;
+
+// A member that is or holds an optional or a variant.
+struct Choice {
+    size_t offset;
+    void (*tidy)(unsigned char*);
+};
+
+// Other members may lie in this one's padding.
+template <class M>
+void tidy_member(unsigned char* bytes) {
+    alignas(M) unsigned char copy[sizeof(M)];
+    tidy(*static_cast<M*>(std::memcpy(copy, bytes, sizeof copy)));
+    const unsigned char* const used = used_bits<M>();
+    for (size_t at = 0; at < sizeof copy; at++)
+        if (!used || used[at]) bytes[at] = copy[at];
+}
+
+template <class M>
+constexpr bool is_optional = false;
+
+template <class M>
+constexpr bool is_optional<std::optional<M>> = true;
+
+// Becomes a member with a given first byte. It is ambiguous where a member's own constructor would take it instead,
+// so the member is the very type that it became. The constructor of an optional must not find its value's type here.
+template <bool IsForOptional>
+struct Probe {
+    std::byte first;
+    Choice& choice;
+
+    template <class M>
+        requires(IsForOptional && !is_optional<M>)
+    operator M() && = delete;
+
+    template <class M>
+        requires(std::is_trivially_copyable_v<M> && (!IsForOptional || is_optional<M>))
+    operator M() && {
+        // g++ 12 crashes on the padding of an anonymous union.
+        if constexpr (std::is_class_v<M>)
+            if (Saving<std::remove_cv_t<M>>::has_choices()) choice.tidy = tidy_member<std::remove_cv_t<M>>;
+        return std::bit_cast<M>(Bytes<M>{first});
+    }
+};
+
+// Looks at the member that follows so many others. It lies where the struct changes with its first byte.
+template <class T, bool IsForOptional, size_t... Earlier>
+void find_choice(std::vector<Choice>& choices, std::index_sequence<Earlier...> earlier) {
+    Choice choice{};
+    using Sought = Probe<IsForOptional>;
+    if constexpr (requires { T{(void(Earlier), Member<Zeros>{})..., Sought{{}, choice}}; }) {
+        Bytes<T> bytes[2];
+        for (int first = 0; first < 2; first++)
+            bytes[first] =
+                std::bit_cast<Bytes<T>>(T{(void(Earlier), Member<Zeros>{})..., Sought{std::byte(first), choice}});
+        const unsigned char* const used = used_bits<T>();
+        size_t& at = choice.offset;
+        while (at < sizeof(T) && ((bytes[0][at] ^ bytes[1][at]) & std::byte(used ? used[at] : 0xFF)) == std::byte{0})
+            at++;
+        if (choice.tidy && at < sizeof(T)) choices.push_back(choice);
+    } else if constexpr (IsForOptional) {
+        find_choice<T, false>(choices, earlier);
+    }
+    (void)earlier;
+}
+
 template <class T, size_t... Indices>
-void list_members(std::string& types, std::index_sequence<Indices...>) {
-    if constexpr (sizeof...(Indices) == 0) return;
-    else if constexpr (requires { T{(void(Indices), Member{types})...}; }) (void)T{(void(Indices), Member{types})...};
-    else list_members<T>(types, std::make_index_sequence<sizeof...(Indices) - 1>());
+std::vector<Choice> find_choices(std::index_sequence<Indices...>) {
+    std::vector<Choice> choices;
+    (find_choice<T, true>(choices, std::make_index_sequence<Indices>()), ...);
+    return choices;
 }
 
 #pragma GCC diagnostic pop
@@ -69,27 +153,42 @@ void list_members(std::string& types, std::index_sequence<Indices...>) {
 // How a type is named, and how the bytes that are no part of its value are zeroed.
 template <class T>
 struct Saving {
-    static constexpr bool has_choices = false;
+    // Looking at its members builds one on the stack.
+    static constexpr bool has_members =
+        std::is_aggregate_v<T> && !std::is_array_v<T> && sizeof(T) <= most_inspected_bytes;
 
-    // A plain struct goes by its members, so that it may be renamed. Listing them builds one on the stack.
+    static bool has_choices() { return !choices().empty(); }
+
+    // A plain struct goes by its members, so that it may be renamed.
     static std::string name() {
         const std::string size = " of " + std::to_string(sizeof(T)) + " bytes";
         // Either may be anonymous, and g++ 12 crashes on the typeid of such a type.
-        if constexpr (std::is_union_v<T> || (std::is_aggregate_v<T> && std::is_class_v<T> && sizeof(T) <= 1 << 16)) {
+        if constexpr (std::is_union_v<T> || (has_members && std::is_class_v<T>)) {
             std::string members;
-            if constexpr (std::is_aggregate_v<T> && sizeof(T) <= 1 << 16)
-                list_members<T>(members, std::make_index_sequence<32>());
+            const auto note = [&]<class M>(std::type_identity<M>) {
+                return members += saved_type<M>() + "; ", Bytes<M>{};
+            };
+            from_members<T>(note, std::conditional_t<has_members, FirstMembers, std::index_sequence<>>());
             return (std::is_union_v<T> ? "union { " : "struct { ") + members + "}" + size;
         } else {
             return last_name(typeid(T)) + size;
         }
     }
 
-    // The built-in goes wrong in g++ 12 only where it loops, over arrays beyond 64 bytes.
-    static void zero_unused([[maybe_unused]] T& value) {
-#if __has_builtin(__builtin_clear_padding)
-        if constexpr (sizeof(T) <= 64) __builtin_clear_padding(std::addressof(value));
-#endif
+    static void zero_unused(T& value) {
+        for (const Choice& choice : choices())
+            choice.tidy(reinterpret_cast<unsigned char*>(std::addressof(value)) + choice.offset);
+        zero_padding(value);
+    }
+
+private:
+    static std::span<const Choice> choices() {
+        if constexpr (has_members && std::is_class_v<T> && !std::is_trivially_default_constructible_v<T> &&
+                      HasKnownPadding<T>) {
+            static const std::vector<Choice> found = find_choices<T>(FirstMembers());
+            return found;
+        }
+        return {};
     }
 };
 
@@ -114,14 +213,14 @@ size_t tidy_choice(T& value) {
 
 template <class T>
 struct Saving<std::optional<T>> {
-    static constexpr bool has_choices = true;
+    static bool has_choices() { return true; }
     static std::string name() { return "optional " + saved_type<T>(); }
     static void zero_unused(std::optional<T>& value) { zero_other_choices<T>(value, value ? tidy_choice(*value) : 0); }
 };
 
 template <class... Choices>
 struct Saving<std::variant<Choices...>> {
-    static constexpr bool has_choices = true;
+    static bool has_choices() { return true; }
     static std::string name() { return "variant { " + ((saved_type<Choices>() + "; ") + ...) + "}"; }
 
     static void zero_unused(std::variant<Choices...>& value) {
@@ -131,7 +230,7 @@ struct Saving<std::variant<Choices...>> {
 
 template <class T, size_t N>
 struct Saving<std::array<T, N>> {
-    static constexpr bool has_choices = Saving<T>::has_choices;
+    static bool has_choices() { return Saving<std::remove_cv_t<T>>::has_choices(); }
     static std::string name() { return std::to_string(N) + " of " + saved_type<T>(); }
 
     static void zero_unused(std::array<T, N>& values) {
@@ -155,6 +254,29 @@ template <class T>
 void tidy(T& value) {
     using U = std::remove_cv_t<T>;
     if constexpr (!Layout<U>::is_number) Saving<U>::zero_unused(const_cast<U&>(value));
+}
+
+// Whether tidy() can change one.
+template <class T>
+bool has_unused_bytes() {
+    using U = std::remove_cv_t<T>;
+    if constexpr (Layout<U>::is_number) return false;
+    else return may_have_padding<U>() || Saving<U>::has_choices();
+}
+
+// The bytes of some values, in which equal values are equal.
+template <class T>
+std::vector<std::byte> tidy_copy(const void* values, size_t count) {
+    struct Room {
+        alignas(T) Bytes<T> bytes;
+    };
+    std::vector<std::byte> copy(count * sizeof(T));
+    const auto room = std::make_unique<Room>();
+    for (size_t at = 0; at < copy.size(); at += sizeof(T)) {
+        tidy(*static_cast<T*>(std::memcpy(room.get(), static_cast<const std::byte*>(values) + at, sizeof(T))));
+        std::memcpy(&copy[at], room.get(), sizeof(T));
+    }
+    return copy;
 }
 
 }  // namespace hf::detail

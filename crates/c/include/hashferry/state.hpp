@@ -186,7 +186,7 @@ class Variable : private Elements<T> {
 public:
     Variable(World& world, const std::string& name, Shared, const T& initial = {})
         : Variable(hf_variable_shared, world, name, tidied(initial)) {
-        if constexpr (has_choices)
+        if (detail::has_unused_bytes<T>())
             world.steps_under_way().watch(untidy_ = std::make_shared<detail::Untidy>(std::type_identity<T>()));
     }
 
@@ -207,7 +207,7 @@ public:
 
     T* operator->() const {
         T* const value = this->data();
-        if constexpr (has_choices)
+        if constexpr (!Number<T>)
             if (untidy_) untidy_->note_opening(value);
         return value;
     }
@@ -223,11 +223,9 @@ private:
               return declare(world.get(), name.c_str(), Base::Layout::type, Base::Layout::width, &initial, array);
           })) {}
 
-    static constexpr bool has_choices = detail::Saving<T>::has_choices;
-
     // The room is the caller's temporary, since a value that is returned may pick up stray bytes again.
     static const T& tidied(const T& value, [[maybe_unused]] std::shared_ptr<T>&& room = nullptr) {
-        if constexpr (has_choices) return detail::tidy(*(room = std::make_shared<T>(value))), *room;
+        if constexpr (!Number<T>) return detail::tidy(*(room = std::make_shared<T>(value))), *room;
         else return value;
     }
 

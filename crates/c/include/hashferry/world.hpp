@@ -70,6 +70,14 @@ public:
     // fixed order. With a second parameter, it also gets their tags or lengths as Slots.
     template <class T>
     Route open_round(Records<T> records, Combine combine, auto&& receive) {
+        // Records are combined if their bytes are equal.
+        const bool is_copied = combine == Combine::equal && detail::has_unused_bytes<T>();
+        const size_t bytes = is_copied ? records.raw.count * records.raw.width : 0;
+        if (bytes > 0) check(hf_reserve(get(), bytes));
+        const auto release = [bytes](hf_world* world) { hf_release(world, bytes); };
+        const std::unique_ptr<hf_world, decltype(release)> charge(bytes > 0 ? get() : nullptr, release);
+        std::vector<std::byte> copy;
+        if (bytes > 0) records.raw.data = (copy = detail::tidy_copy<T>(records.raw.data, bytes / sizeof(T))).data();
         return round(records, receive, [&](hf_receive callback, void* context, hf_route** route) {
             return hf_open_round(get(), &records.raw, combine == Combine::equal, callback, context, route);
         });
@@ -275,13 +283,7 @@ private:
     }
 
     template <class T>
-    void allow_for_padding() {
-        if (detail::may_have_padding<std::remove_cv_t<T>>()) check(hf_skip_journal(get()));
-    }
-
-    template <class T>
     Route round(const Records<T>& records, auto& receive, auto&& call) {
-        allow_for_padding<T>();
         hf_route* route = nullptr;
         detail::with_callback<size_t, const void*, const uint32_t*>(
             [&](size_t count, const void* data, const uint32_t* raw_marks) {
@@ -301,10 +303,7 @@ private:
     std::vector<detail::Element<R>> follow(auto call, const Route& route, const R& values, size_t count) {
         using L = detail::Layout<detail::Element<R>>;
         std::vector<detail::Element<R>> moved(count);
-        if constexpr (!L::is_number) {
-            allow_for_padding<detail::Element<R>>();
-            check(hf_name_type(get(), detail::type_name<detail::Element<R>>()));
-        }
+        if constexpr (!L::is_number) check(hf_name_type(get(), detail::type_name<detail::Element<R>>()));
         check(call(get(), route.get(), L::type, L::width, std::data(values), std::size(values), moved.data(), count));
         return moved;
     }

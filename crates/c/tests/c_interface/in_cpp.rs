@@ -78,8 +78,13 @@ fn the_padding_of_a_struct_stops_no_resume() {
 }
 
 #[test]
-#[should_panic = "2 records"]
-fn known_issue_the_padding_of_a_struct_is_sent() {
+fn equal_values_are_equal_whatever_their_unused_bytes() {
+    let (turn, program) = (turn(), compile_file("c++", "tests/programs/unused_bytes.cpp"));
+    succeed(&mut launch("run -n 2", turn.folder.path(), &program));
+}
+
+#[test]
+fn records_that_differ_only_in_their_padding_are_combined() {
     assert_eq!(succeed(command(&*WRAPPED).arg("padding")), "1 records\n");
 }
 

@@ -13,10 +13,23 @@ fn a_large_shift_round_may_receive_into_the_array_that_it_sends() {
 }
 
 #[test]
-#[should_panic = "cells[at] == 1 - rank is false"]
-fn known_issue_so_may_a_large_open_round() {
-    let run = ["run", "-n", "2", "--max-restarts", "0", "--"];
-    succeed(command("hashferry").args(run).arg(&*IN_PLACE).arg("open"));
+fn so_may_a_large_open_round_unless_the_budget_has_no_room_for_a_copy() {
+    let folder = tempfile::tempdir().unwrap();
+    succeed(launch("run -n 2", folder.path(), &IN_PLACE).arg("open"));
+    let (status, log) = fail(launch("run -n 2 --memory 14MiB", folder.path(), &IN_PLACE).arg("open"));
+    assert!(status == 3 && log.contains("`receive` has changed the records"), "{log}");
+    succeed(launch("run -n 2 --memory 14MiB", folder.path(), &IN_PLACE).args(["open", "apart"]));
+}
+
+#[test]
+fn stray_padding_stops_no_resume() {
+    let program = compile("cc", "stray_padding");
+    for way in ["records", "replies"] {
+        let folder = tempfile::tempdir().unwrap();
+        for _ in 0..2 {
+            succeed(launch("run -n 2 --commit-every 1 --dir state", folder.path(), &program).arg(way));
+        }
+    }
 }
 
 #[test]

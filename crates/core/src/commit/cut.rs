@@ -72,6 +72,10 @@ impl SafePoint<'_> {
     ) -> Result<Onward> {
         self.commits.leave_out_lost_regions(&mut save);
         self.commits.note_kept(&save)?;
+        if !self.commits.standing.has_moved {
+            self.commits.standing.has_moved = !self.commits.may_repeat_result()
+                || !self.commits.are_no_changes(&self.commits.compare(&save, self.occasion).1);
+        }
         if self.admission.is_on_trial() {
             self.admission
                 .note_image((save.given_bytes() + self.layers.arena.image_bytes()) as u64 + save.shelved_bytes());
@@ -111,6 +115,7 @@ impl SafePoint<'_> {
         }
         let (is_due, commits) = (self.image_is_due()?, &self.commits);
         let is_watched = commits.rehearsal.is_some() || commits.regions.0.iter().any(|(_, stored)| stored.is_settled);
+        let is_watched = is_watched || !commits.standing.has_moved && commits.may_repeat_result();
         Ok((is_due || is_watched || self.admission.is_on_trial() || self.wants_forecast()).then_some(is_due))
     }
 
@@ -193,14 +198,7 @@ impl SafePoint<'_> {
         let is_provisional = self.commits.announce_image(self.admission, self.occasion)?;
         let (result, peak) = (self.commits.take_unsaved_result(), self.commits.peak()?);
         let (regions, mut changes) = self.commits.compare(&save, self.occasion);
-        let is_kept_whole = |(stream, pieces): &Change<'_>| {
-            pieces.iter().all(|(_, new)| new.is_empty())
-                && pieces.iter().map(|(kept, _)| kept.end - kept.start).sum::<u64>()
-                    == self.commits.streams.length(stream)
-                && self.commits.regions.get(stream).is_some()
-        };
-        let is_unchanged = regions.0.len() == self.commits.regions.0.len() && changes.iter().all(is_kept_whole);
-        self.commits.note_standing(self.rounds.round, is_unchanged);
+        self.commits.note_standing(self.rounds.round, self.commits.are_no_changes(&changes));
         let shelved_bytes = save.unsaved_shelved_bytes();
         let (handles, kept_layers, new_layers) = self.layers.arena.image(save.omits_layers);
         let counters = Counters {
@@ -352,6 +350,16 @@ impl Commits {
             changes.push((stream.as_str(), pieces));
         }
         (regions, changes)
+    }
+
+    /// Whether what [`compare`](Self::compare) has found leaves the regions as they are.
+    fn are_no_changes(&self, changes: &[Change<'_>]) -> bool {
+        let is_kept_whole = |(stream, pieces): &Change<'_>| {
+            self.regions.get(stream).is_some()
+                && pieces.iter().all(|(_, new)| new.is_empty())
+                && pieces.iter().map(|(kept, _)| kept.end - kept.start).sum::<u64>() == self.streams.length(stream)
+        };
+        changes.len() == self.regions.0.len() && changes.iter().all(is_kept_whole)
     }
 
     fn send(&mut self, round: u64, changes: &[Change<'_>], save: &Save<'_>, awaited: bool) -> Result<()> {

@@ -36,28 +36,43 @@ pub(super) struct Standing {
     /// The result from this byte on was published between two images of one state. A solver that resumes from the
     /// second cannot tell it from the first, so what it publishes there takes the place of these bytes.
     pub restated_from: Option<u64>,
+    /// That of the commit that this attempt started from.
+    first_restated_from: Option<u64>,
     /// The round at which a resumed or resized solver is at the place of its commit.
     pub first_round: Option<u64>,
     /// It has read regions of that commit. One that reads none starts from its top.
     pub knows_its_place: bool,
+    /// A safe point has named other state than that commit's.
+    pub has_moved: bool,
 }
 
 impl Standing {
     pub fn at_image(safe_point: u64, round: u64, restated_from: Option<u64>) -> Self {
-        Self { last_image: Some((safe_point, round)), restated_from, first_round: Some(round), knows_its_place: false }
+        let (last_image, first_round) = (Some((safe_point, round)), Some(round));
+        Self { last_image, restated_from, first_restated_from: restated_from, first_round, ..Self::default() }
+    }
+
+    /// The first byte of the commit's result that a call in this round could repeat.
+    fn first_repeatable(&self, round: u64) -> Option<u64> {
+        match self.knows_its_place {
+            true if self.first_round.is_some_and(|first| round > first) => None,
+            true if self.has_moved => self.first_restated_from,
+            _ => Some(0),
+        }
     }
 }
 
 impl Published {
-    /// Passes over the piece, if an earlier attempt has published it.
-    fn skip_repeated(&mut self, piece: &[u8]) -> bool {
+    /// Passes over the piece, if an earlier attempt has published it at or after the byte `first`.
+    fn skip_repeated(&mut self, piece: &[u8], first: usize) -> bool {
         let Self { bytes, repeatable, .. } = self;
         let is_edge = |place: usize| place == 0 || place >= repeatable.end || bytes[place - 1] == b'\n';
         let is_repeated = |start: &usize| {
             let end = start + piece.len();
             is_edge(*start) && bytes[*start..repeatable.end].starts_with(piece) && (is_edge(end) || bytes[end] == b'\n')
         };
-        repeatable.clone().find(is_repeated).map(|start| repeatable.start = start + piece.len()).is_some()
+        let start = (first.max(repeatable.start)..repeatable.end).find(is_repeated);
+        start.map(|start| repeatable.start = start + piece.len()).is_some()
     }
 
     /// Drops the last pieces of earlier attempts, from this byte on, unless they have been repeated.
@@ -80,8 +95,8 @@ impl Published {
 impl Commits {
     /// Adds to the result. With `may_repeat`, the commit may hold this very call, and then nothing is added.
     pub(crate) fn publish(&mut self, piece: &[u8], round: u64, may_repeat: bool) -> Result<()> {
-        let Standing { last_image, restated_from, first_round, knows_its_place } = self.standing;
-        let is_past_commit = knows_its_place && first_round.is_some_and(|first| round > first);
+        let Standing { last_image, restated_from, .. } = self.standing;
+        let first_repeatable = self.standing.first_repeatable(round).filter(|_| may_repeat);
         let restated_from = restated_from.filter(|_| may_repeat && last_image == Some((self.safe_point, round)));
         let origin = region_stream(ORIGIN_REGION);
         let mut old_streams =
@@ -93,7 +108,7 @@ impl Commits {
             *published = Published::default();
         }
         published.has_had_call = true;
-        if !may_repeat || is_past_commit || !published.skip_repeated(piece) {
+        if !first_repeatable.is_some_and(|first| published.skip_repeated(piece, first as usize)) {
             restated_from.into_iter().for_each(|from| published.withdraw(from as usize));
             published.add(piece);
         }
@@ -118,7 +133,11 @@ impl Commits {
         let first = self.inherited.iter().flat_map(|(_, shares)| shares).find(|(rank, _)| *rank == 0);
         let stream = first.and_then(|(_, share)| share.streams.iter().find(|(name, _)| name == RESULT_STREAM));
         let result = self.read_result(Some(0), stream.map_or(0, |(_, bytes)| *bytes))?;
-        if result.is_empty() { Ok(()) } else { self.hand_over(result) }
+        if result.is_empty() {
+            return Ok(());
+        }
+        self.standing.first_restated_from = self.inherited(0)?.world_image()?.restated_from;
+        self.hand_over(result)
     }
 
     fn published(&mut self) -> Result<&mut Published> {
@@ -145,6 +164,15 @@ impl Commits {
             published.bytes = bytes;
         }
         told
+    }
+
+    /// Whether a solver with its own safe points may still be at the place of a commit that has a result.
+    pub(super) fn may_repeat_result(&self) -> bool {
+        let has_result = match &self.publication {
+            Publication::Earlier => self.streams.length(RESULT_STREAM) > 0,
+            Publication::Held(published) => !published.repeatable.is_empty(),
+        };
+        self.standing.knows_its_place && self.owner.is_none() && has_result
     }
 
     /// Call before each image. `is_unchanged` says that it has the regions of the last.
@@ -177,7 +205,7 @@ fn only_whole_pieces_of_an_earlier_attempt_count_as_repeated() {
     for (piece, may_repeat) in
         [("1", true), ("0", true), ("20", true), ("30", false), ("30", true), ("30\n", true), ("20", true)]
     {
-        if !may_repeat || !published.skip_repeated(piece.as_bytes()) {
+        if !may_repeat || !published.skip_repeated(piece.as_bytes(), 0) {
             published.add(piece.as_bytes());
         }
     }

@@ -128,6 +128,12 @@ pub struct Route {
 }
 
 impl Route {
+    /// Whether its round had read all of this rank's records before it handed over any.
+    #[doc(hidden)]
+    pub fn was_sent_at_once(&self) -> bool {
+        self.passes.iter().skip(1).all(|pass| pass.sent == 0)
+    }
+
     pub(crate) fn new(rank: u32, budget: &Budget) -> Self {
         let (passes, hops, lanes, digits, merges, places) = Default::default();
         let charge = budget.empty("a round's route");

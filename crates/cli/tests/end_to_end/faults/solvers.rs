@@ -232,6 +232,22 @@ fn equal_lines_of_later_steps_are_not_taken_for_repeats() {
     assert_eq!(printed.matches("converged").count(), 3, "{printed}");
 }
 
+#[test]
+fn nor_are_they_if_the_steps_have_no_rounds() {
+    let program = solver("solvers::nor_are_they_if_the_steps_have_no_rounds", |world| {
+        for step in world.restore_value("step")?.unwrap_or(0u64)..6 {
+            (step % 2 == 1).then(|| world.publish(b"converged")).transpose()?;
+            if step == 1 {
+                world.commit(|save| _ = save.value("step", &2u64)).map(|()| std::process::exit(9))?;
+            }
+            world.safe_point(|save| _ = save.value("step", &(step + 1)))?;
+        }
+        Ok(())
+    });
+    let printed = scratch().run(&format!("run -n 1 --dir state {program}")).expect(0, &[]).stdout;
+    assert_eq!(printed.matches("converged").count(), 3, "{printed}");
+}
+
 /// It makes the same calls as a loop that publishes a line at the top of each step.
 #[test]
 #[should_panic = "both are printed"]
