@@ -12,9 +12,8 @@ has adopted a record and the cut is a timeout old. The job waits, and goes on wh
 
 **Cost.** None measured.
 
-**Open.** If the cut keeps an added host from fetching its ranks, it never gets its vote, and the others may not go on without an added host that has one. The job waits for the cut to heal, or for a launch on the old list.
-To loosen that rule was not tried. With several cuts, only one choice of machines is tried.
+A cut that keeps an added host from fetching its ranks was [mended later](H-a-longer-list-waits-for-a-cut-between-old-hosts.md). With several cuts, only one choice of machines is tried.
 
 **Tests.** In `crates/agent/src/simulation/cuts.rs`, all failing without the fix: `a_spare_that_is_cut_from_its_source_is_the_end_that_is_left_out`, `a_job_that_needs_both_ends_of_a_cut_waits_for_it_to_heal` and
-`and_names_the_cut_if_it_does_not`. `known_issue_the_old_hosts_go_on_without_an_added_one_that_cannot_fetch_its_ranks` is expected to fail. The tester's script showed both of its cases before the fix, and after it each job
+`and_names_the_cut_if_it_does_not`. The tester's script showed both of its cases before the fix, and after it each job
 went on with one restart.

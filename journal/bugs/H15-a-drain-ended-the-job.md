@@ -7,7 +7,7 @@
 **Cause.** The proof of room was an attempt that saves or waits for a request, and ranks do either with a fraction of their memory. An agent that could not start its ranks ended the whole job. Nothing hurried the commit that gave the leave.
 
 **Fix.** The others must have room for the largest need in the job's stake before any attempt is made without the host. A limit at the ranks' start fails only the attempt. The awaited commit becomes urgent after three beats.
-A later tester found that one refused line then barred every drain. The next attempt read back what that line had built, and reported it as a need. An attempt that follows a refusal now leaves that out, but a second restart before the next commit still counts it.
+A later tester found that one refused line then barred every drain. The next attempt read back what that line had built, and reported it as a need. Attempts now leave that out until the next commit.
 
 **Cost.** A drain is refused if the others could hold the finished build but not its peak.
 

@@ -212,5 +212,6 @@ pub const UNFORESEEN_COST: RangeInclusive<Duration> = Duration::from_millis(300)
 /// No step is expected to make a state larger than so many times the memory that the ranks had before it.
 pub const STATE_GROWTH: u64 = 8;
 
-/// So many members may be left without ranks, one attempt after another. Beyond that, the trouble is hardly theirs.
-pub const MAX_BYSTANDERS: usize = 4;
+/// Members that lack disk or files are left without ranks, one attempt after another. Beyond so many, the trouble may not
+/// be theirs, so the search lasts only for [`PROBATION_TIMEOUTS`], which the job would otherwise spend waiting.
+pub const FEW_BYSTANDERS: usize = 4;

@@ -364,7 +364,8 @@ impl Attempt {
                 let (stage, order) = match (phase, work.stage) {
                     (&Phase::Welcome { has_committed }, Stage::Prepared | Stage::Enrolled) => {
                         let late_copies = std::mem::take(&mut self.late_copies);
-                        let refused = directive.refused_request.as_ref().map(|(id, _)| *id);
+                        let refused =
+                            directive.refused_request.as_ref().map(|(id, _)| *id).or(directive.experience.refused);
                         (Stage::Welcomed, CrewOrder::Welcome { has_committed, late_copies, refused })
                     }
                     (Phase::Start(router_places), Stage::Welcomed) => {

@@ -88,6 +88,8 @@ pub struct Experience {
     pub has_committed: bool,
     /// The ranks have begun at round 0 in this launch.
     pub has_seen_start: bool,
+    /// The request that has outgrown the budget since the last commit, which may hold a part of what it built.
+    pub refused: Option<u64>,
 }
 
 /// The agents that a directive speaks to, besides those that have been in an attempt with its leader. A machine that
@@ -165,6 +167,11 @@ impl Directive {
 
     pub fn has_leader_left(&self) -> bool {
         self.has_resigned || self.farewells.get(&self.leader).is_some_and(Result::is_ok)
+    }
+
+    /// The job has made progress, or has none left to make.
+    pub fn forgive(&mut self) {
+        self.experience.forgiven = self.setback.as_ref().map_or(0, |setback| setback.count);
     }
 
     /// How many attempts have failed since the job last made progress.

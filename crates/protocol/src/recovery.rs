@@ -102,7 +102,11 @@ fn lost_history(config: &Config, reports: &[&Report]) -> Option<String> {
 
 fn can_take_over(config: &Config, census: &Census<'_>) -> bool {
     let is_same_list = census.record.machines == config.machines();
-    (is_same_list || census.is_quorum_of_longer_list(config.machines())) && config.placed.is_none()
+    // A longer list needs every machine for its first attempt. Each added one gets its vote before it has a part in a
+    // commit, so from then on any majority will do that has a quorum of the old list.
+    let is_under_way = census.record.machines < config.machines()
+        && config.is_majority(census.folders.iter().filter(|(folder, _)| folder.seat.is_warm).count());
+    (is_same_list || is_under_way || census.is_quorum_of_longer_list(config.machines())) && config.placed.is_none()
 }
 
 /// Says of the folders of some worth that one `is`, or that they `are`.

@@ -73,8 +73,10 @@ pub struct Attempt {
     pub used_lenders: Vec<Ident>,
     /// The members that have no ranks because those kept dying.
     pub sick: Vec<Ident>,
-    /// The job has last run in another layout.
+    /// The job has another layout to fall back on.
     pub is_move: bool,
+    /// This one serves only to commit a local save.
+    pub is_stopgap: bool,
     pub may_follow_save: bool,
     pub may_avoid_cuts: bool,
     /// Since when rank 0 has waited for a request, and after which safe point.
@@ -137,6 +139,7 @@ impl Attempt {
             used_lenders: Vec::new(),
             sick: Vec::new(),
             is_move: false,
+            is_stopgap: false,
             may_follow_save: false,
             may_avoid_cuts: false,
             idle_since: None,
@@ -279,7 +282,9 @@ impl Attempt {
                 ErrorKind::Budget if self.is_takeover() && works.iter().any(is_for_crowding) => {
                     Turn::Crowded(TOO_LITTLE_MEMORY.into())
                 }
-                ErrorKind::Limit if self.is_takeover() || !self.relief.lightened.is_empty() => {
+                ErrorKind::Limit
+                    if self.is_takeover() || !self.sick.is_empty() || !self.relief.lightened.is_empty() =>
+                {
                     Turn::Crowded(format!("the others cannot take over: {error}"))
                 }
                 ErrorKind::Limit if self.is_move && !self.carries_the_job => Turn::Crowded(error.message),
@@ -418,7 +423,8 @@ impl Attempt {
             }
             Phase::Start(_) if have(Stage::Started) => {
                 (self.pacer, self.start_time) = (Pacer::new(self.config.pace, now), Some(now - self.began));
-                (self.pacer.prices, directive.refused_request) = (directive.experience.prices, None);
+                self.pacer.prices = directive.experience.prices;
+                directive.refused_request.take().inspect(|(id, _)| directive.experience.refused = Some(*id));
                 self.pacer.inherit_local_saves(directive.experience.locally_saved_time);
                 if self.is_restart {
                     let fruitless = directive.failures_in_a_row().max(self.fruitless);
@@ -622,6 +628,10 @@ impl Attempt {
             return Ok(Phase::Finish);
         }
         let is_safe = self.is_at_rest(&crews, directive, now) || self.pacer.has_caught_up();
+        // Ranks that crash as they start may ask for a request first, so that alone is no progress.
+        if self.idle_since.is_some_and(|(since, _)| now - since >= self.config.timeout) && directive.waiting.is_none() {
+            directive.forgive();
+        }
         let is_overdue = !wants_stop && self.relief.is_overdue(directive.waiting.as_ref(), now);
         Err(match is_urgent && (is_safe || is_overdue) {
             true if wants_stop => Turn::Stop,
@@ -677,14 +687,14 @@ impl Attempt {
         // A solver with safe points of its own may commit the state that it has resumed from.
         let has_steps = works.iter().any(|(_, work)| work.crew.has_steps);
         if has_steps || point.round > self.resumed_from_round || self.is_surely_new(point) {
-            directive.experience.forgiven = directive.setback.as_ref().map_or(0, |setback| setback.count);
+            directive.forgive();
         }
         let Directive { commits, progress, experience, notices, .. } = directive;
         progress.round = progress.round.max(point.round);
         if point.level == Level::Commit {
             let is_in_trial = |crew: &CrewView| point.safe_point <= crew.trial_until.max(crew.provisional_until);
             commits.is_count = works.iter().any(|(_, work)| is_in_trial(&work.crew));
-            (experience.has_committed, progress.committed_round) = (true, point.round);
+            (experience.has_committed, experience.refused, progress.committed_round) = (true, None, point.round);
             self.has_fallback |= point.safe_point > commits.provisional_until;
         } else if !std::mem::replace(&mut experience.has_saved_locally, true) {
             notices.push(LOCAL.into());
@@ -738,6 +748,7 @@ impl Attempt {
         }
         (self.has_help_returned(membership, now) || self.has_sick_member_recovered(membership, now))
             .then(|| "a machine has returned; committing, to give it its ranks again".into())
+            .or_else(|| self.is_stopgap.then(|| "committing the local save, to share out the ranks anew".into()))
             .or_else(|| self.relief.why_regroup(&self.config, membership, now))
     }
 }

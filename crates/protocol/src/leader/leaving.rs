@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::attempt::TOO_LITTLE_MEMORY;
+use super::stop::has_uncopied_work;
 use super::{Attempt, Leader};
 use crate::health::DamagedLink;
 use crate::message::{Ident, Report};
@@ -51,7 +52,10 @@ impl Leader {
         suspect: Option<u16>,
         now: Duration,
     ) -> (BTreeMap<u16, String>, Vec<u16>) {
-        let excuse = |report: &&Report| Some((report.from.machine, self.membership.excuse(report, now)?));
+        let excuse = |report: &&Report| {
+            let why = self.membership.excuse(report, now).filter(|_| !self.must_commit_first(report, now))?;
+            Some((report.from.machine, why))
+        };
         // A slow machine's answer is not waited for.
         let reports = self.membership.entries.values().map(|entry| &*entry.report);
         let slow: Vec<_> =
@@ -82,6 +86,14 @@ impl Leader {
         (excused, self.choose_members(here, suspect))
     }
 
+    /// Whether a machine asks to leave, and a failure has come before the commit of its local save.
+    fn must_commit_first(&self, report: &Report, now: Duration) -> bool {
+        report.wants_to_leave
+            && self.restarts() > self.restarts_before
+            && has_uncopied_work(&self.config, report)
+            && !self.membership.cannot_run_ranks(report, now)
+    }
+
     /// A machine may go once an attempt without it has shown that it carries the job.
     pub(super) fn answer_leavers(&mut self) {
         let askers = self.membership.entries.values().filter(|entry| entry.report.wants_to_leave);
@@ -100,10 +112,10 @@ impl Leader {
     }
 
     /// A new attempt takes in those that ask only if it cannot do without them.
-    pub(super) fn refuse_leavers_among(&mut self, members: &[Ident]) {
+    pub(super) fn refuse_leavers_among(&mut self, members: &[Ident], now: Duration) {
         let reports = members.iter().map(|agent| &*self.membership.entries[&agent.machine].report);
-        let rest: Vec<_> = reports.filter(|report| !report.wants_to_leave).collect();
-        if rest.len() == members.len() {
+        let (askers, rest): (Vec<_>, Vec<_>) = reports.partition(|report| report.wants_to_leave);
+        if askers.iter().all(|report| self.must_commit_first(report, now)) {
             return;
         }
         let otherwise = match self.directive.lacks_ranks {
@@ -112,9 +124,8 @@ impl Leader {
             false => NO_MAJORITY,
         };
         let why = self.too_few.last().map_or(otherwise, |(_, why)| why);
-        let askers = members.iter().filter(|agent| self.membership.entries[&agent.machine].report.wants_to_leave);
-        for agent in askers {
-            self.directive.farewells.entry(*agent).or_insert_with(|| Err(why.into()));
+        for report in askers {
+            self.directive.farewells.entry(report.from).or_insert_with(|| Err(why.into()));
         }
     }
 }

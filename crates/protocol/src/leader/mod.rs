@@ -67,6 +67,8 @@ pub struct Leader {
     stop_asked: Option<Duration>,
     /// The failures that had been forgiven when this attempt began.
     forgiven_before: u32,
+    /// All that there had been by then.
+    restarts_before: u32,
     /// Since when it has lacked only machines that have refused the job.
     refused_since: Option<Duration>,
     /// When it last woke from a pause, and the serial of its first directive after that.
@@ -96,6 +98,7 @@ impl Leader {
             stop_asked: None,
             backs_off_until: now,
             forgiven_before: 0,
+            restarts_before: 0,
             refused_since: None,
             waking: None,
         }
@@ -158,7 +161,7 @@ impl Leader {
             self.asks_cut_off = false;
         }
         self.directive.lacks_ranks |= matches!(turn, Turn::LacksRanks(_));
-        match self.look_for_room(turn) {
+        match self.look_for_room(turn, now) {
             Some(Turn::Stay) => return self.membership.is_quiet = is_beat && self.is_idle_and_well(now),
             Some(Turn::End(verdict)) => return self.end(verdict),
             Some(Turn::Stop) => return self.end(Err(self.stopped())),
@@ -177,9 +180,7 @@ impl Leader {
             Some(Turn::StandAside(machine, why)) => {
                 self.seating.must_borrow_across_cuts = !self.seating.stand_aside(&self.config, machine, why);
             }
-            Some(Turn::FollowSave(holders)) => {
-                (self.seating.saved, self.seating.has_tried_saved) = (Some(holders), true)
-            }
+            Some(Turn::FollowSave(holders)) => self.follow_save(holders),
             None => {}
         }
         self.gather_anew(serial, now);
@@ -188,6 +189,7 @@ impl Leader {
     fn gather_anew(&mut self, serial: u64, now: Duration) {
         if let Some(attempt) = self.attempt.take() {
             attempt.sick.iter().for_each(|agent| _ = self.seating.bystanders.remove(&agent.machine));
+            self.seating.saved.take_if(|_| attempt.is_stopgap && attempt.carries_the_job);
             // Machines that have fallen silent together are given up together, unless it is this one that is cut off.
             let silent = self.membership.silent(&attempt.layout, now, self.config.lull());
             let are_lost = self.config.can_do_without(&attempt.layout, &silent);
@@ -300,6 +302,7 @@ impl Leader {
                 experience.proven_budget_bytes = experience.proven_budget_bytes.max(earlier.proven_budget_bytes);
                 experience.locally_saved_time = experience.locally_saved_time.max(earlier.locally_saved_time);
                 experience.has_seen_start |= earlier.has_seen_start;
+                experience.refused = experience.refused.or(earlier.refused);
                 if earlier.has_committed {
                     (experience.has_committed, experience.prices) = (true, earlier.prices);
                 }
@@ -370,7 +373,8 @@ impl Leader {
     }
 
     fn begin(&mut self, mut attempt: Attempt, serial: u64, now: Duration) {
-        self.refuse_leavers_among(&attempt.members);
+        self.refuse_leavers_among(&attempt.members, now);
+        self.restarts_before = self.restarts();
         self.note_slow_members(&mut attempt, now);
         self.note_newcomers(&attempt.members, now);
         attempt.lenders = self.lenders_to(&attempt.members, now);
@@ -636,7 +640,9 @@ impl Leader {
             Ok(layout) => Attempt::new(self.config.clone(), epoch, members, layout, recap, now),
             Err(refusal) => return Turn::End(Err(refusal)),
         };
-        attempt.is_move = self.proven_layout.as_ref().is_some_and(|proven| *proven != attempt.layout);
+        attempt.is_move =
+            self.seating.saved.is_some() || self.proven_layout.as_ref().is_some_and(|proven| *proven != attempt.layout);
+        attempt.is_stopgap = self.seating.saved.is_some() && self.seating.is_saved_crowded;
         attempt.may_follow_save = !self.seating.has_tried_saved && self.seating.bystanders.is_empty();
         (attempt.sick, attempt.may_avoid_cuts) = (sick, !self.seating.must_borrow_across_cuts);
         Turn::Begin(Box::new(attempt))

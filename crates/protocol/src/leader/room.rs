@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::seating::Seating;
 use super::{Leader, Turn};
+use crate::bounds::{FEW_BYSTANDERS, PROBATION_TIMEOUTS};
 use crate::health::Sickness;
 use crate::message::{Ident, Report};
 use crate::placement::{Sharing, less_noise, need_bytes, tightest_bytes};
@@ -52,7 +53,10 @@ impl Leader {
         }
         let is_unforeseen = |home: Layout| layout.machine_of != home.machine_of || layout.buddies != home.buddies;
         if is_first_verdict && is_unforeseen(Layout::home(&self.config)) {
-            self.check_disks(&layout, &means)?;
+            match self.check_disks(&layout, &means) {
+                Err(_) if self.seating.saved.take().is_some() => return self.lay_out(members, now),
+                verdict => verdict?,
+            }
         }
         Ok(layout)
     }
@@ -119,7 +123,7 @@ impl Leader {
 
     /// What to do in place of `turn`, if that comes of room which another layout or other machines would have.
     /// `None` is to try the same machines again, in another layout.
-    pub(super) fn look_for_room(&mut self, turn: Turn) -> Option<Turn> {
+    pub(super) fn look_for_room(&mut self, turn: Turn, now: Duration) -> Option<Turn> {
         let Some(attempt) = &self.attempt else { return Some(turn) };
         let is_refusal = matches!(turn, Turn::End(Err(Error { kind: ErrorKind::Budget, .. })));
         let works = || self.membership.works(&attempt.members, attempt.epoch);
@@ -148,7 +152,7 @@ impl Leader {
             return None;
         }
         self.seating.needs_sick |= has_sick;
-        if has_sick || (is_crowded && self.relieve_full_machine(&failures)) {
+        if has_sick || (is_crowded && self.relieve_full_machines(&failures, now)) {
             return None;
         }
         // A machine that is away or left out may have the room, though no attempt has shown that yet.
@@ -166,11 +170,17 @@ impl Leader {
     }
 
     /// One heir that lacks disk or files does not speak for the others. But no machine gives way to one that asks to leave.
-    fn relieve_full_machine(&mut self, failures: &[(u16, Error)]) -> bool {
+    fn relieve_full_machines(&mut self, failures: &[(u16, Error)], now: Duration) -> bool {
         let is_voluntary = self.membership.entries.values().any(|entry| entry.report.wants_to_leave && !entry.is_gone)
             || !self.directive.slow.is_empty();
-        let mut full = failures.iter().filter(|(_, error)| error.kind == ErrorKind::Limit && !is_voluntary);
-        full.any(|(machine, error)| self.seating.stand_aside(&self.config, *machine, error.message.clone()))
+        let (seating, config) = (&mut self.seating, &*self.config);
+        let is_too_long =
+            now - *seating.search_began.get_or_insert(now) > config.timeout.saturating_mul(PROBATION_TIMEOUTS);
+        if is_voluntary || (is_too_long && seating.bystanders.len() >= FEW_BYSTANDERS) {
+            return false;
+        }
+        let full = failures.iter().filter(|(_, error)| error.kind == ErrorKind::Limit);
+        full.filter(|(machine, error)| seating.stand_aside(config, *machine, error.message.clone())).count() > 0
     }
 
     /// Call it when an attempt first shows that it carries the job.
@@ -179,7 +189,7 @@ impl Leader {
             let bytes = less_noise(tightest_bytes(&attempt.layout, &self.means_of(&attempt.members)));
             let proven_bytes = &mut self.directive.experience.proven_budget_bytes;
             *proven_bytes = bytes.max(*proven_bytes);
-            self.proven_layout = Some(attempt.layout.clone());
+            (self.proven_layout, self.seating.search_began) = (Some(attempt.layout.clone()), None);
         }
     }
 }

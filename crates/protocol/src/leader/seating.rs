@@ -5,17 +5,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Attempt, Leader};
-use crate::bounds::MAX_BYSTANDERS;
 use crate::health::Sickness;
 use crate::membership::Membership;
 use crate::message::Ident;
-use crate::placement::{Sharing, homes, place, with_copies};
+use crate::placement::{Sharing, less_noise, place, with_copies};
 use crate::{Config, Layout, Means};
 
 /// It holds for one group of members, and is forgotten when they change.
 #[derive(Default)]
 pub struct Seating {
     members: Vec<Ident>,
+    /// When the first of them lacked disk or files, if none of their attempts has carried the job since.
+    pub search_began: Option<Duration>,
     /// The members that vote, but neither run nor copy any rank, and why.
     pub bystanders: BTreeMap<u16, String>,
     /// The others lack the room for the ranks of those where they keep dying.
@@ -25,6 +26,8 @@ pub struct Seating {
     /// Where the ranks of a local save lie. They stay there unless that fails.
     pub saved: Option<Vec<u16>>,
     pub has_tried_saved: bool,
+    /// They have less memory there, so they stay only until their commit.
+    pub is_saved_crowded: bool,
     /// Too many members are cut from a lender for all to stand aside.
     pub must_borrow_across_cuts: bool,
 }
@@ -48,9 +51,10 @@ impl Seating {
 
     /// Takes a member's ranks and copies away. Returns false if it has none, or if the job cannot do without them.
     pub fn stand_aside(&mut self, config: &Config, machine: u16, why: String) -> bool {
-        let is_anchored = homes(config).iter().take(config.anchored_ranks as usize).any(|home| *home == machine);
-        let most = MAX_BYSTANDERS.min(self.members.len().saturating_sub(2));
-        let may_go = !is_anchored && self.bystanders.len() < most && !self.bystanders.contains_key(&machine);
+        // If rank 0 alone is anchored and does read its standard input, its new machine says so.
+        let may_go = config.anchored_ranks < config.processes
+            && self.bystanders.len() + 2 < self.members.len()
+            && !self.bystanders.contains_key(&machine);
         if may_go {
             self.bystanders.insert(machine, why);
             self.saved = None;
@@ -73,6 +77,18 @@ impl Leader {
             })
         });
         sick
+    }
+
+    /// The next attempt is to run each rank on the machine that has its local save.
+    pub(super) fn follow_save(&mut self, holders: Vec<u16>) {
+        let Some(attempt) = &self.attempt else { return };
+        let means = self.means_of(&attempt.members);
+        let least_share = |layout: &Layout| {
+            layout.loads().iter().map(|(machine, load)| means[machine].room_bytes / u64::from(*load)).min()
+        };
+        (self.seating.saved, self.seating.has_tried_saved) = (Some(holders), true);
+        let saved = self.seating.place(&self.config, &means, Sharing::ByCores);
+        self.seating.is_saved_crowded = least_share(&saved) < least_share(&attempt.layout).map(less_noise);
     }
 
     /// If the line from a reader that is left out breaks twice, another machine is to run rank 0.

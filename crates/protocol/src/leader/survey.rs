@@ -5,7 +5,6 @@ use hashferry_store::{Commit, Unread, number_beside};
 use super::Loans;
 use crate::layout::Layout;
 use crate::message::{Report, Work};
-use crate::placement::less_noise;
 use crate::{Config, Error, ErrorKind, recovery};
 
 /// How many damaged files a message names.
@@ -153,8 +152,7 @@ fn is_local_save_whole(layout: &Layout, old: Commit, works: &[(&Report, &Work)])
     })
 }
 
-/// Where each rank of a local save lies, if that is whole in another layout which leaves the ranks no less memory. A new
-/// leader has yet to learn that equal shares do not fit, and its first attempt would drop the save.
+/// Where each rank of a local save lies, if that is whole. An attempt in any other layout would drop it.
 pub fn holders_of_save(config: &Config, layout: &Layout, old: Commit, works: &[(&Report, &Work)]) -> Option<Vec<u16>> {
     let mut holders = vec![None; layout.machine_of.len()];
     for (report, work) in works {
@@ -164,13 +162,8 @@ pub fn holders_of_save(config: &Config, layout: &Layout, old: Commit, works: &[(
         }
     }
     let holders: Vec<_> = holders.into_iter().collect::<Option<_>>()?;
-    let least_share = |machine_of: &[u16]| {
-        let load = |report: &Report| machine_of.iter().filter(|it| **it == report.from.machine).count() as u64;
-        works.iter().filter_map(|(report, _)| report.means.room_bytes.checked_div(load(report))).min().unwrap_or(0)
-    };
     let mut anchored = holders.iter().zip(&layout.machine_of).take(config.anchored_ranks as usize);
-    let is_as_good = least_share(&holders) >= less_noise(least_share(&layout.machine_of));
-    (is_as_good && anchored.all(|(holder, runner)| holder == runner)).then_some(holders)
+    anchored.all(|(holder, runner)| holder == runner).then_some(holders)
 }
 
 /// Judges a provisional commit. To go on from any other drops its ranks, so that takes proof that it is gone. A local save

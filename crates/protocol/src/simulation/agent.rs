@@ -214,10 +214,12 @@ impl World {
                 for (epoch, job) in std::mem::take(&mut agent.jobs) {
                     agent.has_failed = agent.has_failed || agent.runner.execute(epoch, job).is_err();
                 }
-                self.last_directive = Some(agent.node.directive().clone());
-                if let Err(error) = &ending.verdict {
-                    self.oracle.hear_of_loss(&error.message);
+                let directive = agent.node.directive().clone();
+                match &ending.verdict {
+                    Ok(_) => self.oracle.attempt_succeeds(directive.epoch)?,
+                    Err(error) => self.oracle.hear_of_loss(&error.message),
                 }
+                self.last_directive = Some(directive);
                 self.endings.push((machine, ending));
                 self.agents[usize::from(machine)] = None;
             }
@@ -241,6 +243,7 @@ impl World {
                     committed: 0,
                     is_waived: false,
                     recap: None,
+                    refused: None,
                 });
                 self.oracle.attempt_begins(epoch, self.config.processes);
                 self.began.entry(epoch).or_insert(self.now);
@@ -266,7 +269,10 @@ impl World {
         match order {
             CrewOrder::Recap(recap) => crew.recap = Some(recap),
             CrewOrder::EndFetches => crew.inventory = Arc::default(),
-            CrewOrder::Welcome { late_copies, .. } => self.welcome(machine, epoch, &late_copies)?,
+            CrewOrder::Welcome { late_copies, refused, .. } => {
+                crew.refused = refused;
+                self.welcome(machine, epoch, &late_copies)?
+            }
             // A rank needs one byte.
             CrewOrder::Start(_) if posts as u64 > room_bytes => {
                 view.failure = Some(Error::new(ErrorKind::Budget, "it does not fit"));

@@ -138,11 +138,10 @@ fn a_spare_that_is_cut_from_its_source_is_the_end_that_is_left_out() {
     }
 }
 
-/// The added host has no vote before it has its ranks, and the others may not go on without one that has.
-fn cut_from_an_added_host() -> World {
-    let mut world = stopped(4, |world| world.config.max_restarts = 10);
-    world.set_machines(5);
-    world.cut_apart(1, 4);
+fn cut_on_a_longer_list(machines: u16, (one, other): (u16, u16)) -> World {
+    let mut world = stopped(machines, |world| world.config.max_restarts = 10);
+    world.set_machines(machines + 1);
+    world.cut_apart(one, other);
     world.events.clear();
     world.boot_all();
     world
@@ -150,7 +149,7 @@ fn cut_from_an_added_host() -> World {
 
 #[test]
 fn a_job_that_needs_both_ends_of_a_cut_waits_for_it_to_heal() {
-    let mut world = cut_from_an_added_host();
+    let mut world = cut_on_a_longer_list(2, (0, 1));
     world.wait(8 * TIMEOUT).unwrap();
     assert!(world.endings.is_empty() && world.restarts_told(0).len() <= 2, "{:?}", world.endings);
     world.cuts.clear();
@@ -159,23 +158,17 @@ fn a_job_that_needs_both_ends_of_a_cut_waits_for_it_to_heal() {
 
 #[test]
 fn and_names_the_cut_if_it_does_not() {
-    cut_from_an_added_host().fail(ErrorKind::Resumable, &["giving up waiting", "cannot reach each other"]);
+    cut_on_a_longer_list(2, (0, 1)).fail(ErrorKind::Resumable, &["giving up waiting", "cannot reach each other"]);
 }
 
 #[test]
-#[should_panic = "giving up waiting"]
-fn known_issue_the_old_hosts_go_on_without_an_added_one_that_cannot_fetch_its_ranks() {
-    cut_from_an_added_host().verdict().unwrap().unwrap();
-}
-
-#[test]
-#[should_panic = "giving up waiting"]
-fn known_issue_a_longer_list_goes_on_despite_a_cut_between_old_hosts() {
-    let mut world = stopped(3, |world| world.config.max_restarts = 10);
-    world.set_machines(4);
-    world.cut_apart(0, 2);
-    world.boot_all();
-    world.verdict().unwrap().unwrap();
+fn a_longer_list_goes_on_whichever_two_hosts_are_cut_apart() {
+    for machines in 3..6 {
+        for pair in (0..=machines).flat_map(|other| (0..other).map(move |one| (one, other))) {
+            let verdict = cut_on_a_longer_list(machines, pair).verdict().unwrap();
+            assert!(verdict.as_ref().is_ok_and(|it| it.resumed_from_round >= 8), "{machines} {pair:?}: {verdict:?}");
+        }
+    }
 }
 
 /// Whom the restarts name, and for what, after a reset connection has made machine 1 take the leader for dead.

@@ -4,9 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::disk::{Backup, Restore};
-use super::ranks::LAST_SAFE_POINT;
 use super::world::{Checked, Due, World, folder_of, millis};
-use crate::{Culprit, ErrorKind, Event, Fault, Verdict};
+use crate::{CrewView, Culprit, ErrorKind, Event, Fault, Verdict};
 
 impl World {
     pub fn all(&self) -> std::ops::Range<u16> {
@@ -81,10 +80,13 @@ impl World {
 
     pub fn end_rank(&mut self, machine: u16, is_crash: bool) {
         let culprit = self.config.culprit(0, machine, 0, Fault::Dead, "it was killed");
-        let Some(agent) = self.agent(machine) else { return };
-        if let Some(view) = agent.crew.as_ref().and_then(|crew| agent.node.crew(crew.epoch)) {
-            view.dead = Some((culprit, is_crash));
-        }
+        self.view(machine).map(|view| view.dead.insert((culprit, is_crash)));
+    }
+
+    /// What a machine sees of its ranks, while it is in an attempt.
+    pub fn view(&mut self, machine: u16) -> Option<&mut CrewView> {
+        let agent = self.agent(machine)?;
+        agent.node.crew(agent.crew.as_ref()?.epoch)
     }
 
     pub fn wait(&mut self, time: Duration) -> Checked {
@@ -122,10 +124,7 @@ impl World {
             if let Some(verdict) =
                 self.endings.iter().map(|(_, ending)| &ending.verdict).find(|verdict| is_final(verdict))
             {
-                return match (verdict, self.reported_safe_point()) {
-                    (Ok(_), early @ ..LAST_SAFE_POINT) => Err(format!("the job succeeded at safe point {early}")),
-                    _ => Ok(verdict.clone()),
-                };
+                return Ok(verdict.clone());
             }
             step_in(self)?;
             self.all().filter(|machine| Some(*machine) != lost).for_each(|machine| self.boot(machine));

@@ -251,3 +251,27 @@ fn a_request_is_refused_in_a_take_over_only_if_the_lost_machine_would_not_help()
     assert!(!is_request_refused(1, |world| world.rooms = [(0, 1000), (1, 600), (2, 3000), (3, 1000)].into()));
     assert!(is_request_refused(3, |world| world.config.arrangement.spares = 1));
 }
+
+/// Ranks that are told so do not count what they read back as the job's need.
+#[test]
+fn ranks_hear_of_a_refused_request_until_the_next_commit() {
+    let refused = |world: &mut World| world.agent(1).unwrap().crew.as_ref().unwrap().refused;
+    let mut world = running(3, |_| {});
+    (world.work_time, world.config.pace) = (100 * TIMEOUT, Pace::EveryRounds(100));
+    world.wait(TIMEOUT).unwrap();
+    let view = world.view(0).unwrap();
+    view.failure = Some(crate::Error::new(ErrorKind::Budget, "it does not fit"));
+    (view.failed_after, view.refused_request) = (Some(0), Some((7, "it does not fit".into())));
+    for fault in [World::kill_rank, World::kill] {
+        world.wait(TIMEOUT).unwrap();
+        fault(&mut world, 0);
+        world.wait(3 * TIMEOUT).unwrap();
+        assert_eq!(refused(&mut world), Some(7));
+    }
+    world.config.pace = Pace::EveryRounds(1);
+    for expected in [Some(7), None] {
+        world.kill_rank(1);
+        world.wait(2 * TIMEOUT).unwrap();
+        assert_eq!(refused(&mut world), expected);
+    }
+}

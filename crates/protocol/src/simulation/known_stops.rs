@@ -2,18 +2,8 @@
 
 use super::rebuilds::of_kind;
 use super::rules::{running, stopped};
-use super::world::{TIMEOUT, World, millis};
-use crate::{Error, ErrorKind, Event, Pace, Rebuild};
-
-#[test]
-#[should_panic = "giving up after 10 restarts"]
-fn known_issue_a_new_job_leaves_out_the_machine_of_standard_input_if_its_ranks_keep_dying() {
-    let mut world = World::new(1, 5, 10, Pace::EveryRounds(1));
-    (world.config.max_restarts, world.config.anchored_ranks) = (10, 1);
-    world.boot_all();
-    world.crash_ranks(20 * TIMEOUT, |_, machine| machine == 0);
-    world.verdict().unwrap().unwrap();
-}
+use super::world::{World, millis};
+use crate::{Event, Rebuild};
 
 #[test]
 #[should_panic = "no storage space"]
@@ -43,22 +33,5 @@ fn known_issue_a_grown_job_builds_again_if_a_pair_is_gone_at_its_launch() {
 fn known_issue_two_sound_machines_carry_a_job_beside_three_full_ones() {
     let mut world = running(5, |world| world.config.max_restarts = 3);
     (2..5).for_each(|machine| world.fill_disk(machine));
-    world.verdict().unwrap().unwrap();
-}
-
-#[test]
-#[should_panic = "too little disk"]
-fn known_issue_a_take_over_gets_past_six_heirs_without_disk() {
-    let mut world = running(13, |world| (world.config.processes, world.config.max_restarts) = (156, 2));
-    world.destroy(1);
-    while world.endings.is_empty() {
-        for agent in world.agents[2..8].iter_mut().flatten() {
-            let crew = agent.crew.as_ref().filter(|crew| crew.layout.kept_by(agent.ident.machine).len() > 24);
-            let failure = Error::new(ErrorKind::Limit, "too little disk");
-            let crew = crew.filter(|crew| crew.layout.members.len() < 13);
-            crew.and_then(|crew| agent.node.crew(crew.epoch)).map(|view| view.failure.insert(failure));
-        }
-        world.wait(millis(2)).unwrap();
-    }
     world.verdict().unwrap().unwrap();
 }

@@ -227,3 +227,32 @@ fn a_stop_during_a_restart_commits_the_local_save() {
         assert!(world.reported_safe_point() >= saved, "seed {seed}");
     }
 }
+
+#[test]
+fn a_crash_during_a_drain_keeps_the_local_save() {
+    for seed in 0..10 {
+        let (mut world, _, saved) = saved(seed, TIMEOUT);
+        world.agent(2).unwrap().node.ask_to_leave();
+        world.kill_rank(1);
+        assert_eq!(world.next_start(), saved, "seed {seed}");
+        assert!(world.run_until(20 * TIMEOUT, |world| world.farewells == [(2, Ok(()))]).unwrap(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_machine_that_returns_gets_its_ranks_only_once_the_others_local_save_is_committed() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, MACHINES, 8, Pace::Timed);
+        world.are_copies_dear = Some(|_| true);
+        world.boot_all();
+        world.commit_more(1);
+        world.lose_power(2);
+        world.next_start();
+        let saved = world.save_more(4);
+        world.black_out();
+        world.boot_all();
+        assert_eq!(world.next_start(), saved, "seed {seed}");
+        let is_home = |world: &World| world.layout(2).is_some_and(|layout| layout.ranks_of(2) == [4, 5]);
+        assert!(world.run_until(20 * TIMEOUT, is_home).unwrap() && world.next_start() > saved, "seed {seed}");
+    }
+}

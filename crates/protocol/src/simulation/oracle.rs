@@ -6,6 +6,8 @@ use std::ops::RangeInclusive;
 use hashferry_store::Epoch;
 use hashferry_store::simulation::Content;
 
+use super::ranks::LAST_SAFE_POINT;
+
 /// An epoch and a safe point, or `None` for the job's start.
 pub type Place = Option<(Epoch, u64)>;
 
@@ -24,6 +26,8 @@ pub struct Oracle {
     /// The furthest commit that has been reported, or resumed from.
     pub reported: Place,
     pub has_reported: bool,
+    /// The attempts that have reported the job's last commit.
+    finishers: BTreeSet<Epoch>,
     /// The last attempt that has said that it builds again.
     rebuilder: Option<Epoch>,
     has_put_back: bool,
@@ -128,9 +132,18 @@ impl Oracle {
         }
     }
 
+    /// Others that have missed its end may have begun to build again by then.
+    pub fn attempt_succeeds(&self, epoch: Option<Epoch>) -> Result<(), String> {
+        let has_finished = |epoch| {
+            self.finishers.contains(&epoch) || matches!(self.started_from.get(&epoch), Some(Some((_, LAST_SAFE_POINT))))
+        };
+        if epoch.is_some_and(has_finished) { Ok(()) } else { Err(format!("{epoch:?} succeeded before its end")) }
+    }
+
     /// All reported commits lie on one line of history.
     pub fn report(&mut self, commit: Place) -> Result<(), String> {
         self.has_reported |= commit.is_some();
+        self.finishers.extend(commit.filter(|(_, safe_point)| *safe_point == LAST_SAFE_POINT).map(|(epoch, _)| epoch));
         if self.descends(commit, self.reported) {
             self.reported = commit;
         } else if !self.descends(self.reported, commit) {

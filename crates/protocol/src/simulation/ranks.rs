@@ -44,6 +44,7 @@ pub struct Crew {
     pub committed: u64,
     pub is_waived: bool,
     pub recap: Option<Recap>,
+    pub refused: Option<u64>,
 }
 
 impl Rank {

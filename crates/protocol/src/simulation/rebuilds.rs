@@ -276,12 +276,7 @@ fn run_rebuilds(seed: u64) -> Checked {
     for _ in 0..rng.u32(3..14) {
         let (machine, told) = (rng.u16(..machines), world.events.len());
         let is_rebuilding = |world: &World| world.events.len() > told && world.oracle.is_about_to_rebuild();
-        // Hosts that have missed the job's end, or are launched again, may build it once more.
-        let has_succeeded = |world: &World| world.endings.iter().any(|(_, ending)| ending.verdict.is_ok());
-        world.run_until(millis(rng.u64(..2500)), |world| is_rebuilding(world) || has_succeeded(world))?;
-        if has_succeeded(&world) {
-            break;
-        }
+        world.run_until(millis(rng.u64(..2500)), is_rebuilding)?;
         world.wait(millis(rng.u64(..20)))?;
         match rng.u8(..10) {
             0 if seed % 3 == 2 => {
@@ -302,6 +297,8 @@ fn run_rebuilds(seed: u64) -> Checked {
         }
     }
     world.cuts.clear();
+    // Hosts that have missed the job's end, or were launched again, may be building it once more.
+    world.endings.retain(|(_, ending)| ending.verdict.is_err());
     world.finish(None)?.map(drop).map_err(|error| error.message)
 }
 

@@ -6,7 +6,7 @@ use super::ranks::LAST_SAFE_POINT;
 use super::rules::{running, stopped};
 use super::world::{TIMEOUT, World, millis};
 use crate::bounds::PROBATION_TIMEOUTS;
-use crate::{ErrorKind, Fault, Pace};
+use crate::{Error, ErrorKind, Fault, Pace};
 
 impl World {
     pub fn fill_disk(&mut self, machine: u16) {
@@ -69,12 +69,54 @@ fn one_heir_without_disk_does_not_stop_a_take_over() {
     world.destroy(1);
     while let Some(agent) = world.agent(2) {
         let crew = agent.crew.as_ref().filter(|crew| crew.layout.kept_by(2).len() > 4);
-        let failure = crate::Error::new(ErrorKind::Limit, "too little disk");
+        let failure = Error::new(ErrorKind::Limit, "too little disk");
         crew.and_then(|crew| agent.node.crew(crew.epoch)).map(|view| view.failure.insert(failure));
         world.wait(millis(2)).unwrap();
     }
     assert!(world.was_told("host2 is left out: too little disk"));
     assert_eq!(world.verdict().unwrap().unwrap().restarts, 1);
+}
+
+#[test]
+fn a_new_job_leaves_out_the_machine_of_standard_input_if_its_ranks_keep_dying() {
+    let mut world = World::new(1, 5, 10, Pace::EveryRounds(1));
+    (world.config.max_restarts, world.config.anchored_ranks) = (10, 1);
+    world.boot_all();
+    world.crash_ranks(20 * TIMEOUT, |_, machine| machine == 0);
+    world.verdict().unwrap().unwrap();
+}
+
+#[test]
+fn that_machine_gets_rank_0_back_if_the_solver_reads_its_input() {
+    let mut world = World::new(1, 5, 10, Pace::EveryRounds(1));
+    (world.config.max_restarts, world.config.anchored_ranks) = (10, 1);
+    world.boot_all();
+    while world.restarts_told(0).len() < 5 {
+        world.crash_ranks(millis(1), |_, machine| machine == 0);
+        for agent in world.agents[1..].iter_mut().flatten() {
+            let crew = agent.crew.as_ref().filter(|crew| crew.layout.machine_of[0] == agent.ident.machine);
+            let failure = Error::new(ErrorKind::Limit, "only rank 0's own host has its standard input");
+            crew.and_then(|crew| agent.node.crew(crew.epoch)).map(|view| view.failure.insert(failure));
+        }
+        assert_eq!(world.endings, []);
+    }
+    world.verdict().unwrap().unwrap();
+}
+
+#[test]
+fn a_take_over_gets_past_six_heirs_without_disk() {
+    let mut world = running(13, |world| (world.config.processes, world.config.max_restarts) = (156, 2));
+    world.destroy(1);
+    while world.endings.is_empty() {
+        for agent in world.agents[2..8].iter_mut().flatten() {
+            let crew = agent.crew.as_ref().filter(|crew| crew.layout.kept_by(agent.ident.machine).len() > 24);
+            let failure = Error::new(ErrorKind::Limit, "too little disk");
+            let crew = crew.filter(|crew| crew.layout.members.len() < 13);
+            crew.and_then(|crew| agent.node.crew(crew.epoch)).map(|view| view.failure.insert(failure));
+        }
+        world.wait(millis(2)).unwrap();
+    }
+    world.verdict().unwrap().unwrap();
 }
 
 #[test]
@@ -272,4 +314,19 @@ fn a_fault_that_passes_in_ten_seconds_does_not_use_up_the_restarts() {
     let mut world = running(2, |world| (world.config.max_restarts, world.config.timeout) = (10, 30 * TIMEOUT));
     world.crash_ranks(10 * TIMEOUT, |_, _| true);
     assert!(world.verdict().unwrap().unwrap().restarts > 4);
+}
+
+#[test]
+fn faults_do_not_add_up_if_the_job_waits_for_requests_for_a_timeout_between_them() {
+    for (idle_time, survives) in [(TIMEOUT * 3 / 2, true), (TIMEOUT / 2, false)] {
+        let mut world = running(2, |world| world.config.max_restarts = 2);
+        (world.work_time, world.config.pace) = (100 * TIMEOUT, Pace::EveryRounds(100));
+        for _ in 0..5 {
+            world.kill_rank(1);
+            world.wait(TIMEOUT / 2).unwrap();
+            world.view(0).into_iter().for_each(|view| view.is_idle = true);
+            world.wait(idle_time).unwrap();
+        }
+        assert_eq!(world.endings.is_empty(), survives);
+    }
 }
