@@ -498,16 +498,58 @@ def test_but_functions_in_brackets_are_code() -> None:
     expect_refusal("rules has changed")
 
 
-def test_a_take_over_may_start_with_a_module_that_the_solvers_cache_calls_for() -> None:
-    write({"reader.py": ""})
-    add_lines("if os.path.exists('cache'): import reader")
-    freeze = "open('cache', 'w'), os.kill(os.getppid(), 19), time.sleep(60)"
-    fault = f"world.checkpoint(); world.rank != 1 or os.path.exists('cache') or ({freeze})"
+@pytest.mark.parametrize(("sign", "hosts", "status"), [("../cache", "012", 0), ("reader.py", "02", 2)])
+def test_an_heir_may_start_with_more_code_only_if_the_lost_host_had_it_too(sign: str, hosts: str, status: int) -> None:
+    write({"1/other.py": ""} | {f"{host}/reader.py": "" for host in hosts})
+    add_lines(f"sys.path.append('')\nif os.environ['HASHFERRY_RANK'] == '1' and os.path.exists('{sign}'): import reader")
+    freeze = "open('../cache', 'w'), os.kill(os.getppid(), 19), time.sleep(60)"
+    fault = f"world.checkpoint(); world.rank != 1 or os.path.exists('../cache') or ({freeze})"
     write({"solver.py": Path("solver.py").read_text().replace("world.checkpoint()", fault)})
-    ended = command(
-        "run", "-n3", "--machines=3", "--timeout=2s", "--dir=state", "--", sys.executable, "-B", "solver.py"
-    )
-    assert (ended.returncode, ended.stdout) == (0, "6\n"), ended.stderr
+    line = f"cd $HASHFERRY_MACHINE; exec {sys.executable} -B ../solver.py"
+    ended = command("run", "-n3", "--machines=3", "--timeout=2s", "--dir=state", "--", "sh", "-c", line)
+    assert (ended.returncode, ended.stdout) == (status, "" if status else "6\n"), ended.stderr
+    assert ("the module reader is new to the job" in ended.stderr) == bool(status)
+
+
+@pytest.mark.parametrize("folder", [".", "lib", "../elsewhere"])
+def test_a_later_launch_may_start_with_other_code_by_its_own_choice(folder: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    write({f"{folder}/reader.py": ""})
+    write_library("libmesh.so")
+    start = f"if os.path.exists('mesh'): sys.path.append('{folder}'); import reader\nelse: ctypes.CDLL('./libmesh.so')"
+    add_lines(start, "open('mesh', 'w')")
+    for login in "123":
+        monkeypatch.setenv("SSH_TTY", login)
+        expect_answer()
+
+
+def test_but_not_by_a_variable_that_it_reads_nor_by_a_wrappers_argument(monkeypatch: pytest.MonkeyPatch) -> None:
+    write({"a.py": "", "b.py": "", "job": f"exec {sys.executable} -B solver.py $SECOND"})
+    add_lines("__import__(os.environ['FIRST']); __import__(sys.argv[1])")
+    for first, second, status in [("a", "a", 0), ("b", "a", 2), ("a", "b", 2)]:
+        monkeypatch.setenv("FIRST", first)
+        monkeypatch.setenv("SECOND", second)
+        ended = command("run", "-n2", "--dir=state", "--", "sh", "job")
+        assert (ended.returncode, "the module b is new" in ended.stderr) == (status, bool(status)), ended.stderr
+
+
+def test_nor_with_an_old_folder_that_has_been_moved_into_its_reach() -> None:
+    write({"../plugin/__init__.py": ""})
+    add_lines("sys.dont_write_bytecode = False; os.path.exists('plugin') and __import__('plugin')")
+    expect_answer()
+    os.rename("../plugin", "plugin")
+    expect_refusal("the module plugin is new to the job")
+
+
+@pytest.mark.parametrize("is_missed_again", [True, False])
+def test_a_restart_may_find_a_module_on_a_path_that_the_solver_adds_before_it_joins(is_missed_again: bool) -> None:
+    write({"lib/helper.py": ""})
+    find = "sys.path.append('lib'); import helper"
+    lines = [f"if os.path.exists('cache'): {find}", "try: import helper\nexcept ImportError: pass"]
+    add_lines("\n".join(reversed(lines) if is_missed_again else lines), find)
+    crash = "world.checkpoint(); world.rank or os.path.exists('cache') or (open('cache', 'w'), os.kill(os.getpid(), 9))"
+    write({"solver.py": Path("solver.py").read_text().replace("world.checkpoint()", crash)})
+    expect_answer()
+    expect_answer()
 
 
 def test_nor_may_one_machine_lack_it() -> None:
@@ -713,26 +755,8 @@ def test_an_edit_through_a_map_in_memory_is_seen_though_it_is_undone() -> None:
 
 
 @known_issue
-def test_a_later_launch_may_start_with_other_code_by_its_own_choice() -> None:
-    write({"reader.py": ""})
-    add_lines("os.path.exists('mesh') and __import__('reader')", "open('mesh', 'w')")
-    expect_answer()
-    should_end_with(0, launch())
-
-
-@known_issue
 def test_a_job_may_evaluate_its_own_notes_that_are_no_literal() -> None:
     add_lines(in_the_step="world.rank or (open('notes', 'w').write('set()'), eval(open('notes').read()))")
-    should_end_with(0, launch())
-
-
-@known_issue
-def test_a_restart_may_find_a_module_on_a_path_that_the_solver_adds_before_it_joins() -> None:
-    write({"lib/helper.py": ""})
-    find = "sys.path.append('lib'); import helper"
-    add_lines(f"try: import helper\nexcept ImportError: pass\nif os.path.exists('cache'): {find}", find)
-    crash = "world.checkpoint(); world.rank or os.path.exists('cache') or (open('cache', 'w'), os.kill(os.getpid(), 9))"
-    write({"solver.py": Path("solver.py").read_text().replace("world.checkpoint()", crash)})
     should_end_with(0, launch())
 
 

@@ -1,4 +1,4 @@
-"""The lists of 396046d6 bind as they did, with no option."""
+"""The lists of 396046d6 and 29a4b4a2 bind as they did, with no option."""
 
 import os
 import shutil
@@ -23,10 +23,10 @@ def launch(deck="13\n", python=sys.executable):
     return subprocess.run(words, env=variables, input=deck, capture_output=True, text=True, check=False)
 
 
-def unpack(name, tmp_path, monkeypatch):
+def unpack(name, tmp_path, monkeypatch, release="396046d6"):
     monkeypatch.delenv("PYTHONHASHSEED", raising=False)
     monkeypatch.chdir(shutil.copytree(STORED / "list-project", tmp_path / "project"))
-    state = Path(shutil.copytree(STORED / name, "state"))
+    state = Path(shutil.copytree(STORED.parent / release / name, "state"))
     for path in [state, *state.rglob("*")]:
         path.chmod(0o700)
     for path in map(Path, ["early.py", "late.py"] * (name == "list-accepted")):
@@ -35,8 +35,9 @@ def unpack(name, tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("name", ["list-committed", "list-accepted"])
-def test_a_folder_resumes_and_refuses_a_change(name, tmp_path, monkeypatch):
-    unpack(name, tmp_path, monkeypatch)
+@pytest.mark.parametrize("release", ["396046d6", "29a4b4a2"])
+def test_a_folder_resumes_and_refuses_a_change(name, release, tmp_path, monkeypatch):
+    unpack(name, tmp_path, monkeypatch, release)
     ended = launch()
     assert (ended.returncode, ended.stdout) == (0, "30030\n"), ended.stderr
     assert "standard input has changed" in launch("17\n").stderr

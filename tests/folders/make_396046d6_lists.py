@@ -1,4 +1,4 @@
-"""Makes `396046d6/list-*`. Run it with the interpreter that has that release's package."""
+"""Makes `396046d6/list-*`, or those of the release that its argument names. Run it with that release's package."""
 
 import os
 import shutil
@@ -11,7 +11,7 @@ import numpy
 
 import hashferry
 
-STORE = Path(__file__).resolve().parent / "396046d6"
+STORE = Path(__file__).resolve().parent / [*sys.argv, "396046d6"][1]
 
 # The interpreter and NumPy differ from one machine to the next.
 UNLISTED = [os.path.realpath(sys.executable), sys.base_prefix, Path(numpy.__file__).parents[1]]
@@ -25,7 +25,7 @@ def launch(project: Path, *options: str) -> None:
 
 
 with tempfile.TemporaryDirectory() as scratch:
-    project = shutil.copytree(STORE / "list-project", Path(scratch, "project"))
+    project = shutil.copytree(STORE.parent / "396046d6/list-project", Path(scratch, "project"))
     launch(project)
     shutil.copytree(project / "state", STORE / "list-committed")
     for name in ["early.py", "late.py"]:

@@ -2,11 +2,13 @@
 
 use std::ffi::OsString;
 use std::io;
+use std::sync::Arc;
 
 use hashferry_store::{Chain, Commit, Folder};
 use serde::{Deserialize, Serialize};
 
 use super::Entry;
+use super::outset::Outset;
 use super::place::Place;
 use super::stdin::Taken;
 
@@ -25,6 +27,8 @@ pub enum Item {
     Entry(Entry, Option<Place>),
     /// Replaces any earlier one.
     Stdin(Taken),
+    /// That of the rank with this number.
+    Outset(u32, Arc<Outset>),
 }
 
 impl Item {

@@ -28,9 +28,16 @@ impl Invocation {
 
 /// As it was when the process started.
 pub fn variable_of(pid: u32, name: &str) -> Option<OsString> {
-    let (all, start) = (fs::read(format!("/proc/{pid}/environ")).ok()?, format!("{name}="));
-    let value = all.split(|byte| *byte == 0).find_map(|entry| entry.strip_prefix(start.as_bytes()))?;
-    Some(OsStr::from_bytes(value).into())
+    variables_of(pid).into_iter().find(|(other, _)| other == name).map(|(_, value)| value)
+}
+
+/// All names and values, as they were then.
+pub fn variables_of(pid: u32) -> Vec<(OsString, OsString)> {
+    let split = |entry: &[u8]| {
+        let mut parts = entry.splitn(2, |byte| *byte == b'=').map(|part| OsStr::from_bytes(part).to_owned());
+        parts.next().zip(parts.next())
+    };
+    fs::read(format!("/proc/{pid}/environ")).unwrap_or_default().split(|byte| *byte == 0).filter_map(split).collect()
 }
 
 /// Whether the process has this file open, and only to write.

@@ -1,6 +1,6 @@
 //! Listing the code that ranks report.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::BuildHasher;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use hashferry_control::{Code, CodeKind, Stamp, path_from};
 
+use super::choice::{Start, Surprise};
 use super::{Check, State};
 use crate::identity::hashing::is_newer;
 use crate::identity::inputs::Role;
@@ -30,6 +31,11 @@ pub struct RankCode {
     pub(super) started: Option<Duration>,
     /// The libraries that it has started with, until it joins.
     linked: Vec<(String, PathBuf)>,
+    /// Those of the user's libraries, until then too.
+    pub(super) folders: BTreeSet<PathBuf>,
+    /// Each with the refusal that it brings, unless it is the solver's own choice.
+    pub(super) surprises: Vec<(Surprise, Error)>,
+    pub(super) start: Option<Start>,
 }
 
 impl RankCode {
@@ -56,6 +62,7 @@ impl Check {
                 _ => self.note_file(state, (pid, started), rank, code)?,
             }
         }
+        self.judge_surprises(state, rank)?;
         Ok(self.news(state))
     }
 
@@ -68,23 +75,15 @@ impl Check {
     ) -> Result<(), Error> {
         let (path, stamp) = (self.shorten(code.path.as_ref()), self.stamp_as_loaded(code)?);
         let (is_named, kind) = (state.listed.contains(&stamp), code.kind);
-        // This launch's ranks could have loaded it before, so nothing but the solver's own choice has changed.
-        let was_there = self.rejoining_rank.is_some() && !is_newer(stamp, self.inputs.found_at);
-        // Another host may really have lacked it.
-        let was_missed_here = self.rejoining_rank.is_some_and(|first| first <= self.ranks[0])
-            && self.committed().get(&Name::Origin(kind, code.name.clone())) == Some(&ABSENT);
-        // Only a folder that a step has added to the search path explains that it is found now.
-        let depth = code.name.split('.').count() + usize::from(path.ends_with("__init__.py"));
-        let is_off_path =
-            rank.has_joined && rank.search_path.0.iter().all(|folder| path.ancestors().nth(depth) != Some(folder));
         // What a package loads of its own parts is up to the package.
-        let is_exempt =
-            (was_there && was_missed_here && is_off_path) || (is_installed(path) && code.name.contains('.'));
-        if matches!(kind, CodeKind::Library | CodeKind::Module) && !is_exempt {
-            self.list_outcome(state, rank, kind, &code.name, true)?;
+        if matches!(kind, CodeKind::Library | CodeKind::Module) && !(is_installed(path) && code.name.contains('.')) {
+            self.note_found(state, rank, code, stamp)?;
         }
         let is_at_start = !rank.has_joined && !is_installed(path) && !self.may_be_mpis(pid, code);
-        rank.linked.extend((is_at_start && kind == CodeKind::Library).then(|| (code.name.clone(), path.into())));
+        if is_at_start && kind == CodeKind::Library {
+            rank.linked.push((code.name.clone(), path.into()));
+            rank.folders.extend(Path::new(&code.path).parent().map(Into::into));
+        }
 
         let name = self.name_of(state, rank, code);
         if state.loaded.insert(name.clone(), stamp) == Some(stamp) && !is_newer(stamp, started) {
@@ -102,16 +101,21 @@ impl Check {
         let digest = self.digest(&reach(path), stamp)?.filter(|_| is_as_loaded);
         let digest = digest.ok_or_else(|| self.refuse().unknown_code(path))?;
         let searched = self.look(path, || rank.search_path.end_of(path, reach))?;
+        if kind != CodeKind::Library && !is_installed(path) && !state.code.contains_key(&stamp) {
+            // An interpreter names many variables, and comes before its search path.
+            let is_interpreter = kind == CodeKind::Program && code.name.starts_with("python");
+            state.sources.extend((!is_interpreter || !rank.search_path.0.is_empty()).then(|| reach(path)));
+        }
         self.watch_code(state, path, is_in_container.then_some(pid), stamp, digest);
 
         // No step can have loaded it, so the commit's ranks would have had it too.
-        let must_be_known = if kind == CodeKind::Program {
-            self.is_resuming()
-        } else {
-            is_at_start && self.has_reports() && !was_there
-        };
-        if must_be_known && !is_named && !self.is_known(state, &name) {
-            return Err(self.refuse().added(&name));
+        if !is_named && !self.is_known(state, &name) {
+            if kind == CodeKind::Program && self.is_resuming() {
+                return Err(self.refuse().added(&name));
+            } else if is_at_start && self.has_reports() {
+                let surprise = Surprise::Added(self.working_folder.join(&code.path), stamp);
+                rank.surprises.push((surprise, self.refuse().added(&name)));
+            }
         }
         let (entry, place) = (Entry { name, digest }, Place { path: path.into(), is_in_container, searched });
         if is_named && self.has_namesake(path, stamp) {
@@ -144,6 +148,21 @@ impl Check {
 
     fn is_known(&self, state: &State, name: &Name) -> bool {
         self.committed().contains_key(name) || state.unloaded.contains_key(name) || state.namesakes.contains_key(name)
+    }
+
+    /// A name has led to this file.
+    fn note_found(&self, state: &mut State, rank: &mut RankCode, code: &Code, stamp: Stamp) -> Result<(), Error> {
+        let Err(refusal) = self.list_outcome(state, rank, code.kind, &code.name, true) else { return Ok(()) };
+        let (path, origin) = (self.shorten(code.path.as_ref()), Name::Origin(CodeKind::Module, code.name.clone()));
+        if code.kind != CodeKind::Module || self.committed().get(&origin) != Some(&ABSENT) {
+            return Err(refusal);
+        }
+        let depth = code.name.split('.').count() + usize::from(path.ends_with("__init__.py"));
+        let is_off_path =
+            rank.has_joined && rank.search_path.0.iter().all(|folder| path.ancestors().nth(depth) != Some(folder));
+        let is_explained = is_off_path || self.is_known(state, &Name::Code(code.kind, code.name.clone()));
+        rank.surprises.push((Surprise::Found { path: self.working_folder.join(path), stamp, is_explained }, refusal));
+        Ok(())
     }
 
     /// Lists whether a name has led to code of the user's.
@@ -196,18 +215,17 @@ impl Check {
     }
 
     /// Rank 0 must start with all the libraries that it started with before.
-    pub(super) fn check_linked(&self, state: &mut State, RankCode { linked, .. }: &RankCode) -> Result<(), Error> {
+    pub(super) fn note_linked(&self, state: &mut State, RankCode { linked, surprises, .. }: &mut RankCode) {
         for name in self.committed().keys() {
             if let Name::Linked(old, path) = name
                 && !self.inputs.is_output(path.as_ref())
-                && self.rejoining_rank != Some(0)
                 && linked.iter().all(|(name, _)| name != old)
             {
-                return Err(self.refuse().changed(format_args!("{name} is no longer loaded at the start")));
+                let refusal = self.refuse().changed(format_args!("{name} is no longer loaded at the start"));
+                surprises.push((Surprise::Dropped, refusal));
             }
         }
         linked.iter().for_each(|(name, path)| state.mark(Name::Linked(name.clone(), path.into())));
-        Ok(())
     }
 
     /// The agent's path for a rank's, if that is in the container of this process.

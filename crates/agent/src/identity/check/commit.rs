@@ -89,6 +89,9 @@ impl Check {
         if rank == self.ranks[0] && !state.staged.is_empty() {
             self.folder.counted(|| state.note_written_files());
         }
+        if let Some(outset) = state.outsets.get(&rank).filter(|_| stored_bytes == 0) {
+            stored::push(&mut annex, &Item::Outset(rank, outset.clone()));
+        }
         let saved = state.saved.range(..=safe_point).map(|(_, count)| *count).max().unwrap_or(0);
         if saved < state.items.len() {
             state.items[saved..].iter().for_each(|item| stored::push(&mut annex, item));
@@ -112,6 +115,7 @@ impl Check {
             list.iter().filter(|entry| state.digest(&entry.name).is_none() && !matches!(entry.name, Name::Replaced(_)));
         let mut items: Vec<_> = others.map(|entry| Item::Entry(entry.clone(), None)).collect();
         items.extend(state.items.iter().cloned().chain(state.final_stdin.map(Item::Stdin)));
+        items.extend(state.outsets.iter().map(|(rank, outset)| Item::Outset(*rank, outset.clone())));
         let epoch = state.epoch;
         drop(state);
         // Without the file, the change must only be accepted again.
@@ -143,6 +147,7 @@ impl Check {
                         }
                         // Hosts do not tell each other of the standard input, so the commit's stands.
                         Item::Stdin(_) if !has_stdin => items.push(item),
+                        Item::Outset(..) => items.insert(0, item),
                         _ => {}
                     }
                 }
@@ -155,7 +160,7 @@ impl Check {
         }
         let explicit = self.inputs.files.iter().filter(|file| file.role == Role::Input);
         let explicit: HashSet<_> = explicit.map(|file| &file.path).collect();
-        // Of what is said about standard input, the last counts.
+        // Of what is said about standard input or a rank, the last counts.
         for item in parts.into_iter().flatten().flatten().rev() {
             match item {
                 // An argument that named no file at the first launch stays off the list, whatever is accepted.
@@ -177,6 +182,7 @@ impl Check {
                 Item::Entry(entry, None) if state.digest(&entry.name) == Some(&entry.digest) => {}
                 Item::Entry(entry, place) => state.add(entry, place),
                 Item::Stdin(taken) => _ = state.inherited_stdin.get_or_insert(taken),
+                Item::Outset(rank, outset) => _ = state.committed_outsets.entry(rank).or_insert(outset),
             }
         }
         Ok(Ok(std::mem::take(&mut state.news)))

@@ -1,5 +1,6 @@
 //! One host's part of the list in one attempt: what goes on it, and what is refused.
 
+mod choice;
 mod code;
 mod commit;
 mod files;
@@ -7,7 +8,7 @@ mod passed;
 mod unloaded;
 mod watch;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
@@ -23,8 +24,10 @@ use self::watch::WatchedCode;
 use super::events::FolderEvents;
 use super::hashing::{Digests, patiently, stamp_of, unix_time};
 use super::inputs::{HASH_SEED, Input, Inputs, Role};
+use super::outset::Outset;
 use super::place::{Place, SearchPath};
 use super::refusals::Refusals;
+use super::sight::{Mark, Sight, Surroundings};
 use super::stdin::{BadStdin, Feed, Taken};
 use super::stored::Item;
 use super::{ABSENT, Digest, Entry, GONE, Name, lock};
@@ -37,8 +40,6 @@ pub struct Memory {
     /// The commit that the launch has found. A change is accepted against no later one.
     first_commit: OnceLock<Option<Commit>>,
     digests: Mutex<Digests>,
-    /// The first of the ranks that have passed their join on this host.
-    least_joined_rank: Mutex<Option<u32>>,
     /// What all hosts had loaded before the launch's first commit. A host that takes their ranks must have it too.
     uncommitted_code: Mutex<HashMap<Name, Digest>>,
     events: Mutex<FolderEvents>,
@@ -50,9 +51,7 @@ impl Memory {
         let first_commit = if site.has_committed { OnceLock::from(None) } else { OnceLock::new() };
         let _watch = site.launch.inputs.as_ref().map(|_| DiskWatch::over_inputs(site.launch.timeout));
         let events = site.launch.inputs.as_deref().map(FolderEvents::watch).unwrap_or_default();
-        // The machines of one launcher have the same files and variables.
-        let least_joined_rank = (site.has_committed && site.shares_launcher()).then_some(0).into();
-        Self { first_commit, least_joined_rank, events: events.into(), ..Self::default() }
+        Self { first_commit, events: events.into(), ..Self::default() }
     }
 
     /// The job goes back beyond the first if a local save is lost.
@@ -80,8 +79,6 @@ pub struct Check {
     committed_stdin: Mutex<Option<Taken>>,
     /// An earlier attempt of this launch has got past all comparisons.
     has_run: bool,
-    /// The first rank that has joined here in such an attempt. If ranks now start with other old code, they choose to.
-    rejoining_rank: Option<u32>,
     /// The whole list of the commit, from all hosts. It is set before the ranks are welcomed.
     pub committed: OnceLock<HashMap<Name, Digest>>,
     state: Mutex<State>,
@@ -128,6 +125,13 @@ struct State {
     has_accepted_for_its_ranks: bool,
     /// If it ran others, this is the code that the commit has for these. It must find that where it was accepted.
     earlier_code: HashMap<Name, Place>,
+    /// What each rank has started from, in this attempt and in the commit's.
+    outsets: BTreeMap<u32, Arc<Outset>>,
+    committed_outsets: BTreeMap<u32, Arc<Outset>>,
+    sights: HashMap<Arc<Surroundings>, Arc<Sight>>,
+    /// The user's program and sources, and how many of them are known to name none of some variables.
+    sources: Vec<PathBuf>,
+    searched_sources: HashMap<BTreeSet<Mark>, usize>,
     inherited_stdin: Option<Taken>,
     saved_stdin: Option<Taken>,
     final_stdin: Option<Taken>,
@@ -171,7 +175,6 @@ impl Check {
         let is_elsewhere = || !site.shares_launcher() && Layout::home(&config).machine_of[0] != site.machine;
         // Another launcher's first rank on this machine has started the agent.
         let first_rank = site.placed.as_ref().map(|_| std::os::unix::process::parent_id());
-        let rejoining_rank = *lock(&memory.least_joined_rank);
         Ok(Some(Self {
             accepts_changes: site.launch.accept_changes,
             is_takeover: layout.members.len() < site.hosts.len(),
@@ -183,7 +186,6 @@ impl Check {
                 None
             },
             committed_stdin: Mutex::default(),
-            rejoining_rank,
             has_run: site.has_committed,
             committed: OnceLock::new(),
             state: Mutex::default(),
@@ -211,8 +213,10 @@ impl Check {
         self.list_inputs_once(state)?;
         self.list_passed_files(state, pid, rank, code.started)?;
         if rank == 0 {
-            self.check_linked(state, code)?;
+            self.note_linked(state, code);
         }
+        self.note_start(state, pid, rank, code);
+        self.judge_surprises(state, code)?;
         code.has_joined = true;
         state.ready_ranks += 1;
         state.search_paths.insert(code.search_path.clone(), pid);
@@ -220,7 +224,6 @@ impl Check {
             self.check_unloaded_code(state)?;
             self.compare_stdin(state.accepted.is_some(), state.inherited_stdin)?;
             self.check_stdin()?;
-            *lock(&self.memory.least_joined_rank) = Some(self.rejoining_rank.unwrap_or(u32::MAX).min(self.ranks[0]));
         }
         Ok(self.news(state))
     }

@@ -10,6 +10,7 @@ use crate::own_solvers::example;
 
 /// An argument, a file that the wrapper passes, a library of a step, and rank 0's standard input.
 const FILES: [&str; 4] = ["rate", "mesh", "own.so", "stdin"];
+const LIBRARY: usize = 2;
 const LAUNCHES: usize = 12;
 
 /// What a file holds. `None` if it is not there.
@@ -66,17 +67,18 @@ impl Walk {
 
         let runs = self.cluster.start(if takes_over { &[0, 1] } else { EVERYONE }, &options);
         let is_equal = (0..FILES.len()).all(|file| self.files[file] == self.listed[file] || output == Some(file));
+        let lacks_library = self.files[LIBRARY].is_none() && self.listed[LIBRARY].is_some() && output != Some(LIBRARY);
         for run in runs.into_iter().map(|run| run.finish()) {
             let is_right = match run.status {
                 Some(0) => accepts || is_equal,
                 // Heirs that lack a library wait for the host that may have it.
-                Some(75) => takes_over && !is_equal && run.stderr.contains("a host lacks own.so"),
+                Some(75) => takes_over && !accepts && lacks_library && run.stderr.contains("a host lacks own.so"),
                 status => status == Some(2) && !accepts && (!is_equal || self.may_be_refused),
             };
             assert!(is_right, "{:#?}\nlisted: {:?}\n{}", self.history, self.listed, run.stderr);
         }
         if accepts {
-            (self.listed, self.may_be_refused) = (self.files, takes_over);
+            (self.listed, self.may_be_refused) = (self.files, takes_over && self.files != self.listed);
             output.inspect(|file| self.listed[*file] = None);
         }
         self.may_be_refused |= output.is_some();
