@@ -194,6 +194,7 @@ so the code and tests that they name may be gone.
 - [Python cast values in silence](W19-python-cast-values-in-silence.md)
 - [Swapped columns gave wrong answers](W19-swapped-columns-gave-wrong-answers.md)
 - [A resume could start with other code, if no listed file had changed](W20-a-resume-could-start-with-other-code.md)
+- [An heir brought in its own module, and a solver's own choice was refused](W20-an-heir-brought-its-own-module.md)
 - [Code that an accepted change gave to a finished step was never checked](W20-code-that-an-accepted-change-added-was-never-checked.md)
 - [Code that Python ran and did not keep was not listed](W20-code-that-python-ran-and-did-not-keep-was-not-listed.md)
 - [Inputs that `30f970d` had checked went unchecked](W20-inputs-that-30f970d-checked-went-unchecked.md)

@@ -501,7 +501,9 @@ def test_but_functions_in_brackets_are_code() -> None:
 @pytest.mark.parametrize(("sign", "hosts", "status"), [("../cache", "012", 0), ("reader.py", "02", 2)])
 def test_an_heir_may_start_with_more_code_only_if_the_lost_host_had_it_too(sign: str, hosts: str, status: int) -> None:
     write({"1/other.py": ""} | {f"{host}/reader.py": "" for host in hosts})
-    add_lines(f"sys.path.append('')\nif os.environ['HASHFERRY_RANK'] == '1' and os.path.exists('{sign}'): import reader")
+    add_lines(
+        f"sys.path.append('')\nif os.environ['HASHFERRY_RANK'] == '1' and os.path.exists('{sign}'): import reader"
+    )
     freeze = "open('../cache', 'w'), os.kill(os.getppid(), 19), time.sleep(60)"
     fault = f"world.checkpoint(); world.rank != 1 or os.path.exists('../cache') or ({freeze})"
     write({"solver.py": Path("solver.py").read_text().replace("world.checkpoint()", fault)})
@@ -512,7 +514,9 @@ def test_an_heir_may_start_with_more_code_only_if_the_lost_host_had_it_too(sign:
 
 
 @pytest.mark.parametrize("folder", [".", "lib", "../elsewhere"])
-def test_a_later_launch_may_start_with_other_code_by_its_own_choice(folder: str, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_later_launch_may_start_with_other_code_by_its_own_choice(
+    folder: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
     write({f"{folder}/reader.py": ""})
     write_library("libmesh.so")
     start = f"if os.path.exists('mesh'): sys.path.append('{folder}'); import reader\nelse: ctypes.CDLL('./libmesh.so')"
@@ -757,6 +761,16 @@ def test_an_edit_through_a_map_in_memory_is_seen_though_it_is_undone() -> None:
 @known_issue
 def test_a_job_may_evaluate_its_own_notes_that_are_no_literal() -> None:
     add_lines(in_the_step="world.rank or (open('notes', 'w').write('set()'), eval(open('notes').read()))")
+    should_end_with(0, launch())
+
+
+@known_issue
+def test_a_solver_that_only_prints_a_new_variable_may_choose_other_code(monkeypatch: pytest.MonkeyPatch) -> None:
+    write({"reader.py": ""})
+    start = "print(os.getenv('JOB_ID'), file=sys.stderr); os.path.exists('mesh') and __import__('reader')"
+    add_lines(start, "open('mesh', 'w')")
+    expect_answer()
+    monkeypatch.setenv("JOB_ID", "2")
     should_end_with(0, launch())
 
 
