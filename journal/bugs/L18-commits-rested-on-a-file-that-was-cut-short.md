@@ -17,8 +17,7 @@ The check before a record compared names, and no lengths.
 Each file knows how far it was written, and where its last byte lay that was not 0. A file that is shorter, or has a 0 there, is damaged.
 The job then goes on from the other copy.
 
-With one copy, the last commit is lost with those bytes, and the job says so at once. The ranks still hold their state, and are not asked
-to save all of it again. That is open.
+With one copy, [the ranks save those bytes again](L18-ranks-were-ended-though-they-held-what-the-only-copy-had-lost.md).
 
 ## What did not work
 

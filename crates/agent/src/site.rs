@@ -294,6 +294,7 @@ impl Site {
             admitted_bytes: self.admitted_bytes,
             refused: None,
             commits: launch.pace != Pace::Never,
+            is_only_copy: layout.buddy(self.machine).is_none(),
             spares_disk: matches!(launch.pace, Pace::Interval(_)),
             lists_code: launch.inputs.is_some(),
             is_traced: launch.trace.is_some(),

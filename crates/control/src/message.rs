@@ -107,6 +107,10 @@ pub enum ToAgent {
     },
     /// From rank 0. Answered by `Current`, once every machine has shown that no later attempt has begun.
     CallRoll,
+    /// Under [`Welcome::is_only_copy`], before a cut that is not awaited. That cut is answered by `Lost`.
+    CheckNextCut,
+    /// The answer to [`ToRank::Lost`]: those of the streams that the rank has, whole. Their bytes follow raw.
+    Mend(Vec<Edit>),
 }
 
 /// What is known of a job's size.
@@ -191,6 +195,9 @@ pub enum ToRank {
     ShowCode,
     /// The answer to [`ToAgent::CallRoll`].
     Current,
+    /// The streams of the rank's last cut that the disk has lost. It comes again after each `Mend`, until it names none or
+    /// the cut is `Committed`.
+    Lost(Vec<String>),
 }
 
 /// What a rank learns when it joins.
@@ -216,6 +223,8 @@ pub struct Welcome {
     pub refused: Option<u64>,
     /// False under `--no-commit`: the rank then sends no cuts.
     pub commits: bool,
+    /// Its cuts get no second copy, so it may be asked for what the disk has lost.
+    pub is_only_copy: bool,
     /// The user has chosen an interval for commits, so the disk is to get no more than it must between them.
     pub spares_disk: bool,
     /// Whether the rank is to tell of the code that it loads.

@@ -13,7 +13,7 @@ use super::record::Commit;
 use super::segment::Extent;
 
 /// No stream of the library begins with a zero byte.
-pub(super) const ANNEX: &str = "\0annex";
+pub const ANNEX: &str = "\0annex";
 
 /// Makes a cut append to so many bytes of its rank's annex. The new bytes then come before the rank's.
 pub fn extend_annex(cut: &mut Cut, kept_bytes: u64, bytes: &[u8]) {

@@ -50,6 +50,10 @@ impl CutWriter {
         Self::of_kind(Kind::Deposit(caching), store, rank, without_point(vec![edit]))
     }
 
+    pub fn of_mend(store: Arc<Store>, rank: u32, edits: Vec<Edit>) -> Self {
+        Self::of_kind(Kind::Mend, store, rank, without_point(edits))
+    }
+
     pub(crate) fn of_kind(kind: Kind, store: Arc<Store>, rank: u32, cut: Cut) -> Self {
         let missing_bytes = cut.edits.iter().fold(0, |sum: u64, edit| sum.saturating_add(edit.append_bytes));
         let lanes = match kind {

@@ -4,9 +4,9 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, RwLock};
 use std::time::Duration;
 
 use rustix::fs::Advice;
@@ -61,8 +61,6 @@ pub trait DiskFile: Send + Sync {
     fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<()>;
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn shorten(&self, bytes: u64) -> io::Result<()>;
-    /// Frees its blocks at once, if it has no name left.
-    fn free(&self) {}
     fn sync(&self) -> io::Result<()>;
     /// A hint for the page cache.
     fn advise(&self, _range: Range<u64>, _advice: Advice) {}
@@ -167,15 +165,27 @@ impl Folder {
     fn file(&self, name: &str, open: impl FnOnce(&Path) -> io::Result<Box<dyn DiskFile>>) -> io::Result<NamedFile> {
         let path = self.path.join(name);
         let file = self.calls.others.call(&path, || open(&path))?;
-        Ok(NamedFile {
-            file,
+        Ok(self.named(file, path))
+    }
+
+    fn named(&self, file: Box<dyn DiskFile>, path: PathBuf) -> NamedFile {
+        NamedFile {
+            file: Mutex::new(file.into()),
+            writing: RwLock::default(),
             path,
             calls: self.calls.clone(),
             is_failing: false.into(),
-            is_put_back: false.into(),
-            has_stand_in: false.into(),
+            failed_sync: OnceLock::new(),
+            loss: OnceLock::new(),
             shrinkage: Shrinkage::default(),
-        })
+        }
+    }
+
+    /// Stands for a file that could not be opened.
+    pub(super) fn lost_file(&self, name: &str) -> NamedFile {
+        let file = self.named(Box::new(NoDisk), self.path.join(name));
+        file.lose("it could not be opened");
+        file
     }
 
     pub fn create(&self, name: &str) -> io::Result<NamedFile> {
@@ -232,35 +242,22 @@ impl Folder {
         self.calls.looks.count(work)
     }
 
-    /// Gives a file that has lost its name a copy under that name, and frees its room for the next.
-    pub fn put_back(&self, file: &NamedFile) -> io::Result<()> {
-        match self.copy_back(file) {
-            // The stand-in may be all that the last commit has, so it is updated where it lies. That commit's bytes stay the same.
-            Err(error) if is_full(&error) && file.has_stand_in.load(Relaxed) && !self.lacks(&file.name())? => {
-                let stand_in = self.open(&file.name(), true)?;
-                file.copy_to(&stand_in)?;
-                stand_in.shorten(file.bytes()?).and_then(|()| stand_in.sync())?
-            }
-            copied => copied?,
-        }
-        file.is_put_back.store(true, Relaxed);
-        self.calls.others.count(|| file.file.free());
-        Ok(())
-    }
-
-    /// Like [`put_back`](Self::put_back), but the file stays in use, so it must be put back before a commit rests on it. Returns
-    /// whether a copy was needed.
-    pub fn stand_in_for(&self, file: &NamedFile) -> io::Result<bool> {
-        if file.is_put_back() || file.has_name()? || (file.has_stand_in.load(Relaxed) && !self.lacks(&file.name())?) {
+    /// If a file has lost its name, moves it to a copy under that name. Returns whether it did.
+    pub(super) fn put_back(&self, file: &NamedFile) -> io::Result<bool> {
+        if file.is_lost() || file.has_name()? {
             return Ok(false);
         }
-        self.copy_back(file)?;
-        file.has_stand_in.store(true, Relaxed);
+        let _no_writes = file.writing.write().unwrap_or_else(PoisonError::into_inner);
+        // The copy's sync would not tell of an earlier write that has failed.
+        if let Err(error) = self.calls.syncs.count(|| file.current().sync()) {
+            file.failed_sync.get_or_init(|| error);
+        }
+        match self.replace(&file.name(), |draft| file.copy_to(draft)) {
+            Ok(copy) => self.calls.close(file.swap(copy.current())),
+            Err(_) if file.is_lost() => return Ok(false),
+            Err(error) => return Err(error),
+        }
         Ok(true)
-    }
-
-    fn copy_back(&self, file: &NamedFile) -> io::Result<()> {
-        self.replace(&file.name(), |draft| file.copy_to(draft)).map(drop)
     }
 
     pub fn remove(&self, name: &str) -> io::Result<()> {
@@ -286,56 +283,111 @@ impl Folder {
 
 /// A file whose errors name it.
 pub struct NamedFile {
-    file: Box<dyn DiskFile>,
+    file: Mutex<Arc<dyn DiskFile>>,
+    /// Each write holds it for reading, so that none falls between a copy and the move to it.
+    writing: RwLock<()>,
     pub path: PathBuf,
     calls: Arc<DiskCalls>,
     /// A read has failed in all its tries, so later ones get only one.
     is_failing: AtomicBool,
-    /// A copy has its name now.
-    is_put_back: AtomicBool,
-    has_stand_in: AtomicBool,
+    /// That of the file which it was copied from.
+    failed_sync: OnceLock<io::Error>,
+    /// How its bytes have gone.
+    loss: OnceLock<&'static str>,
     pub(super) shrinkage: Shrinkage,
 }
 
 impl NamedFile {
     /// Whether its path still leads to it.
     pub fn has_name(&self) -> io::Result<bool> {
-        self.look(|| self.file.is_at(&self.path))
+        self.look(|| self.current().is_at(&self.path))
+    }
+
+    /// The open file, which is another once it has been put back.
+    pub(super) fn current(&self) -> Arc<dyn DiskFile> {
+        self.file.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    fn swap(&self, other: Arc<dyn DiskFile>) -> Arc<dyn DiskFile> {
+        std::mem::replace(&mut self.file.lock().unwrap_or_else(PoisonError::into_inner), other)
     }
 
     fn copy_to(&self, other: &Self) -> io::Result<()> {
-        let (bytes, mut buffer) = (self.bytes()?, Vec::new());
+        let note = |error: &io::Error| _ = self.is_lost_by(error);
+        let (bytes, mut buffer) = (self.bytes().inspect_err(note)?, Vec::new());
         (0..bytes).step_by(BLOCK_BYTES).try_for_each(|offset| {
             buffer.resize((bytes - offset).min(BLOCK_BYTES as u64) as usize, 0);
-            self.read_at(&mut buffer, offset)?;
+            self.read_at(&mut buffer, offset).inspect_err(note)?;
             other.write_at(&buffer, offset)
         })
     }
 
-    fn name(&self) -> String {
+    /// Another process has written a range of `shared`, which was this file when it got it.
+    pub(super) fn take_write(&self, shared: &Arc<dyn DiskFile>, range: Range<u64>) -> io::Result<()> {
+        let _writing = self.writing.read().unwrap_or_else(PoisonError::into_inner);
+        let (file, mut buffer) = (self.current(), Vec::new());
+        for offset in range.clone().step_by(BLOCK_BYTES).take_while(|_| !Arc::ptr_eq(&file, shared)) {
+            buffer.resize((range.end - offset).min(BLOCK_BYTES as u64) as usize, 0);
+            let copy = || shared.read_at(&mut buffer, offset).and_then(|()| file.write_at(&buffer, offset));
+            self.calls.others.call(&self.path, copy)?;
+        }
+        self.shrinkage.note_write(range.end);
+        Ok(())
+    }
+
+    pub(super) fn name(&self) -> String {
         self.path.file_name().unwrap_or_default().to_string_lossy().into()
     }
 
-    pub fn is_put_back(&self) -> bool {
-        self.is_put_back.load(Relaxed)
+    fn lose(&self, how: &'static str) {
+        self.loss.get_or_init(|| how);
+    }
+
+    pub(super) fn is_lost(&self) -> bool {
+        self.loss.get().is_some()
+    }
+
+    pub(super) fn loss(&self) -> Option<io::Error> {
+        self.loss.get().map(|how| self.damage(how))
+    }
+
+    /// A file that fails and has no name is gone, as on NFS once another host has removed it.
+    pub(super) fn is_lost_by(&self, error: &io::Error) -> bool {
+        let is_gone = error.kind() == io::ErrorKind::StaleNetworkFileHandle || proves_damage(error);
+        if is_gone && !self.is_lost() && matches!(self.has_name(), Ok(false)) {
+            self.lose("it was removed while in use, and cannot be read any more");
+        }
+        self.is_lost()
+    }
+
+    /// Finds out whether it is lost.
+    pub(super) fn look_for_loss(&self) -> io::Result<()> {
+        match (!self.is_lost()).then(|| self.shrinkage.check(self)) {
+            Some(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
+                self.lose("it was cut short while in use")
+            }
+            Some(Err(error)) if !self.is_lost_by(&error) => return Err(error),
+            _ => {}
+        }
+        Ok(())
     }
 
     pub fn bytes(&self) -> io::Result<u64> {
-        self.look(|| self.file.bytes())
+        self.look(|| self.current().bytes())
     }
 
     pub fn times(&self) -> io::Result<FileTimes> {
-        self.look(|| self.file.times())
+        self.look(|| self.current().times())
     }
 
     pub fn birth(&self) -> Option<u64> {
-        self.calls.others.count(|| self.file.birth())
+        self.calls.others.count(|| self.current().birth())
     }
 
     /// A file that ends too soon is damaged.
     pub fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<()> {
         self.look(|| {
-            self.file.read_at(into, offset).map_err(|error| match error.kind() {
+            self.current().read_at(into, offset).map_err(|error| match error.kind() {
                 io::ErrorKind::UnexpectedEof => self.damage("it is cut short"),
                 _ => error,
             })
@@ -366,28 +418,34 @@ impl NamedFile {
     }
 
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.calls.others.call(&self.path, || self.file.write_at(bytes, offset))?;
+        let _writing = self.writing.read().unwrap_or_else(PoisonError::into_inner);
+        self.calls.others.call(&self.path, || self.current().write_at(bytes, offset))?;
         self.shrinkage.note_write(offset + bytes.len() as u64);
         Ok(())
     }
 
     pub fn advise(&self, range: Range<u64>, advice: Advice) {
-        self.calls.others.count(|| self.file.advise(range, advice));
+        self.calls.others.count(|| self.current().advise(range, advice));
     }
 
-    pub fn share(&self) -> Option<BorrowedFd<'_>> {
-        self.calls.others.count(|| self.file.share())
+    /// The open file, if another process [may have it](DiskFile::share).
+    pub fn share(&self) -> Option<Arc<dyn DiskFile>> {
+        Some(self.current()).filter(|file| self.calls.others.count(|| file.share().is_some()))
     }
 
     pub fn shorten(&self, bytes: u64) -> io::Result<()> {
-        self.calls.others.call(&self.path, || self.file.shorten(bytes))
+        self.calls.others.call(&self.path, || self.current().shorten(bytes))
     }
 
     pub fn sync(&self) -> io::Result<()> {
-        // Of its kinds, only a full disk says anything about the file.
-        let kind = |error: &io::Error| if is_full(error) { error.kind() } else { io::ErrorKind::Other };
-        let failed = |error| io::Error::new(kind(&error), format!("a sync failed: {error}"));
-        self.calls.syncs.call(&self.path, || self.file.sync().map_err(failed))
+        // Its other kinds say nothing about the file.
+        let is_telling = |error: &io::Error| is_full(error) || error.kind() == io::ErrorKind::StaleNetworkFileHandle;
+        let kind = |error: &io::Error| if is_telling(error) { error.kind() } else { io::ErrorKind::Other };
+        let failed = |error: &io::Error| io::Error::new(kind(error), format!("a sync failed: {error}"));
+        self.calls.syncs.call(&self.path, || match self.failed_sync.get() {
+            Some(error) => Err(failed(error)),
+            None => self.current().sync().map_err(|error| failed(&error)),
+        })
     }
 
     /// The error for bytes that are not what was written.
@@ -399,6 +457,6 @@ impl NamedFile {
 impl Drop for NamedFile {
     /// On a network disk, closing a file waits for the server.
     fn drop(&mut self) {
-        self.calls.close(std::mem::replace(&mut self.file, Box::new(NoDisk)));
+        self.calls.close(self.swap(Arc::new(NoDisk)));
     }
 }

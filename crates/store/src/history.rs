@@ -19,14 +19,15 @@ pub struct Moment<'a> {
 pub struct History<'a, Visit> {
     folder: &'a Folder,
     visit: Visit,
-    /// `None` for a file that could not be opened.
-    segments: BTreeMap<SegmentId, Option<Arc<Segment>>>,
+    segments: BTreeMap<SegmentId, Arc<Segment>>,
+    /// A file could not be opened. Later cuts may have replaced all that it held.
+    lacks_a_file: bool,
 }
 
 impl<'a, Visit: FnMut(io::Result<Moment<'_>>)> History<'a, Visit> {
     /// Shows `visit` each rank's states up to `commit`, oldest first, and every error.
     pub fn toward(folder: &'a Folder, commit: Commit, visit: Visit) {
-        let mut history = Self { folder, visit, segments: BTreeMap::new() };
+        let mut history = Self { folder, visit, segments: BTreeMap::new(), lacks_a_file: false };
         if let Err(error) = history.replay(commit) {
             (history.visit)(Err(error));
         }
@@ -46,19 +47,18 @@ impl<'a, Visit: FnMut(io::Result<Moment<'_>>)> History<'a, Visit> {
                     if !leads_there && at.is_none_or(|at| at > commit) {
                         continue;
                     }
-                    let streams = streams.into_iter().map(|(name, places)| Some((name, self.resolve(places)?)));
-                    let Some(streams) = streams.collect() else { continue };
+                    let streams = streams.into_iter().map(|(name, places)| (name, self.resolve(places))).collect();
                     (rank, at, streams, leads_there)
                 }
                 Entry::Cut { rank, processes, cut, appended } => {
                     let Some(mut streams) = under_way.remove(&rank) else { continue };
-                    let Some(appended) = self.resolve(appended) else { continue };
+                    let appended = self.resolve(appended);
                     let at = Commit { epoch: label.epoch, safe_point: cut.safe_point, round: cut.round, processes };
                     segment::apply(&mut streams, cut, appended);
                     (rank, Some(at), streams, true)
                 }
             };
-            if let Some(at) = at {
+            if let Some(at) = at.filter(|_| !(self.lacks_a_file && streams.values().flatten().any(Extent::is_lost))) {
                 (self.visit)(Ok(Moment { rank, at, streams: &streams }));
             }
             has_arrived |= at == Some(commit);
@@ -75,10 +75,15 @@ impl<'a, Visit: FnMut(io::Result<Moment<'_>>)> History<'a, Visit> {
         }
     }
 
-    fn resolve(&mut self, places: Places) -> Option<Vec<Extent>> {
+    fn resolve(&mut self, places: Places) -> Vec<Extent> {
         let extent = |(id, block)| {
-            let open = || Segment::open(self.folder, id).map(Arc::new).map_err(|error| (self.visit)(Err(error))).ok();
-            Some(Extent { segment: self.segments.entry(id).or_insert_with(open).clone()?, block })
+            let lost = |error| {
+                (self.visit)(Err(error));
+                self.lacks_a_file = true;
+                Segment::lost(self.folder, id)
+            };
+            let open = || Arc::new(Segment::open(self.folder, id).unwrap_or_else(lost));
+            Extent { segment: self.segments.entry(id).or_insert_with(open).clone(), block }
         };
         places.into_iter().map(extent).collect()
     }

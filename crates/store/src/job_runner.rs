@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use serde::{Deserialize, Serialize};
 
+use self::put_back::Held;
 use super::annex::Annex;
 use super::disk::{Folder, LEDGER};
 use super::garbage;
@@ -136,6 +137,9 @@ pub struct JobRunner {
     surveyed: Inventory,
     named_segments: Vec<SegmentId>,
     store: Option<(Arc<Store>, Option<IndexWriter>)>,
+    held: Held,
+    /// For the job's log.
+    notices: Vec<String>,
     written_bytes: Arc<AtomicU64>,
     flushed_bytes: u64,
 }
@@ -193,6 +197,8 @@ impl JobRunner {
                 surveyed,
                 named_segments: Vec::new(),
                 store: None,
+                held: Held::default(),
+                notices: Vec::new(),
                 written_bytes,
                 flushed_bytes,
             },
@@ -243,9 +249,7 @@ impl JobRunner {
                 if !self.ledger.promise(epoch) {
                     return Ok(Done::Refused);
                 }
-                // The survey that follows finds out whatever could not be put back.
-                let _ = self.check_files();
-                self.store.take().inspect(|(store, _)| store.close());
+                self.close_store();
                 self.surveyed = Inventory::default();
                 self.ledger.caught_up |= founding;
                 // A new job has nothing that a copy could lack, and a crash in a ledger's first write leaves a copy's times.
@@ -269,25 +273,23 @@ impl JobRunner {
                 self.adopt(adoption);
                 self.ledger.write(&self.folder)?;
                 // The commit has proved whole without whatever the index does not name.
+                self.held.keep_only(&self.surveyed);
                 self.named_segments = garbage::sweep_surveyed(&self.folder, &self.surveyed)?;
                 Done::Adopted
             }
             Job::Record(record, stake) => {
                 self.ledger.tenure.stake = stake;
-                self.check_files()?;
                 // They know nothing of this commit, so they must never again pass for a majority.
                 self.change_orphans(|orphan| std::mem::take(&mut orphan.caught_up))?;
                 self.ledger.write(&self.folder)?;
                 Done::Recorded(record.commit.map_or(0, |commit| commit.safe_point))
             }
             Job::RecordProvisional(provisional) => {
-                self.check_files()?;
                 provisional.write(&self.folder, PROVISIONAL)?;
                 self.provisional = Ok(Some(provisional));
                 Done::Recorded(provisional.new.safe_point)
             }
             Job::RecordLocalSave(new) => {
-                self.check_files()?;
                 let old = self.ledger.record.and_then(|record| record.commit).expect("a local save follows a commit");
                 self.local_save.insert(Provisional { old, new }).write(&self.folder, LOCAL_SAVE)?;
                 Done::Recorded(new.safe_point)
@@ -376,18 +378,18 @@ impl JobRunner {
         Ok(())
     }
 
-    /// Fails if the index or a data file has been cut short, or has lost its name, as to a purger. Such a one is put back first.
-    pub fn check_files(&self) -> io::Result<()> {
-        let Some((store, Some(index))) = &self.store else { return Ok(()) };
-        store.check_files(index)
+    pub fn tidy(&mut self) -> io::Result<()> {
+        let Some((store, Some(_))) = &self.store else { return Ok(()) };
+        // It may be the first to meet a lost file, and passes over one that is known.
+        store.compact().or_else(|error| if store.has_lost_files()? { store.compact() } else { Err(error) })?;
+        self.checkpoint()
     }
 
-    pub fn tidy(&mut self) -> io::Result<()> {
-        let Some((store, Some(index))) = &mut self.store else { return Ok(()) };
-        store.compact()?;
-        *index = store.checkpoint()?;
-        self.written_bytes.fetch_add(index.bytes(), Relaxed);
-        Ok(())
+    fn checkpoint(&mut self) -> io::Result<()> {
+        let (store, index) = self.store.as_mut().expect("a store is open");
+        self.written_bytes.fetch_add(index.insert(store.checkpoint()?).bytes(), Relaxed);
+        self.held = Held::default();
+        store.remove_garbage()
     }
 
     fn survey(&mut self, commit: Commit, provisional: Option<Commit>, absent: &[u16], looks_back: bool) -> Inventory {
@@ -399,7 +401,12 @@ impl JobRunner {
             provisional.inspect(|provisional| inventory.look_beside(folder, commit, *provisional));
             inventory
         };
+        // The survey finds out whatever could not be put back.
+        let _ = self.put_back_data();
         self.surveyed = survey(&self.folder);
+        while self.put_back_data().unwrap_or(false) {
+            self.surveyed = survey(&self.folder);
+        }
         let mut all = self.surveyed.clone();
         let is_inherited_by_absent =
             |other: &u16| absent.iter().any(|heir| Folder::inherits(*heir, self.machines, *other));
@@ -443,14 +450,14 @@ impl JobRunner {
         let starts = [commit, provisional, local_save.map(|save| save.at)];
         let (folder, written_bytes) = (self.folder.clone(), self.written_bytes.clone());
         let store = Store::new(folder, epoch, processes, starts, origin, written_bytes);
+        self.held.segments.clear();
         store.state().once_named = std::mem::take(&mut self.named_segments);
         Ok(self.store.insert((Arc::new(store), None)).0.clone())
     }
 
     fn seal(&mut self, ranks: &[u32]) -> io::Result<()> {
-        let (store, index) = self.store.as_mut().expect("a store is opened before it is sealed");
-        store.admit(ranks);
-        self.written_bytes.fetch_add(index.insert(store.checkpoint()?).bytes(), Relaxed);
+        self.store.as_ref().expect("a store is opened before it is sealed").0.admit(ranks);
+        self.checkpoint()?;
         self.lost_history = None;
         Ok(())
     }
@@ -495,7 +502,7 @@ impl JobRunner {
 
     fn sync(&mut self) -> io::Result<Vec<Point>> {
         let Some((store, Some(index))) = &mut self.store else { return Ok(Vec::new()) };
-        let points = store.ready_points();
+        let (store, points) = (store.clone(), store.ready_points());
         let fresh = store.state().logged..points.len();
         if !fresh.is_empty() {
             self.flushed_bytes = self.written_bytes.load(Relaxed);
@@ -503,9 +510,15 @@ impl JobRunner {
                 store.sync_data()?;
             }
             let old_bytes = index.bytes();
-            index.append(store.ranks().into_iter().flat_map(|rank| store.cut_entries(rank, fresh.clone())))?;
+            let entries = store.ranks().into_iter().flat_map(|rank| store.cut_entries(rank, fresh.clone()));
+            index.append(entries).or_else(|error| if index.file.is_lost_by(&error) { Ok(()) } else { Err(error) })?;
             self.written_bytes.fetch_add(index.bytes() - old_bytes, Relaxed);
             store.state().logged = fresh.end;
+            self.check_files()?;
+        }
+        let points = store.without_damaged(points, fresh.start)?;
+        if store.take_mended() {
+            self.checkpoint()?;
         }
         Ok(points)
     }

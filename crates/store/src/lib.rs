@@ -33,6 +33,7 @@ mod ledger;
 mod lineage;
 mod live;
 mod local_save;
+mod losses;
 mod mutation;
 mod origin;
 mod parcel;
@@ -57,7 +58,7 @@ mod transfer;
 mod write_count;
 mod write_speed;
 
-pub use annex::{Annex, extend_annex};
+pub use annex::{ANNEX, Annex, extend_annex};
 pub use bounds::{BLOCK_BYTES, MAX_IO_THREADS, SIBLINGS_READ};
 pub use cut_writer::CutWriter;
 pub use disk::{Disk, DiskFile, FileTimes, Folder, LEDGER, retry_unless};

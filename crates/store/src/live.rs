@@ -12,11 +12,12 @@ use hashferry_control::{Cut, Edit, Level, Resume};
 use serde::{Deserialize, Serialize};
 
 use super::annex::ANNEX;
-use super::disk::{Folder, NamedFile};
-use super::index::{Entry, IndexWriter, places};
+use super::disk::Folder;
+use super::index::{Entry, places};
 use super::lanes::Lane;
 use super::late_copy::LateCopy;
 use super::local_save::Fallback;
+use super::losses::Losses;
 use super::parcel::{Kind, Parcel};
 use super::provisional::number_beside;
 use super::record::{Commit, Epoch};
@@ -121,6 +122,7 @@ pub struct Store {
     pub(super) written_bytes: Arc<AtomicU64>,
     /// The thread that frees the files which the last checkpoint has removed.
     pub(super) freeing: Mutex<Option<JoinHandle<()>>>,
+    pub(super) losses: Losses,
 }
 
 /// The error for a rank that has broken the contract.
@@ -162,6 +164,7 @@ impl Store {
             state,
             last_segment: Mutex::default(),
             freeing: Mutex::default(),
+            losses: Losses::default(),
             written_bytes,
         }
     }
@@ -217,6 +220,7 @@ impl Store {
         let level = match parcel.kind {
             Kind::Deposit(_) => return state.add_deposit(parcel).map(|()| false),
             Kind::Whole => return state.add_late_copy(parcel).map(|()| false),
+            Kind::Mend => return self.mend(state, parcel),
             Kind::Mark if !parcel.cut.edits.is_empty() => return Err(misuse("a mark has edits".into())),
             Kind::LocalSave | Kind::Mark => Level::LocalSave,
             Kind::Cut => Level::Commit,
@@ -309,6 +313,7 @@ impl Store {
             true => sync(&due)?,
             false => in_shares(&due, MAX_IO_THREADS, sync).into_iter().collect::<io::Result<()>>()?,
         }
+        self.fail_unless_losses_can_be_mended()?;
         if has_unsynced_names { self.folder.sync() } else { Ok(()) }
     }
 
@@ -422,7 +427,7 @@ impl Store {
         if state.is_closed {
             return Err(io::Error::new(io::ErrorKind::ConnectionAborted, "the attempt is over"));
         }
-        Ok(state.lanes.get(&lane).cloned())
+        Ok(state.lanes.get(&lane).filter(|segment| !segment.file.is_lost()).cloned())
     }
 
     fn open_lane(&self, lane: Lane) -> io::Result<Arc<Segment>> {
@@ -447,37 +452,7 @@ impl Store {
         Ok(segment)
     }
 
-    /// Fails unless the index and every segment still have their names and their bytes. Those with no name are put back first,
-    /// since their bytes last only while they are open.
-    pub(super) fn check_files(&self, index: &IndexWriter) -> io::Result<()> {
-        self.put_back_files(index, &self.folder)?;
-        self.each_file(index, |file| match file.is_put_back() {
-            true => Err(file.damage("it was removed or replaced while in use, and has been put back")),
-            false => file.shrinkage.check(file),
-        })
-    }
-
-    /// Returns whether any file needed one.
-    pub(super) fn make_stand_ins(&self, index: &IndexWriter) -> io::Result<bool> {
-        let is_any = std::cell::Cell::new(false);
-        self.each_file(index, |file| {
-            is_any.set(self.folder.stand_in_for(file)? | is_any.get());
-            file.shrinkage.check(file)
-        })?;
-        Ok(is_any.get())
-    }
-
-    pub(super) fn put_back_files(&self, index: &IndexWriter, folder: &Folder) -> io::Result<()> {
-        self.each_file(
-            index,
-            |file| if file.is_put_back() || file.has_name()? { Ok(()) } else { folder.put_back(file) },
-        )
-    }
-
-    /// Visits all, and returns the first error.
-    fn each_file(&self, index: &IndexWriter, visit: impl Fn(&NamedFile) -> io::Result<()>) -> io::Result<()> {
-        let segments: Vec<_> = self.state().segments.values().cloned().collect();
-        let outcomes: Vec<_> = segments.iter().map(|segment| &segment.file).chain([&index.file]).map(visit).collect();
-        outcomes.into_iter().collect()
+    pub(super) fn segments(&self) -> Vec<Arc<Segment>> {
+        self.state().segments.values().cloned().collect()
     }
 }

@@ -17,6 +17,8 @@ pub enum Kind {
     LocalSave,
     /// Stands for such a cut at the buddy, and has no edits.
     Mark,
+    /// Whole streams of the rank's last cut, in place of those that a file has lost.
+    Mend,
 }
 
 /// One rank's cut, with its appended bytes on this machine's disk.

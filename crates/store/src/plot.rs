@@ -10,12 +10,14 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use hashferry_control::{BLOCK_BYTES, Caching, Edit};
 
+use crate::disk::DiskFile;
 use crate::live::{Store, misuse};
 use crate::parcel::{Kind, Parcel, without_point};
 use crate::segment::{Block, Extent, Segment};
 
 pub struct Plot {
     segment: Arc<Segment>,
+    shared: Option<Arc<dyn DiskFile>>,
     /// What is left of it, in that file.
     pub free: Range<u64>,
 }
@@ -24,19 +26,20 @@ impl Store {
     /// For the bytes that a stream expects to append. It is empty on a network disk.
     pub fn plot(&self, rank: u32, expected: &Edit, caching: Caching) -> io::Result<Plot> {
         let segment = self.segment_for(self.lane_of_deposit(rank, expected, caching))?;
-        if segment.file.share().is_none() {
-            return Ok(Plot { segment, free: 0..0 });
+        let shared = segment.file.share();
+        if shared.is_none() {
+            return Ok(Plot { segment, shared, free: 0..0 });
         }
         let bytes = expected.append_bytes.try_into().unwrap_or(u32::MAX);
         let start = segment.reserve(bytes, BLOCK_BYTES as u64);
-        Ok(Plot { segment, free: start..start + u64::from(bytes) })
+        Ok(Plot { segment, shared, free: start..start + u64::from(bytes) })
     }
 }
 
 impl Plot {
     /// The open file itself, since a rank may see another file under its name.
     pub fn file(&self) -> Option<BorrowedFd<'_>> {
-        self.segment.file.share()
+        self.shared.as_ref()?.share()
     }
 
     /// Adds the deposit that the rank has written at the start of what was free, given the checksum of each block.
@@ -53,8 +56,8 @@ impl Plot {
         };
         let appended = (start..end).step_by(BLOCK_BYTES).zip(checksums).map(extent).collect();
         self.free.start = end;
+        self.shared.iter().try_for_each(|shared| segment.file.take_write(shared, start..end))?;
         segment.note_write();
-        segment.file.shrinkage.note_write(end);
         store.written_bytes.fetch_add(edit.append_bytes, Relaxed);
         store.state().add_deposit(Parcel {
             kind: Kind::Deposit(segment.caching),

@@ -4,7 +4,7 @@ use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io;
 use std::num::NonZero;
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
@@ -156,14 +156,6 @@ impl DiskFile for File {
     fn shorten(&self, bytes: u64) -> io::Result<()> {
         // After `cp -al`, the rest of the file may be part of another folder's commit.
         if self.metadata()?.nlink() == 1 { self.set_len(bytes) } else { Ok(()) }
-    }
-
-    fn free(&self) {
-        // FUSE may know a file only by its path, which is the copy's by now.
-        if is_on_local_disk(self) && self.metadata().is_ok_and(|file| file.nlink() == 0) {
-            // This descriptor may be only for reading.
-            let _ = OpenOptions::new().write(true).truncate(true).open(format!("/proc/self/fd/{}", self.as_raw_fd()));
-        }
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -61,6 +61,17 @@ impl Segment {
         Ok(Self { id, end: file.bytes()?.into(), file, unsynced: true.into(), caching: Caching::WriteThrough })
     }
 
+    /// Stands for one that could not be opened.
+    pub(super) fn lost(folder: &Folder, id: SegmentId) -> Self {
+        let file = folder.lost_file(&id.name());
+        Self { id, end: 0.into(), file, unsynced: false.into(), caching: Caching::WriteThrough }
+    }
+
+    /// No vote rests on a file that is lost, so its errors need end nothing.
+    fn unless_lost(&self, result: io::Result<()>) -> io::Result<()> {
+        result.or_else(|error| if self.file.is_lost_by(&error) { Ok(()) } else { Err(error) })
+    }
+
     pub fn bytes(&self) -> u64 {
         self.end.load(SeqCst)
     }
@@ -73,7 +84,7 @@ impl Segment {
     }
 
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.file.write_at(bytes, offset).map(|()| self.note_write())
+        self.unless_lost(self.file.write_at(bytes, offset)).map(|()| self.note_write())
     }
 
     pub fn note_write(&self) {
@@ -92,7 +103,7 @@ impl Segment {
     /// Makes durable every write that has returned, if a cut may need one.
     pub fn sync(&self) -> io::Result<()> {
         if self.unsynced.swap(false, SeqCst) {
-            self.file.sync()?;
+            self.unless_lost(self.file.sync())?;
             if self.caching == Caching::Avoided {
                 self.file.advise(0..self.bytes(), Advice::DontNeed);
             }
@@ -120,6 +131,10 @@ pub struct Extent {
 impl Extent {
     pub fn bytes(&self) -> u64 {
         self.block.used.len() as u64
+    }
+
+    pub(super) fn is_lost(&self) -> bool {
+        self.segment.file.is_lost()
     }
 
     /// Takes it out of the page cache.

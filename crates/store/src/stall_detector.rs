@@ -21,7 +21,7 @@ pub struct DiskCalls {
     pub(super) looks: Calls,
     /// A thread that must never wait for the disk, and the files that it has left for others to close.
     spared: OnceLock<ThreadId>,
-    to_close: Mutex<Vec<Box<dyn DiskFile>>>,
+    to_close: Mutex<Vec<Arc<dyn DiskFile>>>,
 }
 
 impl DiskCalls {
@@ -34,7 +34,7 @@ impl DiskCalls {
         self.spared.get_or_init(|| thread::current().id());
     }
 
-    pub(super) fn close(&self, file: Box<dyn DiskFile>) {
+    pub(super) fn close(&self, file: Arc<dyn DiskFile>) {
         if self.spared.get() == Some(&thread::current().id()) {
             self.to_close.lock().unwrap_or_else(PoisonError::into_inner).push(file);
         } else {

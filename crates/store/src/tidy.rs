@@ -37,7 +37,9 @@ impl Store {
         // Earlier tidy-ups have passed over their garbage, and forgotten it.
         let spent_bytes =
             state.lanes.iter().filter(|(lane, segment)| is_spent(lane, segment)).map(|lane| lane.1.bytes());
+        let is_lost_and_unused = |segment: &Arc<Segment>| segment.file.is_lost() && Arc::strong_count(segment) == 1;
         is_crowded
+            || state.segments.values().any(is_lost_and_unused)
             || spent_bytes.sum::<u64>() > least_bytes.max(state.live_bytes / 8)
             || state.dead_bytes > least_bytes.max(state.live_bytes / 4)
             || index.bytes() - index.snapshot_bytes > least_bytes
@@ -68,6 +70,7 @@ impl Store {
             state.origin = state.parts.iter().map(|(rank, part)| (*rank, part.base.clone())).collect();
             drop(state);
             *index = self.checkpoint()?;
+            self.remove_garbage()?;
         }
         Ok(())
     }
@@ -140,7 +143,7 @@ impl Store {
         let could_move = |extent: &Extent| is_stranded(extent) || extent.bytes() < least_bytes(extent).into();
         let mut compacted = Vec::new();
         for run in extents.chunk_by(|left, right| could_move(left) && could_move(right)) {
-            if run.len() < MIN_MERGE_EXTENTS && !run.iter().any(is_stranded) {
+            if (run.len() < MIN_MERGE_EXTENTS && !run.iter().any(is_stranded)) || run.iter().any(Extent::is_lost) {
                 compacted.extend_from_slice(run);
                 continue;
             }
@@ -161,7 +164,7 @@ impl Store {
         Ok(compacted)
     }
 
-    /// Writes a new index, and only then deletes the segments that nothing refers to.
+    /// Writes a new index.
     pub(super) fn checkpoint(&self) -> io::Result<IndexWriter> {
         self.sync_data()?;
         let (origin_ranks, settled, logged) = {
@@ -182,8 +185,11 @@ impl Store {
             drop(state);
             [committed].into_iter().chain(saved).chain(self.cut_entries(rank, 0..logged))
         });
-        let index = IndexWriter::replace(&self.folder, self.epoch, origins.chain(leaving).chain(parts))?;
+        IndexWriter::replace(&self.folder, self.epoch, origins.chain(leaving).chain(parts))
+    }
 
+    /// Deletes the segments that nothing refers to. Call after a checkpoint, once the old index can no longer be put back.
+    pub(super) fn remove_garbage(&self) -> io::Result<()> {
         let names = self.folder.list()?;
         // A segment that is being made has a name, and is not yet known.
         let making = self.last_segment.lock().expect("no thread panics while it makes a segment");
@@ -212,9 +218,12 @@ impl Store {
         // A file that is open loses its name at once, and its blocks when it is closed.
         let is_heavy = unused.values().map(|segment| segment.bytes()).sum::<u64>() >= HEAVY_FILE_WORK_BYTES;
         let open = is_heavy.then_some(unused);
-        garbage.try_for_each(|name| self.folder.remove(name))?;
+        garbage.try_for_each(|name| match self.folder.remove(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        })?;
         open.into_iter().for_each(|segments| self.close_apart(segments.into_values()));
-        Ok(index)
+        Ok(())
     }
 
     /// Closes files on other threads, so that the next commit need not wait for that.

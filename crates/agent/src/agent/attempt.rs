@@ -144,6 +144,9 @@ impl Attempt {
                     Welcome { disk_bytes, refused, ..site.welcome(&self.layout, crew.ranks().len(), has_committed) };
                 self.check.iter().for_each(|check| _ = check.committed.set(self.list.take_committed()));
                 let store = self.store.clone().expect("the store opens before the welcome");
+                if welcome.is_only_copy {
+                    store.mend_losses();
+                }
                 late_copies.into_iter().for_each(|rank| self.copier.shipper.push(store.late_copy(rank)));
                 crew.welcome(Terms {
                     welcome,
@@ -272,6 +275,7 @@ impl Attempt {
     /// Brings the view up to date with what no thread reports.
     pub fn refresh(&mut self, fixtures: &Fixtures, view: &mut CrewView, is_beat: bool, now: Duration) {
         view.last_cut = self.crew.last_cut();
+        self.store.iter().for_each(|store| self.crew.ask_for_lost_streams(store.held_votes()));
         if would_move_ranks_from_their_inputs(&fixtures.site, &self.layout) {
             view.failure
                 .get_or_insert_with(|| Error::new(ErrorKind::Limit, "--host-input keeps each rank on its host"));

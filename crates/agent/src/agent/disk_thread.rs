@@ -13,7 +13,7 @@ use hashferry_protocol::CrewView;
 use hashferry_protocol::stop_patience;
 use hashferry_store::{
     Commit, Disk, Done, Epoch, Folder, Inventory, Job, JobRunner, NoDisk, Seat, StallDetector, Standing, is_full,
-    measure_write_speed, sweep,
+    measure_write_speed,
 };
 
 use super::fixtures::Fixtures;
@@ -40,8 +40,29 @@ enum Task {
 pub struct Legacy {
     /// What the machine's own ledger said after the last job.
     seat: Option<Seat>,
-    /// It has the files open, and could not put them back, since the folder's claim had gone.
-    stranded: Option<JobRunner>,
+    /// It has the files open.
+    runner: Option<JobRunner>,
+    /// It could not put them back, since the folder's claim had gone.
+    is_stranded: bool,
+}
+
+impl Legacy {
+    fn take(Fixtures { site, legacy, .. }: &Fixtures) -> Self {
+        let mut legacy = legacy.lock().map(|mut legacy| std::mem::take(&mut *legacy)).unwrap_or_default();
+        // Whoever removes the folder itself means the job to lose it.
+        legacy.runner.take_if(|_| site.dir.as_ref().is_none_or(|dir| !Folder::path_of(dir, site.machine).is_dir()));
+        legacy
+    }
+
+    /// Call when no agent follows. A cleaner may have emptied the folder just before the end.
+    pub fn put_back(fixtures: &Fixtures) -> io::Result<()> {
+        let (site, is_stranded) = (&fixtures.site, fixtures.legacy.lock().is_ok_and(|legacy| legacy.is_stranded));
+        let Some(dir) = site.dir.as_deref().filter(|_| is_stranded) else { return Ok(()) };
+        let _watch = DiskWatch::over(Some(dir), site.launch.timeout);
+        let Some(mut runner) = Self::take(fixtures).runner else { return Ok(()) };
+        let lock = lock::parts(dir, site.machine, site.hosts.len() as u16)?;
+        runner.refill(&Folder::new(lock.disk(), dir, site.machine, site.launch.identity)).map(drop)
+    }
 }
 
 pub struct DiskThread {
@@ -71,11 +92,7 @@ impl DiskThread {
         let (site, outbox) = (&fixtures.site, fixtures.outbox.clone());
         let _watch = DiskWatch::over(site.dir.as_deref(), site.launch.timeout);
         let host = site.hosts[usize::from(site.machine)].clone();
-        // Whoever removes the folder itself means the job to lose it.
-        let is_folder_there = |_: &_| site.dir.as_ref().is_some_and(|dir| Folder::path_of(dir, site.machine).is_dir());
-        let Legacy { seat, stranded } =
-            fixtures.legacy.lock().map(|mut legacy| std::mem::take(&mut *legacy)).unwrap_or_default();
-        let stranded = stranded.filter(is_folder_there);
+        let Legacy { seat, runner: mut last_runner, is_stranded } = Legacy::take(fixtures);
         let turn = renumber::take_turn(site);
         let renumbered = renumber::reclaim_folder(site, turn.is_some())?;
         let lock =
@@ -84,7 +101,7 @@ impl DiskThread {
         let disk = lock.as_ref().map_or(Arc::new(NoDisk) as Arc<dyn Disk>, Lock::disk);
         let folder =
             Folder::new(disk, site.dir.as_deref().unwrap_or(Path::new("")), site.machine, site.launch.identity);
-        let refilled = stranded.and_then(|runner| match runner.refill(&folder) {
+        let refilled = last_runner.as_mut().filter(|_| is_stranded).and_then(|runner| match runner.refill(&folder) {
             Ok(is_refilled) => {
                 is_refilled.then(|| format!("{} was emptied, and has been put back", folder.path.display()))
             }
@@ -92,9 +109,10 @@ impl DiskThread {
         });
         let (mut runner, damage) =
             JobRunner::open(folder.clone(), site.machine, site.hosts.len() as u16, fixtures.written_bytes.clone())?;
+        last_runner.into_iter().for_each(|last| runner.take_files_of(last));
         // A launch that was killed could not free what had filled the disk.
         if lock.as_ref().is_some_and(Lock::is_cramped) {
-            sweep(&folder)?;
+            runner.sweep()?;
         }
         if site.has_committed {
             runner.expect_history();
@@ -201,14 +219,14 @@ impl Worker {
         let checked = self.check_files();
         // After a full disk, the next launch might have no room even for its claim.
         if checked.is_ok() && self.folder.calls.has_found_disk_full() {
-            let _ = sweep(&self.folder);
+            let _ = self.runner.sweep();
         }
         self.folder.calls.close_files();
         let is_stranded = checked.is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
-        Legacy { seat: self.seat, stranded: is_stranded.then_some(self.runner) }
+        Legacy { seat: self.seat, runner: Some(self.runner), is_stranded }
     }
 
-    /// Fails if a file was deleted or is damaged. Any other error is left for the next commit to meet.
+    /// Fails if a file cannot be put back or is damaged. Any other error is left for the next commit to meet.
     fn check_files(&mut self) -> io::Result<()> {
         let mut deadline = None;
         while let Some(Err(error)) = self.free_bytes.is_some().then(|| self.runner.check_all_files()) {
@@ -255,14 +273,9 @@ impl Worker {
             self.runner.look_after()?;
             self.folder.calls.close_files();
             if self.free_bytes.is_some() && Instant::now() >= self.next_look {
-                match self.runner.watch_files() {
-                    Ok(false) => {}
-                    Ok(true) => {
-                        (self.tell)(format!("files were removed from {}, and are put back", self.folder.path.display()))
-                    }
-                    Err(_) => self.check_files()?,
-                }
+                self.check_files()?;
             }
+            self.runner.take_notices().into_iter().for_each(&self.tell);
             self.look_at_space();
         }
     }

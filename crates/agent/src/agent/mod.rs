@@ -90,6 +90,10 @@ fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<FromLauncher
                 Err(error) => break cannot_start(&fixtures.site.hosts[usize::from(fixtures.site.machine)], &error),
             }
         };
+        if let Err(error) = disk_thread::Legacy::put_back(&fixtures) {
+            let notice = format!("files of the last commit were removed, and cannot be put back: {error}");
+            let _ = fixtures.outbox.send(ToLauncher::Event(crate::Event::LocalNotice(notice)));
+        }
         // Ranks that another launcher has started may still wait at a listener that no attempt has opened.
         if let (Some(listener), Err(error), site) = (fixtures.listeners.ranks, &ending.verdict, &fixtures.site) {
             let ranks = site.placed.iter().flatten().filter(|machine| **machine == site.machine).count();

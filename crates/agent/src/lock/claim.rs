@@ -48,6 +48,10 @@ fn remove(path: &Path) -> io::Result<()> {
     removed.or_else(|error| if is_gone(&error) { Ok(()) } else { Err(at(path)(error)) })
 }
 
+pub fn may_be_in(folder: &Path) -> bool {
+    claims_in(&[folder.into()], false).map_or(true, |claims| !claims.is_empty())
+}
+
 pub fn is_any_alive(folders: &[PathBuf], is_local: bool) -> bool {
     let mut claims = claims_in(folders, is_local).unwrap_or_default();
     find_living(&mut claims, Duration::ZERO, 3 * LEASE_BEAT).is_some()

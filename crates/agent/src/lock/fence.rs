@@ -72,12 +72,12 @@ impl Disk for FencedDisk {
 
     fn create(&self, path: &Path) -> io::Result<Box<dyn DiskFile>> {
         self.check_beside(path)?;
-        RealDisk.create(path)
+        RealDisk.create(path).inspect(|_| self.tenure.note_new_file(path))
     }
 
     fn create_new(&self, path: &Path) -> io::Result<Box<dyn DiskFile>> {
         self.check_beside(path)?;
-        RealDisk.create_new(path)
+        RealDisk.create_new(path).inspect(|_| self.tenure.note_new_file(path))
     }
 
     fn open(&self, path: &Path, writable: bool) -> io::Result<Box<dyn DiskFile>> {
@@ -94,6 +94,7 @@ impl Disk for FencedDisk {
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
         self.check_beside(to)?;
         RealDisk.rename(from, to)?;
+        self.tenure.note_new_file(to);
         // A ledger that was replaced whole, as one with a bad sector is, need not be read again.
         if to.ends_with(LEDGER) {
             self.renewed().insert(to.into());

@@ -7,14 +7,14 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Instant;
 
 use hashferry_control::random_bytes;
-use hashferry_store::{DiskFile, at, is_full};
+use hashferry_store::{DiskFile, LEDGER, at, is_full};
 
 use super::claim::{self, is_gone};
 use super::file::LOCK;
@@ -40,6 +40,8 @@ pub struct Tenure {
     /// In this folder, and then in those that it inherits.
     claims: Vec<PathBuf>,
     lock: Option<File>,
+    /// The last that this launch has found or made.
+    ledger: Mutex<Option<File>>,
     is_over: AtomicBool,
 }
 
@@ -54,6 +56,7 @@ impl Lease {
             may_have_old_writer: (!is_local).into(),
             claims: held.iter().map(|folder| claim::name_in(folder, nonce, is_local)).collect::<io::Result<_>>()?,
             lock: File::open(own.join(LOCK)).ok(),
+            ledger: Mutex::default(),
             is_over: false.into(),
         });
         let (beating, dropped) = channel();
@@ -79,6 +82,7 @@ impl Lease {
         })?;
         let has_broken_any = claim::clear(&[&held, unheld].concat(), &lease.tenure.claims, is_local)?;
         lease.tenure.may_have_old_writer.fetch_or(has_broken_any, SeqCst);
+        lease.tenure.note_new_file(&own.join(LEDGER));
         // Their files go just after a commit, when the disk is fullest, and a bin takes a block.
         inherited.iter().for_each(|folder| drop(fs::create_dir(lease.tenure.bin_in(folder))));
         Ok(lease)
@@ -100,6 +104,20 @@ impl Tenure {
         folder.join(format!("bin.new-{}", self.nonce))
     }
 
+    pub fn note_new_file(&self, path: &Path) {
+        if path.ends_with(LEDGER) && path.parent() == Some(&self.path) {
+            let ledger = File::open(path).ok();
+            *self.ledger.lock().unwrap_or_else(PoisonError::into_inner) = ledger;
+        }
+    }
+
+    /// Tells a successor from a cleaner. It has a claim, and puts a new ledger in place before it changes anything else.
+    fn may_have_successor(&self) -> bool {
+        let (path, own) = (self.path.join(LEDGER), self.ledger.lock().unwrap_or_else(PoisonError::into_inner));
+        let is_own = || own.as_ref().is_some_and(|own| own.is_at(&path).unwrap_or(false));
+        claim::may_be_in(&self.path) || File::open(&path).map_or_else(|error| !is_gone(&error), |_| !is_own())
+    }
+
     /// Succeeds if no other launch has yet been let into `folder`, which is this one or one that it inherits.
     /// If one has, the process ends.
     ///
@@ -119,7 +137,7 @@ impl Tenure {
             match is_gone(&error) {
                 true if !has_lock() => break,
                 _ if began.elapsed() < LEASE_BEAT => std::thread::sleep(LEASE_BEAT / 20),
-                true if self.is_over.load(SeqCst) || *claim != self.claims[0] => break,
+                true if self.is_over.load(SeqCst) || *claim != self.claims[0] || !self.may_have_successor() => break,
                 true => exit_to_resume(&format!("another launch took {} while this one was held up", folder.display())),
                 false => return Err(error),
             }

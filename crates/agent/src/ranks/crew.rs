@@ -43,6 +43,7 @@ pub struct Crew {
     /// `None` if another launcher has started the ranks.
     pub(super) spawner: Option<Arc<Spawner>>,
     output: Option<Arc<Output>>,
+    held_votes: u64,
     teardown: Teardown,
 }
 
@@ -78,7 +79,15 @@ impl Crew {
             _presence,
         });
         let rank_io = rank_io::start(shared.io_threads as usize)?;
-        Ok(Self { shared, rank_listener, rank_io, spawner: None, output: None, teardown: Teardown(teardown) })
+        Ok(Self {
+            shared,
+            rank_listener,
+            rank_io,
+            spawner: None,
+            output: None,
+            held_votes: 0,
+            teardown: Teardown(teardown),
+        })
     }
 
     /// Starts the ranks, once the last crew has given back its memory and descriptors.
@@ -191,6 +200,13 @@ impl Crew {
     pub fn committed(&self, safe_point: u64) {
         self.shared.board.show_committed(safe_point);
         self.call(Call::Committed(safe_point));
+    }
+
+    /// Does so each time that the store has held back a vote.
+    pub fn ask_for_lost_streams(&mut self, held_votes: u64) {
+        if std::mem::replace(&mut self.held_votes, held_votes) < held_votes {
+            self.call(Call::AskForLostStreams);
+        }
     }
 
     pub fn end_roll_call(&self) {

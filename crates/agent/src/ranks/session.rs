@@ -1,5 +1,7 @@
 //! The agent's end of one rank's socket.
 
+mod mending;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
@@ -12,6 +14,7 @@ use hashferry_protocol::Entry;
 use hashferry_store::{BLOCK_BYTES, CutWriter, Extent, Kind, Plot, Store, extend_annex, misuse};
 use mio::net::UnixStream;
 
+use self::mending::Mending;
 use super::rank_listener;
 use super::shared::{News, Shared};
 use crate::bounds::{MAX_HELLO_BYTES, MAX_PENDING_CUTS, PENDING_DISK_PARTS};
@@ -44,6 +47,7 @@ pub enum Call {
     /// An encoded request or the end of a roll call, for the rank that waits for it.
     Request(Arc<[u8]>),
     Committed(u64),
+    AskForLostStreams,
     /// The job's whole list, at its end.
     Conclude(Arc<[Entry]>),
     Abort(String),
@@ -75,7 +79,8 @@ pub struct Session {
     uncommitted: VecDeque<(u64, bool, u64)>,
     uncommitted_bytes: u64,
     /// What its cuts of this attempt have written of the job's list.
-    annex_bytes: u64,
+    annex: Vec<u8>,
+    mending: Mending,
     code: RankCode,
     /// Takes its reports until it is ready for the first time.
     preview: Option<Arc<Check>>,
@@ -100,7 +105,8 @@ impl Session {
             plots: BTreeMap::new(),
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
-            annex_bytes: 0,
+            annex: Vec::new(),
+            mending: Mending::default(),
             code: RankCode::default(),
             preview: None,
             wants_request: false,
@@ -145,6 +151,7 @@ impl Session {
                 let awaited = self.uncommitted.drain(..count).filter(|(_, is_awaited, _)| *is_awaited).count();
                 (0..awaited).for_each(|_| self.say(&ToRank::Committed));
             }
+            Call::AskForLostStreams => self.ask_for_lost_streams(),
             Call::Conclude(list) => {
                 self.terms.iter().flat_map(|terms| &terms.check).for_each(|check| check.conclude(list))
             }
@@ -156,7 +163,8 @@ impl Session {
     /// Whether its next cut must wait for a commit.
     fn is_held_back(&self) -> bool {
         let disk_bytes = self.terms.as_ref().map_or(u64::MAX, |terms| terms.welcome.disk_bytes);
-        self.uncommitted.len() >= MAX_PENDING_CUTS || self.uncommitted_bytes > disk_bytes / PENDING_DISK_PARTS
+        !self.mending.is_due()
+            && (self.uncommitted.len() >= MAX_PENDING_CUTS || self.uncommitted_bytes > disk_bytes / PENDING_DISK_PARTS)
     }
 
     /// The safe point that must be committed before it is served again, or 0.
@@ -327,14 +335,19 @@ impl Session {
                 self.shared.last_cut.fetch_max(safe_point, Relaxed);
                 self.shared.cut_bytes.fetch_add(bytes, Relaxed);
                 if !annex.is_empty() {
-                    extend_annex(&mut cut, self.annex_bytes, &annex);
-                    self.annex_bytes += annex.len() as u64;
+                    extend_annex(&mut cut, self.annex.len() as u64, &annex);
+                    self.annex.extend(&annex);
                 }
                 let mut writer = new_writer(terms.store.clone(), rank, cut);
                 writer.write(&annex)?;
                 self.cut = Some((writer, Instant::now()));
                 return Ok(());
             }
+            (ToAgent::CheckNextCut, _) => {
+                self.mending.check_next_cut();
+                return Ok(());
+            }
+            (ToAgent::Mend(edits), Some(terms)) => return self.begin_mend(rank, edits, terms.store.clone()),
             (ToAgent::Read { inherited_rank, stream, range }, Some(terms)) => {
                 let extents = terms.store.locate(
                     inherited_rank.unwrap_or(rank),
@@ -449,7 +462,7 @@ impl Session {
                 check.take_notice().into_iter().for_each(|notice| self.shared.tell(post, News::Notice(notice)));
             }
             ToAgent::Cut(cut) | ToAgent::LocalSave(cut) => {
-                return check.annex(self.shared.ranks[post], cut.safe_point, self.annex_bytes);
+                return check.annex(self.shared.ranks[post], cut.safe_point, self.annex.len() as u64);
             }
             ToAgent::Done(_) => check.note_done()?,
             ToAgent::Failed(_) => check.check_stdin()?,
@@ -467,14 +480,18 @@ impl Session {
         Ok(std::mem::take(&mut self.parts))
     }
 
-    fn finish_cut(&self, writer: CutWriter) -> io::Result<()> {
-        let (parcel, terms) = (writer.finish(), self.terms.as_ref().expect("cuts follow the welcome"));
-        let (rank, shipper) =
-            (parcel.rank, terms.shipper.as_ref().filter(|_| !matches!(parcel.kind, Kind::Deposit(_))));
+    fn finish_cut(&mut self, writer: CutWriter) -> io::Result<()> {
+        let (parcel, terms) = (writer.finish(), self.terms.clone().expect("cuts follow the welcome"));
+        let (rank, is_deposit) = (parcel.rank, matches!(parcel.kind, Kind::Deposit(_)));
+        self.mending.note(&terms.store, &parcel)?;
         if terms.store.add_cut(terms.store.epoch, parcel)? {
             self.shared.tell(0, News::CutsAreReady);
         }
-        shipper.into_iter().for_each(|shipper| shipper.push(terms.store.second_copy(rank)));
+        match &terms.shipper {
+            _ if is_deposit => {}
+            Some(shipper) => shipper.push(terms.store.second_copy(rank)),
+            None => self.ask_for_lost_streams(),
+        }
         Ok(())
     }
 

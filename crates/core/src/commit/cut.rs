@@ -2,13 +2,14 @@
 
 use std::time::{Duration, Instant};
 
-use hashferry_control::{Cut, Edit, Level, Order, Post, ToAgent, ToRank};
+use hashferry_control::{Cut, Edit, Level, Order, Post, ToAgent};
 use zerocopy::IntoBytes;
 
 use super::blocks::{self, Piece};
 use super::by_stream::ByStream;
 use super::contents::Contents;
 use super::image::{Counters, Stored, WorldImage};
+use super::mend::{self, OwnStreams};
 use super::rehearsal::DescribePlace;
 use super::save::{Producer, Region};
 use super::{Commits, Fields, LAYERS_STREAM, PEAK_STREAM, RESULT_STREAM, Save, WORLD_STREAM, region_name};
@@ -189,7 +190,7 @@ impl SafePoint<'_> {
         }
         let journal = &self.rounds.links.journal;
         let piece = (0..self.commits.streams.length(JOURNAL_STREAM), journal.recorded().unwrap_or_default());
-        self.commits.send(self.rounds.round, &[(JOURNAL_STREAM, vec![piece])], &Save::default(), false)?;
+        self.commits.send(self.rounds.round, &[(JOURNAL_STREAM, vec![piece])], &Save::default(), &[], false)?;
         self.restart_journal();
         Ok(false)
     }
@@ -228,7 +229,12 @@ impl SafePoint<'_> {
             self.commits.streams.0.iter().map(|(stream, _)| stream).filter(is_unnamed).cloned().collect();
         changes.extend(dropped.iter().map(|stream| (stream.as_str(), vec![(0..0, &[][..])])));
 
-        self.commits.send(self.rounds.round, &changes, &save, is_awaited)?;
+        let own = [
+            (WORLD_STREAM, &world[..]),
+            (LAYERS_STREAM, self.layers.arena.whole_image()),
+            (PEAK_STREAM, peak.as_bytes()),
+        ];
+        self.commits.send(self.rounds.round, &changes, &save, &own, is_awaited)?;
         self.commits.image_time = Instant::now();
         let written_bytes: usize = changes.iter().flat_map(|change| &change.1).map(|piece| piece.1.len()).sum();
         let written_bytes = written_bytes + shelved_bytes as usize;
@@ -362,7 +368,14 @@ impl Commits {
         changes.len() == self.regions.0.len() && changes.iter().all(is_kept_whole)
     }
 
-    fn send(&mut self, round: u64, changes: &[Change<'_>], save: &Save<'_>, awaited: bool) -> Result<()> {
+    fn send(
+        &mut self,
+        round: u64,
+        changes: &[Change<'_>],
+        save: &Save<'_>,
+        own: &OwnStreams<'_>,
+        awaited: bool,
+    ) -> Result<()> {
         let (mut edits, mut raw) = (Vec::new(), Vec::new());
         for (stream, pieces) in changes {
             let (old_len, mut len) = (self.streams.length(stream), 0);
@@ -399,12 +412,16 @@ impl Commits {
             self.last_commit_safe_point = self.safe_point;
             ToAgent::Cut(cut)
         };
+        let is_answered = match (&mut self.checks, &self.agent) {
+            (Some(checks), Some(agent)) if !awaited && !own.is_empty() => checks.ask(agent, self.obeyed_order)?,
+            _ => awaited,
+        };
         self.agent().tell_at_length(&message, &raw, &mut |write| {
             producers.iter().try_for_each(|&(len, produce)| write_exactly(len, produce, write))?;
             shelves.iter().try_for_each(|(edit, shelf)| shelf.copy_from(edit.keep.end, write))
         })?;
-        if awaited {
-            self.agent().expect(&ToRank::Committed)?;
+        if is_answered {
+            mend::see_through(self.agent(), save, &[own, &[(RESULT_STREAM, self.held_result())]].concat())?;
         }
         self.exposure.note_cut(self.safe_point);
         self.rest();
@@ -418,7 +435,7 @@ pub(crate) fn meet_for_commit(rounds: &mut Rounds) -> Result<()> {
 }
 
 /// A wrong length would shift all regions that follow.
-fn write_exactly(len: usize, produce: &Producer<'_>, write: Writer<'_>) -> Result<()> {
+pub(super) fn write_exactly(len: usize, produce: &Producer<'_>, write: Writer<'_>) -> Result<()> {
     let mut written = 0;
     produce(&mut |piece| {
         written += piece.len();

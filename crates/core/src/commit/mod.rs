@@ -15,6 +15,7 @@ mod inherit;
 mod kept;
 mod lazy;
 mod leash;
+mod mend;
 mod peak;
 mod readable;
 mod rehearsal;
@@ -39,6 +40,7 @@ use self::forecast::Forecasts;
 use self::image::Stored;
 pub use self::lazy::LazyArray;
 use self::leash::Leash;
+use self::mend::Checks;
 use self::peak::Peak;
 use self::readable::Reader;
 pub use self::rehearsal::REHEARSAL_FILES;
@@ -109,6 +111,8 @@ pub struct Commits {
     /// That of a cut at this safe point, unless the rank awaits it.
     level: Level,
     exposure: Exposure,
+    /// If its cuts have no second copy.
+    checks: Option<Checks>,
     /// If commits are on.
     depot: Option<Arc<Depot>>,
     forecasts: Forecasts,
@@ -185,6 +189,7 @@ impl Commits {
             most_cut_bytes: None,
             level: Level::Commit,
             exposure: Exposure::default(),
+            checks: welcome.is_some_and(|welcome| welcome.is_only_copy).then(Checks::default),
             forecasts: Forecasts::new(),
             join_time: Instant::now(),
             streams: ByStream(resume.map_or_else(Vec::new, |resume| resume.streams.clone())),

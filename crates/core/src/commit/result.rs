@@ -189,6 +189,11 @@ impl Commits {
         Some(bytes[std::mem::replace(saved_bytes, bytes.len())..].to_vec())
     }
 
+    /// Empty if it has not been read back.
+    pub(super) fn held_result(&self) -> &[u8] {
+        if let Publication::Held(published) = &self.publication { &published.bytes } else { &[] }
+    }
+
     /// What the result's stream consists of in that image.
     pub(super) fn result_piece<'a>(&self, unsaved: Option<&'a [u8]>) -> Piece<'a> {
         let unsaved = unsaved.unwrap_or_default();

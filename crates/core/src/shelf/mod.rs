@@ -258,6 +258,11 @@ impl Shelf {
         self.stock.lock().stream.as_ref().map(|stream| stream.edit(self.bytes() - stream.bytes))
     }
 
+    /// Whether that is its stream, and no byte of it is only on the disk.
+    pub(crate) fn has_in_memory(&self, stream: &str) -> bool {
+        self.unsaved().is_some_and(|edit| edit.stream == stream) && self.stock.lock().is_in_memory()
+    }
+
     pub(crate) fn mark_saved(&self) {
         self.stock.lock().stream.iter_mut().for_each(|stream| stream.bytes = self.bytes());
     }

@@ -500,6 +500,10 @@ impl Stock {
         Ok(room)
     }
 
+    pub fn is_in_memory(&self) -> bool {
+        self.volumes.iter().all(|volume| volume.memory.is_some())
+    }
+
     /// The error for a string that starts here, and fails its checksum.
     pub fn damage_at(&self, at: u64) -> Error {
         let on_disk = self.volumes.get(self.volumes_of(at..at).start).filter(|volume| volume.is_in_file);

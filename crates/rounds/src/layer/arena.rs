@@ -123,6 +123,11 @@ impl Arena {
         (self.handles.clone(), self.saved.clone(), &self.bytes[(self.saved.end - self.saved.start) as usize..])
     }
 
+    /// All of its records, as an image holds them.
+    pub fn whole_image(&self) -> &[u8] {
+        &self.bytes
+    }
+
     /// What its records take in an image.
     pub fn image_bytes(&self) -> usize {
         self.bytes.len()

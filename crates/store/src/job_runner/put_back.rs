@@ -1,26 +1,98 @@
 //! Puts back the files that recovery reads, if they are removed under a running job. It has each open, or has its content.
 
+use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
 use super::JobRunner;
-use crate::disk::Folder;
+use crate::disk::{Folder, INDEX};
+use crate::garbage;
+use crate::index::IndexWriter;
+use crate::inventory::Inventory;
+use crate::ledger::Ledger;
 use crate::provisional::{LOCAL_SAVE, PROVISIONAL};
 use crate::recap::{self, RECAP};
+use crate::segment::{Segment, Streams};
 use crate::tenure::Seat;
 
+/// The files that stay open between two attempts, until the next one's store has its own.
+#[derive(Default)]
+pub(super) struct Held {
+    pub segments: Vec<Arc<Segment>>,
+    index: Option<IndexWriter>,
+}
+
+impl Held {
+    pub fn keep_only(&mut self, surveyed: &Inventory) {
+        let extents = surveyed.parts.values().flat_map(Streams::values).flatten();
+        let segments: BTreeMap<_, _> = extents.map(|extent| (extent.segment.id, &extent.segment)).collect();
+        self.segments = segments.into_values().cloned().collect();
+    }
+}
+
 impl JobRunner {
-    /// Like [`check_files`](Self::check_files), but first puts back the small files, which ends no attempt.
+    /// Like [`check_files`](Self::check_files), but first puts back the small files.
     pub fn check_all_files(&mut self) -> io::Result<()> {
         let small = self.put_back_small_files();
         self.check_files().and(small)
     }
 
-    /// Puts back what is missing, and returns whether any data were. The attempt goes on until its next commit, since a restart
-    /// closes the other files, and a cleaner may still be at work.
-    pub fn watch_files(&mut self) -> io::Result<bool> {
-        self.put_back_small_files()?;
-        let Some((store, Some(index))) = &self.store else { return Ok(false) };
-        store.make_stand_ins(index)
+    /// Puts back the index and the data files if they have lost their names, as to a cleaner. Fails if data are lost that the
+    /// ranks will not be asked for.
+    pub fn check_files(&mut self) -> io::Result<()> {
+        self.put_back_data()?;
+        let Some((store, Some(index))) = &self.store else { return Ok(()) };
+        self.notices.extend(store.follow_losses()?);
+        index.file.look_for_loss()?;
+        let Some(loss) = index.file.loss() else { return Ok(()) };
+        self.checkpoint().map(|()| self.notices.push(format!("{loss}; it has been put back")))
+    }
+
+    pub fn take_notices(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.notices)
+    }
+
+    /// Tries every file. Returns whether any has been put back, or the first error.
+    pub(super) fn put_back_data(&mut self) -> io::Result<bool> {
+        let (store, index) = self.store.as_ref().map(|(store, index)| (store, index.as_ref())).unzip();
+        let (segments, is_sealed) = (store.map(|store| store.segments()), index.flatten().is_some());
+        let files = segments.iter().flatten().chain(&self.held.segments).map(|segment| &segment.file);
+        let files = files.chain(index.flatten().or(self.held.index.as_ref()).map(|index| &index.file));
+        let mut outcome = Ok(false);
+        for file in files {
+            // Between attempts, another file of that name is for the survey to judge.
+            let put_back = || Ok((is_sealed || self.folder.lacks(&file.name())?) && self.folder.put_back(file)?);
+            let done: io::Result<bool> = put_back();
+            outcome = outcome.and_then(|is_any| Ok(done? | is_any));
+        }
+        if matches!(outcome, Ok(true)) {
+            self.notices.push(format!("what was removed from {} has been put back", self.folder.path.display()));
+        }
+        outcome
+    }
+
+    pub(super) fn close_store(&mut self) {
+        if let Some((store, index)) = self.store.take() {
+            store.close();
+            self.held = Held { segments: store.segments(), index: index.or(self.held.index.take()) };
+        }
+    }
+
+    /// Goes on holding the files of this process's last runner, unless another launch has had the folder since.
+    pub fn take_files_of(&mut self, mut old: Self) {
+        if (&old.folder.path, old.ledger.promised) == (&self.folder.path, self.ledger.promised) {
+            old.close_store();
+            self.held = old.held;
+        }
+    }
+
+    /// Ends the attempt, and frees what it has left.
+    pub fn sweep(&mut self) -> io::Result<()> {
+        self.close_store();
+        let had_name: Vec<_> = self.held.segments.iter().map(|one| one.file.has_name().unwrap_or(true)).collect();
+        let (swept, mut had_name) = (garbage::sweep(&self.folder), had_name.into_iter());
+        self.held.segments.retain(|one| had_name.next() == Some(false) || one.file.has_name().unwrap_or(true));
+        swept
     }
 
     fn put_back_small_files(&mut self) -> io::Result<()> {
@@ -41,16 +113,21 @@ impl JobRunner {
         self.ledger.put_back(&self.folder)
     }
 
-    /// Fills its folder again, if that has been emptied. The agent's claim went with the rest, so it must have taken the folder anew.
-    /// Returns whether it has.
-    pub fn refill(mut self, folder: &Folder) -> io::Result<bool> {
-        let Some((store, Some(index))) = &self.store else { return Ok(false) };
-        if folder.has_history()? {
-            return Ok(false);
+    /// Fills its folder again, if that has lost files and the agent's claim with them. The agent must have taken the folder anew.
+    /// Returns whether it has: nothing is put back beside another launch's ledger or index.
+    pub fn refill(&mut self, folder: &Folder) -> io::Result<bool> {
+        self.close_store();
+        let Some(index) = &self.held.index else { return Ok(false) };
+        let is_still_ours = match Ledger::read(folder, &mut Vec::new())? {
+            Some(ledger) => ledger.promised == self.ledger.promised,
+            None => folder.lacks(INDEX)? || index.file.has_name()?,
+        };
+        if is_still_ours {
+            self.folder = folder.clone();
+            self.put_back_data()?;
+            self.put_back_small_files()?;
         }
-        store.put_back_files(index, folder)?;
-        self.folder = folder.clone();
-        self.put_back_small_files().map(|()| true)
+        Ok(is_still_ours)
     }
 
     /// Takes what this process knew of its folder before its agent started afresh. A ledger that is no older has not gone back.

@@ -55,10 +55,29 @@ fn no_restart_closes_the_files_that_a_slow_cleaner_has_yet_to_take() {
         fs::remove_file(&file).unwrap();
         run.wait_for("the file", |_| file.exists().then_some(()));
     }
-    assert!(!run.stderr().contains("restart"), "{}", run.stderr());
     grow(&mut run, 2);
+    assert!(!run.stderr().contains("restart"), "{}", run.stderr());
     run.crash();
     assert_eq!(scratch.start(SERVE).next_json()["grown_steps"], 2);
+}
+
+#[test]
+fn a_cleaner_that_takes_the_claims_too_costs_no_commit() {
+    // The machines, the file that stays, and whether a stop follows at once.
+    for (machines, spared, stops) in [(3, "none", false), (1, "none", true), (1, "lock", false), (1, "index", true)] {
+        let (scratch, options) = (Scratch::new(), format!("--machines {machines}"));
+        let mut run = serve(&scratch, &options);
+        let all = (0..machines).flat_map(|machine| files(scratch.path(&format!("state/machine-{machine}")), ""));
+        all.filter(|file| !file.ends_with(spared)).for_each(|file| drop(fs::remove_file(file)));
+        if !stops {
+            run.wait_for_log("put back");
+            grow(&mut run, 2);
+        }
+        run.launcher().signal(Signal::TERM);
+        run.wait_for("the end", |run| run.processes().is_empty().then_some(()));
+        let steps = scratch.start(&format!("{SERVE} {options}")).next_json()["grown_steps"].take();
+        assert_eq!(steps, 2 - u64::from(stops), "{machines} {spared}");
+    }
 }
 
 #[test]
@@ -106,34 +125,96 @@ fn no_commit_rests_on_a_file_that_was_cut_short() {
     scratch.run(&command).expect(0, &[]);
 }
 
+fn cut_short(scratch: &Scratch, start: &str) {
+    let cut = |file| drop(fs::OpenOptions::new().write(true).truncate(true).open(file));
+    files(scratch.path("state/machine-0"), start).into_iter().for_each(cut);
+}
+
 #[test]
-#[should_panic = "the last commit cannot be recovered"]
-fn known_issue_ranks_save_again_what_an_only_copy_has_lost() {
-    let program = solver("cleaners::known_issue_ranks_save_again_what_an_only_copy_has_lost", keep_three_streams);
+fn ranks_save_again_what_an_only_copy_has_lost() {
+    let program = solver("cleaners::ranks_save_again_what_an_only_copy_has_lost", keep_three_streams);
+    for (options, is_noticed_first) in [("", true), ("", false), ("--machines 2 --shared-storage", false)] {
+        let (scratch, command) = (Scratch::new(), format!("run -n 2 --max-restarts 0 {options} --dir state {program}"));
+        let mut run = scratch.start(&command);
+        run.wait_for("a commit", |_| scratch.path("committed").exists().then_some(()));
+        ["data-", "index"].into_iter().for_each(|start| cut_short(&scratch, start));
+        run.wait_for_log(if is_noticed_first { "cut short" } else { "" });
+        scratch.write("go", "");
+        run.wait_for("another", |_| fs::read_to_string(scratch.path("committed")).ok().filter(|step| **step > *"0"));
+        run.crash();
+        scratch.write("end", "");
+        scratch.run(&command).expect(0, &[]);
+    }
+}
+
+/// Has layers and a table in its first commit, and then only passes safe points, until it is resumed.
+fn pass_safe_points(world: &mut hashferry::World) -> hashferry::Result<()> {
+    let table = vec![7u8; 1 << 20];
+    if world.is_resumed() {
+        assert!(world.restore::<u8>("table")?[..] == table);
+        return Ok(());
+    }
+    retain_layers(world, 4)?;
+    world.commit(|save| _ = save.rewrite("table", &table))?;
+    fs::write("committed", "")?;
+    loop {
+        world.barrier()?;
+        world.safe_point(|save| _ = save.rewrite("table", &table))?;
+        std::thread::sleep(std::time::Duration::from_millis(5));
+    }
+}
+
+#[test]
+fn a_stop_saves_again_what_an_only_copy_has_just_lost() {
+    let program = solver("cleaners::a_stop_saves_again_what_an_only_copy_has_just_lost", pass_safe_points);
+    for pace in ["", "--commit-every 1"] {
+        let (scratch, command) = (Scratch::new(), format!("run -n 2 {pace} --dir state {program}"));
+        let mut run = scratch.start(&command);
+        run.wait_for("a commit", |_| scratch.path("committed").exists().then_some(()));
+        cut_short(&scratch, "data-");
+        run.launcher().signal(Signal::TERM);
+        run.finish().expect(75, &[]);
+        scratch.run(&command).expect(0, &[]);
+    }
+}
+
+#[test]
+fn a_served_job_saves_again_what_its_only_copy_has_lost() {
     let scratch = Scratch::new();
-    let mut run = scratch.start(&format!("run -n 2 --dir state {program}"));
-    run.wait_for("a commit", |_| scratch.path("committed").exists().then_some(()));
-    files(scratch.path("state/machine-0"), "data-").into_iter().for_each(|file| fs::write(file, "").unwrap());
-    run.wait_for_log("cut short");
-    ["end", "go"].into_iter().for_each(|name| scratch.write(name, ""));
-    run.finish().expect(0, &[]);
+    let mut run = serve(&scratch, "--max-restarts 0");
+    cut_short(&scratch, "data-");
+    grow(&mut run, 2);
+    run.crash();
+    assert_eq!(scratch.start(SERVE).next_json()["grown_steps"], 2);
 }
 
 #[test]
 #[should_panic = "the last commit cannot be recovered"]
-fn known_issue_files_that_are_deleted_within_a_restart_are_put_back() {
+fn known_issue_a_job_that_waits_saves_again_what_its_only_copy_has_lost() {
+    let scratch = Scratch::new();
+    let mut run = serve(&scratch, "");
+    cut_short(&scratch, "data-");
+    run.wait_for_log("cut short");
+    run.launcher().signal(Signal::TERM);
+    run.wait_for("the end", |run| run.processes().is_empty().then_some(()));
+    scratch.run(SERVE).expect(0, &[]);
+}
+
+#[test]
+fn files_that_are_deleted_within_a_restart_are_put_back() {
     while fs::exists("ranks-wait").unwrap() {
         std::thread::sleep(std::time::Duration::from_millis(5));
     }
-    let program =
-        solver("cleaners::known_issue_files_that_are_deleted_within_a_restart_are_put_back", keep_three_streams);
+    let program = solver("cleaners::files_that_are_deleted_within_a_restart_are_put_back", keep_three_streams);
     let scratch = Scratch::new();
     let mut run = scratch.start(&format!("run -n 2 --dir state {program}"));
     run.wait_for("a commit", |_| scratch.path("committed").exists().then_some(()));
-    fs::remove_file(scratch.path("state/machine-0/index")).unwrap();
     ["ranks-wait", "go"].into_iter().for_each(|name| scratch.write(name, ""));
+    // Without its claim, the agent starts afresh.
+    files(scratch.path("state/machine-0"), "").into_iter().for_each(|file| drop(fs::remove_file(file)));
     run.wait_for_log("restart 1");
-    files(scratch.path("state/machine-0"), "data-").into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    let deleted = ["data-", "index"].into_iter().flat_map(|start| files(scratch.path("state/machine-0"), start));
+    assert!(deleted.map(|file| fs::remove_file(file).unwrap()).count() > 1);
     fs::rename(scratch.path("ranks-wait"), scratch.path("end")).unwrap();
     run.finish().expect(0, &[]);
 }

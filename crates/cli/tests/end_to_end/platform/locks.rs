@@ -38,15 +38,22 @@ fn claims(scratch: &Scratch) -> Vec<std::path::PathBuf> {
 
 #[test]
 fn a_launch_that_lost_its_lease_while_it_was_held_up_stops() {
-    let scratch = Scratch::new();
-    let mut run = start(&scratch, libc::ENOSYS, SERVER);
-    run.next_json();
-    run.launcher().signal(Signal::STOP);
-    // As a launch on another host does, once they have been silent for a whole lease.
-    claims(&scratch).into_iter().for_each(|claim| std::fs::remove_file(claim).unwrap());
-    run.launcher().signal(Signal::CONT);
-    run.wait_for_log("another launch took");
-    run.finish().expect(75, &[]);
+    // A successor that still runs, and one that has ended.
+    for trace in ["touch held-by+far+boot+1+1+1+1", "cp ledger new && mv new ledger"] {
+        let scratch = Scratch::new();
+        let mut run = start(&scratch, libc::ENOSYS, SERVER);
+        run.next_json();
+        run.launcher().signal(Signal::STOP);
+        assert!(
+            scratch.program("sh").args(["-c", &format!("cd state/machine-0 && {trace}")]).status().unwrap().success()
+        );
+        // As a launch on another host does, once they have been silent for a whole lease.
+        let own = claims(&scratch).into_iter().filter(|claim| !claim.ends_with("held-by+far+boot+1+1+1+1"));
+        own.for_each(|claim| std::fs::remove_file(claim).unwrap());
+        run.launcher().signal(Signal::CONT);
+        run.wait_for_log("another launch took");
+        run.finish().expect(75, &[]);
+    }
 }
 
 #[test]

@@ -1,0 +1,163 @@
+//! Data files whose bytes go under a running job: cut short, or removed on NFS from another host.
+//!
+//! With a second copy the attempt ends, and the next fetches from there. An only copy is *mended* instead: at its next cut, each
+//! rank hands over again the streams that have bytes in such a file.
+
+use std::io;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Mutex, PoisonError};
+
+use crate::live::{Part, Point, State, Store, misuse};
+use crate::parcel::Parcel;
+use crate::segment::{self, Extent, Streams};
+
+#[derive(Default)]
+pub(super) struct Losses {
+    can_be_mended: AtomicBool,
+    /// How often a vote has been held back for them.
+    held_votes: AtomicU64,
+    /// The ranks that wait to hear whether their cut is whole.
+    waiting_ranks: AtomicU64,
+    /// A cut has been mended since the index was written.
+    is_mended: AtomicBool,
+    /// The log has been told that the last commit is damaged.
+    is_told: AtomicBool,
+    /// The last safe point for whose cuts the files were looked at.
+    looked_at: Mutex<u64>,
+}
+
+fn loss_in(streams: &Streams) -> Option<io::Error> {
+    streams.values().flatten().find_map(|extent| extent.segment.file.loss())
+}
+
+impl Part {
+    /// Its state after so many of the pending cuts.
+    fn after(&self, cuts: usize) -> Streams {
+        let mut streams = self.base.clone();
+        for parcel in self.pending.iter().take(cuts) {
+            segment::apply(&mut streams, parcel.cut.clone(), parcel.appended.clone());
+        }
+        streams
+    }
+}
+
+impl State {
+    fn any_loss(&self) -> Option<io::Error> {
+        self.segments.values().find_map(|segment| segment.file.loss())
+    }
+
+    fn loss_in_commit(&self) -> Option<io::Error> {
+        self.any_loss()?;
+        self.origin.values().chain(self.parts.values().map(Part::committed)).find_map(loss_in)
+    }
+}
+
+impl Store {
+    /// Says that this is the only copy, and that the ranks will be asked for what it loses.
+    pub fn mend_losses(&self) {
+        self.losses.can_be_mended.store(true, SeqCst);
+    }
+
+    /// A count that rises when the ranks which await a commit are to be asked.
+    pub fn held_votes(&self) -> u64 {
+        self.losses.held_votes.load(SeqCst)
+    }
+
+    pub(super) fn has_lost_files(&self) -> io::Result<bool> {
+        self.segments().iter().try_for_each(|segment| segment.file.look_for_loss())?;
+        let mut state = self.state();
+        state.lanes.retain(|_, segment| !segment.file.is_lost());
+        Ok(state.any_loss().is_some())
+    }
+
+    /// Call before adding the cut of a rank that waits to hear whether it is whole. Looks at the files, once for each safe point.
+    pub fn begin_check(&self, safe_point: u64) -> io::Result<()> {
+        self.losses.waiting_ranks.fetch_add(1, SeqCst);
+        let mut last = self.losses.looked_at.lock().unwrap_or_else(PoisonError::into_inner);
+        if *last < safe_point {
+            self.has_lost_files()?;
+            *last = safe_point;
+        }
+        Ok(())
+    }
+
+    pub fn end_check(&self) {
+        self.losses.waiting_ranks.fetch_sub(1, SeqCst);
+    }
+
+    /// Those of a rank's last cut.
+    pub fn lost_streams(&self, rank: u32) -> Vec<String> {
+        let state = self.state();
+        let Some(part) = state.any_loss().and(state.parts.get(&rank)) else { return Vec::new() };
+        let lost = part.after(usize::MAX).into_iter().filter(|(_, extents)| extents.iter().any(Extent::is_lost));
+        lost.map(|(stream, _)| stream).collect()
+    }
+
+    pub(super) fn fail_unless_losses_can_be_mended(&self) -> io::Result<()> {
+        self.state().any_loss().filter(|_| !self.losses.can_be_mended.load(SeqCst)).map_or(Ok(()), Err)
+    }
+
+    /// Looks at the files, and returns a notice if the last commit has become damaged, or whole again.
+    pub(super) fn follow_losses(&self) -> io::Result<Option<String>> {
+        self.has_lost_files()?;
+        self.fail_unless_losses_can_be_mended()?;
+        let loss = self.state().loss_in_commit();
+        Ok((self.losses.is_told.swap(loss.is_some(), SeqCst) != loss.is_some()).then(|| match loss {
+            Some(loss) => {
+                format!("{loss}; the job cannot be resumed until the ranks have saved that again, at their next commit")
+            }
+            None => "what was lost has been saved again".into(),
+        }))
+    }
+
+    /// The points that may be voted for. Ranks that wait at a damaged cut mend it first. Others mend their next.
+    pub(super) fn without_damaged(&self, mut points: Vec<Point>, first_new: usize) -> io::Result<Vec<Point>> {
+        let state = self.state();
+        if state.any_loss().is_none() {
+            return Ok(points);
+        }
+        for place in 0..points.len() {
+            let Some(loss) = state.parts.values().find_map(|part| loss_in(&part.after(place + 1))) else { continue };
+            if points[place].is_awaited || self.losses.waiting_ranks.load(SeqCst) > 0 {
+                self.losses.held_votes.fetch_add(1, SeqCst);
+                points.truncate(place);
+                break;
+            }
+            // A damaged cut must not replace a whole commit.
+            if place >= first_new && state.loss_in_commit().is_none() {
+                return Err(loss);
+            }
+        }
+        Ok(points)
+    }
+
+    /// Whether the index must be written anew before a vote.
+    pub(super) fn take_mended(&self) -> bool {
+        self.losses.is_mended.swap(false, SeqCst)
+    }
+
+    /// Puts whole streams into the rank's last cut. Returns whether that is still to be committed.
+    pub(super) fn mend(&self, state: &mut State, mend: Parcel) -> io::Result<bool> {
+        if mend.cut.edits.iter().any(|edit| !edit.keep.is_empty()) {
+            return Err(misuse(format!("rank {} keeps bytes of a stream that it mends", mend.rank)));
+        }
+        let Some(Parcel { cut, appended, .. }) = state.part(mend.rank)?.pending.back_mut() else { return Ok(false) };
+        let (old, mut end) = (std::mem::take(appended), 0);
+        cut.edits.retain(|edit| {
+            let stays = mend.cut.edits.iter().all(|other| other.stream != edit.stream);
+            end += edit.append_bytes;
+            appended.extend(stays.then(|| segment::slice(&old, end - edit.append_bytes..end)).into_iter().flatten());
+            stays
+        });
+        cut.edits.extend(mend.cut.edits);
+        appended.extend(mend.appended);
+        self.losses.is_mended.store(true, SeqCst);
+        Ok(true)
+    }
+
+    /// The error for a lost stream that its rank no longer has.
+    pub fn lasting_loss(&self, rank: u32) -> io::Error {
+        self.state().any_loss().unwrap_or_else(|| misuse(format!("rank {rank} mends what was not lost")))
+    }
+}
