@@ -11,7 +11,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from hashferry._values import CONSTANTS, PROTOCOL, Pickler
+from hashferry._native import lay_out_set, layout_of_set
+from hashferry._values import CONSTANTS, PROTOCOL, Pickler, dumps
 
 # No program depends on whether two names share one of these.
 _UNCHANGING = (*CONSTANTS, tuple, frozenset, type, FunctionType, BuiltinFunctionType, Enum, np.dtype)
@@ -49,6 +50,28 @@ def view_of(host: NDArray[Any], offset: int, kind: Any, dtype: np.dtype[Any], sh
     return view.view(kind) if issubclass(kind, np.ndarray) else view[()]
 
 
+class _WithSets:
+    """Comes back as the value, with the sets within it in their order."""
+
+    def __init__(self, value: Any, sets: list[Any]) -> None:
+        self.value = value
+        self.sets = [(one, list(_base_of(one).__iter__(one)), layout) for one in sets if (layout := layout_of_set(one))]
+
+    def __reduce__(self) -> Any:
+        return with_sets, (self.value, self.sets)
+
+
+def _base_of(one: Any) -> Any:
+    return set if isinstance(one, set) else frozenset
+
+
+def with_sets(value: Any, sets: list[tuple[Any, list[Any], tuple[bytes, int, int]]]) -> Any:
+    """Commits name this function."""
+    for one in sets:
+        lay_out_set(*one)
+    return value
+
+
 def load_group(pickled: bytes, hosts: list[NDArray[Any]]) -> Any:
     (unpickler := _GroupUnpickler(io.BytesIO(pickled))).hosts = hosts
     return unpickler.load()
@@ -60,11 +83,16 @@ def heads(values: dict[str, Any], arrays: list[str]) -> dict[str, tuple[bytes, b
     `arrays` can be saved from where they lie, and get a pickle only if they share something.
     """
     found, parts = {}, {name: [values[name]] for name in arrays}
+    sets: dict[str, list[Any]] = {}
     for name in [name for name in values if name not in parts]:
         (pickler := Pickler(file := io.BytesIO(), PROTOCOL)).dump(("object", values[name]))
         found[name] = file.getvalue(), False
-        parts[name] = [part for _, part in pickler.memo.copy().values() if not isinstance(part, _UNCHANGING)]
-        del pickler
+        visited = [part for _, part in sorted(pickler.memo.copy().values(), key=lambda entry: entry[0])]
+        parts[name] = [part for part in visited if not isinstance(part, _UNCHANGING)]
+        sets[name] = [part for part in visited if isinstance(part, set | frozenset)]
+        del pickler, visited
+        if sets[name]:
+            found[name] = dumps(("object", _WithSets(values[name], sets[name]))), False
         # No commit may hold what cannot be read back.
         pickle.loads(found[name][0])
     hosts = {id(values[name]): name for name in arrays}
@@ -78,16 +106,21 @@ def heads(values: dict[str, Any], arrays: list[str]) -> dict[str, tuple[bytes, b
                 tied |= {owner, name}
     group = {name: value for name, value in values.items() if name in tied}
     return found | _heads_of_group(
-        group, [name for key, name in hosts.items() if name in tied and key not in views], views
+        group,
+        [name for key, name in hosts.items() if name in tied and key not in views],
+        views,
+        [one for name in group for one in sets.get(name, [])],
     )
 
 
-def _heads_of_group(group: dict[str, Any], hosts: list[str], views: _Views) -> dict[str, tuple[bytes, bool]]:
+def _heads_of_group(
+    group: dict[str, Any], hosts: list[str], views: _Views, sets: list[Any]
+) -> dict[str, tuple[bytes, bool]]:
     if not group:
         return {}
     pickler = _GroupPickler(file := io.BytesIO(), PROTOCOL)
     pickler.views, pickler.hosts = views, {id(group[name]): number for number, name in enumerate(hosts)}
-    pickler.dump(group)
+    pickler.dump(_WithSets(group, sets) if sets else group)
     first, layouts = next(iter(group)), [(name, (group[name].dtype, group[name].shape)) for name in hosts]
     forms = dict.fromkeys(group, ("member", first)) | {first: ("group", (file.getvalue(), layouts))}
     return {name: (pickle.dumps(form, PROTOCOL), name in hosts) for name, form in forms.items()}

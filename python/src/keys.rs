@@ -32,7 +32,7 @@ impl PyKeys {
     fn slots<'py>(
         &self,
         keys: &Bound<'py, PyAny>,
-        search: fn(&Keys, &[u64], &mut Buffer<u32>) -> Result<()>,
+        search: impl FnOnce(&Keys, &[u64], &mut Buffer<u32>) -> Result<()> + Send,
     ) -> PyResult<Bound<'py, PyAny>> {
         let (py, keys, mut slots) = (keys.py(), Array::keys(keys, self.words)?, Buffer::new(&self.world.get().budget));
         py.detach(|| search(&self.keys, keys.elements(), &mut slots)).map_err(raise)?;
@@ -92,7 +92,9 @@ impl PyKeys {
 
     #[pyo3(signature = (slots=None))]
     fn keys<'py>(&self, py: Python<'py>, slots: Option<Bound<'py, PyAny>>) -> PyResult<Bound<'py, PyAny>> {
-        copy_keys(py, &*self.keys.try_table().map_err(raise)?, &self.world.get().budget, slots)
+        let copy = copy_keys(py, &*self.keys.try_table().map_err(raise)?, &self.world.get().budget, slots)?;
+        let origin = self.keys.origin_of(Array::keys(&copy, self.words)?.elements());
+        Ok(array::with_origin(copy, origin))
     }
 
     fn hashes<'py>(&self, keys: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
@@ -100,7 +102,10 @@ impl PyKeys {
     }
 
     fn insert<'py>(&self, keys: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
-        self.slots(keys, Keys::insert)
+        array::by_origin(keys, |origin| match origin {
+            Some(origin) => self.slots(keys, |table, keys, slots| table.insert_from(origin, keys, slots)),
+            None => self.slots(keys, Keys::insert),
+        })
     }
 
     fn find<'py>(&self, keys: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {

@@ -22,6 +22,7 @@ mod replay;
 mod resize;
 mod round;
 mod seat;
+mod set_order;
 mod state;
 mod steps;
 mod table;
@@ -46,6 +47,7 @@ mod _native {
         propagator::{AccuracyWarning, PyEvaluation, PyPropagator},
         replay::PyReplay,
         round::PyRoute,
+        set_order::{lay_out_set, layout_of_set},
         table::PyTable,
         tape::{PyAddTape, PyPairTape},
         variable::PyVariable,

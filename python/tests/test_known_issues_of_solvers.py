@@ -50,13 +50,3 @@ def test_a_step_may_take_a_handle_from_a_list(launch_twice):
         world.checkpoint()
     """
     assert launch_twice(body, "-n 1", "-n 1").returncode == 0
-
-
-@known_issue("a lone rank's own table is dealt out if it was filled after a round")
-def test_a_table_that_every_rank_fills_after_a_round_is_not_dealt_out(launch_twice):
-    body = """
-        nodes, rates = hashferry.Keys(world, "nodes"), hashferry.Keys(world, "rates")
-        world.once(lambda: nodes.send(np.arange(9)) and rates.insert(np.arange(9)))
-        world.checkpoint()
-    """
-    assert launch_twice(body, "-n 1", "-n 2 --resize").returncode == 2

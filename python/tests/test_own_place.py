@@ -1,11 +1,13 @@
 """A solver with its own safe points gets back the state that it had, or is refused."""
 
+import pickle
+import random
 from pathlib import Path
 
 import numpy as np
 import pytest
 
-from hashferry._names import heads
+from hashferry._names import heads, load_group
 from support import run_ranks
 
 PROGRAM = Path(__file__).parent / "solvers/own_place.py"
@@ -22,10 +24,7 @@ def stop(folder, *names):
     "names",
     [
         ["shared_generator", "views", "records", "byte_order"],
-        pytest.param(
-            ["order_of_a_set"],
-            marks=pytest.mark.xfail(strict=True, reason="a known issue: a set comes back in another order"),
-        ),
+        ["order_of_a_set"],
     ],
 )
 def test_state_comes_back_as_it_was(names, tmp_path):
@@ -56,3 +55,24 @@ def test_state_that_cannot_be_read_back_is_not_committed(tmp_path):
 def test_an_array_is_not_copied_for_the_sake_of_its_view():
     grid = np.zeros(100_000)
     assert all(len(head) < 1000 for head, _ in heads({"grid": grid, "probe": grid[:9]}, ["grid", "probe"]).values())
+
+
+def churn(members: set[object], seed: int) -> list[object]:
+    """Changes a set by drawn calls, and returns all that its order shows."""
+    draws, shown = random.Random(seed), []
+    for _ in range(draws.randrange(12)):
+        some = [draws.choice([int, str, float])(draws.randrange(300)) for _ in range(draws.choice([1, 5, 200]))]
+        draws.choice([members.update, members.difference_update, members.symmetric_difference_update])(some)
+        shown += [members.pop() for _ in range(draws.randint(0, len(members)))]
+    return shown + list(members)
+
+
+def test_a_set_goes_on_as_if_it_had_not_been_saved() -> None:
+    for seed in range(500):
+        churn(members := set(), seed)
+        state = [members, frozen := frozenset(members)]
+        alone = pickle.loads(heads({"state": state}, [])["state"][0])[1]
+        group = pickle.loads(heads({"state": state, "twin": members}, [])["state"][0])[1]
+        expected = churn(members, seed + 1), list(frozen)
+        for its_members, its_frozen in (alone, load_group(*group)["state"]):
+            assert (churn(its_members, seed + 1), list(its_frozen)) == expected, seed

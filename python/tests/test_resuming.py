@@ -123,6 +123,34 @@ def test_a_lone_ranks_table_of_its_own_moves_only_on_the_users_word(tmp_path, mo
     assert json.loads(launch("-n 2 --resize").stdout) == {"every_rank_holds_a_table": 10}
 
 
+FILLING = """
+import sys
+import hashferry
+import numpy as np
+
+with hashferry.join("filling") as world:
+    nodes, other, keys = hashferry.Keys(world, "nodes"), hashferry.Keys(world, "other"), np.arange(9)
+
+    def fill():
+        nodes.send(keys)
+        tails, heads = (world.open_round(nodes.hashes(keys), ends)[1] for ends in (keys, keys + 9))
+        ways = {"all": keys, "heads": heads, "tails": tails, "nodes": nodes.keys(), "none": keys}
+        other.insert(ways[sys.argv[1]])
+        other.retain(np.full(9, sys.argv[1] != "none"))
+
+    world.once(fill)
+    world.checkpoint()
+"""
+
+
+@pytest.mark.parametrize(("way", "status"), [("all", 2), ("heads", 2), ("tails", 0), ("nodes", 0), ("none", 0)])
+def test_a_lone_ranks_keys_are_dealt_out_only_if_they_came_by_their_hash(way: str, status: int, tmp_path: Path) -> None:
+    (program := tmp_path / "filling.py").write_text(FILLING)
+    run_ranks(f"-n 1 --dir {tmp_path}/state", program, way).check_returncode()
+    resized = run_ranks(f"-n 2 --resize --dir {tmp_path}/state", program, way)
+    assert (resized.returncode, "TRUST_TABLES" in resized.stderr) == (status, status == 2), resized.stderr
+
+
 FORGETFUL = """
 import hashferry
 

@@ -8,6 +8,7 @@ use hashferry_control::env::TRUST_BUILDS;
 
 use super::column::Rows;
 use super::declared::Held;
+use super::keys::AnyTable;
 use super::loans::Loans;
 use super::{Part, SEE_PORTING, cannot_move};
 use crate::error::require;
@@ -47,8 +48,8 @@ pub(super) struct Gate {
     pub was_passed: Flag,
     /// Earlier releases' commits lack that step, and would have its sections at another level.
     pub is_new_step: Flag,
-    /// That step has begun a round, from which any key that it inserts may have come.
-    pub has_begun_round: Flag,
+    /// A lone rank is in a round, at whose end the keys that it has inserted are judged.
+    pub is_receiving: Flag,
     pub has_shown_layers: Flag,
     /// A build that runs again has listed the layers, and may have found more the first time.
     pub has_shown_too_few_layers: Flag,
@@ -57,6 +58,7 @@ pub(super) struct Gate {
     /// The parts are those of a checkpoint that is still to come, so they may hold any change already.
     pub is_before_checkpoint: Flag,
     scratch: Mutex<Vec<Weak<Held<dyn Rows>>>>,
+    tables: Mutex<Vec<Weak<AnyTable>>>,
     pub loans: Loans,
     pub alarm: OnceLock<Alarm>,
 }
@@ -64,13 +66,16 @@ pub(super) struct Gate {
 impl Gate {
     pub fn open(&self, build_depth: usize) {
         self.build_depth.store(build_depth, Relaxed);
-        self.has_begun_round.set(false);
         self.is_open.raise();
     }
 
     /// The columns that are never saved.
     pub fn scratch(&self) -> MutexGuard<'_, Vec<Weak<Held<dyn Rows>>>> {
         self.scratch.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn tables(&self) -> MutexGuard<'_, Vec<Weak<AnyTable>>> {
+        self.tables.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Ends the job with an error, whatever the solver makes of it.

@@ -12,6 +12,7 @@ use super::declared::{Held, Lent};
 use super::gate::{Access, Role};
 use super::loans::{Loan, Loans, offset_in};
 use super::moving::{Shape, cannot_move};
+use super::routed::{Origin, are_among_sent};
 use super::section::with_own_rounds;
 use super::{Cells, Column, Declared, Part, Source, State};
 use crate::error::require;
@@ -27,9 +28,13 @@ pub struct Keys {
     part: Declared<KeysPart>,
     shape: Shape,
     budget: Budget,
+    /// The job has one rank.
+    is_alone: bool,
 }
 
-struct KeysPart {
+pub(super) type AnyTable = Held<KeysPart>;
+
+pub(super) struct KeysPart {
     shape: Shape,
     budget: Budget,
     table: Table,
@@ -61,7 +66,9 @@ impl Keys {
         let (shape, budget) = (Shape { name: name.to_owned(), words, hash: Arc::new(hash) }, world.budget().clone());
         let table = Table::new(&budget, words);
         let part = KeysPart { shape: shape.clone(), budget: budget.clone(), table, columns: Vec::new(), samples };
-        Ok(Self { part: Declared::new(world, name, part)?, shape, budget })
+        let part = Declared::new(world, name, part)?;
+        add_to_live(&mut world.state.gate.tables(), Arc::downgrade(&part.0));
+        Ok(Self { part, shape, budget, is_alone: world.size() == 1 })
     }
 
     /// Declares an array with a value for each key, which is `fill` for a new one. All ranks must call it.
@@ -80,7 +87,7 @@ impl Keys {
         let (gate, role) = (&self.part.0.access.gate, Role::Scratch { table: Arc::downgrade(&self.part.0) as _ });
         let cells = self.cells("scratch", fill)?;
         let held = Held::new(Access::new("scratch", cells.form(), gate.clone(), role, 0), cells);
-        add_column(&mut gate.scratch(), Arc::downgrade(&held) as _);
+        add_to_live(&mut gate.scratch(), Arc::downgrade(&held) as _);
         self.attach(Declared(held))
     }
 
@@ -133,16 +140,42 @@ impl Keys {
     /// For C, whose room for the slots may lie in a column. If that moves, `address` moves with it.
     #[doc(hidden)]
     pub fn insert_and_follow(&self, keys: &[u64], slots: &mut Buffer<u32>, address: &mut usize) -> Result<()> {
-        self.insert_chosen(keys, slots, address, self.part.0.access.gate.has_begun_round.get())
+        let gate = &self.part.0.access.gate;
+        self.insert_chosen(keys, slots, address, &|part, _| {
+            let has_them = |other: Arc<AnyTable>| {
+                let holds = |other: &KeysPart| other.table.keys().as_ptr_range().contains(&keys.as_ptr());
+                !other.access.has_unrouted_keys.get()
+                    && other.read().is_ok_and(|other| holds(&other) && other.samples == part.samples)
+            };
+            gate.is_receiving.get() || gate.tables().iter().filter_map(Weak::upgrade).any(has_them)
+        })
     }
 
-    /// `are_routed` says that the keys would be others at another P.
+    /// For a binding whose arrays know where they are from.
+    #[doc(hidden)]
+    pub fn insert_from(&self, origin: &Origin, keys: &[u64], slots: &mut Buffer<u32>) -> Result<()> {
+        self.insert_chosen(keys, slots, &mut 0, &|part, old_len| match origin {
+            Origin::Round(sent) => are_among_sent(part.hashes_from(old_len), sent),
+            Origin::Table { placement, digest } => {
+                (*placement, *digest) == (part.placement(), xxh3_64(keys.as_bytes()))
+            }
+        })
+    }
+
+    /// That of a copy of some of its keys, if one is needed and they have come by their hash.
+    #[doc(hidden)]
+    pub fn origin_of(&self, copy: &[u64]) -> Option<Origin> {
+        let part = self.part.0.read().ok().filter(|_| self.is_alone && !self.part.0.access.has_unrouted_keys.get())?;
+        Some(Origin::Table { placement: part.placement(), digest: xxh3_64(copy.as_bytes()) })
+    }
+
+    /// `are_routed` says whether the keys from a slot on are known to be here for their hash.
     fn insert_chosen(
         &self,
         keys: &[u64],
         slots: &mut Buffer<u32>,
         address: &mut usize,
-        are_routed: bool,
+        are_routed: &dyn Fn(&KeysPart, usize) -> bool,
     ) -> Result<()> {
         let old_slots = slots.len();
         // A build may send to the keys that there are.
@@ -160,8 +193,9 @@ impl Keys {
             slots.truncate(old_slots);
             part.take_back(old_words);
         })?;
-        if !are_routed && part.table.keys().len() > old_words {
-            self.part.0.access.has_unrouted_keys.raise();
+        let has_unrouted_keys = &self.part.0.access.has_unrouted_keys;
+        if self.is_alone && part.table.keys().len() > old_words && !has_unrouted_keys.get() {
+            has_unrouted_keys.set(!are_routed(&part, old_words / self.words()));
         }
         Ok(())
     }
@@ -187,7 +221,7 @@ impl Keys {
             own.clear();
             own.extend(block.chunks(width).filter(|key| world.owner(hash(key)) == world.rank()).flatten());
             slots.clear();
-            self.insert_chosen(&own, &mut slots, &mut 0, true)?;
+            self.insert_chosen(&own, &mut slots, &mut 0, &|_, _| true)?;
         }
         Ok(())
     }
@@ -199,7 +233,9 @@ impl Keys {
         self.check_width(keys)?;
         let hashes = world.all_or_fail("a round", |_| self.hashes(keys))?;
         let records = Records::fixed(&hashes, keys, words);
-        let route = world.open_round(records, combine, |arrived| self.insert(arrived.elements(), &mut slots))?;
+        let route = world.rounds.open_round(records, combine, |arrived| {
+            self.insert_chosen(arrived.elements(), &mut slots, &mut 0, &|_, _| true)
+        })?;
         Ok((route, slots))
     }
 
@@ -219,6 +255,9 @@ impl Keys {
                 part.leave_loans_behind(rows, self.loans())?;
                 rows.iter_mut().for_each(|rows| rows.retain(is_kept));
                 part.table.remove_keys(|keys| retain_rows(keys, words, is_kept));
+            }
+            if part.table.is_empty() {
+                self.part.0.access.has_unrouted_keys.set(false);
             }
             Ok(())
         })
@@ -287,7 +326,7 @@ impl Keys {
     fn attach<T: Plain + Send + Sync>(&self, column: Column<T>) -> Result<Column<T>> {
         let mut part = self.part.0.write()?;
         column.0.write()?.set_rows(part.table.len())?;
-        add_column(&mut part.columns, Arc::downgrade(&column.0) as _);
+        add_to_live(&mut part.columns, Arc::downgrade(&column.0) as _);
         Ok(column)
     }
 
@@ -302,9 +341,9 @@ impl Source<u64> for Keys {
     }
 }
 
-fn add_column(columns: &mut Vec<Weak<Held<dyn Rows>>>, column: Weak<Held<dyn Rows>>) {
-    columns.retain(|column| column.strong_count() > 0);
-    columns.push(column);
+fn add_to_live<T: ?Sized>(parts: &mut Vec<Weak<T>>, part: Weak<T>) {
+    parts.retain(|part| part.strong_count() > 0);
+    parts.push(part);
 }
 
 /// The hashes of the keys 0 to 3, or zeros if it panics on them.
@@ -334,6 +373,15 @@ impl Deref for TableGuard<'_> {
 type Columns<'a, 'b> = &'a mut [RwLockWriteGuard<'b, dyn Rows>];
 
 impl KeysPart {
+    pub fn len(&self) -> usize {
+        self.table.len()
+    }
+
+    /// The owner hashes of the keys from a slot on.
+    pub fn hashes_from(&self, slot: usize) -> impl Iterator<Item = u32> {
+        self.table.keys().chunks(self.shape.words).skip(slot).map(|key| (self.shape.hash)(key))
+    }
+
     fn insert(&mut self, keys: &[u64], slots: &mut Buffer<u32>, loans: &Loans, address: &mut usize) -> Result<()> {
         let (old_len, old_slots) = (self.table.len(), slots.len());
         // Nothing may move unless a key is new.
@@ -415,6 +463,6 @@ impl Part for KeysPart {
     }
 
     fn is_placed_rightly(&self, world: &World) -> bool {
-        self.table.keys().chunks(self.shape.words).all(|key| world.owner((self.shape.hash)(key)) == world.rank())
+        self.hashes_from(0).all(|hash| world.owner(hash) == world.rank())
     }
 }

@@ -17,6 +17,7 @@ mod place;
 mod reading;
 mod rebuild;
 mod resume;
+mod routed;
 mod section;
 mod steps;
 mod types;
@@ -36,6 +37,7 @@ pub use self::part::Part;
 use self::part::Parts;
 use self::place::Place;
 use self::rebuild::{PartDigests, Rebuilds};
+pub use self::routed::Origin;
 pub(crate) use self::section::finish_steps;
 pub use self::steps::{Digest, LoopEnd, Outcome, Single, digest_of_bytes, steps_after_check};
 use self::types::PartType;
@@ -69,6 +71,8 @@ pub(crate) struct State {
     undeclared_parts: Vec<String>,
     /// What that commit says of their types.
     saved_types: Vec<PartType>,
+    /// Whether what it says of the origins of keys can be trusted.
+    knows_origins_of_keys: bool,
     /// The type of the next part or result, if it has been named.
     next_type: String,
     /// What finds the fields of the next result, if Rust has encoded it.
@@ -102,10 +106,6 @@ impl State {
     /// The place in words, if the solver has steps.
     pub fn describe_place(&self) -> Option<String> {
         self.is_used.then(|| self.place.to_string())
-    }
-
-    pub fn note_round(&self) {
-        self.gate.has_begun_round.raise();
     }
 
     /// The solver has seen the layers or the round counter, which a commit holds too. So no section may follow.

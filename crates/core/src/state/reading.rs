@@ -81,13 +81,21 @@ pub(super) fn read_back(world: &mut World, held: &AnyPart) -> Result<()> {
     // Before the C++ header named types, it saved signed bytes as unsigned.
     world.commits.has_bytes_without_sign =
         !held.access.type_name.is_empty() && saved.as_ref().is_none_or(|saved| saved.type_name.is_empty());
-    held.access.has_unrouted_keys.set(saved.as_ref().is_some_and(|saved| saved.has_unrouted_keys));
+    // Earlier releases did not look where keys came from, or not closely.
+    let may_be_unrouted = match &saved {
+        Some(saved) if world.state.knows_origins_of_keys => saved.has_unrouted_keys,
+        _ => world.state.gate.tables().iter().any(|table| std::ptr::addr_eq(table.as_ptr(), &**held)),
+    };
+    held.access.has_unrouted_keys.set(may_be_unrouted && world.size() == 1 && world.saved_bytes(name) > 0);
     if let Some(old_size) = world.inherited_size() {
-        // On one rank, every key lies at its owner.
-        if old_size == 1 && held.access.has_unrouted_keys.get() && !is_vouched_for(TRUST_TABLES) {
+        let has_keys = |world: &mut World| {
+            let lengths = read_old_ranks(world, |old| old.len::<u64>(name))?;
+            world.rounds.is_so_on_any_rank(lengths.iter().any(|(_, len)| *len > 0))
+        };
+        if old_size == 1 && may_be_unrouted && has_keys(world)? && !is_vouched_for(TRUST_TABLES) {
             let reason = format!(
-                "`insert` has added keys that came from no round, and on one rank nothing tells whether every rank \
-                 needs those (if only their owners do, launch with {TRUST_TABLES}=1)"
+                "some of its keys are not known to have come by their hash, and on one rank nothing tells whether \
+                 every rank needs those (if only their owners do, launch with {TRUST_TABLES}=1)"
             );
             return Err(cannot_move(&format!("{name:?}"), &reason));
         }

@@ -20,7 +20,7 @@ struct Goal {
     lacks_new_steps: bool,
     steps_ended: u64,
     types: Types,
-    result_fields: Vec<Fields>,
+    result_fields: Option<Vec<Fields>>,
 }
 
 fn read_goal(saved: &mut Saved<'_>) -> Result<Goal> {
@@ -30,7 +30,7 @@ fn read_goal(saved: &mut Saved<'_>) -> Result<Goal> {
         lacks_new_steps: !saved.has(INPUTS_REGION)?,
         steps_ended: saved.optional_value(STEPS_REGION)?.unwrap_or(0),
         types: saved.optional_value(TYPES_REGION)?.unwrap_or_default(),
-        result_fields: saved.optional_value(FIELDS_REGION)?.unwrap_or_default(),
+        result_fields: saved.optional_value(FIELDS_REGION)?,
     })
 }
 
@@ -105,7 +105,9 @@ fn head_for_commit(world: &mut World) -> Result<()> {
         return Ok(());
     }
     let Goal { mut bookmark, lacks_new_steps, steps_ended, types, result_fields } = goal;
-    bookmark.set_result_types(types.results, result_fields);
+    // Both came with one release.
+    world.state.knows_origins_of_keys = result_fields.is_some();
+    bookmark.set_result_types(types.results, result_fields.unwrap_or_default());
     world.state.saved_types = types.parts;
     (world.state.lacks_new_steps, world.state.steps_of_commit) = (lacks_new_steps, steps_ended);
     (world.state.expected_parts, world.state.undeclared_parts) = (bookmark.parts.clone(), bookmark.parts.clone());

@@ -14,8 +14,9 @@ impl World {
         combine: Combine,
         receive: impl FnMut(Arrivals<'_>) -> Result<()>,
     ) -> Result<Route> {
-        self.state.note_round();
-        self.rounds.open_round(records, combine, receive)
+        self.state.watch_insertions(self.rounds.size(), records.hashes(), || {
+            self.rounds.open_round(records, combine, receive)
+        })
     }
 
     /// Sends records whose hashes are hashes of this rank XOR `shift`. All ranks must call it, with the same shift.
@@ -27,8 +28,8 @@ impl World {
         records: Records<'_>,
         receive: impl FnMut(Arrivals<'_>) -> Result<()>,
     ) -> Result<Route> {
-        self.state.note_round();
-        self.rounds.shift_round(shift, records, receive)
+        self.state
+            .watch_insertions(self.rounds.size(), records.hashes(), || self.rounds.shift_round(shift, records, receive))
     }
 
     /// Runs a round of either kind.
@@ -38,8 +39,7 @@ impl World {
         records: Records<'_>,
         receive: impl FnMut(Arrivals<'_>) -> Result<()>,
     ) -> Result<Route> {
-        self.state.note_round();
-        self.rounds.round(kind, records, receive)
+        self.state.watch_insertions(self.rounds.size(), records.hashes(), || self.rounds.round(kind, records, receive))
     }
 
     /// Sends `width` values for each record that this rank sent, and sets `arrived` to those of the records that
@@ -89,7 +89,6 @@ impl World {
     /// # }).unwrap();
     /// ```
     pub fn post(&mut self, sizes: &mut [u32], has_more: bool) -> Result<Post<'_>> {
-        self.state.note_round();
         self.rounds.post(sizes, has_more, self.size())
     }
 

@@ -301,3 +301,29 @@ fn an_edited_struct_does_not_read_the_old_bytes_as_other_fields() {
         launch(options).expect(1, &["was saved with other fields"]);
     }
 }
+
+#[test]
+fn a_lone_ranks_keys_are_dealt_out_only_if_they_came_by_their_hash() {
+    use hashferry::{Buffer, Combine, Keys, Records};
+    let program = solver("solvers::a_lone_ranks_keys_are_dealt_out_only_if_they_came_by_their_hash", |world| {
+        let (nodes, other) = (Keys::declare(world, "nodes", 1)?, Keys::declare(world, "other", 1)?);
+        let (way, keys, mut slots) = (std::fs::read_to_string("way")?, [1, 2, 3], Buffer::new(world.budget()));
+        world.once(|world| {
+            let hashes = nodes.hashes(&keys)?;
+            world.open_round(Records::fixed(&hashes, &keys, 1), Combine::No, |arrived| {
+                other.insert(if way == "neighbours" { &[4] } else { &[] }, &mut slots)?;
+                arrived.elements().iter().try_for_each(|key| nodes.insert(&[*key], &mut slots))
+            })?;
+            let table = nodes.table();
+            other.insert(if way == "all" { &keys } else { table.keys() }, &mut slots)
+        })?;
+        world.checkpoint()
+    });
+    for (way, status) in [("all", 2), ("neighbours", 2), ("nodes", 0)] {
+        let scratch = scratch();
+        scratch.write("way", way);
+        scratch.run(&format!("run -n 1 --dir state {program}")).expect(0, &[]);
+        let reason = if status == 0 { "resized" } else { "\"other\" cannot move" };
+        scratch.run(&format!("run -n 2 --resize --dir state {program}")).expect(status, &[reason]);
+    }
+}
