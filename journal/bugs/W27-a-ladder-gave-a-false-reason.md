@@ -8,11 +8,11 @@
 | `memory` was named for a job that took 8% | The end at 1e-16 had that name | It is `cut_off` |
 | With 100 times the memory, the old answer was "the finest that fits" | An ended ladder keeps its answer, in silence | It asks whether it would go on under this launch's budgets, and warns if so |
 | After a resize it blamed memory at 57% | Shares were rescaled by a rank's room, but not by the number of ranks | They are by both |
+| With ample memory it ended at its first rung for `disk`, with 68 KiB of 256 MiB used | A margin of 1/64 of the budget counted as state | What is charged before the first rung takes no disk |
 | A job of which no rung fits was refused after `committed round` | It was admitted before its first rung | It is on trial until a rung has fitted |
 
 **Cost.** A ladder's cut-offs differ a little from those of `396046d6`. If the first rung really fills the memory with its terms, finer ones are now tried and given up.
 
-**Still open.** A stop can change the later cut-offs, since a resumed rung's peak is not that of an undisturbed one. Saving the peak would bring them nearer, but a resumed rank's buffers have other capacities,
-so only a figure that follows from the job and P would make them equal. That has had no attempt.
+A stop [could also change the cut-offs](W27-a-stop-changed-the-answer-of-a-ladder.md).
 
-**Tests.** The four before `a_ladder_ends_when_its_time_is_up`, in `crates/cli/tests/end_to_end/fit.rs`.
+**Tests.** The four before `a_ladder_ends_when_its_time_is_up`, in `crates/cli/tests/end_to_end/fit.rs`, and `a_large_budget_of_memory_does_not_end_a_ladder_for_its_disk`.

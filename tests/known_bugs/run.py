@@ -20,10 +20,6 @@ ISOLATED += ["sh", "-c", 'PATH=$PATH:/usr/sbin:/sbin ip link set lo up && exec "
 RACES = {
     "a_job_at_plans_memory_fills_plans_disk",
     "the_leader_grows_with_the_machines",
-    "a_checked_point_repeats_its_propagation_at_each_restart",
-    "a_served_pass_is_committed_without_its_results",
-    "a_stop_changes_the_cut_off_of_a_ladder",
-    "each_launch_writes_two_old_operators_and_drops_its_point",
     "a_fault_turns_a_refusal_into_acceptance",
     "a_job_that_is_hit_often_crawls",
     "a_job_that_is_hit_often_gives_up",
@@ -35,7 +31,6 @@ RACES = {
 # These take over half a minute, or a gigabyte of memory.
 SLOW = {
     "the_leader_grows_with_the_machines",
-    "a_stop_changes_the_cut_off_of_a_ladder",
     "a_job_that_is_hit_often_crawls",
     "a_job_that_is_hit_often_gives_up",
     "build_is_not_saved_on_a_small_disk",

@@ -231,9 +231,10 @@ impl Admission {
         self.refused.and_then(|id| id.checked_sub(OPTIONAL_WORK))
     }
 
-    /// The most that this rank has needed of the memory beyond its floor, and of its disk, as shares of those.
-    pub fn shares_used(&self) -> [f64; 2] {
-        let peak = self.peak_charges().map(|bytes| bytes.saturating_sub(self.floor_bytes()));
+    /// The most that this rank has needed of the memory and of its disk, as shares of those. Its floor does not count,
+    /// and nor do `spare_bytes`.
+    pub fn shares_used(&self, spare_bytes: u64) -> [f64; 2] {
+        let peak = self.peak_charges().map(|bytes| bytes.saturating_sub(self.floor_bytes() + spare_bytes));
         let need_bytes = if self.has_shelf_disk() { peak.with_disk_bytes } else { peak.without_disk_bytes };
         // A disk holds a commit and its successor.
         let disk_share = 2.0 * peak.without_disk_bytes as f64 / self.disk_bytes.unwrap_or(u64::MAX).max(1) as f64;

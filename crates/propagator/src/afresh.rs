@@ -22,7 +22,7 @@ use hashferry_core::{Error, Result, Save, World};
 
 use self::errors::{Gauge, Ledger};
 use self::notes::Notes;
-use self::remembered::Remembered;
+use self::remembered::{OF_LATEST_REQUEST, OF_OWN_POINTS, Remembered};
 use super::build::{Build, OwnTerms, Setting, Threshold};
 use super::earlier::Heritage;
 use super::limits::{self, NEGLIGIBLE_IN_BUILD, keeps_faint_terms};
@@ -114,6 +114,8 @@ pub struct Afresh {
     /// This run of the program has made the terms or gone on from them. Otherwise they await a call that is yet to come.
     has_own_terms: bool,
     results: Remembered,
+    /// See [`Propagator::propagate_for_request`].
+    of_request: Remembered,
     notes: Notes,
     /// Whether a result has been remembered since the last propagation began.
     has_new_result: bool,
@@ -129,11 +131,12 @@ pub struct Afresh {
 impl Afresh {
     /// The results are from the last commit, at this P or at another.
     pub fn restore(world: &mut World, run: Option<Run>, heritage: Heritage) -> Result<Self> {
-        let (results, notes) = (Remembered::restore(world, heritage)?, Notes::restore(world)?);
+        let (results, notes) = (Remembered::restore(world, OF_OWN_POINTS, heritage)?, Notes::restore(world)?);
         Ok(Self {
             run,
             has_own_terms: false,
             results,
+            of_request: Remembered::restore(world, OF_LATEST_REQUEST, heritage)?,
             notes,
             has_new_result: false,
             has_warned: false,
@@ -163,6 +166,7 @@ impl Afresh {
 
     pub fn save_results<'a>(&'a self, save: &mut Save<'a>) {
         self.results.save(save);
+        self.of_request.save(save);
         // Even empty notes tell these terms from those of an earlier version.
         if self.has_terms() || !self.notes.is_empty() {
             self.notes.save(save);
@@ -198,6 +202,15 @@ impl Afresh {
     /// Returns whether the program has been given any.
     pub fn drop_results(&mut self) -> Result<bool> {
         self.results.clear()
+    }
+
+    pub fn result_count(&self) -> u64 {
+        self.results.len()
+    }
+
+    /// All ranks must call it.
+    pub fn keep_first_results(&mut self, world: &mut World, kept: u64) -> Result<()> {
+        self.results.keep_first(world, kept)
     }
 
     /// Keeps so many of the first results, if the next follows earlier rules. All ranks must call it.
@@ -340,6 +353,31 @@ impl<A: Algebra> Propagator<A> {
         engine::all_or_fail(world, "a propagation", |_| self.state.afresh.results.push(digest, &found))?;
         self.state.afresh.has_new_result = true;
         engine::cheap_safe_point(world, |save| self.state.save(save))?;
+        Ok(found)
+    }
+
+    /// Like [`propagate`](Self::propagate), for a request that takes an evaluation too. Commits hold the latest result, so
+    /// a restart within that evaluation goes on with it.
+    #[doc(hidden)]
+    pub fn propagate_for_request(
+        &mut self,
+        world: &mut World,
+        point: &Point<'_>,
+        stops: &[usize],
+        read: impl FnOnce(&mut A, OwnTerms<'_>) -> Result<Vec<f64>>,
+    ) -> Result<Propagation> {
+        let digest =
+            self.request(point, stops) ^ self.circuit.digest() ^ u64::from(self.estimator.mode == ErrorMode::On);
+        // Only the first request of an attempt can be the interrupted one.
+        if !self.state.afresh.has_own_terms
+            && let Some(known) = self.state.afresh.of_request.recall(world, digest)?
+        {
+            return self.warn_of_propagation(world, &known).map(|()| known);
+        }
+        let found = self.propagate(world, point, stops, read)?;
+        engine::discard_journal(world);
+        let kept = &mut self.state.afresh.of_request;
+        engine::all_or_fail(world, "a propagation", |_| kept.clear().and_then(|_| kept.push(digest, &found)))?;
         Ok(found)
     }
 

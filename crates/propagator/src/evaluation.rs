@@ -52,11 +52,25 @@ impl<A: Algebra> Propagator<A> {
         points.iter().take(MOST_POINTS).for_each(|point| world.expect_alike(&log::digest(0, point).to_le_bytes()));
         self.state.afresh.drop_terms(world);
         self.build_now(world)?;
-        engine::all_or_fail(world, "an evaluation", |world| self.run_built_pass(world, points))
+        engine::all_or_fail(world, "an evaluation", |world| self.run_built_pass(world, points))?;
+        if self.state.is_serving && self.state.climbing.is_none() {
+            let settings = self.estimator.settings();
+            self.ready_mut().2.await_answers(points, settings);
+        }
+        Ok(())
     }
 
     fn run_built_pass(&mut self, world: &mut World, points: &[Point<'_>]) -> Result<()> {
         self.update_bounds(world)?;
+        let settings = self.estimator.settings();
+        if self.ready_mut().2.take_unanswered(points, settings) {
+            let count = self.ready().1.results.len();
+            self.count_evaluations(count);
+            return (0..count).try_for_each(|point| {
+                let errors = self.ready().1.results.error_head(world, point)?;
+                self.warn_of(world, errors)
+            });
+        }
         if let Some(count) = self.resume_errors(world, points)? {
             self.count_evaluations(count);
             return Ok(());
@@ -234,10 +248,12 @@ pub(super) fn drop_cut_pass(world: &mut World, progress: &mut Progress) {
 pub(super) fn restore(world: &mut World, circuit: &Circuit, plan: &Plan, progress: &mut Progress) -> Result<Pass> {
     let replay = Replay::of_saved_plan(world, circuit, plan)?;
     let mut pass = Pass::of(world, circuit, replay)?;
-    let Some(lanes) = saved_lanes(world)? else { return Ok(pass) };
     // This attempt may have less room than the one that began a pass of several points.
-    let has_room = lanes == 1 || most_lanes(world, &pass.replay, *progress, &[lanes], 0)? == lanes;
-    if !(has_room && pass.replay.restore(world, plan, &mut pass.results.rows)?) {
+    let has_room = |world: &mut World, replay: &Replay, lanes| {
+        Ok(lanes == 1 || most_lanes(world, replay, *progress, &[lanes], 0)? == lanes)
+    };
+    let Some(lanes) = saved_lanes(world)? else { return pass.restore_unanswered(world, has_room).map(|()| pass) };
+    if !(has_room(world, &pass.replay, lanes)? && pass.replay.restore(world, plan, &mut pass.results.rows)?) {
         drop_cut_pass(world, progress);
     }
     Ok(pass)

@@ -23,7 +23,7 @@ impl Growth {
         if gates < latest[0] {
             *self = Self::default();
         } else if gates > MARK_RATIO * latest[0] {
-            self.0 = [latest, [gates, engine::admission(world).shares_used()[0]]];
+            self.0 = [latest, [gates, engine::admission(world).shares_used(0)[0]]];
         }
     }
 

@@ -215,7 +215,7 @@ impl<A: Algebra> Propagator<A> {
         if !self.used_builds.contains(&self.digest()) {
             self.use_build(world);
         }
-        if let Some(summary) = self.known_summary() {
+        if let Some(summary) = self.summary_of_earlier_rules(world)?.or(self.known_summary()) {
             return Ok(summary);
         }
         match self.retraced_summary(world)? {

@@ -65,6 +65,11 @@ impl Log {
         self.entries.len() - self.asked
     }
 
+    /// Whether this run has recalled entries of this build last, and all that it has had follow earlier rules.
+    pub fn has_given_only_earlier(&self, build: u64) -> bool {
+        self.latest_build == Some(build) && self.asked <= self.entries.earlier
+    }
+
     /// That of the first entry which this run has not asked for.
     pub fn next_digest(&self, world: &mut World) -> Result<Option<u64>> {
         let next = self.asked as u64;

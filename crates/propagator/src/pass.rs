@@ -2,17 +2,32 @@
 
 use hashferry_core::{Result, Save, World};
 use hashferry_replay::Replay;
+use serde::{Deserialize, Serialize};
 
 use super::errors::per_parameter;
 use super::plan::Plan;
 use super::{Circuit, Evaluations, Point};
 
 const ERRORS: &str = "replay errors";
+const UNANSWERED: &str = "unanswered pass";
 
 pub struct Pass {
     pub replay: Replay,
     /// As far as they are added up.
     pub results: Evaluations,
+    /// Set if they are finished, and for requests that may not have had their answers.
+    unanswered: Option<Unanswered>,
+}
+
+/// The commit that an answer waits for may be the last of its attempt, so it holds the results.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Unanswered {
+    points: usize,
+    has_errors: bool,
+    /// Of the points, and of all else that the results depend on besides the plan.
+    digest: u64,
+    #[serde(skip)]
+    is_restored: bool,
 }
 
 impl Pass {
@@ -24,7 +39,7 @@ impl Pass {
     pub fn of(world: &World, circuit: &Circuit, replay: Replay) -> Result<Self> {
         let mut results = Evaluations::new([(); 2].map(|()| per_parameter(world, circuit.derivatives())), circuit);
         results.resize(1)?;
-        Ok(Self { replay, results })
+        Ok(Self { replay, results, unanswered: None })
     }
 
     pub fn start(&mut self, circuit: &Circuit, plan: &Plan, points: &[Point<'_>]) -> Result<()> {
@@ -52,10 +67,48 @@ impl Pass {
     }
 
     /// Reads those back.
-    pub fn restore_finished(&mut self, world: &mut World, points: usize) -> Result<()> {
+    pub fn restore_finished(&mut self, world: &mut World, points: usize, has_errors: bool) -> Result<()> {
         self.results.resize(points)?;
-        self.results.errors.resize(points)?;
+        self.results.errors.resize(if has_errors { points } else { 0 })?;
         self.replay.restore_finished(world, &mut self.results.rows)?;
         world.restore_into(ERRORS, 0, &mut self.results.errors.numbers.own)
     }
+
+    /// Has commits hold the finished results of the first of these points, which were found with some `settings`.
+    pub fn await_answers(&mut self, points: &[Point<'_>], settings: u64) {
+        let (count, has_errors) = (self.results.len(), self.results.errors.len() > 0);
+        let digest = digest(settings, &points[..count]);
+        self.unanswered = Some(Unanswered { points: count, has_errors, digest, is_restored: false });
+    }
+
+    /// Whether an earlier attempt has left the results of the first of these points. Commits no longer hold any.
+    pub fn take_unanswered(&mut self, points: &[Point<'_>], settings: u64) -> bool {
+        let left = self.unanswered.take().filter(|left| left.is_restored);
+        left.is_some_and(|left| points.get(..left.points).is_some_and(|first| digest(settings, first) == left.digest))
+    }
+
+    pub fn save_unanswered<'a>(&'a self, save: &mut Save<'a>) {
+        self.unanswered.iter().for_each(|unanswered| self.save_finished(save.value(UNANSWERED, unanswered)));
+    }
+
+    /// Reads those back, if `fits` finds room for so many points.
+    pub fn restore_unanswered(
+        &mut self,
+        world: &mut World,
+        fits: impl FnOnce(&mut World, &Replay, usize) -> Result<bool>,
+    ) -> Result<()> {
+        if let Some(left) = world.saved().optional_value::<Unanswered>(UNANSWERED)?
+            && fits(world, &self.replay, left.points)?
+        {
+            let used_bytes = world.budget().used_bytes();
+            self.restore_finished(world, left.points, left.has_errors)?;
+            self.replay.restored_bytes = world.budget().used_bytes().saturating_sub(used_bytes);
+            self.unanswered = Some(Unanswered { is_restored: true, ..left });
+        }
+        Ok(())
+    }
+}
+
+pub fn digest(seed: u64, points: &[Point<'_>]) -> u64 {
+    points.iter().fold(seed, |digest, point| point.hash(digest))
 }

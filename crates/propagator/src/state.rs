@@ -97,7 +97,7 @@ impl State {
         self.save_doubt(save);
         self.summaries.save(save.value(FINDINGS, &self.findings));
         self.afresh.save_results(save);
-        self.climbing.iter().for_each(|climbing| climbing.save(save));
+        self.climbing.iter().for_each(|climbing| climbing.save(save, &self.budget));
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
@@ -115,6 +115,7 @@ impl State {
             Phase::Ready(plan, pass) => {
                 plan.save(save);
                 pass.replay.save(save, &pass.results.rows);
+                pass.save_unanswered(save);
                 self.estimating.iter().for_each(|estimating| estimating.save(save, pass));
             }
         }

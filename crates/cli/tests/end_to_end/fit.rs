@@ -123,6 +123,31 @@ fn a_crash_repeats_one_rung_at_most_and_a_finished_ladder_stays() {
     scratch.run("solve job.json -n 3 --dir state").expect(2, &["a different job"]);
 }
 
+/// Stops each of so many launches once it has committed `rounds` more. Returns the result, and that of an undisturbed run.
+fn stopped_ladder(more: Value, stops: usize, rounds: impl Fn(u64) -> u64) -> [Value; 2] {
+    let scratch = quench(16, 9, more);
+    let solve = "solve job.json -n 3 --fit --memory 9MiB --json --commit-interval 1ms --dir";
+    let (straight, mut reached) = (scratch.run(&format!("{solve} clean")).json(), 0);
+    for _ in 0..stops {
+        let mut run = scratch.start_on_leash(&format!("{solve} state"));
+        let goal = reached + rounds(straight["rounds"].as_u64().unwrap());
+        reached = run.wait_for("a commit", |run| Some(run.committed_round()).filter(|&round| round >= goal));
+        run.launcher().signal(Signal::TERM);
+        if run.finish().status == Some(0) {
+            break;
+        }
+    }
+    [scratch.run(&format!("{solve} state")).json(), straight]
+}
+
+#[test]
+fn a_stopped_ladder_has_the_bits_of_an_undisturbed_one() {
+    for more in [json!({}), json!({"gradient": false}), json!({"check": true})] {
+        let [stopped, straight] = stopped_ladder(more, 4, |all| all / 7);
+        assert_eq!((cut_offs(&stopped), result_bits(&stopped)), (cut_offs(&straight), result_bits(&straight)));
+    }
+}
+
 #[test]
 fn a_ladder_leaves_room_for_the_results_of_all_points() {
     let point = |number: u32| [vec![0.6 + 1e-3 * f64::from(number)], vec![0.4; 6000]].concat();

@@ -134,8 +134,7 @@ fn known_issue_a_replay_loses_a_term_that_noise_takes_under_1e_minus_60_and_back
 }
 
 #[test]
-#[should_panic = "at the scale"]
-fn known_issue_a_small_gate_of_a_large_scale_lacks_more_than_is_stated() {
+fn a_small_gate_of_a_large_scale_lacks_no_more_than_is_stated() {
     for scale in [100.0, -1e4, 1e7] {
         let gates = json!([{"pauli": "X0", "parameter": 0, "scale": scale}, {"pauli": "Y1", "angle": 9e-5}]);
         let scratch = with_job(json!({

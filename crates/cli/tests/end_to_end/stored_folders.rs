@@ -363,8 +363,7 @@ fn folders_that_have_served_points_or_grown_answer_the_same_lines_again() {
 }
 
 #[test]
-#[should_panic = "left == right"]
-fn known_issue_serving_an_old_folder_keeps_its_counts() {
+fn serving_an_old_folder_keeps_its_counts() {
     let (scratch, name) = (copy_of("0.1.0"), "pauli-from-zero-finished");
     let stored = &scratch.read_json("bundled-folders.json")[name];
     scratch.write("points", scratch.read_json(&job_file(stored))["parameters"].to_string());

@@ -8,8 +8,11 @@ use super::Propagation;
 use crate::dealt::Dealt;
 use crate::earlier::{Heritage, restore_dealt};
 
-const INDEX: &str = "dealt index of propagations";
-const BYTES: &str = "dealt propagations";
+/// The regions of an index and its bytes.
+pub type Regions = [&'static str; 2];
+
+pub const OF_OWN_POINTS: Regions = ["dealt index of propagations", "dealt propagations"];
+pub const OF_LATEST_REQUEST: Regions = ["dealt index of the request", "dealt propagation of the request"];
 
 /// All ranks make the same calls.
 pub struct Remembered {
@@ -19,16 +22,22 @@ pub struct Remembered {
     /// The entry after the last that was recalled, which is likely to be wanted next.
     next: AtomicU64,
     heritage: Heritage,
+    regions: Regions,
 }
 
 impl Remembered {
     /// From the last commit, at this P or at another.
-    pub fn restore(world: &mut World, heritage: Heritage) -> Result<Self> {
-        Ok(Self { index: restore_dealt(world, INDEX)?, bytes: restore_dealt(world, BYTES)?, next: 0.into(), heritage })
+    pub fn restore(world: &mut World, regions: Regions, heritage: Heritage) -> Result<Self> {
+        let (index, bytes) = (restore_dealt(world, regions[0])?, restore_dealt(world, regions[1])?);
+        Ok(Self { index, bytes, next: 0.into(), heritage, regions })
     }
 
     pub fn is_empty(&self) -> bool {
         self.index.len() == 0
+    }
+
+    pub fn len(&self) -> u64 {
+        self.index.len()
     }
 
     /// What they take on this rank.
@@ -38,7 +47,7 @@ impl Remembered {
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
         if !self.is_empty() {
-            save.append(INDEX, &self.index.own).append(BYTES, &self.bytes.own);
+            save.append(self.regions[0], &self.index.own).append(self.regions[1], &self.bytes.own);
         }
     }
 
@@ -65,10 +74,20 @@ impl Remembered {
         }
         let entries = self.two_from(world, kept)?;
         if self.read(world, &entries)?.is_some_and(|found| found.earlier_rules) {
+            self.keep_first(world, kept)?;
+        }
+        Ok(())
+    }
+
+    pub fn keep_first(&mut self, world: &mut World, kept: u64) -> Result<()> {
+        if kept < self.index.len() {
+            let end = self.two_from(world, kept)?[0][1];
             self.index.resize(kept)?;
-            self.bytes.resize(entries[0][1])?;
+            self.bytes.resize(end)?;
             self.next.store(0, Relaxed);
         }
+        self.index.own.shrink_to_fit();
+        self.bytes.own.shrink_to_fit();
         Ok(())
     }
 

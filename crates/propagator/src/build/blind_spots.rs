@@ -21,9 +21,18 @@ impl<A: Algebra> Propagator<A> {
         if self.searched_for_blind_spots.replace(build) == Some(build) {
             return Ok(());
         }
+        if let Some(finer) = self.threshold.finer_for_slopes() {
+            engine::notify(
+                world,
+                &format!(
+                    "a gate near an angle of 0 has a scale over 1 / slope_floor, so the build cuts off at {finer:.2e} \
+                     for its slope; for fewer terms, give that parameter in larger numbers and a smaller scale"
+                ),
+            )?;
+        }
         // Under a very coarse cut-off, ordinary angles would count.
         let least_cosine = (least / self.circuit.unit()).min(1e-3);
-        each_varied_gate(&self.circuit, &self.point, |parameter, radians| {
+        each_varied_gate(&self.circuit, &self.point, |parameter, _, radians| {
             if libm::cos(radians).abs() <= least_cosine
                 && blind.len() <= NAMED
                 && !self.named_blind_spots.contains(&parameter)

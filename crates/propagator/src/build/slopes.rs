@@ -22,15 +22,30 @@ pub struct SlopeFloor {
     default: f64,
     /// The least in size, of the gates that have a parameter and a scale other than 0.
     smallest_sine: f64,
+    /// The largest in size, of the small gates.
+    largest_scale: f64,
 }
 
 impl SlopeFloor {
     /// The same choice, for a circuit and a point.
     pub fn at(self, circuit: &Circuit, point: &Point<'_>, min_coefficient: f64) -> Result<Self> {
         let largest = circuit.largest_sum().map_or_else(|| largest_written(circuit), Ok)?;
-        let mut smallest_sine = f64::INFINITY;
-        each_varied_gate(circuit, point, |_, radians| smallest_sine = smallest_sine.min(libm::sin(radians).abs()))?;
-        Ok(Self { smallest_sine, ..self.with_default_for(Some((min_coefficient, largest))) })
+        let floor = self.with_default_for(Some((min_coefficient, largest)));
+        let (mut smallest_sine, mut largest_scale) = (f64::INFINITY, 0.0f64);
+        each_varied_gate(circuit, point, |_, scale, radians| {
+            let sine = libm::sin(radians).abs();
+            smallest_sine = smallest_sine.min(sine);
+            if sine < floor.value() {
+                largest_scale = largest_scale.max(scale.abs());
+            }
+        })?;
+        Ok(Self { smallest_sine, largest_scale, ..floor })
+    }
+
+    /// What a recorded build divides its cut-off by. A path that is cut off before it meets a small gate would add the
+    /// gate's scale times its size to the slope, and no raised sine brings it back.
+    pub fn divisor(self) -> f64 {
+        (self.value() * self.largest_scale).max(1.0)
     }
 
     /// With the default for a cut-off and a largest coefficient, or else with 0.
@@ -56,8 +71,8 @@ impl SlopeFloor {
 impl<A: Algebra> Propagator<A> {
     /// Gives a gate with a parameter, if its sine is smaller in size than `floor`, the pairs that its slope needs.
     ///
-    /// That slope then lacks only paths that would each add less than `min_coefficient / floor` to it, or less than
-    /// `min_coefficient` times the gate's scale if that is more. With 0, only
+    /// That slope then lacks only paths that would each add less than `min_coefficient / floor` to it. If such a gate
+    /// has a scale over `1 / floor`, the build takes a cut-off that is so many times finer. With 0, only
     /// coefficients ask for pairs. The default is `2 sqrt(min_coefficient / c)`, held between 0.001 and 0.02, where `c`
     /// is the size of the observable's largest coefficient but for its constant. A very coarse cut-off takes
     /// `10 min_coefficient / c` if that is more, up to 0.1.
@@ -90,13 +105,13 @@ fn default_floor(share: f64) -> f64 {
     (FLOOR_PER_CUT_OFF * share).clamp(usual, MOST_DEFAULT_FLOOR)
 }
 
-/// Visits the parameter and the θ of each gate that has a parameter and a scale other than 0.
-pub fn each_varied_gate(circuit: &Circuit, point: &Point<'_>, mut visit: impl FnMut(u32, f64)) -> Result<()> {
+/// Visits the parameter, the scale and the θ of each gate that has a parameter and a scale other than 0.
+pub fn each_varied_gate(circuit: &Circuit, point: &Point<'_>, mut visit: impl FnMut(u32, f64, f64)) -> Result<()> {
     for first in (0..circuit.gate_count()).step_by(STAGE_GATES) {
         let radians = point.radians();
         for angle in circuit.angles(first..circuit.gate_count().min(first + STAGE_GATES))? {
             match angle {
-                Angle::Parameter { index, scale } if scale != 0.0 => visit(index, radians(angle)),
+                Angle::Parameter { index, scale } if scale != 0.0 => visit(index, scale, radians(angle)),
                 _ => {}
             }
         }

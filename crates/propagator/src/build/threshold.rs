@@ -69,8 +69,14 @@ impl Threshold {
         self.slope_floor.is_given()
     }
 
+    /// The cut-off of a recorded build, if a small gate's scale makes it [finer](SlopeFloor::divisor) than the job's.
+    pub fn finer_for_slopes(self) -> Option<f64> {
+        Some((self.least() / self.slope_floor.divisor()).max(f64::MIN_POSITIVE)).filter(|&finer| finer < self.least())
+    }
+
     /// For a build that is recorded. Only its pairs count, so it can keep its coefficients from overflowing.
-    pub fn recorded(self, circuit: &Circuit) -> Self {
+    pub fn recorded(mut self, circuit: &Circuit) -> Self {
+        self.min_coefficient = self.finer_for_slopes().or(self.min_coefficient);
         let shrink = (LARGEST_UNIT_IN_BUILD / circuit.unit()).min(1.0);
         let least = shrink * self.least();
         let (bar, negligible) =
@@ -116,7 +122,8 @@ impl Threshold {
     /// Differs between thresholds that make different builds.
     pub fn digest(self) -> u64 {
         // Other rules of truncation would take other words.
-        xxh3_64_with_seed(b"rules for all scales", self.digest_with(self.slope_floor))
+        let divided = self.finer_for_slopes().map_or(0, f64::to_bits);
+        xxh3_64_with_seed(b"rules for all scales", self.digest_with(self.slope_floor) ^ divided)
     }
 
     /// Without the rules, if the default floor were that for this largest coefficient, or 0.

@@ -113,6 +113,15 @@ impl<A: Algebra> Propagator<A> {
         }
     }
 
+    /// That of the earlier release's build, if a new one has replaced it, and the program has had only the old one's results.
+    pub(super) fn summary_of_earlier_rules(&self, world: &mut World) -> Result<Option<Summary>> {
+        if !self.state.log.has_given_only_earlier(self.digest()) || !self.has_earlier_rules() {
+            return Ok(None);
+        }
+        let mut names = self.earlier_names.iter().chain([names::UNNAMED]);
+        names.find_map(|name| self.state.summaries.recall(world, name).transpose()).transpose()
+    }
+
     /// Once in an attempt, when a program is given such a result.
     pub(super) fn warn_of_earlier_rules(&mut self, world: &mut World) -> Result<()> {
         if std::mem::replace(&mut self.has_told_of_earlier_rules, true) {

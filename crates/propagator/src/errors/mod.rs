@@ -113,6 +113,16 @@ pub struct Estimator {
 }
 
 impl Estimator {
+    /// Differs between settings that give one evaluation different errors.
+    pub fn settings(&self) -> u64 {
+        if self.mode == ErrorMode::On { self.terms.map_or(1, |terms| u64::from(terms).saturating_add(2)) } else { 0 }
+    }
+
+    /// The next probe finds them again.
+    pub fn drop_directions(&mut self) {
+        self.directions = None;
+    }
+
     pub fn new() -> Self {
         let mode = ErrorMode::On;
         Self { mode, terms: None, bounds: None, directions: None, warns: true, told_unknown: None, told_strayed: None }

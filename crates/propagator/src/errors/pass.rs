@@ -10,7 +10,7 @@ use super::verdict::{Evidence, Verdict};
 use super::{ErrorMode, ErrorRows, LEAST_KEPT};
 use crate::dealt::most_bytes;
 use crate::limits::WHOLE_PARAMETERS;
-use crate::pass::Pass;
+use crate::pass::{Pass, digest};
 use crate::{Algebra, Phase, Point, Propagator};
 
 const REGION: &str = "errors under way";
@@ -53,7 +53,7 @@ impl Estimating {
             engine::discard_journal(world);
             return Ok(None);
         };
-        pass.restore_finished(world, position.points)?;
+        pass.restore_finished(world, position.points, true)?;
         let probe = Some(Box::new(Probe::restore(world, allowance, words, parameters)?));
         Ok(Some(Self { position, probe, restored_bytes: world.budget().used_bytes().saturating_sub(used_bytes) }))
     }
@@ -66,10 +66,6 @@ impl Estimating {
 /// What a rank holds of the errors of one point of a pass.
 fn row_bytes(parameters: usize, processes: u32) -> u64 {
     most_bytes::<f64>(ErrorRows::width(parameters), if parameters > WHOLE_PARAMETERS { processes } else { 1 })
-}
-
-fn digest(points: &[Point<'_>]) -> u64 {
-    points.iter().fold(0, |digest, point| point.hash(digest))
 }
 
 impl<A: Algebra> Propagator<A> {
@@ -115,7 +111,7 @@ impl<A: Algebra> Propagator<A> {
     pub(crate) fn resume_errors(&mut self, world: &mut World, points: &[Point<'_>]) -> Result<Option<usize>> {
         let Some(Estimating { position, .. }) = self.state.estimating else { return Ok(None) };
         let is_wanted = self.estimator.mode == ErrorMode::On && position.allowance == self.allowance(world);
-        if !is_wanted || points.get(..position.points).map(digest) != Some(position.digest) {
+        if !is_wanted || points.get(..position.points).map(|first| digest(0, first)) != Some(position.digest) {
             (self.state.estimating, self.state.progress.seconds) = (None, 0.0);
             engine::discard_journal(world);
             return Ok(None);
@@ -139,7 +135,7 @@ impl<A: Algebra> Propagator<A> {
             self.find_directions(world)?;
         }
         self.ready_mut().2.results.errors.resize(points.len())?;
-        let position = Position { points: points.len(), done: 0, allowance, digest: digest(points) };
+        let position = Position { points: points.len(), done: 0, allowance, digest: digest(0, points) };
         self.state.estimating = Some(Estimating { position, probe: None, restored_bytes: 0 });
         self.finish_errors(world, points)
     }

@@ -57,7 +57,7 @@ pub enum Next {
 
 impl Climb {
     pub fn push(&mut self, mut finished: Finished) {
-        // A rung that was resumed may have had its peak in an earlier attempt.
+        // A finer rung can take less, where its stages happen to be shorter.
         let before = self.finished.last().map_or([0.0; 2], |last| last.shares);
         finished.shares = [0, 1].map(|kind| finished.shares[kind].max(before[kind]));
         self.finished.push(finished);

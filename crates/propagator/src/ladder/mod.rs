@@ -3,13 +3,15 @@
 //! A rung that runs out of memory ends the attempt. The next one is told so, and goes on from the rung before.
 
 mod choice;
+mod measure;
 
 use std::time::Instant;
 
-use hashferry_core::{Result, Save, World, engine};
+use hashferry_core::{Budget, Result, Save, World, engine};
 use serde::{Deserialize, Serialize};
 
 use self::choice::{Climb, Finished, Next};
+use self::measure::Measure;
 use crate::state::common_value;
 use crate::{Algebra, Propagator, size};
 
@@ -17,6 +19,11 @@ const REGION: &str = "ladder of cut-offs";
 
 /// A share of a machine's free memory differs between launches by less than this factor.
 const ROOM_NOISE: f64 = 1.1;
+
+/// A resumed rung that has taken no more than this share would have fitted in one piece too.
+const SURE_TO_FIT: f64 = 0.93;
+
+const NEVER_WHOLE: &str = "warning: no attempt has lasted for this whole rung, so the ladder may end at another cut-off than an undisturbed one";
 
 /// What one cut-off has given.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -64,6 +71,9 @@ pub struct Climbing {
     room_bytes: u64,
     /// Once it has ended, another launch gets the same answer, whatever its budget.
     bound: Option<LadderBound>,
+    /// It has a region of its own.
+    #[serde(skip)]
+    measure: Measure,
 }
 
 impl Climbing {
@@ -73,11 +83,11 @@ impl Climbing {
             // So much room would give today's ranks the old ones' shares.
             climbing.room_bytes = climbing.room_bytes.saturating_mul(old_size.into()) / u64::from(world.size());
         }
-        Ok(climbing)
+        climbing.map(|climbing| Ok(Self { measure: Measure::restore(world)?, ..climbing })).transpose()
     }
 
-    pub fn save(&self, save: &mut Save<'_>) {
-        save.value(REGION, self);
+    pub fn save(&self, save: &mut Save<'_>, budget: &Budget) {
+        self.measure.save(save.value(REGION, self), budget);
     }
 
     fn allow_for_room(&mut self, room_bytes: u64) {
@@ -107,16 +117,29 @@ impl<A: Algebra> Propagator<A> {
         let seconds = world.broadcast_value(&seconds)?;
         let _margin = world.budget().reserve(size::margin_bytes(world))?;
         let unit = self.circuit.largest_sum().filter(|&sum| sum > 0.0).unwrap_or(1.0);
-        self.take_up_ladder(world, |climb| !matches!(climb.next(unit, finest, seconds), Next::End(_)))?;
+        let goes_on = |climb: &Climb| !matches!(climb.next(unit, finest, seconds), Next::End(_));
+        self.take_up_ladder(world, goes_on)?;
         let bound = loop {
             let climbing = self.climbing();
             let next = climbing.bound.map_or_else(|| climbing.climb.next(unit, finest, seconds), Next::End);
             // Hosts may round a power differently.
-            match world.broadcast_value(&next)? {
+            let finished = match world.broadcast_value(&next)? {
                 Next::Try(cut_off) => self.climb_to(world, cut_off, Some(cut_off.to_bits()), work)?,
                 Next::Need(cut_off) => self.climb_to(world, cut_off, None, work)?,
                 Next::End(bound) => break bound,
+            };
+            // Under a limit in time, the clock steers too.
+            if self.climbing().measure.is_cut && seconds.is_none() {
+                let mut climb = self.climbing().climb.clone();
+                climb.push(finished);
+                if world.broadcast_value(&(goes_on(&climb) || finished.shares[0] > SURE_TO_FIT))? {
+                    if self.repeat_rung(world)? {
+                        continue;
+                    }
+                    engine::notify(world, NEVER_WHOLE)?;
+                }
             }
+            self.keep_rung(world, finished)?;
         };
         let rungs: Vec<_> = self.climbing().climb.finished.iter().map(|finished| finished.rung).collect();
         let last = rungs[rungs.len() - 1].min_coefficient;
@@ -169,21 +192,53 @@ impl<A: Algebra> Propagator<A> {
         self.name_build()
     }
 
+    /// The rung before is saved without its build, which is of no more use.
+    fn begin_rung(&mut self, world: &mut World) -> Result<()> {
+        let has_rung = !self.climbing().climb.finished.is_empty();
+        engine::discard_journal(world);
+        self.forget_build(world)?;
+        self.state.afresh.drop_terms(world);
+        self.state.log.ask_from(has_rung.into());
+        self.state.log.drop_rest()?;
+        if let Some(kept) = if has_rung { self.climbing().measure.kept_results } else { Some(0) } {
+            self.state.afresh.keep_first_results(world, kept)?;
+        }
+        self.estimator.drop_directions();
+        world.release_scratch();
+        let results_bytes = self.state.afresh.results_bytes();
+        self.climbing().measure.note_leftover(world, results_bytes);
+        self.commit(world)
+    }
+
+    /// Begins a rung anew that a fault has cut, unless that was tried too often. Returns whether it has.
+    fn repeat_rung(&mut self, world: &mut World) -> Result<bool> {
+        if !self.climbing().measure.repeat() {
+            return Ok(false);
+        }
+        engine::notify(world, "the interrupted rung runs again in one piece, since its memory decides the cut-off")?;
+        self.state.progress.summary = None;
+        self.begin_rung(world).map(|()| true)
+    }
+
     fn climb_to(
         &mut self,
         world: &mut World,
         min_coefficient: f64,
         name: Option<u64>,
         work: &mut dyn FnMut(&mut World, &mut Self) -> Result<Rung>,
-    ) -> Result<()> {
+    ) -> Result<Finished> {
+        let measure = self.climbing().measure;
+        if measure.is_cut && self.climbing().climb.trying != Some(min_coefficient) {
+            self.state.progress.summary = None;
+        }
         self.set_cut_off(min_coefficient)?;
         if self.climbing().climb.trying.replace(min_coefficient) != Some(min_coefficient) {
-            // The rung before is saved without its build, which is of no more use.
-            self.forget_build(world)?;
-            self.state.afresh.drop_terms(world);
-            world.release_scratch();
-            self.commit(world)?;
+            self.climbing().measure = measure.after(measure.kept_results);
+            self.begin_rung(world)?;
+        } else if measure.has_nothing_to_keep() {
+            self.repeat_rung(world)?;
         }
+        self.climbing().measure.start(world);
         let (start, has_rung) = (Instant::now(), !self.climbing().climb.finished.is_empty());
         self.state.log.ask_from(has_rung.into());
         engine::admission(world).name_optional_work(name);
@@ -192,12 +247,18 @@ impl<A: Algebra> Propagator<A> {
         let evaluations = std::mem::take(&mut self.evaluations);
         let found = work(world, self)?;
         (self.showing.rung, self.evaluations) = (0, evaluations);
-        let mut shares = engine::admission(world).shares_used();
+        let mut shares = self.climbing().measure.shares(world);
         world.all_reduce(&mut shares, f64::max)?;
         let seconds = found.seconds.max(start.elapsed().as_secs_f64());
         let rung = world.broadcast_value(&Rung { min_coefficient, seconds, ..found })?;
+        Ok(Finished { rung, shares })
+    }
+
+    fn keep_rung(&mut self, world: &mut World, Finished { rung, shares }: Finished) -> Result<()> {
         engine::all_or_fail(world, "a rung", |world| self.state.log.keep_only_latest(world))?;
         engine::admission(world).name_optional_work(None);
+        let kept_results = Some(self.state.afresh.result_count());
+        self.climbing().measure = self.climbing().measure.after(kept_results);
         engine::discard_journal(world);
         world.admit_for_now(0)?;
         self.climbing().climb.push(Finished { rung, shares });

@@ -101,6 +101,14 @@ impl Budget {
         Charges { with_disk_bytes: peak_without_bytes.load(Relaxed), without_disk_bytes: peak_with_bytes.load(Relaxed) }
     }
 
+    /// Has [`peak_charges`](Self::peak_charges) count on from `peak`, or from what is charged now if that is more.
+    #[doc(hidden)]
+    pub fn restart_peak_charges(&self, peak: Charges) {
+        let peak = peak.max(self.charges());
+        self.shelved().peak_without_bytes.store(peak.with_disk_bytes, Relaxed);
+        self.shelved().peak_with_bytes.store(peak.without_disk_bytes, Relaxed);
+    }
+
     #[doc(hidden)]
     pub fn note_share(&self, bytes: u64) {
         self.shelved().share_bytes.get_or_init(|| bytes);

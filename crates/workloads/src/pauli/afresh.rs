@@ -69,6 +69,17 @@ impl Reader {
         Ok((found, draft.map(|draft| draft.seal(world).map(|name| (draft, name))).transpose()?))
     }
 
+    /// Both at once, for a request that is checked.
+    pub fn check(
+        &self,
+        world: &mut World,
+        propagator: &mut Propagator<Strings>,
+        point: &Point<'_>,
+    ) -> Result<Propagation> {
+        propagator
+            .propagate_for_request(world, point, &self.readout.stops, |algebra, terms| self.pool.slopes(algebra, terms))
+    }
+
     /// Gives a propagation the errors of its pool. The result names no operator.
     pub fn complete(&self, found: Propagation) -> Result<Found> {
         let readings = self.sums.iter().flat_map(|sums| found.readings.iter().map(|own| sums.complete(own))).collect();

@@ -170,8 +170,7 @@ fn answer_checked(
     propagator: &mut Propagator<Strings>,
     point: &Point<'_>,
 ) -> Result<()> {
-    reader.pass(world, propagator, point)?;
-    let (found, _) = reader.read(world, propagator)?;
+    let found = reader.check(world, propagator, point)?;
     propagator.run_pass(world, std::slice::from_ref(point))?;
     propagator.commit(world)?;
     requests::answer(world, id, reader.complete(found)?, propagator.latest_pass())

@@ -193,6 +193,17 @@ impl FirstOrders {
             .min(1.0)
     }
 
+    /// The cut-off of a build for replays. It is finer than the job's if a small gate's scale is over `1 / floor`.
+    fn cut_off(job: &PauliJob) -> Option<f64> {
+        let floor = Self::floor(job);
+        let divisors = job.gates.iter().map(|gate| match gate.angle {
+            Angle::Parameter { scale, .. } if Self::raise(job, gate.angle, floor).0 != 0.0 => floor * scale.abs(),
+            _ => 1.0,
+        });
+        let divisor = divisors.fold(1.0, f64::max);
+        job.min_coefficient.map(|least| (least / divisor).max(f64::MIN_POSITIVE).min(least))
+    }
+
     /// A gate's raised sine, and the same with its weight and sign. Both are 0 unless the gate is small.
     fn raise(job: &PauliJob, angle: Angle, floor: f64) -> (f64, f64) {
         match angle {
@@ -240,6 +251,7 @@ pub struct Circuit<'a> {
     /// The root of the sum of the squares of the contributions that had no pair, unless it is for replays.
     pub dropped: f64,
     pub cap: Option<Cap>,
+    cut_off: Option<f64>,
 }
 
 impl<'a> Circuit<'a> {
@@ -256,6 +268,7 @@ impl<'a> Circuit<'a> {
             built: Vec::new(),
             dropped: 0.0,
             cap: Cap::new(job),
+            cut_off: if is_for_replays { FirstOrders::cut_off(job) } else { job.min_coefficient },
         };
         for term in &job.observable {
             circuit.strings.number(&term.pauli);
@@ -327,7 +340,7 @@ impl<'a> Circuit<'a> {
 
     /// What a contribution must exceed by now.
     pub fn bar(&self) -> f64 {
-        with_margin(self.cap.as_ref().map(Cap::cut_off).or(self.job.min_coefficient).unwrap_or(0.0))
+        with_margin(self.cap.as_ref().map(Cap::cut_off).or(self.cut_off).unwrap_or(0.0))
     }
 
     fn find_pairs(&mut self, number: usize, anticommuting: &[usize], asks: impl Fn(usize) -> bool) -> Vec<Pair> {

@@ -80,15 +80,19 @@ impl Server {
         ask: &mut dyn FnMut(Vec<u8>) -> Option<Vec<u8>>,
         recap: &RecapSource,
     ) -> io::Result<()> {
-        let parameters = job.parameters.clone();
+        let mut unannounced = Some(job.parameters.clone());
+        let has_operator = job.additions.operator.is_some();
         let add_to_recap = |more| recap.complete(more);
         let mut dialogue = match Dialogue::begin(job, input, ask, &add_to_recap) {
-            Ok((dialogue, standing)) => {
-                self.announce(standing, parameters);
-                dialogue
-            }
+            Ok(dialogue) => dialogue,
             Err(broken) => return self.give_up(&broken),
         };
+        // Writing the job's own operator would drop the terms of the point under way, so the first lines of a file decide.
+        if (self.replies().kept.is_none() || !has_operator)
+            && let Err(broken) = self.announce(&mut dialogue, &mut unannounced, false)
+        {
+            return self.give_up(&broken);
+        }
         // A recalled answer that names an operator, and the replies after it that took no work and are no answers. Unless a
         // later recalled answer replaces that operator, the line is asked again to put it in place, and gets the new reply.
         let mut held: Vec<(Line, pauli::Reply)> = Vec::new();
@@ -98,8 +102,8 @@ impl Server {
             let line = lines.next().filter(|_| self.takes_line());
             let line = line.and_then(|line| line.map_err(|error| unread = Some(error)).ok());
             let (is_kept, next) = (self.replies().kept.is_some(), line.as_ref().map(|line| &line.text[..]));
-            let recalled =
-                next.filter(|_| is_kept).and_then(|line| self.recall_line(&mut dialogue, line, !held.is_empty()));
+            let is_held = !held.is_empty() || unannounced.is_some();
+            let recalled = next.filter(|_| is_kept).and_then(|line| self.recall_line(&mut dialogue, line, is_held));
             let has_moved = recalled.is_none() && held.iter().any(|(_, reply)| matches!(reply, pauli::Reply::Place(_)));
             if let Some((line, reply)) = held.first_mut()
                 && let pauli::Reply::Found(steps, Found { operator: Some(name), .. }) = *reply
@@ -114,12 +118,17 @@ impl Server {
                 }
             }
             if matches!(recalled, None | Some(pauli::Reply::Found(..))) {
+                if let Err(broken) = self.announce(&mut dialogue, &mut unannounced, recalled.is_some()) {
+                    return self.give_up(&broken);
+                }
                 held.drain(..).for_each(|(line, reply)| self.deliver(reply, line.ticket));
             }
             let Some(line) = line else { break };
             match recalled {
                 Some(reply @ pauli::Reply::Found(_, Found { operator: Some(_), .. })) => held.push((line, reply)),
-                Some(reply) if !held.is_empty() => held.push((Line { text: Vec::new(), ..line }, reply)),
+                Some(reply) if !held.is_empty() || unannounced.is_some() => {
+                    held.push((Line { text: Vec::new(), ..line }, reply))
+                }
                 Some(reply) => self.deliver(reply, line.ticket),
                 None => match self.reply(&mut dialogue, &line.text, lines.peek().map(|next| &next.text[..])) {
                     Ok(reply) => {
@@ -221,7 +230,18 @@ impl Server {
         }
     }
 
-    fn announce(&self, Standing { steps, found, warning }: Standing, parameters: Vec<f64>) {
+    /// Prints the first line, unless that is done. `unannounced` has the job's parameters until then.
+    fn announce(
+        &self,
+        dialogue: &mut Dialogue<'_>,
+        unannounced: &mut Option<Vec<f64>>,
+        is_replaced: bool,
+    ) -> Result<(), Broken> {
+        let Some(parameters) = unannounced.take() else { return Ok(()) };
+        dialogue.standing(is_replaced).map(|standing| self.tell_standing(standing, parameters))
+    }
+
+    fn tell_standing(&self, Standing { steps, found, warning }: Standing, parameters: Vec<f64>) {
         warning.into_iter().for_each(say);
         if steps > 0 {
             say(format_args!(

@@ -24,6 +24,7 @@ mod proxy;
 mod rebuilds;
 mod resumed_builds;
 mod schedules;
+mod served_stops;
 mod shelves;
 mod short_lives;
 mod sick_reader;

@@ -103,3 +103,13 @@ fn a_write_that_fills_the_disk_can_be_resumed_and_leaves_room() {
         mounts.run("head -c 500000 /dev/zero > state/room && rm state/room");
     }
 }
+
+#[test]
+fn a_large_budget_of_memory_does_not_end_a_ladder_for_its_disk() {
+    let scratch = Scratch::new();
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    scratch.write("job.json", scratch.run("example ising-200k").stdout);
+    mount(&mounts, 100 << 20);
+    let fitted = mounts.start("solve job.json -n 2 --fit --memory 2GiB --json --dir state/job").finish().json();
+    assert_eq!(fitted["limited_by"], "cut_off");
+}

@@ -105,6 +105,8 @@ pub struct Dialogue<'a> {
     recapped_bytes: usize,
     grown: Grown,
     notes: Notes,
+    /// Whether the job had grown, and its folder lacks the gates.
+    has_lost_steps: bool,
     place: Place,
     input: Input,
     /// For each step that the folder had, that of the input which made it.
@@ -131,15 +133,15 @@ impl<'a> Dialogue<'a> {
         postcard::to_stdvec(&Report::TooLarge(cause)).expect("plain data serialises")
     }
 
-    /// Takes up the steps that the job's commit holds. Its operator is then that of their circuit, at `parameters`.
-    pub fn begin(job: PauliJob, input: Input, ask: Ask<'a>, recap: Recap<'a>) -> Result<(Self, Standing), Broken> {
-        let (point, notes) = (job.parameters.clone(), Notes::default());
+    /// Takes up the steps that the job's commit holds.
+    pub fn begin(job: PauliJob, input: Input, ask: Ask<'a>, recap: Recap<'a>) -> Result<Self, Broken> {
         let mut dialogue = Self {
             ask,
             recap,
             recapped_bytes: 0,
             grown: Grown::new(job),
-            notes,
+            notes: Notes::default(),
+            has_lost_steps: false,
             place: Place::After(0),
             input,
             marks: Vec::new(),
@@ -147,46 +149,81 @@ impl<'a> Dialogue<'a> {
             operator: Operator::InPlace,
             norms: OnceCell::new(),
         };
-        let has_lost_steps = dialogue.recall()?;
-        if has_lost_steps {
+        let (notes, has_lost_steps) = dialogue.recall()?;
+        dialogue.marks = dialogue.take_in(&notes)?;
+        dialogue.place = Place::at_start(dialogue.input, &dialogue.marks);
+        dialogue.has_lost_steps = has_lost_steps && dialogue.marks.is_empty();
+        if dialogue.has_lost_steps {
             dialogue.place = Place::Unknown(LOST_STEPS.into());
-            return Ok((dialogue, Standing { warning: Some(LOST_STEPS), ..Standing::default() }));
+        } else {
+            dialogue.update_recap();
         }
-        dialogue.update_recap();
-        let steps = dialogue.grown.count();
-        let known = dialogue.recorded(steps, &point);
-        match dialogue.answer(steps, &point, false) {
-            Ok(found) => Ok((dialogue, Standing { steps, found, warning: None })),
+        Ok(dialogue)
+    }
+
+    /// It must come before any reply. The operator is then that of the grown circuit at `parameters`, unless the first
+    /// answer is an earlier launch's, by whose operator it `is_replaced`.
+    pub fn standing(&mut self, is_replaced: bool) -> Result<Standing, Broken> {
+        if self.has_lost_steps {
+            return Ok(Standing { warning: Some(LOST_STEPS), ..Standing::default() });
+        }
+        let (steps, point) = (self.grown.count(), self.grown.job().parameters.clone());
+        let known = self.recorded(steps, &point);
+        match self.answer(steps, &point, is_replaced) {
+            Ok(found) => Ok(Standing { steps, found, warning: None }),
             // Each step has fitted by itself, and the job must stay within reach.
             Err(Stop::Broken(Broken::TooLarge(cause))) if steps > 0 => {
                 let found = Found { operator: None, ..known.ok_or(Broken::TooLarge(cause))? };
-                Ok((dialogue, Standing { steps, found, warning: Some(NO_OPERATOR) }))
+                Ok(Standing { steps, found, warning: Some(NO_OPERATOR) })
             }
             Err(Stop::Broken(broken)) => Err(broken),
             Err(Stop::Refused(_)) => Err(Broken::Unreadable),
         }
     }
 
-    /// Returns whether the job had grown, and its folder lacks the gates.
-    fn recall(&mut self) -> Result<bool, Broken> {
+    /// The notes that the ranks have beyond the launcher's, and whether the job has lost steps.
+    fn recall(&mut self) -> Result<(Vec<u8>, bool), Broken> {
         let mut notes = Vec::new();
-        let has_lost_steps = loop {
-            let order = Order::Recall { start: notes.len() as u64 };
+        loop {
+            let order = Order::Recall { start: (self.notes.bytes.len() + notes.len()) as u64 };
             let Report::Notes { bytes, has_lost_steps, earlier_rules } = self.order(&[], &order)? else {
                 return Err(Broken::Unreadable);
             };
             notes.extend_from_slice(&bytes);
             self.notes.earlier_rules = earlier_rules;
             if bytes.len() < NOTES_AT_ONCE {
-                break has_lost_steps;
+                return Ok((notes, has_lost_steps));
             }
-        };
-        for (step, mark) in self.notes.extend(&notes).ok_or(Broken::Unreadable)? {
-            self.grown.push(step).map_err(|_| Broken::Unreadable)?;
-            self.marks.push(mark);
         }
-        self.place = Place::at_start(self.input, &self.marks);
-        Ok(has_lost_steps && self.marks.is_empty())
+    }
+
+    /// Adds notes that were recalled. Returns the marks of their steps.
+    fn take_in(&mut self, notes: &[u8]) -> Result<Vec<u64>, Broken> {
+        let mut marks = Vec::new();
+        for (step, mark) in self.notes.extend(notes).ok_or(Broken::Unreadable)? {
+            self.grown.push(step).map_err(|_| Broken::Unreadable)?;
+            marks.push(mark);
+        }
+        Ok(marks)
+    }
+
+    /// Takes in what another launcher has committed, which stood in while this host was cut off. A step that is being added
+    /// is refused if that one has put another in its place.
+    fn catch_up(&mut self, notes: &[u8]) -> Result<(), Stop> {
+        let (number, unkept) = (self.grown.count(), self.drop_unkept_step());
+        self.take_in(notes)?;
+        self.update_recap();
+        match unkept {
+            Some(step) if self.grown.count() < number => self.grown.push(step)?,
+            Some(step) => _ = self.place.of_step(&self.grown, &step)?,
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn drop_unkept_step(&mut self) -> Option<Step> {
+        let count = self.grown.count();
+        (count > self.notes.steps).then(|| self.grown.step(count).clone()).inspect(|_| self.grown.pop())
     }
 
     /// `next` is the line after this one, if that has come already.
@@ -415,9 +452,10 @@ impl<'a> Dialogue<'a> {
         let point = self.grown.job().parameters.clone();
         let found = if number > self.grown.count() {
             self.grown.push(step)?;
-            let found = self.find(number, &point).inspect_err(|_| self.grown.pop())?;
+            let found = self.find(number, &point);
+            self.drop_unkept_step();
+            let found = found?;
             if !found.is_finite() {
-                self.grown.pop();
                 return Ok(Reply::Overflow);
             }
             self.maker.follows_lack = false;
@@ -492,8 +530,8 @@ impl<'a> Dialogue<'a> {
     /// Has the ranks find an answer, and commit with its record.
     fn find(&mut self, steps: usize, point: &[f64]) -> Result<Found, Stop> {
         let question = self.question(steps, point);
-        let is_new_step = steps > 0 && question.point.is_none() && self.notes.answer(question).is_none();
         loop {
+            let is_new_step = steps > 0 && question.point.is_none() && self.notes.answer(question).is_none();
             let (found, notes_bytes) = self.read(steps, point)?;
             // Its reply is an error, and such a line adds no step.
             if is_new_step && !found.is_finite() {
@@ -502,7 +540,13 @@ impl<'a> Dialogue<'a> {
             let step = is_new_step.then(|| (self.grown.step(steps).clone(), self.input.mark(self.maker)));
             let record = Record { question, step, found };
             let bytes = self.notes.encode(&record);
-            if self.keep(notes_bytes as usize, &bytes).map_err(|broken| self.take_back(broken))? {
+            // A restart may have hidden the commit of this very record.
+            if notes_bytes > self.notes.bytes.len() as u64
+                && let (more, _) = self.recall()?
+                && !bytes.starts_with(&more)
+            {
+                self.catch_up(&more)?;
+            } else if self.keep(notes_bytes as usize, &bytes).map_err(|broken| self.take_back(broken, &bytes))? {
                 self.notes.extend(&bytes).expect("a record decodes");
                 self.update_recap();
                 self.operator = Operator::InPlace;
@@ -554,11 +598,13 @@ impl<'a> Dialogue<'a> {
     }
 
     /// Memory may have run out just after the commit. The folder must not hold a step whose line is refused.
-    fn take_back(&mut self, broken: Broken) -> Broken {
+    fn take_back(&mut self, broken: Broken, record: &[u8]) -> Broken {
         if !matches!(broken, Broken::TooLarge(_)) {
             return broken;
         }
-        match self.order(&[], &Order::Forget { start: self.notes.bytes.len() as u64 }) {
+        let (start, tail) =
+            (self.notes.bytes.len() as u64, record[record.len().saturating_sub(NOTES_AT_ONCE)..].to_vec());
+        match self.order(&[], &Order::Forget { start, end: start + record.len() as u64, tail }) {
             Ok(_) => broken,
             Err(Broken::TooLarge(cause)) => Broken::Unsettled(cause),
             Err(other) => other,

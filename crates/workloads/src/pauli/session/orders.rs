@@ -84,8 +84,8 @@ pub enum Order {
     Keep { start: u64, bytes: Vec<u8>, is_last: bool },
     /// Say whether these files are in place.
     FindOperator(OperatorName),
-    /// Commit without the end of the notes, if they reach so far.
-    Forget { start: u64 },
+    /// Commit without the notes from `start` on, if they end at `end`, and with `tail`. Others are another launcher's.
+    Forget { start: u64, end: u64, tail: Vec<u8> },
     /// Replace the end of the notes, in ranks that start anew. Their first commit then holds them.
     Restore { start: u64, bytes: Vec<u8> },
     /// Propagate this circuit in place of the job's, at the request's point, and keep nothing of it.

@@ -82,8 +82,11 @@ impl<'a> Servant<'a> {
                 }
                 Ok(Report::Done)
             }
-            Order::Forget { start } => {
-                if start < self.propagator.notes_bytes() {
+            Order::Forget { start, end, tail } => {
+                if start < end
+                    && end == self.propagator.notes_bytes()
+                    && self.propagator.read_notes(world, end.saturating_sub(tail.len() as u64), tail.len())? == tail
+                {
                     self.propagator.write_notes(world, start, &[])?;
                     self.propagator.commit(world)?;
                 }

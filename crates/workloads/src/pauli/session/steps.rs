@@ -99,7 +99,7 @@ pub struct Notes {
     /// The mark of the answers that were stored without one.
     pub earlier_rules: bool,
     answers: HashMap<Question, Found>,
-    steps: usize,
+    pub steps: usize,
     /// The terms and the pairs of the latest circuit.
     pub counts: [u64; 2],
     point_bytes: usize,

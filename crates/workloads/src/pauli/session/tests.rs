@@ -36,7 +36,8 @@ pub fn converse(job: &PauliJob, lines: &[Value], processes: u32, losses: &[usize
             sizes.push(request.len());
             ranks(request, is_lost)
         };
-        let (mut dialogue, _) = Dialogue::begin(job.clone(), Input::default(), &mut ask, &drop).unwrap();
+        let mut dialogue = Dialogue::begin(job.clone(), Input::default(), &mut ask, &drop).unwrap();
+        dialogue.standing(false).unwrap();
         lines.iter().map(|line| dialogue.reply(line.to_string().as_bytes(), None).unwrap()).collect()
     });
     (replies, sizes)
@@ -177,6 +178,31 @@ fn a_long_step_goes_in_bounded_requests_and_survives_a_loss_at_each() {
     }
 }
 
+#[test]
+fn a_launcher_that_returns_keeps_the_steps_of_its_stand_in() {
+    let (grown, grow) = (job(&json!({}), &[rotation(5)]), |seed| json!({"grow": [rotation(seed)]}));
+    for line in [json!([0.1, 0.2]), grow(78), grow(3)] {
+        with_ranks(&grown, 2, |ranks| {
+            let [mut first, mut second, mut third] = [|request| ranks(request, false); 3];
+            let begin = |ask| Dialogue::begin(grown.clone(), Input::default(), ask, &drop).unwrap();
+            let reply = |to: &mut Dialogue<'_>, line: &Value| to.reply(line.to_string().as_bytes(), None).unwrap();
+            let mut cut_off = begin(&mut first);
+            cut_off.standing(false).unwrap();
+            reply(&mut cut_off, &grow(77));
+            let mut stand_in = begin(&mut second);
+            for line in [json!({"steps": 1}), grow(78), grow(79)] {
+                reply(&mut stand_in, &line);
+            }
+            match reply(&mut cut_off, &line) {
+                Reply::Refusal(_) => assert_eq!(line, grow(3)),
+                found => assert!(line != grow(3) && found == converse(&grown, &[grow(77), line.clone()], 2, &[]).0[1]),
+            }
+            assert_eq!(begin(&mut third).standing(false).unwrap(), stand_in.standing(false).unwrap(), "{line}");
+            assert_eq!(reply(&mut cut_off, &json!({"steps": 3})), Reply::Place(3));
+        });
+    }
+}
+
 /// Each order of a step in turn is carried out, and memory runs out before it is answered.
 #[test]
 fn the_ranks_hold_no_step_that_was_refused() {
@@ -189,9 +215,11 @@ fn the_ranks_hold_no_step_that_was_refused() {
                 let report = ranks(request, false);
                 if numbers.next() == Some(refused) { Some(Dialogue::too_large("a buffer".into())) } else { report }
             };
-            let (mut dialogue, _) = Dialogue::begin(grown.clone(), Input::default(), &mut ask, &drop).unwrap();
+            let mut dialogue = Dialogue::begin(grown.clone(), Input::default(), &mut ask, &drop).unwrap();
+            dialogue.standing(false).unwrap();
             assert_eq!(dialogue.reply(line.to_string().as_bytes(), None).unwrap(), Reply::TooLarge("a buffer".into()));
-            let (_, standing) = Dialogue::begin(grown.clone(), Input::default(), &mut ask, &drop).unwrap();
+            let standing =
+                Dialogue::begin(grown.clone(), Input::default(), &mut ask, &drop).unwrap().standing(false).unwrap();
             assert_eq!(standing.steps, 0, "order {refused}");
         });
     }

@@ -213,9 +213,9 @@ fn the_error_covers_the_value_at_a_point_far_from_the_build() {
 }
 
 #[test]
-fn the_error_covers_the_path_that_a_small_gate_of_a_huge_scale_lacks() {
+fn the_error_covers_the_path_that_a_gate_of_a_huge_scale_lacks_with_no_slope_floor() {
     let file = json!({
-        "qubits": 2, "observable": terms(&[("Y0 X1", 1.0)]), "parameters": [0], "min_coefficient": 1e-4, "slope_floor": 0.02,
+        "qubits": 2, "observable": terms(&[("Y0 X1", 1.0)]), "parameters": [0], "min_coefficient": 1e-4, "slope_floor": 0,
         "gates": [{"pauli": "X0", "parameter": 0, "scale": 1e4}, {"pauli": "Y1", "angle": 9e-5f64.asin()}],
     });
     assert_owns_up(solved(&file, 1)[0][1], 0.9);

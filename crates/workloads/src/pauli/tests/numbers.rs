@@ -251,15 +251,15 @@ fn a_small_gates_slope_has_the_paths_that_its_scale_makes_large() {
     }
 }
 
-/// The path is just over `|scale| min_coefficient`, but for the small gate's own factor.
+/// The path is just over `min_coefficient / slope_floor`, but for the small gate's own factor.
 ///
 /// The weak gate acts on the observable before the small one or after it, and the path takes the latter's sine or its cosine.
 #[test]
 fn a_small_gates_slope_keeps_its_bound_wherever_its_path_is_weak() {
     for scale in [1e4, -1e9] {
         for (observable, by_angle) in [("Z0 X1", 0.01f64.sin()), ("Y0 X1", 0.01f64.cos())] {
-            let (path, weak) =
-                (1.01e-4 * f64::abs(scale) * by_angle, json!({"pauli": "Y1", "angle": 1.01e-4f64.asin()}));
+            let sine = 1.01e-4 / 0.02 / f64::abs(scale);
+            let (path, weak) = (sine * f64::abs(scale) * by_angle, json!({"pauli": "Y1", "angle": sine.asin()}));
             let small = json!({"pauli": "X0", "parameter": 0, "scale": scale});
             for gates in [[&weak, &small], [&small, &weak]] {
                 let job = job(json!({

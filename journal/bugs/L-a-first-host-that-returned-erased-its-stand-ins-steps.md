@@ -1,0 +1,14 @@
+# A first host that returned erased its stand-in's steps
+
+**Found by** a model that wrote none of the code, holding a record of requests against the promises.
+
+**How it showed.** The first host of a growing job was cut off. A stand-in grew the job from two steps to five, and left. The old launcher came back, answered one point, and the folder had two steps.
+
+**Cause.** A launcher read the notes once, and then took its own copy for the truth. If the ranks had more, it cut theirs back.
+
+**Fix.** Notes only grow. Before it adds a record, a launcher takes in what the ranks have beyond its copy. Its own new step then counts as a repeat, or is refused if another is in its place.
+The order that takes back a refused record names that record's end, so it cannot remove another's.
+
+**Cost.** One more request after such a return, or after a restart that has hidden a commit.
+
+**Test.** `a_launcher_that_returns_keeps_the_steps_of_its_stand_in`, in `crates/workloads/src/pauli/session/tests.rs`.

@@ -1,0 +1,15 @@
+# A small gate of a large scale lacked more than is stated
+
+**Found by** a model that wrote none of the code, trying suspected wrong answers.
+
+**How it showed.** With a `scale` of 10,000, a slope lacked 0.9 where the manual allows 0.005.
+
+**Cause.** A path that is cut off before it meets the gate adds the scale times its size to the slope. No rule at the gate can bring it back.
+
+**Fix.** If a small gate's scale is over `1 / slope_floor`, the build and the reference divide the whole cut-off by that ratio, and the log says so. Such a build has another name, so a folder's old
+evaluations of it are made again. Raising the sine past 1, which the report proposed, [had been tried](W12-the-slope-floor-ignored-a-gates-scale.md) and left the bound false.
+
+**Cost.** Such jobs have more terms, and may be refused where they ran. That is why this fix was turned down once. Other units for the parameter give the old build. No other job changes.
+
+**Tests.** `a_small_gate_of_a_large_scale_lacks_no_more_than_is_stated` and `a_small_gates_slope_keeps_its_bound_wherever_its_path_is_weak`, which now has the tighter bound.
+A test that asserted the missing path and its error now does so with no slope floor.
