@@ -91,6 +91,8 @@ so the code and tests that they name may be gone.
 - [A ladder was refused after its last rung](L-a-ladder-was-refused-after-its-last-rung.md)
 - [A served job repeated finished work at each launch](L-a-served-job-repeated-finished-work.md)
 - [A clone that had run for long replaced the job](N7-a-clone-that-had-run-long-replaced-the-job.md)
+- [A first host that returned erased its stand-in's steps](L-a-first-host-that-returned-erased-its-stand-ins-steps.md)
+- [A served job that was stopped repeated its point](L20-a-stopped-served-job-repeated-its-point.md)
 
 ## Wrong answers
 
@@ -227,6 +229,8 @@ so the code and tests that they name may be gone.
 - [A single excitation had no block](W-a-single-excitation-had-no-block.md)
 - [`converge` dropped its operator's name](W-converge-dropped-its-operators-name.md)
 - [`minimize` converged on the slopes of weak terms](W-minimize-converged-on-weak-slopes.md)
+- [A small gate of a large scale lacked more than is stated](W26-a-small-gate-of-a-large-scale-lacked-more-than-stated.md)
+- [A stop changed the answer of a ladder](W27-a-stop-changed-the-answer-of-a-ladder.md)
 
 ## Hangs and crashes
 
