@@ -231,6 +231,7 @@ so the code and tests that they name may be gone.
 - [`minimize` converged on the slopes of weak terms](W-minimize-converged-on-weak-slopes.md)
 - [A small gate of a large scale lacked more than is stated](W26-a-small-gate-of-a-large-scale-lacked-more-than-stated.md)
 - [A stop changed the answer of a ladder](W27-a-stop-changed-the-answer-of-a-ladder.md)
+- [Serving an old folder changed its counts](W-serving-an-old-folder-changed-its-counts.md)
 
 ## Hangs and crashes
 

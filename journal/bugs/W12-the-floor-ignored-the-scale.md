@@ -24,3 +24,5 @@ which is another job, and one that the user can ask for. Two attempts were built
 Both would refuse jobs that ran on the release, such as any with times in seconds and a small angle, to give a slope of 1e9 to eleven digits. Neither was kept.
 
 **What is left has a sign.** The release stated the old bound for every scale, and never kept it. In `the_error_covers_the_path_that_a_small_gate_of_a_huge_scale_lacks`, `gradient_error` shows that the slope of 0 may be 0.9.
+
+Dividing the cut-off [was taken up after all](W26-a-small-gate-of-a-large-scale-lacked-more-than-stated.md).

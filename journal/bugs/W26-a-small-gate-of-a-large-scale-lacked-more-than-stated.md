@@ -7,7 +7,7 @@
 **Cause.** A path that is cut off before it meets the gate adds the scale times its size to the slope. No rule at the gate can bring it back.
 
 **Fix.** If a small gate's scale is over `1 / slope_floor`, the build and the reference divide the whole cut-off by that ratio, and the log says so. Such a build has another name, so a folder's old
-evaluations of it are made again. Raising the sine past 1, which the report proposed, [had been tried](W12-the-slope-floor-ignored-a-gates-scale.md) and left the bound false.
+evaluations of it are made again. Raising the sine past 1, which the report proposed, [had been tried](W12-the-floor-ignored-the-scale.md) and left the bound false.
 
 **Cost.** Such jobs have more terms, and may be refused where they ran. That is why this fix was turned down once. Other units for the parameter give the old build. No other job changes.
 

@@ -115,7 +115,7 @@ pub struct Estimator {
 impl Estimator {
     /// Differs between settings that give one evaluation different errors.
     pub fn settings(&self) -> u64 {
-        if self.mode == ErrorMode::On { self.terms.map_or(1, |terms| u64::from(terms).saturating_add(2)) } else { 0 }
+        if self.mode == ErrorMode::On { self.terms.map_or(1, |terms| terms.saturating_add(2)) } else { 0 }
     }
 
     /// The next probe finds them again.
