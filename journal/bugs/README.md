@@ -232,6 +232,8 @@ so the code and tests that they name may be gone.
 - [A small gate of a large scale lacked more than is stated](W26-a-small-gate-of-a-large-scale-lacked-more-than-stated.md)
 - [A stop changed the answer of a ladder](W27-a-stop-changed-the-answer-of-a-ladder.md)
 - [Serving an old folder changed its counts](W-serving-an-old-folder-changed-its-counts.md)
+- [One wide turn hid the weak terms of another](W-one-wide-turn-hid-the-weak-terms-of-another.md)
+- [A noise factor and joined gates meant something else](W18-a-noise-factor-and-joined-gates-meant-something-else.md)
 
 ## Hangs and crashes
 

@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike
 from hashferry._descent import Sample, Vector
 from hashferry._driver import PauliJob, PauliResult, job_text, result_of
 from hashferry._native import UsageError
+from hashferry._start import guard_of
 
 LIMITS = ("max_weight", "max_length")
 
@@ -54,6 +55,16 @@ class Builds:
         self._known: dict[bytes, Sample] = {}
         self._latest: Sample | None = None
         self._has_ranks = True
+        guard = guard_of(job)
+        self.held = [] if guard is None or guard.noise_factor is None else [guard.noise_factor]
+        """The parameters that stay as they are. More noise is no way to a minimum."""
+        self._held_values = self.job.parameters[self.held]
+
+    def pinned(self, point: Vector) -> Vector:
+        """The point that the job is given for one of the search."""
+        point = point.copy()
+        point[self.held] = self._held_values
+        return point
 
     def _launch(self, job: str | os.PathLike[str] | Mapping[str, Any], name: str) -> MovingJob:
         dir = None if self._dir is None else Path(self._dir, name)
@@ -66,7 +77,7 @@ class Builds:
         if self.fields.get("min_coefficient") is None:
             return
         self.count += 1
-        self._known, self._latest = {}, None
+        self._known, self._latest, point = {}, None, self.pinned(point)
         keeps_ranks, self._has_ranks = self._has_ranks and self._dir is None, False
         if keeps_ranks:
             self.job.rebuild(point, **floor)
@@ -80,7 +91,9 @@ class Builds:
     def replay(self, point: Vector) -> Sample:
         # A search ends at its last replay as a rule, and the next step starts from there.
         if self._latest is None or not np.array_equal(point, self._latest.point):
-            self._latest = Sample(point, *self.job(point))
+            value, slopes = self.job(self.pinned(point))
+            slopes[self.held] = 0
+            self._latest = Sample(point, value, slopes)
         return self._latest
 
     def at(self, point: Vector) -> Sample:
@@ -88,6 +101,9 @@ class Builds:
         if point.tobytes() not in self._known:
             self._known[point.tobytes()] = self.replay(point)
         return self._known[point.tobytes()]
+
+    def result(self, point: Vector) -> PauliResult:
+        return self.job.result(self.pinned(point))
 
     def close(self) -> None:
         self.job.close()

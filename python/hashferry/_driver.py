@@ -284,7 +284,14 @@ class PauliJob:
 
     def continue_from(self, steps: int) -> None:
         """Makes later calls follow the job's first `steps` steps: 0 to repeat them, `job.steps` to add more."""
-        self._ask([{"steps": int(steps)}])
+        had_place = self._settled().has_place
+        try:
+            self._ask([{"steps": int(steps)}])
+        except BadCallError:
+            if had_place:
+                with contextlib.suppress(BadCallError):
+                    self._ask([{"steps": self.steps}])
+            raise
 
     def _tell_doubts(self, replies: Iterable[Reply], stacklevel: int) -> None:
         for accuracy in (reply.get("accuracy") for reply in replies):

@@ -111,7 +111,9 @@ def minimize(
         except StopIteration:
             is_converged = False
         point, value, gradient = walk.best
-        found = walk.result
+        point, found = builds.pinned(point), walk.result
+        if found.gradient is not None:
+            gradient[builds.held] = found.gradient[builds.held]
         if found.accuracy in ("strayed", "unknown"):
             doubt = f"the minimum may be far off: its accuracy is {found.accuracy!r}. Read its errors, or truncate less"
             warnings.warn(doubt, AccuracyWarning, stacklevel=2)
@@ -128,9 +130,10 @@ class Walk:
         self.builds, self.tolerance, self.radius, self.callback = builds, tolerance, radius, callback
         self.best = builds.at(builds.job.parameters)
         # The best point with its errors. They are taken while its build is alive, which spares making that again.
-        self.result = builds.job.result(self.best.point)
+        self.result = builds.result(self.best.point)
         self.history, self.curvature, self.last_step = [self.best.value], Curvature(), 0.0
         self.surroundings = Surroundings(builds.fields)
+        self.surroundings.is_used[builds.held] = False
         # Builds that are no further apart than this in any parameter differ only by truncation's noise.
         self.reach, self.noise = NUDGE_SHARE * np.minimum(radius, self.surroundings.units), 0.0
         self.nudge = self.reach * offsets(len(self.best.point))
@@ -211,13 +214,17 @@ class Walk:
         """As `refutes`, for parameters that have shown no slope. A weak term has pairs only at a large angle."""
         if not (self.builds.cutoff and is_unseen.any()):
             return True
-        if self.builds.moves >= max_builds:
-            return False
         point, turns = self.best.point, WIDE_TURN * self.surroundings.units * is_unseen
-        self.builds.move_to(point + turns)
-        return self.refutes(
-            [Promise(*self.search(point, self.builds.at(point).slopes, point, True, turns))], max_builds
-        )
+
+        def is_refuted_at(build: Vector, **floor: float) -> bool:
+            if self.builds.moves >= max_builds:
+                return False
+            self.builds.move_to(build, **floor)
+            slopes = self.builds.at(point).slopes
+            return self.refutes([Promise(*self.search(point, slopes, point, True, turns))], max_builds)
+
+        # One wide turn can hide the terms that another needs. Under a floor of 1, each asks as if it alone had turned.
+        return is_refuted_at(point + turns) and (is_unseen.sum() == 1 or is_refuted_at(point, slope_floor=1))
 
     def refutes(self, promises: list[Promise], max_builds: int) -> bool:
         """Whether builds show that none of them gains. The walk goes to the first that does."""
@@ -294,11 +301,11 @@ class Walk:
         error = "" if bound is None else f" ± {float(ERROR_DIGITS.create_decimal(bound)):.2g}"
         LOG.info("step %d: value %.9g%s", len(self.history) - 1, self.best.value, error)
         if self.callback is not None:
-            self.callback(self.best.point.copy(), self.best.value)
+            self.callback(self.builds.pinned(self.best.point), self.best.value)
 
     def go_to(self, fresh: Sample, step: float) -> None:
         self.best, self.slopes, self.last_step = fresh, fresh.slopes, step
-        self.result = self.builds.job.result(fresh.point)
+        self.result = self.builds.result(fresh.point)
         self.history.append(fresh.value)
         self.report()
         if self.confirmed is None or not self.is_within_reach(fresh.point, self.confirmed):

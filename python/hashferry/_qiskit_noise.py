@@ -14,7 +14,7 @@ MOST_INDEPENDENT = 12
 ROUNDING = 4 * np.finfo(np.float64).eps
 
 # Aer runs these as they stand, as it does the standard gates.
-WHOLE = {"barrier", "delay", "measure", "reset", "unitary", "pauli", "quantum_channel", "kraus"}
+WHOLE = {"barrier", "delay", "measure", "reset", "unitary", "diagonal", "pauli", "quantum_channel", "kraus"}
 
 
 class Generator(NamedTuple):
@@ -79,7 +79,9 @@ def name_in_model(instruction: CircuitInstruction) -> str | None:
         return None
     if name == "pauli":
         return str(instruction.params[0])
-    return name if name in ("delay", "measure", "reset") else instruction.label or name
+    # A circuit's copy keeps a delay's label only on the instruction, where Aer does not look.
+    label = instruction.operation.label if name == "delay" else instruction.label
+    return name if name in ("diagonal", "measure", "reset") else label or name
 
 
 class Model:

@@ -15,6 +15,8 @@ NEUTRAL_FIELDS |= {"error_terms", "min_coefficient", "max_weight", "max_length",
 class ConvertedNoise(dict[str, Any]):
     """A channel that the converter has made. A user who writes one has chosen its rate."""
 
+    has_factor = False
+
 
 class GuardedQubits(int):
     """The `qubits` of a job whose gates do not show all that is known of its start and its end.
@@ -36,12 +38,15 @@ class GuardedQubits(int):
     """The parameter that multiplies every rate."""
     other_terms: object = None
     """The job's list of terms, unless those are the caller's, one for one."""
+    own_gates: tuple[Mapping[str, Any], ...] = ()
+    """Those of the converted circuit."""
 
     def check_field(self, job: Mapping[str, Any], name: str) -> None:
         what, value = f"its {name}", job[name]
         match name:
             case "gates":
                 self._check_rates(value)
+                self._check_joined(tuple(value))
             case "initial_state":
                 self._check(set(map(int, value)), what, {**self.resets, **self.earlier_resets})
             case "preparation":
@@ -75,10 +80,19 @@ class GuardedQubits(int):
             )
         self._check(set() if name == "weights" else set(range(self)), repr(name), {})
 
+    def _check_joined(self, gates: tuple[Mapping[str, Any], ...]) -> None:
+        """Gates before or after the circuit's own are as steps."""
+        own, count = self.own_gates, len(self.own_gates)
+        for start in range(len(gates) - count + 1):
+            if all(gate == gates[place] for place, gate in enumerate(own, start)):
+                self.check_step(gates[:start], is_at_end=False)
+                return self.check_step(gates[start + count :], is_at_end=True)
+
     def _check_rates(self, gates: Iterable[Mapping[str, Any]]) -> None:
-        if self.noise_factor is not None and any(
-            isinstance(gate, ConvertedNoise) and gate.get("parameter") != self.noise_factor for gate in gates
-        ):
+        channels = [gate for gate in gates if isinstance(gate, ConvertedNoise)]
+        if self.noise_factor is None and any(gate.has_factor for gate in channels):
+            raise InputError("a step was converted with noise_factor=True, but its job has no noise_factor")
+        if self.noise_factor is not None and any(gate.get("parameter") != self.noise_factor for gate in channels):
             raise InputError(
                 "the job's noise_factor would miss some rates. Convert a step with "
                 "hashferry.qiskit.gates(step, circuit.parameters, noise=model, noise_factor=True)"

@@ -74,7 +74,7 @@ def job(
     if preparation is not None:
         fields["preparation"] = prepared(preparation, qubits, used, model)
     own = converted(circuit, qubits, used, model)
-    if noise_factor is not None:
+    if noise_factor is not None and noise_factor is not False:
         tie_rates(own, len(point))
         qubits.noise_factor = len(point)
         point.append(float(noise_factor))
@@ -84,9 +84,11 @@ def job(
     is_unsure = not laid_out and is_moved(circuit, summed, has_term_values=True)
     if is_unsure or not len(listed) == len(summed) == term_count(observable):
         qubits.other_terms = listed
+    needs_guard = len(point) > 0 or any(vars(qubits).values())
+    qubits.own_gates = tuple(own)
     found = {
         "kind": "pauli",
-        "qubits": qubits if noise_factor is not None or any(vars(qubits).values()) else int(qubits),
+        "qubits": qubits if needs_guard else int(qubits),
         "observable": listed,
         "gates": own,
         "parameters": point,
@@ -200,7 +202,8 @@ def converted(circuit: QuantumCircuit, qubits: GuardedQubits, used: set[int], mo
 
 def tie_rates(own: Iterable[Entry], parameter: int) -> None:
     for entry in own:
-        if "noise" in entry:
+        if isinstance(entry, ConvertedNoise):
+            entry.has_factor = True
             entry.update(parameter=parameter, scale=entry.pop("rate"))
 
 

@@ -163,9 +163,8 @@ def test_weak_terms_are_followed_beside_a_strong_one(weak: float) -> None:
     assert best.is_converged and best.value == pytest.approx(-1 - 5 * weak, abs=1e-4)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: the turn about Z hides the weak terms")
 def test_weak_terms_are_followed_behind_a_second_idle_parameter() -> None:
     terms = {f"X{qubit}": 3.5e-3 if qubit else 1 for qubit in range(6)}
     gates = [(f"{'YZ'[number // 6]}{number % 6}", number, 1) for number in range(12)]
     best = hashferry.minimize(job(terms, gates, [0] * 12, 1e-3), 2)
-    assert not best.is_converged or best.value < -1.017
+    assert best.value < -1.017

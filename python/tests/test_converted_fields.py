@@ -9,12 +9,12 @@ from pathlib import Path
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit, qasm3, transpile
-from qiskit.circuit import Barrier, Delay, Reset, library
+from qiskit.circuit import Barrier, Delay, Parameter, Reset, library
 from qiskit.quantum_info import Pauli, SparseObservable, SparsePauliOp, Statevector
 from qiskit.transpiler import CouplingMap
 from qiskit_aer import AerSimulator, noise
 
-from hashferry import InputError, PauliJob
+from hashferry import InputError, PauliJob, minimize
 from hashferry._start import check_fields
 from hashferry.qiskit import gates, job
 
@@ -31,9 +31,10 @@ def evaluate(fields):
 
 
 def by_aer(circuit, model=None):
-    saved = circuit.copy()
-    saved.save_density_matrix()
-    state = AerSimulator(method="density_matrix", noise_model=model).run(saved).result().data()["density_matrix"]
+    # A copy would lose the labels of delays.
+    circuit.save_density_matrix()
+    state = AerSimulator(method="density_matrix", noise_model=model).run(circuit).result().data()["density_matrix"]
+    circuit.data.pop()
     return pytest.approx(state.expectation_value(GENERIC).real, abs=1e-10)
 
 
@@ -223,3 +224,66 @@ def test_the_examples_refuse_fields_that_they_would_ignore(tmp_path, example, fi
         [sys.executable, ROOT / "examples" / example, "job.json"], cwd=tmp_path, capture_output=True, text=True
     )
     assert done.returncode != 0 and "the example takes only" in done.stderr
+
+
+def noisy_turns():
+    circuit, model = QuantumCircuit(2), noise.NoiseModel()
+    circuit.ry(Parameter("x"), 0)
+    circuit.rx(0.2, 1)
+    model.add_all_qubit_quantum_error(noise.depolarizing_error(0.2, 1), ["rx", "ry"])
+    return circuit, model
+
+
+def test_a_noise_factor_of_false_is_none():
+    circuit, model = noisy_turns()
+    assert job(circuit, "IZ", [1], noise=model, noise_factor=False) == job(circuit, "IZ", [1], noise=model)
+
+
+@pytest.mark.parametrize("fields", [{}, {"min_coefficient": 1e-6}])
+def test_minimize_leaves_the_noise_factor_alone(fields):
+    (circuit, model), factors = noisy_turns(), set()
+    noisy = job(circuit, {"IZ": 0.3, "ZI": 1}, [2.5], noise=model, noise_factor=1, **fields)
+    best = minimize(noisy, 1, callback=lambda point, _: factors.add(point[1]))
+    assert best.is_converged and factors == {best.parameters[1]} == {1}
+    assert best.value == pytest.approx(0.8 * (np.cos(0.2) - 0.3), abs=1e-4)
+    assert best.gradient[1] == pytest.approx(best.value * np.log(0.8))
+
+
+def test_a_steps_noise_factor_is_never_an_angle_of_its_job():
+    (circuit, model), step = noisy_turns(), QuantumCircuit(2)
+    step.rx(0.3, 0)
+    with PauliJob(job(circuit, "IZ", [1], gradient=False, preparation=[]), 1) as driver:
+        with pytest.raises(InputError, match="has no noise_factor"):
+            driver.grow(gates(step, noise=model, noise_factor=True), at="end")
+        with pytest.raises(InputError, match="cannot go on from 5"):
+            driver.continue_from(5)
+        assert driver.grow(gates(step, noise=model), at="end").value == pytest.approx(0.8 * np.cos(1) * np.cos(0.3))
+
+
+def test_joined_gates_pass_no_reset_or_measurement():
+    circuit = QuantumCircuit(2, 1)
+    circuit.reset(0)
+    circuit.ry(0.5, range(2))
+    circuit.measure(0, 0)
+    fields = job(circuit, "ZZ")
+    for place in (0, 2):
+        first, second = (
+            {**fields, "gates": [*fields["gates"][:place], {"gate": "x", "qubits": [qubit]}, *fields["gates"][place:]]}
+            for qubit in range(2)
+        )
+        with pytest.raises(InputError, match="cannot be expressed"):
+            check_fields(first)
+        assert evaluate(second).value == pytest.approx(-(np.cos(0.5) ** 2))
+
+
+@pytest.mark.parametrize(
+    "gate", [Delay(10), library.DiagonalGate([1, 1j]), library.RXGate(0.3), library.UnitaryGate(library.RYGate(0.4))]
+)
+def test_a_labelled_instruction_gets_the_error_that_aer_gives_it(gate):
+    gate.label = "idle"
+    for key in ("idle", gate.name):
+        circuit, model = QuantumCircuit(2), noise.NoiseModel()
+        circuit.append(gate, [0])
+        model.add_all_qubit_quantum_error(noise.depolarizing_error(0.2, 1), key)
+        for own in (circuit, circuit.copy()):
+            assert evaluate(job(own, GENERIC, noise=model)).value == by_aer(own, model)
