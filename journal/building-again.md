@@ -43,7 +43,7 @@ No voter changes here, so the fence now stays, as in any take-over.
 ## Checks
 
 The simulation's cases were written beside the code. With building again switched off, five fail. Without passing the recap on and without the counter, four do.
-Of 7,400 random schedules, 2 failed because hosts that were launched again after the job's end built it once more, which the oracle took for an early success. The schedules now stop at that end, and 20,000 pass.
+Of 7,400 random schedules, 2 failed because hosts that were launched again after the job's end built it once more, which the oracle took for an early success. The oracle now holds each success against its own attempt, and the schedules go on past that end.
 
 ## Smaller changes
 

@@ -430,6 +430,7 @@ so the code and tests that they name may be gone.
 - [A woken leader ended the job that had taken it over](B-a-woken-leader-ended-the-job.md)
 - [Another circuit was taken for a step](B-another-circuit-was-taken-for-a-step.md)
 - [Jobs stopped though they could go on](N14-jobs-stopped-though-they-could-go-on.md)
+- [The work of a resize was not found](N14-the-work-of-a-resize-was-not-found.md)
 - [A new layout dropped a whole local save](N15-a-new-layout-dropped-a-whole-local-save.md)
 - [A whole commit needs `--accept-loss`](N8-a-whole-commit-needs-accept-loss.md)
 

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_control::Order;
-use hashferry_store::{Commit, Epoch, Job, Recap};
+use hashferry_store::{Epoch, Job, Recap};
 
-use crate::{Ending, Event, Farewell, Gossip, Layout};
+use crate::{Ending, Event, Farewell, Gossip, Layout, Surveyed};
 
 /// What a [`Node`](crate::Node) wants done.
 pub enum Action {
@@ -18,7 +18,7 @@ pub enum Action {
     Fetch { epoch: Epoch, from: u16, ranks: Vec<u32> },
     /// Survey the folder for an attempt of other machines, and let them fetch from it. This writes nothing, and is done even
     /// after the disk has failed. Answer with [`Node::lent`](crate::Node::lent).
-    Lend(Epoch, Commit),
+    Lend(Epoch, Surveyed),
     /// They will fetch no more.
     EndLoan,
     /// These machines have joined since the last attempt, perhaps at other addresses.

@@ -86,6 +86,7 @@ pub struct Census<'a> {
     pub newest: &'a Seat,
     pub record: Record,
     pub fence: u64,
+    pub whole_fence: u64,
     pub folders: Vec<(Folder<'a>, Worth)>,
 }
 
@@ -99,8 +100,9 @@ impl<'a> Census<'a> {
             // It has promised at the founding.
             None => !newest.has_history(),
         };
-        let of_this_run = folders(reports).filter(|folder| is_of_this_run(folder.seat));
-        let fence = of_this_run.map(|folder| folder.seat.tenure.fence).max().unwrap_or(0);
+        let tenures = || folders(reports).filter(|folder| is_of_this_run(folder.seat)).map(|folder| folder.seat.tenure);
+        let fence = tenures().map(|tenure| tenure.fence).max().unwrap_or(0);
+        let whole_fence = tenures().map(|tenure| tenure.whole_fence).max().unwrap_or(0);
         let worth = |seat: &Seat| {
             let is_enrolled = is_of_this_run(seat) && seat.has_caught_up && seat.tenure.added_to <= machines;
             if !is_enrolled && !Mutation::TrustBlank.is_active() {
@@ -120,7 +122,13 @@ impl<'a> Census<'a> {
             seat.machine < machines.max(config.machines()) || was_renamed
         };
         let listed = folders(reports).filter(is_listed);
-        Some(Self { newest, record, fence, folders: listed.map(|folder| (folder, worth(folder.seat))).collect() })
+        Some(Self {
+            newest,
+            record,
+            fence,
+            whole_fence,
+            folders: listed.map(|folder| (folder, worth(folder.seat))).collect(),
+        })
     }
 
     /// Whether these folders are sure to include one that took part in each reported commit.
@@ -155,6 +163,27 @@ impl<'a> Census<'a> {
     pub fn is_quorum_on_trust(&self) -> bool {
         let copies = self.those(Worth::Copy).into_iter().filter(|folder| !has_missed(folder.seat, self.fence));
         2 * (self.voters().len() + copies.count()) > usize::from(self.record.machines)
+    }
+
+    /// Whether too few folders are missing to have made a commit by themselves, though many here have no vote.
+    ///
+    /// Only members of the fence's attempt have had a part in one since, unless others have overlooked that fence. And most
+    /// folders must still have a record, or two groups of those members could each go on in turn.
+    pub fn has_lost_only_a_minority(&self) -> bool {
+        let is_kept = |seat: &Seat| {
+            let is_of_use = self.whole_fence == self.fence || !has_missed(seat, self.whole_fence);
+            seat.record.is_some() && seat.tenure.run == self.newest.tenure.run && !seat.is_copy && is_of_use
+        };
+        let kept =
+            || self.folders.iter().map(|(folder, worth)| (folder.seat, *worth)).filter(|(seat, _)| is_kept(seat));
+        let members = |seat: &Seat| if seat.tenure.fence == self.fence { seat.tenure.fence_members } else { 0 };
+        let is_member = |&(seat, worth): &(&Seat, Worth)| {
+            let has_only_adopted = seat.tenure.fence < self.fence && !has_missed(seat, self.fence);
+            worth == Worth::Sound || members(seat) > 0 || has_only_adopted
+        };
+        let all = usize::from(kept().map(|(seat, _)| members(seat)).max().unwrap_or(0));
+        let (missing, machines) = (all.saturating_sub(kept().filter(is_member).count()), self.record.machines.into());
+        all > 0 && 2 * missing < machines && 2 * kept().count() > machines
     }
 
     /// Whether the list has become shorter, and some of the job's folders are not here. Those count as away, and not as gone.

@@ -71,7 +71,9 @@ pub use config::{Arrangement, Config, Pace, Rebuild};
 use config::{NO_MAJORITY, name_a_few};
 pub use entry::{Digest, Entry, Name};
 pub use layout::{Layout, neighbours};
-pub use message::{CrewStage, CrewView, Ending, Farewell, Gossip, HeldBack, Ident, Setback, Stuck, Unserved, Verdict};
+pub use message::{
+    CrewStage, CrewView, Ending, Farewell, Gossip, HeldBack, Ident, Setback, Stuck, Surveyed, Unserved, Verdict,
+};
 pub use node::Node;
 pub use placement::{Means, homes};
 pub use price::Price;

@@ -165,8 +165,8 @@ impl Member {
     fn lend(&mut self, directive: &Directive, actions: &mut Vec<Action>) {
         let present = self.report.loan.as_ref().map(|loan| loan.survey);
         let wanted = match &directive.phase {
-            Phase::Survey { commit, lenders, .. } if lenders.contains(&self.report.from) => {
-                directive.epoch.map(|epoch| (epoch, *commit))
+            Phase::Survey { commit, provisional, lenders, .. } if lenders.contains(&self.report.from) => {
+                directive.epoch.map(|epoch| (epoch, (*commit, *provisional)))
             }
             Phase::Survey { .. } | Phase::Adopt(_) | Phase::Prepare(_) => {
                 present.filter(|(epoch, _)| Some(*epoch) == directive.epoch)
@@ -175,7 +175,7 @@ impl Member {
         };
         if wanted != present {
             self.report.loan = wanted.map(|survey| Box::new(Loan { survey, ranks: None }));
-            actions.push(wanted.map_or(Action::EndLoan, |(epoch, commit)| Action::Lend(epoch, commit)));
+            actions.push(wanted.map_or(Action::EndLoan, |(epoch, commits)| Action::Lend(epoch, commits)));
         }
     }
 

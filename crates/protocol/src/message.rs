@@ -296,8 +296,8 @@ impl Report {
 /// What a machine that is left out can hand over to the members.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Loan {
-    /// Their attempt, and the commit that it goes on from.
-    pub survey: (Epoch, Commit),
+    /// Their attempt, and what it goes on from.
+    pub survey: (Epoch, Surveyed),
     /// Those that it has found whole, once it has looked.
     pub ranks: Option<Arc<Vec<u32>>>,
 }

@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashferry_store::{Commit, Done, Epoch, Inventory, Recap, Standing};
+use hashferry_store::{Done, Epoch, Inventory, Recap, Standing};
 
 use super::health::Sickness;
 use super::layout::{Layout, neighbours};
 use super::leader::Leader;
 use super::member::Member;
-use super::message::{CrewView, Directive, Gossip, Ident, Phase, Report, Setback};
+use super::message::{CrewView, Directive, Gossip, Ident, Phase, Report, Setback, Surveyed};
 use super::news::News;
 use super::{Action, Config};
 use crate::{Culprit, Error, Event, Fault};
@@ -144,8 +144,8 @@ impl Node {
     }
 
     /// The survey of an [`Action::Lend`] is complete. Returns whether it is still wanted.
-    pub fn lent(&mut self, epoch: Epoch, commit: Commit, inventory: &Inventory) -> bool {
-        let loan = self.member.report.loan.as_mut().filter(|loan| loan.survey == (epoch, commit));
+    pub fn lent(&mut self, epoch: Epoch, commits: Surveyed, inventory: &Inventory) -> bool {
+        let loan = self.member.report.loan.as_mut().filter(|loan| loan.survey == (epoch, commits));
         loan.map(|loan| loan.ranks = Some(Arc::new(inventory.parts.keys().copied().collect()))).is_some()
     }
 

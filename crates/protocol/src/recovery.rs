@@ -42,6 +42,9 @@ pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
     if 2 * sound >= machines || config.pace == Pace::Never {
         return Ruling::Resume(record);
     }
+    if census.has_lost_only_a_minority() {
+        return Ruling::Resume(record);
+    }
     // A call that has failed proves nothing, and the first write would destroy what it did not read.
     if let Some(what) = name_unread(config, reports) {
         let remedy = "Launch again once it can be read. If it is beyond repair, replace it with a copy by \
@@ -193,6 +196,7 @@ pub fn adoption(
     fingerprint: [u8; 32],
 ) -> Adoption {
     let record = Record { epoch, commit, machines: config.machines(), fingerprint };
+    let members = reports.len() as u16;
     let Some(census) = Census::take(config, reports) else {
         let lineage = Lineage::default().then(commit);
         return Adoption {
@@ -203,9 +207,12 @@ pub fn adoption(
             parent_branch: None,
             rebuilt: 0,
             stake: Stake::default(),
+            provisional: None,
             recap: None,
             fence: 0,
+            whole_fence: 0,
             moves_fence: false,
+            members,
             newcomers: Vec::new(),
         };
     };
@@ -223,9 +230,15 @@ pub fn adoption(
         parent_branch: if leaves_originals { newest.settled_branch() } else { newest.tenure.parent_branch },
         rebuilt: newest.tenure.rebuilt,
         stake: newest.tenure.stake,
+        provisional: None,
         recap: None,
+        members,
         fence: census.fence,
-        moves_fence: !newcomers.is_empty() || record.machines != census.record.machines || commit != newest.commit(),
+        whole_fence: census.whole_fence,
+        moves_fence: !newcomers.is_empty()
+            || census.whole_fence != census.fence
+            || record.machines != census.record.machines
+            || commit != newest.commit(),
         newcomers,
     }
 }
@@ -253,7 +266,8 @@ fn name_lost_folders(config: &Config, census: &Census<'_>) -> Option<String> {
 
 /// The error for a commit that is gone for good.
 pub fn loss(what: &str) -> Error {
-    let advice = "Restore the folders, or allow the job to go further back with --accept-loss";
+    let advice = "Restore the folders, or allow the job to go further back with --accept-loss. That gives up all results \
+                  and grown steps since the newest state that is whole, which may be the start";
     Error::new(ErrorKind::Failed, format!("the last commit cannot be recovered: {what}. {advice}"))
 }
 

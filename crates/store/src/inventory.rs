@@ -100,6 +100,13 @@ impl Inventory {
         self.parts.extend(parts.into_iter().map(|(rank, streams)| (number_beside(old, rank), streams)));
     }
 
+    /// What a folder can hand over of a commit, and of a provisional one beside it.
+    pub fn to_lend(folder: &Folder, (commit, provisional): (Commit, Option<Commit>)) -> Self {
+        let mut inventory = Self::survey(folder, commit);
+        provisional.inspect(|provisional| inventory.look_beside(folder, commit, *provisional));
+        inventory
+    }
+
     /// Finds how far back the ranks would have to go that the survey of this folder has left out.
     pub fn look_back(&mut self, folder: &Folder, commit: Commit) {
         let (mut older, mut checked, mut buffer) = (BTreeMap::new(), BTreeMap::new(), Vec::new());

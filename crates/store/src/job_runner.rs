@@ -93,7 +93,9 @@ pub struct Standing {
     pub promised: u64,
     pub record: Option<Record>,
     pub provisional: Option<Provisional>,
-    /// Why the file that would name it could not be read.
+    /// Those that the folders name which it has inherited.
+    pub inherited_provisionals: Vec<Provisional>,
+    /// Why a file that would name one could not be read.
     pub unread_name: Option<Box<Unread>>,
     /// The last that it has noted, with the commit that this stands beside.
     pub local_save: Option<Box<Provisional>>,
@@ -127,6 +129,7 @@ pub struct JobRunner {
     orphans: BTreeMap<u16, Ledger>,
     /// All such folders. One that has lost its ledger may still hold ranks.
     inherited: Vec<u16>,
+    inherited_provisionals: Result<Vec<Provisional>, Unread>,
     whole_line: Lineage,
     lost_history: Option<String>,
     /// The last that this runner has made.
@@ -180,9 +183,12 @@ impl JobRunner {
         let newest = orphans.iter().filter(|(_, orphan)| orphan.record > ledger.record).max_by_key(|(_, it)| it.record);
         let (number, newest) = newest.unwrap_or((&machine, &ledger));
         let whole_line = newest.lineage.with_past(&Lineage::read(&folder.sibling(*number)));
+        let names =
+            inherited.iter().filter_map(|other| Provisional::read(&folder.sibling(*other), PROVISIONAL).transpose());
         Ok((
             Self {
                 provisional: Provisional::read(&folder, PROVISIONAL).map_err(|error| Unread::from(&error)),
+                inherited_provisionals: names.collect::<io::Result<_>>().map_err(|error| Unread::from(&error)),
                 local_save: Provisional::read(&folder, LOCAL_SAVE).unwrap_or_default(),
                 folder,
                 machine,
@@ -233,7 +239,8 @@ impl JobRunner {
             promised: seats.iter().map(|seat| seat.promised).max().unwrap_or(0),
             record: seats.iter().filter_map(|seat| seat.record).max(),
             provisional: self.provisional.as_ref().ok().copied().flatten(),
-            unread_name: self.provisional.clone().err().map(Box::new),
+            inherited_provisionals: self.inherited_provisionals.clone().unwrap_or_default(),
+            unread_name: self.provisional.clone().err().or(self.inherited_provisionals.clone().err()).map(Box::new),
             local_save: self.local_save.map(Box::new),
             seats,
             whole_line: self.whole_line.clone(),
@@ -279,8 +286,11 @@ impl JobRunner {
             }
             Job::Record(record, stake) => {
                 self.ledger.tenure.stake = stake;
+                self.ledger.tenure.whole_fence = self.ledger.tenure.fence;
                 // They know nothing of this commit, so they must never again pass for a majority.
-                self.change_orphans(|orphan| std::mem::take(&mut orphan.caught_up))?;
+                self.change_orphans(|orphan| {
+                    std::mem::take(&mut orphan.caught_up) | (std::mem::take(&mut orphan.tenure.fence_members) > 0)
+                })?;
                 self.ledger.write(&self.folder)?;
                 Done::Recorded(record.commit.map_or(0, |commit| commit.safe_point))
             }
@@ -430,8 +440,8 @@ impl JobRunner {
     ) -> io::Result<Arc<Store>> {
         let commit = self.ledger.record.and_then(|record| record.commit);
         self.ledger.reported = commit;
-        if self.adoption.as_ref().is_some_and(|adoption| adoption.moves_fence) {
-            self.ledger.tenure.fence = epoch.counter;
+        if let Some(adoption) = self.adoption.as_ref().filter(|adoption| adoption.moves_fence) {
+            (self.ledger.tenure.fence, self.ledger.tenure.fence_members) = (epoch.counter, adoption.members);
             self.ledger.write(&self.folder)?;
         }
         // Perhaps only one machine has noted it, and the seal drops any other that the file here names.
@@ -473,8 +483,21 @@ impl JobRunner {
         let is_newcomer = adoption.newcomers.binary_search(&self.machine).is_ok();
         let is_unlisted = ledger.tenure.added_to > adoption.record.machines;
         ledger.caught_up &= !is_newcomer || (ledger.origin == Origin::Copied && !is_unlisted);
-        let Adoption { run, fence, branch, parent_branch, rebuilt, stake, .. } = *adoption;
-        ledger.tenure = Tenure { run: Some(run), fence, added_to: 0, branch, parent_branch, rebuilt, stake };
+        let Adoption { run, fence, whole_fence, branch, parent_branch, rebuilt, stake, provisional, .. } = *adoption;
+        let (run, old) = (Some(run), ledger.tenure);
+        let fence_members = if (old.run, old.fence) == (run, fence) { old.fence_members } else { 0 };
+        ledger.tenure = Tenure {
+            run,
+            fence,
+            fence_members,
+            whole_fence,
+            added_to: 0,
+            branch,
+            parent_branch,
+            rebuilt,
+            stake,
+            provisional,
+        };
         self.adoption = Some(adoption);
     }
 
@@ -484,6 +507,7 @@ impl JobRunner {
         if was_blank && ledger.record.is_some_and(|record| record.machines < machines) {
             ledger.tenure.added_to = machines;
         }
+        ledger.tenure.whole_fence = ledger.tenure.fence;
         if was_copy {
             ledger.origin = Origin::Unmarked;
         }
@@ -526,6 +550,7 @@ impl JobRunner {
     /// Once this launch has a commit of its own, the folders of machines that it does not have are garbage.
     fn remove_orphans(&mut self) -> io::Result<()> {
         self.orphans.clear();
+        self.inherited_provisionals = Ok(Vec::new());
         std::mem::take(&mut self.inherited)
             .into_iter()
             .try_for_each(|machine| garbage::empty(&self.folder.sibling(machine)))

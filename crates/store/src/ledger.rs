@@ -17,7 +17,7 @@ use super::write_count::WriteCount;
 use crate::mutation::Mutation;
 
 /// How many a copy has. It ends the second, where earlier releases overlook it.
-const FRAMES: u8 = 8;
+const FRAMES: u8 = 9;
 const COPY_BYTES: usize = 2048;
 const SLOT_BYTES: usize = 2 * COPY_BYTES;
 
@@ -111,7 +111,20 @@ impl Ledger {
         let parent_branch = if frames < Some(6) { None } else { chain.pop(&mut copy)? };
         let rebuilt = if frames < Some(7) { 0 } else { chain.pop(&mut copy)? };
         let stake = if frames < Some(8) { Stake::default() } else { chain.pop(&mut copy)? };
-        let tenure = Tenure { run, fence, added_to, branch, parent_branch, rebuilt, stake };
+        let (fence_members, whole_fence, provisional) =
+            if frames < Some(9) { (0, fence, None) } else { chain.pop(&mut copy)? };
+        let tenure = Tenure {
+            run,
+            fence,
+            fence_members,
+            whole_fence,
+            added_to,
+            branch,
+            parent_branch,
+            rebuilt,
+            stake,
+            provisional,
+        };
         Some(Self {
             writes,
             write_count: WriteCount::default(),
@@ -207,12 +220,24 @@ impl Ledger {
         chain.push(&mut copy, &Label::new(folder.identity, self.promised));
         chain.push(&mut copy, &(self.writes, self.record, self.caught_up, FRAMES));
         chain.push(&mut copy, &(self.origin, &self.lineage, self.reported));
-        let Tenure { run, fence, added_to, branch, parent_branch, rebuilt, stake } = self.tenure;
+        let Tenure {
+            run,
+            fence,
+            fence_members,
+            whole_fence,
+            added_to,
+            branch,
+            parent_branch,
+            rebuilt,
+            stake,
+            provisional,
+        } = self.tenure;
         chain.push(&mut copy, &(run, fence, added_to));
         chain.push(&mut copy, &branch);
         chain.push(&mut copy, &parent_branch);
         chain.push(&mut copy, &rebuilt);
         chain.push(&mut copy, &stake);
+        chain.push(&mut copy, &(fence_members, whole_fence, provisional));
         assert!(copy.len() <= COPY_BYTES, "the longest lineage fits");
         copy.resize(COPY_BYTES, 0);
         copy.repeat(2)
@@ -244,7 +269,7 @@ mod tests {
         copy.resize(COPY_BYTES, 0);
         assert_eq!(
             decode(&copy).unwrap().tenure,
-            Tenure { run: Some(epoch), fence: 2, added_to: 5, ..Tenure::default() }
+            Tenure { run: Some(epoch), fence: 2, whole_fence: 2, added_to: 5, ..Tenure::default() }
         );
     }
 
@@ -267,6 +292,9 @@ mod tests {
             tenure: Tenure {
                 run: Some(epoch(1)),
                 fence: u64::MAX,
+                fence_members: u16::MAX,
+                whole_fence: u64::MAX,
+                provisional: Some(commit(0)),
                 added_to: 1000,
                 branch: Some(epoch(2)),
                 parent_branch: Some(epoch(3)),

@@ -7,13 +7,17 @@ use super::recap::Recap;
 use super::record::{Commit, Epoch, Record};
 use super::stake::Stake;
 
-/// The ledger's last five frames. Earlier releases wrote none, which reads as the default.
+/// The ledger's last six frames. Earlier releases wrote none, which reads as the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tenure {
     /// The attempt that founded the run, or first gave it a name. Its random id tells runs of one job apart.
     pub run: Option<Epoch>,
     /// The counter of the last attempt that changed which folders vote. One that has missed it may have been replaced.
     pub fence: u64,
+    /// How many members that attempt had, if this folder knows itself to be one of them. Otherwise 0.
+    pub fence_members: u16,
+    /// The last fence that all members of its attempt are known to have stored. Others may have overlooked a later one.
+    pub whole_fence: u64,
     /// The length of the longer list that the folder was added to, until it has seen a commit there. Otherwise 0.
     pub added_to: u16,
     /// The last attempt that went on from copies of the run's folders, and left their originals behind.
@@ -24,6 +28,8 @@ pub struct Tenure {
     pub rebuilt: u64,
     /// As of the record.
     pub stake: Stake,
+    /// The work of a resize that the record's attempt went on from.
+    pub provisional: Option<Commit>,
 }
 
 impl Tenure {
@@ -52,12 +58,15 @@ pub struct Adoption {
     pub parent_branch: Option<Epoch>,
     pub rebuilt: u64,
     pub stake: Stake,
+    pub provisional: Option<Commit>,
     /// Present if the job has built again, and has no commit since.
     pub recap: Option<Recap>,
     /// The highest fence that its members knew.
     pub fence: u64,
+    pub whole_fence: u64,
     /// It changes which folders vote, so its own counter becomes the fence, once every member has adopted it.
     pub moves_fence: bool,
+    pub members: u16,
     /// The members whose folders give no vote, in order. They get one when every member has stored the fence.
     pub newcomers: Vec<u16>,
 }

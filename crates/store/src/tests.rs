@@ -46,6 +46,9 @@ impl Attempt {
             stake: Default::default(),
             recap: None,
             moves_fence: false,
+            members: 1,
+            whole_fence: 0,
+            provisional: None,
             newcomers,
         };
         let survey =
@@ -199,6 +202,9 @@ fn a_file_that_the_old_commit_shares_with_a_provisional_one_outlives_that() {
             stake: Default::default(),
             recap: None,
             moves_fence: false,
+            members: 1,
+            whole_fence: 0,
+            provisional: None,
             newcomers,
         };
         runner.execute(epoch, Job::Promise { founding: true, newest: None }).unwrap();

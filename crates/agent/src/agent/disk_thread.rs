@@ -9,10 +9,9 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::thread::Builder;
 use std::time::{Duration, Instant};
 
-use hashferry_protocol::CrewView;
-use hashferry_protocol::stop_patience;
+use hashferry_protocol::{CrewView, Surveyed, stop_patience};
 use hashferry_store::{
-    Commit, Disk, Done, Epoch, Folder, Inventory, Job, JobRunner, NoDisk, Seat, StallDetector, Standing, is_full,
+    Disk, Done, Epoch, Folder, Inventory, Job, JobRunner, NoDisk, Seat, StallDetector, Standing, is_full,
     measure_write_speed,
 };
 
@@ -32,7 +31,7 @@ enum Task {
     Job(Epoch, Job, Option<Arc<Check>>),
     ListWithoutRanks(Epoch, Arc<Check>),
     MeasureWriteSpeed,
-    Lend(Epoch, Commit),
+    Lend(Epoch, Surveyed),
 }
 
 /// What the thread leaves to the next, if its agent starts afresh.
@@ -161,8 +160,8 @@ impl DiskThread {
     }
 
     /// This only reads, so it is done even after a failure.
-    pub fn lend(&self, epoch: Epoch, commit: Commit) {
-        let _ = self.jobs.send(Task::Lend(epoch, commit));
+    pub fn lend(&self, epoch: Epoch, commits: Surveyed) {
+        let _ = self.jobs.send(Task::Lend(epoch, commits));
     }
 
     /// Shows the disk's speed in the view, and has it measured when that is first needed.
@@ -210,9 +209,9 @@ impl Worker {
         }
         // The folder stays locked until the agent has written its status.
         for task in queue {
-            if let Task::Lend(epoch, commit) = task {
+            if let Task::Lend(epoch, commits) = task {
                 self.folder.calls.close_files();
-                self.lend(epoch, commit);
+                self.lend(epoch, commits);
             }
         }
         // This is the last chance for files that a purger has taken.
@@ -266,7 +265,7 @@ impl Worker {
                 Ok(Task::MeasureWriteSpeed) => {
                     self.inbox.send(Input::WriteSpeed(measure_write_speed(&self.folder).unwrap_or(u64::MAX)));
                 }
-                Ok(Task::Lend(epoch, commit)) => self.lend(epoch, commit),
+                Ok(Task::Lend(epoch, commits)) => self.lend(epoch, commits),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }
@@ -338,8 +337,8 @@ impl Worker {
         Ok(())
     }
 
-    fn lend(&self, epoch: Epoch, commit: Commit) {
-        self.inbox.send(Input::Lent(epoch, commit, Arc::new(Inventory::survey(&self.folder, commit))));
+    fn lend(&self, epoch: Epoch, commits: Surveyed) {
+        self.inbox.send(Input::Lent(epoch, commits, Arc::new(Inventory::to_lend(&self.folder, commits))));
     }
 
     /// Tells the loop of a refusal, and returns whether there is one.

@@ -350,7 +350,7 @@ impl<'a> Agent<'a> {
                     copier.fetch(from, ranks, store.clone(), inventory.clone());
                 }
             }
-            Action::Lend(epoch, commit) => self.disk_thread.lend(epoch, commit),
+            Action::Lend(epoch, commits) => self.disk_thread.lend(epoch, commits),
             Action::EndLoan => self.loan = None,
             Action::Crew(CrewOrder::Spawn(epoch, layout)) => {
                 self.spawned = self.config.placed.is_none().then(|| self.born.elapsed());
@@ -549,8 +549,8 @@ impl<'a> Agent<'a> {
                     _ => {}
                 }
             }
-            Input::Lent(epoch, commit, inventory) => {
-                if self.node.lent(epoch, commit, &inventory) {
+            Input::Lent(epoch, commits, inventory) => {
+                if self.node.lent(epoch, commits, &inventory) {
                     self.loan = Some(Loan::new(self.endpoint.clone(), epoch, inventory, self.config.beat()));
                 }
             }

@@ -3,8 +3,8 @@
 use std::io;
 use std::sync::Arc;
 
-use hashferry_protocol::Entry;
-use hashferry_store::{Commit, Done, Epoch, Inventory, Job, Standing};
+use hashferry_protocol::{Entry, Surveyed};
+use hashferry_store::{Done, Epoch, Inventory, Job, Standing};
 
 use super::relay::Relayed;
 use crate::Error;
@@ -39,7 +39,7 @@ pub enum Input {
     /// It has found that the disk takes so many bytes a second.
     WriteSpeed(u64),
     /// It has surveyed the folder for an attempt of other machines.
-    Lent(Epoch, Commit, Arc<Inventory>),
+    Lent(Epoch, Surveyed, Arc<Inventory>),
     Relayed(Epoch, Relayed),
     CutsAreReady(Epoch),
     Fetched(Epoch, u16),

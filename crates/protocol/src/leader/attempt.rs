@@ -394,7 +394,9 @@ impl Attempt {
                     .iter()
                     .all(|(_, work)| work.found.as_ref().is_some_and(|found| found.0 == (commit, provisional))) =>
             {
-                if *lenders != self.lenders && recovery::sources(commit, works, &[]).is_err() {
+                if *lenders != self.lenders
+                    && recovery::sources(survey::to_fetch(commit, provisional), works, &[]).is_err()
+                {
                     return Ok(Phase::Survey {
                         commit,
                         provisional,
@@ -402,7 +404,7 @@ impl Attempt {
                         lenders: self.lenders.clone(),
                     });
                 }
-                let loans = self.loans(lenders, commit, membership).ok_or(Turn::Stay)?;
+                let loans = self.loans(lenders, (commit, provisional), membership).ok_or(Turn::Stay)?;
                 self.review_rebuild(membership, now);
                 self.check_layout((commit, provisional), works, &loans, membership, now)?;
                 self.judge_survey(commit, provisional, works, &loans, directive)?
@@ -571,7 +573,8 @@ impl Attempt {
                 self.sources = Arc::new(sources);
                 self.relief.note_survey(&self.layout, works);
                 self.tell_loss(Some(commit), directive);
-                Ok(Phase::Adopt(Arc::new(self.adoption(Some(commit), works))))
+                let provisional = self.provisional.filter(|new| new.processes != commit.processes);
+                Ok(Phase::Adopt(Arc::new(Adoption { provisional, ..self.adoption(Some(commit), works) })))
             }
             Judgement::Wait(why) | Judgement::Lost(why) if can_rebuild => {
                 self.leave_commit((commit, why), Leave::Rebuild, works, directive)

@@ -7,11 +7,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashferry_store::Commit;
-
 use super::{Attempt, Leader, Turn};
 use crate::membership::Membership;
-use crate::message::{Directive, Ident, Phase, Report, Setback, Work};
+use crate::message::{Directive, Ident, Phase, Report, Setback, Surveyed, Work};
 use crate::{Culprit, Fault, blame, recovery};
 
 /// The lenders' machines, with the ranks that each has found whole.
@@ -45,10 +43,10 @@ impl Leader {
 
 impl Attempt {
     /// `None` until all that were asked have answered. One whose disk hangs has nothing to give.
-    pub(super) fn loans(&self, asked: &[Ident], commit: Commit, membership: &Membership) -> Option<Box<Loans>> {
+    pub(super) fn loans(&self, asked: &[Ident], commits: Surveyed, membership: &Membership) -> Option<Box<Loans>> {
         let loan = |lender: &Ident| {
             let report = &membership.entries.get(&lender.machine)?.report;
-            let ranks = report.loan.as_ref().filter(|loan| loan.survey == (self.epoch, commit))?.ranks.clone();
+            let ranks = report.loan.as_ref().filter(|loan| loan.survey == (self.epoch, commits))?.ranks.clone();
             Some((lender.machine, ranks.or_else(|| report.is_disk_hung.then(Arc::default))?))
         };
         asked.iter().map(loan).collect()

@@ -116,8 +116,8 @@ fn places_to_look(config: &Config, commit: Commit, works: &[(&Report, &Work)]) -
 /// The provisional commits or the local saves at this launch's P that members know to stand beside `old`.
 pub fn named_beside(config: &Config, old: Commit, works: &[(&Report, &Work)]) -> impl Iterator<Item = Commit> {
     let standings = works.iter().map(|(report, _)| &report.standing);
-    let known =
-        standings.flat_map(|standing| [standing.provisional, standing.local_save.as_deref().copied()]).flatten();
+    let known = standings
+        .flat_map(|it| it.provisional.iter().chain(it.local_save.as_deref()).chain(&it.inherited_provisionals));
     known.filter(move |one| one.old == old && one.new.processes == config.processes).map(|one| one.new)
 }
 
@@ -128,9 +128,11 @@ pub fn judge_names(config: &Config, layout: &Layout, old: Commit, works: &[(&Rep
     let standings = || works.iter().map(|(report, _)| &report.standing);
     let newest = standings().filter_map(|standing| standing.record).max()?.epoch;
     let witnesses = standings().filter(|standing| {
-        // An attempt writes its record before the name, so the record serves only if none has followed the old commit's.
-        let has_nothing_to_miss = standing.record.is_some_and(|record| record.epoch == newest) && newest == old.epoch;
-        let has_newest_name = standing.provisional.is_some_and(|provisional| provisional.new.epoch == newest);
+        // An attempt writes its record before the name that it goes on from, so the record alone does not serve.
+        let is_member = standing.record.is_some_and(|record| record.epoch == newest);
+        let start = standing.seats.first().and_then(|seat| seat.tenure.provisional).filter(|_| is_member);
+        let has_nothing_to_miss = is_member && newest == old.epoch;
+        let has_newest_name = standing.provisional.is_some_and(|it| it.new.epoch == newest || Some(it.new) == start);
         standing.unread_name.is_none() && (has_newest_name || has_nothing_to_miss)
     });
     let in_doubt = standings().filter(|standing| standing.record.is_some() && standing.unread_name.is_some());
@@ -166,6 +168,12 @@ pub fn holders_of_save(config: &Config, layout: &Layout, old: Commit, works: &[(
     anchored.all(|(holder, runner)| holder == runner).then_some(holders)
 }
 
+/// The commit, with the ranks of a resize's work numbered after its own. A local save is never fetched.
+pub fn to_fetch(old: Commit, beside: Option<Commit>) -> Commit {
+    let resized = beside.filter(|new| new.processes != old.processes);
+    Commit { processes: number_beside(old, resized.map_or(0, |new| new.processes)), ..old }
+}
+
 /// Judges a provisional commit. To go on from any other drops its ranks, so that takes proof that it is gone. A local save
 /// was never said to outlast a machine, and is not waited for.
 pub fn judge_beside(
@@ -180,8 +188,7 @@ pub fn judge_beside(
     if provisional.processes == old.processes {
         return if is_local_save_whole(layout, old, works) { Beside::Whole(layout.machine_of.to_vec()) } else { gone };
     }
-    let both = Commit { processes: number_beside(old, provisional.processes), ..old };
-    let missing: Vec<_> = match recovery::sources(both, works, loans) {
+    let missing: Vec<_> = match recovery::sources(to_fetch(old, Some(provisional)), works, loans) {
         Ok(mut sources) => return Beside::Whole(sources.split_off(old.processes as usize)),
         Err(missing) => missing.iter().filter_map(|number| number.checked_sub(old.processes)).collect(),
     };
@@ -199,10 +206,10 @@ pub fn judge_beside(
 }
 
 /// The newest earlier commit that could be whole: one at which some machine has a missing rank, or one of another P,
-/// or a machine's last.
+/// or a folder's last.
 fn next_to_try(commit: Commit, missing: &[u32], works: &[(&Report, &Work)]) -> Option<Commit> {
     let found = works.iter().flat_map(|(_, work)| &work.findings.older);
     let helpful = found.filter(|(rank, at)| missing.binary_search(rank).is_ok() || at.processes != commit.processes);
-    let recorded = works.iter().filter_map(|(report, _)| report.standing.record?.commit);
+    let recorded = works.iter().flat_map(|(report, _)| &report.standing.seats).filter_map(|seat| seat.commit());
     helpful.map(|(_, at)| *at).chain(recorded).filter(|older| *older < commit).max()
 }

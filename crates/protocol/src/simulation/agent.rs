@@ -51,9 +51,9 @@ impl World {
             }
             Due::Rank(epoch, post) => self.step_rank(machine, epoch, post)?,
             Due::Fetch(epoch, from, ranks) => self.fetch(machine, epoch, from, ranks)?,
-            Due::Lend(epoch, commit) => {
-                let inventory = Inventory::survey(&agent.folder, commit);
-                if agent.node.lent(epoch, commit, &inventory) {
+            Due::Lend(epoch, commits) => {
+                let inventory = Inventory::to_lend(&agent.folder, commits);
+                if agent.node.lent(epoch, commits, &inventory) {
                     agent.loan = Some((epoch, Arc::new(inventory)));
                 }
             }
@@ -185,7 +185,7 @@ impl World {
                 self.soon(machine, Due::Disk);
             }
             Action::Fetch { epoch, from, ranks } => self.soon(machine, Due::Fetch(epoch, from, ranks)),
-            Action::Lend(epoch, commit) => self.soon(machine, Due::Lend(epoch, commit)),
+            Action::Lend(epoch, commits) => self.soon(machine, Due::Lend(epoch, commits)),
             Action::EndLoan => agent.loan = None,
             Action::LookUp(machines) => agent.looked_up = machines,
             Action::Crew(order) => self.order(machine, order)?,

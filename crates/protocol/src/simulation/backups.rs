@@ -152,3 +152,20 @@ fn a_commit_that_a_snapshot_has_undone_is_named_when_its_witness_returns() {
         assert_eq!(world.oracle.untold_loss, None, "{case}");
     }
 }
+
+#[test]
+fn the_flag_goes_back_to_a_backup_that_lies_beside_the_folders_of_added_machines() {
+    for machines in [1, 2] {
+        let mut world = stopped(machines, |world| world.config.shared_storage = true);
+        let backups: Vec<_> = world.all().map(|machine| world.back_up(machine)).collect();
+        world.set_machines(2 * machines);
+        world.boot_all();
+        world.commit_more(4);
+        world.black_out();
+        world.set_machines(machines);
+        world.all().zip(&backups).for_each(|(machine, backup)| world.put_back(machine, backup, Restore::CopyAll));
+        world.config.accept_loss = true;
+        world.oracle.forget();
+        assert!(world.succeed(None).resumed_from_round >= 8);
+    }
+}

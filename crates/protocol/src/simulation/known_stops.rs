@@ -2,22 +2,7 @@
 
 use super::rebuilds::of_kind;
 use super::rules::{running, stopped};
-use super::world::{World, millis};
-use crate::{Event, Rebuild};
-
-#[test]
-#[should_panic = "no storage space"]
-fn known_issue_a_full_disk_hands_over_the_work_of_an_unfinished_resize() {
-    let mut world = stopped(6, |world| world.config.max_restarts = 3);
-    (world.config.processes, world.config.resize) = (15, true);
-    world.boot_all();
-    let has_saved =
-        |world: &World| world.events.iter().any(|it| matches!(it.2, Event::Committed { is_count: true, .. }));
-    assert!(world.run_until(millis(20_000), has_saved).unwrap());
-    world.fill_disk(1);
-    world.destroy(4);
-    world.verdict().unwrap().unwrap();
-}
+use crate::Rebuild;
 
 #[test]
 #[should_panic = "cannot be recovered"]

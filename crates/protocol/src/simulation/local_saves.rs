@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use super::moves::finish_after_moves;
 use super::schedules::{assert_all_pass, assert_pass, run_adjusted};
 use super::world::{Checked, TIMEOUT, World, folder_of, millis};
 use crate::{Event, Pace};
@@ -151,7 +150,7 @@ fn run_relaunches(seed: u64) -> Checked {
     let mut world = World::new(rng.u64(..), rng.u16(3..7), rng.u32(2..12), Pace::Timed);
     world.are_copies_dear = Some(|_| true);
     (world.work_time, world.config.resize) = (millis(1000), true);
-    let (first_machines, mut changed, mut lost_disks) = (world.config.machines(), Duration::ZERO, 0);
+    let mut changed = Duration::ZERO;
     for _ in 0..rng.u32(5..20) {
         world.boot_all();
         let saved = world.locally_saved_round();
@@ -176,10 +175,7 @@ fn run_relaunches(seed: u64) -> Checked {
                 changed = world.now;
                 match harm {
                     6 => world.rearrange(&mut rng),
-                    7 => {
-                        world.destroy(machine);
-                        lost_disks += 1;
-                    }
+                    7 => world.destroy(machine),
                     _ => {
                         let files = folder_of(machine).join("data");
                         world.files.lock().unwrap().flip_bits(&files.to_string_lossy(), &mut rng);
@@ -190,7 +186,7 @@ fn run_relaunches(seed: u64) -> Checked {
             }
         }
     }
-    finish_after_moves(&mut world, first_machines, lost_disks)
+    world.finish(None)?.map(drop).map_err(|error| error.message)
 }
 
 #[test]

@@ -7,8 +7,8 @@ use fastrand::Rng;
 use super::disk::Restore;
 use super::schedules::assert_all_pass;
 use super::world::{Checked, World, folder_of, millis};
+use crate::Pace;
 use crate::mutation::{Mutation, plant};
-use crate::{Error, Pace};
 
 const MOST_MACHINES: u16 = 10;
 
@@ -62,7 +62,7 @@ fn run_moves_with(seed: u64, size_machines: fn(&mut World, &mut Rng)) -> Checked
     plant(None);
     world.rearrange(&mut rng);
     world.loss_percent = [0, 0, 5][rng.usize(..3)];
-    let (mut destructions, mut last_loss, mut lost_disks) = (Vec::new(), Duration::ZERO, 0);
+    let (mut destructions, mut last_loss) = (Vec::new(), Duration::ZERO);
     for _ in 0..rng.u32(5..30) {
         world.all().filter(|_| rng.u8(..6) > 0).for_each(|machine| world.boot(machine));
         let most_millis = [100, 400, 2500][rng.usize(..3)];
@@ -92,25 +92,10 @@ fn run_moves_with(seed: u64, size_machines: fn(&mut World, &mut Rng)) -> Checked
             if 2 * (destructions.len() + 1) < usize::from(first_machines) {
                 world.destroy(machine);
                 destructions.push(world.now);
-                lost_disks += 1;
             }
         }
     }
     world.cuts.clear();
-    finish_after_moves(&mut world, first_machines, lost_disks)
-}
-
-pub fn finish_after_moves(world: &mut World, first_machines: u16, lost_disks: u32) -> Checked {
-    let Err(Error { message, .. }) = world.finish(None)? else { return Ok(()) };
-    // Folders that were away or added may have no vote. The user's word then suffices, and no commit may go.
-    // That takes a lost disk besides the new folder, whether that replaced another or was added.
-    let may_lack_votes = lost_disks + u32::from(world.config.machines() > first_machines) >= 2;
-    if !(message.contains("have lost their folders") && may_lack_votes) {
-        return Err(message);
-    }
-    world.black_out();
-    world.endings.clear();
-    world.config.accept_loss = true;
     world.finish(None)?.map(drop).map_err(|error| error.message)
 }
 

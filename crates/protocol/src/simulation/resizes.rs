@@ -150,10 +150,8 @@ fn a_take_over_waits_for_the_machine_that_alone_has_sealed() {
     }
 }
 
-/// An heir does not read the file `provisional` of a folder that it inherits.
 #[test]
-#[should_panic = "began again"]
-fn known_issue_a_launch_without_that_machine_in_its_list_begins_the_resize_again() {
+fn a_launch_without_that_machine_in_its_list_finds_the_name_in_its_folder() {
     for seed in 0..48 {
         let (mut world, _, saved) = with_a_lone_seal(seed);
         world.set_machines(2);
@@ -442,17 +440,15 @@ fn an_unread_name_that_is_not_there_does_not_fail_the_commit() {
 }
 
 #[test]
-#[should_panic = "no machine stood in"]
-fn known_issue_the_others_stand_in_after_an_attempt_that_saved_nothing() {
-    let (mut world, ..) = with_saved_work(1);
+fn the_others_stand_in_after_an_attempt_that_saved_nothing() {
+    let (mut world, saved, _) = with_saved_work(3);
     world.events.clear();
     world.boot_all();
     assert!(world.run_until(millis(20_000), |world| rounds(world, true).next().is_some()).unwrap());
     world.black_out();
     fail_reads(&world, &names(1), u32::MAX);
     world.boot_all();
-    let verdict = world.verdict().unwrap();
-    assert!(verdict.is_ok(), "no machine stood in: {:?}", verdict.err());
+    assert!(world.verdict().unwrap().unwrap().resumed_from_round >= saved && !world.was_told("resizing from"));
 }
 
 #[test]
@@ -488,4 +484,19 @@ fn one_copy_of_a_trial_that_can_be_read_is_enough() {
     files.retain(|file| file.contains("machine-1"));
     fail_reads(&world, &files, u32::MAX);
     assert!(world.succeed(None).resumed_from_round >= saved && !world.was_told("resizing from"));
+}
+
+#[test]
+fn a_full_disk_hands_over_the_work_of_an_unfinished_resize() {
+    let mut world = stopped(6, |world| world.config.max_restarts = 3);
+    (world.config.processes, world.config.resize) = (15, true);
+    world.boot_all();
+    let has_saved =
+        |world: &World| world.events.iter().any(|it| matches!(it.2, Event::Committed { is_count: true, .. }));
+    assert!(world.run_until(millis(20_000), has_saved).unwrap());
+    world.fill_disk(1);
+    world.destroy(4);
+    world.events.clear();
+    world.verdict().unwrap().unwrap();
+    assert!(world.was_told("hands over") && !world.was_told("resizing from"));
 }

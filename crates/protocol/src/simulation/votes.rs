@@ -243,8 +243,7 @@ fn a_clone_on_most_machines_is_refused_however_long_it_has_run_but_a_machine_awa
 
 /// Machine 1 misses the enrolment of a new folder, so its own has no vote, though the two that are lost were no majority.
 #[test]
-#[should_panic = "have lost their folders"]
-fn known_issue_a_whole_commit_resumes_though_disks_are_lost_while_a_folder_has_no_vote() {
+fn a_whole_commit_resumes_though_disks_are_lost_while_a_folder_has_no_vote() {
     let mut world = running(5, few_restarts);
     world.lose_power(1);
     world.commit_more(2);
@@ -1124,4 +1123,19 @@ fn known_issue_only_one_half_goes_on_beside_empty_hosts() {
     world.take_out(0);
     world.put_in(1, &second);
     world.succeed(None);
+}
+
+#[test]
+fn a_replaced_disk_does_not_make_a_lost_majority_pass_for_a_minority() {
+    let mut world = stopped(5, few_restarts);
+    let replaced = world.take_out(2);
+    world.boot_all();
+    world.commit_more(2);
+    for machine in [0, 1] {
+        world.lose_power(machine);
+        world.commit_more(2);
+    }
+    (2..5).for_each(|machine| world.destroy(machine));
+    world.put_in(2, &replaced);
+    world.refuse(&[0, 1, 2, 3, 4], ErrorKind::Failed, &["have lost their folders", "grown steps"]);
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use fastrand::Rng;
-use hashferry_store::{Commit, Epoch, Folder, Inventory, Job, JobRunner, Recap, is_disk_error};
+use hashferry_store::{Epoch, Folder, Inventory, Job, JobRunner, Recap, is_disk_error};
 
 use super::absences::Absences;
 use super::disk::{Files, MemoryDisk};
@@ -18,7 +18,7 @@ use crate::message::Directive;
 use crate::mutation::planted;
 use crate::{
     Action, Arrangement, Config, CrewStage, Ending, Error, ErrorKind, Event, Farewell, Gossip, Ident, Means, Node,
-    Pace, Rebuild,
+    Pace, Rebuild, Surveyed,
 };
 
 pub const TIMEOUT: Duration = Duration::from_secs(1);
@@ -62,7 +62,7 @@ pub enum Due {
     Crew(Epoch, CrewStage),
     Rank(Epoch, usize),
     Fetch(Epoch, u16, Vec<u32>),
-    Lend(Epoch, Commit),
+    Lend(Epoch, Surveyed),
     /// The next parcel of a shipment.
     Shipment(u16, Epoch),
 }

@@ -200,16 +200,20 @@ fn it_ends_with_the_counts_of_its_last_step_though_its_ranks_have_restarted_sinc
     assert_eq!([&result["terms"], &result["pairs"]], [&reply["terms"], &reply["pairs"]]);
 }
 
-/// A scratch folder with the served folders that 396046d6 left on five hosts. See `tests/folders/README.md`.
-fn stored_on_five_hosts() -> Scratch {
-    let (scratch, store) = (Scratch::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/folders/396046d6"));
-    assert!(scratch.program("sh").args(["-c", "cp -R \"$0\"/five-* .", store]).status().unwrap().success());
+/// A scratch folder with the served folders that a release left on five hosts. See `tests/folders/README.md`.
+fn stored_on_five_hosts(release: &str) -> Scratch {
+    let (scratch, store) = (Scratch::new(), format!("{}/../../tests/folders/{release}", env!("CARGO_MANIFEST_DIR")));
+    assert!(scratch.program("sh").args(["-c", "cp -R \"$0\"/five-* .", &store]).status().unwrap().success());
     scratch
 }
 
 #[test]
 fn stored_folders_from_before_during_and_after_a_new_build_answer_the_same_lines_again() {
-    let scratch = stored_on_five_hosts();
+    ["396046d6", "29a4b4a2"].into_iter().for_each(assert_answers_stored_lines);
+}
+
+fn assert_answers_stored_lines(release: &str) {
+    let scratch = stored_on_five_hosts(release);
     let folders = scratch.read_json("five-folders.json");
     assert_eq!(folders.as_object().unwrap().len(), 5);
     for (name, stored) in folders.as_object().unwrap() {
@@ -230,7 +234,7 @@ fn stored_folders_from_before_during_and_after_a_new_build_answer_the_same_lines
 
 #[test]
 fn a_stored_folder_that_has_served_builds_again_if_a_pair_is_gone_at_the_upgrade() {
-    let scratch = stored_on_five_hosts();
+    let scratch = stored_on_five_hosts("396046d6");
     for machine in [1, 3] {
         std::fs::remove_dir_all(scratch.path(&format!("five-served/machine-{machine}"))).unwrap();
     }
