@@ -6,10 +6,11 @@ lies outside the package, so that it brings in no NumPy, and it keeps no module 
 
 import os
 import sys
+from posix import close, dup2, getcwd, getpid, pread, readlink, stat, stat_result, write
+from posix import open as open_descriptor
 
 # A program may put mocks in their places.
-from posix import close, getcwd, getpid, pread, readlink, stat, write
-from posix import open as open_descriptor
+from posixpath import normpath
 
 # `typing` is slow to import.
 TYPE_CHECKING = False
@@ -21,16 +22,21 @@ if TYPE_CHECKING:
 
 # Holds the path of a rank's memory file, to which its children add what they load.
 _VARIABLE = "HASHFERRY_LOADS"
+# A rank has that file under this number too, where its agent and a child with other variables find it.
+_DESCRIPTOR = 213
 _STANDARD_LIBRARY = os.path.dirname(os.__file__) + "/"
 # A disk may keep only whole seconds, so a source up to this size is known by its bytes too.
 _COMPARED_BYTES = 1 << 20
 _MOST_OPENED = 64
+_MOST_MADE = 256
 
 # Each load is whether it is of a library, the path, and the file's stamp at the time.
 _loads: list[tuple[bool, str, str]] = []
 _seen: set[str] = set()
-# The latest files of the user's that were opened to be read, with their sizes.
-_opened: dict[str, int] = {}
+# The latest files of the user's that were opened to be read, as they were then.
+_opened: dict[str, stat_result] = {}
+# The latest that this process has written from their start. They are its data, though it may run them.
+_made: dict[str, None] = {}
 # The process that has made the memory file, its descriptor, and how much of it has been read.
 _owner, _children_log, _read_bytes = 0, -1, 0
 failed_imports: list[str] = []
@@ -69,32 +75,46 @@ def _is_log(path: str) -> bool:
     return readlink(path).startswith(f"/memfd:{_VARIABLE}")
 
 
+def _absolute(path: str) -> str:
+    return path if path.startswith("/") else _unless_refused(lambda end: f"{getcwd()}/{end}", path) or path
+
+
+def _log(kind: str, stamp: object, path: str) -> None:
+    def append(log: str) -> None:
+        if _is_log(log):
+            descriptor = open_descriptor(log, os.O_WRONLY | os.O_APPEND)
+            write(descriptor, os.fsencode(f"{kind}\n{stamp}\n{path}\0"))
+            close(descriptor)
+
+    _unless_refused(append, os.environ.get(_VARIABLE, ""))
+
+
 def _note(path: str, is_library: bool = False) -> None:
     if path.startswith("<") or "\0" in path or (path.startswith(_STANDARD_LIBRARY) and "-packages/" not in path):
         return
-    _unless_refused(lambda path: _add(path if path.startswith("/") else f"{getcwd()}/{path}", is_library), path)
-
-
-def _add(path: str, is_library: bool) -> None:
-    if path in _seen or not (stamp := _stamp(path)):
-        return
-    _seen.add(path)
-    _loads.append((is_library, path, stamp))
-    if _owner != getpid() and (log := os.environ.get(_VARIABLE)) and _is_log(log):
-        descriptor = open_descriptor(log, os.O_WRONLY | os.O_APPEND)
-        write(descriptor, os.fsencode(f"{is_library:d}\n{stamp}\n{path}\0"))
-        close(descriptor)
+    path = _absolute(path)
+    if _is_made(path) and not is_library:
+        # It may be a copy of the user's code.
+        _note_text(_unless_refused(_read, path) or b"")
+    elif path not in _seen and (stamp := _stamp(path)):
+        _seen.add(path)
+        _loads.append((is_library, path, stamp))
+        if _owner != getpid():
+            _log("library" if is_library else "script", stamp, path)
 
 
 def _hear(event: str, arguments: tuple[object, ...]) -> None:
-    if event not in {"exec", "open", "compile", "import", "ctypes.dlopen"} or not callable(_note):
+    if event not in {"exec", "open", "compile", "import", "ctypes.dlopen", "os.rename"} or not callable(_note):
         return
     first = arguments[0]
     if event == "exec":
         _note(getattr(first, "co_filename", "<"))
     elif event == "open":
-        if isinstance(first, str | os.PathLike) and arguments[1] == "r":
-            _note_opening(os.fsdecode(first))
+        if isinstance(first, str | os.PathLike) and isinstance(flags := arguments[2], int):
+            _note_opening(os.fsdecode(first), arguments[1], flags)
+    elif event == "os.rename":
+        if isinstance(first, str) and isinstance(arguments[1], str) and _is_made(_absolute(first)):
+            _note_making(_absolute(arguments[1]))
     elif event == "compile":
         # This may be `exec(open(path).read())`, whose code does not know its file.
         if arguments[1] == "<string>" and isinstance(first, bytes):
@@ -107,13 +127,31 @@ def _hear(event: str, arguments: tuple[object, ...]) -> None:
         _note(os.fsdecode(first), is_library=True)
 
 
-def _note_opening(path: str) -> None:
-    if path.startswith(_STANDARD_LIBRARY) or "-packages/" in path or path.endswith(".pyc") or "\0" in path:
+def _note_opening(path: str, mode: object, flags: int) -> None:
+    if path.startswith(_STANDARD_LIBRARY) or "-packages/" in path or ".pyc" in path or "\0" in path:
         return
-    if file := _unless_refused(stat, path):
-        _opened[path] = file.st_size
-        for old in list(_opened)[:-_MOST_OPENED]:
-            _opened.pop(old, None)
+    if mode == "r":
+        if file := _unless_refused(stat, path):
+            _opened[_absolute(path)] = file
+            for old in list(_opened)[:-_MOST_OPENED]:
+                _opened.pop(old, None)
+    elif flags & (os.O_WRONLY | os.O_RDWR):
+        _opened.pop(path := _absolute(path), None)
+        if flags & os.O_TRUNC or (flags & os.O_CREAT and not _unless_refused(stat, path)):
+            _note_making(path)
+
+
+def _is_made(path: str) -> bool:
+    return normpath(path) in _made
+
+
+def _note_making(path: str) -> None:
+    path = normpath(path)
+    if path not in _made and len(_made) < _MOST_MADE:
+        _log("made", "", path)
+    _made[path] = None
+    for old in list(_made)[:-_MOST_MADE]:
+        _made.pop(old, None)
 
 
 def _is_literal(text: bytes) -> bool:
@@ -127,8 +165,8 @@ def _is_literal(text: bytes) -> bool:
 def _note_text(text: bytes) -> None:
     """Notes each of those that holds just this, with either kind of line end. A literal is only data."""
     for form in {text, text.replace(b"\n", b"\r\n")} if text else ():
-        for path, size in list(_opened.items()):
-            if size == len(form) and _unless_refused(_read, path) == form and not _is_literal(text):
+        for path in [path for path, file in list(_opened.items()) if file.st_size == len(form)]:
+            if not _is_made(path) and _unless_refused(_read, path) == form and not _is_literal(text):
                 _note(path)
 
 
@@ -148,6 +186,16 @@ def hear_children(is_rank: bool) -> None:
     if _owner != getpid() and (is_rank or _VARIABLE not in os.environ) and hasattr(os, "memfd_create"):
         _owner, _children_log, _read_bytes = getpid(), os.memfd_create(_VARIABLE), 0
         os.environ[_VARIABLE] = f"/proc/{_owner}/fd/{_children_log}"
+        known = f"/proc/{_owner}/fd/{_DESCRIPTOR}"
+        if _unless_refused(_is_log, known) is not False:
+            _unless_refused(lambda _: dup2(_children_log, _DESCRIPTOR, inheritable=False), known)
+
+
+def note_edits() -> None:
+    """Call at the join, from which on the agent watches the rank's files."""
+    for path, old in list(_opened.items()):
+        if (new := _unless_refused(stat, path)) and (new.st_ino, new.st_mtime_ns) != (old.st_ino, old.st_mtime_ns):
+            _log("edited", old.st_ctime_ns, path)
 
 
 def loads_from(start: int) -> list[tuple[bool, str, bool]]:
@@ -157,9 +205,9 @@ def loads_from(start: int) -> list[tuple[bool, str, bool]]:
         for record in pread(_children_log, stat(_children_log).st_size - _read_bytes, _read_bytes).split(b"\0")[:-1]:
             _read_bytes += len(record) + 1
             kind, stamp, path = os.fsdecode(record).split("\n", 2)
-            if path not in _seen:
+            if kind in {"library", "script"} and path not in _seen and not _is_made(path):
                 _seen.add(path)
-                _loads.append((kind == "1", path, stamp))
+                _loads.append((kind == "library", path, stamp))
     # The rank looks at each file too, and knows a failed look from a file that has gone.
     return [(is_library, path, _stamp(path) in (stamp, "")) for is_library, path, stamp in _loads[start:]]
 
@@ -168,3 +216,6 @@ sys.addaudithook(_hear)
 sys.meta_path.append(_LastFinder())
 if "HASHFERRY_AGENT" in os.environ:
     hear_children(is_rank=False)
+for _known in [f"/proc/{pid}/fd/{_DESCRIPTOR}" for pid in (os.getppid(), os.getpgrp())]:
+    if _unless_refused(_is_log, _known):
+        os.environ.setdefault(_VARIABLE, _known)

@@ -704,6 +704,105 @@ def test_their_arguments_are_checked_though_they_have_left_their_folder() -> Non
     assert "deck has changed" in run_alone("deck", PYTHONHASHSEED="1", PWD=os.getcwd())
 
 
+def run_wrapper(before: str, arguments: str) -> subprocess.CompletedProcess[str]:
+    write({"job": f"{before}; exec {sys.executable} -B solver.py {arguments}"})
+    return command("run", "-n1", "--dir=state", "--", "sh", "job")
+
+
+def expect_status(status: int, ended: subprocess.CompletedProcess[str]) -> None:
+    assert ended.returncode == status, ended.stderr
+
+
+def test_a_module_of_a_child_with_variables_of_its_own_is_checked() -> None:
+    write({"own.py": ""})
+    add_lines("import subprocess; subprocess.run([sys.executable, '-Bc', 'import own'], env={}, check=True)")
+    expect_answer()
+    edit("own.py")
+    expect_status(2, launch())
+
+
+def test_so_is_a_copy_that_a_wrapper_makes_for_another_rank_than_0() -> None:
+    add_lines(in_the_step="open(sys.argv[1]).read()")
+    write(
+        {
+            "job": f"cp deck$HASHFERRY_RANK copy.$$; exec {sys.executable} -B solver.py copy.$$",
+            "deck0": "0",
+            "deck1": "1",
+        }
+    )
+    assert command("run", "-n2", "--dir=state", "--", "sh", "job").returncode == 0
+    edit("deck1")
+    expect_status(2, command("run", "-n2", "--dir=state", "--", "sh", "job"))
+
+
+def test_a_job_may_evaluate_its_own_notes_that_are_no_literal() -> None:
+    add_lines(in_the_step="world.rank or (open('notes', 'w').write('set()'), eval(open('notes').read()))")
+    expect_status(0, launch())
+
+
+def test_a_wrapper_may_pass_a_log_that_it_adds_to_at_each_start() -> None:
+    assert run_wrapper("echo >> log", "log").returncode == 0
+    expect_status(0, run_wrapper("echo >> log", "log"))
+
+
+def test_a_wrappers_decks_may_not_swap_places() -> None:
+    write({"a": "1", "b": "2", "order": "a b"})
+    assert run_wrapper(":", "$(cat order)").returncode == 0
+    write({"order": "b a"})
+    expect_status(2, run_wrapper(":", "$(cat order)"))
+
+
+def test_an_edit_to_a_wrappers_deck_before_the_first_join_stops_the_job() -> None:
+    write({"deck": "1"})
+    add_lines("open('deck').read(); os.system('echo 2 > deck')")
+    expect_status(2, run_wrapper(":", "deck"))
+
+
+def test_a_wrapper_may_not_pass_one_more_copy() -> None:
+    write({"decks/a": "1"})
+    assert run_wrapper("cp -r decks $$", "$$/*").returncode == 0
+    write({"decks/b": "2"})
+    expect_status(2, run_wrapper("cp -r decks $$", "$$/*"))
+
+
+def test_a_deck_that_another_ranks_wrapper_makes_late_is_checked() -> None:
+    add_lines(
+        "import hashferry; open('began', 'w').close()\nwhile not os.path.exists('made'): time.sleep(0.01)",
+        "open('deck').read()",
+    )
+    make = "until [ -e began ]; do sleep 0.01; done; sleep 0.05; cp template deck; touch made"
+    write({"job": f"[ $HASHFERRY_RANK = 0 ] || ({make}); exec {sys.executable} -B solver.py deck", "template": "1"})
+    assert command("run", "-n2", "--dir=state", "--", "sh", "job").returncode == 0
+    for name in ["began", "made"]:
+        os.remove(name)
+    edit("template")
+    expect_status(2, command("run", "-n2", "--dir=state", "--", "sh", "job"))
+
+
+def test_a_finished_job_may_write_its_report_twice_under_a_new_name() -> None:
+    write({"solver.py": f"import sys{SOLVER}open(sys.argv[1], 'w').write('6')"})
+    for name in ["monday", "tuesday"]:
+        write({"name": name})
+        assert run_wrapper(":", "$(cat name)").returncode == 0
+    expect_status(0, run_wrapper(":", "$(cat name)"))
+
+
+def test_all_ranks_may_evaluate_the_notes_of_one_and_again_on_resuming() -> None:
+    note = "world.rank or open('notes', 'w').write(f'int({os.getpid()})'); world.barrier(); eval(open('notes').read())"
+    add_lines("os.path.exists('notes') and eval(open('notes').read())", note)
+    expect_answer()
+    expect_answer()
+
+
+def test_a_temporary_copy_may_be_run_and_its_original_is_checked() -> None:
+    write({"own.py": "FACTOR = 1"})
+    add_lines("import runpy, shutil, tempfile; runpy.run_path(shutil.copy('own.py', tempfile.mkdtemp(dir='..')))")
+    expect_answer()
+    expect_answer()
+    edit("own.py")
+    expect_refusal("own.py has changed")
+
+
 class KnownIssueError(Exception):
     pass
 
@@ -715,15 +814,6 @@ def should_end_with(status: int, ended: subprocess.CompletedProcess[str]) -> Non
     assert ended.returncode in (0, 2), ended.stderr
     if ended.returncode != status:
         raise KnownIssueError
-
-
-@known_issue
-def test_a_module_of_a_child_with_variables_of_its_own_is_checked() -> None:
-    write({"own.py": ""})
-    add_lines("import subprocess; subprocess.run([sys.executable, '-Bc', 'import own'], env={}, check=True)")
-    expect_answer()
-    edit("own.py")
-    should_end_with(2, launch())
 
 
 @known_issue
@@ -739,16 +829,6 @@ def test_so_is_a_library_that_compiled_code_has_closed_again() -> None:
 
 
 @known_issue
-def test_so_is_a_copy_that_a_wrapper_makes_for_another_rank_than_0() -> None:
-    write(
-        {"job": f"cp deck$HASHFERRY_RANK copy.$$; exec {sys.executable} -B solver.py copy.$$", "deck0": "", "deck1": ""}
-    )
-    assert command("run", "-n2", "--dir=state", "--", "sh", "job").returncode == 0
-    edit("deck1")
-    should_end_with(2, command("run", "-n2", "--dir=state", "--", "sh", "job"))
-
-
-@known_issue
 def test_an_edit_through_a_map_in_memory_is_seen_though_it_is_undone() -> None:
     with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
         file.write(b"1")
@@ -759,12 +839,6 @@ def test_an_edit_through_a_map_in_memory_is_seen_though_it_is_undone() -> None:
 
 
 @known_issue
-def test_a_job_may_evaluate_its_own_notes_that_are_no_literal() -> None:
-    add_lines(in_the_step="world.rank or (open('notes', 'w').write('set()'), eval(open('notes').read()))")
-    should_end_with(0, launch())
-
-
-@known_issue
 def test_a_solver_that_only_prints_a_new_variable_may_choose_other_code(monkeypatch: pytest.MonkeyPatch) -> None:
     write({"reader.py": ""})
     start = "print(os.getenv('JOB_ID'), file=sys.stderr); os.path.exists('mesh') and __import__('reader')"
@@ -772,58 +846,3 @@ def test_a_solver_that_only_prints_a_new_variable_may_choose_other_code(monkeypa
     expect_answer()
     monkeypatch.setenv("JOB_ID", "2")
     should_end_with(0, launch())
-
-
-def run_wrapper(before: str, arguments: str) -> subprocess.CompletedProcess[str]:
-    write({"job": f"{before}; exec {sys.executable} -B solver.py {arguments}"})
-    return command("run", "-n1", "--dir=state", "--", "sh", "job")
-
-
-@known_issue
-def test_a_finished_job_may_write_its_report_twice_under_a_new_name() -> None:
-    write({"solver.py": f"import sys{SOLVER}open(sys.argv[1], 'w').write('6')"})
-    for name in ["monday", "tuesday"]:
-        write({"name": name})
-        assert run_wrapper(":", "$(cat name)").returncode == 0
-    should_end_with(0, run_wrapper(":", "$(cat name)"))
-
-
-@known_issue
-def test_a_wrapper_may_pass_a_log_that_it_adds_to_at_each_start() -> None:
-    assert run_wrapper("echo >> log", "log").returncode == 0
-    should_end_with(0, run_wrapper("echo >> log", "log"))
-
-
-@known_issue
-def test_a_wrappers_decks_may_not_swap_places() -> None:
-    write({"a": "1", "b": "2", "order": "a b"})
-    assert run_wrapper(":", "$(cat order)").returncode == 0
-    write({"order": "b a"})
-    should_end_with(2, run_wrapper(":", "$(cat order)"))
-
-
-@known_issue
-def test_an_edit_to_a_wrappers_deck_before_the_first_join_stops_the_job() -> None:
-    write({"deck": "1"})
-    add_lines("open('deck').read(); open('deck', 'w').write('2')")
-    should_end_with(2, run_wrapper(":", "deck"))
-
-
-@known_issue
-def test_a_wrapper_may_not_pass_one_more_copy() -> None:
-    write({"decks/a": "1"})
-    assert run_wrapper("cp -r decks $$", "$$/*").returncode == 0
-    write({"decks/b": "2"})
-    should_end_with(2, run_wrapper("cp -r decks $$", "$$/*"))
-
-
-@known_issue
-def test_a_deck_that_another_ranks_wrapper_makes_late_is_checked() -> None:
-    add_lines("import hashferry; open('began', 'w').close()\nwhile not os.path.exists('made'): time.sleep(0.01)")
-    make = "until [ -e began ]; do sleep 0.01; done; sleep 0.05; cp template deck; touch made"
-    write({"job": f"[ $HASHFERRY_RANK = 0 ] || ({make}); exec {sys.executable} -B solver.py deck", "template": ""})
-    assert command("run", "-n2", "--dir=state", "--", "sh", "job").returncode == 0
-    for name in ["began", "made"]:
-        os.remove(name)
-    edit("template")
-    should_end_with(2, command("run", "-n2", "--dir=state", "--", "sh", "job"))

@@ -1,5 +1,6 @@
 //! This rank's line to the agent of its machine.
 
+mod closed;
 mod loaded;
 
 use std::fs::File;

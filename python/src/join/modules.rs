@@ -58,6 +58,7 @@ impl Modules {
         let (is_first, mut news) = (self.seen.is_empty(), Vec::new());
         if is_first {
             listener.call_method1("hear_children", (true,))?;
+            listener.call_method0("note_edits")?;
             let folders = sys.getattr("path")?.try_iter()?.filter_map(|folder| folder.ok()?.extract::<PathBuf>().ok());
             self.search_path =
                 folders.filter_map(|folder| std::path::absolute(Path::new(".").join(folder)).ok()).collect();

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, Read};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -77,6 +78,14 @@ pub fn is_recent(stamp: Stamp) -> bool {
     stamp.changed.abs_diff(unix_time()) < FILE_CLOCK_LEAD
 }
 
+/// A file's time of access is to show only the job's reads. Its owner alone may ask for that.
+fn open_unnoticed(path: &Path) -> io::Result<File> {
+    match File::options().read(true).custom_flags(libc::O_NOATIME).open(path) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => File::open(path),
+        file => file,
+    }
+}
+
 /// The digests that a launch has worked out, so that it reads each file once for all its ranks and attempts.
 #[derive(Default)]
 pub struct Digests(HashMap<Stamp, Digest>);
@@ -87,7 +96,7 @@ impl Digests {
         if let Some(digest) = self.0.get(&stamp) {
             return Ok(Some(*digest));
         }
-        let (file, mut hasher) = (folder.counted(|| File::open(path))?, blake3::Hasher::new());
+        let (file, mut hasher) = (folder.counted(|| open_unnoticed(path))?, blake3::Hasher::new());
         let is_unchanged = || folder.counted(|| file.metadata()).map(|now| stamp == now.into());
         let mut hashed_bytes = None;
         while is_unchanged()? {

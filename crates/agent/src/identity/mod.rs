@@ -6,11 +6,13 @@
 
 mod check;
 mod events;
+mod given;
 mod hashing;
 mod imports;
 mod inputs;
 mod outset;
 mod place;
+mod python_log;
 mod refusals;
 mod sight;
 mod source;

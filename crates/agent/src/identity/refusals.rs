@@ -38,6 +38,10 @@ impl Refusals<'_> {
         self.changed(format_args!("{} has changed (if the job writes it, name it with {output})", path.display()))
     }
 
+    pub fn no_copy(&self, rank: u32, path: &Path) -> Error {
+        self.changed(format_args!("rank {rank} no longer gets what {} held, or not in that place", path.display()))
+    }
+
     pub fn edited(&self, path: &Path) -> Error {
         self.here(format_args!(
             "{} has changed while the job ran, so nothing since then counts. If the job writes that file, name it with \

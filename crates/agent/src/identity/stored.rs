@@ -7,10 +7,11 @@ use std::sync::Arc;
 use hashferry_store::{Chain, Commit, Folder};
 use serde::{Deserialize, Serialize};
 
-use super::Entry;
+use super::given::Given;
 use super::outset::Outset;
 use super::place::Place;
 use super::stdin::Taken;
+use super::{Entry, Name};
 
 /// Begins each annex. Those of earlier releases hold other things.
 pub const HEADING: &[u8] = b"hashferry list 1";
@@ -29,6 +30,8 @@ pub enum Item {
     Stdin(Taken),
     /// That of the rank with this number.
     Outset(u32, Arc<Outset>),
+    /// Replaces any earlier one of that rank.
+    Given(u32, Box<Given>),
 }
 
 impl Item {
@@ -50,11 +53,18 @@ pub fn decode(annex: &[u8]) -> Option<Vec<Item>> {
 }
 
 /// The list of all hosts, since it stands in for the annexes of whatever ranks this host runs later.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Accepted {
     /// Those that this host ran. The places of others' code are entries of their own.
     pub ranks: Vec<u32>,
     pub items: Vec<Item>,
+}
+
+impl Accepted {
+    /// It then adds to the commit's list, and replaces nothing.
+    pub fn has_only_outputs(&self) -> bool {
+        self.items.iter().all(|item| matches!(item, Item::Entry(Entry { name: Name::Written(_), .. }, _)))
+    }
 }
 
 pub fn write_accepted(folder: &Folder, commit: Commit, accepted: &Accepted, epoch: u64) -> io::Result<()> {
@@ -91,7 +101,7 @@ fn read(folder: &Folder) -> Option<(Commit, Accepted, u64)> {
 
 #[test]
 fn a_damaged_list_never_decodes() {
-    let entry = |name: &str| Entry { name: super::Name::Input(name.into()), digest: [7; 16] };
+    let entry = |name: &str| Entry { name: Name::Input(name.into()), digest: [7; 16] };
     let place = Place { path: "lib/model.py".into(), is_in_container: false, searched: Some("model.py".into()) };
     let items = [Item::Entry(entry("deck"), None), Item::Entry(entry("model"), Some(place))];
     let mut annex = HEADING.to_vec();

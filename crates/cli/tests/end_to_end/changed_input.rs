@@ -304,7 +304,7 @@ fn a_deck_is_checked_however_it_is_handed_over() {
         "exec SOLVER @'my deck'",
         "SOLVER < 'my deck'",
         "SOLVER /dev/fd/7 7< 'my deck'",
-        "cp my* copy.$$; exec SOLVER copy.$$",
+        "cp my* copy.$$; READ=copy.$$ exec SOLVER copy.$$",
         "cd state; exec SOLVER ../my*",
     ];
     for (command, wrapper) in
@@ -337,6 +337,27 @@ fn what_a_job_writes_under_such_names_blocks_no_resume() {
             run_line(&scratch, options, command).expect(0, &[]);
         }
     }
+}
+
+#[test]
+fn a_wrappers_file_counts_once_any_rank_has_read_it() {
+    for (reader, status) in [("0", 2), ("1", 2), ("none", 0)] {
+        let scratch = Scratch::new();
+        let line =
+            format!("own=own.$HASHFERRY_RANK; echo $$ > $own; [ $HASHFERRY_RANK = {reader} ] && export READ=$own");
+        scratch.write("job", format!("{line}; exec {} --file=$own", example("storing")));
+        run_line(&scratch, "", "sh job").expect(0, &[]);
+        run_line(&scratch, "--machines 2", "sh job").expect(status, &[]);
+    }
+}
+
+#[test]
+fn a_library_that_the_solver_has_closed_again_is_checked() {
+    let Some(cluster) = crate::moved_inputs::cluster_with_library([0; 3]) else { return };
+    cluster.edit_wrapper("LD_PRELOAD", "CLOSE=1 LOAD");
+    ["started", RESUMED].iter().for_each(|text| cluster.expect(&[0, 1, 2], "", 0, text));
+    crate::moved_inputs::mend_library(&cluster, 0);
+    cluster.expect(&[0, 1, 2], "", 2, "own.so has changed");
 }
 
 #[test]

@@ -10,8 +10,9 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::{Duration, UNIX_EPOCH};
 
-use hashferry_control::{Code, CodeKind, ToAgent};
+use hashferry_control::{Code, CodeKind, Stamp, ToAgent, env};
 
+use super::closed;
 use crate::Result;
 
 /// The agent may hold a message of each of its ranks at once. This keeps one to about 10 KB.
@@ -44,10 +45,24 @@ static START: OnceLock<Duration> = OnceLock::new();
 #[unsafe(link_section = ".init_array")]
 static NOTE_START: extern "C" fn() = {
     extern "C" fn note() {
+        if std::env::var_os(env::AGENT).is_some() {
+            let_clock_tick();
+        }
         START.get_or_init(|| UNIX_EPOCH.elapsed().unwrap_or_default());
     }
     note
 };
+
+/// A file that a wrapper has just made shows that it is read only from the kernel's next tick on.
+fn let_clock_tick() {
+    const LONGEST_TICK: Duration = Duration::from_millis(10);
+    let changed = |word: std::ffi::OsString| {
+        let value = word.as_bytes().rsplit(|byte| *byte == b'=').next()?;
+        Some(Stamp::from(fs::metadata(OsStr::from_bytes(value)).ok().filter(fs::Metadata::is_file)?).changed)
+    };
+    let Some(latest) = std::env::args_os().skip(1).filter_map(changed).max() else { return };
+    std::thread::sleep(LONGEST_TICK.saturating_sub(UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(latest)));
+}
 
 /// What has been reported so far.
 #[derive(Default)]
@@ -77,7 +92,21 @@ impl LoadedCode {
             let is_unnamed = |library: &Code| !library.stamp.as_ref().is_ok_and(|stamp| named.contains(stamp));
             news.extend(self.new_libraries()?.into_iter().filter(is_unnamed));
         }
+        news.extend(self.closed_libraries());
         Ok(news)
+    }
+
+    /// They count as scripts, which a rank runs and does not keep. One that is younger than the rank is its own work.
+    fn closed_libraries(&mut self) -> impl Iterator<Item = Code> {
+        let is_old = |stamp: Stamp| START.get().is_some_and(|start| stamp.changed < *start);
+        let is_news = move |code: &Code| {
+            code.stamp.is_ok_and(is_old)
+                && is_listed(code.path.as_ref())
+                && Path::new(&code.path).exists()
+                && self.mapped.iter().all(|(_, path)| *path != code.path)
+                && self.mapped.insert((Vec::new(), code.path.clone().into()))
+        };
+        closed::take().into_iter().filter(is_news).map(|code| Code { kind: CodeKind::Script, ..code })
     }
 
     fn new_libraries(&mut self) -> io::Result<Vec<Code>> {

@@ -59,11 +59,20 @@ impl Check {
                 CodeKind::NoLibrary => self.list_outcome(state, rank, CodeKind::Library, &code.name, false)?,
                 CodeKind::NoModule => self.list_outcome(state, rank, CodeKind::Module, &code.name, false)?,
                 _ if self.inputs.is_output(path) => state.mark(Name::Excused(path.into())),
+                CodeKind::Script if self.is_own_work(state, code) => {}
                 _ => self.note_file(state, (pid, started), rank, code)?,
             }
         }
         self.judge_surprises(state, rank)?;
         Ok(self.news(state))
+    }
+
+    /// A file that the job has written is its data, though it runs that. One that it had run before stays code.
+    fn is_own_work(&self, state: &mut State, code: &Code) -> bool {
+        let path = self.shorten(code.path.as_ref());
+        !code.stamp.is_ok_and(|stamp| state.code.contains_key(&stamp))
+            && self.is_made_by_rank(state, path)
+            && state.items.iter().all(|item| item.path().is_none_or(|listed| listed != path))
     }
 
     fn note_file(
@@ -109,10 +118,12 @@ impl Check {
         self.watch_code(state, path, is_in_container.then_some(pid), stamp, digest);
 
         // No step can have loaded it, so the commit's ranks would have had it too.
+        // Lists without outsets lack some scripts, and the libraries that were closed again.
+        let would_be_known = self.has_reports() && !(kind == CodeKind::Script && state.committed_outsets.is_empty());
         if !is_named && !self.is_known(state, &name) {
             if kind == CodeKind::Program && self.is_resuming() {
                 return Err(self.refuse().added(&name));
-            } else if is_at_start && self.has_reports() {
+            } else if is_at_start && would_be_known {
                 let surprise = Surprise::Added(self.working_folder.join(&code.path), stamp);
                 rank.surprises.push((surprise, self.refuse().added(&name)));
             }
@@ -188,7 +199,7 @@ impl Check {
     /// MPI loads other libraries on other hosts and networks. It preloads none.
     fn may_be_mpis(&self, pid: u32, code: &Code) -> bool {
         self.config.placed.is_some()
-            && code.kind == CodeKind::Library
+            && (code.kind == CodeKind::Library || code.name.ends_with(".so"))
             && !system::variable_of(pid, "LD_PRELOAD").is_some_and(|list| list.to_string_lossy().contains(&code.name))
     }
 

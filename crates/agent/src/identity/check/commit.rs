@@ -78,6 +78,7 @@ impl Check {
     ) -> io::Result<Result<Vec<Entry>, Error>> {
         let is_of_earlier_launch = self.memory.is_of_earlier_launch(commit);
         self.state().epoch = epoch.counter;
+        self.state().resumed = commit;
         self.state().accepted = commit.filter(|_| self.accepts_changes && is_of_earlier_launch);
         self.read_list(commit, self.own(annexes))
     }
@@ -91,6 +92,9 @@ impl Check {
         }
         if let Some(outset) = state.outsets.get(&rank).filter(|_| stored_bytes == 0) {
             stored::push(&mut annex, &Item::Outset(rank, outset.clone()));
+        }
+        if let Some(given) = self.review_decks(state, rank)? {
+            stored::push(&mut annex, &Item::Given(rank, given.into()));
         }
         let saved = state.saved.range(..=safe_point).map(|(_, count)| *count).max().unwrap_or(0);
         if saved < state.items.len() {
@@ -109,17 +113,32 @@ impl Check {
     /// Stores the list of all hosts if it replaces a commit's, since the job may have made no new one.
     pub fn conclude(&self, list: &[Entry]) {
         let mut state = self.state();
-        let Some(commit) = state.accepted.take() else { return };
+        let Some(commit) = state.accepted.take() else { return self.keep_new_outputs(&mut state, list) };
         self.folder.counted(|| state.note_written_files());
+        self.ranks.iter().for_each(|rank| drop(self.review_decks(&mut state, *rank)));
         let others =
             list.iter().filter(|entry| state.digest(&entry.name).is_none() && !matches!(entry.name, Name::Replaced(_)));
         let mut items: Vec<_> = others.map(|entry| Item::Entry(entry.clone(), None)).collect();
         items.extend(state.items.iter().cloned().chain(state.final_stdin.map(Item::Stdin)));
         items.extend(state.outsets.iter().map(|(rank, outset)| Item::Outset(*rank, outset.clone())));
+        items.extend(state.rank_files.iter().map(|(rank, own)| Item::Given(*rank, own.given().into())));
         let epoch = state.epoch;
         drop(state);
         // Without the file, the change must only be accepted again.
         let _ = stored::write_accepted(&self.folder, commit, &Accepted { ranks: self.ranks.clone(), items }, epoch);
+    }
+
+    /// A finished job may be given a new name for its report. The next launch must not take that for an input.
+    fn keep_new_outputs(&self, state: &mut State, list: &[Entry]) {
+        let Some(commit) = state.resumed.take() else { return };
+        let is_new =
+            |entry: &&Entry| matches!(entry.name, Name::Written(_)) && !self.committed().contains_key(&entry.name);
+        let outputs: Vec<_> = list.iter().filter(is_new).map(|entry| Item::Entry(entry.clone(), None)).collect();
+        if !outputs.is_empty() {
+            let mut accepted = stored::read_accepted(&self.folder, commit).unwrap_or_default();
+            accepted.items.extend(outputs);
+            let _ = stored::write_accepted(&self.folder, commit, &accepted, state.epoch);
+        }
     }
 
     /// After a change of P, an old rank goes to the new one of the same remainder.
@@ -135,6 +154,7 @@ impl Check {
         let state = &mut *self.state();
         let read_annexes = || annexes.map(|annex| Ok(stored::decode(&annex.read()?))).collect::<io::Result<Vec<_>>>();
         let parts = match commit.and_then(|commit| stored::read_accepted(&self.folder, commit)) {
+            Some(accepted) if accepted.has_only_outputs() => [read_annexes()?, vec![Some(accepted.items)]].concat(),
             Some(Accepted { ranks, mut items }) => {
                 state.has_accepted_for_its_ranks = ranks == self.ranks;
                 let has_stdin = items.iter().any(|item| matches!(item, Item::Stdin(_)));
@@ -183,6 +203,7 @@ impl Check {
                 Item::Entry(entry, place) => state.add(entry, place),
                 Item::Stdin(taken) => _ = state.inherited_stdin.get_or_insert(taken),
                 Item::Outset(rank, outset) => _ = state.committed_outsets.entry(rank).or_insert(outset),
+                Item::Given(rank, given) => _ = state.committed_files.entry(rank).or_insert(*given),
             }
         }
         Ok(Ok(std::mem::take(&mut state.news)))

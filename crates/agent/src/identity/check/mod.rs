@@ -3,6 +3,7 @@
 mod choice;
 mod code;
 mod commit;
+mod decks;
 mod files;
 mod passed;
 mod unloaded;
@@ -20,8 +21,10 @@ use hashferry_protocol::{Config, Layout};
 use hashferry_store::{Commit, Folder};
 
 pub use self::code::RankCode;
+use self::decks::RankFiles;
 use self::watch::WatchedCode;
 use super::events::FolderEvents;
+use super::given::Given;
 use super::hashing::{Digests, patiently, stamp_of, unix_time};
 use super::inputs::{HASH_SEED, Input, Inputs, Role};
 use super::outset::Outset;
@@ -93,6 +96,7 @@ struct State {
     news: Vec<Entry>,
     /// How many items the cuts up to each safe point hold.
     saved: BTreeMap<u64, usize>,
+    resumed: Option<Commit>,
     /// The commit whose list is being replaced, and this host's part of that list.
     accepted: Option<Commit>,
     replaced: HashMap<Name, Digest>,
@@ -132,6 +136,11 @@ struct State {
     /// The user's program and sources, and how many of them are known to name none of some variables.
     sources: Vec<PathBuf>,
     searched_sources: HashMap<BTreeSet<Mark>, usize>,
+    /// The files of each rank that has joined, and what the commit says of the others.
+    rank_files: HashMap<u32, RankFiles>,
+    committed_files: HashMap<u32, Given>,
+    /// Those of wrappers that some rank answers for.
+    decks: HashSet<Stamp>,
     inherited_stdin: Option<Taken>,
     saved_stdin: Option<Taken>,
     final_stdin: Option<Taken>,
@@ -217,6 +226,7 @@ impl Check {
         }
         self.note_start(state, pid, rank, code);
         self.judge_surprises(state, code)?;
+        self.check_decks(state, pid, rank, code)?;
         code.has_joined = true;
         state.ready_ranks += 1;
         state.search_paths.insert(code.search_path.clone(), pid);

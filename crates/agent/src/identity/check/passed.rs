@@ -1,8 +1,8 @@
 //! Listing the files that a wrapper gives a rank, in its arguments or as its standard input.
 //!
 //! These become known only at the join. One that is older than the launch is an input, and one that is newer than its
-//! solver is the job's own. In between lies what the wrapper has made, such as a deck from a template. That is held
-//! against later attempts if it is rank 0's, until it changes under the job.
+//! solver is the job's own. In between lies what the wrapper has made, such as a deck from a template. That is left to
+//! `decks`.
 
 use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
@@ -41,7 +41,11 @@ impl Check {
         if !state.invocations.insert(state.invocations.hasher().hash_one((&invocation, rank == 0))) {
             return Ok(());
         }
-        let paths_in = |arguments: &[OsString]| self.folder.counted(|| self.paths_in(pid, arguments, &invocation));
+        let paths_in = |arguments: &[OsString]| {
+            let mut paths = self.folder.counted(|| self.paths_in(pid, arguments, &invocation));
+            paths.extend(self.stdin_of(&invocation));
+            paths
+        };
         // Only rank 0's words are on record. A file in one that named none at first is the job's own.
         let is_known =
             |word: &&OsString| self.committed().contains_key(&Name::Written(self.path_of(word, &invocation).into()));
@@ -88,8 +92,8 @@ impl Check {
     }
 
     /// From the launch's working folder. A program may have left the folder in which it was started.
-    fn paths_in(&self, pid: u32, arguments: &[OsString], invocation: &Invocation) -> BTreeSet<PathBuf> {
-        let Invocation { folder, first_folder, stdin, .. } = invocation;
+    pub(super) fn paths_in(&self, pid: u32, arguments: &[OsString], invocation: &Invocation) -> BTreeSet<PathBuf> {
+        let Invocation { folder, first_folder, .. } = invocation;
         // A variable that no shell has set anew says nothing of this rank.
         let is_inherited = self.config.placed.is_none() && *first_folder == std::env::var_os("PWD").map(Into::into);
         let folders = folder.iter().chain(first_folder.iter().filter(|_| !is_inherited));
@@ -101,8 +105,12 @@ impl Check {
             true => Path::new(&format!("/proc/{pid}/fd")).join(path.file_name()?).read_link().ok(),
             false => Some(path),
         };
-        let paths = folders.flat_map(in_folder).filter_map(behind).chain(stdin.clone());
+        let paths = folders.flat_map(in_folder).filter_map(behind);
         paths.filter(|path| !words::is_made_by_kernel(path)).map(|path| self.shorten(&path).into()).collect()
+    }
+
+    pub(super) fn stdin_of(&self, Invocation { stdin, .. }: &Invocation) -> Option<PathBuf> {
+        stdin.as_ref().filter(|path| !words::is_made_by_kernel(path)).map(|path| self.shorten(path).into())
     }
 
     /// In the list that an accepted change replaces.
@@ -110,7 +118,7 @@ impl Check {
         self.committed().contains_key(&Name::Replaced(path.into()))
     }
 
-    fn is_staged(&self, stamp: Stamp) -> bool {
+    pub(super) fn is_staged(&self, stamp: Stamp) -> bool {
         may_be_newer(stamp, self.inputs.found_at.min(self.began))
     }
 
@@ -137,7 +145,8 @@ impl Check {
     fn list_passed(&self, state: &mut State, path: &Path, stamp: Stamp, rank: u32) -> Result<(), Error> {
         let name = Name::Passed(path.into());
         let is_known = self.committed().contains_key(&name);
-        if !is_known && self.is_staged(stamp) && rank != 0 {
+        if !is_known && self.is_staged(stamp) {
+            (rank == 0).then(|| state.mark(Name::Written(path.into())));
             return Ok(());
         }
         // A list does not say which files the job has made for other ranks, and an earlier release's for none.

@@ -1,0 +1,247 @@
+//! Holding each rank to the files that its wrapper has made for it, and to the order of all that it is passed.
+//!
+//! Such a file may have a new name at each start, so it goes by its bytes. One that nobody reads, or that changes under
+//! the job, is a log or a result.
+
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+use hashferry_control::Stamp;
+
+use super::{Check, RankCode, State};
+use crate::Error;
+use crate::identity::given::{Deck, Given, Reading};
+use crate::identity::hashing::{is_newer, may_be_newer, shorten, tick_of};
+use crate::identity::python_log::{Note, PythonLog};
+use crate::identity::sight::mark;
+use crate::identity::{Digest, Name, words};
+use crate::system::{self, Invocation};
+
+/// Of the files that a rank writes, its cuts name the first so many.
+const MOST_MADE: usize = 256;
+
+/// One rank's files in this attempt.
+pub struct RankFiles {
+    /// But for its decks.
+    given: Given,
+    decks: Vec<(Deck, Stamp)>,
+    started: Option<Duration>,
+    log: Option<PythonLog>,
+    is_saved: bool,
+}
+
+impl RankFiles {
+    pub fn given(&self) -> Given {
+        Given { decks: self.decks.iter().map(|(deck, _)| deck.clone()).collect(), ..self.given.clone() }
+    }
+}
+
+impl Check {
+    pub(super) fn check_decks(&self, state: &mut State, pid: u32, rank: u32, code: &RankCode) -> Result<(), Error> {
+        let mut invocation = Invocation::of(pid);
+        invocation.arguments.retain(|word| !self.inputs.arguments.contains(word));
+        let files = self.files_in_order(state, pid, &invocation)?;
+        let mut old = state.committed_files.remove(&rank);
+        let mut own = RankFiles {
+            given: Given {
+                processes: self.config.processes,
+                words: invocation.arguments.len(),
+                files: files.len(),
+                listed: self.order_of_listed(state, &files)?,
+                made: old.as_mut().map(|old| std::mem::take(&mut old.made)).unwrap_or_default(),
+                decks: Vec::new(),
+            },
+            decks: Vec::new(),
+            started: code.started,
+            log: (!code.search_path.0.is_empty()).then(|| PythonLog::of(pid)),
+            is_saved: false,
+        };
+        if let Some(path) =
+            self.read_log(&mut own).iter().find(|path| files.iter().any(|file| self.plainest(&file.0) == **path))
+        {
+            return Err(self.refuse().edited(path));
+        }
+        // At another P, the ranks get other shares.
+        let old = old.filter(|old| rank == 0 || old.processes == self.config.processes);
+        let added = self.find_decks(state, (pid, rank), &files, old.as_ref(), &mut own)?;
+        if let (Some(old), new, None) = (old, &own.given, state.accepted) {
+            let arguments = [&state.outsets, &state.committed_outsets].map(|all| Some(all.get(&rank)?.arguments));
+            let counts = |deck: &&Deck| new.words > old.words || deck.reading != Reading::Unread;
+            if let Some(deck) =
+                added.iter().find(counts).filter(|_| new.files > old.files && arguments[0] != arguments[1])
+            {
+                return Err(self.refuse().added(&Name::Passed(deck.path.clone())));
+            } else if new.listed.0 == old.listed.0 && new.listed.1 != old.listed.1 {
+                return Err(self.refuse().changed(format_args!("rank {rank} gets other files, or in another order")));
+            }
+        }
+        state.rank_files.insert(rank, own);
+        Ok(())
+    }
+
+    /// Finds the commit's decks again, in their order, and then any new ones. Returns those.
+    fn find_decks(
+        &self,
+        state: &mut State,
+        (pid, rank): (u32, u32),
+        files: &[(PathBuf, Stamp)],
+        old: Option<&Given>,
+        own: &mut RankFiles,
+    ) -> Result<Vec<Deck>, Error> {
+        let is_due = |deck: &&Deck| match deck.reading {
+            _ if state.accepted.is_some() || self.inputs.is_output(deck.path.as_ref()) => false,
+            // Rank 0 has it too, and knows better whose it is.
+            Reading::Unknown => rank == 0 || !self.committed().contains_key(&Name::Written(deck.path.clone())),
+            reading => reading == Reading::Read,
+        };
+        let old_decks = || old.into_iter().flat_map(|old| &old.decks);
+        let (mut due, mut added) = (Vec::from_iter(old_decks().filter(is_due).rev()), Vec::new());
+        for (path, stamp) in files {
+            // What an earlier attempt has left is the job's own.
+            let is_fresh =
+                if old.is_some() { may_be_newer(*stamp, self.began - tick_of(*stamp)) } else { self.is_staged(*stamp) };
+            let is_wrappers = is_fresh && own.started.is_none_or(|time| !is_newer(*stamp, time));
+            let is_deck = (is_wrappers || old_decks().any(|deck| deck.path == *path))
+                && !self.is_listed(state, path, *stamp)
+                && (rank == 0 || !state.decks.contains(stamp))
+                && !self.folder.counted(|| system::is_writing(pid, path));
+            let hashed = if is_deck || !due.is_empty() { self.hash_anew(path)? } else { None };
+            let Some((digest, stamp)) = hashed else { continue };
+            let mut deck = Deck { path: path.into(), digest, reading: self.reading_of(path, stamp, own.started) };
+            if let Some(same) = due.pop_if(|next| next.digest == digest) {
+                deck.reading = same.reading;
+            } else if is_deck {
+                added.push(deck.clone());
+            } else {
+                continue;
+            }
+            state.decks.insert(stamp);
+            own.decks.push((deck, stamp));
+        }
+        match due.last().map(|deck| Path::new(&deck.path)) {
+            Some(path) if files.iter().any(|file| file.0 == path) => Err(self.refuse().changed_by_wrapper(path)),
+            Some(path) => Err(self.refuse().no_copy(rank, path)),
+            None => Ok(added),
+        }
+    }
+
+    /// What a rank's next cut must say of its files, if that has changed.
+    pub(super) fn review_decks(&self, state: &mut State, rank: u32) -> Result<Option<Given>, Error> {
+        let Some(own) = state.rank_files.get_mut(&rank) else { return Ok(None) };
+        self.read_log(own);
+        for (mut deck, stamp) in std::mem::take(&mut own.decks) {
+            let path = Path::new(&deck.path);
+            let (stamp, reading) = match self.stamp_of(path)? {
+                Some(now) if now == stamp => (stamp, self.reading_of(path, stamp, own.started)),
+                None => (stamp, Reading::Unknown),
+                // Another rank's wrapper may have made it again.
+                Some(_) => match self.hash_anew(path)? {
+                    Some((digest, now)) if digest == deck.digest => (now, Reading::Unknown),
+                    _ if deck.reading == Reading::Read && !self.is_staged(stamp) => {
+                        return Err(self.refuse().edited(path));
+                    }
+                    _ => {
+                        own.is_saved = false;
+                        continue;
+                    }
+                },
+            };
+            own.is_saved &= reading <= deck.reading;
+            deck.reading = deck.reading.max(reading);
+            own.decks.push((deck, stamp));
+        }
+        Ok((!std::mem::replace(&mut own.is_saved, true)).then(|| own.given()))
+    }
+
+    /// Whether a Python rank that runs here has written this file, in this attempt or before.
+    pub(super) fn is_made_by_rank(&self, state: &mut State, path: &Path) -> bool {
+        let path = mark(self.plainest(path));
+        state.committed_files.values().any(|old| old.made.contains(&path))
+            || state.rank_files.values_mut().any(|own| {
+                self.read_log(own);
+                own.given.made.contains(&path)
+            })
+    }
+
+    /// Returns the files of before the launch that were edited after the rank had read them.
+    fn read_log(&self, own: &mut RankFiles) -> Vec<PathBuf> {
+        let mut edited = Vec::new();
+        for note in own.log.iter_mut().flat_map(PythonLog::news) {
+            match note {
+                Note::Made(path) if own.given.made.len() < MOST_MADE => {
+                    own.is_saved &= !own.given.made.insert(mark(self.plainest(&path)));
+                }
+                Note::Edited(path, time) if time < self.inputs.found_at.min(self.began) => {
+                    edited.push(self.plainest(&path));
+                }
+                _ => {}
+            }
+        }
+        edited
+    }
+
+    /// The same for all paths to a file in one folder, though that file may be gone.
+    fn plainest(&self, path: &Path) -> PathBuf {
+        let path = self.working_folder.join(path);
+        let real = self.folder.counted(|| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?)));
+        self.shorten(&real.unwrap_or(path)).into()
+    }
+
+    /// But for outputs, code, and those that the launch's own command names.
+    fn files_in_order(&self, state: &State, pid: u32, invocation: &Invocation) -> Result<Vec<(PathBuf, Stamp)>, Error> {
+        let in_word = |word: &OsString| {
+            let mut paths =
+                Vec::from_iter(self.folder.counted(|| self.paths_in(pid, std::slice::from_ref(word), invocation)));
+            paths.sort_by_cached_key(|path| {
+                let name = path.file_name()?.as_bytes();
+                word.as_bytes().windows(name.len()).position(|part| part == name)
+            });
+            paths
+        };
+        let mut files = Vec::new();
+        for path in invocation.arguments.iter().flat_map(in_word).chain(self.stdin_of(invocation)) {
+            if !self.inputs.is_output(&path)
+                && !words::mention(&self.inputs.arguments, path.as_ref())
+                && let Some(stamp) = self.stamp_of(&path)?.filter(|stamp| !state.code.contains_key(stamp))
+                && !self.folder.counted(|| path.is_dir())
+            {
+                files.push((path, stamp));
+            }
+        }
+        Ok(files)
+    }
+
+    fn is_listed(&self, state: &State, path: &Path, stamp: Stamp) -> bool {
+        let is_passed = state.digest(&Name::Passed(path.into())).is_some();
+        state.listed.contains(&stamp) || (is_passed && !self.committed().contains_key(&Name::Written(path.into())))
+    }
+
+    fn order_of_listed(&self, state: &State, files: &[(PathBuf, Stamp)]) -> Result<(usize, Digest), Error> {
+        let mut digests = Vec::new();
+        for (path, stamp) in files.iter().filter(|(path, stamp)| self.is_listed(state, path, *stamp)) {
+            digests.extend(self.digest(path, *stamp)?);
+        }
+        Ok((digests.len(), shorten(blake3::hash(digests.as_flattened()))))
+    }
+
+    /// `None` if the file is gone, or changes as it is read.
+    fn hash_anew(&self, path: &Path) -> Result<Option<(Digest, Stamp)>, Error> {
+        let Some(stamp) = self.stamp_of(path)? else { return Ok(None) };
+        Ok(self.digest(path, stamp)?.map(|digest| (digest, stamp)))
+    }
+
+    /// A read within the tick of the last change leaves both times equal, unless the solver has started later.
+    fn reading_of(&self, path: &Path, stamp: Stamp, started: Option<Duration>) -> Reading {
+        let changed = UNIX_EPOCH + stamp.changed;
+        match self.folder.counted(|| path.metadata()?.accessed()) {
+            Ok(read) if read > changed => Reading::Read,
+            Ok(read) if read == changed && started.is_none_or(|time| time < stamp.changed + tick_of(stamp)) => {
+                Reading::Unknown
+            }
+            Ok(_) if self.folder.counted(|| system::notes_reads(path)) => Reading::Unread,
+            _ => Reading::Unknown,
+        }
+    }
+}
