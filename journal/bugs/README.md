@@ -208,6 +208,9 @@ so the code and tests that they name may be gone.
 - [A file that passed through an input folder left no trace](W22-a-passing-file-in-an-input-folder-left-no-trace.md)
 - [A rewritten file of points was answered as a mix](W22-a-rewritten-file-of-points-was-answered-as-a-mix.md)
 - [An edit to code reached a running job](W22-an-edit-to-code-reached-a-running-job.md)
+- [A wrapper's decks were checked only for rank 0, and its log was refused](W22-a-wrappers-decks-were-checked-only-for-rank-0.md)
+- [A job could not run what it had written](W22-a-job-could-not-run-what-it-had-written.md)
+- [A child's code and closed libraries were not checked](W22-a-childs-code-and-closed-libraries-were-not-checked.md)
 - [A starter's standard input did not reach rank 0](W23-a-starters-standard-input-did-not-reach-rank-0.md)
 - [A stop committed half of a piped deck](W23-a-stop-committed-half-of-a-piped-deck.md)
 - [Damage to a piped deck's copy changed the answer](W23-damage-to-a-piped-decks-copy-changed-the-answer.md)
