@@ -33,7 +33,10 @@ fn main() -> ExitCode {
     // Every page of code that a rank touches counts against it, so it leaves before the command line is parsed.
     match std::env::args_os().nth(1) {
         Some(role) if role == RANK_ROLE => hashferry_workloads::run_rank(),
-        Some(role) if role == AGENT_ROLE => hashferry_agent::serve_child().into(),
+        Some(role) if role == AGENT_ROLE => {
+            hashferry::Prediction::trim_own_code();
+            hashferry_agent::serve_child().into()
+        }
         Some(role) if role == PILOT_ROLE => fit::run_pilot_rank(),
         _ => command_line(),
     }
@@ -43,6 +46,7 @@ fn main() -> ExitCode {
 #[cold]
 #[inline(never)]
 fn command_line() -> ExitCode {
+    hashferry::Prediction::trim_own_code();
     let done = match args::Arguments::try_parse().unwrap_or_else(|reply| exit_with(&reply)).command {
         Command::Solve(arguments) => launch::heed_signals().and_then(|()| commands::solve(&arguments)),
         Command::Run(arguments) => launch::heed_signals().and_then(|()| commands::run(&arguments)),

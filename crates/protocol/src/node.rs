@@ -296,6 +296,11 @@ impl Node {
         }
     }
 
+    /// The reports that are to be passed on, which need not wait for a step.
+    pub fn take_reports(&mut self) -> Vec<Action> {
+        self.actions.extract_if(.., |action| matches!(action, Action::Send(_, Gossip::Report(_)))).collect()
+    }
+
     /// A large result holds up the directives or the reports behind it, which is no silence.
     fn await_long_message(&mut self, from: u16, now: Duration) {
         if let Some(leader) = &mut self.leader {

@@ -23,7 +23,9 @@ use crate::Polling;
 use crate::dispatch::Dispatch;
 use crate::doze::Doze;
 use crate::escort::Escort;
-use crate::limits::{HELD_BYTES, LONGEST_HOLD, QUIET_HOLD, READ_BYTES, ROUTER_POLL_TIME, SILENT_BEATS};
+use crate::limits::{
+    HELD_BYTES, LONGEST_HOLD, QUIET_HOLD, READ_BYTES, ROUTER_POLL_TIME, SILENT_BEATS, UNRETURNED_BYTES,
+};
 use crate::machine::{Common, Desk, Handed, Loss};
 use crate::shared::{Peal, Reasons, Ring};
 use crate::switch::Switch;
@@ -62,6 +64,8 @@ pub(crate) struct Router {
     doze: Option<Doze>,
     /// By port: its ring has just been read.
     has_room: Vec<bool>,
+    /// The most that its ranks have set aside for it, since it last returned its free pages.
+    share_bytes: u64,
     report: Arc<dyn Fn(Loss) + Send + Sync>,
 }
 
@@ -101,6 +105,7 @@ impl Router {
             dispatch,
             doze,
             has_room,
+            share_bytes: 0,
             report,
         })
     }
@@ -142,6 +147,7 @@ impl Router {
             let patience = self.release_held(has_heard | has_read);
             let has_moved = self.write_links() | has_heard | has_read | has_written;
             drop(peal);
+            self.follow_shares();
             if has_moved {
                 desk.steps.fetch_add(1, Relaxed);
                 desk.awaited.store(self.switch.awaited(), Relaxed);
@@ -172,6 +178,16 @@ impl Router {
             }
         }
         Ok(())
+    }
+
+    /// The pages that spreads have used are kept for the next ones, until the ranks want that memory themselves.
+    fn follow_shares(&mut self) {
+        let bytes: u64 = self.posts.clone().map(|post| self.common.bells.tally(post).router_share_bytes()).sum();
+        if self.share_bytes > 2 * bytes + UNRETURNED_BYTES {
+            drop(ThreadHeap::own());
+            self.share_bytes = 0;
+        }
+        self.share_bytes = self.share_bytes.max(bytes);
     }
 
     /// Returns false if it is time to sleep. It may yield the core.

@@ -131,14 +131,35 @@ impl<'a> Agent<'a> {
     /// Takes in what comes next, unless `first` has come already. Returns whether only reports wait for a step.
     fn wait(&mut self, mut first: Option<Input>, until: Duration) -> bool {
         let most = if first.is_some() { Duration::ZERO } else { until.saturating_sub(self.born.elapsed()) };
-        let (ready, now, mut has_mail) = (self.queue.wait(Some(most)), self.born.elapsed(), false);
-        ready.into_iter().for_each(|token| self.serve_socket(token, now));
+        let (ready, now, mut has_other) = (self.queue.wait(Some(most)), self.born.elapsed(), false);
+        if ready.contains(&RANK_LISTENER_TOKEN)
+            && let Some(Err(error)) = self.attempt.as_mut().map(|attempt| attempt.crew.accept_ranks())
+        {
+            self.fail_to("a rank could not connect to its agent", &error);
+        }
         while let Some(input) = first.take().or_else(|| self.queue.mail.try_recv().ok()) {
             self.take(input, now);
-            has_mail = true;
+            has_other = true;
         }
-        let mut arrivals = self.mesh.iter().flat_map(|mesh| &mesh.arrivals);
-        !has_mail && arrivals.all(|arrival| matches!(arrival, Arrival::Gossip(_, Gossip::Report(_))))
+        for token in ready.into_iter().filter(|token| *token != RANK_LISTENER_TOKEN) {
+            let mut has_more = true;
+            while has_more {
+                has_more = self.mesh.as_mut().is_some_and(|mesh| mesh.serve(token, now));
+                has_other |= !self.take_arrivals(self.born.elapsed());
+            }
+        }
+        !has_other
+    }
+
+    /// Returns whether all were reports. Those for the leader are encoded at once, and replace any that still wait.
+    fn take_arrivals(&mut self, now: Duration) -> bool {
+        let arrivals = self.mesh.as_mut().map(|mesh| std::mem::take(&mut mesh.arrivals)).unwrap_or_default();
+        let are_reports = arrivals.iter().all(|arrival| matches!(arrival, Arrival::Gossip(_, Gossip::Report(_))));
+        if self.exit.is_none() {
+            arrivals.into_iter().for_each(|arrival| self.receive(arrival, now));
+            self.node.take_reports().into_iter().for_each(|action| self.act(action));
+        }
+        are_reports
     }
 
     /// Lets the protocol and the ranks' view act on each other until neither has more to say.
@@ -180,8 +201,7 @@ impl<'a> Agent<'a> {
         self.measure_strain(is_beat, now);
         let mut has_more = true;
         while has_more && self.exit.is_none() {
-            let arrivals = self.mesh.as_mut().map(|mesh| std::mem::take(&mut mesh.arrivals));
-            arrivals.into_iter().flatten().for_each(|arrival| self.receive(arrival, now));
+            self.take_arrivals(now);
             self.tend_relay(now);
             self.follow_list();
             self.current()
@@ -442,14 +462,6 @@ impl<'a> Agent<'a> {
     /// Leaves the job to the other machines.
     fn quit(&mut self, error: Error) {
         self.act(Action::End(Ending { verdict: Err(error), has_quorum: false }));
-    }
-
-    fn serve_socket(&mut self, token: usize, now: Duration) {
-        if token != RANK_LISTENER_TOKEN {
-            self.mesh.iter_mut().for_each(|mesh| mesh.serve(token, now));
-        } else if let Some(Err(error)) = self.attempt.as_mut().map(|attempt| attempt.crew.accept_ranks()) {
-            self.fail_to("a rank could not connect to its agent", &error);
-        }
     }
 
     fn receive(&mut self, arrival: Arrival, now: Duration) {

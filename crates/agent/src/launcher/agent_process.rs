@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 use hashferry_control::wire;
 use hashferry_protocol::Ending;
 
+use super::child::Particulars;
 use super::inbox::watch_signals;
 use crate::agent::{self, Listeners};
 use crate::bounds::open_files_needed;
@@ -39,7 +40,8 @@ fn serve() -> io::Result<u8> {
     let Some(listener) = files.next() else { return super::adopt::serve(socket) };
     identity::adopt_stdin(files);
     let listeners = Listeners { agents: vec![OwnedFd::from(listener).into()], ranks: None };
-    let site: Site = wire::receive(&socket)?;
+    let mut site: Site = wire::receive(&socket)?;
+    (site.machine, site.setback) = wire::receive::<Particulars>(&socket)?;
     system::make_room_for_files(open_files_needed(site.launch.processes.div_ceil(site.hosts.len() as u32)));
     let (orders, orders_read) = channel();
     let (signals, from_launcher, to_launcher) = (orders.clone(), socket.try_clone()?, Mutex::new(socket));

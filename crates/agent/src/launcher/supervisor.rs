@@ -1,16 +1,19 @@
 //! The launcher's loop: starts its agents, passes on what they say, and decides whose verdict is the job's.
 
 use std::io;
+use std::ops::Range;
 use std::process::ExitStatus;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
+use std::sync::mpsc::{Receiver, SyncSender, channel, sync_channel};
 use std::time::Instant;
 
+use hashferry_control::wire;
 use hashferry_protocol::{Ending, Layout, Setback, Verdict};
 
+use super::child::Children;
 use super::inbox::{Message, watch_signals};
+use super::last_resort;
 use super::requests::Queue;
-use super::{child, last_resort};
 use crate::agent::{self, Listeners};
 use crate::bounds::{FAREWELL, MAX_QUEUED_LINES};
 use crate::launcher_messages::{FromLauncher, Sink, ToLauncher};
@@ -21,7 +24,7 @@ use crate::{Error, ErrorKind, Event, Fault, Placement, mailbox};
 struct AgentHandle {
     listeners: Listeners,
     /// `None` once it is no more.
-    orders: Option<Sender<FromLauncher>>,
+    orders: Option<Box<dyn Fn(FromLauncher)>>,
     has_spoken_last: bool,
     /// Since the last commit.
     deaths: u32,
@@ -47,7 +50,8 @@ pub struct Supervisor<'a> {
     site: Site,
     events: &'a mut dyn FnMut(Event),
     messages: SyncSender<Message>,
-    lifeline: Arc<Lifeline>,
+    /// `None` if the one agent runs in this process.
+    children: Option<Children>,
     agents: Vec<AgentHandle>,
     requests: Queue,
     restarts: u32,
@@ -79,10 +83,16 @@ impl<'a> Supervisor<'a> {
         last_resort::hand_over();
         let replies = messages.clone();
         site.launch.recap.on_reply(move || drop(replies.send(Message::Replied)));
+        let children = match &site.launch.placement {
+            Placement::Machines { agent_command, .. } => {
+                Some(Children::new(agent_command, listeners.len(), lifeline, &messages).map_err(failure)?)
+            }
+            _ => None,
+        };
         let mut supervisor = Self {
             events,
             messages,
-            lifeline: Arc::new(lifeline),
+            children,
             agents: listeners
                 .into_iter()
                 .map(|listeners| AgentHandle { listeners, orders: None, has_spoken_last: false, deaths: 0 })
@@ -97,7 +107,7 @@ impl<'a> Supervisor<'a> {
             site,
         };
         supervisor.read_requests(requests).map_err(failure)?;
-        (0..supervisor.agents.len()).try_for_each(|place| supervisor.start(place, None)).map_err(failure)?;
+        supervisor.start().map_err(failure)?;
         let mut keeps_them_alive = Some(keeps_them_alive);
         while supervisor.agents.iter().any(|handle| handle.orders.is_some()) {
             let message = match supervisor.deadline {
@@ -130,36 +140,43 @@ impl<'a> Supervisor<'a> {
         self.requests.fill_from(requests, move |request| messages.send(Message::Request(request)).is_ok())
     }
 
-    fn start(&mut self, place: usize, setback: Option<Setback>) -> io::Result<()> {
-        let (handle, messages, (orders, orders_read)) = (&mut self.agents[place], self.messages.clone(), channel());
-        if self.is_stopping {
-            let _ = orders.send(FromLauncher::Stop);
+    fn start(&mut self) -> io::Result<()> {
+        if self.children.is_some() {
+            return self.start_children(0..self.agents.len(), None);
         }
-        handle.orders = Some(orders);
-        if let Placement::Machines { agent_command, count } = &self.site.launch.placement {
-            let memory_bytes = self.site.memory_bytes / u64::from(*count);
-            let site = Site { machine: place as u16, memory_bytes, setback, ..self.site.clone() };
-            let listener = handle.listeners.agents.first().expect("each of several machines listens").try_clone()?;
-            return child::start(agent_command.clone(), site, listener, self.lifeline.clone(), orders_read, messages);
-        }
+        let (handle, messages, (orders, orders_read)) = (&mut self.agents[0], self.messages.clone(), channel());
+        handle.orders = Some(Box::new(move |order| drop(orders.send(order))));
         let payload = std::mem::take(&mut self.site.launch.payload);
         let (mut site, listeners, sink) = (self.site.clone(), std::mem::take(&mut handle.listeners), messages.clone());
         site.launch.payload = payload;
-        let sink: Sink = Arc::new(move |up| drop(sink.send(Message::Agent(place, up))));
+        let sink: Sink = Arc::new(move |up| drop(sink.send(Message::Agent(0, up))));
         mailbox::spawn("agent", move || {
             // A panic has been printed, and must not leave the launcher waiting.
             let _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
                 agent::serve(site, listeners, orders_read, &sink)
             }));
-            let _ = messages.send(Message::Ended(place, None));
+            let _ = messages.send(Message::Ended(0, None));
         })
     }
 
+    fn start_children(&mut self, places: Range<usize>, setback: Option<Setback>) -> io::Result<()> {
+        let children = self.children.as_ref().expect("only an agent in a process of its own starts again");
+        let memory_bytes = self.site.memory_bytes / self.agents.len() as u64;
+        let site = Arc::new(wire::encode(&Site { memory_bytes, ..self.site.clone() }));
+        for place in places {
+            let handle = &mut self.agents[place];
+            let listener = handle.listeners.agents.first().expect("each of several machines listens").try_clone()?;
+            let order = children.start(site.clone(), (place as u16, setback.clone()), listener);
+            if self.is_stopping {
+                order(FromLauncher::Stop);
+            }
+            handle.orders = Some(Box::new(order));
+        }
+        Ok(())
+    }
+
     fn order(&self, order: &FromLauncher) {
-        self.agents
-            .iter()
-            .filter_map(|handle| handle.orders.as_ref())
-            .for_each(|orders| drop(orders.send(order.clone())));
+        self.agents.iter().filter_map(|handle| handle.orders.as_ref()).for_each(|orders| orders(order.clone()));
     }
 
     fn take(&mut self, message: Message) -> io::Result<()> {
@@ -186,7 +203,7 @@ impl<'a> Supervisor<'a> {
             }
             Message::Agent(place, ToLauncher::WantsRecap) => {
                 if let Some((orders, recap)) = self.agents[place].orders.as_ref().zip(self.site.launch.recap.get()) {
-                    let _ = orders.send(FromLauncher::Recap(recap));
+                    orders(FromLauncher::Recap(recap));
                 }
             }
             Message::Agent(_, ToLauncher::Stopping) => last_resort::note_life(),
@@ -220,7 +237,7 @@ impl<'a> Supervisor<'a> {
         {
             for orders in self.requests.take_askers().into_iter().filter_map(|place| self.agents[place].orders.as_ref())
             {
-                let _ = orders.send(FromLauncher::Request(self.requests.oldest()));
+                orders(FromLauncher::Request(self.requests.oldest()));
             }
         }
         Ok(())
@@ -281,7 +298,8 @@ impl<'a> Supervisor<'a> {
         let was_killed = status.is_some_and(|status| status.code().is_none());
         // Once more than the restarts allow, so that the agents give up by themselves and write down why.
         if was_killed && deaths - 1 <= config.max_restarts {
-            return self.start(place, Some(Setback { count: self.restarts + 1, culprit, is_crash: false }));
+            let setback = Setback { count: self.restarts + 1, culprit, is_crash: false };
+            return self.start_children(place..place + 1, Some(setback));
         }
         // An agent that has lost its folder or its disk says so itself, and exits at once.
         let resumable = Error::new(ErrorKind::Resumable, "").exit_status().into();

@@ -9,7 +9,6 @@ use std::time::Duration;
 use hashferry_control::seal::{Chain, ChunkReader};
 use hashferry_control::wire;
 use hashferry_protocol::{Gossip, Ident, LastPhase};
-use hashferry_store::BLOCK_BYTES;
 use mio::net::TcpStream;
 use socket2::SockRef;
 
@@ -147,7 +146,7 @@ impl Link {
     /// Sends what the socket will take, and returns whether that was all.
     pub fn flush(&mut self) -> io::Result<bool> {
         loop {
-            while self.sending.len() < BLOCK_BYTES
+            while self.sending.len() < LONG_MESSAGE_BYTES
                 && let Some((frame, start)) = self.current.take().or_else(|| Some((self.next_frame()?, 0)))
             {
                 // Only a whole chunk shows life, so none may take longer to come than a heartbeat.
@@ -168,21 +167,28 @@ impl Link {
         }
     }
 
-    /// Hands over every message that has come. One that is still coming counts as a beat, or says so if it is long.
-    /// The kernel tells only when the end of a read arrived, so only a message that ends one has that time.
-    pub fn receive(&mut self, now: Duration, mut deliver: impl FnMut(Gossip, Option<Duration>)) -> io::Result<()> {
+    /// Reads once, and hands over the messages that this completes. Returns whether more may have come.
+    ///
+    /// One that is still coming counts as a beat, or says so if it is long. The kernel tells only when the end of a read
+    /// arrived, so only a message that ends one has that time.
+    pub fn receive(&mut self, now: Duration, mut deliver: impl FnMut(Gossip, Option<Duration>)) -> io::Result<bool> {
         let mut buffer = [0; 16 << 10];
-        loop {
-            let (count, arrived) = match system::read_stamped(&self.stream, &mut buffer) {
-                Ok((0, _)) => return Err(io::ErrorKind::UnexpectedEof.into()),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
-                read => read?,
-            };
-            let mut bytes = &buffer[..count];
-            while let Some(body) = self.chunks.take(&mut bytes)? {
-                self.take_chunk(&body, now, |gossip| deliver(gossip, arrived.filter(|_| bytes.is_empty())))?;
-            }
+        let (count, arrived) = match system::read_stamped(&self.stream, &mut buffer) {
+            Ok((0, _)) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+            read => read?,
+        };
+        let mut bytes = &buffer[..count];
+        while let Some(body) = self.chunks.take(&mut bytes)? {
+            self.take_chunk(&body, now, |gossip| deliver(gossip, arrived.filter(|_| bytes.is_empty())))?;
         }
+        Ok(true)
+    }
+
+    /// Throws away all that has come.
+    pub fn drain(&mut self, now: Duration) -> io::Result<()> {
+        while self.receive(now, |_, _| ())? {}
+        Ok(())
     }
 
     fn take_chunk(&mut self, mut bytes: &[u8], now: Duration, mut deliver: impl FnMut(Gossip)) -> io::Result<()> {

@@ -36,13 +36,6 @@ pub enum Arrival {
     Damaged(u16),
 }
 
-impl Arrival {
-    /// A leader that lags would otherwise hold every report that has queued up in its sockets.
-    fn is_outdated_by(&self, relay: u16, agent: Ident, serial: u64) -> bool {
-        matches!(self, Self::Gossip(machine, Gossip::Report(old)) if (*machine, old.from) == (relay, agent) && old.serial <= serial)
-    }
-}
-
 #[derive(Default)]
 struct Peer {
     life: Option<u64>,
@@ -286,13 +279,17 @@ impl Mesh {
         }
     }
 
-    /// Serves a socket that has become ready.
-    pub fn serve(&mut self, token: usize, now: Duration) {
+    /// Serves a socket that has become ready. Returns whether it must be served again.
+    ///
+    /// Take the arrivals in between. An agent that lags would otherwise hold all that has queued up in its sockets, at
+    /// ten times the size.
+    pub fn serve(&mut self, token: usize, now: Duration) -> bool {
         if token == self.listener_token {
-            return self.accept(now);
+            self.accept(now);
+            return false;
         }
         self.trial_calls.serve(&self.endpoint, token, now);
-        if let Err(error) = self.try_serve(token, now) {
+        self.try_serve(token, now).unwrap_or_else(|error| {
             let sender = self.links.get(&token).and_then(Link::peer);
             if let Some(Ident { machine, .. }) = sender.filter(|_| Damaged::caused(&error)) {
                 self.endpoint.damage.note(machine);
@@ -303,15 +300,16 @@ impl Mesh {
                 self.note_failed_dial(machine, address, &error);
             }
             self.close(token, now);
-        }
+            false
+        })
     }
 
-    fn try_serve(&mut self, token: usize, now: Duration) -> io::Result<()> {
-        let Some(link) = self.links.get_mut(&token) else { return Ok(()) };
+    fn try_serve(&mut self, token: usize, now: Duration) -> io::Result<bool> {
+        let Some(link) = self.links.get_mut(&token) else { return Ok(false) };
         match &mut link.standing {
             Standing::Proving(handshake) => match handshake.advance(&mut link.stream, &self.endpoint)? {
                 Some(greeting) => self.admit(token, greeting, now).and_then(|()| self.try_serve(token, now)),
-                None => Ok(()),
+                None => Ok(false),
             },
             &mut Standing::Refusing(machine) => link.receive(now, |gossip, _| {
                 let is_refusal = matches!(gossip, Gossip::Refusal(_));
@@ -326,9 +324,6 @@ impl Mesh {
                             partner: machine,
                             took: arrived.saturating_sub(sent),
                         })),
-                        (Gossip::Report(report), _) => {
-                            self.arrivals.retain(|earlier| !earlier.is_outdated_by(machine, report.from, report.serial))
-                        }
                         _ => {}
                     }
                     self.arrivals.push(Arrival::Gossip(machine, gossip));
@@ -338,12 +333,13 @@ impl Mesh {
                 if link.has_spoken && link.heard == now {
                     (peer.unspoken_since, peer.failed_calls) = Default::default();
                 }
-                received.and_then(|()| link.flush())?;
+                let has_more = received?;
+                link.flush()?;
                 if let Some((sent, arrived)) = ping {
                     let held = system::wall_time().saturating_sub(arrived);
                     self.send_at_once(machine, Gossip::Echo(sent.saturating_add(held)));
                 }
-                Ok(())
+                Ok(has_more)
             }
         }
     }
@@ -427,8 +423,7 @@ impl Mesh {
             let sent =
                 link.flush().and_then(|is_all| if is_all { link.stream.shutdown(Shutdown::Write) } else { Ok(()) });
             // Silence is judged after reading, or this agent's own stall would look like that of every other.
-            sent.and_then(|()| link.receive(now, |_, _| ())).is_ok()
-                && (now - link.heard <= lull || link.is_awaited(now, timeout))
+            sent.and_then(|()| link.drain(now)).is_ok() && (now - link.heard <= lull || link.is_awaited(now, timeout))
         });
         !self.links.is_empty()
     }
@@ -615,20 +610,19 @@ mod tests {
     }
 
     #[test]
-    fn only_each_agents_newest_report_waits_for_a_step() {
-        let report = |serial: u64| {
-            let mut gossip = Gossip::Report(Arc::default());
-            if let Gossip::Report(report) = &mut gossip {
-                let report = Arc::make_mut(report);
-                (report.from.machine, report.serial) = (serial as u16 % 2, serial);
-            }
-            gossip
+    fn a_backlog_of_reports_is_decoded_a_read_at_a_time() {
+        let (mut mesh, mut chain, report) = (mesh(), Chain::default(), wire::encode(&Gossip::Report(Arc::default())));
+        let count = (48 << 10) / Chain::default().chunk(&report).len();
+        let _far = link(&mut mesh, &Vec::from_iter((0..count).flat_map(|_| chain.chunk(&report))));
+        let serve = || {
+            mesh.arrivals.clear();
+            mesh.serve(mesh.last_token, Duration::ZERO).then_some(mesh.arrivals.len())
         };
-        let (mut mesh, frames) = (mesh(), Vec::from_iter((0..20).flat_map(|serial| wire::encode(&report(serial)))));
-        let _far = link(&mut mesh, &Chain::default().chunk(&frames));
-        mesh.serve(mesh.last_token, Duration::ZERO);
-        let gossip = |arrival| if let Arrival::Gossip(_, gossip) = arrival { Some(gossip) } else { None };
-        assert_eq!(Vec::from_iter(mesh.arrivals.drain(..).filter_map(gossip)), [18, 19].map(report));
+        let batches = Vec::from_iter(std::iter::from_fn(serve));
+        assert!(
+            batches.iter().sum::<usize>() == count && batches.iter().all(|batch| *batch < count / 2),
+            "{batches:?}"
+        );
     }
 
     #[test]

@@ -58,11 +58,20 @@ static BEFORE_MAIN: extern "C" fn() = {
 
 /// Sheds the code that has run so far, the first time that it is called. Returns how many bytes that was.
 pub(super) fn trim() -> u64 {
-    let trim = || {
+    TRIMMED.get_or_init(Trimmed::now).shed_bytes
+}
+
+impl Trimmed {
+    fn now() -> Self {
         let tracker = new_tracker().inspect(|tracker| for_each_segment(|pages| track(tracker, pages)));
-        Trimmed { tracker, shed_bytes: shed() }
-    };
-    TRIMMED.get_or_init(trim).shed_bytes
+        Self { tracker, shed_bytes: shed() }
+    }
+}
+
+/// The same for an agent or a launcher, whose resident size would otherwise be mostly the solvers' code.
+pub(super) fn trim_beside_ranks() {
+    static TRIMMED: OnceLock<Trimmed> = OnceLock::new();
+    TRIMMED.get_or_init(Trimmed::now);
 }
 
 /// Whether this is a rank.
