@@ -94,6 +94,14 @@ pub const SEALED_AHEAD_BYTES: usize = if cfg!(test) { 1000 } else { 256 << 10 };
 /// A parcel leaves in parts of this size, each of which the kernel passes down as one burst. Tests make them tiny.
 pub const PARCEL_PART_BYTES: usize = if cfg!(test) { 700 } else { 58 << 10 };
 
+/// What a router that has packed so much for a hop of this radix may send to one relay unasked. Even traffic never needs more.
+pub fn unasked_bytes(packed_bytes: usize, radix: u32) -> usize {
+    2 * (packed_bytes / radix as usize + PARCEL_PART_BYTES)
+}
+
+/// A relay calls for further parts while it holds less than this. That fills a round trip of 300 µs at 25 Gbit/s.
+pub const RELAYED_BYTES: usize = 16 * PARCEL_PART_BYTES;
+
 /// A rank's result of a spread is kept in parts of this size, which fit where a parcel's have been.
 pub const RESULT_PART_BYTES: usize = PARCEL_PART_BYTES / 2 - 32;
 

@@ -89,6 +89,11 @@ pub(crate) struct Desk {
 }
 
 impl Desk {
+    /// What the kernel has had no room for, on all of its links.
+    pub fn backlog_bytes(&self) -> usize {
+        self.exits.get().into_iter().flatten().map(|(_, exit)| exit.backlog_bytes()).sum()
+    }
+
     pub fn exit_to(&self, router: u32) -> &Exit {
         let exits = self.exits.get().expect("the routers have started");
         &exits[exits.binary_search_by_key(&router, |(other, _)| *other).expect("the grid names only neighbours")].1

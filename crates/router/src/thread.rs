@@ -145,7 +145,8 @@ impl Router {
             // Ranks that will take this router's core are woken after its writes.
             let peal = peal.filter(|_| self.doze.is_some());
             let patience = self.release_held(has_heard | has_read);
-            let has_moved = self.write_links() | has_heard | has_read | has_written;
+            let has_sent = self.write_links() | self.switch.give_turns(|| desk.backlog_bytes());
+            let has_moved = has_sent | has_heard | has_read | has_written;
             drop(peal);
             self.follow_shares();
             if has_moved {

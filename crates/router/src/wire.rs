@@ -160,6 +160,12 @@ pub enum Kind {
     Sheaf,
     /// From a rank: a wish for the next frames of several ranks, given as a sheaf with no payloads. It gets them as one.
     WantSheaf,
+    /// To a relay: a part of `from` bytes waits for its turn in hop `number`, on grid `to`.
+    AskTurn,
+    /// From that relay: it has room for the oldest such part.
+    Turn,
+    /// That part.
+    PartInTurn,
 }
 
 /// The start of a record.
@@ -206,13 +212,18 @@ impl Head {
             Landed,
             Sheaf,
             WantSheaf,
+            AskTurn,
+            Turn,
+            PartInTurn,
         ]
         .get(self.kind.wrapping_sub(1) as usize)
         .copied()
     }
 
+    /// Whether it belongs to a spread, and is for the router at the link's other end.
     pub(crate) fn is_parcel(&self) -> bool {
-        matches!(self.kind(), Some(Kind::PartOfParcel | Kind::LastOfParcel))
+        use Kind::*;
+        matches!(self.kind(), Some(PartOfParcel | LastOfParcel | AskTurn | Turn | PartInTurn))
     }
 
     pub(crate) fn is_piece(&self) -> bool {

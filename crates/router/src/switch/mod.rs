@@ -15,6 +15,7 @@ mod sheaves;
 mod simulation;
 mod spare;
 mod spread;
+mod turns;
 
 use std::io;
 use std::sync::Arc;
@@ -261,6 +262,12 @@ impl Switch {
             }
         }
         self.settle().map(|()| true)
+    }
+
+    /// Calls for the parts that wait for their [turns] here. `backlog_bytes` gives what the sockets have yet to take.
+    /// Returns whether it has called for any.
+    pub fn give_turns(&mut self, backlog_bytes: impl FnOnce() -> usize) -> bool {
+        self.spread.turns.has_asks() && self.spread.turns.call(&mut self.outlets, backlog_bytes())
     }
 
     /// A rank that the spread under way is waiting for, or else the first rank of a router that it is waiting for.

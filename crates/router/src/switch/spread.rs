@@ -6,10 +6,11 @@
 //! on whole. Nobody ends a spread before all have posted, so a neighbour is at most one spread ahead.
 //!
 //! Parcels and results are cut into parts. A large parcel then leaves while ranks still post, and what has been dealt
-//! out is freed as the rest is, so a router holds little more than one copy of its ranks' traffic. A large bundle of a
-//! lent frame is not copied: it stays in its rank's box, as the tail of a part.
+//! out is freed as the rest is, so a router holds one or two copies of its ranks' traffic. A large bundle of a
+//! lent frame is not copied: it stays in its rank's box, as the tail of a part. Parts that would crowd a relay wait for
+//! their [turns](super::turns).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use hashferry_control::trace::LegKind;
@@ -17,8 +18,9 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::choice::Choice;
 use super::outcome::Outcome;
+use super::turns::Turns;
 use super::{Outlets, Record, defaults};
-use crate::limits::{BULKY_BYTES, PARCEL_PART_BYTES};
+use crate::limits::{BULKY_BYTES, PARCEL_PART_BYTES, unasked_bytes};
 use crate::placement::RouterStage;
 use crate::shared::{Loan, Stretch};
 use crate::wire::{
@@ -81,6 +83,13 @@ impl<'a> Bundle<'a> {
         (segments.next_rank, *offset) = (next_rank, part.front.len() - bytes.len());
         Some(Self { source, segments, loan })
     }
+
+    /// The router that it is for.
+    #[inline]
+    fn router(&self, outlets: &Outlets) -> io::Result<u32> {
+        let (rank, _) = { self.segments }.next().ok_or_else(malformed)?;
+        Ok(outlets.placement.router_of[rank as usize])
+    }
 }
 
 /// One rank's part in the spread under way.
@@ -124,6 +133,14 @@ pub(super) struct Spread {
     parts: Vec<Vec<u8>>,
     /// The full parts of that first one.
     staying: Vec<Record>,
+    /// All parts of the next hop's parcels so far, and by digit those that have left unasked.
+    packed_bytes: usize,
+    unasked_bytes: Vec<usize>,
+    pub turns: Turns,
+    /// Those for the next spread, each with its link.
+    early_asks: Vec<(usize, Head)>,
+    /// What has come in its turn, and is for this router's own ranks.
+    arrived: Vec<Record>,
     extremes: Option<Extremes>,
     /// It wraps around.
     finished: u32,
@@ -140,15 +157,21 @@ impl Spread {
             inbound: (1..stage.radix()).map(|digit| inbound(stage, digit)).collect(),
         };
         let choice = Choice::new(&grids);
+        let radix = grids.iter().flatten().map(|stage| stage.radix() as usize).max().unwrap_or(1);
         Self {
             posts: defaults(outlets.ranks.len()),
             posted: 0,
-            parts: defaults(grids.iter().flatten().map(|stage| stage.radix() as usize).max().unwrap_or(1)),
+            parts: defaults(radix),
             grids: grids.map(|stages| stages.into_iter().map(hop).collect()),
             grid: choice.grid(),
             choice,
             sent_hops: 0,
             staying: Vec::new(),
+            packed_bytes: 0,
+            unasked_bytes: defaults(radix),
+            turns: Turns::default(),
+            early_asks: Vec::new(),
+            arrived: Vec::new(),
             extremes: None,
             finished: 0,
             departure: None,
@@ -260,13 +283,60 @@ impl Spread {
 
     pub fn take_part(&mut self, outlets: &mut Outlets, link: usize, part: Record) -> io::Result<()> {
         let head = part.head();
+        let is_relayed = head.to as usize == self.grid && (head.number as usize) + 1 < self.hops().len();
+        match head.kind() {
+            Some(Kind::PartOfParcel | Kind::LastOfParcel) => self.keep_part(link, part)?,
+            Some(Kind::AskTurn) if self.is_early(link, head) => self.early_asks.push((link, head)),
+            _ if !is_relayed => return Err(malformed()),
+            Some(Kind::AskTurn) => self.turns.note_ask(link, head),
+            Some(Kind::Turn) => self.turns.take_turn(outlets, link, head.number)?,
+            _ => self.pass_on(outlets, &part)?,
+        }
+        self.advance(outlets, outlets.first_rank_over(link))
+    }
+
+    /// Whether an ask is for the next spread. The asker has ended this one, so it has sent its whole parcel.
+    fn is_early(&self, link: usize, ask: Head) -> bool {
+        let mut inbound = self.hops().get(ask.number as usize).into_iter().flat_map(|hop| &hop.inbound);
+        ask.to as usize != self.grid
+            || (ask.number as usize) + 1 < self.sent_hops
+            || inbound.any(|inbound| inbound.link == link && inbound.whole_parcels > 0)
+    }
+
+    /// Sends each bundle of a part that has come in its turn along the next hop that leads elsewhere.
+    #[cold]
+    fn pass_on(&mut self, outlets: &mut Outlets, part: &Record) -> io::Result<()> {
+        self.turns.note_arrival(part)?;
+        let (mut offset, mut sorted) = (PARCEL_FRONT_BYTES, BTreeMap::new());
+        while offset < part.front.len() {
+            let bundle = Bundle::read(part, &mut offset, outlets.placement.ranks()).ok_or_else(malformed)?;
+            let (router, later) = (bundle.router(outlets)?, part.head().number as usize + 1..self.hops().len());
+            let way = later.map(|hop| (hop, self.hops()[hop].stage.digit(router))).find(|(_, digit)| *digit > 0);
+            let front = sorted.entry(way).or_insert_with(|| vec![0; PARCEL_FRONT_BYTES]);
+            bundle.write_numbers(front);
+            front.extend_from_slice(bundle.segments.rest);
+        }
+        for (way, front) in sorted {
+            match way {
+                Some((hop, digit)) => {
+                    let kind = if hop + 1 < self.hops().len() { Kind::PartInTurn } else { Kind::PartOfParcel };
+                    self.send_part(outlets, (hop, digit), kind, front.into());
+                }
+                None => self.arrived.push(front.into()),
+            }
+        }
+        Ok(())
+    }
+
+    fn keep_part(&mut self, link: usize, part: Record) -> io::Result<()> {
+        let head = part.head();
         let hop = self.grids.get_mut(head.to as usize).and_then(|hops| hops.get_mut(head.number as usize));
         let hop = hop.filter(|_| part.front.len() >= PARCEL_FRONT_BYTES);
         let inbound = hop.and_then(|hop| hop.inbound.iter_mut().find(|inbound| inbound.link == link));
         let inbound = inbound.filter(|inbound| inbound.whole_parcels < 2).ok_or_else(malformed)?;
         inbound.parts.push_back(part);
         inbound.whole_parcels += u8::from(head.kind() == Some(Kind::LastOfParcel));
-        self.advance(outlets, outlets.first_rank_over(link))
+        Ok(())
     }
 
     fn hops(&self) -> &[Hop] {
@@ -306,15 +376,35 @@ impl Spread {
     fn close_part(&mut self, outlets: &mut Outlets, digit: usize, kind: Kind, tail: Option<Loan>) {
         let mut part = Record { front: std::mem::take(&mut self.parts[digit]), tail };
         part.front.resize(part.front.len().max(PARCEL_FRONT_BYTES), 0);
+        self.packed_bytes += part.bytes();
         if digit == 0 {
             return self.staying.push(part);
         }
-        Head::new(kind, 0, self.grid as u32, self.sent_hops as u32, part.bytes() - HEAD_BYTES).rewrite(&mut part.front);
         let extremes = self.extremes.expect("a rank has posted");
         part.front[HEAD_BYTES..PARCEL_FRONT_BYTES].copy_from_slice(extremes.as_bytes());
-        let link = outlets.link_to(self.hops()[self.sent_hops].stage.target(digit as u32));
-        outlets.to_links[link].push(part);
-        outlets.is_urgent = true;
+        let way = (self.sent_hops, digit as u32);
+        if part.bytes() == PARCEL_FRONT_BYTES || !self.would_crowd_a_relay(outlets, digit, part.bytes()) {
+            self.unasked_bytes[digit] += part.bytes();
+            return self.send_part(outlets, way, kind, part);
+        }
+        self.send_part(outlets, way, Kind::PartInTurn, part);
+        if kind == Kind::LastOfParcel {
+            self.close_part(outlets, digit, kind, None);
+        }
+    }
+
+    /// Another router of this machine does not count, since it has the same agent's memory.
+    fn would_crowd_a_relay(&self, outlets: &Outlets, digit: usize, bytes: usize) -> bool {
+        let stage = self.hops()[self.sent_hops].stage;
+        self.sent_hops + 1 < self.hops().len()
+            && self.unasked_bytes[digit] + bytes > unasked_bytes(self.packed_bytes, stage.radix())
+            && outlets.machine_over(outlets.link_to(stage.target(digit as u32))).is_some()
+    }
+
+    fn send_part(&mut self, outlets: &mut Outlets, (hop, digit): (usize, u32), kind: Kind, mut part: Record) {
+        Head::new(kind, 0, self.grid as u32, hop as u32, part.bytes() - HEAD_BYTES).rewrite(&mut part.front);
+        let link = outlets.link_to(self.hops()[hop].stage.target(digit));
+        self.turns.send(outlets, link, part);
     }
 
     /// Takes every step that the news from the router of `last_rank` allows.
@@ -322,6 +412,9 @@ impl Spread {
         let last_hop = |spread: &Self| spread.sent_hops.checked_sub(1);
         let has_all = |hop: &Hop| hop.inbound.iter().all(|inbound| inbound.whole_parcels > 0);
         while self.posted == self.posts.len() && last_hop(self).is_none_or(|last| has_all(&self.hops()[last])) {
+            if self.sent_hops == self.hops().len() && self.turns.waiting_link().is_some() {
+                break;
+            }
             let last_rank = std::mem::replace(&mut last_rank, outlets.ranks[0]);
             outlets.end_leg(last_hop(self).map(|_| LegKind::Hop { number: self.sent_hops as u32, last_rank }));
             if last_hop(self).is_some() || self.hops().is_empty() {
@@ -334,7 +427,8 @@ impl Spread {
             }
             (1..self.hops()[self.sent_hops].stage.radix())
                 .for_each(|digit| self.close_part(outlets, digit as usize, Kind::LastOfParcel, None));
-            self.sent_hops += 1;
+            (self.sent_hops, self.packed_bytes) = (self.sent_hops + 1, 0);
+            self.unasked_bytes.fill(0);
         }
         Ok(())
     }
@@ -359,8 +453,7 @@ impl Spread {
             let mut offset = PARCEL_FRONT_BYTES;
             while offset < part.front.len() {
                 let bundle = Bundle::read(&part, &mut offset, outlets.placement.ranks()).ok_or_else(malformed)?;
-                let (rank, _) = { bundle.segments }.next().ok_or_else(malformed)?;
-                self.pack(outlets, outlets.placement.router_of[rank as usize], &bundle);
+                self.pack(outlets, bundle.router(outlets)?, &bundle);
             }
         }
         Ok(())
@@ -368,6 +461,7 @@ impl Spread {
 
     /// Deals the segments out to the ranks, in order of source.
     fn deliver(&mut self, outlets: &mut Outlets, mut held: Vec<Record>) -> io::Result<()> {
+        held.append(&mut self.arrived);
         let (ranks, mut places, mut unread) = (outlets.placement.ranks(), Vec::new(), vec![0u32; held.len()]);
         for (index, part) in held.iter().enumerate() {
             let mut offset = PARCEL_FRONT_BYTES;
@@ -408,6 +502,10 @@ impl Spread {
             outcome.send([rank, outlets.ranks[port]], terms, maxima, &mut outlets.to_ranks[port]);
         }
         (self.posted, self.sent_hops, self.finished) = (0, 0, self.finished.wrapping_add(1));
+        self.packed_bytes = 0;
+        for (link, ask) in std::mem::take(&mut self.early_asks) {
+            self.take_part(outlets, link, ask.into())?;
+        }
         Ok(())
     }
 
@@ -437,6 +535,7 @@ impl Spread {
             return outlets.ranks[self.posts.iter().position(|post| !post.is_whole).unwrap_or(0)];
         };
         let late = self.hops()[last].inbound.iter().find(|inbound| inbound.whole_parcels == 0);
-        late.map_or(outlets.ranks[0], |inbound| outlets.first_rank_over(inbound.link))
+        let link = late.map(|inbound| inbound.link).or_else(|| self.turns.waiting_link());
+        link.map_or(outlets.ranks[0], |link| outlets.first_rank_over(link))
     }
 }

@@ -97,6 +97,8 @@ impl World {
                 for link in 0..self.switches[router].outlets.neighbours.len() {
                     has_moved |= self.rng.f32() < taken && self.step_link(router, link)?;
                 }
+                has_moved |=
+                    self.switches[router].give_turns(|| self.sockets[router].iter().map(Outgoing::bytes).sum());
             }
             if is_still && !has_moved {
                 return Ok(());
@@ -112,10 +114,12 @@ impl World {
     }
 
     fn step_link(&mut self, router: usize, link: usize) -> std::io::Result<bool> {
+        let waiting_bytes = self.switches[router].spread.turns.waiting_bytes();
         let outlets = &mut self.switches[router].outlets;
         let (sockets, other) = (&mut self.sockets[router], outlets.neighbours[link] as usize);
-        let queued_bytes = outlets.to_links.iter().map(Queue::bytes).chain(sockets.iter().map(Outgoing::bytes)).sum();
-        self.most_queued_bytes = self.most_queued_bytes.max(queued_bytes);
+        let queued_bytes: usize =
+            outlets.to_links.iter().map(Queue::bytes).chain(sockets.iter().map(Outgoing::bytes)).sum();
+        self.most_queued_bytes = self.most_queued_bytes.max(queued_bytes + waiting_bytes);
         if !self.is_tcp && outlets.machine_over(link).is_none() {
             let Some(record) = outlets.to_links[link].pop() else { return Ok(false) };
             if let Some(parallel) = outlets.parallel_link(record.head()).filter(|_| self.shares_sockets) {

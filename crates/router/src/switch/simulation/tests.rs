@@ -76,10 +76,10 @@ fn nobody_waits_for_ever_for_a_rank_that_has_left() {
     }
 }
 
-/// The most that a router queues, in units of what each rank sends and gets. The routers' grid is 16 by 16.
-fn passes_at_the_fullest_router(owner: fn(u32) -> u32) -> usize {
+/// The most that one of 256 routers queues, in units of what each rank sends and gets.
+fn passes_at_the_fullest_router(radix: u32, owner: fn(u32) -> u32) -> usize {
     const PASS_BYTES: usize = 4000;
-    let placement = Placement::new((0..256).map(|machine| (machine, 0))).with_radices([16, 16]);
+    let placement = Placement::new((0..256).map(|machine| (machine, 0))).with_radices([radix; 2]);
     let pairs = (0..256).map(|from| (from, owner(from))).filter(|(from, to)| from != to);
     let messages = pairs.map(|(from, to)| (from, to, vec![9; PASS_BYTES])).collect();
     let mut world = World::with(Rng::with_seed(1), Arc::new(placement), vec![Exchange { is_spread: true, messages }]);
@@ -88,14 +88,34 @@ fn passes_at_the_fullest_router(owner: fn(u32) -> u32) -> usize {
     world.most_queued_bytes / PASS_BYTES
 }
 
-/// See `journal/bugs/B3-what-is-whole-on-every-rank.md`.
 #[test]
-#[should_panic = "a relay holds its row's traffic"]
-fn known_issue_a_relay_holds_little_when_its_row_sends_to_one_column() {
-    let shifted = passes_at_the_fullest_router(|from| from ^ 17);
-    assert!(shifted < 8, "{shifted} passes, though no two meet");
-    let transposed = passes_at_the_fullest_router(|from| from % 16 * 16 + from / 16);
-    assert!(transposed < 8, "a relay holds its row's traffic: {transposed} passes");
+fn a_relay_holds_little_when_its_row_sends_to_one_column() {
+    for radix in [16, 8, 4] {
+        let shifted = passes_at_the_fullest_router(radix, |from| from ^ 17);
+        assert!(shifted < 8, "{shifted} passes, though no two meet");
+        let transposed = passes_at_the_fullest_router(radix, |from| from % 16 * 16 + from / 16);
+        assert!(transposed < 8, "a relay holds its row's traffic: {transposed} passes at radix {radix}");
+    }
+}
+
+#[test]
+fn parts_that_wait_for_their_turns_arrive_in_their_own_spread() {
+    for seed in 0..150 {
+        let mut world = World::new(seed, 1 + seed as u32 % 2);
+        for exchange in world.exchanges.iter_mut().filter(|exchange| exchange.is_spread) {
+            let one_in = [3, 20, u32::MAX][world.rng.usize(..3)];
+            for (.., bytes) in &mut exchange.messages {
+                let added_bytes = if world.rng.u32(..one_in) == 0 { world.rng.usize(..8000) } else { 0 };
+                bytes.extend((0..added_bytes).map(|_| world.rng.u8(..)));
+            }
+        }
+        let paused = world.rng.usize(..world.ranks.len());
+        for is_paused in [true, false] {
+            world.ranks[paused].is_paused = is_paused;
+            world.run().unwrap();
+        }
+        assert!((0..world.ranks.len()).all(|rank| world.has_finished(rank)));
+    }
 }
 
 /// The ranks compare each byte that they get with what was sent.
@@ -133,7 +153,7 @@ fn nonsense_from_a_router_or_a_rank_is_refused_without_a_panic() {
         let is_from_rank = switch.outlets.neighbours.is_empty() || rng.bool();
         let outcome = (0..20).try_for_each(|_| {
             let bytes = [0, 16, 32, 72, rng.usize(..600)][rng.usize(..5)];
-            let names = [rng.u32(..18), rng.u32(..6).wrapping_sub(1), rng.u32(..6).wrapping_sub(1), rng.u32(..3)];
+            let names = [rng.u32(..21), rng.u32(..6).wrapping_sub(1), rng.u32(..6).wrapping_sub(1), rng.u32(..3)];
             let head = [names.as_bytes(), (bytes as u64).as_bytes()].concat();
             let body: Vec<u8> =
                 std::iter::repeat_with(|| edgy_number(rng).to_ne_bytes()).flatten().take(bytes).collect();
