@@ -58,7 +58,10 @@ fn find_agent(folders: &[PathBuf]) -> io::Result<Option<UnixStream>> {
         let names: BTreeSet<_> = listing.lines().filter_map(|line| Some(line.split_once(" @")?.1)).collect();
         let mut is_any_full = false;
         for name in names {
-            let Some((_, owner)) = stems.iter().find(|(stem, _)| name.starts_with(stem)) else { continue };
+            // An agent of 396046d6 has no random end, and answers in the same way.
+            let Some((_, owner)) = stems.iter().find(|(stem, _)| format!("{name}-").starts_with(stem)) else {
+                continue;
+            };
             match call(name, listings > LISTINGS) {
                 Ok(agent) if socket_peercred(&agent)?.uid.as_raw() == *owner => return Ok(Some(agent)),
                 other => is_any_full |= other.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock),
@@ -141,6 +144,17 @@ mod tests {
         assert!(listener.has_news());
         listener.reply(&Ok(()));
         assert_eq!(wire::receive::<Farewell>(&agent).unwrap(), Ok(()));
+    }
+
+    #[test]
+    fn an_agent_of_396046d6_is_found_and_that_of_another_folder_is_not() {
+        let scratch = tempfile::tempdir().unwrap();
+        let (stem, _) = stem_and_owner(scratch.path()).unwrap();
+        for (end, is_found) in [("7", false), ("", true)] {
+            let (socket, address) = socket_for(&format!("{}{end}", stem.trim_end_matches('-'))).unwrap();
+            socket.bind(&address).and_then(|()| socket.listen(1)).unwrap();
+            assert_eq!(find_agent(&[scratch.path().to_owned()]).unwrap().is_some(), is_found);
+        }
     }
 
     #[test]
