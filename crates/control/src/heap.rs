@@ -4,6 +4,7 @@
 //! attempt's routers have freed would be of no use to the next attempt's, and must not outlive them.
 #![allow(unsafe_code)]
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 /// Freeing a block of this size makes glibc look at the top of its heap.
@@ -41,6 +42,17 @@ fn set_trimming(kept_bytes: i32, spare_bytes: i32) {
 #[cfg(not(target_env = "gnu"))]
 fn set_trimming(_kept_bytes: i32, _spare_bytes: i32) {}
 
+/// The most that this process has had resident. The kernel's `VmHWM` can miss megabytes of a peak that has passed, so
+/// the exact size is also read whenever free pages are about to go back.
+pub fn peak_rss_bytes() -> u64 {
+    static PEAK_KIB: AtomicU64 = AtomicU64::new(0);
+    let status = std::fs::read("/proc/self/status").unwrap_or_default();
+    let status = String::from_utf8_lossy(&status);
+    let kib = status.split_once("VmHWM:").and_then(|(_, rest)| rest.split_whitespace().next()?.parse().ok());
+    PEAK_KIB.fetch_max(kib.unwrap_or(0), Relaxed);
+    PEAK_KIB.load(Relaxed) << 10
+}
+
 /// One thread's heap, whose free pages go back to the kernel when this is dropped, on any thread.
 pub struct ThreadHeap {
     block: Vec<u8>,
@@ -60,6 +72,7 @@ impl Drop for ThreadHeap {
     fn drop(&mut self) {
         let is_keeping = is_keeping();
         if *is_keeping {
+            peak_rss_bytes();
             // `malloc_trim` spares the top of every heap but the first thread's. Only a free there reaches it.
             set_trimming(0, 0);
             self.block = Vec::new();

@@ -46,7 +46,14 @@ pub fn is_lean(processes: u32) -> bool {
 pub fn pass_bytes(terms: u64, processes: u32) -> usize {
     let own_terms = terms / u64::from(processes);
     let most_bytes = if is_lean(processes) { u64::MAX } else { (own_terms / 2).max(256 << 10) };
-    (4 * own_terms).min(most_bytes).clamp(128 << 10, 1 << 20) as usize
+    (4 * own_terms).min(most_bytes).clamp(least_pass_bytes(processes), 1 << 20) as usize
+}
+
+/// Up to so many ranks, a pass has room for 128 KiB. Beyond, that falls with P, since an agent holds its ranks' passes.
+pub const MAX_FULL_PASS_PROCESSES: u32 = 2048;
+
+fn least_pass_bytes(processes: u32) -> u64 {
+    ((128 << 10) * MAX_FULL_PASS_PROCESSES / processes.max(MAX_FULL_PASS_PROCESSES)).max(32 << 10).into()
 }
 
 /// The terms that a block should come to, if the algebra asks for so many, on a rank with so many of its own.

@@ -11,6 +11,7 @@ use super::build::Build;
 use super::earlier::{self, Heritage};
 use super::errors::{Estimating, Findings};
 use super::ladder::Climbing;
+use super::limits::MAX_FULL_PASS_PROCESSES;
 use super::log::Log;
 use super::pass::Pass;
 use super::plan::Plan;
@@ -23,7 +24,10 @@ const LAYOUT_REGION: &str = "layout of the propagator's work";
 
 /// Names how a commit holds unfinished work: builds, plans, evaluations, terms afresh, and the rounds that a journal has of them.
 /// A release that changes any of those raises it, and has [`earlier`] find the layers and the terms of the layout before.
-const LAYOUT: u32 = 3;
+const LAYOUT: u32 = 4;
+
+/// It differs only in a journal's rounds, on over [`MAX_FULL_PASS_PROCESSES`].
+const LAYOUT_OF_FULL_PASSES: u32 = 3;
 
 pub enum Phase {
     Unbuilt,
@@ -139,7 +143,10 @@ impl State {
             engine::commits_mut(world).forget_saved_regions();
         }
         let heritage = Heritage::restore(world)?;
-        let is_readable = world.saved().has(LAYOUT_REGION)? && layout == Some(LAYOUT);
+        let is_readable = world.saved().has(LAYOUT_REGION)? && layout >= Some(LAYOUT_OF_FULL_PASSES);
+        if layout == Some(LAYOUT_OF_FULL_PASSES) && world.size() > MAX_FULL_PASS_PROCESSES {
+            engine::discard_journal(world);
+        }
         let run = if is_readable {
             afresh::restore_terms(world, origin.words)?
         } else if world.saved().has(LAYOUT_REGION)? {

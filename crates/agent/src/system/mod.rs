@@ -102,6 +102,9 @@ fn stat_field(pid: u32, thread: u32, index: usize) -> Option<String> {
 }
 
 pub fn peak_rss_bytes(pid: u32) -> u64 {
+    if pid == std::process::id() {
+        return hashferry_control::heap::peak_rss_bytes();
+    }
     field(format!("/proc/{pid}/status"), "VmHWM:").unwrap_or(0) << 10
 }
 

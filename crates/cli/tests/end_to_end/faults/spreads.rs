@@ -115,3 +115,23 @@ fn restarts_add_nothing_to_an_agent() {
     let heaps: Vec<u64> = (1..=11).map(after_attempt).collect();
     assert!(heaps.iter().all(|kib| *kib < 2 * heaps[0]), "in KiB: {heaps:?}");
 }
+
+#[test]
+fn an_agent_gives_back_the_memory_that_its_ranks_no_longer_set_aside() {
+    let program = solver("spreads::an_agent_gives_back_the_memory_that_its_ranks_no_longer_set_aside", |world| {
+        let hashes: Vec<u32> = (0..65_536_u32).map(|key| key.wrapping_mul(0x9e37_79b9)).collect();
+        let values = vec![1_u64; 2 * hashes.len()];
+        world.open_round(hashferry::Records::fixed(&hashes, &values, 2), hashferry::Combine::No, |_| Ok(()))?;
+        world.release_scratch();
+        world.commit(|_| {}).map(|()| std::thread::sleep(Duration::MAX))
+    });
+    let scratch = Scratch::new();
+    let mut run = scratch.start(&format!("run -n 66 --machines 3 {program}"));
+    run.wait_for_log("committed round");
+    // Each has carried 22 MiB.
+    let are_small = |run: &crate::support::Running| {
+        let agents = run.family().into_iter().filter(|process| process.rank.is_none());
+        agents.filter_map(Process::heap_kib).all(|kib| kib < 8 << 10).then_some(())
+    };
+    run.wait_for("small agents", are_small);
+}
