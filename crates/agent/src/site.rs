@@ -190,6 +190,7 @@ impl Site {
             spare_files,
             may_pair: !tcp_only,
             is_tcp: tcp_only,
+            least_room_bytes: layout.least_room_bytes,
         }
     }
 

@@ -52,7 +52,15 @@ pub fn worlds(size: u32, options: Options<'_>) -> Result<Vec<World>> {
     let may_poll = ranks.len() <= cores;
     let routers = Arc::new(Routers::new(
         &ranks,
-        Setting { processes: size, cores, may_poll, spare_files: u64::MAX, may_pair: has_pairs, is_tcp },
+        Setting {
+            processes: size,
+            cores,
+            may_poll,
+            spare_files: u64::MAX,
+            may_pair: has_pairs,
+            is_tcp,
+            least_room_bytes: u64::MAX,
+        },
     )?);
     if size > 1 {
         raise_file_limit();

@@ -17,6 +17,8 @@ pub struct Layout {
     pub machine_of: Vec<u16>,
     /// In order.
     pub members: Vec<u16>,
+    /// The memory for ranks on the smallest machine that runs any. It bounds what may wait in routers.
+    pub least_room_bytes: u64,
     /// Empty if no copies are made.
     pub(super) buddies: BTreeMap<u16, u16>,
     /// Those by which the buddies were chosen.

@@ -126,7 +126,15 @@ pub fn with_copies(config: &Config, members: &BTreeMap<u16, Means>, machine_of: 
     let odd_ones = if is_tight { OddOnes::JoinRings } else { OddOnes::CopyOneWay };
     let whereabouts = Whereabouts::new(&config.arrangement, config.machines(), members);
     let buddies = has_copies.then(|| copies::buddies(&config.arrangement, &whereabouts, &loads, odd_ones));
-    Layout { machine_of, members: loads.into_keys().collect(), buddies: buddies.unwrap_or_default(), whereabouts }
+    let runners = members.iter().filter(|(machine, _)| loads[machine] > 0);
+    let least_room_bytes = runners.map(|(_, means)| means.room_bytes).min().unwrap_or(0);
+    Layout {
+        machine_of,
+        least_room_bytes,
+        members: loads.into_keys().collect(),
+        buddies: buddies.unwrap_or_default(),
+        whereabouts,
+    }
 }
 
 /// A rank with this share of its own machine gains nothing by leaving it.

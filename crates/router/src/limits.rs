@@ -43,9 +43,19 @@ pub fn shared_bytes(processes: u32) -> usize {
     }
 }
 
-/// What one rank may have on its way to the ranks of one router, or waiting there until they ask for it.
+/// What one rank may have on its way to the ranks of one router, or waiting there until they ask for it, if
+/// memory is ample.
 pub fn credit_bytes(processes: u32) -> u32 {
     ((64 << 20) / processes).clamp(64 << 10, 2 << 20)
+}
+
+/// The same where each machine has so many routers, and the smallest has so much room for its ranks.
+///
+/// What waits in a machine's routers may take half of an agent's 16 MiB, and half of the 1/32 that is left for the kernel.
+/// With less than two sheaves, every frame would need a message of credit.
+pub(crate) fn fitted_credit_bytes(processes: u32, routers: u32, room_bytes: u64) -> u32 {
+    let each_bytes = ((8 << 20) + room_bytes / 64) / u64::from(processes * routers);
+    each_bytes.clamp(2 * SHEAF_BYTES as u64, credit_bytes(processes).into()) as u32
 }
 
 /// Once a router owes a rank one part in so many of that, it repays it with the next frame that goes its way.

@@ -17,7 +17,7 @@ use socket2::Socket;
 
 use crate::dispatch::Volleys;
 use crate::exit::Exit;
-use crate::limits::{MAX_ROUTER_LINKS, MAX_ROUTERS, RANKS_PER_ROUTER, credit_bytes};
+use crate::limits::{MAX_ROUTER_LINKS, MAX_ROUTERS, RANKS_PER_ROUTER, fitted_credit_bytes};
 use crate::placement::rail_of;
 use crate::shared::{Bells, Layout, Lender, Owner, Reasons};
 use crate::switch::{Record, Switch};
@@ -39,6 +39,8 @@ pub struct Setting {
     pub may_pair: bool,
     /// Routers talk TCP even within the machine.
     pub is_tcp: bool,
+    /// The memory that the job's smallest machine has for its ranks. All machines must give the same.
+    pub least_room_bytes: u64,
 }
 
 /// A link that a router of this machine must open to one of another.
@@ -158,13 +160,14 @@ pub struct Routers {
     /// The wait before a resend that so many of those were last given.
     resending: Mutex<(Duration, usize)>,
     placement: OnceLock<Arc<Placement>>,
+    least_room_bytes: u64,
 }
 
 impl Routers {
     /// Makes the shared memory for a machine's ranks, which ascend.
     pub fn new(
         ranks: &[u32],
-        Setting { processes, cores, may_poll, spare_files, may_pair, is_tcp }: Setting,
+        Setting { processes, cores, may_poll, spare_files, may_pair, is_tcp, least_room_bytes }: Setting,
     ) -> io::Result<Self> {
         let (is_alone, is_crowded) = (ranks.len() == processes as usize, ranks.len() > cores);
         // Where ranks queue for cores and most of their traffic leaves, the router's copy is the least of the cost.
@@ -218,6 +221,7 @@ impl Routers {
             sockets: Mutex::default(),
             resending: Mutex::default(),
             placement: OnceLock::new(),
+            least_room_bytes,
         })
     }
 
@@ -257,6 +261,8 @@ impl Routers {
         let own = (0..).zip(&placement.routers).filter(|(_, seat)| seat.machine == machine);
         let unstarted = std::mem::take(&mut *self.unstarted.lock().expect("nobody panics with it locked"));
         self.common.bells.machine_starts().store(placement.machine_starts(), SeqCst);
+        let credit_bytes = fitted_credit_bytes(placement.ranks(), placement.rails, self.least_room_bytes);
+        self.common.bells.credit_bytes().store(credit_bytes, SeqCst);
         self.placement.get_or_init(|| placement.clone());
         self.common.rails.get_or_init(|| placement.rails as usize);
         for ((router, _), desk) in own.clone().zip(&self.common.desks) {
@@ -266,7 +272,7 @@ impl Routers {
         }
         for ((router, seat), tray) in own.zip(unstarted) {
             let lenders = self.common.posts_of(seat.rail.into()).map(|post| self.lender(post)).collect();
-            let mut switch = Switch::new(placement.clone(), router, credit_bytes(placement.ranks()), lenders);
+            let mut switch = Switch::new(placement.clone(), router, credit_bytes, lenders);
             switch.outlets.legs = legs.take();
             for &other_router in switch.outlets.neighbours.iter().filter(|&&other| other > router) {
                 let other = placement.routers[other_router as usize];

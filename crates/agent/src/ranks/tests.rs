@@ -22,7 +22,15 @@ fn crew_of_one(take_news: impl Fn(usize, News) + Send + Sync + 'static) -> (Crew
         ToAgent::Hello { version: PROTOCOL_VERSION, token: rank_listener.token.clone(), rank: 0, fingerprint: [0; 32] };
     let routers = Routers::new(
         &[0],
-        Setting { processes: 1, cores: 1, may_poll: false, spare_files: 0, may_pair: true, is_tcp: false },
+        Setting {
+            processes: 1,
+            cores: 1,
+            may_poll: false,
+            spare_files: 0,
+            may_pair: true,
+            is_tcp: false,
+            least_room_bytes: u64::MAX,
+        },
     )
     .unwrap();
     let mut crew = Crew::new(

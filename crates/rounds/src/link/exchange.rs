@@ -9,8 +9,8 @@
 
 use std::ops::Range;
 
+use hashferry_router::Port;
 use hashferry_router::wire::SheafLane;
-use hashferry_router::{Port, credit_bytes};
 
 use super::frame::{HEADER_BYTES, Header, Transfer};
 use super::wait::Patience;
@@ -92,7 +92,7 @@ impl Links {
 
     /// Frames that leave before their exchange must take less than this.
     pub fn credit_bytes(&self) -> usize {
-        credit_bytes(self.size) as usize
+        self.port.credit_bytes() as usize
     }
 
     /// Lets the routers keep early frames of this round in the places of those that they have sent, if `outgoing` lies in

@@ -20,6 +20,7 @@ use crate::limits::{BOX_BYTES, BOXES, LEAST_PORT_BYTES, MAX_PAIRED_RANKS, MAX_RO
 const BELL_BYTES: usize = 64;
 const CHIME: usize = 60;
 const MACHINE_STARTS: usize = 896;
+const CREDIT_BYTES: usize = 904;
 const NAPS: usize = 960;
 const ROUTER_BELLS: usize = 1024;
 
@@ -160,6 +161,11 @@ impl Bells {
     /// See [`Port::machine_starts`](super::Port::machine_starts).
     pub fn machine_starts(&self) -> &AtomicU64 {
         self.routers.word(MACHINE_STARTS)
+    }
+
+    /// See [`Port::credit_bytes`](super::Port::credit_bytes).
+    pub fn credit_bytes(&self) -> &AtomicU32 {
+        self.routers.half_word(CREDIT_BYTES)
     }
 
     pub fn tally(&self, post: usize) -> Tally<'_> {

@@ -51,6 +51,11 @@ impl Port {
         self.bells.tally(self.post)
     }
 
+    /// Once the routers run: what this rank may have on its way to the ranks of one router, or waiting there.
+    pub fn credit_bytes(&self) -> u32 {
+        self.bells.credit_bytes().load(SeqCst)
+    }
+
     /// Once the routers run: a bit for each rank that is on another machine than the rank before. None beyond 64 ranks.
     pub fn machine_starts(&self) -> u64 {
         self.bells.machine_starts().load(SeqCst)

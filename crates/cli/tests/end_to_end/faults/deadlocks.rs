@@ -97,23 +97,26 @@ fn a_deadlock_is_named_though_another_rank_waits_only_for_its_cuts_to_be_committ
 }
 
 #[test]
-#[should_panic = "the agent holds"]
-fn known_issue_the_frames_for_a_late_rank_fit_its_agents_allowance() {
-    let program = solver("deadlocks::known_issue_the_frames_for_a_late_rank_fit_its_agents_allowance", |world| {
+fn the_frames_for_a_late_rank_fit_its_agents_allowance() {
+    let program = solver("deadlocks::the_frames_for_a_late_rank_fit_its_agents_allowance", |world| {
         let layer = layer_to(world, &[0; 200])?;
-        if world.rank() == 0 {
-            std::thread::sleep(Duration::MAX);
+        std::fs::write(format!("began-{}", world.rank()), "")?;
+        while world.rank() == 0 && !std::fs::exists("go")? {
+            std::thread::sleep(Duration::from_millis(20));
         }
-        (0..1000).try_for_each(|_| world.replay(layer, Direction::Forward, 1, |_, sent| sent.fill(1.0), |_, _| {}))?;
-        Ok(std::fs::write(format!("sent-{}", world.rank()), "")?)
+        (0..1000).try_for_each(|_| world.replay(layer, Direction::Forward, 1, |_, sent| sent.fill(1.0), |_, _| {}))
     });
     let scratch = Scratch::new();
-    let mut run = scratch.start(&format!("run -n 32 --tcp {program}"));
-    run.wait_for("the senders", |_| (1..32).all(|rank| scratch.path(&format!("sent-{rank}")).exists()).then_some(()));
-    // Some frames may still be in rings and sockets.
-    for _ in 0..300 {
+    let Some(namespace) = Namespace::new(&scratch) else { return };
+    namespace.run("echo 'MemAvailable: 409600 kB' > meminfo && mount --bind meminfo /proc/meminfo");
+    let mut run = namespace.start(&format!("run -n 32 --tcp {program}"));
+    run.wait_for("the ranks", |_| (0..32).all(|rank| scratch.path(&format!("began-{rank}")).exists()).then_some(()));
+    // The senders have 50 MB for it, and get rid of that in well under a second if they may.
+    for _ in 0..50 {
         let kib = run.launcher().heap_kib().unwrap();
         assert!(kib <= 16 << 10, "the agent holds {kib} KiB");
         std::thread::sleep(Duration::from_millis(100));
     }
+    scratch.write("go", "");
+    run.finish().expect(0, &[]);
 }
