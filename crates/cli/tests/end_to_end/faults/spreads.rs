@@ -123,7 +123,7 @@ fn an_agent_gives_back_the_memory_that_its_ranks_no_longer_set_aside() {
         let values = vec![1_u64; 2 * hashes.len()];
         world.open_round(hashferry::Records::fixed(&hashes, &values, 2), hashferry::Combine::No, |_| Ok(()))?;
         world.release_scratch();
-        world.commit(|_| {}).map(|()| std::thread::sleep(Duration::MAX))
+        world.commit(|_| {}).map(|()| std::thread::sleep(std::time::Duration::MAX))
     });
     let scratch = Scratch::new();
     let mut run = scratch.start(&format!("run -n 66 --machines 3 {program}"));
