@@ -104,6 +104,9 @@ pub const SEALED_AHEAD_BYTES: usize = if cfg!(test) { 1000 } else { 256 << 10 };
 /// A parcel leaves in parts of this size, each of which the kernel passes down as one burst. Tests make them tiny.
 pub const PARCEL_PART_BYTES: usize = if cfg!(test) { 700 } else { 58 << 10 };
 
+/// A relay keeps so many emptied parts, one of which is likely to fit the next bundle.
+pub const EMPTIED_PARTS: usize = 8;
+
 /// What a router that has packed so much for a hop of this radix may send to one relay unasked. Even traffic never needs more.
 pub fn unasked_bytes(packed_bytes: usize, radix: u32) -> usize {
     2 * (packed_bytes / radix as usize + PARCEL_PART_BYTES)

@@ -66,6 +66,8 @@ pub(crate) struct Router {
     has_room: Vec<bool>,
     /// The most that its ranks have set aside for it, since it last returned its free pages.
     share_bytes: u64,
+    /// [`Common::releases`], as of the last beat.
+    releases: u32,
     report: Arc<dyn Fn(Loss) + Send + Sync>,
 }
 
@@ -106,6 +108,7 @@ impl Router {
             doze,
             has_room,
             share_bytes: 0,
+            releases: 0,
             report,
         })
     }
@@ -186,6 +189,7 @@ impl Router {
         let bytes: u64 = self.posts.clone().map(|post| self.common.bells.tally(post).router_share_bytes()).sum();
         if self.share_bytes > 2 * bytes + UNRETURNED_BYTES {
             drop(ThreadHeap::own());
+            self.common.releases.fetch_add(1, Relaxed);
             self.share_bytes = 0;
         }
         self.share_bytes = self.share_bytes.max(bytes);
@@ -265,6 +269,11 @@ impl Router {
     #[cold]
     fn beat(&mut self, desk: &Desk) {
         desk.is_beat_due.store(false, Relaxed);
+        // Other rails may have freed this one's parts after it had returned its pages.
+        let releases = self.common.releases.load(Relaxed);
+        if std::mem::replace(&mut self.releases, releases) != releases && self.common.rails() > 1 {
+            drop(ThreadHeap::own());
+        }
         let (outlets, mut silent) = (&mut self.switch.outlets, BTreeMap::new());
         for (index, link) in self.links.iter_mut().enumerate().filter(|(_, link)| link.is_confirmed) {
             let Some(machine) = link.socket.as_ref().and(outlets.machine_over(index)) else { continue };

@@ -20,7 +20,7 @@ use super::choice::Choice;
 use super::outcome::Outcome;
 use super::turns::Turns;
 use super::{Outlets, Record, defaults};
-use crate::limits::{BULKY_BYTES, PARCEL_PART_BYTES, unasked_bytes};
+use crate::limits::{BULKY_BYTES, EMPTIED_PARTS, PARCEL_PART_BYTES, unasked_bytes};
 use crate::placement::RouterStage;
 use crate::shared::{Loan, Stretch};
 use crate::wire::{
@@ -133,6 +133,8 @@ pub(super) struct Spread {
     parts: Vec<Vec<u8>>,
     /// The full parts of that first one.
     staying: Vec<Record>,
+    /// While it relays: the last parts that it has emptied. Freed, those from other rails would go back to their heaps.
+    emptied: VecDeque<Vec<u8>>,
     /// All parts of the next hop's parcels so far, and by digit those that have left unasked.
     packed_bytes: usize,
     unasked_bytes: Vec<usize>,
@@ -167,6 +169,7 @@ impl Spread {
             choice,
             sent_hops: 0,
             staying: Vec::new(),
+            emptied: VecDeque::new(),
             packed_bytes: 0,
             unasked_bytes: defaults(radix),
             turns: Turns::default(),
@@ -360,7 +363,7 @@ impl Spread {
             if !self.parts[digit].is_empty() {
                 self.close_part(outlets, digit, Kind::PartOfParcel, None);
             }
-            self.parts[digit].reserve_exact(PARCEL_PART_BYTES.max(PARCEL_FRONT_BYTES + bytes));
+            self.parts[digit] = self.new_part(PARCEL_PART_BYTES.max(PARCEL_FRONT_BYTES + bytes));
         }
         let part = &mut self.parts[digit];
         if part.is_empty() {
@@ -371,6 +374,11 @@ impl Spread {
             Some(loan) => self.close_part(outlets, digit, Kind::PartOfParcel, Some(loan.part(bundle.segments.rest))),
             None => part.extend_from_slice(bundle.segments.rest),
         }
+    }
+
+    fn new_part(&mut self, bytes: usize) -> Vec<u8> {
+        let fitting = self.emptied.iter().position(|part| (bytes..bytes + bytes / 4).contains(&part.capacity()));
+        fitting.and_then(|place| self.emptied.remove(place)).unwrap_or_else(|| Vec::with_capacity(bytes))
     }
 
     fn close_part(&mut self, outlets: &mut Outlets, digit: usize, kind: Kind, tail: Option<Loan>) {
@@ -449,13 +457,17 @@ impl Spread {
     }
 
     fn relay(&mut self, outlets: &mut Outlets, held: Vec<Record>) -> io::Result<()> {
-        for part in held {
+        for mut part in held {
             let mut offset = PARCEL_FRONT_BYTES;
             while offset < part.front.len() {
                 let bundle = Bundle::read(&part, &mut offset, outlets.placement.ranks()).ok_or_else(malformed)?;
                 self.pack(outlets, bundle.router(outlets)?, &bundle);
             }
+            part.front.clear();
+            self.emptied.truncate(EMPTIED_PARTS - 1);
+            self.emptied.push_front(part.front);
         }
+        self.emptied.clear();
         Ok(())
     }
 
