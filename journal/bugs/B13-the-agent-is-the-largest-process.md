@@ -1,25 +1,33 @@
-# The agent is the largest process
+# The largest process, an agent, stopped falling
 
-This bug is open.
+**Fixed.** An agent still outweighs each of its ranks.
 
 **Found by** a model that wrote none of the code, testing budgets.
 
 **How it showed.** On `ising-91m` with 16 ranks a machine, the agent was the largest process at every P, and rose from 15.9 to 16.4 MiB between 128 and 256 machines.
+The launcher of `--machines 256`, which nobody had measured, took 39 MiB.
 
-**Causes.** Routers hold a pass of each of their ranks up to three times: sent, relayed and received. And the leader holds something for every machine.
+**Causes and fixes.** They were found with `smaps`, and an allocator that sampled call stacks in every agent.
 
-**What was tried.**
-
-| change | job | the largest agent, in MiB |
+| what | took | fix |
 | --- | --- | --- |
-| one heap for all threads, not kept | 21 million terms on 5 machines | 49.5 for 59.7, beside ranks of 10.5, in one run each |
-| only each agent's newest report waits for the leader's step, kept | `ising-200k` on 256 machines | 13.8 and 14.0, for 14.1 and 14.4 |
+| Any agent that lagged decoded all reports in its sockets before it passed one on. The fullest was a relay, and not the leader. | 2.1 MiB at 256 machines, against 0.7 in the leader | Each read's messages are acted on at once. A report then waits encoded, and is replaced by the next. |
+| A build's pass had a floor of 128 KiB, and a router holds two copies of 16 passes. | 6.1 MiB at both P = 2,048 and 4,096 | Beyond 2,048 ranks the floor falls with P, to 32 KiB. |
+| The launcher had two threads and a copy of the job for each agent. | 29 MiB of heap, now 2.2 | 17 threads serve all, with one copy. |
+| A part that one rail had made went back to that rail's heap, and the relay took another. | a third copy, where ranks are charged for two | A relay fills the parts that it has emptied. For 21 million terms on 5 machines, the agent went from 54.5 to 45.0 MiB. 56.7 are set aside: 16, the rings, and the two copies. |
+| Routers kept their pages after the ranks had taken back that charge. | all of the copies | Ranks show their charge, and a router returns its free pages when that halves. |
+| The kernel mapped nearly all of the program. | 9.4 MiB in a debug build, now 3.9 | Agents map code a page at a time, as ranks do. The machine saves nothing by that. |
 
-The growth at restarts is [fixed](H11-each-restart-added-to-the-agent.md).
+`agent_peak_rss_bytes` was the kernel's `VmHWM`, which missed 4 MiB of a peak once routers returned their pages. Agents now read their exact size before each return.
 
-**What is left to try.** A pool would not shrink the parcels themselves. Routers could carry a pass in several parts.
+The largest agent now takes 27.6, 21.0, 15.4 and 12.5 MiB from P = 512 to 4,096, in one run each with default commits.
 
-**Tests.** `agent_outweighs_sixteen_ranks.py` and `the_leader_grows_with_the_machines.py`, in `tests/known_bugs/memory`, are expected failures.
+**Cost.** On over 2,048 ranks, builds make more passes, and the last bits of results can change. The whole job at P = 4,096 took 1,949 s of CPU with either floor, in one run each.
+A journal that an earlier release left there is dropped, and its rounds run again. Routers fault their pages in again after each `release_scratch`.
 
-**The same kind elsewhere.** Early frames wait at a late rank's router, with no charge: up to each sender's credit, which is 64 MiB in all up to P = 1,024, and 64 KiB for each rank beyond.
-`known_issue_the_frames_for_a_late_rank_fit_its_agents_allowance` shows that. No fix was tried.
+**What failed.** With all but the pass's floor mended, the agent was still flat, at about 14 MiB. One heap for all threads saves the third copy too, but up to 32 routers would share its lock.
+A pool of parts was not built: these machines have one router, whose heap was nearly all in use at its peak.
+
+**Still open.** A router must hold all of a pass to sort it by source, so it outweighs a rank. `agent_outweighs_sixteen_ranks.py` shows that. The leader keeps about 4 KiB for each machine.
+
+**Tests.** `crates/cli/tests/end_to_end/memory/agents.rs`, and `an_agent_gives_back_the_memory_that_its_ranks_no_longer_set_aside`.

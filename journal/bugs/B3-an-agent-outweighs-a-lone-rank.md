@@ -9,7 +9,7 @@ This one is open.
 **Cause.** Each machine has one agent, and most of it is a floor. At P = 32 in a debug build, 5.5 MiB of its 7.1 were the program's code, 1.1 its threads and heap, and 0.5 its rank's rings.
 
 **What was tried.** The agent was made to map its code a page at a time, as ranks do. That took its peak from 8.5 to 5.6 MiB at P = 16, and from 7.9 to 5.2 at P = 64. It was
-still flat and still over the rank. Those pages are the page cache's, which the machine holds anyway, so it was not taken. A release build under the same mapping came to 4.4 and
+still flat and still over the rank. Those pages are the page cache's, which the machine holds anyway, so it was not taken until [later](B13-the-agent-is-the-largest-process.md). A release build under the same mapping came to 4.4 and
 4.0 MiB, of which 2.2 were code and about 1.2 its heap and stacks. That is not under the floor either.
 
 **Why it cannot fall.** If machines double with P, so do agents, and a part that is fixed for each machine is then fixed for each rank. It is like the rank's own floor, and the manual gives both. With several ranks a machine, as in

@@ -30,7 +30,7 @@ Six million records of 32 bytes went through three open rounds, with one rank on
 | chosen so that a row of the routers' grid sends all to one column | 32.1 | 23.9 |
 
 A relay holds at most one pass of each rank in its row, for the length of that pass. One hot key is held to its owner's window, which is the same at any P, and the other figures fall.
-The last case needs owners that follow from the sender's number, which no hash of a key gives. A machine's share makes no allowance for it, and [memory](../../docs/memory.md#what-a-machine-has) says so.
+The last case needs owners that follow from the sender's number, which no hash of a key gives. It has since been [fixed](H11-routers-held-memory-with-no-account.md).
 
 **What was tried.** [A detour](../../experiments/whole-on-every-rank) first sends each bundle to a random router of its column. It was run in the routers' simulation, with 256 real switches on a grid of 16 by 16,
 where each rank sends one pass of 4,000 bytes:

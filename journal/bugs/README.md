@@ -303,6 +303,7 @@ so the code and tests that they name may be gone.
 - [A C rank's forked child hung the job](H9-a-c-ranks-forked-child-hung-the-job.md)
 - [An answer within the limits was computed and never given](H11-an-answer-within-the-limits-was-never-given.md)
 - [Each restart added to the agent, until the kernel killed the job](H11-each-restart-added-to-the-agent.md)
+- [Routers held memory with no account](H11-routers-held-memory-with-no-account.md)
 - [The kernel killed the launcher of an accepted job](H11-the-kernel-killed-the-launcher.md)
 - [A rank that computed got others called deadlocked](H12-a-computing-rank-got-others-called-deadlocked.md)
 - [A cut between relays was not named](H13-a-cut-between-relays-was-not-named.md)
@@ -419,7 +420,7 @@ so the code and tests that they name may be gone.
 - [A file that was run again answered lines that had been refused](B-a-rerun-file-answered-refused-lines.md)
 - [A job that had grown to its budget stopped for memory](B2-a-full-grown-job-stopped-for-memory.md)
 - [A folder of 752b25e is refused at the budget that `plan` gives](B-an-old-plan-is-refused-at-the-budget-of-plan.md)
-- [The agent is the largest process](B13-the-agent-is-the-largest-process.md)
+- [The largest process, an agent, stopped falling](B13-the-agent-is-the-largest-process.md)
 - [A damaged data file was never removed](B14-a-damaged-data-file-was-never-removed.md)
 - [A freed tape kept its layers](B14-a-freed-tape-kept-its-layers.md)
 - [A large shift round travelled in one piece](B14-a-large-shift-round-travelled-in-one-piece.md)

@@ -19,7 +19,6 @@ ISOLATED += ["sh", "-c", 'PATH=$PATH:/usr/sbin:/sbin ip link set lo up && exec "
 # These depend on timing, so they may pass. Every other script must show its bug.
 RACES = {
     "a_job_at_plans_memory_fills_plans_disk",
-    "the_leader_grows_with_the_machines",
     "a_fault_turns_a_refusal_into_acceptance",
     "a_job_that_is_hit_often_crawls",
     "a_job_that_is_hit_often_gives_up",
@@ -30,7 +29,6 @@ RACES = {
 }
 # These take over half a minute, or a gigabyte of memory.
 SLOW = {
-    "the_leader_grows_with_the_machines",
     "a_job_that_is_hit_often_crawls",
     "a_job_that_is_hit_often_gives_up",
     "build_is_not_saved_on_a_small_disk",

@@ -55,7 +55,7 @@ pub fn credit_bytes(processes: u32) -> u32 {
 /// With less than two sheaves, every frame would need a message of credit.
 pub(crate) fn fitted_credit_bytes(processes: u32, routers: u32, room_bytes: u64) -> u32 {
     let each_bytes = ((8 << 20) + room_bytes / 64) / u64::from(processes * routers);
-    each_bytes.clamp(2 * SHEAF_BYTES as u64, credit_bytes(processes).into()) as u32
+    each_bytes.clamp(32 << 10, credit_bytes(processes).into()) as u32
 }
 
 /// Once a router owes a rank one part in so many of that, it repays it with the next frame that goes its way.
@@ -187,3 +187,14 @@ pub const LONGEST_BREAK: Duration = Duration::from_secs(5);
 
 /// A link that has brought nothing for so many of its agent's beats is silent. The two ends do not beat in step.
 pub const SILENT_BEATS: u32 = 2;
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    #[should_panic = "may wait"]
+    fn known_issue_the_frames_for_a_late_rank_fit_a_small_host_among_16384_ranks() {
+        let (processes, room_bytes) = (16_384, 2 << 30);
+        let bytes = u64::from(processes * super::fitted_credit_bytes(processes, 1, room_bytes));
+        assert!(bytes <= (8 << 20) + room_bytes / 64, "{bytes} bytes may wait");
+    }
+}
