@@ -15,7 +15,7 @@ The launcher of `--machines 256`, which nobody had measured, took 39 MiB.
 | A build's pass had a floor of 128 KiB, and a router holds two copies of 16 passes. | 6.1 MiB at both P = 2,048 and 4,096 | Beyond 2,048 ranks the floor falls with P, to 32 KiB. |
 | The launcher had two threads and a copy of the job for each agent. | 29 MiB of heap, now 2.2 | 17 threads serve all, with one copy. |
 | A part that one rail had made went back to that rail's heap, and the relay took another. | a third copy, where ranks are charged for two | A relay fills the parts that it has emptied. For 21 million terms on 5 machines, the agent went from 54.5 to 45.0 MiB. 56.7 are set aside: 16, the rings, and the two copies. |
-| Routers kept their pages after the ranks had taken back that charge. | all of the copies | Ranks show their charge, and a router returns its free pages when that halves. |
+| Routers kept their pages after the ranks had taken back that charge. | all of the copies | Ranks count what they take back, and their router then returns its free pages. |
 | The kernel mapped nearly all of the program. | 9.4 MiB in a debug build, now 3.9 | Agents map code a page at a time, as ranks do. The machine saves nothing by that. |
 
 `agent_peak_rss_bytes` was the kernel's `VmHWM`, which missed 4 MiB of a peak once routers returned their pages. Agents now read their exact size before each return.
@@ -25,7 +25,7 @@ The largest agent now takes 27.6, 21.0, 15.4 and 12.5 MiB from P = 512 to 4,096,
 **Cost.** On over 2,048 ranks, builds make more passes, and the last bits of results can change. The whole job at P = 4,096 took 1,949 s of CPU with either floor, in one run each.
 A journal that an earlier release left there is dropped, and its rounds run again. Routers fault their pages in again after each `release_scratch`.
 
-**What failed.** With all but the pass's floor mended, the agent was still flat, at about 14 MiB. One heap for all threads saves the third copy too, but up to 32 routers would share its lock.
+**What failed.** With all but the pass's floor mended, the agent was still flat, at about 14 MiB. Routers that watched the charge itself missed one that came and went between two looks. One heap for all threads saves the third copy too, but up to 32 routers would share its lock.
 A pool of parts was not built: these machines have one router, whose heap was nearly all in use at its peak.
 
 **Still open.** A router must hold all of a pass to sort it by source, so it outweighs a rank. `agent_outweighs_sixteen_ranks.py` shows that. The leader keeps about 4 KiB for each machine.

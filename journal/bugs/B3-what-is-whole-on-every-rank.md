@@ -45,5 +45,3 @@ It cures the skew, and the router's other unit tests pass. But every relayed rou
 It was undone. Without a detour, two routers have one path between them, and all paths from a row to a column meet in one relay.
 
 **Not built.** Ranks could hold back what would meet at one relay only if they knew the routers' grid, and their order of arrival would then depend on the machines.
-
-**Test.** `known_issue_a_relay_holds_little_when_its_row_sends_to_one_column`, in `crates/router/src/switch/simulation.rs`, is expected to fail.

@@ -83,7 +83,7 @@ pub const USED_MAIL: usize = 256;
 pub const USED_MAIL_PIECES: usize = 4;
 
 /// A router returns its free pages once its ranks have taken back more than this of what they set aside for it.
-pub const UNRETURNED_BYTES: u64 = 128 << 10;
+pub const UNRETURNED_KIB: u32 = 512;
 
 /// A frame travels in pieces of at most this size.
 pub const PIECE_BYTES: usize = 128 << 10;

@@ -118,8 +118,6 @@ pub(crate) struct Common {
     pub may_poll: bool,
     /// Routers poll, and have no cores of their own for that.
     pub is_tight: bool,
-    /// How often a router's ranks have taken back their share of its memory.
-    pub releases: AtomicU32,
     /// Of the routers that have ended. They go after the desks, which may hold those routers' last records.
     pub heaps: Mutex<Vec<ThreadHeap>>,
 }
@@ -214,7 +212,6 @@ impl Routers {
             shared_cores,
             may_poll,
             is_tight,
-            releases: 0.into(),
             heaps: Mutex::default(),
         });
         Ok(Self {

@@ -23,9 +23,7 @@ use crate::Polling;
 use crate::dispatch::Dispatch;
 use crate::doze::Doze;
 use crate::escort::Escort;
-use crate::limits::{
-    HELD_BYTES, LONGEST_HOLD, QUIET_HOLD, READ_BYTES, ROUTER_POLL_TIME, SILENT_BEATS, UNRETURNED_BYTES,
-};
+use crate::limits::{HELD_BYTES, LONGEST_HOLD, QUIET_HOLD, READ_BYTES, ROUTER_POLL_TIME, SILENT_BEATS, UNRETURNED_KIB};
 use crate::machine::{Common, Desk, Handed, Loss};
 use crate::shared::{Peal, Reasons, Ring};
 use crate::switch::Switch;
@@ -64,10 +62,8 @@ pub(crate) struct Router {
     doze: Option<Doze>,
     /// By port: its ring has just been read.
     has_room: Vec<bool>,
-    /// The most that its ranks have set aside for it, since it last returned its free pages.
-    share_bytes: u64,
-    /// [`Common::releases`], as of the last beat.
-    releases: u32,
+    /// What its own ranks had taken back when it last returned its free pages for them, and the same for the machine's.
+    released_kib: [u32; 2],
     report: Arc<dyn Fn(Loss) + Send + Sync>,
 }
 
@@ -107,8 +103,7 @@ impl Router {
             dispatch,
             doze,
             has_room,
-            share_bytes: 0,
-            releases: 0,
+            released_kib: [0; 2],
             report,
         })
     }
@@ -151,7 +146,7 @@ impl Router {
             let has_sent = self.write_links() | self.switch.give_turns(|| desk.backlog_bytes());
             let has_moved = has_sent | has_heard | has_read | has_written;
             drop(peal);
-            self.follow_shares();
+            follow_releases(&common, self.posts.clone(), &mut self.released_kib[0]);
             if has_moved {
                 desk.steps.fetch_add(1, Relaxed);
                 desk.awaited.store(self.switch.awaited(), Relaxed);
@@ -182,17 +177,6 @@ impl Router {
             }
         }
         Ok(())
-    }
-
-    /// The pages that spreads have used are kept for the next ones, until the ranks want that memory themselves.
-    fn follow_shares(&mut self) {
-        let bytes: u64 = self.posts.clone().map(|post| self.common.bells.tally(post).router_share_bytes()).sum();
-        if self.share_bytes > 2 * bytes + UNRETURNED_BYTES {
-            drop(ThreadHeap::own());
-            self.common.releases.fetch_add(1, Relaxed);
-            self.share_bytes = 0;
-        }
-        self.share_bytes = self.share_bytes.max(bytes);
     }
 
     /// Returns false if it is time to sleep. It may yield the core.
@@ -270,10 +254,7 @@ impl Router {
     fn beat(&mut self, desk: &Desk) {
         desk.is_beat_due.store(false, Relaxed);
         // Other rails may have freed this one's parts after it had returned its pages.
-        let releases = self.common.releases.load(Relaxed);
-        if std::mem::replace(&mut self.releases, releases) != releases && self.common.rails() > 1 {
-            drop(ThreadHeap::own());
-        }
+        follow_releases(&self.common, 0..self.common.layout.posts, &mut self.released_kib[1]);
         let (outlets, mut silent) = (&mut self.switch.outlets, BTreeMap::new());
         for (index, link) in self.links.iter_mut().enumerate().filter(|(_, link)| link.is_confirmed) {
             let Some(machine) = link.socket.as_ref().and(outlets.machine_over(index)) else { continue };
@@ -467,6 +448,15 @@ impl Router {
         if self.links[link].is_confirmed {
             (self.report)(Loss { rank: outlets.ranks[0], partner: Some(outlets.first_rank_over(link)), error });
         }
+    }
+}
+
+/// The pages that spreads have used are kept for the next ones, until these ranks want that memory themselves.
+fn follow_releases(common: &Common, posts: Range<usize>, seen_kib: &mut u32) {
+    let kib = posts.map(|post| common.bells.tally(post).released_kib()).fold(0, u32::wrapping_add);
+    if kib.wrapping_sub(*seen_kib) > UNRETURNED_KIB {
+        *seen_kib = kib;
+        drop(ThreadHeap::own());
     }
 }
 

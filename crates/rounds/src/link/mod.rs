@@ -177,7 +177,6 @@ impl Links {
     pub fn charge_router_for(&mut self, frame_bytes: usize) -> Result<()> {
         let bytes = self.router_share.bytes().max((ROUTER_COPIES * frame_bytes) as u64);
         self.router_share.budget().note_held_elsewhere(bytes);
-        self.port.tally().show_router_share(bytes);
         self.router_share.resize(bytes)
     }
 
@@ -189,9 +188,9 @@ impl Links {
     }
 
     pub(crate) fn release_router_share(&mut self) {
+        self.port.tally().note_release(self.router_share.bytes());
         self.router_share.lower_to(0);
         self.router_share.budget().note_held_elsewhere(0);
-        self.port.tally().show_router_share(0);
     }
 
     /// For when the supervisor has woken all ranks.

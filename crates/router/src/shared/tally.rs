@@ -14,7 +14,7 @@ const ROUTER_NANOS: usize = 24;
 const CORE: usize = 32;
 const AWAITED: usize = 36;
 const WANTED_FRAMES: usize = 40;
-const ROUTER_SHARE_KIB: usize = 44;
+const RELEASED_KIB: usize = 44;
 const ROUND: usize = 48;
 
 /// One rank's words.
@@ -71,13 +71,14 @@ impl<'a> Tally<'a> {
         frames.wrapping_sub(self.half_word(WANTED_FRAMES).load(Relaxed)) as i32 >= 0
     }
 
-    /// Shows the router how much of the rank's budget is set aside for it.
-    pub fn show_router_share(self, bytes: u64) {
-        self.half_word(ROUTER_SHARE_KIB).store((bytes >> 10) as u32, Relaxed);
+    /// Tells the router that the rank has taken back so much of its budget, which it had set aside for spreads.
+    pub fn note_release(self, bytes: u64) {
+        self.half_word(RELEASED_KIB).fetch_add((bytes >> 10) as u32, Relaxed);
     }
 
-    pub(crate) fn router_share_bytes(self) -> u64 {
-        u64::from(self.half_word(ROUTER_SHARE_KIB).load(Relaxed)) << 10
+    /// In all. It wraps around.
+    pub(crate) fn released_kib(self) -> u32 {
+        self.half_word(RELEASED_KIB).load(Relaxed)
     }
 
     /// Shows the router which round the next frames belong to.
