@@ -795,7 +795,7 @@ def test_all_ranks_may_evaluate_the_notes_of_one_and_again_on_resuming() -> None
 
 
 def test_a_temporary_copy_may_be_run_and_its_original_is_checked() -> None:
-    write({"own.py": "FACTOR = 1"})
+    write({"own.py": "FACTOR = 1\n"})
     add_lines("import runpy, shutil, tempfile; runpy.run_path(shutil.copy('own.py', tempfile.mkdtemp(dir='..')))")
     expect_answer()
     expect_answer()
@@ -817,7 +817,28 @@ def should_end_with(status: int, ended: subprocess.CompletedProcess[str]) -> Non
 
 
 @known_issue
-def test_so_is_a_library_that_compiled_code_has_closed_again() -> None:
+def test_a_machine_may_evaluate_the_notes_of_another() -> None:
+    add_lines(
+        in_the_step="world.rank or open('notes', 'w').write('set()'); world.barrier(); eval(open('notes').read())"
+    )
+    should_end_with(0, launch("--machines=2"))
+
+
+@known_issue
+def test_a_wrappers_log_may_be_read_by_others() -> None:
+    add_lines(in_the_step="os.system('cat log > /dev/null')")
+    assert run_wrapper("echo >> log", "log").returncode == 0
+    should_end_with(0, run_wrapper("echo >> log", "log"))
+
+
+@known_issue
+def test_an_edit_to_a_deck_that_the_wrapper_has_made_stops_the_job() -> None:
+    add_lines("open('deck').read()", "os.system('echo 2 > deck'); open('deck').read()")
+    should_end_with(2, run_wrapper("echo 1 > deck", "deck"))
+
+
+@known_issue
+def test_a_library_that_compiled_code_has_closed_again_is_checked() -> None:
     write_library("libown.so")
     add_lines(
         "c = ctypes.CDLL(None); c.dlopen.restype = ctypes.c_void_p; c.dlclose.argtypes = [ctypes.c_void_p]",
