@@ -26,5 +26,7 @@ runs its builds first.
 
 **What remains.** If a cycle has held a part, and an *inner* step then declares its name again, the collector's timing decides whether that is refused. The message gives the remedy, which is another name.
 A step may also take a handle out of the program's own list, before the last name goes between steps. That list is undeclared state, so a resumed run still has the handle, and is refused. The message says what to move, and the folder then opens.
+No exact fix for that exists. To let it resume is the attempt above, since a later step may ask whether the list is empty. To refuse the first run, the library could only count the handle's references around each step. But
+that count also falls if the collector or a pool's thread lets go within a step, so sound programs would be refused by timing.
 
 **Tests.** `test_a_drawn_program_is_refused_in_its_first_run_or_resumes_from_every_cut`, the cases under "Freeing" in `python/tests/solvers/cases.py`, and the folders `396046d6/solver-*`.

@@ -1,14 +1,16 @@
 # A build that a resize runs again is never saved
 
-This bug is open.
-
 **Found by** a model that wrote none of the code, testing solvers with steps.
 
-**How it shows.** After a resize, a long `build` with inner steps runs again. A kill after 22 s loses all 22, and nothing warns. The old commit stays whole.
+**How it showed.** After a resize, a long `build` with inner steps runs again. A kill after 22 s lost all 22, and nothing warned. The old commit stayed whole.
 
-**Cause.** A solver passes no safe point until it has arrived at the place of its commit.
+**Cause.** A solver passed no safe point until it had arrived at the place of its commit.
 
-**What a fix needs.** This comes from reading, and was not tried. A provisional cut within the build must hold two places, the build's and the old commit's, and which parts are stale. A run that resumes from it
-has no old ranks to read. So either the agent must offer those beside the provisional commit, or the cut must hold parts that the program has not declared yet.
+**Fix.** Such a build now has safe points, and their cuts are provisional. One holds the place so far, the new layers and the parts that the build may read. A resumed run catches up with it, and from there
+with the old commit. The agents had always fetched the old ranks beside a provisional cut, and now offer them too.
 
-**Test.** `test_a_build_that_runs_again_can_be_saved` is an expected failure.
+**What was weighed.** Copying the old ranks' state into the cut would have needed no agent, but a third copy on disk.
+
+**What it cost.** The cuts. A resize that is refused late leaves them in the folder until its next commit.
+
+**Tests.** Those in `python/tests/test_resumed_resizes.py`. The drawn programs of `drawn_programs.rs` now stop within such builds too.

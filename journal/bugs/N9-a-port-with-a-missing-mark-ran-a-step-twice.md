@@ -13,6 +13,12 @@ That is narrower than refusing every commit between sections.
 
 **What it cost.** Six of the stored folders, all with sound programs, need that setting for one launch.
 
-**What remains.** Two mistakes around an old commit's checkpoint have twins too, and are not refused, since nearly every finished folder lies at a checkpoint. The manual lists them.
+I looked for a narrower rule. In each of the six, both steps change state and have no result, which is exactly what the wrong twin does.
 
-**Test.** `a_stored_folder_between_single_steps_goes_on_only_if_the_marks_are_vouched_for`.
+**A step behind the checkpoint.** A port that moved a step behind the commit's checkpoint ran it twice. To refuse every commit at a checkpoint would refuse nearly every finished folder. But the steps that follow those
+only read. So the single steps after such a commit now run with no cut between them, and are refused if one has changed a part. One more stored folder needs the setting for that.
+
+**What remains.** A step that is moved to before that checkpoint is skipped, and an unmarked one there may return a later value. The first has the faithful port of `x *= 2; checkpoint` for its twin, and
+the second that of `y = x; checkpoint`. The calls and the commit are the same, so no rule can take one and refuse the other.
+
+**Tests.** `a_stored_folder_between_single_steps_goes_on_only_if_the_marks_are_vouched_for`, and the two after it.

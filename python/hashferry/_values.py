@@ -75,6 +75,34 @@ def dumps(value: object) -> bytes:
     return file.getvalue()
 
 
+class _Copier(Pickler):
+    """It copies plain arrays itself, and pickles only their numbers."""
+
+    arrays: list[NDArray[Any]]
+
+    def reducer_override(self, value: Any) -> Any:
+        if (reduced := super().reducer_override(value)) is NotImplemented or reduced[0] is not np.array:
+            return reduced
+        self.arrays.append(reduced[1][0].array.copy("A"))
+        return _Elements, (len(self.arrays) - 1,)
+
+
+class _CopyReader(pickle.Unpickler):
+    arrays: list[NDArray[Any]]
+
+    def find_class(self, module: str, name: str) -> Any:
+        found = super().find_class(module, name)
+        return self.arrays.__getitem__ if found is _Elements else found
+
+
+def copied(value: object) -> Any:
+    """What its pickle would give, with one copy of each array where that takes three."""
+    (copier := _Copier(file := io.BytesIO(), PROTOCOL)).arrays = []
+    copier.dump(value)
+    (reader := _CopyReader(io.BytesIO(file.getvalue()))).arrays = copier.arrays
+    return reader.load()
+
+
 @functools.cache
 def members(kind: type) -> tuple[str, ...] | None:
     """The attributes that lead to all that an instance holds, if a pickle is known to bring it back as it was."""

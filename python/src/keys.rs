@@ -11,7 +11,8 @@ use pyo3::types::PyEllipsis;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::array::{self, Array};
-use crate::error::{ensure, raise};
+use crate::collector::{OLDEST_GENERATION, collect};
+use crate::error::{ensure, in_python, raise};
 use crate::hash::PyLinearHash;
 use crate::parts::Lease;
 use crate::resize::kind_of;
@@ -26,6 +27,10 @@ pub struct PyKeys {
     _lease: Lease,
     #[pyo3(get)]
     words: usize,
+}
+
+fn collect_views() {
+    in_python(|py| collect(py, OLDEST_GENERATION));
 }
 
 impl PyKeys {
@@ -171,10 +176,10 @@ impl PyColumn {
         let is_read_only = self.column.is_read_only() || loans.are_read_only() && !self.is_scratch();
         let (pin, bytes) = if is_read_only {
             let cells = self.column.try_read().map_err(raise)?;
-            (cells.pin(), ptr::from_ref(cells.as_bytes()).cast_mut())
+            (cells.pin_until_collected(collect_views), ptr::from_ref(cells.as_bytes()).cast_mut())
         } else {
             let mut cells = self.column.try_write().map_err(raise)?;
-            (cells.pin(), ptr::from_mut(cells.as_mut_bytes()))
+            (cells.pin_until_collected(collect_views), ptr::from_mut(cells.as_mut_bytes()))
         };
         let (dtype, loan) = (self.dtype.bind(py), loans.lend_view(&self.name));
         let shape = [&[bytes.len() / array::size_bytes(dtype, &self.row_shape)], &self.row_shape[..]].concat();

@@ -116,7 +116,8 @@ struct Lent {
 impl PyVariable {
     fn declare(world: &PyWorld, name: &str, initial: &Bound<'_, PyAny>, kind: Kind<Value>) -> PyResult<Self> {
         // What cannot be saved and read back should fail at once.
-        let (value, is_sum) = (Value::copy_of(loads(&dumps(initial)?)?)?, matches!(kind, Kind::Sum { .. }));
+        let copy = initial.py().import(VALUES)?.call_method1("copied", (initial,))?;
+        let (value, is_sum) = (Value::copy_of(copy)?, matches!(kind, Kind::Sum { .. }));
         let (part, _lease) = world
             .declare_part(initial.py(), name, |world| Variable::of_kind(world, name, value, kind).map(Arc::new))?;
         Ok(Self { part, _lease, name: name.to_owned(), is_sum, loans: world.loans.clone(), lent: Mutex::default() })

@@ -6,6 +6,7 @@ import decimal
 import enum
 import functools
 import random
+import tracemalloc
 import types
 from collections.abc import Callable
 from typing import Any
@@ -264,3 +265,34 @@ def test_ranks_are_refused_just_if_their_values_differ(use: Callable[[hashferry.
     for pair in UNEQUAL:
         with pytest.raises(UsageError, match="differ"):
             run_in_threads(2, lambda world, pair=pair: use(world, pair[world.rank]))
+
+
+def test_declaring_takes_one_copy_of_a_variables_arrays() -> None:
+    def declare(world: hashferry.World) -> None:
+        grid = np.ones(1 << 20)
+        tracemalloc.start()
+        variable = Variable.shared(world, "grids", {"grid": grid, "twin": grid})
+        _, peak_bytes = tracemalloc.get_traced_memory()
+        tracemalloc.stop()
+        grid[0] = 2
+        assert world.once(lambda: variable.value["grid"] is variable.value["twin"] and variable.value["grid"][0]) == 1
+        assert peak_bytes < 1.25 * grid.nbytes
+
+    run_in_threads(1, declare)
+
+
+def test_a_view_that_only_garbage_holds_lets_its_table_grow() -> None:
+    def solve(world: hashferry.World) -> None:
+        column = (table := hashferry.Keys(world, "keys")).column("values", 0.0)
+
+        def grow() -> int:
+            table.insert(np.arange(3))
+            cycle: list[object] = [column.values]
+            cycle.append(cycle)
+            del cycle
+            table.send(np.arange(9))
+            return len(table)
+
+        assert world.once(grow) == 9
+
+    run_in_threads(1, solve)

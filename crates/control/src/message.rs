@@ -244,7 +244,7 @@ pub struct Welcome {
     /// The user has given `--accept-loss`.
     pub accepts_loss: bool,
     /// When the job has changed its P and has no commit at the new one yet: the old P, and the state of each old
-    /// rank `r` for which `r % size` is this rank.
+    /// rank `r` for which `r % size` is this rank. They come beside a provisional `resume` too.
     pub inherited: Option<(u32, Vec<(u32, Resume)>)>,
 }
 

@@ -391,10 +391,10 @@ impl Store {
 
     /// What a rank resumes from. With `inherited`, a rank of the starting commit, whose P was another.
     pub fn resume(&self, rank: u32, inherited: bool) -> Option<Resume> {
-        let commit = if inherited { self.inherited_processes().and(self.started_from) } else { self.resumed_from() }?;
+        let commit = if inherited { self.old_processes().and(self.started_from) } else { self.resumed_from() }?;
         let (state, is_provisional) = (self.state(), self.provisional.is_some());
         let is_beside = is_provisional || self.local_save.is_some();
-        let streams = if is_beside { &state.parts.get(&rank)?.base } else { state.origin.get(&rank)? };
+        let streams = if is_beside && !inherited { &state.parts.get(&rank)?.base } else { state.origin.get(&rank)? };
         let streams = streams.iter().filter(|(name, _)| *name != ANNEX);
         let streams = streams.map(|(name, extents)| (name.clone(), segment::length(extents))).collect();
         Some(Resume { safe_point: commit.safe_point, round: commit.round, streams, is_provisional })

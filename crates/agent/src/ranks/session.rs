@@ -132,7 +132,7 @@ impl Session {
                         .step_by(terms.welcome.size as usize)
                         .filter_map(|rank| Some((rank, store.resume(rank, true)?)))
                 };
-                let inherited = store.inherited_processes().map(|old| (old, heirlooms(old).collect()));
+                let inherited = store.old_processes().map(|old| (old, heirlooms(old).collect()));
                 self.say(&ToRank::Welcome(Welcome {
                     post: post as u32,
                     resume: store.resume(rank, false),

@@ -130,7 +130,7 @@ impl SafePoint<'_> {
     /// Returns whether the agents order a cut here, or `None` if none can be made.
     fn reach_safe_point(&mut self) -> Result<Option<bool>> {
         self.rounds.links.check_no_round_is_unfinished()?;
-        let is_first = !std::mem::replace(&mut self.commits.is_under_way, true);
+        let is_first = !self.commits.needs_old_ranks && !std::mem::replace(&mut self.commits.is_under_way, true);
         if is_first {
             self.commits.standing.first_round.get_or_insert(self.rounds.round);
             self.commits.check_values_were_found()?;
@@ -404,7 +404,7 @@ impl Commits {
             edits.push(edit.clone());
             shelf.mark_saved();
         }
-        (self.last_cut_round, self.inherited) = (round, None);
+        (self.last_cut_round, self.inherited) = (round, self.inherited.take().filter(|_| self.needs_old_ranks));
         let cut = Cut { safe_point: self.safe_point, round, edits, awaited, obeyed: self.obeyed_order };
         let message = if self.level == Level::LocalSave && !awaited {
             ToAgent::LocalSave(cut)

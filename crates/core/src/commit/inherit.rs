@@ -14,6 +14,13 @@ impl Commits {
         self.inherited.as_ref().map(|(size, _)| *size)
     }
 
+    /// For a solver that has resumed a provisional cut.
+    pub(crate) fn take_up_old_ranks(&mut self) -> Result<()> {
+        let gone = || Error::Malformed("the cut of an unfinished resize has no old commit beside it".to_owned());
+        self.inherited = Some(self.old_ranks_beside.take().ok_or_else(gone)?);
+        Ok(())
+    }
+
     pub(crate) fn inherited_ranks(&self) -> Vec<u32> {
         self.shares().map(|(rank, _)| *rank).collect()
     }

@@ -30,9 +30,11 @@ impl Commits {
     /// A commit that a solver asks for by name never is.
     pub(super) fn announce_image(&mut self, admission: &Admission, occasion: Occasion) -> Result<bool> {
         let is_unasked = occasion != Occasion::Awaited || self.is_saving_work;
-        self.has_old_commit &= is_unasked && admission.may_not_fit();
-        if self.has_old_commit {
+        self.has_old_commit &= self.needs_old_ranks || is_unasked && admission.may_not_fit();
+        if self.has_old_commit && !self.needs_old_ranks {
             self.report_old_commit_stays()?;
+        }
+        if self.has_old_commit {
             admission.tell_sizing(Sizing::Provisional { safe_point: self.safe_point })?;
         }
         Ok(self.has_old_commit)

@@ -86,6 +86,10 @@ pub struct Commits {
     earlier_peak: Peak,
     /// The old P and this rank's share of the old ranks, until the first cut after a resize.
     inherited: Option<(u32, Vec<(u32, Resume)>)>,
+    /// The same beside a provisional cut, until the solver turns out to need them.
+    old_ranks_beside: Option<(u32, Vec<(u32, Resume)>)>,
+    /// The solver has yet to read some of their state, so a cut must leave their commit in place.
+    pub(crate) needs_old_ranks: bool,
     /// The commit of the old P is still there, since all cuts at this one have been provisional.
     pub(crate) has_old_commit: bool,
     has_said_old_commit_stays: bool,
@@ -152,6 +156,7 @@ impl Commits {
         welcome: Option<&Welcome>,
     ) -> Self {
         let resume = welcome.and_then(|welcome| welcome.resume.as_ref());
+        let old_ranks = welcome.and_then(|welcome| welcome.inherited.as_ref());
         let depot = agent.clone().filter(|_| welcome.is_some_and(|welcome| welcome.commits));
         let folder_is_kept = welcome.is_some_and(|welcome| welcome.commits && welcome.folder_is_kept);
         let resumed_from = resume.map_or(0, |resume| resume.safe_point);
@@ -173,7 +178,9 @@ impl Commits {
             safe_point: resume.map_or(0, |resume| resume.safe_point),
             last_cut_round: resume.map_or(0, |resume| resume.round),
             last_commit_safe_point: 0,
-            inherited: welcome.and_then(|welcome| welcome.inherited.clone()),
+            inherited: old_ranks.filter(|_| resume.is_none()).cloned(),
+            old_ranks_beside: old_ranks.filter(|_| resume.is_some()).cloned(),
+            needs_old_ranks: false,
             has_old_commit: welcome.is_some_and(|welcome| welcome.inherited.is_some())
                 || resume.is_some_and(|resume| resume.is_provisional),
             has_said_old_commit_stays: false,

@@ -116,6 +116,30 @@ impl Commits {
         if published.handed_bytes.is_none() { self.tell_result() } else { Ok(()) }
     }
 
+    pub(crate) fn result_bytes(&self) -> u64 {
+        match &self.publication {
+            Publication::Earlier => self.streams.length(RESULT_STREAM),
+            Publication::Held(published) => published.bytes.len() as u64,
+        }
+    }
+
+    /// Whether earlier attempts have published anything.
+    pub(crate) fn has_earlier_result(&self) -> bool {
+        match &self.publication {
+            Publication::Earlier => self.result_bytes() > 0,
+            Publication::Held(published) => !published.repeatable.is_empty(),
+        }
+    }
+
+    /// Drops what they have published from this byte on.
+    pub(crate) fn withdraw_result(&mut self, from: u64) -> Result<()> {
+        if self.result_bytes() <= from {
+            return Ok(());
+        }
+        self.published()?.withdraw(from as usize);
+        self.tell_result()
+    }
+
     /// Replaces the result.
     pub(crate) fn hand_over(&mut self, bytes: Vec<u8>) -> Result<()> {
         self.publication = Publication::Held(Published { repeatable: 0..bytes.len(), bytes, ..Published::default() });
@@ -168,11 +192,7 @@ impl Commits {
 
     /// Whether a solver with its own safe points may still be at the place of a commit that has a result.
     pub(super) fn may_repeat_result(&self) -> bool {
-        let has_result = match &self.publication {
-            Publication::Earlier => self.streams.length(RESULT_STREAM) > 0,
-            Publication::Held(published) => !published.repeatable.is_empty(),
-        };
-        self.standing.knows_its_place && self.owner.is_none() && has_result
+        self.standing.knows_its_place && self.owner.is_none() && self.has_earlier_result()
     }
 
     /// Call before each image. `is_unchanged` says that it has the regions of the last.

@@ -1,7 +1,7 @@
 //! An array that belongs to a table.
 
 use std::ops::{Deref, DerefMut};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zerocopy::IntoBytes;
@@ -28,6 +28,8 @@ pub struct Cells<T> {
     /// The row of a new key.
     fill: Vec<T>,
     pins: Arc<()>,
+    /// Drops the pins that only garbage holds.
+    collect: OnceLock<fn()>,
     form: u64,
 }
 
@@ -36,7 +38,15 @@ impl<T: Plain + Send + Sync> Cells<T> {
         require!(size_of_val(fill) > 0, "a row of {name:?} needs at least one byte");
         let values = Buffer::named(budget, "a table's column");
         let form = xxh3_64_with_seed(fill.as_bytes(), xxh3_64(table.name.as_bytes()));
-        Ok(Self { name: name.to_owned(), table, values, fill: fill.to_vec(), pins: Arc::default(), form })
+        Ok(Self {
+            name: name.to_owned(),
+            table,
+            values,
+            fill: fill.to_vec(),
+            pins: Arc::default(),
+            collect: OnceLock::new(),
+            form,
+        })
     }
 
     /// The elements in a row.
@@ -48,6 +58,13 @@ impl<T: Plain + Send + Sync> Cells<T> {
     /// lend them to another language.
     pub fn pin(&self) -> Arc<()> {
         self.pins.clone()
+    }
+
+    /// The same for a language with a garbage collector, which `collect` runs before anything is refused.
+    #[doc(hidden)]
+    pub fn pin_until_collected(&self, collect: fn()) -> Arc<()> {
+        self.collect.get_or_init(|| collect);
+        self.pin()
     }
 
     fn check_rows(&self, name: &str, saved: &mut Saved<'_>) -> Result<usize> {
@@ -152,6 +169,7 @@ impl<T: Plain + Send + Sync> Rows for Cells<T> {
     }
 
     fn check_is_not_pinned(&self) -> Result<()> {
+        self.collect.get().filter(|_| Arc::strong_count(&self.pins) > 1).inspect(|collect| collect());
         require!(
             Arc::strong_count(&self.pins) == 1,
             "{:?} cannot grow while a view of it lives, nor lose rows",

@@ -36,7 +36,7 @@ pub use self::moving::{cannot_move, read_old_ranks};
 pub use self::part::Part;
 use self::part::Parts;
 use self::place::Place;
-use self::rebuild::{PartDigests, Rebuilds};
+use self::rebuild::{PartDigests, Rebuilds, UnfinishedResize};
 pub use self::routed::Origin;
 pub(crate) use self::section::finish_steps;
 pub use self::steps::{Digest, LoopEnd, Outcome, Single, digest_of_bytes, steps_after_check};
@@ -50,6 +50,9 @@ const PLACE_REGION: &str = "the solver's place";
 
 /// The region that holds the count of the steps that have ended. Earlier releases' commits lack it.
 const STEPS_REGION: &str = "the solver's count of steps";
+
+/// The region that holds [`State::published_before_build`], within a build. Commits of `29a4b4a2` lack it too.
+const PUBLISHED_REGION: &str = "what the solver had published before its build";
 
 /// Runs a binding's garbage collector, and frees the unreachable parts whose names are chosen.
 pub(crate) type Collector = Box<dyn Fn(&(dyn Fn(&str) -> bool + Sync)) + Send + Sync>;
@@ -84,6 +87,8 @@ pub(crate) struct State {
     lacks_new_steps: bool,
     /// The solver has come to that commit by single steps alone, one of which could be new and lack its mark.
     may_have_arrived_early: bool,
+    /// That commit was made at a checkpoint, and only single steps have followed, which a port may have moved there.
+    may_repeat_moved_step: bool,
     /// That commit has layers that no build would bring back at another P, and they have not been moved.
     pub lacks_layers: bool,
     /// The table whose keys have split them.
@@ -93,8 +98,12 @@ pub(crate) struct State {
     /// The steps that have ended. A commit keeps the count, so that a resumed run compares where the first would have.
     steps_ended: u64,
     steps_of_commit: u64,
+    /// The bytes of the result as the outermost build began. A resize starts that again, and it publishes anew.
+    published_before_build: Option<u64>,
     /// After a resize, until the solver has arrived.
     rebuilds: Option<Rebuilds>,
+    /// If the cut that it is catching up with was made before that.
+    unfinished_resize: Option<UnfinishedResize>,
 }
 
 impl State {

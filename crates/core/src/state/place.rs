@@ -44,6 +44,14 @@ struct Done {
     result_type: ResultType,
 }
 
+impl Done {
+    /// A single step with no result.
+    fn new_step() -> Self {
+        let (section, (result, inputs, other_results, result_type)) = (Section::Once, Default::default());
+        Self { section, result, layers: 0..0, sources: 0, inputs, other_results, result_type }
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 struct Running {
     section: Section,
@@ -131,6 +139,14 @@ pub(super) struct Place {
     rebuilding: Option<usize>,
 }
 
+/// What a bookmark lacks of a place on the way to an old P's commit.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Way {
+    rebuilding: Option<usize>,
+    /// The finished sections at each level of that commit, with those that a port has added.
+    sections: Vec<usize>,
+}
+
 impl Default for Place {
     fn default() -> Self {
         Self { levels: vec![Level::default()], target: None, is_resized: false, rebuilding: None }
@@ -140,6 +156,22 @@ impl Default for Place {
 impl Place {
     pub fn head_for(&mut self, bookmark: Bookmark, is_resized: bool) {
         (self.target, self.is_resized) = (Some(bookmark.levels), is_resized);
+    }
+
+    /// Nothing, unless it is catching up.
+    pub fn way(&self) -> Option<Way> {
+        let sections = self.target.as_ref()?.iter().map(|goal| goal.done.len()).collect();
+        Some(Way { rebuilding: self.rebuilding, sections })
+    }
+
+    /// For a place that has come to where the way was noted, and now heads for the old commit.
+    pub fn take_up(&mut self, way: Way) {
+        self.rebuilding = way.rebuilding;
+        for (goal, sections) in self.target.iter_mut().flatten().zip(way.sections) {
+            // Only the number of those that lie behind matters.
+            let added = sections.saturating_sub(goal.done.len());
+            goal.done.splice(0..0, std::iter::repeat_n(Done::new_step(), added));
+        }
     }
 
     pub fn is_catching_up(&self) -> bool {
@@ -194,8 +226,7 @@ impl Place {
         self.level().needs_checkpoint = self.checkpoints_to_go().is_some();
         let (depth, index) = (self.depth(), self.level().done.len());
         let goal = self.target.as_mut().and_then(|target| target.get_mut(depth)).ok_or_else(another_way)?;
-        let (section, (result, inputs, other_results, result_type)) = (Section::Once, Default::default());
-        goal.done.insert(index, Done { section, result, layers: 0..0, sources: 0, inputs, other_results, result_type });
+        goal.done.insert(index, Done::new_step());
         Ok(())
     }
 
@@ -283,7 +314,7 @@ impl Place {
         self.levels.pop();
         let running = self.running();
         (running.step, running.owes_safe_point) = (running.step + 1, ends_section);
-        Ok(!ends_section && self.is_beyond_commit())
+        Ok(!ends_section && self.has_safe_points())
     }
 
     /// Begins the next step of the innermost section, if it has one. No step of it may be under way.
@@ -306,7 +337,7 @@ impl Place {
             let level = self.level();
             (level.owed_checkpoints, level.needs_checkpoint) = (level.owed_checkpoints.saturating_sub(1), false);
         }
-        let (depth, has_run) = (self.depth(), self.is_beyond_commit());
+        let (depth, has_run) = (self.depth(), self.has_safe_points());
         let level = &mut self.levels[depth];
         let Running { section, first_layer, skipped, owes_safe_point, .. } =
             level.running.take().expect("its step has ended");
@@ -355,8 +386,8 @@ impl Place {
         if self.target.is_some() { Err(another_way()) } else { self.levels.iter().try_for_each(Level::check_may_end) }
     }
 
-    fn is_beyond_commit(&self) -> bool {
-        !self.is_catching_up() && !self.is_before_checkpoint()
+    fn has_safe_points(&self) -> bool {
+        !self.is_skipping() && !self.is_before_checkpoint()
     }
 
     fn level(&mut self) -> &mut Level {

@@ -47,7 +47,9 @@ pub(super) fn read_all_back(world: &mut World, restarts_build: bool) -> Result<(
     };
     // The steps that were skipped may have set off a garbage collector.
     world.state.free_garbage(&|name| expected.iter().all(|other| other != name))?;
-    if let Some(part) = world.state.parts.live().find(|part| !expected.contains(&part.access.name)) {
+    let (saved, unsaved): (Vec<_>, Vec<_>) =
+        world.state.parts.live().partition(|part| expected.contains(&part.access.name));
+    if let Some(part) = unsaved.first().filter(|_| world.state.unfinished_resize.is_none()) {
         let name = &part.access.name;
         return Err(match is_resized {
             true => cannot_move(&format!("{name:?}"), "it was never saved, or only some ranks have it"),
@@ -63,7 +65,7 @@ pub(super) fn read_all_back(world: &mut World, restarts_build: bool) -> Result<(
             "the commit has {name:?}, which was not declared again; declare it outside the steps that are skipped"
         );
     }
-    let parts = if is_resized { common.clone() } else { world.state.parts.live().collect() };
+    let parts = if is_resized { common.clone() } else { saved };
     parts.iter().try_for_each(|part| read_back(world, part))?;
     // Earlier releases made commits without comparing.
     common.iter().try_for_each(|part| world.state.compare_new_part(&mut world.rounds, part))

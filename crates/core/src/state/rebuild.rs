@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use zerocopy::IntoBytes;
 
 use super::part::{AnyPart, Parts};
+use super::place::Way;
 use super::reading::{common_parts, read_back};
 use super::{State, cannot_move, read_old_ranks};
 use crate::bounds::MOVED_BYTES;
@@ -66,6 +67,18 @@ pub(super) fn saved_inputs(saved: &mut Saved<'_>) -> Result<Vec<Inputs>> {
     Ok(builds.into_iter().map(inputs).collect())
 }
 
+/// The region that holds an [`UnfinishedResize`].
+pub(super) const RESIZE_REGION: &str = "the solver's unfinished resize";
+
+/// What a cut must add if it falls before the solver has come to the old P's commit. Such a cut is provisional, and holds
+/// only the parts that its build may read. A resumed run catches up with it, and from there with the old commit.
+#[derive(Serialize, Deserialize)]
+pub(super) struct UnfinishedResize {
+    pub way: Way,
+    pub undeclared_parts: Vec<String>,
+    pub has_shown_too_few_layers: bool,
+}
+
 /// What a solver that catches up after a resize must arrive with.
 pub(super) struct Rebuilds {
     handles: Handles,
@@ -89,14 +102,18 @@ impl Parts {
 
     /// For a section that may only read. Another language can write through what it was lent for reading.
     pub(super) fn check_are_unchanged(&self, digests: &[(String, u64)]) -> Result<()> {
+        self.first_changed(digests)?.map_or(Ok(()), |part| Err(part.access.refuse_change()))
+    }
+
+    pub(super) fn first_changed(&self, digests: &[(String, u64)]) -> Result<Option<AnyPart>> {
         for (name, before) in digests {
             if let Some(part) = self.live().find(|part| part.access.name == *name)
                 && digest(&part)? != *before
             {
-                return Err(part.access.refuse_change());
+                return Ok(Some(part));
             }
         }
-        Ok(())
+        Ok(None)
     }
 }
 
@@ -131,9 +148,19 @@ fn has_changed_since_build(world: &mut World, held: &AnyPart) -> Result<bool> {
 }
 
 impl State {
+    pub(super) fn resize_under_way(&self) -> Option<UnfinishedResize> {
+        Some(UnfinishedResize {
+            way: self.place.way()?,
+            undeclared_parts: self.undeclared_parts.clone(),
+            has_shown_too_few_layers: self.gate.has_shown_too_few_layers.get(),
+        })
+    }
+
     /// Whether the code that is running may have run before the commit too.
     pub(crate) fn may_repeat_code(&self) -> bool {
-        !self.is_used || self.place.is_catching_up() || self.place.build_depth() > 0
+        !self.is_used
+            || self.place.is_catching_up()
+            || (self.place.build_depth() > 0 && self.published_before_build.is_none())
     }
 
     /// Leaves the layers, the next handle and the radix of the commit. A build that was cut short starts again at

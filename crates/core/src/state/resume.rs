@@ -5,10 +5,10 @@ use serde::{Deserialize, Serialize};
 use super::moving::{agreed, serialised};
 use super::place::{Bookmark, Section};
 use super::reading::{names_of_all_old_ranks, read_all_back};
-use super::rebuild::{INPUTS_REGION, saved_inputs};
+use super::rebuild::{INPUTS_REGION, PartDigests, RESIZE_REGION, UnfinishedResize, saved_inputs};
 use super::steps::lacks_result;
 use super::types::{FIELDS_REGION, TYPES_REGION, Types};
-use super::{PLACE_REGION, Rebuilds, SEE_PORTING, STEPS_REGION, State, is_vouched_for};
+use super::{PLACE_REGION, PUBLISHED_REGION, Rebuilds, SEE_PORTING, STEPS_REGION, State, is_vouched_for};
 use crate::commit::{Commits, Fields};
 use crate::error::require;
 use crate::{Error, Layer, Result, Saved, World};
@@ -19,6 +19,7 @@ struct Goal {
     bookmark: Bookmark,
     lacks_new_steps: bool,
     steps_ended: u64,
+    published_before_build: Option<u64>,
     types: Types,
     result_fields: Option<Vec<Fields>>,
 }
@@ -29,6 +30,7 @@ fn read_goal(saved: &mut Saved<'_>) -> Result<Goal> {
         bookmark: saved.value(PLACE_REGION)?.ok_or_else(foreign)?,
         lacks_new_steps: !saved.has(INPUTS_REGION)?,
         steps_ended: saved.optional_value(STEPS_REGION)?.unwrap_or(0),
+        published_before_build: saved.optional_value(PUBLISHED_REGION)?,
         types: saved.optional_value(TYPES_REGION)?.unwrap_or_default(),
         result_fields: saved.optional_value(FIELDS_REGION)?,
     })
@@ -53,6 +55,27 @@ impl State {
         )))
     }
 
+    /// The parts that a section must leave as they are, if it may have stood before the commit's checkpoint.
+    pub(super) fn parts_before_moved_step(&mut self, section: Section) -> Result<PartDigests> {
+        self.may_repeat_moved_step = self.may_repeat_moved_step
+            && matches!(section, Section::Once | Section::Commit)
+            && !is_vouched_for(TRUST_PORT);
+        if self.may_repeat_moved_step { self.parts.digests(self.place.depth()) } else { Ok(Vec::new()) }
+    }
+
+    /// A step that holds a loop or a build was no code between steps.
+    pub(super) fn check_has_repeated_no_change(&self, before: &PartDigests) -> Result<()> {
+        let Some(part) = self.parts.first_changed(before)?.filter(|_| self.may_repeat_moved_step) else {
+            return Ok(());
+        };
+        Err(Error::Input(format!(
+            "the commit was made by an earlier release at a checkpoint, and a single step after that changes {:?}. That \
+             would happen twice if the port has moved the step across the checkpoint. Check that it has not, and launch \
+             once with {TRUST_PORT}=1; {SEE_PORTING}",
+            part.access.name
+        )))
+    }
+
     /// Whether the solver is skipping steps, and the commit holds the work of later ones.
     pub(crate) fn is_repeating_code_between_steps(&self, commits: &Commits) -> bool {
         match self.is_used {
@@ -69,7 +92,9 @@ impl State {
 
     /// Whether the commit that the solver is catching up with holds what it published here the first time.
     pub(crate) fn has_published_here(&self, commits: &mut Commits) -> Result<bool> {
+        // An edit or a port may have added the call just before the commit's checkpoint.
         Ok(self.is_rebuilding()
+            || (self.place.is_catching_up() && !self.lacks_new_steps && commits.has_earlier_result())
             || self.is_repeating_code_between_steps(commits)
             || self.awaits_inherited_steps(commits)?)
     }
@@ -101,10 +126,12 @@ fn head_for_commit(world: &mut World) -> Result<()> {
     } else if world.is_resumed() {
         goal = read_goal(&mut world.saved())?;
         goal.bookmark.set_build_inputs(saved_inputs(&mut world.saved())?);
+        world.state.unfinished_resize = world.saved().optional_value(RESIZE_REGION)?;
     } else {
         return Ok(());
     }
-    let Goal { mut bookmark, lacks_new_steps, steps_ended, types, result_fields } = goal;
+    let Goal { mut bookmark, lacks_new_steps, steps_ended, published_before_build, types, result_fields } = goal;
+    world.state.published_before_build = published_before_build;
     // Both came with one release.
     world.state.knows_origins_of_keys = result_fields.is_some();
     bookmark.set_result_types(types.results, result_fields.unwrap_or_default());
@@ -150,14 +177,34 @@ pub(super) fn arrive_before_checkpoints(world: &mut World) -> Result<()> {
     if world.state.place.stop_before_checkpoints() { arrive(world, None) } else { Ok(()) }
 }
 
+/// Heads for the old P's commit, from a cut on the way there.
+fn go_on_resizing(world: &mut World, resize: UnfinishedResize) -> Result<()> {
+    let State { parts, expected_parts, .. } = &world.state;
+    parts.live().for_each(|part| part.access.is_stale.set(!expected_parts.contains(&part.access.name)));
+    world.commits.take_up_old_ranks()?;
+    head_for_commit(world)?;
+    world.state.place.take_up(resize.way);
+    world.state.undeclared_parts = resize.undeclared_parts;
+    world.state.gate.has_shown_too_few_layers.set(resize.has_shown_too_few_layers);
+    Ok(())
+}
+
 /// Readies the state, at the place of the commit or at the start of the build that it cut short.
 pub(super) fn arrive(world: &mut World, restarted_build: Option<Layer>) -> Result<()> {
     let parts = format!("{:?}", world.state.expected_parts);
     world.state.steps_ended = world.state.steps_of_commit;
     read_all_back(world, restarted_build.is_some())?;
     world.state.finish_rebuilds(&mut world.rounds, &mut world.layers.arena, restarted_build)?;
+    restarted_build
+        .and(world.state.published_before_build)
+        .map(|from| world.commits.withdraw_result(from))
+        .transpose()?;
+    world.state.unfinished_resize.take().map(|resize| go_on_resizing(world, resize)).transpose()?;
     let State { only_read, parts: live, .. } = &mut world.state;
     only_read.iter_mut().try_for_each(|(depth, found)| live.digests(*depth).map(|digests| *found = digests))?;
+    if world.state.place.is_catching_up() {
+        return Ok(());
+    }
     let layers = match (world.commits.has_moved_layers, world.layers.live().next()) {
         (true, _) => ", and the layers",
         (_, Some(_)) => "; the layers were built again",

@@ -4,10 +4,10 @@ use hashferry_control::ToAgent;
 
 use super::part::{Compared, mark};
 use super::place::Section;
-use super::rebuild::{INPUTS_REGION, Inputs, prepare_rebuild};
+use super::rebuild::{INPUTS_REGION, Inputs, RESIZE_REGION, prepare_rebuild};
 use super::resume::{arrive, arrive_before_checkpoints, use_state};
 use super::types::{FIELDS_REGION, PartType, ResultType, TYPES_REGION, Types};
-use super::{LoopEnd, PLACE_REGION, SEE_PORTING, STEPS_REGION, State, cannot_move};
+use super::{LoopEnd, PLACE_REGION, PUBLISHED_REGION, SEE_PORTING, STEPS_REGION, State, cannot_move};
 use crate::agent::Agent;
 use crate::commit::{Fields, Occasion, meet_for_commit};
 use crate::error::require;
@@ -56,7 +56,9 @@ impl SectionRun<'_> {
             if only_reads {
                 only_read.push((place.depth(), parts.digests(place.depth())?));
             }
+            let before_moved_step = run.world.state.parts_before_moved_step(section)?;
             let result = run.run_steps(&mut step)?;
+            run.world.state.check_has_repeated_no_change(&before_moved_step)?;
             // Under earlier releases, a closure could take a part with it, so their commits lack that.
             drop(step);
             let (_, inputs) = run.world.state.only_read.pop_if(|_| only_reads).unwrap_or_default();
@@ -82,8 +84,11 @@ impl SectionRun<'_> {
         if self.section == Section::Once {
             arrive_before_checkpoints(self.world)?;
         }
-        let World { state: State { place, .. }, layers, .. } = self.world;
+        let World { state: State { place, published_before_build, .. }, layers, commits, .. } = self.world;
         let was_catching_up = place.is_catching_up();
+        if self.section == Section::Build && !was_catching_up && place.build_depth() == 0 {
+            *published_before_build = Some(commits.result_bytes());
+        }
         let old_first_layer = place.begin(self.section, layers.next().0)?.map(Layer);
         match (place.is_catching_up(), old_first_layer) {
             (true, Some(first)) => prepare_rebuild(self.world, first),
@@ -115,7 +120,7 @@ impl SectionRun<'_> {
     }
 
     fn end(self, result: Vec<u8>, result_type: impl Fn(&[u8]) -> ResultType, inputs: Inputs) -> Result<Vec<u8>> {
-        let Self { world, digest, .. } = self;
+        let Self { world, digest, section } = self;
         let World { state, rounds, layers, .. } = world;
         // The step's closure may have taken a part with it.
         state.parts.forget_freed(state.place.depth())?;
@@ -135,11 +140,14 @@ impl SectionRun<'_> {
         let (result, safe_point) = state.place.end(result, layers.next().0, built)?;
         state.place.take_result_as(result_type(&result))?;
         if was_catching_up && !state.place.is_catching_up() {
+            state.may_repeat_moved_step = state.lacks_new_steps && section == Section::Commit;
             arrive(world, None)?;
         }
         world.state.mark_between_steps(&world.rounds, &world.layers);
         match safe_point {
-            Some(Section::Commit) => pass_with_state(world, Occasion::Awaited)?,
+            Some(Section::Commit) if !world.state.place.is_catching_up() => pass_with_state(world, Occasion::Awaited)?,
+            // A cut would make the next launch forget the doubt.
+            Some(_) if world.state.may_repeat_moved_step => {}
             Some(_) => pass_with_state(world, Occasion::Ordinary)?,
             None => {}
         }
@@ -189,7 +197,7 @@ impl State {
         occasion: Occasion,
     ) -> Result<()> {
         // The commit that opens a `write` may lie where this attempt began.
-        if self.steps_ended > self.steps_of_commit {
+        if self.steps_ended > self.steps_of_commit || self.place.is_catching_up() {
             agent.iter().try_for_each(|agent| agent.tell_if_first(&ToAgent::HasSteps))?;
         }
         self.only_read.iter().try_for_each(|(_, found)| self.parts.check_are_unchanged(found))?;
@@ -232,7 +240,8 @@ pub(super) fn pass_with_state(world: &mut World, occasion: Occasion) -> Result<(
     if occasion == Occasion::Awaited {
         world.state.compare_shared_parts(&mut world.rounds, Compared::All)?;
     }
-    let parts: Vec<_> = world.state.parts.live().collect();
+    let parts: Vec<_> = world.state.parts.live().filter(|part| !part.access.is_stale.get()).collect();
+    world.commits.needs_old_ranks = world.state.place.is_catching_up();
     let guards = parts.iter().map(|part| part.read()).collect::<Result<Vec<_>>>()?;
     world.pass(occasion, |state, layers, save| {
         let (place, names) = (&state.place, parts.iter().map(|part| &part.access.name));
@@ -248,6 +257,9 @@ pub(super) fn pass_with_state(world: &mut World, occasion: Occasion) -> Result<(
         });
         save.value(TYPES_REGION, &Types { parts: types.collect(), results: place.result_types().collect() });
         save.value(FIELDS_REGION, &Vec::from_iter(place.result_types().map(|result| result.fields)));
+        let published = state.published_before_build.filter(|_| place.build_depth() > 0);
+        published.inspect(|bytes| _ = save.value(PUBLISHED_REGION, bytes));
+        state.resize_under_way().inspect(|resize| _ = save.value(RESIZE_REGION, resize));
         names.zip(&guards).for_each(|(name, part)| part.save(name, save));
     })
 }

@@ -69,7 +69,7 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Variable<T> {
     /// Declares a value that is [the same on all ranks](Kind::Shared). It is compared as it is serialised, so take a
     /// `BTreeMap` for a `HashMap`.
     pub fn shared(world: &mut World, name: &str, initial: T) -> Result<Self> {
-        Self::of_kind(world, name, initial, Kind::Shared { digest: |value| xxh3_64(&serialised(value)) })
+        Self::tried(world, name, initial, Kind::Shared { digest: |value| xxh3_64(&serialised(value)) })
     }
 
     /// Declares this rank's [share of a sum](Kind::Sum).
@@ -86,17 +86,21 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Variable<T> {
             sum.clear_share();
             Ok(())
         };
-        Self::of_kind(world, name, initial, Kind::Sum { add, clear })
+        Self::tried(world, name, initial, Kind::Sum { add, clear })
     }
 
     /// Declares a value of [this rank's own](Kind::Own).
     pub fn own(world: &mut World, name: &str, initial: T) -> Result<Self> {
-        Self::of_kind(world, name, initial, Kind::Own)
+        Self::tried(world, name, initial, Kind::Own)
+    }
+
+    fn tried(world: &mut World, name: &str, initial: T, kind: Kind<T>) -> Result<Self> {
+        Save::of(|save| _ = save.readable_value(name, &initial)).check_values_can_be_read(&[])?;
+        Self::of_kind(world, name, initial, kind)
     }
 
     /// Declares a value that is compared or added in a way of its own.
     pub fn of_kind(world: &mut World, name: &str, initial: T, kind: Kind<T>) -> Result<Self> {
-        Save::of(|save| _ = save.readable_value(name, &initial)).check_values_can_be_read(&[])?;
         Declared::new(world, name, Serialised { value: initial, kind }).map(Self)
     }
 

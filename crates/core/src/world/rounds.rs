@@ -113,6 +113,7 @@ impl World {
         require!((2..=MAX_RADIX).contains(&radix), "the radix is {radix}, but must be from 2 to {MAX_RADIX}");
         // The commit has the radix of the last call, which may lie in a step that is skipped.
         let is_superseded = self.is_resumed()
+            && self.inherited_size().is_none()
             && (self.state.is_repeating_code_between_steps(&self.commits)
                 || !self.state.is_used && self.commits.is_unread(&mut self.rounds)?);
         if !is_superseded {

@@ -39,10 +39,24 @@ impl Program {
 
     /// Ends after a commit at a drawn safe point, and then gives `None`.
     fn run_a_while(&mut self, options: &str) -> Option<Finished> {
+        self.launch(options).ok()
+    }
+
+    /// The same, but it stops only at a commit of the new size. Those within builds that run again are provisional.
+    fn resize(&mut self, size: u32) -> Option<Finished> {
+        let mut launches = (0..1000).map(|_| self.launch(&format!("-n {size} --resize")));
+        let is_last = |launch: &Result<_, Finished>| {
+            launch.as_ref().err().is_none_or(|stopped| stopped.stderr.contains("resized from"))
+        };
+        launches.find(is_last).expect("each launch gets further").ok()
+    }
+
+    /// A launch that has only stopped is the error.
+    fn launch(&mut self, options: &str) -> Result<Finished, Finished> {
         let (every, traces) = (self.draw(), self.scratch.path("traces"));
         let mut command = self.scratch.command(&format!("run {options} --dir state -- {}", self.words));
         let finished = Running::start(command.env(env::REHEARSAL, format!("{every} {}", traces.display()))).finish();
-        fs::remove_file(traces.join(REHEARSAL_STOP)).is_err().then_some(finished)
+        if fs::remove_file(traces.join(REHEARSAL_STOP)).is_ok() { Err(finished) } else { Ok(finished) }
     }
 
     /// Loses a rank in the middle of a step, with commits that are journals or images.
@@ -60,7 +74,8 @@ impl Program {
         let mut outcome = self.run_a_while(&format!("-n {size}"));
         while outcome.is_none() {
             let new_size = sizes.next().unwrap_or(size);
-            outcome = self.run_a_while(&format!("-n {new_size} --resize"));
+            outcome =
+                if new_size == size { self.run_a_while(&format!("-n {size} --resize")) } else { self.resize(new_size) };
             match outcome.take_if(|finished| finished.status == Some(2)) {
                 Some(refused) => {
                     refusals.push(refused.expect(2, &["cannot move"]).stderr);

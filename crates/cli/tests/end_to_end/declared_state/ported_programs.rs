@@ -63,7 +63,7 @@ fn stored_folders_of_an_example_keep_their_bits_and_move() {
 #[test]
 fn stored_folders_get_each_new_steps_change_exactly_once() {
     let port = example("stepping");
-    for place in ["growing", "after-a-change", "at-a-checkpoint", "after-the-last-step"] {
+    for place in ["growing", "after-a-change", "after-the-last-step"] {
         SIZES
             .iter()
             .for_each(|size| Folder::copy(&format!("everything-{place}")).assert_gives_the_answer(size, &port, ""));
@@ -147,9 +147,19 @@ fn a_stored_folder_between_single_steps_goes_on_only_if_the_marks_are_vouched_fo
 }
 
 #[test]
-#[should_panic = "ran twice"]
-fn known_issue_a_step_that_a_port_has_moved_behind_the_commits_checkpoint_runs_once() {
-    let folder = Folder::copy("change-finished");
-    let finished = folder.open("-n 2", &example("ported"), "moved");
-    assert!(finished.status != Some(0) || finished.stdout.trim() == folder.listed["answer"], "the step ran twice");
+fn a_step_that_a_port_has_moved_behind_the_commits_checkpoint_does_not_run_twice() {
+    let (folder, port) = (Folder::copy("change-finished"), example("ported"));
+    for size in SIZES {
+        folder.open(size, &port, "moved").expect(2, &["moved the step across the checkpoint"]);
+    }
+    folder.assert_gives_the_answer("-n 2", &port, "");
+}
+
+#[test]
+fn its_sound_twin_goes_on_if_it_is_vouched_for() {
+    for size in SIZES {
+        let (folder, port) = (Folder::copy("everything-at-a-checkpoint"), example("stepping"));
+        folder.open(size, &port, "").expect(2, &["HASHFERRY_TRUST_PORT=1"]);
+        folder.assert_gives_the_answer(size, &port, "vouched for");
+    }
 }

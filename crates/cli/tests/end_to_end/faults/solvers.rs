@@ -327,3 +327,31 @@ fn a_lone_ranks_keys_are_dealt_out_only_if_they_came_by_their_hash() {
         scratch.run(&format!("run -n 2 --resize --dir state {program}")).expect(status, &[reason]);
     }
 }
+
+#[test]
+fn builds_and_the_code_before_a_checkpoint_publish_each_line_once() {
+    let program = solver("solvers::builds_and_the_code_before_a_checkpoint_publish_each_line_once", |world| {
+        let publish =
+            |world: &mut World, line: &str| if world.rank() == 0 { world.publish(line.as_bytes()) } else { Ok(()) };
+        for build in 0..3 {
+            world.build(|world| {
+                publish(world, &format!("a build of process {}", std::process::id()))?;
+                publish(world, "built")?;
+                world.checkpoint()?;
+                if build == 1 && world.size() == 1 { std::process::exit(9) } else { Ok(()) }
+            })?;
+        }
+        publish(world, &format!("the end of process {}", std::process::id()))?;
+        world.checkpoint()
+    });
+    let scratch = scratch();
+    scratch.run(&format!("run -n 1 --max-restarts 0 --dir state {program}")).expect(1, &[]);
+    for _ in 0..2 {
+        let printed = scratch.run(&format!("run -n 2 --resize --dir state {program}")).expect(0, &[]).stdout;
+        assert_eq!(
+            ["a build of", "built\n", "the end of"].map(|line| printed.matches(line).count()),
+            [3, 3, 1],
+            "{printed}"
+        );
+    }
+}
