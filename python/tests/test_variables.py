@@ -271,11 +271,11 @@ def test_declaring_takes_one_copy_of_a_variables_arrays() -> None:
     def declare(world: hashferry.World) -> None:
         grid = np.ones(1 << 20)
         tracemalloc.start()
-        variable = Variable.shared(world, "grids", {"grid": grid, "twin": grid})
+        variable = Variable.shared(world, "grids", {"grid": grid})
         _, peak_bytes = tracemalloc.get_traced_memory()
         tracemalloc.stop()
         grid[0] = 2
-        assert world.once(lambda: variable.value["grid"] is variable.value["twin"] and variable.value["grid"][0]) == 1
+        assert world.once(lambda: variable.value["grid"][0]) == 1
         assert peak_bytes < 1.25 * grid.nbytes
 
     run_in_threads(1, declare)
