@@ -64,7 +64,7 @@ def advice(case: Case) -> None:
         case.finish([case.start(f"--dir state --memory {short} {options}")], 3)
     figures = [figure for _, figure in logged(case.recorder.events[seen:], ADVICE)]
     with small_disk(case.folder / "disk") as resize:
-        resize(int(plan["disk_bytes"] * case.random.uniform(0.3, 0.95)))
+        resize(int(plan["least_disk_bytes"] * case.random.uniform(0.3, 0.95)))
         with case.recorder.expecting(49, "too little disk", says=["too little disk"], never=[BEGUN.pattern]):
             case.finish([case.start(f"--dir disk/state {options}")], 3)
         resize(plan["disk_bytes"] + 4096)

@@ -1,6 +1,6 @@
 # A stop or a restart cuts a build whatever the disk
 
-**Open,** but for the refusal, which now counts the blocks of the folder's files.
+**Open** on less disk than `plan` [now asks for](B14-jobs-filled-the-disk-that-plan-asked-for.md). The refusal now counts the blocks of the folder's files.
 
 **Found by** a model that wrote none of the code, testing jobs on just the disk that `plan` asks for.
 

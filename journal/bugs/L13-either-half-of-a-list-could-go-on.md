@@ -21,12 +21,15 @@ Folders that a shorter list cannot see count as away. Such a launch needs a majo
 
 The first fix asked for the quorum of a take-over at a launch. That refused two hosts of three after the third had been drained.
 
-Each half can still go on beside as many empty hosts. Its folders then equal those of a job that has lost the other half for good, which
-must resume. The log warns of that, and of a bare majority on a shorter list, which trusts that no folder has gone back.
+Each half can still go on beside as many empty hosts, and no fix exists for that. Take two histories after one stop. In the first, host 0 loses its disk. In the second, host 0 goes on beside an empty host
+while host 1 is off. Host 1's folder has the same bytes in both, and an empty host knows nothing. So any rule treats the two launches alike, and the first must resume.
+The test `a_half_that_was_left_behind_equals_one_whose_other_half_is_lost` compares them. Asking for a majority would end the job of two hosts at its first wiped disk.
+
+The log warns of that, and of a bare majority on a shorter list, which trusts that no folder has gone back.
 
 ## What it cost
 
-Half of a list now needs that option. On shared storage nothing changes.
+Half of a list now needs that option. On shared storage nothing changes, unless half of the folders are gone.
 
 ## Tests
 

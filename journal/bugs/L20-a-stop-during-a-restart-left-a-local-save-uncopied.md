@@ -20,7 +20,8 @@ of a stop's patience for its machines.
 ## What did not work
 
 At first any attempt could start for the stop. Another model killed a launcher just before the signal, and the take-over dropped the save of
-round 122 to commit round 67. An attempt that would not adopt the save now stops first.
+round 122 to commit round 67. An attempt that would not adopt the save now stops first. So does one that would adopt an older save than the newest, which
+`a_stop_does_not_go_back_to_an_older_local_save` shows.
 
 ## What it cost
 

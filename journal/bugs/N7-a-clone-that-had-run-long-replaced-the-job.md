@@ -16,3 +16,4 @@ Two folders that go back unseen [have no fix](L6-a-disk-that-goes-back-votes.md)
 **Cost.** From the 33rd attempt that has committed, each start takes one more round trip and one more synced file, of about 16 bytes for each attempt.
 
 **Test.** `a_clone_on_most_machines_is_refused_however_long_it_has_run_but_a_machine_away_as_long_catches_up`, in `crates/protocol/src/simulation/votes.rs`, and `a_clone_of_a_snapshot_that_has_built_again_does_not_replace_the_job` in `rebuilds.rs`.
+`crates/cli/tests/end_to_end/platform/clones.rs` shows the first on the real programs.

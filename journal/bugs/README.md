@@ -421,6 +421,10 @@ so the code and tests that they name may be gone.
 - [A job that had grown to its budget stopped for memory](B2-a-full-grown-job-stopped-for-memory.md)
 - [A folder of 752b25e is refused at the budget that `plan` gives](B-an-old-plan-is-refused-at-the-budget-of-plan.md)
 - [The largest process, an agent, stopped falling](B13-the-agent-is-the-largest-process.md)
+- [Jobs filled the disk that `plan` asked for](B14-jobs-filled-the-disk-that-plan-asked-for.md)
+- [`status` missed how a job had ended, and the log that it had resumed](B15-status-missed-how-a-job-had-ended.md)
+- [`--accept-loss` passed over a backup that leftovers had displaced](L-accept-loss-passed-over-a-displaced-backup.md)
+- [A backup by hard links cost a running job its votes](H-a-backup-by-hard-links-cost-a-running-job-its-votes.md)
 - [A damaged data file was never removed](B14-a-damaged-data-file-was-never-removed.md)
 - [A freed tape kept its layers](B14-a-freed-tape-kept-its-layers.md)
 - [A large shift round travelled in one piece](B14-a-large-shift-round-travelled-in-one-piece.md)

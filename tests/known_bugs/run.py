@@ -18,7 +18,6 @@ ISOLATED = ["unshare", "--map-root-user", "--net", "--mount"]
 ISOLATED += ["sh", "-c", 'PATH=$PATH:/usr/sbin:/sbin ip link set lo up && exec "$@"', "sh"]
 # These depend on timing, so they may pass. Every other script must show its bug.
 RACES = {
-    "a_job_at_plans_memory_fills_plans_disk",
     "a_fault_turns_a_refusal_into_acceptance",
     "a_job_that_is_hit_often_crawls",
     "a_job_that_is_hit_often_gives_up",

@@ -52,6 +52,9 @@ pub struct StatusFile {
     /// The epoch that the writer's folder had promised when its agent started.
     #[serde(default)]
     pub promised: u64,
+    /// The same once the job has finished. A host that is left out has not promised the last.
+    #[serde(default)]
+    pub last_promised: Option<u64>,
 }
 
 /// Looks at a state folder, and changes nothing.
@@ -87,8 +90,13 @@ fn read_status(dir: &Path, most_parts: usize) -> Result<Status, Error> {
     let ledgers: Vec<_> = folders.iter().filter_map(ledger_of).collect();
     // A later leader's file outlives a restore, if the backup has none of that host.
     if let Some(promised) = ledgers.iter().map(|ledger| ledger.promised.counter).max() {
-        let has_promised =
-            |file: &StatusFile| if file.status.state == State::Finished { file.status.epoch } else { file.promised };
+        let has_promised = |file: &StatusFile| {
+            if file.status.state == State::Finished {
+                file.last_promised.unwrap_or(file.status.epoch)
+            } else {
+                file.promised
+            }
+        };
         files.retain(|(_, file)| has_promised(file) <= promised);
     }
     // A machine may lead for a moment while the leader's agent restarts, and write after that has ended the launch.
@@ -111,6 +119,12 @@ fn read_status(dir: &Path, most_parts: usize) -> Result<Status, Error> {
 
     let paths: Vec<_> = folders.iter().map(|folder| folder.path.clone()).collect();
     status.state = match (lock::is_any_held(&paths), status.state) {
+        // A host that was frozen before the end still holds its part. A glance does not wait to see that.
+        (true, ended @ (State::Stopped | State::Finished))
+            if most_parts == usize::MAX && lock::are_all_frozen(&paths) =>
+        {
+            ended
+        }
         (true, State::Stopped | State::Finished) => State::Running,
         (false, State::Running | State::Waiting) => State::Stopped,
         (_, state) => state,
@@ -142,7 +156,7 @@ pub fn bytes_in(folder: &Path) -> u64 {
 }
 
 /// The ledger in a folder of any job.
-fn ledger_of(folder: &Folder) -> Option<Ledger> {
+pub fn ledger_of(folder: &Folder) -> Option<Ledger> {
     let ledger = fs::read(folder.path.join(LEDGER)).ok()?;
     // Each copy begins with a label of version and job, whose layout never changes.
     let identity = |mut copy| Chain::default().pop::<(u32, [u8; 32])>(&mut copy).map(|(_, identity)| identity);
@@ -159,7 +173,7 @@ fn show_record(status: &mut Status, record: Record) {
     let progress = &mut status.progress;
     if commit.processes == status.processes {
         progress.committed_round = progress.committed_round.max(commit.round);
-    } else if progress.committed_round == 0 && matches!(status.state, State::Stopped | State::Waiting) {
+    } else if progress.committed_round == 0 && status.state != State::Running {
         // Rounds count anew at another P, and a resize that has made no commit has not happened.
         (status.processes, *progress) =
             (commit.processes, Progress { committed_round: commit.round, ..Progress::default() });
@@ -190,7 +204,11 @@ mod tests {
             let folder = Folder::path_of(dir.path(), machine);
             fs::create_dir(&folder).unwrap();
             let file = fs::File::create(folder.join(STATUS)).unwrap();
-            serde_json::to_writer(&file, &StatusFile { message: None, status, identity: [0; 32], promised }).unwrap();
+            serde_json::to_writer(
+                &file,
+                &StatusFile { message: None, status, identity: [0; 32], promised, last_promised: None },
+            )
+            .unwrap();
             file.set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(machine.into())).unwrap();
             super::status(dir.path()).unwrap().state
         };

@@ -129,11 +129,12 @@ fn history_of(ledger: &Ledger) -> Option<(u64, Option<Commit>)> {
     ledger.tenure.history(ledger.record)
 }
 
-/// The machine's own ledger, and those of the other folders whose history is later.
+/// The machine's own ledger, and those of the other folders, by whether their history is later.
 struct Neighbourhood {
     own: Ledger,
     /// Newest first. Where there are many folders, only the nearest numbers are read.
     newer: Vec<(u16, Ledger)>,
+    older: Vec<(u16, Ledger)>,
 }
 
 impl Neighbourhood {
@@ -145,9 +146,9 @@ impl Neighbourhood {
         others.sort_by_key(|machine| machine.abs_diff(site.machine));
         let own = others.first().and_then(|_| read(site.machine)).unwrap_or_default();
         let ledgers = others.into_iter().take(MOST_UNUSED).filter_map(|machine| Some((machine, read(machine)?)));
-        let mut newer: Vec<_> = ledgers.filter(|(_, other)| history_of(other) > history_of(&own)).collect();
+        let (mut newer, older): (Vec<_>, _) = ledgers.partition(|(_, other)| history_of(other) > history_of(&own));
         newer.sort_by_key(|(_, ledger)| std::cmp::Reverse(history_of(ledger)));
-        Ok(Self { own, newer })
+        Ok(Self { own, newer, older })
     }
 
     /// A name binds only once there is history under it.
@@ -214,6 +215,16 @@ impl NewerFolders {
         Ok(Some(Self { folders: Neighbourhood::read(site, dir)?, host, dir: dir.into(), machine, accepts_loss }))
     }
 
+    /// This host's older folders of the run, such as a backup that a later leftover has displaced. A job that goes back looks there too.
+    pub fn set_aside(&self) -> Vec<u16> {
+        let is_set_aside = |(machine, other): &&(u16, Ledger)| {
+            let path = Folder::path_of(&self.dir, *machine);
+            let is_this_hosts = last_host(&path).is_ok_and(|host| host.as_ref() == Some(&self.host));
+            is_this_hosts && !self.folders.is_of_another_run(other) && !lock::is_any_held(&[path])
+        };
+        self.folders.older.iter().filter(is_set_aside).map(|(machine, _)| *machine).collect()
+    }
+
     /// Refuses a job of the disk that would lead back behind a commit which one of them knows to have been reported.
     pub fn refuse(&self, job: &Job) -> Option<Error> {
         let is_left_behind = |other: &Ledger, reported: Commit| match job {
@@ -275,7 +286,8 @@ fn a_name_without_a_commit_makes_no_folder_a_stranger() {
         ledger.tenure.run = Some(run);
         ledger
     };
-    let is_stranger = |own| Neighbourhood { own, newer: Vec::new() }.is_of_another_run(&ledger(epoch(3, 7), 3));
+    let is_stranger =
+        |own| Neighbourhood { own, newer: Vec::new(), older: Vec::new() }.is_of_another_run(&ledger(epoch(3, 7), 3));
     assert_eq!([1, 2].map(|committed| is_stranger(ledger(epoch(2, 5), committed))), [false, true]);
 }
 

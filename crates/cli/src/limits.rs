@@ -35,6 +35,9 @@ pub const RANGES_IN_A_NAME: usize = 8;
 /// The last commit is deleted only once the next one is whole.
 pub const COMMITS_ON_DISK: u64 = 2;
 
+/// Even on a tight disk, files keep a little garbage, and there is an index beside them.
+pub const COMMIT_PER_GARBAGE: u64 = 8;
+
 /// The least disk for a machine's folder. However small its commits are, it has a ledger, 256 KiB each of garbage and
 /// of index before a tidy-up, and that tidy-up's copies.
 pub const LEAST_FOLDER_BYTES: u64 = 1 << 20;

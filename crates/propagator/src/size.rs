@@ -93,6 +93,16 @@ impl Size {
         Self { commit_bytes: self.commit_bytes.max(self.build_commit_bytes), ..self }
     }
 
+    /// The size of the same job if it may be stopped at any moment, or served.
+    pub fn with_stops(self) -> Self {
+        // With no build, a served job keeps its own terms beside those of a point, and no cut shares the shelves.
+        let beside_bytes = self.shelved_bytes.midpoint(self.commit_bytes);
+        match self.build_commit_bytes {
+            0 => Self { commit_bytes: self.commit_bytes.saturating_add(beside_bytes), ..self },
+            _ => self.with_frequent_commits(),
+        }
+    }
+
     /// The size of the same job where the record and the plan can lie on a disk, or where they cannot.
     pub fn with_disk(self, has_disk: bool) -> Self {
         Self { has_disk: has_disk.into(), ..self }

@@ -231,6 +231,7 @@ pub struct Commits {
     pub committed: Option<Point>,
     /// Where the ranks have gone on from.
     pub resumed_round: u64,
+    pub is_resumed: bool,
     /// The last commit was cut in a trial.
     pub is_count: bool,
     /// The cuts up to this safe point get no record, and leave the commit of the old P in place.

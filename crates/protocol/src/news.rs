@@ -85,6 +85,9 @@ impl News {
             awaited.cloned().map(Event::Waiting).map(&mut tell);
         }
         if matches!(directive.phase, Phase::Start(_)) && !std::mem::replace(&mut self.has_started, true) {
+            if directive.commits.is_resumed {
+                tell(Event::Resuming);
+            }
             tell(Event::Started { round: directive.commits.resumed_round });
         }
         if let Some(point) = directive.commits.committed

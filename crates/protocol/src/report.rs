@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 pub enum Event {
     /// Where this launch's commits go. It comes first, and the folder may yet refuse the launch.
     Folder(PathBuf),
+    /// The attempt that is about to start goes on from a commit, which may be of round 0.
+    Resuming,
     /// Every rank has joined an attempt.
     Started {
         /// The round of the commit that it resumes from, or 0.

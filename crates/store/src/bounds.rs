@@ -14,6 +14,12 @@ pub const HEAVY_FILE_WORK_BYTES: u64 = 64 << 20;
 /// Less garbage or index growth than this is not worth the syncs of a tidy-up.
 pub const TIDY_SLACK_BYTES: u64 = 256 << 10;
 
+/// A disk with room for so many times the store can take the next cuts beside any garbage, even if the state grows.
+pub const ROOMY_DISK_STATES: u64 = 4;
+
+/// On any other, garbage goes at once when it passes one part in so many of the streams.
+pub const TIGHT_SLACK_PARTS: u64 = 16;
+
 /// Extents under this size are merged, so that the index follows the bytes stored and not the number of cuts.
 pub const SMALL_EXTENT_BYTES: u32 = 16 << 10;
 

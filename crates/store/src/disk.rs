@@ -58,6 +58,10 @@ pub trait DiskFile: Send + Sync {
     fn birth(&self) -> Option<u64> {
         None
     }
+    /// Whether another folder shares it by a hard link.
+    fn is_linked(&self) -> bool {
+        false
+    }
     fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<()>;
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn shorten(&self, bytes: u64) -> io::Result<()>;
@@ -223,13 +227,19 @@ impl Folder {
         Ok(draft)
     }
 
-    /// Replaces a file on which nothing depends, with no sync and no deadline.
+    /// Replaces a file of text on which nothing depends, with no sync and no deadline.
     pub fn jot(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let draft = self.path.join(self.disk.draft_name(name));
-        let written = self.disk.create(&draft)?.write_at(bytes, 0);
-        written
-            .and_then(|()| self.disk.rename(&draft, &self.path.join(name)))
-            .inspect_err(|_| drop(self.disk.remove(&draft)))
+        let written = self.disk.create(&draft).and_then(|file| file.write_at(bytes, 0));
+        let Err(error) = written.and_then(|()| self.disk.rename(&draft, &self.path.join(name))) else { return Ok(()) };
+        drop(self.disk.remove(&draft));
+        if !is_full(&error) {
+            return Err(error);
+        }
+        // The old file has a block already. Spaces cover the rest of its text.
+        let (file, mut bytes) = (self.disk.open(&self.path.join(name), true)?, bytes.to_vec());
+        bytes.resize(bytes.len().max(file.bytes()? as usize), b' ');
+        file.write_at(&bytes, 0)
     }
 
     /// Fails if another launch may have been let in.
@@ -382,6 +392,10 @@ impl NamedFile {
 
     pub fn birth(&self) -> Option<u64> {
         self.calls.others.count(|| self.current().birth())
+    }
+
+    pub fn is_linked(&self) -> bool {
+        self.calls.others.count(|| self.current().is_linked())
     }
 
     /// A file that ends too soon is damaged.

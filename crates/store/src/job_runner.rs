@@ -27,7 +27,7 @@ use super::record::{Commit, Epoch, Record};
 use super::segment::SegmentId;
 use super::stake::Stake;
 use super::tenure::{Adoption, Seat, Tenure};
-use crate::bounds::{EARLY_FLUSH_BYTES, SIBLINGS_READ};
+use crate::bounds::{EARLY_FLUSH_BYTES, ROOMY_DISK_STATES, SIBLINGS_READ, TIDY_SLACK_BYTES, TIGHT_SLACK_PARTS};
 use crate::mutation::Mutation;
 
 /// A step of an attempt that needs the disk. They come in this order, the last seven many times.
@@ -385,6 +385,24 @@ impl JobRunner {
             self.flushed_bytes = written_bytes;
             store.sync_data()?;
         }
+        Ok(())
+    }
+
+    /// Call after a commit, before the ranks hear of it. Unless the disk is roomy, frees all that it can, since the next cut needs
+    /// that room at once.
+    pub fn make_room(&mut self, free_bytes: impl Fn() -> u64) -> io::Result<()> {
+        let Some((store, Some(_))) = &self.store else { return Ok(()) };
+        let store = store.clone();
+        let is_worth_it = || store.garbage_bytes() > TIDY_SLACK_BYTES.max(store.live_bytes() / TIGHT_SLACK_PARTS);
+        if !is_worth_it() || free_bytes() / ROOMY_DISK_STATES > store.live_bytes() + store.garbage_bytes() {
+            return Ok(());
+        }
+        store.leave_lanes();
+        self.checkpoint().map(|()| store.finish_freeing())?;
+        if is_worth_it() && !store.has_lost_files()? && store.squeeze(free_bytes() / 2)? {
+            self.checkpoint().map(|()| store.finish_freeing())?;
+        }
+        store.state().dead_bytes = 0;
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use super::disk::{Folder, LEDGER};
 use super::error::damaged;
 use super::format::{Chain, FORMAT_VERSION, Label};
 use super::lineage::Lineage;
-use super::origin::Origin;
+use super::origin::{ORIGIN, Origin};
 use super::record::{Commit, Epoch, Record};
 use super::stake::Stake;
 use super::tenure::Tenure;
@@ -171,6 +171,10 @@ impl Ledger {
                 self.origin = Origin::Unmarked;
                 None
             }
+            Ok(Some(file)) if file.is_linked() => {
+                self.origin = Origin::Unmarked;
+                None
+            }
             file => file?,
         };
         if is_first && Self::read(folder, &mut Vec::new())?.is_some() {
@@ -206,8 +210,14 @@ impl Ledger {
         }
     }
 
-    /// Writes it again if its file has been removed or emptied.
+    /// Writes it again if its file has been removed or emptied. After a backup by hard links, the folder gets marks of its own.
     pub fn put_back(&mut self, folder: &Folder) -> io::Result<()> {
+        let is_linked = |name: String| folder.open(&name, false).is_ok_and(|file| file.is_linked());
+        if !self.is_copy() && [LEDGER.into(), ORIGIN.into()].into_iter().chain(self.write_count.names()).any(is_linked)
+        {
+            self.origin = Origin::Unmarked;
+            return self.write(folder);
+        }
         if folder.lacks(LEDGER)? { self.write(folder) } else { Ok(()) }
     }
 

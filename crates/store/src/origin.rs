@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::disk::{Folder, LEDGER};
 use super::write_count::WriteCount;
 
-const ORIGIN: &str = "origin";
+pub const ORIGIN: &str = "origin";
 
 /// What a ledger knows of the folder that it lies in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -30,6 +30,9 @@ pub enum Origin {
 impl Origin {
     /// Marks the folder as the machine's own. That is durable with the folder's next sync.
     pub fn mark(folder: &Folder) -> io::Result<Self> {
+        if folder.open(ORIGIN, false).is_ok_and(|old| old.is_linked()) {
+            folder.remove(ORIGIN)?;
+        }
         Ok(Self::Marked(folder.create(ORIGIN)?.times()?.changed))
     }
 

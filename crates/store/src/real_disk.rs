@@ -145,6 +145,10 @@ impl DiskFile for File {
         }
     }
 
+    fn is_linked(&self) -> bool {
+        self.metadata().is_ok_and(|file| file.nlink() > 1)
+    }
+
     fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<()> {
         self.read_exact_at(into, offset)
     }

@@ -106,6 +106,10 @@ impl DiskFile for RemoteFile {
         self.file.birth()
     }
 
+    fn is_linked(&self) -> bool {
+        self.file.is_linked()
+    }
+
     fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<()> {
         self.file.read_at(into, offset)
     }

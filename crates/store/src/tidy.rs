@@ -8,7 +8,7 @@ use std::thread::{Builder, JoinHandle};
 use super::garbage;
 use super::index::{Entry, IndexWriter};
 use super::lanes::Lane;
-use super::live::Store;
+use super::live::{State, Store};
 use super::segment::{self, Extent, Segment, SegmentId};
 use crate::bounds::{
     BLOCK_BYTES, HEAVY_FILE_WORK_BYTES, MAX_IO_THREADS, MIN_MERGE_EXTENTS, SMALL_EXTENT_BYTES, TIDY_SLACK_BYTES,
@@ -22,9 +22,30 @@ const SPARE_SEGMENTS: usize = 48;
 /// Shedding frees files in so many steps, so that few lie beside their copies at once.
 const SHEDDING_STEPS: usize = 4;
 
+/// On a tight disk, a file is copied once one part in so many of it is garbage.
+const TIGHT_GARBAGE_PARTS: u64 = 8;
+
 /// Whether it is a file of deposits to which only its lane and the list of segments refer.
 fn is_spent(lane: &Lane, segment: &Arc<Segment>) -> bool {
     matches!(lane, Lane::Deposited { .. }) && Arc::strong_count(segment) == 2
+}
+
+/// What is in use of each segment that would go if that were copied.
+fn movable_bytes(state: &State) -> BTreeMap<SegmentId, u64> {
+    let mut live_bytes = BTreeMap::<SegmentId, u64>::new();
+    for part in state.parts.values() {
+        let pending = part.pending.iter().flat_map(|parcel| &parcel.appended);
+        for extent in part.base.values().flatten().chain(pending) {
+            *live_bytes.entry(extent.segment.id).or_default() += extent.bytes();
+        }
+    }
+    // Such a segment stays anyway, and the buddy would be sent again what had moved out of it.
+    let fallbacks = state.parts.values().flat_map(|part| &part.fallback);
+    for extent in fallbacks.flat_map(|fallback| fallback.streams.values().flatten()) {
+        live_bytes.remove(&extent.segment.id);
+    }
+    state.lanes.values().for_each(|segment| _ = live_bytes.remove(&segment.id));
+    live_bytes
 }
 
 impl Store {
@@ -58,6 +79,34 @@ impl Store {
             _ => segment.bytes() < least_bytes,
         });
         Ok(())
+    }
+
+    /// What its files take beyond its streams.
+    pub(super) fn garbage_bytes(&self) -> u64 {
+        let state = self.state();
+        state.segments.values().map(|segment| segment.bytes()).sum::<u64>().saturating_sub(state.live_bytes)
+    }
+
+    /// Lets all files die that no deposits go to.
+    pub(super) fn leave_lanes(&self) {
+        self.state().lanes.retain(|lane, segment| matches!(lane, Lane::Deposited { .. }) && !is_spent(lane, segment));
+    }
+
+    /// Copies what is left of the segments with most garbage, as far as that fits in so many bytes. Returns whether there were any.
+    pub(super) fn squeeze(&self, mut room_bytes: u64) -> io::Result<bool> {
+        let state = self.state();
+        let with_size = |(id, bytes): (SegmentId, u64)| (id, bytes, state.segments[&id].bytes());
+        let mut movable: Vec<_> = movable_bytes(&state).into_iter().map(with_size).collect();
+        drop(state);
+        movable.retain(|(_, bytes, all_bytes)| *bytes < all_bytes - all_bytes / TIGHT_GARBAGE_PARTS);
+        movable.sort_by_key(|(_, bytes, all_bytes)| 1000 * bytes / all_bytes);
+        movable.retain(|(_, bytes, _)| room_bytes.checked_sub(*bytes).map(|rest| room_bytes = rest).is_some());
+        self.move_out_of(&movable.iter().map(|(id, ..)| *id).collect()).map(|()| !movable.is_empty())
+    }
+
+    /// Waits until the blocks of the files that it has removed are free.
+    pub(super) fn finish_freeing(&self) {
+        drop(self.freeing.lock().expect("only the disk thread takes it").take().map(JoinHandle::join));
     }
 
     /// Frees the ranks of the starting commit that are no longer kept here, if they would take much of the room of the
@@ -110,19 +159,7 @@ impl Store {
     /// The segments that no lane fills any more, and that are over half garbage, or the smallest of too many.
     fn sparse_segments(&self) -> BTreeSet<SegmentId> {
         let state = self.state();
-        let mut live_bytes = BTreeMap::<SegmentId, u64>::new();
-        for part in state.parts.values() {
-            let pending = part.pending.iter().flat_map(|parcel| &parcel.appended);
-            for extent in part.base.values().flatten().chain(pending) {
-                *live_bytes.entry(extent.segment.id).or_default() += extent.bytes();
-            }
-        }
-        // Such a segment stays anyway, and the buddy would be sent again what had moved out of it.
-        let fallbacks = state.parts.values().flat_map(|part| &part.fallback);
-        for extent in fallbacks.flat_map(|fallback| fallback.streams.values().flatten()) {
-            live_bytes.remove(&extent.segment.id);
-        }
-        state.lanes.values().for_each(|segment| _ = live_bytes.remove(&segment.id));
+        let live_bytes = movable_bytes(&state);
         let is_sparse = |(id, bytes): &(SegmentId, u64)| 2 * bytes < state.segments[id].bytes();
         let (sparse, mut rest): (Vec<_>, Vec<_>) = live_bytes.into_iter().partition(is_sparse);
         rest.sort_by_key(|(_, bytes)| *bytes);
@@ -231,8 +268,8 @@ impl Store {
         let segments = Vec::from_iter(segments.map(|segment| Mutex::new(Some(segment))));
         let close =
             |share: &[Mutex<Option<_>>]| share.iter().for_each(|one| drop(one.lock().map(|mut one| one.take())));
+        self.finish_freeing();
         let mut freeing = self.freeing.lock().expect("only the disk thread takes it");
-        drop(freeing.take().map(JoinHandle::join));
         // If no thread can be had, they are dropped here.
         *freeing = Builder::new().spawn(move || drop(in_shares(&segments, MAX_IO_THREADS, close))).ok();
     }

@@ -37,6 +37,10 @@ impl WriteCount {
         Self(names.iter().filter_map(|name| count_in(name)).collect())
     }
 
+    pub fn names(&self) -> impl Iterator<Item = String> {
+        self.0.iter().map(|count| name_of(*count))
+    }
+
     /// Whether the ledger has had more writes than it says.
     pub fn is_beyond(&self, writes: u64) -> bool {
         self.0.iter().any(|count| *count > writes)
@@ -55,7 +59,7 @@ impl WriteCount {
     ///
     /// If the folder's birth differs too, that proves nothing: another mount may tell births in another way.
     pub fn is_put_back(&self, folder: &Folder) -> bool {
-        self.0.iter().map(|count| name_of(*count)).any(|name| {
+        self.names().any(|name| {
             let both = content(folder, &name).zip(births(folder, &name));
             both.is_some_and(|((then, _), now)| then.folder == now.folder && then.file != now.file)
         })
@@ -64,7 +68,13 @@ impl WriteCount {
     /// Call before the first write of a ledger that is to be the machine's own.
     pub fn clear(&mut self, folder: &Folder) -> io::Result<()> {
         self.0.clear();
-        Self::among(&folder.list()?).0.into_iter().try_for_each(|count| folder.remove(&name_of(count)))
+        Self::among(&folder.list()?).names().try_for_each(|name| {
+            // It must not vouch for the backup that shares it, if that is ever moved back here.
+            if folder.open(&name, false).is_ok_and(|file| file.is_linked()) {
+                folder.create(&name)?;
+            }
+            folder.remove(&name)
+        })
     }
 
     /// Call once the ledger's write is durable.
@@ -184,23 +194,25 @@ mod tests {
         assert_eq!(is_copy, Some(false), "chmod");
     }
 
-    /// The job writes on after the backup, so the backup's count lags behind the ledger that they share.
     #[test]
-    #[should_panic = "passes for a copy"]
-    fn known_issue_a_backup_of_a_running_job_by_hard_links_makes_it_a_copy() {
-        let are_copies = [None, Some(Mutation::HideBirths)].map(|mutation| {
+    fn a_backup_of_a_running_job_by_hard_links_makes_only_itself_a_copy() {
+        for (mutation, is_idle) in [(None, false), (Some(Mutation::HideBirths), false), (None, true)] {
             ACTIVE.set(mutation);
             let dir = tempfile::tempdir().unwrap();
             let (folder, mut ledger) = (Folder::new(Arc::new(RealDisk), dir.path(), 0, [1; 32]), Ledger::default());
-            std::fs::create_dir(&folder.path).unwrap();
+            let shell = |line: &str| {
+                let line = format!("sleep 0.02; {line}; sleep 0.02");
+                assert!(Command::new("sh").args(["-ec", &line]).current_dir(dir.path()).status().unwrap().success());
+            };
+            let is_copy = || Ledger::read(&folder, &mut Vec::new()).unwrap().unwrap().is_copy();
+            shell("mkdir machine-0");
             ledger.write(&folder).unwrap();
-            let back_up = ["-ec", "sleep 0.02; cp -al machine-0 backup; sleep 0.02"];
-            assert!(Command::new("sh").args(back_up).current_dir(dir.path()).status().unwrap().success());
-            ledger.write(&folder).unwrap();
-            Ledger::read(&folder, &mut Vec::new()).unwrap().unwrap().is_copy()
-        });
-        ACTIVE.set(None);
-        assert_eq!(are_copies, [false; 2], "the job's folder passes for a copy");
+            shell("cp -al machine-0 backup; cp backup/ledger then");
+            if is_idle { ledger.put_back(&folder) } else { ledger.write(&folder) }.unwrap();
+            assert!(!is_copy(), "the job's folder passes for a copy");
+            shell("cmp backup/ledger then; rm machine-0/*; mv backup/* machine-0");
+            assert!(is_copy());
+        }
     }
 
     #[test]

@@ -1,5 +1,4 @@
-"""A stop cuts a build whatever the disk. On the disk that `plan` asks for, two such stops fill it. With eight machines,
-one can leave a folder beside which every launch is refused for too little disk.
+"""A stop cuts a build whatever the disk. On the least disk that `plan` accepts, two such stops fill it.
 
 The control sends no signal.
 """
@@ -12,7 +11,7 @@ import harness
 def shows(case, name, options, sign):
     case.write("job.json", case.example(name))
     job = ["job.json", *options, "--memory", "400MiB", "--count", f"count-{name}"]
-    size = case.plan(*job)["disk_bytes"] + (64 << 10)
+    size = case.plan(*job)["least_disk_bytes"] + (64 << 10)
     began = time.monotonic()
     case.run("solve", *job, "--dir", f"whole-{name}")
     seconds = time.monotonic() - began

@@ -51,8 +51,7 @@ pub struct Attempt {
 
 /// This machine's part of what was last seen to be free.
 fn share_of_disk(Fixtures { site, free_bytes, .. }: &Fixtures) -> u64 {
-    let sharers = if site.launch.shared_storage || site.shares_launcher() { site.hosts.len() } else { 1 };
-    free_bytes.load(Relaxed) / sharers as u64
+    free_bytes.load(Relaxed) / super::disk_thread::disk_sharers(site)
 }
 
 fn would_move_ranks_from_their_inputs(site: &Site, layout: &Layout) -> bool {

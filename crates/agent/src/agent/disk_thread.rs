@@ -85,6 +85,16 @@ fn not_shared_warning(site: &Site) -> Option<String> {
     ))
 }
 
+fn free_bytes_at(folder: &Folder) -> u64 {
+    let disk = folder.counted(|| rustix::fs::statvfs(&folder.path));
+    disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
+/// How many of the job's machines write to this one's disk.
+pub fn disk_sharers(site: &Site) -> u64 {
+    if site.launch.shared_storage || site.shares_launcher() { site.hosts.len() as u64 } else { 1 }
+}
+
 impl DiskThread {
     /// Locks and reads this machine's folder. The caller's thread must be the agent's loop.
     pub fn start(fixtures: &Fixtures, life: u64) -> io::Result<(Self, Standing)> {
@@ -133,6 +143,7 @@ impl DiskThread {
             newer_folders: NewerFolders::beside(site)?,
             free_bytes: site.dir.is_some().then(|| fixtures.free_bytes.clone()),
             folder_bytes: Arc::default(),
+            disk_sharers: disk_sharers(site),
             next_look: Instant::now(),
             seat,
             patience: disk_patience(site.launch.timeout),
@@ -195,6 +206,7 @@ struct Worker {
     /// `None` if nothing is stored.
     free_bytes: Option<Arc<AtomicU64>>,
     folder_bytes: Arc<AtomicU64>,
+    disk_sharers: u64,
     next_look: Instant,
     /// For how long deleted files wait for room.
     patience: Duration,
@@ -279,7 +291,7 @@ impl Worker {
         }
     }
 
-    fn execute(&mut self, epoch: Epoch, job: Job, check: Option<&Check>) -> io::Result<()> {
+    fn execute(&mut self, epoch: Epoch, mut job: Job, check: Option<&Check>) -> io::Result<()> {
         if self.pass_on(self.newer_folders.as_ref().and_then(|folders| folders.refuse(&job))) {
             return Ok(());
         }
@@ -321,7 +333,13 @@ impl Worker {
             self.look_at_space();
             self.folder_bytes.store(self.folder.counted(|| crate::folder::bytes_in(&self.folder.path)), Relaxed);
         }
+        if let (Job::Survey { absent, looks_back: true, .. }, Some(folders)) = (&mut job, &self.newer_folders) {
+            absent.extend(self.folder.counted(|| folders.set_aside()));
+        }
         let done = self.runner.execute(epoch, job)?;
+        if matches!(done, Done::Settled(_)) {
+            self.runner.make_room(|| free_bytes_at(&self.folder) / self.disk_sharers)?;
+        }
         // A vote covers every cut that has arrived by now, so the inputs are looked at last.
         if matches!(done, Done::Synced(_))
             && let Some(Err(error)) = check.map(Check::check_inputs)
@@ -348,8 +366,7 @@ impl Worker {
 
     fn look_at_space(&mut self) {
         if let Some(free_bytes) = self.free_bytes.as_ref().filter(|_| Instant::now() >= self.next_look) {
-            let disk = self.folder.counted(|| rustix::fs::statvfs(&self.folder.path));
-            free_bytes.store(disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize)), Relaxed);
+            free_bytes.store(free_bytes_at(&self.folder), Relaxed);
             self.next_look = Instant::now() + FREE_SPACE_INTERVAL;
         }
     }

@@ -9,7 +9,7 @@ use hashferry_protocol::{Ending, Node};
 use hashferry_store::{Folder, Standing};
 
 use crate::bounds::STATUS_INTERVAL;
-use crate::folder::{STATUS, StatusFile};
+use crate::folder::{STATUS, StatusFile, ledger_of};
 use crate::site::Site;
 use crate::{ErrorKind, State, Status};
 
@@ -43,6 +43,9 @@ fn obey(folder: &Folder, orders: &Receiver<Order>) {
         let _ = match (orders.try_iter().last().unwrap_or(order), &found) {
             (Order::Write(mut content, has_committed), _) => {
                 content.status.is_count |= !has_committed && old.as_ref().is_some_and(|old| old.status.is_count);
+                if content.status.state == State::Finished {
+                    content.last_promised = ledger_of(folder).map(|ledger| ledger.promised.counter);
+                }
                 has_written = true;
                 folder.jot(STATUS, (serde_json::to_string(&content).expect("a status serialises") + "\n").as_bytes())
             }
@@ -66,7 +69,13 @@ impl StatusWriter {
         let status = Status::stopped(site.launch.processes, site.hosts.len() as u16);
         Ok(Self {
             writer: site.dir.is_some().then(writer).transpose()?,
-            content: StatusFile { message: None, status, identity: site.launch.identity, promised: standing.promised },
+            content: StatusFile {
+                message: None,
+                status,
+                identity: site.launch.identity,
+                promised: standing.promised,
+                last_promised: None,
+            },
             machine: site.machine,
             is_alone: !site.shares_launcher() && !site.launch.shared_storage,
             shares_launcher: site.shares_launcher(),

@@ -52,6 +52,22 @@ pub fn may_be_in(folder: &Path) -> bool {
     claims_in(&[folder.into()], false).map_or(true, |claims| !claims.is_empty())
 }
 
+/// Whether there are claims, and none is touched or removed for as long as a living one would be.
+pub fn are_all_frozen(folders: &[PathBuf]) -> bool {
+    let look = || {
+        let touched = |claim: Claim| File::open(claim.path).and_then(|file| file.metadata()?.modified()).ok();
+        claims_in(folders, false).unwrap_or_default().into_iter().map(touched).collect::<Vec<_>>()
+    };
+    let (first, began) = (look(), Instant::now());
+    while !first.is_empty() && look() == first {
+        if began.elapsed() >= 3 * LEASE_BEAT {
+            return true;
+        }
+        std::thread::sleep(LEASE_BEAT / 10);
+    }
+    false
+}
+
 pub fn is_any_alive(folders: &[PathBuf], is_local: bool) -> bool {
     let mut claims = claims_in(folders, is_local).unwrap_or_default();
     find_living(&mut claims, Duration::ZERO, 3 * LEASE_BEAT).is_some()

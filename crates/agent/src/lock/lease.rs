@@ -137,7 +137,8 @@ impl Tenure {
             match is_gone(&error) {
                 true if !has_lock() => break,
                 _ if began.elapsed() < LEASE_BEAT => std::thread::sleep(LEASE_BEAT / 20),
-                true if self.is_over.load(SeqCst) || *claim != self.claims[0] || !self.may_have_successor() => break,
+                true if self.is_over.load(SeqCst) || *claim != self.claims[0] => break,
+                true if !self.may_have_successor() => self.is_over.store(true, SeqCst),
                 true => exit_to_resume(&format!("another launch took {} while this one was held up", folder.display())),
                 false => return Err(error),
             }

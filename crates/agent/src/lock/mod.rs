@@ -16,6 +16,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
 
+pub use claim::are_all_frozen;
 use fence::FencedDisk;
 use file::LOCK;
 pub use file::{LockedFile, is_in_use};

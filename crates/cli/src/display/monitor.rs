@@ -81,6 +81,7 @@ impl Monitor {
                 self.line(format!("restart {restarts}: {culprit}"));
             }
             Event::LocalNotice(notice) => self.line(notice.clone()),
+            Event::Resuming => self.has_committed = true,
             _ if self.place_in_log > 0 => {}
             Event::Started { round } => {
                 // The ranks have yet to say where they are.

@@ -47,6 +47,8 @@ pub struct Fit {
     pub agent_files: u64,
     /// What the state folder may grow to, on the fullest host's disk or on the shared one.
     pub disk_bytes: u64,
+    /// On less, the job is refused.
+    pub least_disk_bytes: u64,
     /// How many machines the job can do without, if its size is known.
     pub losses_survived: Option<u32>,
     /// A paragraph for each thing of which there is too little.
@@ -77,7 +79,8 @@ impl Fit {
             certainty,
             budget_bytes,
             smallest_processes: smallest_within(&|_| budget_bytes),
-            disk_bytes: setting.disk_bytes(&prediction),
+            disk_bytes: setting.ample_disk_bytes(sizer, count),
+            least_disk_bytes: setting.disk_bytes(&prediction),
             agent_files: hashferry_agent::open_files_needed(setting.processes.div_ceil(setting.workers)),
             losses_survived: (certainty != Certainty::LowerBound)
                 .then(|| setting.losses_survived(prediction.peak_bytes())),
@@ -100,7 +103,7 @@ impl Fit {
             fit.shortages = Self::new(sizer, None, setting).shortages;
             return fit;
         }
-        fit.shortages.extend(setting.disk_shortage(&fit.prediction));
+        fit.shortages.extend(setting.disk_shortage(&fit.prediction, fit.disk_bytes));
         fit.shortages.extend(file_shortage(fit.agent_files));
         fit
     }

@@ -87,7 +87,11 @@ pub fn extrapolate(whole: &Job, setting: &Setting, options: &Options) -> Result<
     let sizer = Sizer::new(whole);
     let guesses = counts.map(|(size, count)| {
         let need = setting.need(&sizer, Some(&count), setting.processes).with_libraries();
-        Guess { terms: has_build.then_some(size as u64), disk_bytes: setting.disk_bytes(&need), need }
+        Guess {
+            terms: has_build.then_some(size as u64),
+            disk_bytes: setting.ample_disk_bytes(&sizer, Some(&count)),
+            need,
+        }
     });
     Ok(Extrapolation { guesses, budget_bytes: setting.budget_bytes(), counted_cut_off: last.sample.cut_off })
 }

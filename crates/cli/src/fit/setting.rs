@@ -191,7 +191,14 @@ impl Setting {
         self.mappable_bytes.is_some_and(|most| bytes > most)
     }
 
-    /// What the state folder may grow to, on the fullest host's disk or on the shared one.
+    /// What the state folder may grow to through any stops and restarts, on the fullest host's disk or on the shared one.
+    pub(super) fn ample_disk_bytes(&self, sizer: &Sizer, count: Option<&Count>) -> u64 {
+        let need = self.need(sizer, count.map(|count| count.with_stops()).as_ref(), self.processes);
+        let garbage_bytes = need.disk_bytes / limits::COMMIT_PER_GARBAGE;
+        self.disk_bytes(&Prediction { disk_bytes: need.disk_bytes.saturating_add(garbage_bytes), ..need })
+    }
+
+    /// The least that a job is started on.
     pub(super) fn disk_bytes(&self, need: &Prediction) -> u64 {
         let folders = if self.copies == 0 { 0 } else { u64::from(self.machines / self.disks) };
         let least_bytes =
@@ -215,9 +222,10 @@ impl Setting {
         (u128::from(all_bytes) * u128::from(ranks) / u128::from(self.processes)) as u64
     }
 
-    pub(super) fn disk_shortage(&self, need: &Prediction) -> Option<String> {
+    pub(super) fn disk_shortage(&self, need: &Prediction, ample_bytes: u64) -> Option<String> {
         let (folder, free_bytes) = self.disk.as_ref().filter(|(_, free_bytes)| self.disk_bytes(need) > *free_bytes)?;
-        let (need, folder, free) = (ByteSize(self.disk_bytes(need)), folder.display(), ByteSize(*free_bytes));
+        let (need, folder, free) =
+            (format!("{} MiB", ample_bytes.div_ceil(1 << 20)), folder.display(), ByteSize(*free_bytes));
         let what = if self.copies > 0 { "commits" } else { "the stages" };
         Some(format!("too little disk: {what} need {need} in {folder}, which has {free} free; choose another --dir"))
     }

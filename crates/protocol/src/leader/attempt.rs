@@ -229,7 +229,11 @@ impl Attempt {
             _ => self.advance(membership, &works, directive, now),
         };
         // A stop waits only to commit a local save, so it must never drop one.
-        if wants_stop && matches!(next, Ok(Phase::Adopt(_))) && self.provisional.is_none() {
+        let newest_save = |old: Option<Commit>| survey::named_beside(&self.config, old?, &works).max();
+        if wants_stop
+            && let Ok(Phase::Adopt(adoption)) = &next
+            && (self.provisional.is_none() || self.provisional < newest_save(adoption.record.commit))
+        {
             directive.notices.clear();
             return Turn::Stop;
         }
@@ -478,6 +482,7 @@ impl Attempt {
             round = 0;
         }
         (directive.progress.round, directive.commits.resumed_round) = (round, round);
+        directive.commits.is_resumed = continued.is_some();
         directive.progress.committed_round = fallback.map_or(round, |commit| commit.round);
     }
 

@@ -252,3 +252,21 @@ fn a_machine_that_returns_gets_its_ranks_only_once_the_others_local_save_is_comm
         assert!(world.run_until(20 * TIMEOUT, is_home).unwrap() && world.next_start() > saved, "seed {seed}");
     }
 }
+
+#[test]
+fn a_stop_does_not_go_back_to_an_older_local_save() {
+    for seed in 0..20 {
+        let (mut world, ..) = saved(seed, TIMEOUT);
+        let older = world.back_up(2);
+        world.kill_rank(1);
+        world.next_start();
+        world.save_more(1);
+        world.black_out();
+        world.put_back(2, &older, super::disk::Restore::Snapshot);
+        let seen = world.events.len();
+        world.boot_all();
+        world.agents[0].as_mut().unwrap().node.stop();
+        world.wait(20 * TIMEOUT).unwrap();
+        assert!(!world.events[seen..].iter().any(|(.., event)| matches!(event, Event::Started { .. })), "seed {seed}");
+    }
+}

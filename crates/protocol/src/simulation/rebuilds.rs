@@ -170,9 +170,9 @@ fn a_loss_that_no_new_build_can_mend_is_named_once_all_are_there() {
 }
 
 /// A job that has begun to build again, and has stopped before any commit.
-fn stopped_in_a_rebuild() -> World {
-    let mut world = running(6, of_kind(Rebuild::WithRecap));
-    [1, 4].into_iter().for_each(|machine| world.destroy(machine));
+fn stopped_in_a_rebuild(machines: u16) -> World {
+    let mut world = running(machines, of_kind(Rebuild::WithRecap));
+    [1, 1 + machines / 2].into_iter().for_each(|machine| world.destroy(machine));
     assert!(world.run_until(5 * TIMEOUT, |world| world.reported_safe_point() == 0).unwrap());
     world.black_out();
     world.launcher_has_recap = false;
@@ -181,16 +181,16 @@ fn stopped_in_a_rebuild() -> World {
 
 #[test]
 fn the_steps_outlive_their_launcher_and_its_disk_and_are_never_lost_unseen() {
-    let mut world = stopped_in_a_rebuild();
+    let mut world = stopped_in_a_rebuild(6);
     world.destroy(0);
     world.succeed(None);
 
-    let mut world = stopped_in_a_rebuild();
+    let mut world = stopped_in_a_rebuild(6);
     world.config.rebuild = Rebuild::IfQuick;
     world.boot_all();
     world.fail(ErrorKind::Usage, &["--points"]);
 
-    let mut world = stopped_in_a_rebuild();
+    let mut world = stopped_in_a_rebuild(6);
     for machine in [0, 2, 3, 5] {
         world.files.lock().unwrap().ruin(&folder_of(machine).join("recap").to_string_lossy());
     }
@@ -202,7 +202,7 @@ fn the_steps_outlive_their_launcher_and_its_disk_and_are_never_lost_unseen() {
 fn nor_do_they_go_for_a_failed_read_or_another_p_or_a_launch_that_cannot_grow() {
     let recaps = [0, 2, 3, 5].map(|machine| folder_of(machine).join("recap").to_string_lossy().into_owned());
     for (rebuild, accept_loss) in [(Rebuild::IfQuick, false), (Rebuild::WithRecap, true)] {
-        let mut world = stopped_in_a_rebuild();
+        let mut world = stopped_in_a_rebuild(6);
         (world.config.rebuild, world.config.accept_loss) = (rebuild, accept_loss);
         recaps.iter().for_each(|recap| world.files.lock().unwrap().fail_reads(recap, u32::MAX));
         world.boot_all();
@@ -211,7 +211,7 @@ fn nor_do_they_go_for_a_failed_read_or_another_p_or_a_launch_that_cannot_grow() 
         world.config.rebuild = Rebuild::WithRecap;
         world.succeed(None);
     }
-    let mut world = stopped_in_a_rebuild();
+    let mut world = stopped_in_a_rebuild(6);
     world.config.processes += 1;
     world.boot_all();
     world.fail(ErrorKind::Usage, &["--resize"]);
@@ -223,14 +223,20 @@ fn nor_do_they_go_for_a_failed_read_or_another_p_or_a_launch_that_cannot_grow() 
 
 #[test]
 fn one_machine_that_is_given_the_others_folders_finds_the_steps_there() {
-    let mut world = stopped_in_a_rebuild();
-    world.files.lock().unwrap().purge(&folder_of(0).join("recap").to_string_lossy());
-    world.set_machines(1);
-    (world.config.shared_storage, world.config.rebuild) = (true, Rebuild::IfQuick);
-    world.boot_all();
-    world.fail(ErrorKind::Usage, &["--points"]);
-    world.config.rebuild = Rebuild::WithRecap;
-    world.succeed(None);
+    for is_own_folder_gone in [false, true] {
+        // A shorter list needs most of the folders.
+        let mut world = stopped_in_a_rebuild(8);
+        match is_own_folder_gone {
+            true => world.destroy(0),
+            false => world.files.lock().unwrap().purge(&folder_of(0).join("recap").to_string_lossy()),
+        }
+        world.set_machines(1);
+        (world.config.shared_storage, world.config.rebuild) = (true, Rebuild::IfQuick);
+        world.boot_all();
+        world.fail(ErrorKind::Usage, &["--points"]);
+        world.config.rebuild = Rebuild::WithRecap;
+        world.succeed(None);
+    }
 }
 
 #[test]
@@ -240,7 +246,7 @@ fn folders_that_build_again_neither_give_way_to_another_run_nor_replace_it() {
     other.commit_more(2);
     other.black_out();
     for strangers in [&[1][..], &[1, 2, 3, 4, 5]] {
-        let mut world = stopped_in_a_rebuild();
+        let mut world = stopped_in_a_rebuild(6);
         strangers.iter().for_each(|machine| world.put_in(*machine, &other.back_up(*machine)));
         let contents = world.back_up(0);
         world.boot_all();

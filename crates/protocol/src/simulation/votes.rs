@@ -1111,7 +1111,21 @@ fn machines_that_are_left_off_the_list_count_as_away() {
     assert!(world.succeed(None).resumed_from_round >= 8 && world.was_told("which is not here"));
 }
 
-/// Each half's folders equal those of a job that has lost the other half for good.
+/// So no rule can stop the second half, and yet let a job survive that loss.
+#[test]
+fn a_half_that_was_left_behind_equals_one_whose_other_half_is_lost() {
+    let [mut left_behind, mut bereft] = [(); 2].map(|()| stopped(2, few_restarts));
+    let second = left_behind.take_out(1);
+    left_behind.boot_all();
+    left_behind.commit_more(2);
+    left_behind.black_out();
+    left_behind.take_out(0);
+    left_behind.put_in(1, &second);
+    bereft.destroy(0);
+    assert!((0..2).all(|machine| left_behind.back_up(machine) == bereft.back_up(machine)));
+    bereft.succeed(None);
+}
+
 #[test]
 #[should_panic = "reported"]
 fn known_issue_only_one_half_goes_on_beside_empty_hosts() {

@@ -19,7 +19,7 @@ fn grow(run: &mut Running, steps: u64) {
 }
 
 /// A job that has answered one step, and waits for the next.
-fn serve(scratch: &Scratch, options: &str) -> Running {
+pub(super) fn serve(scratch: &Scratch, options: &str) -> Running {
     let (observable, gates) = (json!([{"pauli": "Z0", "coefficient": 1}]), json!([{"pauli": "X0", "angle": 0.2}]));
     let job = json!({"kind": "pauli", "qubits": 2, "gradient": false, "preparation": [], "observable": observable, "gates": gates});
     scratch.write("job.json", job.to_string());
@@ -143,7 +143,7 @@ fn ranks_save_again_what_an_only_copy_has_lost() {
         run.wait_for("another", |_| fs::read_to_string(scratch.path("committed")).ok().filter(|step| **step > *"0"));
         run.crash();
         scratch.write("end", "");
-        scratch.run(&command).expect(0, &[]);
+        scratch.run(&command).expect(0, &["resumed from round 0"]);
     }
 }
 

@@ -55,7 +55,7 @@ fn a_first_build_asks_for_the_disk_that_it_uses_and_finishes_on_that() {
     let scratch = scratch();
     let Some(mounts) = Namespace::new(&scratch) else { return };
     scratch.write("job.json", scratch.run("example ising-1m").stdout);
-    let asked_bytes = scratch.json("plan job.json -n 2 --count count")["disk_bytes"].as_u64().unwrap();
+    let asked_bytes = scratch.json("plan job.json -n 2 --count count")["least_disk_bytes"].as_u64().unwrap();
     mounts.run(&format!("mkdir state && mount -t tmpfs -o size={} small state", asked_bytes + (64 << 10)));
     let whole = rehearse(&scratch, "-n 2", "whole", 0).unwrap();
     // It asks for no more than two commits from within an evaluation.
@@ -114,7 +114,7 @@ fn a_job_asks_for_the_disk_of_every_cut_that_it_cannot_leave_out() {
     scratch.write("job.json", job.to_string());
     scratch.vary("job.json", "checked.json", json!({"check": true}));
     scratch.vary("job.json", "afresh.json", json!({"gradient": false}));
-    let asked_bytes = |job: &str| scratch.json(&format!("plan {job} -n 2"))["disk_bytes"].as_u64().unwrap();
+    let asked_bytes = |job: &str| scratch.json(&format!("plan {job} -n 2"))["least_disk_bytes"].as_u64().unwrap();
     let (plan_bytes, terms_bytes) = (asked_bytes("job.json --count count"), asked_bytes("afresh.json"));
     assert!(2 * plan_bytes < terms_bytes && terms_bytes <= asked_bytes("checked.json"), "{plan_bytes}, {terms_bytes}");
     // It is the build that needs the room, and not the 4 MiB that any folder is given at this pace.

@@ -32,6 +32,7 @@ mod small_disks;
 mod solvers;
 mod spreads;
 mod stalls;
+mod status;
 mod stuck_stops;
 mod transfers;
 mod votes;

@@ -10,6 +10,8 @@ use crate::support::{BINARY, Running, Scratch};
 pub struct Namespace<'a> {
     scratch: &'a Scratch,
     holder: Child,
+    /// The options by which `nsenter` gets in.
+    entrance: &'static str,
 }
 
 /// `ip` and `nft` are not on an ordinary user's path.
@@ -18,22 +20,33 @@ const PATH: &str = "PATH=$PATH:/usr/sbin:/sbin";
 impl<'a> Namespace<'a> {
     /// Returns `None`, and says so, where namespaces cannot be had.
     pub fn new(scratch: &'a Scratch) -> Option<Self> {
-        let script = format!("{PATH}; ip link set lo up && nft add table ip cuts && echo ready && exec cat");
-        let mut command = scratch.program("sh");
-        command.args(["-c", "exec unshare --map-root-user --net --mount sh -c \"$0\" 2>&1", &script]);
-        let mut holder = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-        let mut reply = String::new();
-        BufReader::new(holder.stdout.take().unwrap()).read_line(&mut reply).unwrap();
-        let namespace = Self { scratch, holder };
+        let options = ["--map-root-user --net --mount", "--user --preserve-credentials --net --mount"];
+        let (namespace, reply) = Self::hold(scratch, options, "ip link set lo up && nft add table ip cuts");
         if reply != "ready\n" {
             hashferry_testing::skip(&format!("what needs user namespaces, ip and nft ({})", reply.trim()));
         }
         (reply == "ready\n").then_some(namespace)
     }
 
+    /// Only a mount table, which a line of shell sets up. `None` if that takes rights which the test lacks.
+    pub fn as_root(scratch: &'a Scratch, set_up: &str) -> Option<Self> {
+        let (namespace, reply) = Self::hold(scratch, ["--mount"; 2], set_up);
+        (reply == "ready\n").then_some(namespace)
+    }
+
+    fn hold(scratch: &'a Scratch, [options, entrance]: [&'static str; 2], set_up: &str) -> (Self, String) {
+        let script = format!("{PATH}; {set_up} && echo ready && exec cat");
+        let mut command = scratch.program("sh");
+        command.args(["-c", &format!("exec unshare {options} sh -c \"$0\" 2>&1"), &script]);
+        let mut holder = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let mut reply = String::new();
+        BufReader::new(holder.stdout.take().unwrap()).read_line(&mut reply).unwrap();
+        (Self { scratch, holder, entrance }, reply)
+    }
+
     fn shell(&self, script: &str) -> Command {
         let mut command = self.scratch.program("nsenter");
-        command.args(["--user", "--preserve-credentials", "--net", "--mount", "--wd", "--target"]);
+        command.args(self.entrance.split(' ')).args(["--wd", "--target"]);
         command.arg(self.holder.id().to_string()).args(["sh", "-c", &format!("{PATH}; {script}"), "sh"]);
         command
     }

@@ -58,3 +58,29 @@ fn a_disk_that_hangs_is_named_and_does_not_hold_up_a_stop() {
     let log = run.stderr();
     assert!(log.split_once("stopped on a signal").unwrap().1.contains("disk has not answered"), "{log}");
 }
+
+/// Its only cuts are ordered, and take a third longer than a stop waits for a sign of life.
+fn cut_slowly(world: &mut hashferry::World) -> hashferry::Result<()> {
+    let (block, pause) = (vec![1; hashferry_control::BLOCK_BYTES], std::time::Duration::from_millis(300));
+    while !world.is_resumed() {
+        std::fs::write("running", "")?;
+        world.safe_point(|save| {
+            save.streamed("slow", 40 * block.len(), |write| {
+                (0..40).try_for_each(|_| write(&block).map(|()| std::thread::sleep(pause)))
+            });
+        })?;
+        std::thread::sleep(pause);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_cut_whose_bytes_are_still_being_stored_is_waited_for() {
+    let program =
+        super::solvers::solver("stuck_stops::a_cut_whose_bytes_are_still_being_stored_is_waited_for", cut_slowly);
+    let scratch = scratch();
+    let mut run = scratch.start(&format!("run -n 1 --timeout 2s --commit-interval 1h --dir state {program}"));
+    run.wait_for("the solver", |_| scratch.path("running").exists().then_some(()));
+    assert_stops(run, "to resume");
+    assert!(scratch.json("status --dir state")["saved"].as_u64() > Some(0));
+}

@@ -4,6 +4,7 @@ mod accepted;
 mod agents;
 mod falling;
 mod jobs;
+mod just_enough;
 mod lines;
 mod machine;
 mod parameters;

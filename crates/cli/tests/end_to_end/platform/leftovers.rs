@@ -7,13 +7,13 @@ use crate::support::{Finished, Port, Running, Scratch};
 
 const RUN: &str = "run -n 5 --commit-every 5";
 
-struct Job {
+pub struct Job {
     scratch: Scratch,
     port: Port,
 }
 
 impl Job {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self { scratch: Scratch::new(), port: Port::claim() }
     }
 
@@ -22,20 +22,21 @@ impl Job {
         Running::start(&mut self.scratch.command_after("export HASHFERRY_SECRET='a secret of the tests'", &command))
     }
 
-    fn start_hosts(&self, order: &[u8], dir: impl Fn(u8) -> String) -> Vec<Running> {
-        let list = order.iter().map(|host| format!("127.0.2.{host}")).collect::<Vec<_>>().join(",");
-        let start = |(machine, host): (usize, &u8)| {
-            self.start(&format!("--hosts {list} --port {} --machine {machine} --dir {}", self.port, dir(*host)))
-        };
-        order.iter().enumerate().rev().map(start).collect()
+    pub fn start_hosts(&self, order: &[u8], dir: impl Fn(u8) -> String) -> Vec<Running> {
+        (0..order.len()).rev().map(|machine| self.start_host(order, machine, &dir(order[machine]))).collect()
     }
 
-    fn shell(&self, line: &str) {
+    pub fn start_host(&self, order: &[u8], machine: usize, dir: &str) -> Running {
+        let list = order.iter().map(|host| format!("127.0.2.{host}")).collect::<Vec<_>>().join(",");
+        self.start(&format!("--hosts {list} --port {} --machine {machine} --dir {dir}", self.port))
+    }
+
+    pub fn shell(&self, line: &str) {
         assert!(self.scratch.program("sh").args(["-c", line]).status().unwrap().success());
     }
 }
 
-fn own_disk(host: u8) -> String {
+pub fn own_disk(host: u8) -> String {
     format!("disk-{host}")
 }
 
@@ -45,7 +46,7 @@ fn rounds_after(words: &str, log: &str) -> Vec<u64> {
 }
 
 /// Kills the launchers after a commit, and returns the round that they resumed from and one that was reported.
-fn commit(mut runs: Vec<Running>) -> (u64, u64) {
+pub fn commit(mut runs: Vec<Running>) -> (u64, u64) {
     // The ledgers have noted the first by the time of the second.
     runs[0].wait_for("commits", |run| (rounds_after("committed round ", &run.stderr()).len() > 1).then_some(()));
     let log = runs[0].stderr();
@@ -124,4 +125,14 @@ fn hosts_that_have_exchanged_their_names_keep_their_folders() {
     let (_, reported) = commit(job.start_hosts(&[1, 2, 3], own_disk));
     job.shell("mv disk-1 aside; mv disk-2 disk-1; mv aside disk-2");
     assert!(commit(job.start_hosts(&[1, 2, 3], own_disk)).0 >= reported);
+}
+
+#[test]
+fn a_job_goes_back_to_a_backup_that_later_leftovers_have_displaced() {
+    let job = Job::new();
+    let (_, backed_up) = commit(job.start_hosts(&[1, 2, 3, 4, 5], own_disk));
+    job.shell("rm disk-*/*/held-by*; for k in 1 2 3 4 5; do cp -a disk-$k backup-$k; done");
+    (0..2).for_each(|_| _ = commit(job.start_hosts(&[1, 4, 3, 2, 5], own_disk)));
+    job.shell("for k in 1 2 3 4 5; do cp -r backup-$k/. disk-$k; done");
+    assert!(commit(job.start_hosts(&[1, 2, 3, 4, 5], |host| own_disk(host) + " --accept-loss")).0 >= backed_up);
 }

@@ -1,5 +1,6 @@
 //! Clusters as they are: old kernels, batch systems' limits, and file systems that lack calls.
 
+mod clones;
 mod floor;
 mod folders;
 mod leftovers;

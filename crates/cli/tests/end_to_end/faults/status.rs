@@ -1,0 +1,53 @@
+//! What `status` says of a job that has ended amid faults.
+
+use rustix::process::Signal;
+
+use super::machines::Cluster;
+use super::namespace::Namespace;
+use super::{TIMEOUT, signal_all};
+use crate::support::Scratch;
+
+const SERVE: &str = "solve three-qubits.json --points - --dir state/job";
+
+#[test]
+fn a_full_disk_shows_how_the_job_ended() {
+    let scratch = Scratch::new();
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    mounts.run("mkdir state && mount -t tmpfs -o size=8m small state");
+    let mut run = mounts.start(&format!("{SERVE} -n 1"));
+    run.next_json();
+    run.wait_for("a status", |_| mounts.path("state/job/machine-0/status.json").exists().then_some(()));
+    mounts.run("cat /dev/zero > state/filler || true");
+    run.finish().expect(0, &[]);
+    assert_eq!(mounts.start("status --dir state/job --json").finish().json()["state"], "finished");
+}
+
+#[test]
+fn a_frozen_host_does_not_keep_a_finished_job_running() {
+    let mut cluster = Cluster::start_in(Some("shared"), 3, &format!("{TIMEOUT} --shared-storage"));
+    let frozen = cluster.runs[1].take().unwrap();
+    signal_all(&frozen.processes(), Signal::STOP);
+    cluster.assert_unharmed();
+    assert_eq!(cluster.scratch.json("status --dir shared")["state"], "finished");
+}
+
+#[test]
+fn a_host_that_was_left_out_knows_that_the_job_has_finished() {
+    let mut cluster = Cluster::start(3, "");
+    let first = cluster.runs[0].as_mut().unwrap();
+    first.wait_for("the others to go on", |run| {
+        run.processes().into_iter().filter(|process| process.rank.is_some()).for_each(|rank| rank.signal(Signal::KILL));
+        run.stderr().contains("its ranks keep dying").then_some(())
+    });
+    cluster.assert_unharmed();
+    assert_eq!(cluster.scratch.json("status --dir disk-0")["state"], "finished");
+}
+
+#[test]
+fn a_resize_that_has_ended_without_a_commit_has_not_happened() {
+    let scratch = Scratch::new();
+    super::cleaners::serve(&scratch, "").finish().expect(0, &[]);
+    scratch.run("solve job.json -n 2 --resize --points - --dir state").expect(0, &[]);
+    let processes = &scratch.json("status --dir state")["processes"];
+    scratch.run(&format!("solve job.json -n {processes} --points - --dir state")).expect(0, &[]);
+}
