@@ -11,11 +11,18 @@ use crate::Event;
 #[derive(Serialize, Deserialize)]
 pub enum ToLauncher {
     Event(Event),
-    /// Rank 0 is here, and waits for a request.
-    WantsRequest,
+    /// Rank 0 is here, and waits for a request. Attempts go by their counters, and `origin` made the state that this one resumed.
+    WantsRequest {
+        attempt: u64,
+        origin: u64,
+    },
     Answer(u64, Vec<u8>),
     /// The job may build again. It says so at each beat, until it has the recap.
-    WantsRecap,
+    WantsRecap {
+        origin: u64,
+    },
+    /// So many of the failures are behind the job.
+    Forgiven(u32),
     /// It has been asked to stop, and takes part in the last commit. It says so at each beat.
     Stopping,
     /// The last that it says.

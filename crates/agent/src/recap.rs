@@ -21,13 +21,25 @@ struct State {
     requests: Recap,
     /// They cover every answer so far.
     is_complete: bool,
+    /// The counter of the last attempt that has asked this launcher for requests.
+    last_attempt: Option<u64>,
+    /// The job has gone on from a commit of an attempt that has not, so another launcher may have added steps.
+    may_be_behind: bool,
     on_reply: Option<Arc<dyn Fn() + Send + Sync>>,
 }
 
+impl State {
+    fn has_missed(&self, attempt: u64) -> bool {
+        self.last_attempt.is_some_and(|last| last < attempt)
+    }
+}
+
 impl RecapSource {
-    /// Adds requests, if any, and says that the recap now covers every answer so far.
+    /// Adds requests, if any, and says that the recap now covers every answer so far. Requests may be added only
+    /// once the earlier ones are known to be all that the ranks have.
     pub fn complete(&self, more: Vec<Vec<u8>>) {
         let mut state = self.state();
+        state.may_be_behind &= more.is_empty();
         Arc::make_mut(&mut state.requests).extend(more);
         state.is_complete = true;
     }
@@ -46,9 +58,17 @@ impl RecapSource {
         self.state().is_complete = false;
     }
 
-    pub(crate) fn get(&self) -> Option<Recap> {
+    /// An attempt asks for requests. `origin` is the one that made the state which it goes on from.
+    pub(crate) fn note_attempt(&self, attempt: u64, origin: u64) {
+        let mut state = self.state();
+        state.may_be_behind |= state.has_missed(origin);
+        state.last_attempt = state.last_attempt.max(Some(attempt));
+    }
+
+    /// `None` unless it is sure to cover the last commit of this attempt.
+    pub(crate) fn get(&self, origin: u64) -> Option<Recap> {
         let state = self.state();
-        state.is_complete.then(|| state.requests.clone())
+        (state.is_complete && !state.may_be_behind && !state.has_missed(origin)).then(|| state.requests.clone())
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -73,4 +93,18 @@ impl Recapping {
         let request = self.requests.get(self.answered)?;
         Some((u64::MAX - (self.requests.len() - self.answered) as u64, vec![request.clone()]))
     }
+}
+
+#[test]
+fn a_launcher_that_another_has_stood_in_for_gives_no_recap_until_it_has_caught_up() {
+    let source = RecapSource::default();
+    source.note_attempt(3, 2);
+    source.complete(vec![vec![1]]);
+    source.note_attempt(5, 3);
+    assert!(source.get(5).is_some() && source.get(6).is_none());
+    source.note_attempt(7, 6);
+    source.complete(Vec::new());
+    assert!(source.get(7).is_none());
+    source.complete(vec![vec![2]]);
+    assert_eq!(source.get(7), Some(Arc::new(vec![vec![1], vec![2]])));
 }

@@ -47,6 +47,8 @@ pub enum CrewOrder {
         late_copies: Vec<u32>,
         /// The request or the optional work for which the last attempt had too little memory.
         refused: Option<u64>,
+        /// The counter of the attempt that made the state which the ranks go on from.
+        origin: u64,
     },
     /// Every rank is ready, and has its router at this place on its machine.
     Start(Arc<Vec<u16>>),

@@ -366,7 +366,10 @@ impl Attempt {
                         let late_copies = std::mem::take(&mut self.late_copies);
                         let refused =
                             directive.refused_request.as_ref().map(|(id, _)| *id).or(directive.experience.refused);
-                        (Stage::Welcomed, CrewOrder::Welcome { has_committed, late_copies, refused })
+                        (
+                            Stage::Welcomed,
+                            CrewOrder::Welcome { has_committed, late_copies, refused, origin: directive.origin },
+                        )
                     }
                     (Phase::Start(router_places), Stage::Welcomed) => {
                         (Stage::Started, CrewOrder::Start(router_places.clone()))

@@ -134,6 +134,8 @@ pub struct Directive {
     pub waiting: Option<Culprit>,
     /// Some ranks of the last commit are on no machine that is here, and the job may build again.
     pub lacks_ranks: bool,
+    /// The counter of the attempt that made the commit which the latest one has chosen, or else began to build again.
+    pub origin: u64,
     /// The machine that is to report its whole line of history.
     pub line_teller: Option<u16>,
     /// What building again would take. Each record is stored with it.
@@ -273,6 +275,8 @@ pub struct Report {
     pub fatal: Option<Error>,
     /// Its disk has failed or is full, so the job must do without it or stop.
     pub disk_failure: Option<Error>,
+    /// That disk works again, and its agent waits for a moment between two attempts to start afresh.
+    pub wants_fresh_start: bool,
     /// Machines that it needs and cannot hear directly, with how long that has lasted.
     pub unreachable: Vec<(u16, Duration)>,
     /// Machines whose last word to it was a refusal.

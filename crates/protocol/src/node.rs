@@ -45,6 +45,8 @@ pub struct Node {
     awaited_leader: Option<Culprit>,
     /// When it last missed the leader, and half of its other neighbours too.
     last_isolated: Duration,
+    /// Since when no attempt has been under way, once it wants to start afresh.
+    gathering_since: Option<Duration>,
     last_step: Duration,
     next_beat: Duration,
     actions: Vec<Action>,
@@ -72,6 +74,7 @@ impl Node {
             is_leader_late: false,
             awaited_leader: None,
             last_isolated: now,
+            gathering_since: None,
             last_step: now,
             next_beat: now,
             actions: Vec::new(),
@@ -189,6 +192,14 @@ impl Node {
     /// Asks the job to commit and go on without this machine. An [`Action::Farewell`] follows.
     pub fn ask_to_leave(&mut self) {
         self.member.report.wants_to_leave = true;
+    }
+
+    /// Asks for a moment between two attempts, and returns whether that has come. Call it at each beat.
+    pub fn may_start_afresh(&mut self, now: Duration) -> bool {
+        self.member.report.wants_fresh_start = true;
+        self.gathering_since = (self.directive.phase == Phase::Gather).then(|| self.gathering_since.unwrap_or(now));
+        // By the next beat the others have heard of it too.
+        self.gathering_since.is_some_and(|since| since < now)
     }
 
     /// Ends the whole job.

@@ -45,6 +45,8 @@ pub struct Attempt {
     pub list: ListCopy,
     pub ended_roll_calls: u64,
     recapping: Recapping,
+    /// The counter of the attempt that made the state which it goes on from.
+    origin: u64,
     /// The first write to the folder, while it waits for the preview of so many ranks.
     held_job: Option<(Job, usize)>,
 }
@@ -127,6 +129,7 @@ impl Attempt {
             list,
             ended_roll_calls: 0,
             recapping: Recapping::default(),
+            origin: 0,
             held_job,
         })
     }
@@ -136,7 +139,8 @@ impl Attempt {
         match order {
             CrewOrder::EndFetches => self.inventory = Arc::default(),
             CrewOrder::Recap(requests) => self.recapping.requests = requests,
-            CrewOrder::Welcome { has_committed, late_copies, refused } => {
+            CrewOrder::Welcome { has_committed, late_copies, refused, origin } => {
+                self.origin = origin;
                 let has_committed = has_committed || site.follows_own_commit;
                 let disk_bytes = share_of_disk(fixtures) / self.layout.kept_by(site.machine).len().max(1) as u64;
                 let welcome =
@@ -231,7 +235,7 @@ impl Attempt {
             }
             News::WantsRequest => {
                 view.is_idle = true;
-                ToLauncher::WantsRequest
+                ToLauncher::WantsRequest { attempt: self.epoch.counter, origin: self.origin }
             }
             other => return Some(other),
         };

@@ -16,8 +16,8 @@ use hashferry_store::{Done, Epoch, is_disk_error};
 
 use super::attempt::{Attempt, RANK_LISTENER_TOKEN};
 use super::disk_thread::DiskThread;
+use super::failed_disk::FailedDisk;
 use super::fixtures::Fixtures;
-use super::full_disk::FullDisk;
 use super::input::Input;
 use super::loan::Loan;
 use super::relay::{Relay, Relayed};
@@ -47,7 +47,7 @@ pub struct Agent<'a> {
     status_writer: StatusWriter,
     drain_listener: Option<DrainListener>,
     relay: Relay,
-    full_disk: Option<FullDisk>,
+    failed_disk: Option<FailedDisk>,
     loan: Option<Loan>,
     attempt: Option<Attempt>,
     last_crew: Option<Teardown>,
@@ -88,7 +88,7 @@ impl<'a> Agent<'a> {
             node,
             attempt: None,
             last_crew: None,
-            full_disk: None,
+            failed_disk: None,
             loan: None,
             mismatch: None,
             spawned: None,
@@ -177,16 +177,14 @@ impl<'a> Agent<'a> {
             self.watch_waits(now);
             self.watch_joining(now);
             self.watch_own_address();
-            // A leader, a reader or a lender that started afresh would end the attempt of the others.
-            if self.full_disk.as_ref().is_some_and(FullDisk::has_room)
-                && !self.node.is_in_charge()
-                && self.relay.line().is_none()
-                && self.loan.is_none()
-            {
-                self.exit = Some(Exit::Reboot);
-            }
+            self.watch_failed_disk(now);
             if self.node.wants_recap() {
-                let _ = self.fixtures.outbox.send(ToLauncher::WantsRecap);
+                let _ = self.fixtures.outbox.send(ToLauncher::WantsRecap { origin: self.node.directive().origin });
+            }
+            let forgiven = self.node.directive().experience.forgiven;
+            if forgiven > self.fixtures.site.forgiven {
+                self.fixtures.site.forgiven = forgiven;
+                let _ = self.fixtures.outbox.send(ToLauncher::Forgiven(forgiven));
             }
             self.relay.line().inspect(|line| line.beat());
             self.loan.iter().for_each(Loan::beat);
@@ -217,6 +215,17 @@ impl<'a> Agent<'a> {
         }
         self.mesh.iter_mut().for_each(|mesh| mesh.flush(now));
         self.status_writer.note(&self.node, now);
+    }
+
+    /// Once its disk works, the agent starts afresh. If others depend on it, that would end their attempt, so it asks first.
+    fn watch_failed_disk(&mut self, now: Duration) {
+        let is_needed = self.node.is_in_charge() || self.relay.line().is_some();
+        if self.failed_disk.as_mut().is_some_and(FailedDisk::works)
+            && self.loan.is_none()
+            && (!is_needed || self.node.may_start_afresh(now))
+        {
+            self.exit = Some(Exit::Reboot);
+        }
     }
 
     fn ask_to_leave(&mut self) {
@@ -636,10 +645,11 @@ impl<'a> Agent<'a> {
                 let give_up = if self.fixtures.site.shares_launcher() { Node::fail } else { Node::lose_disk };
                 give_up(&mut self.node, Error::new(ErrorKind::Resumable, message));
                 let folder = &self.disk_thread.folder;
-                if self.full_disk.is_none() && folder.calls.has_found_disk_full() {
-                    let timeouts = PROBATION_TIMEOUTS.saturating_mul(2_u32.saturating_pow(self.fixtures.full_disks));
-                    self.full_disk = FullDisk::watch(folder.path.clone(), config.timeout.saturating_mul(timeouts)).ok();
-                    self.fixtures.full_disks += 1;
+                if self.failed_disk.is_none() {
+                    let timeouts = PROBATION_TIMEOUTS.saturating_mul(2_u32.saturating_pow(self.fixtures.failed_disks));
+                    self.failed_disk =
+                        FailedDisk::watch(folder.path.clone(), config.timeout.saturating_mul(timeouts)).ok();
+                    self.fixtures.failed_disks += 1;
                 }
             }
             (false, io::ErrorKind::InvalidInput) => self.fail(ErrorKind::Failed, error),

@@ -36,7 +36,7 @@ pub struct Fixtures {
     pub last_answered: Option<u64>,
     pub legacy: Arc<Mutex<Legacy>>,
     pub crews_made: u64,
-    /// How often its disk has filled.
-    pub full_disks: u32,
+    /// How often its disk has filled or failed.
+    pub failed_disks: u32,
     pub is_stopping: bool,
 }

@@ -3,8 +3,8 @@
 mod attempt;
 mod disk_thread;
 mod event_loop;
+mod failed_disk;
 mod fixtures;
-mod full_disk;
 mod gauge;
 mod input;
 mod loan;
@@ -80,7 +80,7 @@ fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<FromLauncher
             last_answered: None,
             legacy: Arc::default(),
             crews_made: 0,
-            full_disks: 0,
+            failed_disks: 0,
             is_stopping: false,
         };
         let ending = loop {

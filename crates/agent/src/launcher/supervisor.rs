@@ -190,7 +190,14 @@ impl<'a> Supervisor<'a> {
                 // An agent that still has lines to deliver is not stuck, however long their reader takes.
                 self.deadline = self.deadline.map(|_| Instant::now() + 2 * FAREWELL);
             }
-            Message::Agent(place, ToLauncher::WantsRequest) => self.requests.note_asker(place),
+            Message::Agent(place, ToLauncher::WantsRequest { attempt, origin }) => {
+                self.site.launch.recap.note_attempt(attempt, origin);
+                self.requests.note_asker(place);
+            }
+            Message::Agent(_, ToLauncher::Forgiven(failures)) if failures > self.site.forgiven => {
+                self.forgive(failures)
+            }
+            Message::Agent(_, ToLauncher::Forgiven(_)) => {}
             Message::Agent(_, ToLauncher::Answer(id, answer)) => {
                 if self.requests.settle(id) {
                     self.site.launch.recap.note_answer();
@@ -201,8 +208,10 @@ impl<'a> Supervisor<'a> {
                     last_resort::note_life();
                 }
             }
-            Message::Agent(place, ToLauncher::WantsRecap) => {
-                if let Some((orders, recap)) = self.agents[place].orders.as_ref().zip(self.site.launch.recap.get()) {
+            Message::Agent(place, ToLauncher::WantsRecap { origin }) => {
+                if let Some((orders, recap)) =
+                    self.agents[place].orders.as_ref().zip(self.site.launch.recap.get(origin))
+                {
                     orders(FromLauncher::Recap(recap));
                 }
             }
@@ -245,15 +254,20 @@ impl<'a> Supervisor<'a> {
 
     /// A line that has its reply is never asked again, so that is progress even without a commit.
     fn note_reply(&mut self) {
-        if std::mem::replace(&mut self.site.forgiven, self.restarts) < self.restarts {
+        if self.site.forgiven < self.restarts {
+            self.forgive(self.restarts);
             self.order(&FromLauncher::Replied { restarts: self.restarts });
         }
     }
 
+    fn forgive(&mut self, failures: u32) {
+        self.agents.iter_mut().for_each(|handle| handle.deaths = 0);
+        self.site.forgiven = failures;
+    }
+
     fn pass_on(&mut self, event: Event) {
         if matches!(event, Event::Committed { .. }) {
-            self.agents.iter_mut().for_each(|handle| handle.deaths = 0);
-            self.site.forgiven = self.restarts;
+            self.forgive(self.restarts);
         }
         if self.awaited.is_repeat(&event) {
             return;

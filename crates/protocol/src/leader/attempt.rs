@@ -507,6 +507,7 @@ impl Attempt {
         directive: &mut Directive,
     ) -> Result<Phase, Turn> {
         let adoption = self.adoption(commit, works);
+        directive.origin = commit.map_or(adoption.rebuilt, |commit| commit.epoch.counter);
         directive.stake = stake::resume(&self.config, commit, stake::stored(&adoption), directive.stake);
         if let Some(commit) = commit {
             return Ok(self.survey(commit, survey::named_beside(&self.config, commit, works).max()));
@@ -754,7 +755,8 @@ impl Attempt {
                 self.config.host(report.from.machine)
             ));
         }
-        (self.has_help_returned(membership, now) || self.has_sick_member_recovered(membership, now))
+        let is_mended = membership.fresh(now, self.config.lull()).any(|report| report.wants_fresh_start);
+        (is_mended || self.has_help_returned(membership, now) || self.has_sick_member_recovered(membership, now))
             .then(|| "a machine has returned; committing, to give it its ranks again".into())
             .or_else(|| self.is_stopgap.then(|| "committing the local save, to share out the ranks anew".into()))
             .or_else(|| self.relief.why_regroup(&self.config, membership, now))

@@ -145,6 +145,7 @@ impl Leader {
             && stop_age < Some(crate::stop_patience(self.config.timeout) / 2)
             && reports().any(|report| stop::has_uncopied_work(&self.config, report));
         let has_unfit_member = self.has_unfit_member();
+        let must_wait = self.attempt.is_none() && (now < self.backs_off_until || self.awaits_fresh_start(now));
         let carried_the_job = self.carries_the_job();
         let turn = match &mut self.attempt {
             Some(_) if has_unfit_member => Turn::Regroup,
@@ -152,7 +153,7 @@ impl Leader {
             None if wants_stop && !may_start_for_stop => {
                 Turn::End(Err(self.disk_failure(now).unwrap_or_else(|| self.stopped())))
             }
-            None if now < self.backs_off_until => Turn::Stay,
+            None if must_wait => Turn::Stay,
             None => self.gather(now, is_beat),
         };
         self.note_stake(is_beat);

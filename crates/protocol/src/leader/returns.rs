@@ -15,6 +15,12 @@ fn newcomers(config: &Config, reports: &[&Report]) -> Vec<u16> {
 }
 
 impl Leader {
+    /// Whether an agent whose disk works again is to start afresh before the next attempt, or is doing so.
+    pub(super) fn awaits_fresh_start(&self, now: Duration) -> bool {
+        let mut entries = self.membership.entries.values();
+        entries.any(|entry| entry.report.wants_fresh_start && now - self.since.min(entry.heard) < self.config.timeout)
+    }
+
     /// Call it as an attempt begins.
     pub(super) fn note_newcomers(&mut self, members: &[Ident], now: Duration) {
         let reports: Vec<_> = members.iter().map(|member| &*self.membership.entries[&member.machine].report).collect();

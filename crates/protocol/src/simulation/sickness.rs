@@ -330,3 +330,25 @@ fn faults_do_not_add_up_if_the_job_waits_for_requests_for_a_timeout_between_them
         assert_eq!(world.endings.is_empty(), survives);
     }
 }
+
+#[test]
+fn a_leader_or_a_reader_whose_disk_works_again_gets_its_ranks_back_with_no_restart() {
+    for (machines, sick, seed) in [(3, 0, 1), (3, 2, 2), (5, 0, 3), (20, 0, 4)] {
+        let mut world = running(machines, |world| (world.config.reader, _) = (Some(0), world.rng.seed(seed)));
+        world.work_time = millis(300);
+        world.fill_disk(sick);
+        world.commit_more(3);
+        for _ in 0..100 {
+            let now = world.now;
+            if world.agent(sick).unwrap().node.may_start_afresh(now) {
+                break;
+            }
+            world.wait(world.config.beat()).unwrap();
+        }
+        let since = Some(world.now);
+        world.kill(sick);
+        world.boot(sick);
+        assert_eq!(world.verdict().unwrap().unwrap().restarts, 0);
+        assert!(world.whole_since >= since);
+    }
+}

@@ -221,9 +221,18 @@ fn so_is_one_whose_disk_is_full_even_if_it_leads() {
 
 #[test]
 fn it_gets_its_ranks_back_once_the_disk_has_room() {
+    assert_returns_once_the_disk_has_room(2);
+}
+
+#[test]
+fn so_it_does_if_it_leads_and_reads_the_points() {
+    assert_returns_once_the_disk_has_room(0);
+}
+
+fn assert_returns_once_the_disk_has_room(sick: usize) {
     let scratch = super::scratch();
     let Some(mounts) = Namespace::new(&scratch) else { return };
-    mounts.run("mkdir disk-2 && mount -t tmpfs -o size=32m small disk-2");
+    mounts.run(&format!("mkdir disk-{sick} && mount -t tmpfs -o size=32m small disk-{sick}"));
     let mut hosts = [0, 1, 2].map(|machine| {
         let place = format!("--hosts 127.0.0.[1-3] --port 7431 --machine {machine} --dir disk-{machine}/state");
         let solve = format!("solve ising-ring.json -n 3 --points - --timeout 1s {place}");
@@ -231,15 +240,15 @@ fn it_gets_its_ranks_back_once_the_disk_has_room() {
     });
     assert_eq!(hosts[0].next_json()["ready"], true);
     let answer = ask(&mut hosts[0], POINT);
-    let mut ballast = File::create(mounts.path("disk-2/ballast")).unwrap();
-    while !hosts[0].stderr().contains("127.0.0.3 is left out") {
+    let mut ballast = File::create(mounts.path(&format!("disk-{sick}/ballast"))).unwrap();
+    while !hosts[0].stderr().contains(&format!("127.0.0.{} is left out", sick + 1)) {
         assert_eq!(io::copy(&mut io::repeat(1), &mut ballast).unwrap_err().kind(), io::ErrorKind::StorageFull);
         ask(&mut hosts[0], "[0.3, 0.4]");
         assert_eq!(ask(&mut hosts[0], POINT), answer);
     }
     ballast.set_len(0).unwrap();
     wait_for_attempt(&mut hosts[0], 3);
-    hosts[2].rank(2);
+    hosts[sick].rank(sick as u32);
     assert_eq!(ask(&mut hosts[0], POINT), answer);
     hosts.into_iter().for_each(|host| drop(host.finish().expect(0, &[])));
 }
