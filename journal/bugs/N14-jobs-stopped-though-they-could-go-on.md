@@ -16,7 +16,7 @@ One stood aside in each attempt, and four at most. Now all that have failed do s
 
 ## An idle job gave up after faults that were days apart
 
-Only a commit or an answer counted as progress. Now a wait for requests does too, once it has lasted a timeout. A shorter one cannot, since ranks ask for the line that crashes them.
+Only a commit or an answer counted as progress. Now a wait for requests does too, once it has lasted a timeout. A shorter one cannot, since ranks ask for the line that crashes them. The agent tells its launcher, which counts the deaths of agents by itself.
 
 **Test.** `faults_do_not_add_up_if_the_job_waits_for_requests_for_a_timeout_between_them`.
 
@@ -25,3 +25,23 @@ Only a commit or an answer counted as progress. Now a wait for requests does too
 Only the first attempt after the refusal was told of it. A second read back what the line had built, and called that a need, which barred drains. The leader now tells each attempt until the next commit, and its successor does too.
 
 **Test.** `ranks_hear_of_a_refused_request_until_the_next_commit`.
+
+## A mended disk was never tried again
+
+Only a full disk was watched, and only on a host that neither led nor read the points, since its agent has to start afresh. Now every failed disk is. Such a host asks for a commit, and starts afresh between two attempts, which costs no restart.
+
+**Tests.** `a_leader_or_a_reader_whose_disk_works_again_gets_its_ranks_back_with_no_restart`, and `so_it_does_if_it_leads_and_reads_the_points` in `crates/cli/tests/end_to_end/faults/placement.rs`. Both fill the disk. None has a disk that fails in another way and then works.
+
+## No test asked whether a layout existed
+
+The random schedules launch again after any stop. `random_lasting_faults_stop_no_job_that_has_a_layout` does not. It gives 3 to 8 unequal machines up to three lasting faults or drains, and tries every group of them if the job stops.
+
+| after | jobs that stopped though a layout existed |
+| --- | --: |
+| the fixes above | 8 of 1,500 |
+| a crash is the solver's only once its rank has died on four machines, and not on two | 7 of 8,000 |
+| the other end of a cut is tried, if the sound members lack the room for a sick one's ranks | 1 of 12,000 |
+
+At first any two deaths of one rank moved it. The random moves then showed an older bug: a new job was refused for memory if a host stood aside. `a_new_job_is_not_refused_for_the_memory_of_a_machine_that_stands_aside` has that.
+
+The last stop has three faults on four machines, and is listed as a known bug. The property has no limits on files or disk, and at most one lost machine.

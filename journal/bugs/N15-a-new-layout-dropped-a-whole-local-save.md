@@ -11,3 +11,12 @@
 **Cost.** One more attempt, and the save's copies.
 
 **Tests.** `a_crash_during_a_drain_keeps_the_local_save` and `a_machine_that_returns_gets_its_ranks_only_once_the_others_local_save_is_committed`, in `crates/protocol/src/simulation/local_saves.rs`. Both failed before.
+
+## What no schedule can keep
+
+Two rows stay among the known bugs.
+
+**Steps that suddenly grow.** In the expected failure, a cut holds the ranks up for 0.2 s, and steps of 0.1 s turn into steps of 9 s with no sign before. To risk only 10 s, at most 1 s may be unsaved when any step begins.
+That takes a cut for each second of work, which is 17% of the run. A tenth pays for one in 1.8 s, which risks 10.8 s and the commit's own time.
+
+**The 15 minutes.** A build's copies [cost 17 to 30%](../local-saves.md#the-arithmetic) of the time that made them, where the network limits it. Of that, 13 to 22% is for bytes that are copied once however rare the commits are. So any bound on what a lost machine costs passes the tenth there.

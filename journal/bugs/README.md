@@ -82,6 +82,7 @@ so the code and tests that they name may be gone.
 - [Deleted files were not always put back](L18-deleted-files-were-not-always-put-back.md)
 - [Ranks were ended though they held what the only copy had lost](L18-ranks-were-ended-though-they-held-what-the-only-copy-had-lost.md)
 - [Files were deleted or replaced because they were not seen](L19-files-went-because-they-were-not-seen.md)
+- [A stale launcher could give the recap](L-a-stale-launcher-could-give-the-recap.md)
 - [A build that a resize runs again is never saved](L20-a-build-that-a-resize-runs-again-is-never-saved.md)
 - [A new leader dropped the local save of unequal hosts](L20-a-new-leader-dropped-the-local-save-of-unequal-hosts.md)
 - [A step that stopped its loop had no safe point](L20-a-step-that-stopped-its-loop-had-no-safe-point.md)

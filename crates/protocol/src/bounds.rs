@@ -15,7 +15,13 @@ pub const ZONE_RANKS: usize = 16;
 /// A machine is left out once its ranks or its links have ended so many attempts, with no progress between. Two may be chance.
 pub const FAILURES_OF_A_SICK_MACHINE: usize = 3;
 
-/// It stays out for so many timeouts at first. To try it again may cost three more restarts, so the wait doubles each time.
+/// A crash is the solver's once its rank has died on so many of these machines. Two or three may share a fault. The
+/// last of them keeps the second copies, and cannot be tried.
+pub fn machines_of_a_solvers_crash(machines: usize) -> usize {
+    machines.saturating_sub(1).clamp(2, 4)
+}
+
+/// A sick machine stays out for so many timeouts at first. To try it again may cost three more restarts, so the wait doubles each time.
 pub const PROBATION_TIMEOUTS: u32 = 10;
 
 /// The least time from the start of one attempt to that of the next, after so many failures with no progress. So a

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Config;
 use super::message::Ident;
-use crate::bounds::{FAILURES_OF_A_SICK_MACHINE, PROBATION_TIMEOUTS};
+use crate::bounds::{FAILURES_OF_A_SICK_MACHINE, PROBATION_TIMEOUTS, machines_of_a_solvers_crash};
 
 /// It goes by an agent's life, so a machine whose launcher is started anew has a clean record.
 #[derive(Default)]
@@ -65,15 +65,28 @@ impl Health {
         *self = Self { probations: std::mem::take(&mut self.probations), ..Self::default() };
     }
 
-    pub fn note_death(&mut self, rank: u32, agent: Ident, timeout: Duration, now: Duration) {
+    pub fn note_death(&mut self, rank: u32, agent: Ident, config: &Config, now: Duration) {
         self.deaths.push((rank, agent));
         let elsewhere = |rank| self.deaths.iter().filter(move |death| death.0 == rank && death.1 != agent);
-        // A crash that follows its rank is the solver's.
-        elsewhere(rank).for_each(|(_, other)| _ = self.probations.remove(&(*other, Sickness::Deaths)));
+        if self.places_of_death(rank).len() >= machines_of_a_solvers_crash(config.hosts.len()) {
+            elsewhere(rank).for_each(|(_, other)| _ = self.probations.remove(&(*other, Sickness::Deaths)));
+        }
         let own = self.deaths.iter().filter(|(rank, place)| *place == agent && elsewhere(*rank).next().is_none());
         if own.count() >= FAILURES_OF_A_SICK_MACHINE {
-            self.put_on_probation((agent, Sickness::Deaths), timeout, now);
+            self.put_on_probation((agent, Sickness::Deaths), config.timeout, now);
         }
+    }
+
+    fn places_of_death(&self, rank: u32) -> BTreeSet<Ident> {
+        self.deaths.iter().filter(|(dead, _)| *dead == rank).map(|(_, agent)| *agent).collect()
+    }
+
+    /// Whether a sick machine's rank has died there too, but on too few machines to show that the crash is the solver's.
+    pub fn is_in_doubt(&self, agent: Ident, config: &Config, now: Duration) -> bool {
+        let few = 2..machines_of_a_solvers_crash(config.hosts.len());
+        let is_sick = |place: &Ident| self.probation((*place, Sickness::Deaths), now).is_some();
+        let ranks = self.deaths.iter().filter(|(_, place)| *place == agent).map(|(rank, _)| *rank);
+        ranks.map(|rank| self.places_of_death(rank)).any(|all| few.contains(&all.len()) && all.iter().any(is_sick))
     }
 
     /// Notes the links that have ended one attempt. If the wrong end was blamed, the other now has a new partner.

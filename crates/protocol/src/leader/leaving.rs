@@ -40,7 +40,7 @@ impl Leader {
             && matches!(culprit.fault, Fault::Dead | Fault::Stalled)
             && self.config.why_all_are_needed().is_none()
         {
-            health.note_death(culprit.rank, agent, self.config.timeout, now);
+            health.note_death(culprit.rank, agent, &self.config, now);
         }
     }
 

@@ -50,6 +50,8 @@ pub struct Leader {
     lenders: Vec<Ident>,
     /// Whichever end of a cut was left out, the rest have proved too few.
     asks_cut_off: bool,
+    /// The other end has been tried, since the sound members lacked the room for a sick one's ranks.
+    has_swapped_ends: bool,
     /// The machines that the last attempt did without, or lost.
     missed: Vec<u16>,
     /// Since when each machine has been there but left out for a cut, in this gathering.
@@ -88,6 +90,7 @@ impl Leader {
             too_few: Vec::new(),
             lenders: Vec::new(),
             asks_cut_off: false,
+            has_swapped_ends: false,
             missed: Vec::new(),
             cut_since: BTreeMap::new(),
             most_crowded: 0,
@@ -159,7 +162,7 @@ impl Leader {
         self.note_stake(is_beat);
         if self.carries_the_job() && !carried_the_job {
             self.note_proven_layout();
-            self.asks_cut_off = false;
+            (self.asks_cut_off, self.has_swapped_ends) = (false, false);
         }
         self.directive.lacks_ranks |= matches!(turn, Turn::LacksRanks(_));
         match self.look_for_room(turn, now) {
@@ -380,7 +383,7 @@ impl Leader {
         self.note_newcomers(&attempt.members, now);
         attempt.lenders = self.lenders_to(&attempt.members, now);
         let directive = &mut self.directive;
-        directive.excuses.extend(self.seating.bystanders.clone());
+        directive.excuses.extend(self.seating.bystanders.clone().into_iter().filter(|(_, why)| !why.is_empty()));
         if attempt.away().is_empty()
             && attempt.relief.lightened.is_empty()
             && self.seating.bystanders.is_empty()

@@ -9,7 +9,7 @@ use crate::bounds::{FEW_BYSTANDERS, PROBATION_TIMEOUTS};
 use crate::health::Sickness;
 use crate::message::{Ident, Report};
 use crate::placement::{Sharing, less_noise, need_bytes, tightest_bytes};
-use crate::{Error, ErrorKind, Layout, Means};
+use crate::{Error, ErrorKind, Layout, Means, blame};
 
 impl Leader {
     pub(super) fn means_of(&self, members: &[Ident]) -> BTreeMap<u16, Means> {
@@ -39,7 +39,9 @@ impl Leader {
             layout = self.by_room(&means);
         }
         let budget_bytes = tightest_bytes(&layout, &means);
-        let is_first_verdict = members.len() == self.config.hosts.len() && !self.directive.experience.has_committed;
+        let is_first_verdict = members.len() == self.config.hosts.len()
+            && self.seating.bystanders.is_empty()
+            && !self.directive.experience.has_committed;
         if is_first_verdict && budget_bytes < need_bytes {
             let (need, budget) = (need_bytes.div_ceil(1 << 10), budget_bytes >> 10);
             let has = match means.values().any(|means| means.holds_folder) {
@@ -150,6 +152,11 @@ impl Leader {
         {
             self.most_crowded = self.most_crowded.max(means.len());
             return None;
+        }
+        // The end of a cut that was left out may be the larger one.
+        let has_cut = !blame::cuts(&Vec::from_iter(self.membership.fresh(now, self.config.lull()))).is_empty();
+        if has_sick && is_crowded && has_cut && !std::mem::replace(&mut self.has_swapped_ends, true) {
+            return Some(turn);
         }
         self.seating.needs_sick |= has_sick;
         if has_sick || (is_crowded && self.relieve_full_machines(&failures, now)) {

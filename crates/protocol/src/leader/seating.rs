@@ -17,7 +17,7 @@ pub struct Seating {
     members: Vec<Ident>,
     /// When the first of them lacked disk or files, if none of their attempts has carried the job since.
     pub search_began: Option<Duration>,
-    /// The members that vote, but neither run nor copy any rank, and why.
+    /// The members that vote, but neither run nor copy any rank, and why, unless that is only to try their ranks elsewhere.
     pub bystanders: BTreeMap<u16, String>,
     /// The others lack the room for the ranks of those where they keep dying.
     pub needs_sick: bool,
@@ -72,7 +72,8 @@ impl Leader {
         let (health, mut sick) = (&self.membership.health, members.to_vec());
         sick.retain(|&agent| {
             let why = health.probation((agent, Sickness::Deaths), now).and_then(|_| health.excuse(agent, now));
-            why.is_some_and(|why| {
+            let is_in_doubt = self.directive.failures_in_a_row() > 0 && health.is_in_doubt(agent, &self.config, now);
+            why.or(is_in_doubt.then(String::new)).is_some_and(|why| {
                 !self.seating.needs_sick && self.seating.stand_aside(&self.config, agent.machine, why)
             })
         });
@@ -104,6 +105,7 @@ impl Leader {
 
 impl Attempt {
     pub(super) fn has_sick_member_recovered(&self, membership: &Membership, now: Duration) -> bool {
-        self.sick.iter().any(|agent| membership.health.probation((*agent, Sickness::Deaths), now).is_none())
+        self.carries_the_job
+            && self.sick.iter().any(|agent| membership.health.probation((*agent, Sickness::Deaths), now).is_none())
     }
 }

@@ -14,6 +14,7 @@ mod glitches;
 mod heirs;
 mod known_stops;
 mod late_copies;
+mod layouts;
 mod loans;
 mod local_saves;
 mod moves;

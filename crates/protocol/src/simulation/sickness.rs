@@ -352,3 +352,12 @@ fn a_leader_or_a_reader_whose_disk_works_again_gets_its_ranks_back_with_no_resta
         assert!(world.whole_since >= since);
     }
 }
+
+#[test]
+fn a_new_job_is_not_refused_for_the_memory_of_a_machine_that_stands_aside() {
+    let mut world = World::new(1, 4, 8, Pace::EveryRounds(1));
+    (world.config.means.room_bytes, world.config.means.need_bytes) = (2, 1);
+    world.boot_all();
+    world.crash_ranks(TIMEOUT, |_, machine| machine == 3);
+    world.verdict().unwrap().unwrap();
+}
