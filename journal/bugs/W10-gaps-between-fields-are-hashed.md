@@ -24,6 +24,7 @@ That fault lies in the loop that g++ makes for a long array, and it makes none w
 have a value. Optionals and variants within a struct are found by building it with one member marked. Keys, combined records, results and shared variables are all zeroed by that one function.
 
 My first probe missed optionals, whose own constructor took it for their value. Drawn structs with arrays, bases, bit-fields and optionals showed that. None lost a bit of its value, under g++ 12 or clang 19.
+A model that tested it found that the probe ran the initializers of later members, such as `id = next_id++`: a sum was 12 for 6. It now gives every member.
 Padded records that are combined cost a charged copy.
 
 ## What it cost

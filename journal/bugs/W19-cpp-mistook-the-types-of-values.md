@@ -8,6 +8,7 @@
 | A step that ends with `return HF_OK` ran 1 of 100 times. | Whatever converts to `bool` was taken. | Only `bool` compiles. |
 | After an edit, integers came back as doubles. | Structs and results were bytes, and only sizes were compared. | A new region names the type of each part and result. |
 | A result with `alignas(32)` crashed the rank. | Its room was aligned to 16 bytes. | The library aligns it by its size, for C too. |
+| `hf::Angle(0.3)` meant parameter 0. | Round brackets let a float narrow to the index. | The index is a type that takes no float, as `wrapped.cpp` asserts. |
 | An empty `std::optional` was refused as different between ranks. | Its unused value is no padding, and held what lay on the stack. | The unused room of optionals and variants is zeroed, in results, lists and shared variables. |
 
 **Elsewhere.** The same region holds the scalars of a Rust result, the words of a table's keys, and a sample of its hash. A table whose sample has changed is refused unless all its keys are

@@ -19,6 +19,7 @@ inserted outside a round, which is how Python inserts all that arrive. Integers 
 **The tables, again.** That first rule trusted any `insert` after a round of the same step, and any earlier release's commit, so both still gave wrong answers. Now a key counts only if it is known to have come by its hash
 (`state/routed.rs`). Equal values prove nothing: on one rank, the keys that arrive and a list of all keys are the same numbers. So the rule goes by where the argument is from, and then checks the hashes.
 Keys that are copied from a sound table no longer need the user's word, nor does a table that has been emptied. Those that a solver has copied from its arrivals now do, and so does the stored folder `python-declared-alone`.
-A lone rank hashes each new key once more, and in Python keeps 4 bytes beside each record that has arrived.
+At first only new keys were held against the hashes. A model that tested it found that 30 neighbours then pass among 5,000 edges.
+A lone rank hashes each such key once more, and keeps 4 bytes for each record that has arrived, outside the budget.
 
 **Tests.** `a_lone_ranks_keys_are_dealt_out_only_if_they_came_by_their_hash` in Rust and Python, `test_a_resized_solver_takes_all_of_its_old_state_or_none`, `test_a_lone_ranks_table_of_its_own_moves_only_on_the_users_word`, and the cases `partial_sums_fill_their_type` and `two_tables_carry_the_layers`.

@@ -18,6 +18,7 @@ A named array that covers its views is that block, and is still saved from where
 
 **The set.** Its order follows from its table's size, from the holes that removals have left, and from where `pop` last looked. No public call restores those. To refuse a set whose copy has another order
 would end, at a random cut, every solver that only asks a set for its members. So `set_order.rs` saves and restores the table itself. It first checks on a known set that CPython lays it out as expected.
+A model that tested it found that a set which a `__setstate__` had emptied got its members back. Only an unchanged set is now laid out.
 A name with a set is pickled twice at a cut, its numbers are stored twice, and each slot takes a byte. Members that are hashed by their address have no order that could repeat.
 
 **Tests.** `test_state_comes_back_as_it_was`, and `test_a_set_goes_on_as_if_it_had_not_been_saved` on drawn sets.

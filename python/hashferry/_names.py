@@ -67,8 +67,11 @@ def _base_of(one: Any) -> Any:
 
 def with_sets(value: Any, sets: list[tuple[Any, list[Any], tuple[bytes, int, int]]]) -> Any:
     """Commits name this function."""
-    for one in sets:
-        lay_out_set(*one)
+    for one, members, layout in sets:
+        # A `__setstate__` may have changed it.
+        present = {member: member for member in _base_of(one).__iter__(one)}
+        if len(present) == len(members) and all(member in present for member in members):
+            lay_out_set(one, [present[member] for member in members], layout)
     return value
 
 

@@ -76,3 +76,16 @@ def test_a_set_goes_on_as_if_it_had_not_been_saved() -> None:
         expected = churn(members, seed + 1), list(frozen)
         for its_members, its_frozen in (alone, load_group(*group)["state"]):
             assert (churn(its_members, seed + 1), list(its_frozen)) == expected, seed
+
+
+class Forgetful:
+    def __init__(self) -> None:
+        self.known = {1, 2, 3}
+
+    def __setstate__(self, state: dict[str, set[int]]) -> None:
+        self.known = state["known"]
+        self.known.discard(2)
+
+
+def test_a_set_stays_as_its_owner_has_left_it_on_being_read() -> None:
+    assert pickle.loads(heads({"state": Forgetful()}, [])["state"][0])[1].known == {1, 3}

@@ -133,7 +133,8 @@ with hashferry.join("filling") as world:
 
     def fill():
         nodes.send(keys)
-        tails, heads = (world.open_round(nodes.hashes(keys), ends)[1] for ends in (keys, keys + 9))
+        edges = np.arange(900) % 9, np.arange(900) // 100
+        tails, heads = (world.open_round(nodes.hashes(edges[0]), ends)[1] for ends in edges)
         ways = {"all": keys, "heads": heads, "tails": tails, "nodes": nodes.keys(), "none": keys}
         other.insert(ways[sys.argv[1]])
         other.retain(np.full(9, sys.argv[1] != "none"))

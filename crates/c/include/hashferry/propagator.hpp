@@ -14,9 +14,26 @@ namespace hf {
 
 using Point = std::span<const double>;
 
+// An index into a point. It takes no float, or `Angle(0.3)` would mean parameter 0.
+class Parameter {
+public:
+    template <class Index = uint32_t>
+        requires std::is_integral_v<Index> || std::is_enum_v<Index>
+    constexpr Parameter(Index index = 0) noexcept : index_(uint32_t(index)) {}
+
+    constexpr operator uint32_t&() noexcept { return index_; }
+    constexpr operator uint32_t() const noexcept { return index_; }
+
+private:
+    uint32_t index_;
+};
+
+template <>
+struct detail::Layout<Parameter> : Layout<uint32_t> {};
+
 // A gate's angle: `scale * point[parameter]`, or just `scale` if there is no parameter.
 struct Angle {
-    uint32_t parameter = HF_NO_PARAMETER;
+    Parameter parameter = HF_NO_PARAMETER;
     double scale = 1;
 };
 

@@ -120,31 +120,41 @@ struct Probe {
     }
 };
 
-// Looks at the member that follows so many others. It lies where the struct changes with its first byte.
-template <class T, bool IsForOptional, size_t... Earlier>
-void find_choice(std::vector<Choice>& choices, std::index_sequence<Earlier...> earlier) {
+template <bool IsSought>
+auto probe_or_zeros([[maybe_unused]] auto probe) {
+    if constexpr (IsSought) return probe;
+    else return Member<Zeros>{};
+}
+
+// A member lies where the struct changes with its first byte. All others are given too, or their initializers would
+// run.
+template <class T, bool IsForOptional, size_t Sought, size_t... All>
+void find_choice(std::vector<Choice>& choices, [[maybe_unused]] std::index_sequence<All...> all) {
     Choice choice{};
-    using Sought = Probe<IsForOptional>;
-    if constexpr (requires { T{(void(Earlier), Member<Zeros>{})..., Sought{{}, choice}}; }) {
+    [[maybe_unused]] Probe<IsForOptional> probe{{}, choice};
+    if constexpr (requires { T{probe_or_zeros < All == Sought > (probe)...}; }) {
         Bytes<T> bytes[2];
-        for (int first = 0; first < 2; first++)
-            bytes[first] =
-                std::bit_cast<Bytes<T>>(T{(void(Earlier), Member<Zeros>{})..., Sought{std::byte(first), choice}});
+        for (int first = 0; first < 2; first++) {
+            probe.first = std::byte(first);
+            bytes[first] = std::bit_cast<Bytes<T>>(T{probe_or_zeros < All == Sought > (probe)...});
+        }
         const unsigned char* const used = used_bits<T>();
         size_t& at = choice.offset;
         while (at < sizeof(T) && ((bytes[0][at] ^ bytes[1][at]) & std::byte(used ? used[at] : 0xFF)) == std::byte{0})
             at++;
         if (choice.tidy && at < sizeof(T)) choices.push_back(choice);
     } else if constexpr (IsForOptional) {
-        find_choice<T, false>(choices, earlier);
+        find_choice<T, false, Sought>(choices, all);
     }
-    (void)earlier;
 }
 
-template <class T, size_t... Indices>
-std::vector<Choice> find_choices(std::index_sequence<Indices...>) {
+// Counts the members down. A struct with more than the FirstMembers is left alone.
+template <class T, size_t... All>
+std::vector<Choice> find_choices([[maybe_unused]] std::index_sequence<All...> all) {
     std::vector<Choice> choices;
-    (find_choice<T, true>(choices, std::make_index_sequence<Indices>()), ...);
+    if constexpr (sizeof...(All) > 0 && !requires { T{(void(All), Member<Zeros>{})...}; })
+        choices = find_choices<T>(std::make_index_sequence<sizeof...(All) - 1>());
+    else if constexpr (sizeof...(All) <= FirstMembers::size()) (find_choice<T, true, All>(choices, all), ...);
     return choices;
 }
 
@@ -165,10 +175,18 @@ struct Saving {
         // Either may be anonymous, and g++ 12 crashes on the typeid of such a type.
         if constexpr (std::is_union_v<T> || (has_members && std::is_class_v<T>)) {
             std::string members;
+            size_t count = 0;
             const auto note = [&]<class M>(std::type_identity<M>) {
-                return members += saved_type<M>() + "; ", Bytes<M>{};
+                members += saved_type<M>() + "; ";
+                // The initializers of further members must not run.
+                if (++count == FirstMembers::size()) throw FirstMembers();
+                return Bytes<M>{};
             };
-            from_members<T>(note, std::conditional_t<has_members, FirstMembers, std::index_sequence<>>());
+            try {
+                from_members<T>(note, std::conditional_t<has_members, FirstMembers, std::index_sequence<>>());
+            } catch (const FirstMembers&) {
+                // All that count have been noted.
+            }
             return (std::is_union_v<T> ? "union { " : "struct { ") + members + "}" + size;
         } else {
             return last_name(typeid(T)) + size;
@@ -185,7 +203,8 @@ private:
     static std::span<const Choice> choices() {
         if constexpr (has_members && std::is_class_v<T> && !std::is_trivially_default_constructible_v<T> &&
                       HasKnownPadding<T>) {
-            static const std::vector<Choice> found = find_choices<T>(FirstMembers());
+            static const std::vector<Choice> found =
+                find_choices<T>(std::make_index_sequence<FirstMembers::size() + 1>());
             return found;
         }
         return {};

@@ -23,9 +23,17 @@ struct Limit {
     char unit;
 };
 
+// Looking at a struct must not run its initializers.
+static char searches = 0;
+
+struct Long {
+    char letters[40];
+    char stage = ++searches;
+};
+
 // Its first member lies in the padding of its base.
 struct Search : Limit {
-    char stage;
+    char stage = ++searches;
     std::variant<char, double> best;
 };
 
@@ -71,6 +79,8 @@ static void use(hf::World& world) {
 int main() {
     return hf::run("unused bytes", [](hf::World& world) {
         use<Ledger>(world);
+        const hf::Array<Long> longs(world, "longs");
+        EXPECT(hf::detail::has_unused_bytes<Search>() && searches == 0);
         if constexpr (hf::detail::HasKnownPadding<Search>) use<Search>(world);
     });
 }

@@ -170,6 +170,8 @@ struct OneSided {
 
 // As wider types they would be narrowed in braces, which is an error.
 static_assert(std::is_same_v<decltype(HF_NO_PARAMETER), uint32_t> && std::is_same_v<decltype(HF_ABSENT), uint32_t>);
+static_assert(!std::is_constructible_v<hf::Angle, double> && hf::Angle{2, 0.3}.parameter == 2u);
+static_assert(hf::Angle{.scale = 0.3}.parameter == HF_NO_PARAMETER);
 
 // Two equal records with other bytes between their fields.
 static void send_padding(hf::World& world) {

@@ -102,6 +102,8 @@ pub(super) struct Access {
     pub is_stale: Flag,
     /// It is a table with keys that nothing has chosen for this rank.
     pub has_unrouted_keys: Flag,
+    /// Those of all the keys that a lone rank has given it within the round under way.
+    received_hashes: Mutex<Vec<u32>>,
     /// It holds what the commit has.
     pub was_read_back: Flag,
 }
@@ -125,6 +127,7 @@ impl Access {
             was_written,
             is_stale,
             has_unrouted_keys,
+            received_hashes: Mutex::default(),
             was_read_back,
         }
     }
@@ -134,6 +137,10 @@ impl Access {
             Role::Column { table } | Role::Scratch { table } => Some(table),
             Role::Other => None,
         }
+    }
+
+    pub fn received_hashes(&self) -> MutexGuard<'_, Vec<u32>> {
+        self.received_hashes.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn is_scratch(&self) -> bool {

@@ -141,21 +141,25 @@ impl Keys {
     #[doc(hidden)]
     pub fn insert_and_follow(&self, keys: &[u64], slots: &mut Buffer<u32>, address: &mut usize) -> Result<()> {
         let gate = &self.part.0.access.gate;
-        self.insert_chosen(keys, slots, address, &|part, _| {
+        self.insert_chosen(keys, slots, address, &|part| {
+            if gate.is_receiving.get() {
+                self.part.0.access.received_hashes().extend(part.hashes(keys));
+                return true;
+            }
             let has_them = |other: Arc<AnyTable>| {
                 let holds = |other: &KeysPart| other.table.keys().as_ptr_range().contains(&keys.as_ptr());
                 !other.access.has_unrouted_keys.get()
                     && other.read().is_ok_and(|other| holds(&other) && other.samples == part.samples)
             };
-            gate.is_receiving.get() || gate.tables().iter().filter_map(Weak::upgrade).any(has_them)
+            gate.tables().iter().filter_map(Weak::upgrade).any(has_them)
         })
     }
 
     /// For a binding whose arrays know where they are from.
     #[doc(hidden)]
     pub fn insert_from(&self, origin: &Origin, keys: &[u64], slots: &mut Buffer<u32>) -> Result<()> {
-        self.insert_chosen(keys, slots, &mut 0, &|part, old_len| match origin {
-            Origin::Round(sent) => are_among_sent(part.hashes_from(old_len), sent),
+        self.insert_chosen(keys, slots, &mut 0, &|part| match origin {
+            Origin::Round(sent) => are_among_sent(part.hashes(keys), sent),
             Origin::Table { placement, digest } => {
                 (*placement, *digest) == (part.placement(), xxh3_64(keys.as_bytes()))
             }
@@ -169,13 +173,13 @@ impl Keys {
         Some(Origin::Table { placement: part.placement(), digest: xxh3_64(copy.as_bytes()) })
     }
 
-    /// `are_routed` says whether the keys from a slot on are known to be here for their hash.
+    /// `are_routed` says whether the keys are known to be here for their hash.
     fn insert_chosen(
         &self,
         keys: &[u64],
         slots: &mut Buffer<u32>,
         address: &mut usize,
-        are_routed: &dyn Fn(&KeysPart, usize) -> bool,
+        are_routed: &dyn Fn(&KeysPart) -> bool,
     ) -> Result<()> {
         let old_slots = slots.len();
         // A build may send to the keys that there are.
@@ -193,9 +197,10 @@ impl Keys {
             slots.truncate(old_slots);
             part.take_back(old_words);
         })?;
-        let has_unrouted_keys = &self.part.0.access.has_unrouted_keys;
-        if self.is_alone && part.table.keys().len() > old_words && !has_unrouted_keys.get() {
-            has_unrouted_keys.set(!are_routed(&part, old_words / self.words()));
+        let Access { has_unrouted_keys, gate, .. } = &self.part.0.access;
+        let is_judged = part.table.keys().len() > old_words || gate.is_receiving.get();
+        if self.is_alone && is_judged && !has_unrouted_keys.get() {
+            has_unrouted_keys.set(!are_routed(&part));
         }
         Ok(())
     }
@@ -221,7 +226,7 @@ impl Keys {
             own.clear();
             own.extend(block.chunks(width).filter(|key| world.owner(hash(key)) == world.rank()).flatten());
             slots.clear();
-            self.insert_chosen(&own, &mut slots, &mut 0, &|_, _| true)?;
+            self.insert_chosen(&own, &mut slots, &mut 0, &|_| true)?;
         }
         Ok(())
     }
@@ -234,7 +239,7 @@ impl Keys {
         let hashes = world.all_or_fail("a round", |_| self.hashes(keys))?;
         let records = Records::fixed(&hashes, keys, words);
         let route = world.rounds.open_round(records, combine, |arrived| {
-            self.insert_chosen(arrived.elements(), &mut slots, &mut 0, &|_, _| true)
+            self.insert_chosen(arrived.elements(), &mut slots, &mut 0, &|_| true)
         })?;
         Ok((route, slots))
     }
@@ -373,13 +378,8 @@ impl Deref for TableGuard<'_> {
 type Columns<'a, 'b> = &'a mut [RwLockWriteGuard<'b, dyn Rows>];
 
 impl KeysPart {
-    pub fn len(&self) -> usize {
-        self.table.len()
-    }
-
-    /// The owner hashes of the keys from a slot on.
-    pub fn hashes_from(&self, slot: usize) -> impl Iterator<Item = u32> {
-        self.table.keys().chunks(self.shape.words).skip(slot).map(|key| (self.shape.hash)(key))
+    fn hashes(&self, keys: &[u64]) -> impl Iterator<Item = u32> {
+        keys.chunks(self.shape.words).map(|key| (self.shape.hash)(key))
     }
 
     fn insert(&mut self, keys: &[u64], slots: &mut Buffer<u32>, loans: &Loans, address: &mut usize) -> Result<()> {
@@ -463,6 +463,6 @@ impl Part for KeysPart {
     }
 
     fn is_placed_rightly(&self, world: &World) -> bool {
-        self.hashes_from(0).all(|hash| world.owner(hash) == world.rank())
+        self.hashes(self.table.keys()).all(|hash| world.owner(hash) == world.rank())
     }
 }

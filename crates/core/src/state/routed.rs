@@ -6,7 +6,6 @@
 use std::sync::Weak;
 
 use super::State;
-use super::keys::AnyTable;
 
 /// Where a lone rank has got some keys from.
 #[doc(hidden)]
@@ -34,13 +33,11 @@ impl State {
         if size > 1 || !self.is_used {
             return round();
         }
-        let length = |table: &Weak<AnyTable>| Some((table.clone(), table.upgrade()?.read().ok()?.len()));
-        let lengths = Vec::from_iter(self.gate.tables().iter().filter_map(length));
         self.gate.is_receiving.raise();
         let outcome = round();
         self.gate.is_receiving.set(false);
-        for (table, old_len) in lengths.iter().filter_map(|(table, len)| Some((table.upgrade()?, *len))) {
-            if !table.read().is_ok_and(|part| are_among_sent(part.hashes_from(old_len), sent)) {
+        for table in self.gate.tables().iter().filter_map(Weak::upgrade) {
+            if !are_among_sent(std::mem::take(&mut *table.access.received_hashes()).into_iter(), sent) {
                 table.access.has_unrouted_keys.raise();
             }
         }
