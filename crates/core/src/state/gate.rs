@@ -103,7 +103,7 @@ pub(super) struct Access {
     /// It is a table with keys that nothing has chosen for this rank.
     pub has_unrouted_keys: Flag,
     /// Those of all the keys that a lone rank has given it within the round under way.
-    received_hashes: Mutex<Vec<u32>>,
+    pub received_hashes: Mutex<Vec<u32>>,
     /// It holds what the commit has.
     pub was_read_back: Flag,
 }
