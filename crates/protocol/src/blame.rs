@@ -235,7 +235,9 @@ impl Scene<'_> {
                 .is_some_and(|entry| entry.is_gone || entry.report.from != **member)
         };
         if let Some(member) = self.members.iter().find(has_ended) {
-            return Some(Finding::Guilty(self.lost(member.machine, Fault::Dead), false));
+            let mut culprit = self.lost(member.machine, Fault::Dead);
+            culprit.detail = self.membership.last_words.get(member).cloned().unwrap_or(culprit.detail);
+            return Some(Finding::Guilty(culprit, false));
         }
         if let Some((culprit, is_crash)) = self.works.iter().find_map(|(_, work)| work.crew.dead.clone()) {
             return Some(Finding::Guilty(self.dated(culprit), is_crash));

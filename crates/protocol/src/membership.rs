@@ -19,6 +19,8 @@ pub struct Entry {
 
 pub struct Membership {
     pub entries: BTreeMap<u16, Entry>,
+    /// Why agents have ended, if they have said so.
+    pub last_words: BTreeMap<Ident, String>,
     /// A machine that has never been heard has been silent since then.
     since: Duration,
     /// When this leader itself last woke from a pause.
@@ -44,6 +46,7 @@ impl Membership {
     pub fn new(now: Duration) -> Self {
         Self {
             entries: BTreeMap::new(),
+            last_words: BTreeMap::new(),
             since: now,
             woke: None,
             predecessor: None,

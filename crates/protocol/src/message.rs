@@ -30,8 +30,12 @@ pub enum Gossip {
     Directive(Arc<Directive>),
     /// Passed toward the leader.
     Report(Arc<Report>),
-    /// Flooded: this agent's process has ended.
-    Gone(Ident),
+    /// Flooded: to this machine, it looks as if that agent's process had ended.
+    Gone(Ident, u16),
+    /// Flooded: this agent ends, for a reason that completes a [`Culprit`].
+    Parting(Ident, String),
+    /// The last word on a link that has brought damaged bytes. Its sender calls again.
+    Garbled,
     /// A long message is on its way, from the sender or to it. It passes down the leader's tree.
     Coming,
     /// The sender's host will not join, since the job does not fit there.

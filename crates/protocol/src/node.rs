@@ -33,7 +33,9 @@ pub struct Node {
     serial: u64,
     newest_directives: BTreeMap<Ident, u64>,
     newest_reports: BTreeMap<Ident, u64>,
-    /// The agents said to have ended, and when that was heard.
+    /// The agents that look dead to some machines, with those machines, and when the last of them said so.
+    rumours: BTreeMap<Ident, (BTreeSet<u16>, Duration)>,
+    /// The agents that are taken to have ended, and since when.
     gone: BTreeMap<Ident, Duration>,
     links: BTreeSet<u16>,
     /// Those that have lasted since before this agent last slept, if it has. The others may lead to a later launch.
@@ -67,6 +69,7 @@ impl Node {
             serial: 0,
             newest_directives: BTreeMap::new(),
             newest_reports: BTreeMap::new(),
+            rumours: BTreeMap::new(),
             gone: BTreeMap::new(),
             links: BTreeSet::new(),
             links_from_before_sleep: None,
@@ -85,6 +88,11 @@ impl Node {
 
     pub fn directive(&self) -> &Arc<Directive> {
         &self.directive
+    }
+
+    /// The one that has ended the launch, if any has.
+    pub fn last_directive(&self) -> Option<Gossip> {
+        matches!(self.directive.phase, Phase::End(_)).then(|| Gossip::Directive(self.directive.clone()))
     }
 
     /// The attempt that the user was last told of.
@@ -232,13 +240,65 @@ impl Node {
         self.links_from_before_sleep.iter_mut().for_each(|links| _ = links.remove(&machine));
     }
 
-    /// An agent's process is known to have ended.
+    /// An agent's port refuses this machine's calls, or another agent answers there.
     pub fn mourn(&mut self, agent: Ident, now: Duration) {
+        self.hear_rumour(agent, self.me.machine, now);
+    }
+
+    /// A firewall refuses calls too. So one machine's word counts only if all the agent's neighbours say the same, or if
+    /// it has also [fallen silent](Self::weigh_rumours).
+    fn hear_rumour(&mut self, agent: Ident, witness: u16, now: Duration) {
         if agent == self.me || self.gone.contains_key(&agent) {
             return;
         }
+        let (witnesses, heard) = self.rumours.entry(agent).or_default();
+        if witnesses.insert(witness) {
+            *heard = now;
+            let is_sure = neighbours(agent.machine, self.config.machines()).iter().all(|it| witnesses.contains(it));
+            self.flood(&Gossip::Gone(agent, witness), None);
+            if is_sure {
+                self.bury(agent, now);
+            }
+        }
+    }
+
+    /// A leader hears every agent at each beat, by whatever way works, and they hear it.
+    fn weigh_rumours(&mut self, now: Duration) {
+        let silence = |agent: &Ident| match &self.leader {
+            Some(leader) => leader
+                .membership
+                .entries
+                .get(&agent.machine)
+                .filter(|it| it.report.from == *agent)
+                .map(|it| now - it.heard),
+            None => (self.directive.leader == *agent).then(|| now - self.parent.1),
+        };
+        let is_silent = |agent: &Ident| silence(agent) > Some(2 * self.config.beat());
+        Vec::from_iter(self.rumours.keys().copied().filter(is_silent)).into_iter().for_each(|it| self.bury(it, now));
+        self.rumours.retain(|_, (_, heard)| now - *heard <= self.config.lull());
+    }
+
+    /// Tells the others why this agent is about to end.
+    pub fn part(&mut self, why: String) -> Vec<Action> {
+        self.links.iter().map(|&machine| Action::Send(machine, Gossip::Parting(self.me, why.clone()))).collect()
+    }
+
+    fn hear_parting(&mut self, agent: Ident, why: String, now: Duration) {
+        if agent == self.me || self.gone.contains_key(&agent) {
+            return;
+        }
+        self.flood(&Gossip::Parting(agent, why.clone()), None);
+        self.leader.iter_mut().for_each(|leader| _ = leader.membership.last_words.insert(agent, why.clone()));
+        let before = self.member.report.setback.clone();
+        self.bury(agent, now);
+        if let Some(setback) = self.member.report.setback.as_mut().filter(|setback| before.as_ref() != Some(setback)) {
+            setback.culprit.detail = why;
+        }
+    }
+
+    fn bury(&mut self, agent: Ident, now: Duration) {
+        self.rumours.remove(&agent);
         self.gone.insert(agent, now);
-        self.flood(&Gossip::Gone(agent), None);
         match &mut self.leader {
             Some(leader) => leader.membership.mourn(agent),
             None if self.directive.leader == agent => self.lose_leader(Fault::Dead, now),
@@ -261,13 +321,19 @@ impl Node {
         // Last words can come after the news of a death. Words long after it show that the news was wrong.
         let is_mourned = |agent: Ident| self.gone.get(&agent).is_some_and(|since| now - *since <= self.config.lull());
         match gossip {
-            Gossip::Beat | Gossip::Refusal(_) | Gossip::Ping(_) | Gossip::Echo(_) | Gossip::Abridged(_) => {}
+            Gossip::Beat
+            | Gossip::Garbled
+            | Gossip::Refusal(_)
+            | Gossip::Ping(_)
+            | Gossip::Echo(_)
+            | Gossip::Abridged(_) => {}
             Gossip::Coming => self.await_long_message(from, now),
             Gossip::Directive(directive)
                 if is_mourned(directive.leader) && !matches!(directive.phase, Phase::End(_)) => {}
             Gossip::Directive(directive) if self.is_foreign(&directive) => {}
             Gossip::Report(report) if is_mourned(report.from) => {}
-            Gossip::Gone(agent) => self.mourn(agent, now),
+            Gossip::Gone(agent, witness) => self.hear_rumour(agent, witness, now),
+            Gossip::Parting(agent, why) => self.hear_parting(agent, why, now),
             Gossip::Directive(directive) => {
                 let (new, old) = (directive.leader, self.directive.leader);
                 if new.machine == self.me.machine || !is_new(&mut self.newest_directives, new, directive.serial) {
@@ -332,6 +398,7 @@ impl Node {
     /// Acts on all that has happened since the last step.
     pub fn step(&mut self, now: Duration) -> Vec<Action> {
         self.notice_pause(now);
+        self.weigh_rumours(now);
         if self.leader.is_none()
             && now - self.parent.1 > self.config.lull()
             && 2 * self.audible(now).count() < neighbours(self.config.machine, self.config.machines()).len()

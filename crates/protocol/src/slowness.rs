@@ -157,6 +157,7 @@ impl Slowness {
         // A job that is held up seldom commits, so a slow disk costs little beside a slow core or link.
         let others = delays.iter().flatten().filter(|delay| delay.cause != Cause::Disk);
         let time_left = 1.0 - others.map(|delay| delay.share).fold(0.0, f32::max);
+        self.accounts.values_mut().for_each(|account| account.delay = None);
         for (member, delay) in members.iter().zip(delays) {
             let mut delay =
                 delay.map(|delay| if delay.cause == Cause::Disk { delay.uncovered(time_left) } else { delay });

@@ -508,6 +508,7 @@ impl<'a> Agent<'a> {
                     attempt.tally.note_damaged_message(&attempt.crew, machine, view);
                 }
             }
+            Arrival::Rival(message) => self.tell(Event::LocalNotice(format!("warning: {message}"))),
             Arrival::Mismatch(machine) => _ = self.mismatch.get_or_insert((machine, now)),
         }
     }
@@ -635,6 +636,7 @@ impl<'a> Agent<'a> {
                 let count = directive.setback.as_ref().map_or(0, |setback| setback.count) + 1;
                 let culprit = culprit(config.machine, Fault::Dead, format!("its machine's folder has failed: {error}"));
                 self.tell(Event::Notice(format!("on {}, {error}", culprit.host)));
+                self.node.part(culprit.detail.clone()).into_iter().for_each(|action| self.act(action));
                 self.fixtures.site.setback = Some(Setback { count, culprit, is_crash: false });
                 self.fixtures.site.forgiven = directive.experience.forgiven;
                 self.exit = Some(Exit::Reboot);
@@ -675,7 +677,8 @@ impl<'a> Agent<'a> {
         });
         if let Some(mut mesh) = self.mesh.take() {
             let deadline = self.born.elapsed() + FAREWELL;
-            while mesh.say_farewell(self.born.elapsed())
+            let verdict = self.node.last_directive();
+            while mesh.say_farewell(verdict.as_ref(), self.born.elapsed())
                 && (self.born.elapsed() < deadline || mesh.is_delivering(self.born.elapsed()))
             {
                 self.queue.wait(Some(self.config.beat()));

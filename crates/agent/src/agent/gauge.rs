@@ -120,7 +120,7 @@ impl Gauge {
         self.counts.retain(|counts| now - counts.time <= STRAIN_SPAN);
         self.glimpses.retain(|glimpse| now - glimpse.time <= STRAIN_SPAN);
         let posts = crew.ranks().len();
-        let by_name = self.partners.iter().map(|partner| mesh.sent_and_resent(*partner)).collect();
+        let by_name = self.partners.iter().map(|partner| mesh.sent_and_resent(*partner, now)).collect();
         let probed =
             self.networks[1..].iter().map(|network| network.probes.iter().map(Probe::sent_and_resent).collect());
         self.counts.push_back(Counts {

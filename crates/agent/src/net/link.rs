@@ -25,7 +25,9 @@ pub enum Topic {
     Coming,
     Directive,
     Report(u16),
-    Gone(u16),
+    Gone(u16, u16),
+    Parting(u16),
+    Garbled,
     Refusal,
     Ping,
     Echo,
@@ -38,7 +40,9 @@ impl Topic {
             Gossip::Coming => Self::Coming,
             Gossip::Directive(_) | Gossip::Abridged(_) => Self::Directive,
             Gossip::Report(report) => Self::Report(report.from.machine),
-            Gossip::Gone(agent) => Self::Gone(agent.machine),
+            Gossip::Gone(agent, witness) => Self::Gone(agent.machine, *witness),
+            Gossip::Parting(agent, _) => Self::Parting(agent.machine),
+            Gossip::Garbled => Self::Garbled,
             Gossip::Refusal(_) => Self::Refusal,
             Gossip::Ping(_) => Self::Ping,
             Gossip::Echo(_) => Self::Echo,
@@ -49,7 +53,7 @@ impl Topic {
 pub enum Standing {
     Proving(Box<Handshake>),
     Proved(Ident),
-    /// It brings only this machine's refusal.
+    /// It brings only this machine's refusal, or takes one there.
     Refusing(u16),
 }
 
@@ -185,10 +189,17 @@ impl Link {
         Ok(true)
     }
 
-    /// Throws away all that has come.
-    pub fn drain(&mut self, now: Duration) -> io::Result<()> {
-        while self.receive(now, |_, _| ())? {}
+    /// Hands over all that has come.
+    pub fn drain(&mut self, now: Duration, mut deliver: impl FnMut(Gossip)) -> io::Result<()> {
+        while self.receive(now, |gossip, _| deliver(gossip))? {}
         Ok(())
+    }
+
+    /// Sends a message whether or not the link has been seen to work. Nothing is to follow it.
+    pub fn say_last(&mut self, gossip: &Gossip) {
+        self.has_spoken = true;
+        self.queue(Topic::of(gossip), wire::encode(gossip).into());
+        let _ = self.flush();
     }
 
     fn take_chunk(&mut self, mut bytes: &[u8], now: Duration, mut deliver: impl FnMut(Gossip)) -> io::Result<()> {

@@ -18,7 +18,7 @@ use super::own_addresses::{address_facing, is_own};
 use super::probe::RoundTrip;
 use super::trial::TrialCalls;
 use crate::bounds::{DIAL_COURTESY, MAX_STRANGERS};
-use crate::system;
+use crate::{Error, ErrorKind, system};
 
 /// What the mesh has for its agent.
 pub enum Arrival {
@@ -34,11 +34,19 @@ pub enum Arrival {
     Mismatch(u16),
     /// A message from this machine was damaged, and its link has been closed.
     Damaged(u16),
+    /// A sentence about a second host that claims one machine's place.
+    Rival(String),
 }
 
 #[derive(Default)]
 struct Peer {
     life: Option<u64>,
+    /// The one before, which may only have been suspended.
+    replaced_life: Option<u64>,
+    /// The last that was turned away.
+    rival_life: Option<u64>,
+    /// Where its agent says that it listens.
+    address: Option<SocketAddr>,
     /// The newest proved link. Two agents that dial at once have two, and may each take another for the newest.
     /// Only this one is padded, so nothing may go on any other.
     link: Option<usize>,
@@ -64,6 +72,8 @@ pub struct Mesh {
     listener_token: usize,
     last_token: usize,
     unflushed: BTreeSet<usize>,
+    /// The machines that have not got this agent's last words whole.
+    garbled: BTreeSet<u16>,
     /// A flood sends one message on many links.
     last_encoded: Option<(Gossip, Arc<[u8]>)>,
     next_padding: Duration,
@@ -97,6 +107,7 @@ impl Mesh {
             listener_token: first_token,
             last_token: first_token,
             unflushed: BTreeSet::new(),
+            garbled: BTreeSet::new(),
             last_encoded: None,
             next_padding: Duration::ZERO,
             next_tending: Duration::ZERO,
@@ -172,9 +183,11 @@ impl Mesh {
         stalls
     }
 
-    /// The packets that the link to a machine has sent, and those of them that it has sent again.
-    pub fn sent_and_resent(&self, machine: u16) -> [u32; 2] {
-        let link = self.peers.get(&machine).and_then(|peer| self.links.get(&peer.link?));
+    /// The packets that the link to a machine has sent, and those of them that it has sent again. Those for a silent
+    /// machine say nothing of this one's network.
+    pub fn sent_and_resent(&self, machine: u16, now: Duration) -> [u32; 2] {
+        let peer = self.peers.get(&machine).filter(|peer| now - peer.heard <= 3 * self.config.beat());
+        let link = peer.and_then(|peer| self.links.get(&peer.link?));
         link.map_or([0; 2], |link| system::sent_and_resent(&link.stream))
     }
 
@@ -294,6 +307,7 @@ impl Mesh {
             if let Some(Ident { machine, .. }) = sender.filter(|_| Damaged::caused(&error)) {
                 self.endpoint.damage.note(machine);
                 self.arrivals.push(Arrival::Damaged(machine));
+                self.links.entry(token).and_modify(|link| link.say_last(&Gossip::Garbled));
             }
             let call = self.links.get(&token).filter(|link| link.peer().is_none());
             if let Some((machine, address)) = call.and_then(|link| link.dialled.zip(link.address)) {
@@ -363,9 +377,21 @@ impl Mesh {
             let stream = TcpStream::from(link.stream);
             stream.set_nonblocking(false)?;
             self.arrivals.push(Arrival::Bulk(greeting, stream));
+        } else if let Some(holder) = self.holder_of_place(&greeting, now) {
+            let (host, rival) = (self.config.host(machine), greeting.address.ip());
+            let message = format!("{rival} is turned away, since {} has the place of {host}", holder.ip());
+            link.say_last(&Gossip::Refusal(Error::new(ErrorKind::Usage, &message)));
+            link.standing = Standing::Refusing(machine);
+            self.links.insert(token, link);
+            if self.peers.entry(machine).or_default().rival_life.replace(life) != Some(life) {
+                self.arrivals.push(Arrival::Rival(message));
+            }
         } else {
+            self.links.retain(|_, link| link.peer().is_none_or(|other| other.machine != machine || other.life == life));
             let peer = self.peers.entry(machine).or_default();
+            peer.address = Some(greeting.address);
             if let Some(old) = peer.life.replace(life).filter(|old| *old != life) {
+                peer.replaced_life = Some(old);
                 self.arrivals.push(Arrival::Gone(Ident { machine, life: old }));
             }
             (peer.link, peer.heard, link.standing, link.heard) =
@@ -379,6 +405,15 @@ impl Mesh {
             self.arrivals.push(Arrival::Up(machine));
         }
         Ok(())
+    }
+
+    /// Where another agent lives that has the caller's place. Two that took it from each other would end every attempt.
+    /// One that has been replaced gets it back only if its successor is gone for good.
+    fn holder_of_place(&self, greeting: &Greeting, now: Duration) -> Option<SocketAddr> {
+        let Ident { machine, life } = greeting.from;
+        let peer = self.peers.get(&machine).filter(|peer| peer.life.is_some_and(|holder| holder != life))?;
+        let patience = if peer.replaced_life == Some(life) { self.config.timeout } else { 3 * self.config.beat() };
+        peer.address.filter(|address| *address != greeting.address && now - peer.heard <= patience)
     }
 
     /// Queues a message for [`Mesh::flush`], or drops it if there is no link.
@@ -411,21 +446,34 @@ impl Mesh {
         }
     }
 
-    /// Closes each link once it has sent all and the other side has closed too. Returns whether any is left.
-    pub fn say_farewell(&mut self, now: Duration) -> bool {
+    /// Closes each link once it has sent all and the other side has closed too. Returns whether any is left, or is
+    /// awaited: a machine that has got damaged bytes calls again, and is then sent `last_words`.
+    pub fn say_farewell(&mut self, last_words: Option<&Gossip>, now: Duration) -> bool {
         let (lull, timeout) = (3 * self.config.beat(), self.config.timeout);
-        self.links.retain(|_, link| {
-            if link.peer().is_none() {
-                return false;
+        if let Some(words) = last_words.filter(|_| !self.garbled.is_empty()) {
+            self.accept(now);
+            let callers = self.links.iter().filter(|(_, link)| link.peer().is_none()).map(|(token, _)| *token);
+            for token in Vec::from_iter(callers) {
+                self.serve(token, now);
+                if let Some(caller) = self.links.get(&token).and_then(Link::peer) {
+                    self.garbled.remove(&caller.machine);
+                    self.send(caller.machine, words.clone());
+                }
             }
+        }
+        self.links.retain(|_, link| {
+            let Some(Ident { machine, .. }) = link.peer() else { return !self.garbled.is_empty() };
             // Last words go out whether or not the link has been seen to work.
             link.has_spoken = true;
             let sent =
                 link.flush().and_then(|is_all| if is_all { link.stream.shutdown(Shutdown::Write) } else { Ok(()) });
             // Silence is judged after reading, or this agent's own stall would look like that of every other.
-            sent.and_then(|()| link.drain(now)).is_ok() && (now - link.heard <= lull || link.is_awaited(now, timeout))
+            let read = link.drain(now, |gossip| {
+                self.garbled.extend((gossip == Gossip::Garbled && last_words.is_some()).then_some(machine));
+            });
+            sent.and(read).is_ok() && (now - link.heard <= lull || link.is_awaited(now, timeout))
         });
-        !self.links.is_empty()
+        !self.links.is_empty() || !self.garbled.is_empty()
     }
 
     /// Whether a machine is still taking in a large result.
@@ -505,7 +553,7 @@ mod tests {
     fn parting(unread: &[u8]) -> (Mesh, TcpStream) {
         let mut mesh = mesh();
         let far = link(&mut mesh, unread);
-        mesh.send(PEER.machine, Gossip::Gone(PEER));
+        mesh.send(PEER.machine, Gossip::Gone(PEER, 0));
         (mesh, far)
     }
 
@@ -515,17 +563,17 @@ mod tests {
         Inflow::new(far).read_to_end(&mut bytes).unwrap();
         let mut rest = &bytes[..];
         let words = [(); 2].map(|()| wire::receive::<Gossip>(&mut rest).unwrap());
-        assert_eq!((words, rest), ([Gossip::Beat, Gossip::Gone(PEER)], &[][..]));
+        assert_eq!((words, rest), ([Gossip::Beat, Gossip::Gone(PEER, 0)], &[][..]));
     }
 
     #[test]
     fn an_agent_that_has_stalled_still_waits_for_its_last_words_to_be_read() {
         let (mut mesh, mut far) = parting(&Chain::default().chunk(&wire::encode(&Gossip::Beat)));
         let lull = 3 * mesh.config.beat();
-        assert!(mesh.say_farewell(AFTER_A_STALL));
+        assert!(mesh.say_farewell(None, AFTER_A_STALL));
         assert_gets_the_last_words(&mut far);
-        assert!(mesh.say_farewell(AFTER_A_STALL + lull));
-        assert!(!mesh.say_farewell(AFTER_A_STALL + 2 * lull));
+        assert!(mesh.say_farewell(None, AFTER_A_STALL + lull));
+        assert!(!mesh.say_farewell(None, AFTER_A_STALL + 2 * lull));
     }
 
     /// Two agents have dialled at once. Returns the far ends of the older link and the newer, and the older's token.
@@ -556,11 +604,11 @@ mod tests {
     fn a_link_that_takes_the_place_of_another_begins_with_padding() {
         let (mut mesh, [mut older, _newer], _) = crossed();
         mesh.close(mesh.last_token, Duration::ZERO);
-        mesh.send(PEER.machine, Gossip::Gone(PEER));
+        mesh.send(PEER.machine, Gossip::Gone(PEER, 0));
         mesh.tend([].into_iter(), Duration::ZERO);
         mesh.flush(Duration::ZERO);
         drop(mesh);
-        assert_eq!(messages(&mut older), [(Gossip::Beat, true), (Gossip::Beat, true), (Gossip::Gone(PEER), false)]);
+        assert_eq!(messages(&mut older), [(Gossip::Beat, true), (Gossip::Beat, true), (Gossip::Gone(PEER, 0), false)]);
     }
 
     #[test]
@@ -625,10 +673,75 @@ mod tests {
         );
     }
 
+    /// A mesh of [`PEER`]'s machine, which has called `near`.
+    fn caller(near: &Mesh, life: u64, now: Duration) -> Mesh {
+        let mut far = mesh();
+        Arc::get_mut(&mut far.endpoint).unwrap().me = Ident { life, ..PEER };
+        (Arc::get_mut(&mut far.config).unwrap().machine, far.neighbours) = (PEER.machine, vec![0]);
+        far.dial(0, near.endpoint.address, now).unwrap();
+        far
+    }
+
+    fn serve_all(mesh: &mut Mesh, now: Duration) {
+        (mesh.listener_token..=mesh.last_token).for_each(|token| while mesh.serve(token, now) {});
+        mesh.flush(now);
+    }
+
+    /// Serves a mesh, by turns with some other work, until it has such an arrival.
+    fn await_arrival(mesh: &mut Mesh, now: Duration, mut other: impl FnMut(), is_wanted: fn(&Arrival) -> bool) {
+        let began = std::time::Instant::now();
+        while !mesh.arrivals.drain(..).any(|arrival| is_wanted(&arrival)) {
+            assert!(began.elapsed() < AFTER_A_STALL);
+            other();
+            serve_all(mesh, now);
+        }
+    }
+
+    #[test]
+    fn a_host_that_has_been_replaced_is_turned_away_while_its_stand_in_lives() {
+        let (mut near, second) = (mesh(), Duration::from_secs(1));
+        let mut admitted = Vec::new();
+        for (life, now, is_admitted) in
+            [(1, second, true), (2, 2 * second, true), (1, 3 * second, false), (1, 4 * second, true)]
+        {
+            let mut far = caller(&near, life, now);
+            if is_admitted {
+                await_arrival(&mut near, now, || serve_all(&mut far, now), |it| matches!(it, Arrival::Up(_)));
+                await_arrival(&mut near, now, || serve_all(&mut far, now), |it| matches!(it, Arrival::Gossip(..)));
+                admitted.push(far);
+            } else {
+                let is_refusal = |it: &Arrival| matches!(it, Arrival::Gossip(0, Gossip::Refusal(_)));
+                await_arrival(&mut far, now, || serve_all(&mut near, now), is_refusal);
+            }
+            let lives = Vec::from_iter(near.links.values().filter_map(Link::peer).map(|peer| peer.life));
+            assert_eq!(lives, [if is_admitted { life } else { 2 }]);
+        }
+    }
+
+    #[test]
+    fn last_words_that_come_damaged_are_said_again() {
+        let (mut near, now, words) = (mesh(), Duration::ZERO, Gossip::Gone(PEER, 0));
+        let mut far = caller(&near, PEER.life, now);
+        await_arrival(&mut far, now, || serve_all(&mut near, now), |it| matches!(it, Arrival::Gossip(..)));
+        near.links.values_mut().for_each(|link| link.stream.write_all(&[1; 100]).unwrap());
+        let mut part = || assert!(near.say_farewell(Some(&words), now));
+        await_arrival(&mut far, now, &mut part, |it| matches!(it, Arrival::Damaged(0)));
+        far.tend([].into_iter(), now);
+        await_arrival(&mut far, now, &mut part, |it| matches!(it, Arrival::Gossip(0, Gossip::Gone(..))));
+    }
+
+    #[test]
+    fn packets_for_a_silent_machine_are_not_counted() {
+        let (mut mesh, _far) = parting(&[]);
+        mesh.flush(Duration::ZERO);
+        let sent = [Duration::ZERO, AFTER_A_STALL].map(|now| mesh.sent_and_resent(PEER.machine, now)[0] > 0);
+        assert_eq!(sent, [true, false]);
+    }
+
     #[test]
     fn a_silent_machine_is_sent_the_last_words_and_not_waited_for() {
         let (mut mesh, mut far) = parting(&[]);
-        assert!(!mesh.say_farewell(AFTER_A_STALL));
+        assert!(!mesh.say_farewell(None, AFTER_A_STALL));
         assert_gets_the_last_words(&mut far);
     }
 }

@@ -64,7 +64,8 @@ impl Leader {
             && then < now
             && now - then <= self.config.lull()
         {
-            let (members, span, idle_time) = (self.gauged(&attempt), now - then, idle_time.saturating_sub(idle_before));
+            let (members, span, idle_time) =
+                (self.gauged(&attempt, now), now - then, idle_time.saturating_sub(idle_before));
             self.slowness.note(&members, span, idle_time);
             if attempt.relief.moving.is_none() {
                 self.slowness.payoff.note(&members, span.saturating_sub(idle_time));
@@ -76,14 +77,16 @@ impl Leader {
         self.attempt = Some(attempt);
     }
 
-    fn gauged(&self, attempt: &Attempt) -> Vec<Gauged> {
+    /// A silent member's figures are of a time when the others still had work, so they cannot be compared.
+    fn gauged(&self, attempt: &Attempt, now: Duration) -> Vec<Gauged> {
         let gauged = |(report, work): (&Report, &Work)| Gauged {
             machine: report.from.machine,
             strain: work.crew.strain,
             cores: report.means.cores,
             written_bytes: work.crew.disk_bytes,
         };
-        self.membership.works(&attempt.members, attempt.epoch).map(gauged).collect()
+        let is_heard = |member: &Gauged| self.membership.silence(member.machine, now) <= self.config.lull();
+        self.membership.works(&attempt.members, attempt.epoch).map(gauged).filter(is_heard).collect()
     }
 
     /// A machine keeps its first description, or every beat would bring news. It stays named during its probation,

@@ -171,13 +171,16 @@ fn a_longer_list_goes_on_whichever_two_hosts_are_cut_apart() {
     }
 }
 
-/// Whom the restarts name, and for what, after a reset connection has made machine 1 take the leader for dead.
+/// Whom the restarts name, and for what, after a firewall has made the leader and machine 1 look dead to each other.
 fn blamed_for_a_reset(seed: u64) -> Vec<(u16, Fault)> {
     let mut world = running(3, |world| world.rng.seed(seed));
-    let leader = world.agent(0).unwrap().ident;
+    let [leader, other] = [0, 1].map(|machine| world.agent(machine).unwrap().ident);
     world.cut_apart(0, 1);
     world.soon(1, Due::Gone(leader));
-    world.wait(TIMEOUT).unwrap();
+    if seed % 2 == 1 {
+        world.soon(0, Due::Gone(other));
+    }
+    world.wait(2 * TIMEOUT).unwrap();
     let told = world.all().flat_map(|listener| world.restarts_told(listener));
     told.map(|(_, culprit)| (culprit.machine, culprit.fault)).collect()
 }
@@ -191,7 +194,9 @@ fn a_cut_that_resets_connections_is_blamed_on_one_of_its_ends() {
 }
 
 #[test]
-#[should_panic = "called dead"]
-fn known_issue_that_end_is_not_called_dead() {
-    assert!(blamed_for_a_reset(0).iter().all(|(_, fault)| *fault != Fault::Dead), "a living machine was called dead");
+fn that_end_is_not_called_dead() {
+    for seed in 0..16 {
+        let blamed = blamed_for_a_reset(seed);
+        assert!(blamed.iter().all(|(_, fault)| *fault == Fault::CutOff), "seed {seed}: {blamed:?}");
+    }
 }

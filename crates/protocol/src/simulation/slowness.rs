@@ -106,6 +106,15 @@ fn a_slow_machine_is_named_with_its_cause_and_then_left_out() {
 }
 
 #[test]
+fn machines_that_are_awaited_are_not_slow_for_what_they_last_reported() {
+    let mut world = long_job(6, seconds(30), |_| {});
+    world.strain(seconds(1), &[(2, DISK), (5, DISK)]).unwrap();
+    [2, 5].into_iter().for_each(|machine| world.lose_power(machine));
+    world.strain(seconds(20), &[(2, DISK)]).unwrap();
+    assert_eq!((world.began.len(), world.times_told(1, "is slow")), (1, 0));
+}
+
+#[test]
 fn round_trips_that_a_hypervisor_has_held_up_are_no_slow_link() {
     for (stolen, cause) in [(0.75, "short of CPU"), (0.05, "slow link")] {
         let mut world = long_job(4, seconds(30), |_| {});
