@@ -10,7 +10,7 @@ use crate::bounds::FULL_MESH_MACHINES;
 use crate::copies::Whereabouts;
 
 /// The placement of one attempt, which its leader decides.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Layout {
     /// Each rank's machine.
     #[serde(with = "crate::runs")]
@@ -23,6 +23,15 @@ pub struct Layout {
     pub(super) buddies: BTreeMap<u16, u16>,
     /// Those by which the buddies were chosen.
     pub(super) whereabouts: Whereabouts,
+}
+
+/// Two are equal if they put everything in the same places.
+impl PartialEq for Layout {
+    fn eq(&self, other: &Self) -> bool {
+        let Self { machine_of, members, buddies, whereabouts, least_room_bytes: _ } = self;
+        (machine_of, members, buddies, whereabouts)
+            == (&other.machine_of, &other.members, &other.buddies, &other.whereabouts)
+    }
 }
 
 impl Layout {
