@@ -15,3 +15,6 @@
 **Cost.** `drain` reads `/proc`.
 
 **Tests.** The two in `crates/agent/src/drain.rs`. They have only one user, since CI needs no root.
+
+**A regression.** `drain` then denied that a host of a running job of `396046d6` had any part in it, since that socket's name has no random end. It now calls that name too.
+`an_agent_of_396046d6_is_found_and_that_of_another_folder_is_not` shows it.

@@ -320,6 +320,8 @@ so the code and tests that they name may be gone.
 - [An exception inside MPI hung the job](H16-an-exception-inside-mpi-hung-the-job.md)
 - [Answers without commits were not progress](H16-answers-without-commits-were-not-progress.md)
 - [The Slurm script requeued a hung job, and a finished one](H16-the-slurm-script-requeued-hung-and-finished-jobs.md)
+- [A woken host and its stand-in evicted each other](H13-a-woken-host-and-its-stand-in-evicted-each-other.md)
+- [A damaged verdict was not sent again](N16-a-damaged-verdict-was-not-sent-again.md)
 - [Another user could stop a drain](H17-another-user-could-stop-a-drain.md)
 - [One call spoilt later ones](H18-one-call-spoilt-later-ones.md)
 - [Sound circuits crashed the converter](H18-sound-circuits-crashed-the-converter.md)
@@ -421,6 +423,7 @@ so the code and tests that they name may be gone.
 - [A file that was run again answered lines that had been refused](B-a-rerun-file-answered-refused-lines.md)
 - [A job that had grown to its budget stopped for memory](B2-a-full-grown-job-stopped-for-memory.md)
 - [A folder of 752b25e is refused at the budget that `plan` gives](B-an-old-plan-is-refused-at-the-budget-of-plan.md)
+- [Restarts and warnings named the wrong cause](N14-restarts-and-warnings-named-the-wrong-cause.md)
 - [The largest process, an agent, stopped falling](B13-the-agent-is-the-largest-process.md)
 - [Jobs filled the disk that `plan` asked for](B14-jobs-filled-the-disk-that-plan-asked-for.md)
 - [`status` missed how a job had ended, and the log that it had resumed](B15-status-missed-how-a-job-had-ended.md)

@@ -200,3 +200,20 @@ fn that_end_is_not_called_dead() {
         assert!(blamed.iter().all(|(_, fault)| *fault == Fault::CutOff), "seed {seed}: {blamed:?}");
     }
 }
+
+#[test]
+fn an_agent_that_says_why_it_ends_is_quoted() {
+    for (seed, machine) in (0..12).map(|seed| (seed, seed as u16 % 3)) {
+        let mut world = running(3, |world| world.rng.seed(seed));
+        let parting = crate::Gossip::Parting(world.agent(machine).unwrap().ident, "its folder has failed".into());
+        world
+            .all()
+            .for_each(|other| world.after(std::time::Duration::ZERO, other, Due::Gossip(machine, parting.clone())));
+        world.kill(machine);
+        world.boot(machine);
+        world.wait(TIMEOUT).unwrap();
+        let told = world.restarts_told((machine + 1) % 3).into_iter();
+        let told = Vec::from_iter(told.map(|(_, culprit)| (culprit.machine, culprit.detail.clone())));
+        assert_eq!(told, [(machine, "its folder has failed".into())], "seed {seed}");
+    }
+}
