@@ -65,6 +65,8 @@ pub struct Admission {
     earlier_need_bytes: Option<u64>,
     /// What the last attempt had too little memory for.
     refused: Option<u64>,
+    /// The largest state that the disk has room for.
+    state_disk_bytes: u64,
     /// What the need allows for a journal.
     declared_journal_bytes: AtomicU64,
 }
@@ -78,8 +80,11 @@ impl Admission {
             folder: Path::new(OsStr::from_bytes(folder)).into(),
             ample_bytes: if spares_disk { 0 } else { disk_bytes.unwrap_or(u64::MAX) / CUTS_ON_DISK },
         });
+        // A disk holds a commit and its successor, or else only the shelves.
+        let for_shelves = welcome.filter(|_| shelf_disk.is_some()).map_or(u64::MAX, |welcome| welcome.disk_bytes);
         Self {
             size,
+            state_disk_bytes: disk_bytes.map_or(for_shelves, |bytes| bytes / 2),
             budget: budget.clone(),
             floor: budget.empty("the process itself"),
             agent,
@@ -236,8 +241,7 @@ impl Admission {
     pub fn shares_used(&self, spare_bytes: u64) -> [f64; 2] {
         let peak = self.peak_charges().map(|bytes| bytes.saturating_sub(self.floor_bytes() + spare_bytes));
         let need_bytes = if self.has_shelf_disk() { peak.with_disk_bytes } else { peak.without_disk_bytes };
-        // A disk holds a commit and its successor.
-        let disk_share = 2.0 * peak.without_disk_bytes as f64 / self.disk_bytes.unwrap_or(u64::MAX).max(1) as f64;
+        let disk_share = peak.without_disk_bytes as f64 / self.state_disk_bytes.max(1) as f64;
         [need_bytes as f64 / self.room_bytes().saturating_sub(self.floor_bytes()).max(1) as f64, disk_share]
     }
 

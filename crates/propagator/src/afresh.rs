@@ -506,7 +506,7 @@ impl<A: Algebra> Propagator<A> {
                 self.growth.note(world, build.gates_done() as f64 / gates as f64);
                 let lost = gauge.lost(build.losses());
                 self.show_propagation(world, gates, lost);
-                engine::safe_point(world, |save| self.state.save(save))?;
+                self.safe_point(world)?;
             } else if stop.is_some() {
                 let terms = build.settle(setting, &mut self.algebra)?;
                 let mut sum = [value(&mut self.algebra, terms)?];

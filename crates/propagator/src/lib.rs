@@ -468,6 +468,11 @@ impl<A: Algebra> Propagator<A> {
     /// A safe point, after so much work.
     fn pass(&mut self, world: &mut World, work: f64) -> Result<()> {
         self.show(world, work);
+        self.safe_point(world)
+    }
+
+    fn safe_point(&self, world: &mut World) -> Result<()> {
+        self.state.climbing.iter().try_for_each(|climbing| climbing.check_disk(world))?;
         engine::safe_point(world, |save| self.state.save(save))
     }
 }

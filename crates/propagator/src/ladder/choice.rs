@@ -45,6 +45,9 @@ pub struct Climb {
     pub too_fine: Option<f64>,
     /// The cut-off of the rung that is under way.
     pub trying: Option<f64>,
+    /// What the job's other points would take at the last rung.
+    #[serde(skip)]
+    pub finish_seconds: f64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,6 +108,10 @@ impl Climb {
         }
     }
 
+    pub fn has_filled_memory(&self) -> bool {
+        self.finished.last().is_some_and(|last| self.grown_share(last, 0) >= ENOUGH)
+    }
+
     /// A rung's share of the disk, or of the memory that the first rung has left. A probe or the results may fill most of
     /// the memory at any cut-off.
     fn grown_share(&self, finished: &Finished, kind: usize) -> f64 {
@@ -139,13 +146,15 @@ impl Climb {
     /// How many times the terms the rest of the time allows, with the rungs on the way there.
     fn growth_in(&self, seconds: f64) -> f64 {
         let spent: f64 = self.finished.iter().map(|finished| finished.rung.seconds).sum();
-        let growth = AIM * (seconds - spent) / self.finished.last().map_or(0.0, |last| last.rung.seconds);
+        // With few terms, the points' time is that of their rounds, which no cut-off saves.
+        let price = |Finished { rung, .. }: &Finished| rung.seconds + f64::from(rung.terms >= TELLING_TERMS) * self.finish_seconds;
+        let growth = AIM * (seconds - spent) / self.finished.last().map_or(0.0, price);
         if growth <= GROWTH { growth } else { GROWTH.max(growth / 1.5) }
     }
 }
 
 /// To three digits, which a user can copy into a job file.
-fn rounded(cut_off: f64) -> f64 {
+pub fn rounded(cut_off: f64) -> f64 {
     format!("{cut_off:.2e}").parse().expect("a number that was printed parses")
 }
 
@@ -195,6 +204,16 @@ mod tests {
             let (last, bound, _) = climb(|cut_off| cut_off.powi(-2).min(most), 1e6, finest, None);
             assert_eq!((last.rung.min_coefficient, bound), (finest, LadderBound::CutOff));
         }
+    }
+
+    #[test]
+    fn the_other_points_count_toward_a_limit_in_time() {
+        let mut climb = Climb::default();
+        climb
+            .push(Finished { rung: Rung { min_coefficient: 0.02, terms: 5000, seconds: 0.1, ..Rung::default() }, shares: [0.0; 2] });
+        assert!(matches!(climb.next(1.0, 0.0, Some(2.0)), Next::Try(_)));
+        climb.finish_seconds = 1.5;
+        assert!(matches!(climb.next(1.0, 0.0, Some(2.0)), Next::End(LadderBound::Time)));
     }
 
     #[test]

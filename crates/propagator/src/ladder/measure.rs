@@ -23,6 +23,8 @@ pub struct Measure {
     leftover_bytes: u64,
     /// The propagations that finished rungs have remembered.
     pub kept_results: Option<u64>,
+    /// It was the disk that the coarsest failed rung has outgrown.
+    pub has_outgrown_disk: bool,
     /// Once the account is counting.
     #[serde(skip)]
     floor_bytes: Option<u64>,
@@ -34,7 +36,7 @@ pub struct Measure {
 impl Measure {
     /// That of the rung after one which has left so many propagations.
     pub fn after(self, kept_results: Option<u64>) -> Self {
-        Self { kept_results, base_bytes: self.base_bytes, ..Self::default() }
+        Self { kept_results, base_bytes: self.base_bytes, has_outgrown_disk: self.has_outgrown_disk, ..Self::default() }
     }
 
     pub fn restore(world: &mut World) -> Result<Self> {

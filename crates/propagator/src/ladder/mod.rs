@@ -7,7 +7,7 @@ mod measure;
 
 use std::time::Instant;
 
-use hashferry_core::{Budget, Result, Save, World, engine};
+use hashferry_core::{Budget, Error, Result, Save, World, engine};
 use serde::{Deserialize, Serialize};
 
 use self::choice::{Climb, Finished, Next};
@@ -24,6 +24,14 @@ const ROOM_NOISE: f64 = 1.1;
 const SURE_TO_FIT: f64 = 0.93;
 
 const NEVER_WHOLE: &str = "warning: no attempt has lasted for this whole rung, so the ladder may end at another cut-off than an undisturbed one";
+
+/// Set in a rung's name if it has outgrown the disk, and not the memory.
+const FOR_DISK: u64 = 1;
+
+/// How an attempt tells the next of a rung: the bits of a number just above its cut-off.
+fn name_of(cut_off: f64) -> u64 {
+    (cut_off.to_bits() + 1) & !FOR_DISK
+}
 
 /// What one cut-off has given.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -90,6 +98,21 @@ impl Climbing {
         self.measure.save(save.value(REGION, self), budget);
     }
 
+    /// Gives up a rung whose next cut might not fit on the disk, if there is an earlier one.
+    pub fn check_disk(&self, world: &World) -> Result<()> {
+        match self.climb.trying.filter(|_| !self.climb.finished.is_empty()) {
+            Some(cut_off) if self.measure.shares(world)[1] > 1.0 => {
+                engine::admission(world).name_optional_work(Some(name_of(cut_off) | FOR_DISK));
+                Err(Error::Budget("the rung has outgrown its share of the disk".into()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn is_stopped_by_disk(&self) -> bool {
+        self.bound.is_none() && self.measure.has_outgrown_disk && !self.climb.has_filled_memory()
+    }
+
     fn allow_for_room(&mut self, room_bytes: u64) {
         let ratio = room_bytes as f64 / std::mem::replace(&mut self.room_bytes, room_bytes) as f64;
         self.climb.finished.iter_mut().for_each(|finished| finished.shares[0] /= ratio);
@@ -124,8 +147,9 @@ impl<A: Algebra> Propagator<A> {
             let next = climbing.bound.map_or_else(|| climbing.climb.next(unit, finest, seconds), Next::End);
             // Hosts may round a power differently.
             let finished = match world.broadcast_value(&next)? {
-                Next::Try(cut_off) => self.climb_to(world, cut_off, Some(cut_off.to_bits()), work)?,
+                Next::Try(cut_off) => self.climb_to(world, cut_off, Some(name_of(cut_off)), work)?,
                 Next::Need(cut_off) => self.climb_to(world, cut_off, None, work)?,
+                Next::End(LadderBound::Memory) if self.climbing().is_stopped_by_disk() => break LadderBound::Disk,
                 Next::End(bound) => break bound,
             };
             // Under a limit in time, the clock steers too.
@@ -146,7 +170,7 @@ impl<A: Algebra> Propagator<A> {
         self.set_cut_off(last)?;
         if self.climbing().bound.is_none() {
             self.state.log.ask_from(0);
-            engine::admission(world).name_optional_work((last <= unit).then_some(last.to_bits()));
+            engine::admission(world).name_optional_work((last <= unit).then_some(name_of(last)));
             finish(world, self)?;
             engine::admission(world).name_optional_work(None);
             self.climbing().bound = Some(bound);
@@ -154,6 +178,12 @@ impl<A: Algebra> Propagator<A> {
         self.state.log.ask_from(0);
         self.estimator.warns = warns;
         Ok(Ladder { rungs, bound })
+    }
+
+    /// For a rung's work: says how long the job's other points would take at this cut-off.
+    #[doc(hidden)]
+    pub fn expect_to_finish_in(&mut self, seconds: f64) {
+        self.climbing().climb.finish_seconds = seconds;
     }
 
     fn climbing(&mut self) -> &mut Climbing {
@@ -183,8 +213,16 @@ impl<A: Algebra> Propagator<A> {
         let outgrown = engine::admission(world).outgrown_work();
         let Some(failed) = world.broadcast_value(&outgrown)?.map(f64::from_bits) else { return Ok(()) };
         self.climbing().climb.too_fine = Some(failed);
+        self.climbing().climb.trying.take_if(|cut_off| *cut_off <= failed);
+        self.climbing().measure.has_outgrown_disk = failed.to_bits() & FOR_DISK != 0;
         self.climbing().climb.finished.retain(|finished| finished.rung.min_coefficient > failed);
-        engine::notify(world, &format!("min_coefficient {failed:e} does not fit"))
+        engine::notify(
+            world,
+            &format!(
+                "min_coefficient {:e} does not fit",
+                choice::rounded(if failed.is_normal() { failed } else { 0.0 })
+            ),
+        )
     }
 
     fn set_cut_off(&mut self, cut_off: f64) -> Result<()> {
@@ -245,7 +283,11 @@ impl<A: Algebra> Propagator<A> {
         self.showing.rung = self.climbing().climb.finished.len() as u16 + 1;
         // A rung's evaluation is not one of the job's.
         let evaluations = std::mem::take(&mut self.evaluations);
-        let found = work(world, self)?;
+        let found = match work(world, self) {
+            // Within one stage, shelves can fill the disk.
+            Err(error @ Error::Storage(_)) => self.climbing().check_disk(world).and(Err(error)),
+            found => found,
+        }?;
         (self.showing.rung, self.evaluations) = (0, evaluations);
         let mut shares = self.climbing().measure.shares(world);
         world.all_reduce(&mut shares, f64::max)?;

@@ -61,7 +61,11 @@ fn rung(world: &mut World, payload: &Payload, reader: &Reader, propagator: &mut 
     propagator.record(world, &[point])?;
     let summary = propagator.summary(world)?;
     let (mut all, latest) = (propagator.recorded().gather(), propagator.recorded().len() - 1);
-    let (value, value_error) = (all.value(world, latest)?, all.errors(world, latest)?.map(|errors| errors.value));
-    let seconds = summary.seconds + all.seconds(world, latest)?;
+    let (value, errors, replay_seconds) =
+        (all.value(world, latest)?, all.errors(world, latest)?, all.seconds(world, latest)?);
+    let (value_error, seconds) = (errors.as_ref().map(|errors| errors.value), summary.seconds + replay_seconds);
+    // Points that share a pass take about half as long.
+    let point_seconds = replay_seconds / if payload.header.points > 4 { 2.0 } else { 1.0 } + errors.map_or(0.0, |errors| errors.seconds);
+    propagator.expect_to_finish_in((payload.header.points - 1) as f64 * point_seconds);
     Ok(Rung { terms: summary.terms, value, value_error, seconds, ..Rung::default() })
 }

@@ -113,3 +113,21 @@ fn a_large_budget_of_memory_does_not_end_a_ladder_for_its_disk() {
     let fitted = mounts.start("solve job.json -n 2 --fit --memory 2GiB --json --dir state/job").finish().json();
     assert_eq!(fitted["limited_by"], "cut_off");
 }
+
+#[test]
+fn a_rung_that_outgrows_the_disk_gives_way_to_a_coarser_one() {
+    let turn = |qubit| json!({"pauli": format!("X{qubit}"), "angle": if qubit < 10 { 0.785 } else { 0.01 }});
+    let string = Vec::from_iter((0..26).map(|qubit| format!("Z{qubit}"))).join(" ");
+    let job = json!({
+        "kind": "pauli", "qubits": 26, "observable": [{"pauli": string, "coefficient": 1}],
+        "gates": Vec::from_iter((0..26).map(turn)),
+    });
+    for pace in ["--commit-interval 10ms", "--no-commit"] {
+        let scratch = Scratch::new();
+        let Some(mounts) = Namespace::new(&scratch) else { return };
+        scratch.write("job.json", job.to_string());
+        mount(&mounts, 16 << 20);
+        let solve = format!("solve job.json -n 2 --fit --memory 60MiB --json --dir state/job {pace}");
+        assert_eq!(mounts.start(&solve).finish().json()["limited_by"], "disk");
+    }
+}
