@@ -76,8 +76,8 @@ impl<A: Algebra> Propagator<A> {
             return Ok(());
         }
         if let Some((lanes, _)) = self.ready().1.replay.progress() {
-            let taken = fill_lanes(points, lanes);
-            if self.ready_mut().2.replay.goes_on_at(world, &taken) {
+            let (taken, (circuit, _, pass)) = (fill_lanes(points, lanes), self.ready_mut());
+            if pass.replay.goes_on_at(world, circuit, &taken)? {
                 return self.replay(world, &taken, points.len());
             }
             drop_cut_pass(world, &mut self.state.progress);

@@ -51,6 +51,9 @@ const TERMS_PER_BLOCK_VISIT: u64 = 128;
 /// about 1, and no double has a tangent above 1e19, so what a derivative loses is below 1e-41.
 pub const NEGLIGIBLE_IN_REPLAY: f64 = 1e-60;
 
+/// Nothing is rounded away at a point whose negative rates could enlarge it so many times.
+pub const MOST_GAIN_OF_NEGLIGIBLE: f64 = 1e20;
+
 /// A stage with no more pairs and visits than this takes less time on one rank than a round does between machines.
 pub const SMALL_STAGE: u64 = 1 << 14;
 

@@ -121,8 +121,7 @@ fn noise_that_is_undone_leaves_the_noiseless_answer() {
 }
 
 #[test]
-#[should_panic = "is not"]
-fn known_issue_a_replay_loses_a_term_that_noise_takes_under_1e_minus_60_and_back() {
+fn a_replay_keeps_a_term_that_noise_takes_under_1e_minus_60_and_back() {
     let [turn, undoing, noise] = [
         json!({"pauli": "X0", "parameter": 0}),
         json!({"noise": "Y0", "rate": -80}),

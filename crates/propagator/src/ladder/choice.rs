@@ -147,7 +147,9 @@ impl Climb {
     fn growth_in(&self, seconds: f64) -> f64 {
         let spent: f64 = self.finished.iter().map(|finished| finished.rung.seconds).sum();
         // With few terms, the points' time is that of their rounds, which no cut-off saves.
-        let price = |Finished { rung, .. }: &Finished| rung.seconds + f64::from(rung.terms >= TELLING_TERMS) * self.finish_seconds;
+        let price = |Finished { rung, .. }: &Finished| {
+            rung.seconds + f64::from(rung.terms >= TELLING_TERMS) * self.finish_seconds
+        };
         let growth = AIM * (seconds - spent) / self.finished.last().map_or(0.0, price);
         if growth <= GROWTH { growth } else { GROWTH.max(growth / 1.5) }
     }
@@ -209,8 +211,10 @@ mod tests {
     #[test]
     fn the_other_points_count_toward_a_limit_in_time() {
         let mut climb = Climb::default();
-        climb
-            .push(Finished { rung: Rung { min_coefficient: 0.02, terms: 5000, seconds: 0.1, ..Rung::default() }, shares: [0.0; 2] });
+        climb.push(Finished {
+            rung: Rung { min_coefficient: 0.02, terms: 5000, seconds: 0.1, ..Rung::default() },
+            shares: [0.0; 2],
+        });
         assert!(matches!(climb.next(1.0, 0.0, Some(2.0)), Next::Try(_)));
         climb.finish_seconds = 1.5;
         assert!(matches!(climb.next(1.0, 0.0, Some(2.0)), Next::End(LadderBound::Time)));

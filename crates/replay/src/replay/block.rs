@@ -118,6 +118,7 @@ pub fn run<'a, const L: usize, F: Factors<L>>(
     factors: &mut F,
 ) -> Result<()> {
     let Stage { mut contents, mut inputs, mut users, mut work } = stage;
+    let least = scratch.damping.least::<L>();
     while let Some(packed) = contents.blocks.next()? {
         let (pairs, stretch_pairs) = (packed.pairs(), F::stretch_pairs(packed.pairs()));
         let stretches =
@@ -142,8 +143,8 @@ pub fn run<'a, const L: usize, F: Factors<L>>(
                 let ahead = Ahead { later: users.later, streams: [inputs.as_bytes(), packed.rest] };
                 damping.join(&stretch, &cosines);
                 match damping.of_ends(&stretch) {
-                    Some(factors) => rotate::forward(Pairs { block, turns, factors }, numbers, flows, ahead),
-                    None => rotate::forward(Pairs { block, turns, factors: cosines }, numbers, flows, ahead),
+                    Some(factors) => rotate::forward(Pairs { block, turns, least, factors }, numbers, flows, ahead),
+                    None => rotate::forward(Pairs { block, turns, least, factors: cosines }, numbers, flows, ahead),
                 }
             }
             damping.scale_outputs(numbers);
@@ -154,7 +155,7 @@ pub fn run<'a, const L: usize, F: Factors<L>>(
         }
         if work.direction == Direction::Forward {
             for (value, factor) in numbers[..sent].iter_mut().zip(factors.of_outputs(block)) {
-                *value = rounded(times(*value, factor));
+                *value = rounded(times(*value, factor), least);
             }
             users.deliver(block, numbers)?;
         }
@@ -164,8 +165,9 @@ pub fn run<'a, const L: usize, F: Factors<L>>(
         }
         // Without values the flows mean nothing, and are not used.
         for ((number, flow), factor) in numbers.iter_mut().zip(adjoints).zip(factors.of_outputs(block)) {
-            let value = if work.direction == Direction::Forward { *number } else { rounded(times(*number, factor)) };
-            (*flow, *number) = (times(value, *flow), rounded(times(*flow, factor)));
+            let value =
+                if work.direction == Direction::Forward { *number } else { rounded(times(*number, factor), least) };
+            (*flow, *number) = (times(value, *flow), rounded(times(*flow, factor), least));
         }
         damping.scale_outputs(numbers);
         numbers[sent..].fill([0.0; L]);
@@ -179,10 +181,13 @@ pub fn run<'a, const L: usize, F: Factors<L>>(
             }
             let slopes = work.slopes.as_mut();
             match damping.of_ends(&stretch) {
-                Some(factors) => rotate::backward(Pairs { block, turns, factors }, numbers, flows, slopes),
-                None => {
-                    rotate::backward(Pairs { block, turns, factors: factors.of_ends(block) }, numbers, flows, slopes)
-                }
+                Some(factors) => rotate::backward(Pairs { block, turns, least, factors }, numbers, flows, slopes),
+                None => rotate::backward(
+                    Pairs { block, turns, least, factors: factors.of_ends(block) },
+                    numbers,
+                    flows,
+                    slopes,
+                ),
             }
             if let Some(slopes) = &mut work.slopes {
                 factors.add_slopes(block, flows, slopes)?;

@@ -29,12 +29,12 @@ struct Entries {
 
 impl Entries {
     #[cold]
-    fn damp<const L: usize>(&mut self, rates: &[Lanes<L>]) {
+    fn damp<const L: usize>(&mut self, rates: &[Lanes<L>], least: Lanes<L>) {
         let len = self.factors.len() / L;
         for (place, own) in self.factors.iter_mut().enumerate() {
             let count = |angle: usize| self.counts[angle / 2 * len + place / L][angle % 2];
             let rate = rates.iter().enumerate().map(|(angle, rates)| count(angle) * rates[place % L]).sum();
-            [*own] = rounded([*own * factor(rate)]);
+            [*own] = rounded([*own * factor(rate)], [least[place % L]]);
         }
     }
 }
@@ -60,7 +60,7 @@ impl Counted {
 
     /// Reserves what a stage's table takes at one point.
     pub fn make_room(&mut self, table: &[u8]) -> Result<()> {
-        self.load::<1>(table, &[[1.0]; MOST_DISTINCT_ANGLES][..self.angles.len()])
+        self.load::<1>(table, &[[1.0]; MOST_DISTINCT_ANGLES][..self.angles.len()], [0.0])
     }
 
     /// What one point takes, while no pass has had more.
@@ -68,7 +68,7 @@ impl Counted {
         self.entries.iter().map(|entries| entries.factors.charged_bytes()).sum()
     }
 
-    fn load<const L: usize>(&mut self, mut table: &[u8], cosines: &[Lanes<L>]) -> Result<()> {
+    fn load<const L: usize>(&mut self, mut table: &[u8], cosines: &[Lanes<L>], least: Lanes<L>) -> Result<()> {
         for entries in &mut self.entries {
             entries.factors.clear();
             entries.counts.clear();
@@ -84,10 +84,10 @@ impl Counted {
                 for bit in 0..column.width {
                     let choices = [[1.0; L], power];
                     for (factor, &count) in entries.factors.as_chunks_mut().0.iter_mut().zip(self.column.iter()) {
-                        *factor = rounded(times(*factor, choices[(count >> bit & 1) as usize]));
+                        *factor = rounded(times(*factor, choices[(count >> bit & 1) as usize]), least);
                     }
                     square_precisely(&mut power, &mut rest);
-                    (power, rest) = (rounded(power), rounded(rest));
+                    (power, rest) = (rounded(power, least), rounded(rest, least));
                 }
             }
             if cosines.is_empty() {
@@ -122,9 +122,10 @@ impl Counted {
         for ((own, &cosine), &rate) in cosines.iter_mut().zip(turns.cosines()).zip(&rates) {
             *own = zip(cosine, rate, |cosine, rate| if rate == 0.0 { cosine } else { 1.0 });
         }
-        self.load::<L>(stage.contents.table, &cosines[..self.angles.len()])?;
+        let least = scratch.damping.least();
+        self.load::<L>(stage.contents.table, &cosines[..self.angles.len()], least)?;
         if rates != [[0.0; L]; MOST_DISTINCT_ANGLES] {
-            self.entries.iter_mut().for_each(|entries| entries.damp(&rates[..self.angles.len()]));
+            self.entries.iter_mut().for_each(|entries| entries.damp(&rates[..self.angles.len()], least));
         }
         block::run(scratch, stage, &turns, &mut Loaded { entries: &self.entries, turns: &turns })
     }

@@ -12,9 +12,10 @@ use multiversion::multiversion;
 use super::rotate::ByEnd;
 use super::slopes::Slopes;
 use super::two::{Two, rounded, times};
+use crate::limits::{MOST_GAIN_OF_NEGLIGIBLE, NEGLIGIBLE_IN_REPLAY};
 use crate::plan::rates::{Kind, factor};
 use crate::room::{Room, Rooms};
-use crate::{Angle, Point};
+use crate::{Angle, Circuit, Point};
 
 /// What a block has of one kind of rates.
 struct Sums {
@@ -32,6 +33,7 @@ pub struct Damping {
     of_entries: Buffer<f64>,
     /// Those of the ends and of the outputs, over all kinds. Either may be empty.
     factors: [Buffer<f64>; 2],
+    least: Vec<f64>,
 }
 
 impl Damping {
@@ -41,14 +43,27 @@ impl Damping {
             Sums { kind, values: vec![0.0], entries, numbers: Buffer::new(budget) }
         };
         let [of_entries, of_ends, of_outputs] = [(); 3].map(|()| Buffer::new(budget));
-        Self { sums: kinds.iter().map(sums).collect(), of_entries, factors: [of_ends, of_outputs] }
+        Self {
+            sums: kinds.iter().map(sums).collect(),
+            of_entries,
+            factors: [of_ends, of_outputs],
+            least: vec![NEGLIGIBLE_IN_REPLAY],
+        }
     }
 
-    pub fn move_to(&mut self, points: &[Point<'_>]) {
+    pub fn move_to(&mut self, circuit: &Circuit, points: &[Point<'_>]) -> Result<()> {
+        let least = |point| Ok(f64::from(circuit.gain(point)? < MOST_GAIN_OF_NEGLIGIBLE) * NEGLIGIBLE_IN_REPLAY);
+        self.least = points.iter().map(least).collect::<Result<_>>()?;
         for Sums { kind, values, .. } in &mut self.sums {
             let angle = kind.map_or(Angle::Rate(1.0), |index| Angle::RateParameter { index, scale: 1.0 });
             *values = points.iter().map(|point| point.radians()(angle)).collect();
         }
+        Ok(())
+    }
+
+    /// The size under which each point's numbers become 0. None do where negative rates could make them count again.
+    pub fn least<const L: usize>(&self) -> Lanes<L> {
+        *self.least.first_chunk().expect("it was moved to the points")
     }
 
     pub fn list<'a>(&'a mut self, rooms: &mut Rooms<'a>) {
@@ -91,8 +106,9 @@ impl Damping {
     /// Scales the outputs' values, or their adjoints.
     #[inline(always)]
     pub fn scale_outputs<const L: usize>(&self, numbers: &mut [Lanes<L>]) {
+        let least = self.least();
         for (number, &factor) in numbers.iter_mut().zip(self.factors[1].as_chunks().0) {
-            *number = rounded(times(*number, factor));
+            *number = rounded(times(*number, factor), least);
         }
     }
 
@@ -112,7 +128,9 @@ impl Damping {
 #[inline(never)]
 fn load<const L: usize>(damping: &mut Damping, mut rates: &[u8]) -> Result<()> {
     damping.factors.iter_mut().for_each(Buffer::clear);
-    let is_alone = damping.sums.len() == 1;
+    let (is_alone, least) = (damping.sums.len() == 1, damping.least::<L>());
+    let round =
+        |factors: &mut Buffer<f64>| factors.as_chunks_mut().0.iter_mut().for_each(|own| *own = rounded(*own, least));
     for Sums { kind, values, entries, numbers } in &mut damping.sums {
         entries.iter_mut().try_for_each(|entries| Column::take(&mut rates).unpack(entries))?;
         let (&count, rest) = rates.split_first_chunk().expect("the entries were counted");
@@ -127,8 +145,10 @@ fn load<const L: usize>(damping: &mut Damping, mut rates: &[u8]) -> Result<()> {
         }
         for own in damping.of_entries.iter_mut() {
             *own = if kind.is_some() { factor(*own) } else { *own };
-            // Another kind may undo this one.
-            [*own] = if is_alone { rounded([*own]) } else { [*own] };
+        }
+        // Another kind may undo this one.
+        if is_alone {
+            round(&mut damping.of_entries);
         }
         for (factors, entries) in damping.factors.iter_mut().zip(entries) {
             let picked = Picked::new(entries, damping.of_entries.as_chunks::<L>().0);
@@ -140,9 +160,7 @@ fn load<const L: usize>(damping: &mut Damping, mut rates: &[u8]) -> Result<()> {
             }
         }
     }
-    for own in damping.factors.iter_mut().filter(|_| !is_alone).flat_map(|factors| factors.iter_mut()) {
-        [*own] = rounded([*own]);
-    }
+    damping.factors.iter_mut().filter(|_| !is_alone).for_each(round);
     Ok(())
 }
 

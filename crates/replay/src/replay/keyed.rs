@@ -106,7 +106,14 @@ impl Keyed {
         self.shifts.unpack(stage.contents.table);
         let cosines = |turns: &Turns, entries: &mut [Lanes<L>]| entries.copy_from_slice(turns.cosines());
         let lookups = Lookups::new(course, &mut self.cache, &self.shifts, (number, turns.clone()), cosines);
-        let mut loaded = Loaded { arrays: &mut self.arrays, lookups, stage: number, band_end, kept: Kept::default() };
+        let mut loaded = Loaded {
+            arrays: &mut self.arrays,
+            lookups,
+            stage: number,
+            band_end,
+            kept: Kept::default(),
+            least: scratch.damping.least(),
+        };
         block::run(scratch, stage, &turns, &mut loaded)
     }
 }
@@ -165,6 +172,7 @@ struct Loaded<'a, const L: usize, F> {
     stage: usize,
     band_end: usize,
     kept: Kept,
+    least: Lanes<L>,
 }
 
 impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L, F> {
@@ -192,7 +200,7 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
                 let masks = find_waiting((block, groups), lookup, front, &mut waits[self.kept.masks..]);
                 let factors = &mut (if lookup.has_changes { &mut *factors } else { &mut *of_roots })[..masks.len()];
                 lookup.entries.join(masks, factors);
-                factors.iter_mut().for_each(|factor| *factor = rounded(*factor));
+                factors.iter_mut().for_each(|factor| *factor = rounded(*factor, self.least));
                 roots_are_scaled |= !lookup.has_changes;
                 // They form a stack, from which `add_slopes` takes only those of its own band.
                 let is_far = Fork::WaitPastBand.take(later >= self.band_end) | Fork::LongWait.take(wait >= u64::BITS);

@@ -225,13 +225,13 @@ impl Replay {
     }
 
     /// Whether the evaluation that is under way is at these points, and still has its inputs. If so, it takes them up.
-    pub fn goes_on_at(&mut self, world: &World, points: &[Point<'_>]) -> bool {
+    pub fn goes_on_at(&mut self, world: &World, circuit: &Circuit, points: &[Point<'_>]) -> Result<bool> {
         let is_same = self.digests.iter().copied().eq(points.iter().map(|point| point.hash(0)))
             && !self.inputs.array.is_lost(engine::commits(world));
         if is_same {
-            self.take_points(points);
+            self.take_points(circuit, points)?;
         }
-        is_same
+        Ok(is_same)
     }
 
     /// There are 1, 4 or 8 points. Each needs a row of zeros in the results that the steps are given.
@@ -245,8 +245,7 @@ impl Replay {
         seeded.zip(self.term_values.seeds(plan)).for_each(|(input, seed)| input.fill(seed / circuit.unit()));
         self.begin(Position { lanes, stages_done: [0; 2] })?;
         self.digests = points.iter().map(|point| point.hash(0)).collect();
-        self.take_points(points);
-        Ok(())
+        self.take_points(circuit, points)
     }
 
     fn note_ways(&self, circuit: &Circuit, lanes: usize) {
@@ -283,11 +282,11 @@ impl Replay {
         Ok(())
     }
 
-    fn take_points(&mut self, points: &[Point<'_>]) {
-        self.scratch.damping.move_to(points);
+    fn take_points(&mut self, circuit: &Circuit, points: &[Point<'_>]) -> Result<()> {
         if let Scaling::Keyed(keyed) = &mut self.scaling {
             keyed.cache.move_to(points);
         }
+        self.scratch.damping.move_to(circuit, points)
     }
 
     /// Runs up to one stage of each pass, or one sweep. Returns whether anything is left.

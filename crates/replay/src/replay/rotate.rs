@@ -41,9 +41,11 @@ impl<const L: usize> ByEnd<L> for Picked<'_, Lanes<L>> {
 }
 
 /// The pairs of a block at `L` points.
-pub struct Pairs<'a, F> {
+pub struct Pairs<'a, const L: usize, F> {
     pub block: &'a Block,
     pub turns: &'a Turns,
+    /// Smaller numbers become 0.
+    pub least: Lanes<L>,
     /// What scales each end since its pair before.
     pub factors: F,
 }
@@ -64,12 +66,12 @@ const STREAM_BYTES: usize = 16;
 #[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq", "x86_64+avx2"))]
 #[inline(never)]
 pub fn forward<'a, 'b, const L: usize, F: ByEnd<L>>(
-    pairs: Pairs<'a, F>,
+    pairs: Pairs<'a, L, F>,
     values: &mut [Lanes<L>],
     of_ends: &mut [Lanes<L>],
     ahead: Ahead<'b, L>,
 ) {
-    let (Pairs { block, turns, factors }, Ahead { later, streams }, avx) =
+    let (Pairs { block, turns, least, factors }, Ahead { later, streams }, avx) =
         (pairs, ahead, target_cfg_f!(target_feature = "avx2").then(Avx::expect));
     let (values, slots, mut step) = (Picked::cells(&block.ends, values), block.slots.as_chunks().0, 0);
     for (gate, run) in block.runs() {
@@ -83,14 +85,14 @@ pub fn forward<'a, 'b, const L: usize, F: ByEnd<L>>(
             prefetch(streams[0], step * STREAM_BYTES * L);
             prefetch(streams[1], step * STREAM_BYTES);
             step += 1;
-            let before = (get(ends, avx) * four(factors, avx)).rounded();
+            let before = (get(ends, avx) * four(factors, avx)).rounded(least);
             if let Some(kept) = kept.get_mut(place) {
                 *kept = lanes(before);
             }
             set(ends, cos * before + sin * before.swapped());
         }
         if let Some((ends, factors)) = odd_pair(&values, &factors, run) {
-            let before = (get(ends, avx) * four(factors, avx)).rounded();
+            let before = (get(ends, avx) * four(factors, avx)).rounded(least);
             last_kept.iter_mut().zip(lanes(before)).for_each(|(kept, before)| *kept = before);
             set(ends, cos * before + sin * before.swapped());
         }
@@ -102,12 +104,13 @@ pub fn forward<'a, 'b, const L: usize, F: ByEnd<L>>(
 #[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq", "x86_64+avx2"))]
 #[inline(never)]
 pub fn backward<'a, 'b, const L: usize, F: ByEnd<L>>(
-    pairs: Pairs<'a, F>,
+    pairs: Pairs<'a, L, F>,
     adjoints: &mut [Lanes<L>],
     of_ends: &mut [Lanes<L>],
     mut slopes: Option<&mut Slopes<'b, L>>,
 ) {
-    let (Pairs { block, turns, factors }, avx) = (pairs, target_cfg_f!(target_feature = "avx2").then(Avx::expect));
+    let (Pairs { block, turns, least, factors }, avx) =
+        (pairs, target_cfg_f!(target_feature = "avx2").then(Avx::expect));
     let (adjoints, of_ends) = (Picked::cells(&block.ends, adjoints), if slopes.is_some() { of_ends } else { &mut [] });
     for (gate, run) in block.runs().rev() {
         let ((sin, cos), kept) = (rotation(turns, gate, avx), of_ends.get_mut(ends_of(&run)).unwrap_or_default());
@@ -116,7 +119,7 @@ pub fn backward<'a, 'b, const L: usize, F: ByEnd<L>>(
         let net = |products: Four<L>| products - products.swapped();
         for (place, (ends, factors)) in adjoints.chunks(ends_of(&run)).zip(factors.of(run.clone())).enumerate() {
             let earlier = cos * get(ends, avx) - sin * get(ends, avx).swapped();
-            set(ends, (earlier * four(factors, avx)).rounded());
+            set(ends, (earlier * four(factors, avx)).rounded(least));
             if let Some(kept) = kept.get_mut(place) {
                 (sums, *kept) = (sums + net(earlier.swapped() * four(*kept, avx)), lanes(four(*kept, avx) * earlier));
             }
@@ -124,7 +127,7 @@ pub fn backward<'a, 'b, const L: usize, F: ByEnd<L>>(
         let mut slope = sums.0[0] + sums.0[1];
         if let Some((ends, factors)) = odd_pair(&adjoints, &factors, run) {
             let earlier = cos * get(ends, avx) - sin * get(ends, avx).swapped();
-            set(ends, (earlier * four(factors, avx)).rounded());
+            set(ends, (earlier * four(factors, avx)).rounded(least));
             if let Some(kept) = last_kept.first_chunk_mut() {
                 let values = Four([Two(*kept); 2], avx);
                 (slope, *kept) = (slope + net(earlier.swapped() * values).0[0], (values * earlier).0[0].0);

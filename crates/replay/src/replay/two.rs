@@ -7,17 +7,15 @@ use hashferry_packed::picked::avx::Avx;
 use hashferry_packed::tables::{Lanes, zip};
 use wide::f64x2;
 
-use crate::limits::NEGLIGIBLE_IN_REPLAY;
-
 #[inline(always)]
 pub fn times<const L: usize>(a: Lanes<L>, b: Lanes<L>) -> Lanes<L> {
     zip(a, b, |a, b| a * b)
 }
 
-/// Rounds what is negligible to 0, before it can turn into a slow denormal.
+/// Rounds what is smaller than `least` to 0, before it can turn into a slow denormal.
 #[inline(always)]
-pub fn rounded<const L: usize>(lanes: Lanes<L>) -> Lanes<L> {
-    zip(lanes, lanes, |number, _| if number.abs() < NEGLIGIBLE_IN_REPLAY { 0.0 } else { number })
+pub fn rounded<const L: usize>(lanes: Lanes<L>, least: Lanes<L>) -> Lanes<L> {
+    zip(lanes, least, |number, least| if number.abs() < least { 0.0 } else { number })
 }
 
 #[derive(Clone, Copy)]
@@ -43,11 +41,11 @@ impl<const L: usize> Two<L> {
     }
 
     #[inline(always)]
-    pub fn rounded(self) -> Self {
+    pub fn rounded(self, least: Lanes<L>) -> Self {
         if L == 1 {
-            Self::of_vector(!self.vector().abs().simd_lt(f64x2::splat(NEGLIGIBLE_IN_REPLAY)) & self.vector())
+            Self::of_vector(!self.vector().abs().simd_lt(f64x2::splat(least[0])) & self.vector())
         } else {
-            Self([rounded(self.0[0]), rounded(self.0[1])])
+            Self([rounded(self.0[0], least), rounded(self.0[1], least)])
         }
     }
 }
@@ -77,10 +75,10 @@ impl<const L: usize> Four<L> {
     }
 
     #[inline(always)]
-    pub fn rounded(self) -> Self {
+    pub fn rounded(self, least: Lanes<L>) -> Self {
         match self.1 {
-            Some(avx) if L == 1 => self.with(avx.rounded(self.vector(), [NEGLIGIBLE_IN_REPLAY; 4])),
-            _ => Self([self.0[0].rounded(), self.0[1].rounded()], None),
+            Some(avx) if L == 1 => self.with(avx.rounded(self.vector(), [least[0]; 4])),
+            _ => Self([self.0[0].rounded(least), self.0[1].rounded(least)], None),
         }
     }
 }

@@ -65,7 +65,8 @@ fn rung(world: &mut World, payload: &Payload, reader: &Reader, propagator: &mut 
         (all.value(world, latest)?, all.errors(world, latest)?, all.seconds(world, latest)?);
     let (value_error, seconds) = (errors.as_ref().map(|errors| errors.value), summary.seconds + replay_seconds);
     // Points that share a pass take about half as long.
-    let point_seconds = replay_seconds / if payload.header.points > 4 { 2.0 } else { 1.0 } + errors.map_or(0.0, |errors| errors.seconds);
+    let point_seconds = replay_seconds / if payload.header.points > 4 { 2.0 } else { 1.0 }
+        + errors.map_or(0.0, |errors| errors.seconds);
     propagator.expect_to_finish_in((payload.header.points - 1) as f64 * point_seconds);
     Ok(Rung { terms: summary.terms, value, value_error, seconds, ..Rung::default() })
 }

@@ -5,6 +5,7 @@ mod cap;
 mod frame;
 mod fresh;
 mod pauli;
+mod precise;
 mod readouts;
 mod synthetic;
 

@@ -4,9 +4,11 @@
 //! snapshots, and never by undoing a layer, so no angle is special.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Mul;
 use std::rc::Rc;
 
 use super::cap::Cap;
+use super::precise::Precise;
 use super::{CarefulSum, TooLarge, blocks};
 use crate::answer::Expectation;
 use crate::job::{Angle, Axis, Factor, Gate, PauliJob, Term};
@@ -151,13 +153,33 @@ fn plain_sin_cos(angle: Angle, point: &[f64]) -> (f64, f64) {
 }
 
 /// Applies a layer, given its sine and cosine. Its transpose is the same layer at the opposite angle.
-fn rotate(values: &mut [f64], anticommuting: &[usize], pairs: &[Pair], (sin, cos): (f64, f64)) {
-    let before: Vec<_> = pairs.iter().map(|pair| (values[pair.first], values[pair.second])).collect();
-    anticommuting.iter().for_each(|&term| values[term] *= cos);
+fn rotate<T: Copy + From<f64> + Into<f64> + Mul<f64, Output = T>>(
+    values: &mut [T],
+    anticommuting: &[usize],
+    pairs: &[Pair],
+    (sin, cos): (f64, f64),
+) {
+    let before: Vec<(f64, f64)> =
+        pairs.iter().map(|pair| (values[pair.first].into(), values[pair.second].into())).collect();
+    anticommuting.iter().for_each(|&term| values[term] = values[term] * cos);
     for (pair, (first, second)) in pairs.iter().zip(before) {
-        values[pair.second] += pair.sign * sin * first;
-        values[pair.first] -= pair.sign * sin * second;
+        values[pair.second] = (second * cos + pair.sign * sin * first).into();
+        values[pair.first] = (first * cos - pair.sign * sin * second).into();
     }
+}
+
+/// The same for coefficients that are the answer. `precise` has them as they were after the last layer.
+fn rotate_precisely(
+    (values, precise): (&mut [f64], &mut Vec<Precise>),
+    anticommuting: &[usize],
+    pairs: &[Pair],
+    turn: (f64, f64),
+) {
+    precise.resize(values.len(), Precise::default());
+    let changed = precise.iter_mut().zip(&*values).filter(|(own, value)| own.0 != **value);
+    changed.for_each(|(own, &value)| *own = value.into());
+    rotate(precise, anticommuting, pairs, turn);
+    values.iter_mut().zip(&*precise).for_each(|(value, own)| *value = own.0);
 }
 
 /// With no cut-off or one of 0, a build holds 1 for each term, or 0 for one that is empty. So do its sines and cosines.
@@ -288,6 +310,7 @@ impl<'a> Circuit<'a> {
         if only_marks {
             values.iter_mut().for_each(|value| *value = f64::from(job.min_coefficient.is_none() || *value != 0.0));
         }
+        let mut precise = Vec::new();
         for (number, gate) in job.gates.iter().rev().enumerate() {
             let exact = gate.angle.quarter_turns().filter(|&(_, cos)| cos != 0.0 || !has_heavy_term || !is_for_replays);
             let (mut turn, raise) = match job.min_coefficient.is_some() || !is_for_replays {
@@ -327,11 +350,15 @@ impl<'a> Circuit<'a> {
             }
             first_orders.rotate(&values, &anticommuting, &pairs, turn, raise);
             let apply = if only_marks { mark } else { rotate };
-            apply(&mut values, &anticommuting, &pairs, turn);
-            let snapshot_bytes = if number % circuit.stretch() == 0 { size_of_val(&values[..]) } else { 0 };
+            if is_for_replays {
+                apply(&mut values, &anticommuting, &pairs, turn);
+            } else {
+                rotate_precisely((&mut values, &mut precise), &anticommuting, &pairs, turn);
+            }
+            let snapshot_bytes = if number % circuit.stretch() == 0 { values.len() * size_of::<Precise>() } else { 0 };
             layer_bytes += (size_of_val(&pairs[..]) + snapshot_bytes) as u64;
             if !pairs.is_empty() {
-                fits(layer_bytes + circuit.strings.bytes())?;
+                fits(layer_bytes + size_of_val(&precise[..]) as u64 + circuit.strings.bytes())?;
             }
             circuit.layers.push(Layer { gate, terms: values.len(), pairs });
         }
@@ -387,35 +414,37 @@ impl<'a> Circuit<'a> {
     }
 
     /// Replays one layer, and returns its anticommuting terms with what they held before.
-    fn advance(&self, values: &mut Vec<f64>, layer: &Layer<'_>, point: &[f64]) -> (Vec<usize>, Vec<f64>) {
-        values.resize(layer.terms, 0.0);
+    fn advance(&self, values: &mut Vec<Precise>, layer: &Layer<'_>, point: &[f64]) -> (Vec<usize>, Vec<f64>) {
+        values.resize(layer.terms, Precise::default());
         let anticommuting = self.strings.anticommuting(layer.gate, layer.terms);
-        let before = anticommuting.iter().map(|&term| values[term]).collect();
+        let before = anticommuting.iter().map(|&term| values[term].0).collect();
         rotate(values, &anticommuting, &layer.pairs, sin_cos(layer.gate.angle, point));
         (anticommuting, before)
     }
 
     pub fn evaluate(&self, point: &[f64]) -> Expectation {
-        let (mut values, mut snapshots) = (self.observable(), Vec::new());
+        let (mut values, mut snapshots) =
+            (Vec::from_iter(self.observable().into_iter().map(Precise::from)), Vec::new());
         for stretch in self.layers.chunks(self.stretch()) {
             snapshots.push((stretch, values.clone()));
             for layer in stretch {
                 self.advance(&mut values, layer, point);
             }
         }
-        let mut adjoints: Vec<f64> = self.strings.by_number.iter().map(|string| worth(self.job, string)).collect();
-        let value = CarefulSum::of(values.iter().zip(&adjoints).map(|(value, adjoint)| value * adjoint));
+        let mut adjoints: Vec<Precise> =
+            self.strings.by_number.iter().map(|string| worth(self.job, string).into()).collect();
+        let value = CarefulSum::of(values.iter().zip(&adjoints).map(|(value, adjoint)| value.0 * adjoint.0));
 
         let mut gradient = vec![CarefulSum::default(); point.len()];
         for (stretch, mut values) in snapshots.into_iter().rev() {
             let history: Vec<_> = stretch.iter().map(|layer| self.advance(&mut values, layer, point)).collect();
             for (layer, (anticommuting, before)) in stretch.iter().zip(history).rev() {
-                anticommuting.iter().zip(before).for_each(|(&term, before)| values[term] = before);
+                anticommuting.iter().zip(before).for_each(|(&term, before)| values[term] = before.into());
                 let (sin, cos) = sin_cos(layer.gate.angle, point);
                 if let Some((index, scale)) = layer.gate.angle.parameter() {
-                    let shrink = CarefulSum::of(anticommuting.iter().map(|&term| values[term] * adjoints[term]));
+                    let shrink = CarefulSum::of(anticommuting.iter().map(|&term| values[term].0 * adjoints[term].0));
                     let turn = CarefulSum::of(layer.pairs.iter().map(|&Pair { first, second, sign }| {
-                        sign * (values[first] * adjoints[second] - values[second] * adjoints[first])
+                        sign * (values[first].0 * adjoints[second].0 - values[second].0 * adjoints[first].0)
                     }));
                     let slope =
                         if layer.gate.angle.is_rate() { -2.0 * cos * shrink } else { cos * turn - sin * shrink };
@@ -424,7 +453,7 @@ impl<'a> Circuit<'a> {
                 rotate(&mut adjoints, &anticommuting, &layer.pairs, (-sin, cos));
             }
         }
-        let term_value = |term: &Term| term.coefficient * adjoints[self.strings.numbers[&term.pauli[..]]];
+        let term_value = |term: &Term| term.coefficient * adjoints[self.strings.numbers[&term.pauli[..]]].0;
         Expectation {
             value,
             term_values: self.job.additions.term_values.iter().map(term_value).collect(),

@@ -81,17 +81,35 @@ fn a_value_holds_through_thousands_of_small_gates_that_round_at_their_worst() {
 }
 
 #[test]
-#[should_panic = "they lie apart"]
-fn known_issue_any_number_of_small_gates_keep_the_tolerance() {
-    assert!(spread(&worst_waits(40_000, 0))[0] < 1e-12, "they lie apart");
+fn a_replay_keeps_the_tolerances_through_tens_of_thousands_of_small_gates() {
+    assert!(spread(&worst_waits(40_000, 0))[0] < 1e-12);
+    assert!(spread(&worst_waits(40_000, 101))[1] < 1e-10);
 }
 
 #[test]
-fn the_errors_cover_the_rounding_of_more_small_gates_than_the_tolerances_do() {
+fn so_does_a_propagation_and_a_replay_whose_small_angles_all_differ() {
+    let turn = |number: i32| json!({"pauli": "X0 X1", "angle": 1.5e-8 + 1e-20 * f64::from(number)});
+    let mut job = two_qubits(0.500001, (0..40_000).map(turn).collect(), 0.0);
+    assert!(spread(&job)[0] < 1e-12);
+    job.additions.method = crate::job::Method::Afresh;
+    assert!(answers(&job).iter().all(|answer| (first_value(answer) - exact(&job)[0]).abs() < 0.5e-12));
+}
+
+/// Each gate has a pair and undoes the last, so the solver rounds the same product the same way each time.
+#[test]
+#[should_panic = "they lie apart"]
+fn known_issue_so_do_small_gates_that_undo_each_other() {
+    let turn = |number: i32| json!({"pauli": "X0", "angle": if number % 2 == 0 { 1.5e-8 } else { -1.5e-8 }});
+    let apart = spread(&two_qubits(0.500001, (0..40_000).map(turn).collect(), 0.0))[0];
+    assert!(apart < 1e-12, "they lie apart by {apart:e}");
+}
+
+#[test]
+fn the_errors_cover_the_rounding_of_many_small_gates() {
     let job = worst_waits(40_000, 101);
     let ([value, slope], errors) = (spread(&job), results(&solve(&job, 1)).2[0].errors.clone().unwrap());
     let norm = job.observable[0].coefficient;
-    assert!(slope > 1e-10 && errors.value >= norm * value && errors.slopes[0] >= norm * slope, "{slope:e}, {errors:?}");
+    assert!(errors.value >= norm * value && errors.slopes[0] >= norm * slope, "{slope:e}, {errors:?}");
 }
 
 /// The proof that the tolerances can be no tighter. It uses neither the solver nor the reference.
