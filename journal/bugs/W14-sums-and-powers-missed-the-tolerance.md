@@ -54,3 +54,12 @@ taking in the named `ising` jobs. The finder's script for scales of 1e9 asks for
 
 **Still open.** The release stated both tolerances for every job. The table's first row proves that no 64-bit answer can keep that of slopes. For values, wider numbers could, so
 After 40,000 such gates, two values are 4.4e-12 apart. Their errors allow for that: `the_errors_cover_the_rounding_of_more_small_gates_than_the_tolerances_do`.
+
+## Two floats in the reference
+
+Under 40,000 tiny unpaired gates, the solver was exact to the last digit, and it was `reference` that was 4.4e-12 off. It now carries a second float from one pair to the next, which
+takes it twice the memory for its coefficients. See `a_replay_keeps_the_tolerances_through_tens_of_thousands_of_small_gates`, which was an expected failure, and the test after it.
+A test that demanded the old error of a slope no longer does.
+
+The first attempt carried both floats through pairs too. Then 40,000 tiny gates that undo each other left the solver 2e-12 to 6e-12 from the reference, where the two had agreed. That
+rounding is the solver's own, and two floats there would double a replay's memory. So pairs round as they did, and that case is the new expected failure, held against whole numbers.

@@ -9,6 +9,8 @@
 | With 100 times the memory, the old answer was "the finest that fits" | An ended ladder keeps its answer, in silence | It asks whether it would go on under this launch's budgets, and warns if so |
 | After a resize it blamed memory at 57% | Shares were rescaled by a rank's room, but not by the number of ranks | They are by both |
 | With ample memory it ended at its first rung for `disk`, with 68 KiB of 256 MiB used | A margin of 1/64 of the budget counted as state | What is charged before the first rung takes no disk |
+| A rung that outgrew the disk ended the job with 75, and each launch tried it again | Only memory could fail a rung. Without commits, the disk counted as endless | A rung is given up at the first safe point that its disk might not hold |
+| `--within 2s` took 18 s with 600 points | A rung was priced with one point | The other points count |
 | A job of which no rung fits was refused after `committed round` | It was admitted before its first rung | It is on trial until a rung has fitted |
 
 **Cost.** A ladder's cut-offs differ a little from those of `396046d6`. If the first rung really fills the memory with its terms, finer ones are now tried and given up.

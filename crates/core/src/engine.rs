@@ -109,6 +109,12 @@ pub fn discard_journal(world: &mut World) {
     world.rounds.discard_journal();
 }
 
+/// Like [`World::release_scratch`], and also frees what is kept for the replays of retained layers. There must be none.
+pub fn release_all_scratch(world: &mut World) {
+    world.release_scratch();
+    world.rounds.links.release_frames();
+}
+
 /// Frees the layers in some ascending ranges of handles.
 pub fn drop_layers(world: &mut World, handles: impl IntoIterator<Item = Range<u64>>) {
     // The commit holds the outcome of this drop, and the layers of later steps with it.

@@ -67,6 +67,10 @@ fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<FromLauncher
     std::thread::scope(|scope| {
         std::thread::Builder::new().name("outbox".into()).spawn_scoped(scope, || courier.run(sink))?;
         let (payload, written_bytes) = (Arc::new(payload), Arc::default());
+        // With commits, the disk's thread keeps this up to date. Without them, only shelves take any.
+        let shelves = site.shelf_folder.as_ref().filter(|_| site.dir.is_none());
+        let disk = shelves.and_then(|folder| rustix::fs::statvfs(folder).ok());
+        let free_bytes = disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize));
         let mut fixtures = Fixtures {
             identity: Arc::new(identity::Memory::new(&site)),
             site,
@@ -75,7 +79,7 @@ fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<FromLauncher
             outbox,
             payload,
             written_bytes,
-            free_bytes: Arc::new(u64::MAX.into()),
+            free_bytes: Arc::new(free_bytes.into()),
             result: None,
             last_answered: None,
             legacy: Arc::default(),

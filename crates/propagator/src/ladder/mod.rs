@@ -242,7 +242,7 @@ impl<A: Algebra> Propagator<A> {
             self.state.afresh.keep_first_results(world, kept)?;
         }
         self.estimator.drop_directions();
-        world.release_scratch();
+        engine::release_all_scratch(world);
         let results_bytes = self.state.afresh.results_bytes();
         self.climbing().measure.note_leftover(world, results_bytes);
         self.commit(world)

@@ -187,6 +187,12 @@ impl Links {
         if bytes > self.frame_state.bytes() { self.frame_state.resize(bytes) } else { Ok(()) }
     }
 
+    /// Frees what that has charged for. No exchange may be under way.
+    pub fn release_frames(&mut self) {
+        (self.sends, self.receives) = Default::default();
+        self.frame_state.lower_to(0);
+    }
+
     pub(crate) fn release_router_share(&mut self) {
         self.port.tally().note_release(self.router_share.bytes());
         self.router_share.lower_to(0);
