@@ -12,7 +12,8 @@
 | After a refused `continue_from`, sound calls were refused | The launcher no longer knew its place | The driver names the old place again |
 
 **A wrong guess.** Our own test said that Aer ignores a delay's label. Its oracle ran a copy of the circuit, and Qiskit's copy drops that label. It now runs both.
+A second tester joined a step that equals the circuit, and the first fix took one for the other. The circuit's gates are now found by their identity first.
 
 **Cost.** A converted job keeps a second list of its gates.
 
-**Tests.** The last five of `python/tests/test_converted_fields.py`.
+**Tests.** The last six of `python/tests/test_converted_fields.py`.

@@ -1,7 +1,8 @@
 """What may be added to a converted circuit: other fields of its job, and steps."""
 
 import contextlib
-from collections.abc import Iterable, Mapping
+import operator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 from hashferry._native import InputError
@@ -83,10 +84,16 @@ class GuardedQubits(int):
     def _check_joined(self, gates: tuple[Mapping[str, Any], ...]) -> None:
         """Gates before or after the circuit's own are as steps."""
         own, count = self.own_gates, len(self.own_gates)
-        for start in range(len(gates) - count + 1):
-            if all(gate == gates[place] for place, gate in enumerate(own, start)):
-                self.check_step(gates[:start], is_at_end=False)
-                return self.check_step(gates[start + count :], is_at_end=True)
+
+        def starts(are_same: Callable[[object, object], bool]) -> Iterator[int]:
+            places = range(len(gates) - count + 1)
+            return (start for start in places if all(are_same(gate, gates[at]) for at, gate in enumerate(own, start)))
+
+        # A step may equal the circuit. If both are copies, either could be which.
+        found = list(starts(operator.is_)) or list(starts(operator.eq))
+        if found:
+            self.check_step(gates[: found[-1]], is_at_end=False)
+            self.check_step(gates[found[0] + count :], is_at_end=True)
 
     def _check_rates(self, gates: Iterable[Mapping[str, Any]]) -> None:
         channels = [gate for gate in gates if isinstance(gate, ConvertedNoise)]

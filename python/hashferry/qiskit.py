@@ -74,7 +74,8 @@ def job(
     if preparation is not None:
         fields["preparation"] = prepared(preparation, qubits, used, model)
     own = converted(circuit, qubits, used, model)
-    if noise_factor is not None and noise_factor is not False:
+    # A factor of 0 is one, and False is none.
+    if noise_factor is not None and (noise_factor or np.asarray(noise_factor).dtype != bool):
         tie_rates(own, len(point))
         qubits.noise_factor = len(point)
         point.append(float(noise_factor))

@@ -260,6 +260,16 @@ def test_a_steps_noise_factor_is_never_an_angle_of_its_job():
         assert driver.grow(gates(step, noise=model), at="end").value == pytest.approx(0.8 * np.cos(1) * np.cos(0.3))
 
 
+def test_a_joined_step_that_equals_the_circuit_is_told_from_it():
+    step, reset = QuantumCircuit(1), QuantumCircuit(1)
+    step.ry(0.5, 0)
+    reset.reset(0)
+    after_reset, measured = job(reset.compose(step), "Z"), job(step.measure_all(inplace=False), "Z")
+    assert evaluate(measured | {"gates": gates(step) + measured["gates"]}).value == pytest.approx(np.cos(1))
+    with pytest.raises(InputError, match="cannot be expressed"):
+        check_fields(after_reset | {"gates": gates(step) + after_reset["gates"]})
+
+
 def test_joined_gates_pass_no_reset_or_measurement():
     circuit = QuantumCircuit(2, 1)
     circuit.reset(0)

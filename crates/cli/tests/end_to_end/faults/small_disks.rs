@@ -122,7 +122,7 @@ fn a_rung_that_outgrows_the_disk_gives_way_to_a_coarser_one() {
         "kind": "pauli", "qubits": 26, "observable": [{"pauli": string, "coefficient": 1}],
         "gates": Vec::from_iter((0..26).map(turn)),
     });
-    for pace in ["--commit-interval 10ms", "--no-commit"] {
+    for pace in ["--commit-interval 10ms", ""] {
         let scratch = Scratch::new();
         let Some(mounts) = Namespace::new(&scratch) else { return };
         scratch.write("job.json", job.to_string());
