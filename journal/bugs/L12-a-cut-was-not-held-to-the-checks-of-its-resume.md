@@ -28,7 +28,10 @@ Sorting a matrix's entries in numpy took five times its memory. And it added rep
 **A trap.** A freed variable cannot be noted as it is freed, since one rank's collector may come sooner than another's, and equal values would then be refused. Its mark waits for the next comparison
 of all parts, and marks are added up, so that it does not matter which ranks still have the variable.
 
-**What it cost.** A barrier and a decoding for each image of a solver with steps. An object with a cache of its own making, filled on some ranks only, is now refused at a cut.
+**The barrier.** At first the ranks met at every cut, which broke the promise that a safe point waits only for an earlier one. At the default pace each now gives its digest to its agent, and the leader compares them before it
+proposes the commit. That refusal names no variable. `the_leader_compares_ranks_at_a_cut_so_that_they_need_not_meet` tests it.
+
+**What it cost.** A decoding for each image of a solver with steps. An object with a cache of its own making, filled on some ranks only, is now refused at a cut.
 
 These times also include the checks of row W19. They are nanoseconds in a C++ solver that does next to no work, on 4 ranks of an idle 32-core EPYC, with a commit every 0.5 s. Each is the median and range of three alternating runs.
 

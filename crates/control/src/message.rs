@@ -131,6 +131,13 @@ pub enum Sizing {
         /// The last one of the trial.
         safe_point: u64,
     },
+    /// From each rank of a solver with steps, before a cut at which the ranks do not meet.
+    Alike {
+        /// That of the cut.
+        safe_point: u64,
+        /// Of all that they must have alike. No commit may hold ranks that differ in it.
+        digest: u64,
+    },
     /// The cut that follows is to leave the commit of the old P in place, since the job may not fit at the new one.
     Provisional {
         /// That of the cut. All earlier cuts at this P were provisional too.

@@ -21,6 +21,7 @@
 mod abridging;
 mod action;
 mod agreement;
+mod alike;
 mod blame;
 #[cfg(test)]
 mod blame_tests;

@@ -12,6 +12,7 @@ use super::health::{Sentence, Sickness};
 use super::price::{Price, Prices};
 use super::{Config, Layout, Means};
 use crate::agreement::{ListTail, Offer};
+use crate::alike::CutDigests;
 use crate::{Culprit, Error, Outcome, Progress, RollCall, Strain};
 
 /// One life of one machine's agent.
@@ -444,6 +445,7 @@ pub struct CrewView {
     pub provisional_until: u64,
     /// The solver passes no safe point twice, so each commit is progress.
     pub has_steps: bool,
+    pub cut_digests: CutDigests,
     pub progress: Option<Progress>,
     pub stuck: Arc<Vec<Stuck>>,
     pub held_back: Arc<Vec<HeldBack>>,

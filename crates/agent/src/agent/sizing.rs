@@ -17,6 +17,10 @@ pub fn note(sizing: Sizing, view: &mut CrewView, site: &mut Site) -> Option<Even
             view.trial_until = u64::MAX;
             Some(Event::Notice(ON_TRIAL.into()))
         }
+        Sizing::Alike { safe_point, digest } => {
+            view.cut_digests.note(safe_point, digest);
+            None
+        }
         Sizing::Provisional { safe_point } => {
             view.provisional_until = safe_point;
             None

@@ -35,6 +35,15 @@ pub(crate) enum Occasion {
     Awaited,
 }
 
+/// Who compares what the ranks must have alike at a cut.
+pub(crate) enum Comparison {
+    /// They wait for each other there anyway, and can name what differs.
+    ByRanks,
+    ByAgents {
+        safe_point: u64,
+    },
+}
+
 /// What a rank does after a safe point.
 pub(crate) enum Onward {
     GoOn,
@@ -50,7 +59,7 @@ pub(crate) struct SafePoint<'w> {
     pub admission: &'w mut Admission,
     pub occasion: Occasion,
     /// Refuses state that no image may hold.
-    pub check: &'w dyn Fn(&mut Rounds) -> Result<()>,
+    pub check: &'w dyn Fn(&mut Rounds, Comparison) -> Result<()>,
     /// When the rank came to it.
     pub now: Instant,
 }
@@ -89,7 +98,11 @@ impl SafePoint<'_> {
         if is_due || stops {
             let names_its_regions = self.commits.owner.is_none() && !self.commits.has_steps;
             save.check_values_can_be_read(if names_its_regions { &self.commits.readers } else { &[] })?;
-            (self.check)(self.rounds)?;
+            let comparison = match stops || self.commits.every_rounds.is_some() {
+                true => Comparison::ByRanks,
+                false => Comparison::ByAgents { safe_point: self.commits.safe_point },
+            };
+            (self.check)(self.rounds, comparison)?;
             self.cut_image(save, stops || self.occasion == Occasion::Awaited)?;
         }
         if stops { self.commits.stop_rehearsal().map(|()| Onward::Exit) } else { Ok(Onward::GoOn) }

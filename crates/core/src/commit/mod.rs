@@ -34,7 +34,7 @@ use hashferry_control::{Exposure, Level, Resume, Welcome};
 use self::by_stream::ByStream;
 pub use self::contents::Untyped;
 pub(crate) use self::contents::types_within;
-pub(crate) use self::cut::{Occasion, Onward, SafePoint, meet_for_commit};
+pub(crate) use self::cut::{Comparison, Occasion, Onward, SafePoint, meet_for_commit};
 pub(crate) use self::fields::Fields;
 use self::forecast::Forecasts;
 use self::image::Stored;

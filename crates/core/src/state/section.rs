@@ -1,6 +1,6 @@
 //! Running one section: the rules at the edges of its steps, and the safe points after them.
 
-use hashferry_control::ToAgent;
+use hashferry_control::{Sizing, ToAgent};
 
 use super::part::{Compared, mark};
 use super::place::Section;
@@ -9,7 +9,7 @@ use super::resume::{arrive, arrive_before_checkpoints, use_state};
 use super::types::{FIELDS_REGION, PartType, ResultType, TYPES_REGION, Types};
 use super::{LoopEnd, PLACE_REGION, PUBLISHED_REGION, SEE_PORTING, STEPS_REGION, State, cannot_move};
 use crate::agent::Agent;
-use crate::commit::{Fields, Occasion, meet_for_commit};
+use crate::commit::{Comparison, Fields, Occasion, meet_for_commit};
 use crate::error::require;
 use crate::layer::Layers;
 use crate::limits::AUTOMATIC_RADIX;
@@ -195,6 +195,7 @@ impl State {
         rounds: &mut Rounds,
         agent: Option<&Agent>,
         occasion: Occasion,
+        comparison: Comparison,
     ) -> Result<()> {
         // The commit that opens a `write` may lie where this attempt began.
         if self.steps_ended > self.steps_of_commit || self.place.is_catching_up() {
@@ -206,7 +207,12 @@ impl State {
             return Ok(());
         }
         rounds.links.note_choice(self.parts.uncompared_marks()?);
-        meet_for_commit(rounds)
+        match (comparison, agent) {
+            (Comparison::ByAgents { safe_point }, Some(agent)) => {
+                agent.tell(&ToAgent::Sizing(Sizing::Alike { safe_point, digest: rounds.links.history() }), &[])
+            }
+            _ => meet_for_commit(rounds),
+        }
     }
 
     /// The stretch between steps begins here.

@@ -64,7 +64,8 @@ impl World {
         save: impl FnOnce(&State, &Layers, &mut Save<'a>),
     ) -> Result<()> {
         let Self { commits, rounds, layers, admission, state, agent, .. } = self;
-        let check = &|rounds: &mut _| state.check_before_cut(rounds, agent.as_deref(), occasion);
+        let check =
+            &|rounds: &mut _, comparison| state.check_before_cut(rounds, agent.as_deref(), occasion, comparison);
         let mut point = SafePoint { commits, rounds, layers, admission, occasion, check, now: Instant::now() };
         match point.pass(&|| state.describe_place(), |layers, regions| save(state, layers, regions))? {
             Onward::GoOn => Ok(()),

@@ -734,6 +734,15 @@ impl Attempt {
                 let message = format!("one rank {}", uneven_safe_points(point.safe_point, point.round, other.round));
                 return Err(Error::new(ErrorKind::Failed, message));
             }
+            if !crate::alike::CutDigests::agree(works.iter().map(|(_, work)| &work.crew.cut_digests), point.safe_point)
+            {
+                let message = format!(
+                    "at safe point {}, the ranks differ in a shared variable, the result of a step or a call that they \
+                     have made; a variable that may differ is a `sum` or a rank's `own`",
+                    point.safe_point
+                );
+                return Err(Error::new(ErrorKind::Failed, message));
+            }
             commits.provisional_until = works.iter().map(|(_, work)| work.crew.provisional_until).max().unwrap_or(0);
             commits.proposed = Some(point);
         }

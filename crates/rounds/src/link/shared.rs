@@ -33,3 +33,10 @@ impl SharedMarks {
         names.map(|(_, name)| format!("{name:?}")).collect()
     }
 }
+
+impl super::Links {
+    /// A digest of all that the ranks must have had alike so far.
+    pub fn history(&self) -> u64 {
+        self.history
+    }
+}

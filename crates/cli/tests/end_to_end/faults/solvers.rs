@@ -355,3 +355,20 @@ fn builds_and_the_code_before_a_checkpoint_publish_each_line_once() {
         );
     }
 }
+
+/// Its ranks send each other nothing, so only a barrier at the cut would let them find the difference themselves.
+#[test]
+fn the_leader_compares_ranks_at_a_cut_so_that_they_need_not_meet() {
+    let program = solver("solvers::the_leader_compares_ranks_at_a_cut_so_that_they_need_not_meet", |world| {
+        world.once(|world| Ok(world.rank()))?;
+        world.steps(10_000, |_, _| {
+            std::thread::sleep(Duration::from_millis(5));
+            Ok(())
+        })
+    });
+    for machines in [1, 2] {
+        let launch = format!("run -n 2 --machines {machines} --commit-interval 100ms --dir state {program}");
+        let log = scratch().run(&launch).expect(1, &["the ranks differ in a shared variable, the result"]).stderr;
+        assert!(!log.contains("committed round"), "{log}");
+    }
+}
