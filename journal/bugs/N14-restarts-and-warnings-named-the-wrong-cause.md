@@ -12,3 +12,5 @@
 **Cost.** If one of a dead agent's neighbours is away too, the restart begins up to three beats later, which is 1.2 s.
 
 **What cannot be told.** A firewall that resets all of a host's connections looks just like the end of its agent.
+
+**Still open.** The trials `slow_hosts-602-0` and `slow_link-602-0` each passed once more, at a load of about 20, with no change to how slowness is judged. Why they had failed is not known.

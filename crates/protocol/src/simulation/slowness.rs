@@ -358,3 +358,12 @@ fn run_slowness(seed: u64) -> Checked {
 fn random_slow_machines_lose_no_commit() {
     assert_all_pass(run_slowness);
 }
+
+#[test]
+#[should_panic = "unnamed"]
+fn known_issue_a_machine_with_a_low_clock_is_named() {
+    let mut world = long_job(4, seconds(30), |_| {});
+    let strain = Strain { longest_runnable: 0.9, longest_run: 0.9, total_runnable: 0.9, total_run: 0.9, ..WELL };
+    world.strain(seconds(25), &[(2, strain)]).unwrap();
+    assert!(world.times_told(1, "is slow") > 0, "a machine that takes ten times as long goes unnamed");
+}
