@@ -158,6 +158,17 @@ fn known_issue_the_tables_of_a_very_long_gate_fall_with_the_number_of_ranks() {
     assert!(many < (few / 2).max(1 << 20), "the gate's tables do not fall: {few} bytes, and then {many}");
 }
 
+#[test]
+#[should_panic = "the readings do not fall"]
+fn known_issue_the_readings_of_a_series_fall_with_the_number_of_ranks() {
+    let mut job = doubling(4);
+    (job["qubits"], job["gradient"], job["preparation"]) = (1000.into(), false.into(), json!([]));
+    job["gates"] = vec![json!({"pauli": "X0", "parameter": 0}); 200].into();
+    (job["weights"], job["values_of_last"]) = (true.into(), (1..=200).collect());
+    let [few, many] = [2, 8].map(|processes| bytes_over_the_floor(&job, processes));
+    assert!(many < (few / 2).max(1 << 20), "the readings do not fall: {few} bytes, and then {many}");
+}
+
 /// What the worst rank holds beyond that of a job with next to nothing.
 fn bytes_over_the_floor(job: &Value, processes: u64) -> u64 {
     let [own, floor] =
