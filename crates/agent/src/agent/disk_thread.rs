@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use hashferry_protocol::{CrewView, Surveyed, stop_patience};
 use hashferry_store::{
-    Disk, Done, Epoch, Folder, Inventory, Job, JobRunner, NoDisk, Seat, StallDetector, Standing, is_full,
+    BLOCK_BYTES, Disk, Done, Epoch, Folder, Inventory, Job, JobRunner, NoDisk, Seat, StallDetector, Standing, is_full,
     measure_write_speed,
 };
 
@@ -120,7 +120,7 @@ impl DiskThread {
             JobRunner::open(folder.clone(), site.machine, site.hosts.len() as u16, fixtures.written_bytes.clone())?;
         last_runner.into_iter().for_each(|last| runner.take_files_of(last));
         // A launch that was killed could not free what had filled the disk.
-        if lock.as_ref().is_some_and(Lock::is_cramped) {
+        if lock.as_ref().is_some_and(|lock| lock.is_cramped() || free_bytes_at(&folder) < BLOCK_BYTES as u64) {
             runner.sweep()?;
         }
         if site.has_committed {

@@ -51,6 +51,19 @@ fn a_launch_that_was_killed_with_no_room_for_an_empty_file_frees_its_garbage() {
 }
 
 #[test]
+fn a_launch_frees_garbage_before_it_adds_the_files_that_an_old_folder_lacks() {
+    let scratch = scratch();
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    mounts.run("mkdir state && mount -t tmpfs -o size=64m,mode=700 small state");
+    let command = format!("{LOAD} --dir state");
+    let mut run = mounts.start_on_leash(&command);
+    wait_for_commit(&mut run);
+    let reported = Log(&kill_everything(run)).committed_round();
+    mounts.run("cd state/machine-0 && rm ledger-writes-* && ! cat /dev/zero > data-1-1000");
+    assert_resumed(mounts.start(&command).finish(), reported);
+}
+
+#[test]
 fn a_first_build_asks_for_the_disk_that_it_uses_and_finishes_on_that() {
     let scratch = scratch();
     let Some(mounts) = Namespace::new(&scratch) else { return };
