@@ -52,9 +52,9 @@ pub struct StatusFile {
     /// The epoch that the writer's folder had promised when its agent started.
     #[serde(default)]
     pub promised: u64,
-    /// The same once the job has finished. A host that is left out has not promised the last.
+    /// How many of a finished job's last epochs it has not promised, since its host was left out.
     #[serde(default)]
-    pub last_promised: Option<u64>,
+    pub missed_epochs: u64,
 }
 
 /// Looks at a state folder, and changes nothing.
@@ -92,7 +92,7 @@ fn read_status(dir: &Path, most_parts: usize) -> Result<Status, Error> {
     if let Some(promised) = ledgers.iter().map(|ledger| ledger.promised.counter).max() {
         let has_promised = |file: &StatusFile| {
             if file.status.state == State::Finished {
-                file.last_promised.unwrap_or(file.status.epoch)
+                file.status.epoch.saturating_sub(file.missed_epochs)
             } else {
                 file.promised
             }
@@ -206,7 +206,7 @@ mod tests {
             let file = fs::File::create(folder.join(STATUS)).unwrap();
             serde_json::to_writer(
                 &file,
-                &StatusFile { message: None, status, identity: [0; 32], promised, last_promised: None },
+                &StatusFile { message: None, status, identity: [0; 32], promised, missed_epochs: 0 },
             )
             .unwrap();
             file.set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(machine.into())).unwrap();

@@ -44,7 +44,8 @@ fn obey(folder: &Folder, orders: &Receiver<Order>) {
             (Order::Write(mut content, has_committed), _) => {
                 content.status.is_count |= !has_committed && old.as_ref().is_some_and(|old| old.status.is_count);
                 if content.status.state == State::Finished {
-                    content.last_promised = ledger_of(folder).map(|ledger| ledger.promised.counter);
+                    content.missed_epochs =
+                        ledger_of(folder).map_or(0, |own| content.status.epoch.saturating_sub(own.promised.counter));
                 }
                 has_written = true;
                 folder.jot(STATUS, (serde_json::to_string(&content).expect("a status serialises") + "\n").as_bytes())
@@ -74,7 +75,7 @@ impl StatusWriter {
                 status,
                 identity: site.launch.identity,
                 promised: standing.promised,
-                last_promised: None,
+                missed_epochs: 0,
             },
             machine: site.machine,
             is_alone: !site.shares_launcher() && !site.launch.shared_storage,

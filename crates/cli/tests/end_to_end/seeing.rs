@@ -153,8 +153,7 @@ fn status_believes_no_file_from_before_the_last_commit() {
 
 /// The frozen host still holds its folder, as does a new launch that has yet to write its status.
 #[test]
-#[should_panic = "status says"]
-fn known_issue_status_says_stopped_beside_a_frozen_leader() {
+fn status_says_stopped_beside_a_frozen_leader() {
     let (scratch, port) = (Scratch::new(), Port::claim());
     scratch.write("secret", "a secret of the tests");
     let [mut leader, second, third] = [0, 1, 2].map(|machine| {
@@ -170,8 +169,7 @@ fn known_issue_status_says_stopped_beside_a_frozen_leader() {
 }
 
 #[test]
-#[should_panic = "it is logged as a start"]
-fn known_issue_a_launch_on_a_commit_at_round_0_is_logged_as_a_resume() {
+fn a_launch_on_a_commit_at_round_0_is_logged_as_a_resume() {
     let scratch = Scratch::new();
     let launch = format!("run -n 2 --dir state -- {} no-rounds", example("stepping"));
     Running::start(scratch.command(&launch).env("STOP", "1")).finish().expect(1, &["committed round 0"]);
