@@ -6,9 +6,9 @@
 
 **Cause.** A job that is hit often now [cuts sooner](H7-a-job-that-was-hit-often-crawled.md), often before its first round. The log told a start from a resume by the round alone.
 
-**Fix.** After a commit, a launch logs `resumed from round 0`. A new launch on such a commit still says `started`. That a fault can turn a refusal into an acceptance is a known issue of its own.
+**Fix.** After a commit, a launch logs `resumed from round 0`. That a fault can turn a refusal into an acceptance is a known issue of its own.
 
 **Cost.** None. **Test.** The trial, unchanged, passes. CI runs one of its kind.
 
-**Open.** A model that wrote none of the code met that new launch in resizes, whose first save is often at round 0. The work is kept. `Event::Started` carries only the round, and another field would break programs that match on it,
-so no fix was tried. `known_issue_a_launch_on_a_commit_at_round_0_is_logged_as_a_resume`, in `crates/cli/tests/end_to_end/seeing.rs`, is expected to fail.
+A model that wrote none of the code then met a new launch on such a commit, which still said `started`. The leader now tells of a resume in an event of its own.
+The test is `a_launch_on_a_commit_at_round_0_is_logged_as_a_resume`, in `crates/cli/tests/end_to_end/seeing.rs`.

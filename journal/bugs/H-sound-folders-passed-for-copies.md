@@ -17,7 +17,6 @@ is followed by `chown`.
 **With no times of birth**, as on NFS 3, the false alarm at first stayed. The file's handle now stands in: it holds the inode's generation, so no later file has it. That was tried on ext4 with inodes of 128 bytes, and not on NFS.
 FUSE may number its files anew at each mount, so a copy could get its original's handle. With neither, nothing that can be read tells `chmod` from a restore, and the job waits. So it does until the first launch after an upgrade.
 
-**Hard links are open.** `cp -al` changes the `ctime` of `origin`, and a file with two names vouches for neither folder. So the job's own folder passes for a copy, with times of birth or without. No fix was tried: the backup shares
-the ledger and must never vote. `known_issue_a_backup_of_a_running_job_by_hard_links_makes_it_a_copy` is expected to fail.
+**Hard links** have [an entry of their own](H-a-backup-by-hard-links-cost-a-running-job-its-votes.md).
 
 **Tests.** The three in `crates/agent/src/store/write_count.rs`. They set the ledger's times as a power cut under `lazytime` leaves them; no real one was made.
