@@ -463,3 +463,4 @@ so the code and tests that they name may be gone.
 - [Loosened tests of memory](N5-loosened-tests-of-memory.md)
 - [A test compared the kernel's rough peaks](N5-a-test-compared-the-kernels-rough-peaks.md)
 - [A test stopped a finished job for ever](N5-a-test-stopped-a-finished-job-for-ever.md)
+- [The compiler can make a flag of 2](N11-the-compiler-can-make-a-flag-of-2.md)
