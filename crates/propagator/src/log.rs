@@ -76,6 +76,11 @@ impl Log {
         (self.ahead() > 0).then(|| Ok(self.digests.read(world, next..next + 1)?[0])).transpose()
     }
 
+    /// Says that it follows earlier rules, as all before it then do.
+    pub fn mark_next_as_earlier(&mut self) {
+        self.entries.earlier = self.entries.earlier.max(self.asked + 1);
+    }
+
     /// Asks for that entry, and returns its number.
     pub fn take_next(&mut self) -> usize {
         self.asked += 1;

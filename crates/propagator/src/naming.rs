@@ -14,9 +14,9 @@ impl<A: Algebra> Propagator<A> {
     /// Must follow each change of the point, the circuit or the floor.
     pub(super) fn name_build(&mut self) -> Result<()> {
         self.threshold.find_slope_floor(&self.circuit, &self.point)?;
-        if self.has_earlier_rules() {
-            self.earlier_names = Names::of(&self.circuit, self.threshold, &self.point)?;
-        }
+        let (circuit, threshold, point) = (&self.circuit, self.threshold, &self.point);
+        let names = if self.has_earlier_rules() { Names::of(circuit, threshold, point)? } else { Names::default() };
+        self.earlier_names = names.with_undivided(circuit, threshold, point);
         Ok(())
     }
 
@@ -35,6 +35,7 @@ impl<A: Algebra> Propagator<A> {
         let Some(stored) = self.state.log.next_digest(world)? else { return Ok(None) };
         let build = self.digest();
         if self.earlier_names.has_evaluation(stored, point) {
+            self.state.log.mark_next_as_earlier();
             self.warn_of_earlier_rules(world)?;
         } else if stored != log::digest(build, point) {
             return self.state.log.drop_rest().map(|()| None);

@@ -149,6 +149,15 @@ fn a_stopped_ladder_has_the_bits_of_an_undisturbed_one() {
 }
 
 #[test]
+fn a_small_gate_of_a_huge_scale_leaves_a_rung_that_fits() {
+    let scratch = quench(16, 9, json!({"parameters": [0.6, 0.4, 0]}));
+    let mut gates = scratch.read_json("job.json")["gates"].take();
+    gates.as_array_mut().unwrap().push(json!({"pauli": "Y1", "parameter": 2, "scale": 1e9}));
+    scratch.vary("job.json", "job.json", json!({"gates": gates}));
+    assert!(scratch.json("solve job.json -n 2 --fit --memory 9MiB")["terms"].as_u64() > Some(10_000));
+}
+
+#[test]
 fn a_ladder_leaves_room_for_the_results_of_all_points() {
     let point = |number: u32| [vec![0.6 + 1e-3 * f64::from(number)], vec![0.4; 6000]].concat();
     let scratch = quench(16, 9, json!({"parameters": point(0), "evaluate_at": Vec::from_iter((1..64).map(point))}));

@@ -121,8 +121,13 @@ impl Threshold {
 
     /// Differs between thresholds that make different builds.
     pub fn digest(self) -> u64 {
+        self.digest_under(self.finer_for_slopes())
+    }
+
+    /// The same, if the build took this finer cut-off or none.
+    pub fn digest_under(self, finer: Option<f64>) -> u64 {
         // Other rules of truncation would take other words.
-        let divided = self.finer_for_slopes().map_or(0, f64::to_bits);
+        let divided = finer.map_or(0, f64::to_bits);
         xxh3_64_with_seed(b"rules for all scales", self.digest_with(self.slope_floor) ^ divided)
     }
 

@@ -115,7 +115,7 @@ impl<A: Algebra> Propagator<A> {
 
     /// That of the earlier release's build, if a new one has replaced it, and the program has had only the old one's results.
     pub(super) fn summary_of_earlier_rules(&self, world: &mut World) -> Result<Option<Summary>> {
-        if !self.state.log.has_given_only_earlier(self.digest()) || !self.has_earlier_rules() {
+        if !self.state.log.has_given_only_earlier(self.digest()) {
             return Ok(None);
         }
         let mut names = self.earlier_names.iter().chain([names::UNNAMED]);

@@ -23,6 +23,13 @@ impl Names {
         Ok(Self(cut_offs.map(|digest| log::digest(digest ^ circuit.digest(), point)).to_vec()))
     }
 
+    /// Adds that of release 396046d6, which took no finer cut-off for a large scale.
+    pub fn with_undivided(mut self, circuit: &Circuit, threshold: Threshold, point: &Point<'_>) -> Self {
+        let name = |_| log::digest(threshold.digest_under(None) ^ circuit.digest(), point);
+        self.0.extend(threshold.finer_for_slopes().map(name));
+        self
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = u64> {
         self.0.iter().copied()
     }

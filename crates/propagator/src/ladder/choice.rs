@@ -48,6 +48,9 @@ pub struct Climb {
     /// What the job's other points would take at the last rung.
     #[serde(skip)]
     pub finish_seconds: f64,
+    /// The cut-off from which a build makes no pair, if a gate's scale puts that above the largest coefficient.
+    #[serde(skip)]
+    pub coarsest: f64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,7 +74,7 @@ impl Climb {
     pub fn next(&self, unit: f64, finest: f64, seconds: Option<f64>) -> Next {
         let Some(last) = self.finished.last() else {
             let first = (FIRST * unit).max(STEPS[1] * self.too_fine.unwrap_or(0.0));
-            return if first > unit {
+            return if first > unit.max(self.coarsest) {
                 Next::Need(finest.max(rounded(first)))
             } else {
                 Next::Try(finest.max(rounded(first)))

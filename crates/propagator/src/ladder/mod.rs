@@ -140,6 +140,9 @@ impl<A: Algebra> Propagator<A> {
         let seconds = world.broadcast_value(&seconds)?;
         let _margin = world.budget().reserve(size::margin_bytes(world))?;
         let unit = self.circuit.largest_sum().filter(|&sum| sum > 0.0).unwrap_or(1.0);
+        self.set_cut_off(unit)?;
+        let coarsest = unit * self.threshold.finer_for_slopes().map_or(1.0, |finer| unit / finer);
+        self.climbing().climb.coarsest = coarsest;
         let goes_on = |climb: &Climb| !matches!(climb.next(unit, finest, seconds), Next::End(_));
         self.take_up_ladder(world, goes_on)?;
         let bound = loop {
@@ -170,7 +173,7 @@ impl<A: Algebra> Propagator<A> {
         self.set_cut_off(last)?;
         if self.climbing().bound.is_none() {
             self.state.log.ask_from(0);
-            engine::admission(world).name_optional_work((last <= unit).then_some(name_of(last)));
+            engine::admission(world).name_optional_work((last <= coarsest).then_some(name_of(last)));
             finish(world, self)?;
             engine::admission(world).name_optional_work(None);
             self.climbing().bound = Some(bound);
