@@ -444,6 +444,7 @@ so the code and tests that they name may be gone.
 - [Jobs stopped though they could go on](N14-jobs-stopped-though-they-could-go-on.md)
 - [The work of a resize was not found](N14-the-work-of-a-resize-was-not-found.md)
 - [A new layout dropped a whole local save](N15-a-new-layout-dropped-a-whole-local-save.md)
+- [A restart repeated old news](N16-a-restart-repeated-old-news.md)
 - [A whole commit needs `--accept-loss`](N8-a-whole-commit-needs-accept-loss.md)
 - [Declaring a Python variable took four times its size](N13-declaring-a-python-variable-took-four-times-its-size.md)
 

@@ -214,7 +214,16 @@ impl Attempt {
             News::Published(result) => {
                 ToLauncher::Event(Event::Published(fixtures.result.insert(Arc::new(result)).to_vec()))
             }
-            News::Notice(notice) => ToLauncher::Event(Event::Notice(notice)),
+            News::Notice(notice) => {
+                // New ranks do not know what the user has been warned of.
+                let crew = self.crew.number();
+                if notice.starts_with("warning")
+                    && fixtures.warnings.insert(notice.clone(), crew).is_some_and(|last| last != crew)
+                {
+                    return None;
+                }
+                ToLauncher::Event(Event::Notice(notice))
+            }
             News::Answered(id, bytes) => ToLauncher::Answer(*fixtures.last_answered.insert(id), bytes),
             News::Sizing(sizing) => ToLauncher::Event(super::sizing::note(sizing, view, &mut fixtures.site)?),
             News::Listed(entries) => {

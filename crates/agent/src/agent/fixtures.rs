@@ -1,5 +1,6 @@
 //! What an agent is given, and what it keeps from one life to the next.
 
+use std::collections::HashMap;
 use std::net::TcpListener;
 use std::os::unix::net::UnixListener;
 use std::sync::atomic::AtomicU64;
@@ -38,5 +39,7 @@ pub struct Fixtures {
     pub crews_made: u64,
     /// How often its disk has filled or failed.
     pub failed_disks: u32,
+    /// The ranks' warnings, each with the number of the last crew that gave it.
+    pub warnings: HashMap<String, u64>,
     pub is_stopping: bool,
 }

@@ -85,6 +85,7 @@ fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<FromLauncher
             legacy: Arc::default(),
             crews_made: 0,
             failed_disks: 0,
+            warnings: Default::default(),
             is_stopping: false,
         };
         let ending = loop {

@@ -9,7 +9,7 @@ use super::machines::Cluster;
 use super::namespace::Namespace;
 use super::rebuilds::{POINT, ask};
 use super::{LOAD, Log, TIMEOUT, assert_resumed, signal_all, wait_for_attempt, wait_for_commit};
-use crate::support::{Cgroup, Finished, Port, Running, Scratch, folder_in_memory, result_bits};
+use crate::support::{Cgroup, Finished, Port, Process, Running, Scratch, folder_in_memory, result_bits};
 
 impl Cluster {
     pub fn ranks_on(&self, machine: usize) -> Vec<u32> {
@@ -340,4 +340,30 @@ fn status_does_not_take_a_folder_that_cannot_be_read_for_an_empty_one() {
     let scratch = Scratch::new();
     std::fs::create_dir_all(scratch.path("state/machine-0/ledger")).unwrap();
     scratch.run("status --dir state").expect(1, &["machine-0/ledger could not be read"]);
+}
+
+/// The log of a coarse job on three machines, which answers a point before and after a process is killed.
+fn log_after_a_kill(victim: impl Fn(&mut Running) -> Process) -> String {
+    let scratch = super::scratch();
+    scratch.vary("ising-ring.json", "job.json", serde_json::json!({"min_coefficient": 0.3}));
+    let mut run = scratch.start("solve job.json -n 3 --machines 3 --points - --dir state");
+    run.next_json();
+    ask(&mut run, POINT);
+    victim(&mut run).signal(Signal::KILL);
+    run.wait_for_log("restart 1");
+    ask(&mut run, "[0.3, 0.2]");
+    run.finish().expect(0, &[]).stderr
+}
+
+#[test]
+fn a_restart_does_not_repeat_a_warning() {
+    let log = log_after_a_kill(|run| run.rank(1));
+    assert_eq!(log.matches("warning: the accuracy is unknown").count(), 1, "{log}");
+}
+
+#[test]
+#[should_panic = "counted again"]
+fn known_issue_a_job_is_not_counted_again_when_rank_0_gets_another_agent() {
+    let log = log_after_a_kill(|run| run.processes().into_iter().find(|it| it.machine() == Some(0)).unwrap());
+    assert_eq!(log.matches("counting the job").count(), 1, "it was counted again: {log}");
 }
