@@ -49,6 +49,8 @@ pub enum CrewOrder {
         refused: Option<u64>,
         /// The counter of the attempt that made the state which the ranks go on from.
         origin: u64,
+        /// The need on which an earlier attempt was admitted, perhaps with rank 0 on another machine.
+        admitted_bytes: Option<u64>,
     },
     /// Every rank is ready, and has its router at this place on its machine.
     Start(Arc<Vec<u16>>),

@@ -368,7 +368,13 @@ impl Attempt {
                             directive.refused_request.as_ref().map(|(id, _)| *id).or(directive.experience.refused);
                         (
                             Stage::Welcomed,
-                            CrewOrder::Welcome { has_committed, late_copies, refused, origin: directive.origin },
+                            CrewOrder::Welcome {
+                                has_committed,
+                                late_copies,
+                                refused,
+                                origin: directive.origin,
+                                admitted_bytes: directive.experience.admitted_bytes,
+                            },
                         )
                     }
                     (Phase::Start(router_places), Stage::Welcomed) => {

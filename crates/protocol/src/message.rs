@@ -95,6 +95,8 @@ pub struct Experience {
     pub has_seen_start: bool,
     /// The request that has outgrown the budget since the last commit, which may hold a part of what it built.
     pub refused: Option<u64>,
+    /// The need on which the ranks were last admitted.
+    pub admitted_bytes: Option<u64>,
 }
 
 /// The agents that a directive speaks to, besides those that have been in an attempt with its leader. A machine that
@@ -435,6 +437,8 @@ pub struct CrewView {
     pub lacks_requests: bool,
     /// Up to this safe point, the ranks are finding out whether the job fits.
     pub trial_until: u64,
+    /// The need on which they were admitted then.
+    pub admitted_bytes: Option<u64>,
     /// The most memory that a rank was admitted on, or has charged for a request.
     pub need_bytes: u64,
     /// Once the ranks take requests, the longest that one has taken.

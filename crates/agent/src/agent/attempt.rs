@@ -139,12 +139,13 @@ impl Attempt {
         match order {
             CrewOrder::EndFetches => self.inventory = Arc::default(),
             CrewOrder::Recap(requests) => self.recapping.requests = requests,
-            CrewOrder::Welcome { has_committed, late_copies, refused, origin } => {
+            CrewOrder::Welcome { has_committed, late_copies, refused, origin, admitted_bytes } => {
                 self.origin = origin;
                 let has_committed = has_committed || site.follows_own_commit;
                 let disk_bytes = share_of_disk(fixtures) / self.layout.kept_by(site.machine).len().max(1) as u64;
-                let welcome =
+                let mut welcome =
                     Welcome { disk_bytes, refused, ..site.welcome(&self.layout, crew.ranks().len(), has_committed) };
+                welcome.admitted_bytes = welcome.admitted_bytes.or(admitted_bytes);
                 self.check.iter().for_each(|check| _ = check.committed.set(self.list.take_committed()));
                 let store = self.store.clone().expect("the store opens before the welcome");
                 if welcome.is_only_copy {

@@ -45,6 +45,7 @@ pub fn note(sizing: Sizing, view: &mut CrewView, site: &mut Site) -> Option<Even
         }
         Sizing::Admitted { need_bytes, safe_point } => {
             (site.admitted_bytes, view.trial_until) = (Some(need_bytes), safe_point);
+            view.admitted_bytes = site.admitted_bytes;
             None
         }
     }

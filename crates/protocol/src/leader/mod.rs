@@ -307,6 +307,7 @@ impl Leader {
                 experience.locally_saved_time = experience.locally_saved_time.max(earlier.locally_saved_time);
                 experience.has_seen_start |= earlier.has_seen_start;
                 experience.refused = experience.refused.or(earlier.refused);
+                experience.admitted_bytes = experience.admitted_bytes.max(earlier.admitted_bytes);
                 if earlier.has_committed {
                     (experience.has_committed, experience.prices) = (true, earlier.prices);
                 }

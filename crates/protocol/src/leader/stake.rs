@@ -78,6 +78,8 @@ fn update(config: &Config, directive: &mut Directive, crews: &[&CrewView], time:
         stake.work_time + time
     };
     stake.need_bytes = crews.iter().map(|crew| crew.need_bytes).fold(stake.need_bytes, u64::max);
+    let admitted_bytes = &mut directive.experience.admitted_bytes;
+    *admitted_bytes = crews.iter().find_map(|crew| crew.admitted_bytes).or(*admitted_bytes);
     if crews.iter().any(|crew| crew.has_no_results) {
         stake.results = Results::None;
     }

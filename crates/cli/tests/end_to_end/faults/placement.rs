@@ -362,8 +362,7 @@ fn a_restart_does_not_repeat_a_warning() {
 }
 
 #[test]
-#[should_panic = "counted again"]
-fn known_issue_a_job_is_not_counted_again_when_rank_0_gets_another_agent() {
+fn a_job_is_not_counted_again_when_rank_0_gets_another_agent() {
     let log = log_after_a_kill(|run| run.processes().into_iter().find(|it| it.machine() == Some(0)).unwrap());
     assert_eq!(log.matches("counting the job").count(), 1, "it was counted again: {log}");
 }
