@@ -33,6 +33,9 @@ which equalled old ones were dropped: four verdicts of six.
 Two rules mend that. A call is new once the solver has run a round, or a safe point has named other state than the commit's. And lines that were published between two images of the same state are
 replaced, since a solver cannot tell those images apart. The image now ends with where such lines begin. Rank 0 of a resumed solver with a result sums its regions once more.
 
+I took both rules for exact. A model that tested them lost a line that only a new job publishes, and got a result twice that each launch gathers in a round. So a line replaces only one that differs from it in digits.
+And an equal line after a round is taken back if the next safe point names the same state.
+
 Solvers with steps had the same two faults within a `build`, and just before the commit's checkpoint. A cut now holds how much had been published as its build began, and a build that starts again drops the rest.
 A call before that checkpoint is left out if the commit has a result. `builds_and_the_code_before_a_checkpoint_publish_each_line_once` tests both.
 

@@ -49,3 +49,17 @@ def test_a_build_runs_again_on_a_variable_that_has_kept_its_value(launch_twice):
         world.checkpoint()
     """
     assert launch_twice(body, "-n 1", "-n 2 --resize").returncode == 0
+
+
+@known_issue("a cut holds a variable's pickle and its encoding at once")
+def test_a_cut_takes_at_most_one_copy_of_a_variable(launch_twice):
+    body = """
+        import tracemalloc
+        grid = hashferry.Variable.own(world, "grid", np.ones(1 << 20))
+        tracemalloc.start()
+        world.checkpoint()
+        if not world.is_resumed:
+            world.publish(str(tracemalloc.get_traced_memory()[1] / (8 << 20)))
+        world.checkpoint()
+    """
+    assert float(launch_twice(body, "-n 1", "-n 1").stdout) < 1.5

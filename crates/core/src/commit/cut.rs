@@ -83,8 +83,9 @@ impl SafePoint<'_> {
         self.commits.leave_out_lost_regions(&mut save);
         self.commits.note_kept(&save)?;
         if !self.commits.standing.has_moved {
-            self.commits.standing.has_moved = !self.commits.may_repeat_result()
+            let has_moved = !self.commits.may_repeat_result()
                 || !self.commits.are_no_changes(&self.commits.compare(&save, self.occasion).1);
+            self.commits.note_whether_moved(has_moved);
         }
         if self.admission.is_on_trial() {
             self.admission

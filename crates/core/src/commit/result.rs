@@ -24,6 +24,8 @@ pub(super) struct Published {
     handed_bytes: Option<usize>,
     /// Those of earlier attempts that this one has not yet published again.
     repeatable: Range<usize>,
+    /// From here on they equal earlier pieces, and followed a round. They are repeats if the state has stayed the same.
+    doubted_from: Option<usize>,
     /// In this attempt.
     has_had_call: bool,
 }
@@ -34,7 +36,7 @@ pub(super) struct Standing {
     /// The safe point and the round of the last image.
     last_image: Option<(u64, u64)>,
     /// The result from this byte on was published between two images of one state. A solver that resumes from the
-    /// second cannot tell it from the first, so what it publishes there takes the place of these bytes.
+    /// second cannot tell it from the first, so it may publish them again, with other times.
     pub restated_from: Option<u64>,
     /// That of the commit that this attempt started from.
     first_restated_from: Option<u64>,
@@ -75,6 +77,16 @@ impl Published {
         start.map(|start| repeatable.start = start + piece.len()).is_some()
     }
 
+    /// Whether an earlier attempt's next piece from this byte on differs from it only in digits, as by a time.
+    fn is_restated_by(&self, piece: &[u8], from: usize) -> bool {
+        let earlier = self.bytes.get(from.max(self.repeatable.start)..self.repeatable.end).unwrap_or_default();
+        let [earlier, piece] = [earlier, piece].map(|text| {
+            let words = text.trim_ascii().iter().copied().filter(|byte| !byte.is_ascii_digit());
+            Vec::from_iter(words.chain([b'\n']))
+        });
+        earlier.starts_with(&piece)
+    }
+
     /// Drops the last pieces of earlier attempts, from this byte on, unless they have been repeated.
     fn withdraw(&mut self, from: usize) {
         if self.repeatable.end == self.bytes.len() {
@@ -98,6 +110,7 @@ impl Commits {
         let Standing { last_image, restated_from, .. } = self.standing;
         let first_repeatable = self.standing.first_repeatable(round).filter(|_| may_repeat);
         let restated_from = restated_from.filter(|_| may_repeat && last_image == Some((self.safe_point, round)));
+        let may_be_unmoved = may_repeat && !self.standing.has_moved;
         let origin = region_stream(ORIGIN_REGION);
         let mut old_streams =
             self.inherited.iter().flat_map(|(_, shares)| shares).flat_map(|(_, share)| &share.streams);
@@ -109,7 +122,11 @@ impl Commits {
         }
         published.has_had_call = true;
         if !first_repeatable.is_some_and(|first| published.skip_repeated(piece, first as usize)) {
-            restated_from.into_iter().for_each(|from| published.withdraw(from as usize));
+            if let Some(from) = restated_from.filter(|&from| published.is_restated_by(piece, from as usize)) {
+                published.withdraw(from as usize);
+            }
+            let is_in_doubt = may_be_unmoved && published.skip_repeated(piece, 0);
+            published.doubted_from = is_in_doubt.then(|| published.doubted_from.unwrap_or(published.bytes.len()));
             published.add(piece);
         }
         // The rest goes at the end, or each piece would cost as much as all before it.
@@ -127,7 +144,7 @@ impl Commits {
     pub(crate) fn has_earlier_result(&self) -> bool {
         match &self.publication {
             Publication::Earlier => self.result_bytes() > 0,
-            Publication::Held(published) => !published.repeatable.is_empty(),
+            Publication::Held(published) => published.repeatable.end > 0,
         }
     }
 
@@ -193,6 +210,17 @@ impl Commits {
     /// Whether a solver with its own safe points may still be at the place of a commit that has a result.
     pub(super) fn may_repeat_result(&self) -> bool {
         self.standing.knows_its_place && self.owner.is_none() && self.has_earlier_result()
+    }
+
+    /// Call at each safe point, until the solver has moved.
+    pub(super) fn note_whether_moved(&mut self, has_moved: bool) {
+        self.standing.has_moved = has_moved;
+        if let Publication::Held(published) = &mut self.publication
+            && let Some(from) = published.doubted_from.take().filter(|_| !has_moved)
+        {
+            published.bytes.truncate(from);
+            published.handed_bytes = None;
+        }
     }
 
     /// Call before each image. `is_unchanged` says that it has the regions of the last.

@@ -210,6 +210,35 @@ fn a_result_that_is_published_again_with_other_bytes_is_printed_once() {
     }
 }
 
+#[test]
+fn a_line_that_only_a_new_job_publishes_is_kept() {
+    let program = solver("solvers::a_line_that_only_a_new_job_publishes_is_kept", |world| {
+        if world.restore_value::<u64>("cells")?.is_some() {
+            return world.publish(b"volume 6");
+        }
+        world.commit(|save| _ = save.value("cells", &3u64))?;
+        world.publish(b"3 cells")?;
+        world.commit(|save| _ = save.value("cells", &3u64)).map(|()| std::process::exit(9))
+    });
+    let printed = scratch().run(&format!("run -n 1 --dir state {program}")).expect(0, &[]).stdout;
+    assert!(printed.ends_with("3 cells\nvolume 6\n"), "{printed}");
+}
+
+#[test]
+fn a_result_that_each_launch_gathers_in_a_round_is_published_once() {
+    let program = solver("solvers::a_result_that_each_launch_gathers_in_a_round_is_published_once", |world| {
+        world.restore_value::<u64>("step")?;
+        world.open_round(hashferry::Records::fixed(&[0], &[6u64], 1), hashferry::Combine::No, |_| Ok(()))?;
+        world.publish(b"total 6")?;
+        world.commit(|save| _ = save.value("step", &3u64))
+    });
+    let scratch = scratch();
+    for _ in 0..3 {
+        let printed = scratch.run(&format!("run -n 1 --dir state {program}")).expect(0, &[]).stdout;
+        assert_eq!(printed.matches("total 6").count(), 1, "{printed}");
+    }
+}
+
 /// Three steps with a round and a commit each. The first attempt crashes after one.
 fn step_with_own_commits(world: &mut World, line: Option<&[u8]>) -> hashferry::Result<()> {
     for step in world.restore_value("step")?.unwrap_or(0u64)..3 {
