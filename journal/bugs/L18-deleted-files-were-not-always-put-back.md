@@ -30,7 +30,7 @@ The second made a stand-in copy, went on writing the old file, and restarted at 
 full disk it rewrote whatever had the stand-in's name, which could be a backup's hard link. Stand-ins are gone.
 
 A model that tested cleaners then lost commits in three more ways: by emptying all hosts, so that one's restart closed the others' files; by a stop just after the deletion; and by sparing `lock`,
-which made the cleaner pass for another launch.
+which made the cleaner pass for another launch. Another spared the count of the ledger's writes, which passed for a user's file, or the ledger, which passed for a successor's after a promise had failed to reach it.
 
 Making the claim again was rejected, since a successor may have removed it. So was punching holes during a copy, which would destroy a
 backup made of hard links.

@@ -122,6 +122,8 @@ pub struct JobRunner {
     machine: u16,
     machines: u16,
     ledger: Ledger,
+    /// The last promise that is known to have reached the folder.
+    stored_promise: Epoch,
     provisional: Result<Option<Provisional>, Unread>,
     /// A name that cannot be read costs at most the work since the commit.
     local_save: Option<Provisional>,
@@ -193,6 +195,7 @@ impl JobRunner {
                 folder,
                 machine,
                 machines,
+                stored_promise: ledger.promised,
                 ledger,
                 orphans,
                 inherited,
@@ -264,6 +267,7 @@ impl JobRunner {
                     self.ledger.origin = Origin::Unmarked;
                 }
                 self.ledger.write(&self.folder)?;
+                self.stored_promise = epoch;
                 self.change_orphans(|orphan| orphan.promise(epoch))?;
                 Done::Promised(self.read_recaps())
             }

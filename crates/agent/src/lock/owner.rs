@@ -20,7 +20,9 @@ const STICKY: u32 = 0o1000;
 pub fn check(folder: &Path) -> io::Result<()> {
     let refuse = |message: String| Err(io::Error::new(io::ErrorKind::InvalidInput, message));
     let (own, files) = (folder.metadata().map_err(at(folder))?, store_files(folder)?);
-    let is_used = files.iter().any(|(name, _)| ["lock", "ledger", "index"].contains(&name.as_str()));
+    let is_used = files
+        .iter()
+        .any(|(name, _)| ["lock", "ledger", "index"].contains(&name.as_str()) || name.starts_with("ledger-writes-"));
     let is_foreign = |(name, file): &&(String, Metadata)| file.len() > 0 && !name.starts_with("data-") && !is_used;
     if let Some((name, _)) = files.iter().filter(is_foreign).find(|(name, _)| !is_of_a_job(&folder.join(name))) {
         let path = folder.join(name);

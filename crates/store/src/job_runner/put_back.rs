@@ -78,9 +78,14 @@ impl JobRunner {
         }
     }
 
+    /// Another launch makes a promise before it changes anything.
+    fn has_written(&self, ledger: &Ledger) -> bool {
+        [self.stored_promise, self.ledger.promised].contains(&ledger.promised)
+    }
+
     /// Goes on holding the files of this process's last runner, unless another launch has had the folder since.
     pub fn take_files_of(&mut self, mut old: Self) {
-        if (&old.folder.path, old.ledger.promised) == (&self.folder.path, self.ledger.promised) {
+        if old.folder.path == self.folder.path && old.has_written(&self.ledger) {
             old.close_store();
             self.held = old.held;
         }
@@ -119,7 +124,7 @@ impl JobRunner {
         self.close_store();
         let Some(index) = &self.held.index else { return Ok(false) };
         let is_still_ours = match Ledger::read(folder, &mut Vec::new())? {
-            Some(ledger) => ledger.promised == self.ledger.promised,
+            Some(ledger) => self.has_written(&ledger),
             None => folder.lacks(INDEX)? || index.file.has_name()?,
         };
         if is_still_ours {

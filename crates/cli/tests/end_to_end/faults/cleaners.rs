@@ -64,11 +64,14 @@ fn no_restart_closes_the_files_that_a_slow_cleaner_has_yet_to_take() {
 #[test]
 fn a_cleaner_that_takes_the_claims_too_costs_no_commit() {
     // The machines, the file that stays, and whether a stop follows at once.
-    for (machines, spared, stops) in [(3, "none", false), (1, "none", true), (1, "lock", false), (1, "index", true)] {
+    for (machines, spared, stops) in
+        [(3, "none", false), (1, "none", true), (1, "lock", false), (1, "index", true), (1, "ledger-writes", false)]
+    {
         let (scratch, options) = (Scratch::new(), format!("--machines {machines}"));
         let mut run = serve(&scratch, &options);
         let all = (0..machines).flat_map(|machine| files(scratch.path(&format!("state/machine-{machine}")), ""));
-        all.filter(|file| !file.ends_with(spared)).for_each(|file| drop(fs::remove_file(file)));
+        all.filter(|file| !file.file_name().unwrap().to_string_lossy().starts_with(spared))
+            .for_each(|file| drop(fs::remove_file(file)));
         if !stops {
             run.wait_for_log("put back");
             grow(&mut run, 2);
@@ -78,6 +81,16 @@ fn a_cleaner_that_takes_the_claims_too_costs_no_commit() {
         let steps = scratch.start(&format!("{SERVE} {options}")).next_json()["grown_steps"].take();
         assert_eq!(steps, 2 - u64::from(stops), "{machines} {spared}");
     }
+}
+
+#[test]
+fn nor_does_one_that_spares_the_ledger_just_before_a_restart() {
+    let scratch = Scratch::new();
+    let mut run = serve(&scratch, "");
+    let (rank, all) = (run.rank(1), files(scratch.path("state/machine-0"), ""));
+    all.into_iter().filter(|file| !file.ends_with("ledger")).for_each(|file| drop(fs::remove_file(file)));
+    rank.signal(Signal::KILL);
+    grow(&mut run, 2);
 }
 
 #[test]
