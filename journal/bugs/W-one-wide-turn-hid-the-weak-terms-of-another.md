@@ -7,6 +7,7 @@
 **Cause.** One build turns all such parameters by 1.4 radians, so that weak terms get pairs. The cosine of one turn took a term under the cut-off before it met the other.
 
 **Fix.** If there are several, another build at the point itself has a slope floor of 1. Each gate then asks as if it alone had a sine of 1.
+A tester found that this made a gate of scale 1,000 count as small, and the build as much finer. The floor now stays under the sines of such gates.
 
 **Cost.** That build, which can be the largest of the run. Only a minimum with two parameters that have shown no slope pays it.
 

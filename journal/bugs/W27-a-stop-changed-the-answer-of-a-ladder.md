@@ -17,6 +17,8 @@ ladder with at most 93% of the room: a resumed rank charges less than an undistu
 | and repeat cut rungs | 3 of 15 | A rung began with up to 16 KiB of earlier ones, which moves the third digit. These attempts were also often shorter than a rung |
 | and subtract that, with longer attempts | 19 of 20 | A first rung that was repeated recalled its own result, and so measured nothing |
 
+A second tester found 11 of 97 ladders different under `--commit-every 3`, and none of 156 at other paces. The journal counted in the peak, so a rung now keeps none, and its cuts are images.
+
 Rounding the peak only makes a difference rarer. The bytes of a commit do follow from the job and P, but say too little about the peak to fill a budget.
 
 **Cost.** A fault repeats a whole rung, and not its last seconds. The last rung, which is over half of the time, is mostly spared. Cut-offs differ a little from earlier ones.

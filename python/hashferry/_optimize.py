@@ -224,7 +224,9 @@ class Walk:
             return self.refutes([Promise(*self.search(point, slopes, point, True, turns))], max_builds)
 
         # One wide turn can hide the terms that another needs. Under a floor of 1, each asks as if it alone had turned.
-        return is_refuted_at(point + turns) and (is_unseen.sum() == 1 or is_refuted_at(point, slope_floor=1))
+        floor = self.surroundings.highest_floor(point)
+        is_enough = is_unseen.sum() == 1 or floor <= CONFIRMING_FLOOR
+        return is_refuted_at(point + turns) and (is_enough or is_refuted_at(point, slope_floor=floor))
 
     def refutes(self, promises: list[Promise], max_builds: int) -> bool:
         """Whether builds show that none of them gains. The walk goes to the first that does."""

@@ -19,6 +19,9 @@ TURN = 0.25
 # Where more parameters than this act on one qubit they share that turn, or the build would grow without bound.
 FULL_TURNS = 16
 
+# Converted gates have scales up to this.
+USUAL_SCALE = 4
+
 # Searches start at the build, and at this share of the way on the other side, since a cubic falls on one side only.
 STARTS = (1.0, -0.125)
 
@@ -51,8 +54,11 @@ class Promise(NamedTuple):
 class Surroundings:
     def __init__(self, fields: Mapping[str, Any]) -> None:
         rates: dict[int, dict[int, float]] = collections.defaultdict(lambda: collections.defaultdict(float))
+        self._steep: set[tuple[int, float]] = set()
         for gate in (gate for entry in fields["gates"] for gate in entry.get("block") or [entry]):
             if gate.get("parameter") is not None and gate.get("scale") != 0:
+                if abs(scale := gate.get("scale") or 1) > USUAL_SCALE and "noise" not in gate:
+                    self._steep.add((int(gate["parameter"]), scale))
                 for qubit in qubits_of(gate):
                     rates[qubit][int(gate["parameter"])] += abs(gate.get("scale") or 1)
         count = len(fields.get("parameters") or ())
@@ -67,6 +73,10 @@ class Surroundings:
         self._turns = TURN * np.sqrt(FULL_TURNS / crowd)
         self._largest = largest_coefficient(fields)
         self._rounding = ROUNDING_SHARE * sum(abs(term["coefficient"]) for term in fields["observable"])
+
+    def highest_floor(self, point: Vector) -> float:
+        """Under a higher slope floor, a gate of a large scale would make the whole build so many times finer."""
+        return min((0.99 * abs(float(np.sin(scale * point[place]))) for place, scale in self._steep), default=1.0)
 
     def offsets(self) -> Iterator[Vector]:
         """Where to build, from the point. Two gates that undo each other there are parted in one build at least."""

@@ -1,6 +1,7 @@
 """`is_converged` is true only where a state vector has nothing lower nearby."""
 
 import math
+from random import Random
 
 import numpy as np
 import pytest
@@ -168,3 +169,11 @@ def test_weak_terms_are_followed_behind_a_second_idle_parameter() -> None:
     gates = [(f"{'YZ'[number // 6]}{number % 6}", number, 1) for number in range(12)]
     best = hashferry.minimize(job(terms, gates, [0] * 12, 1e-3), 2)
     assert best.value < -1.017
+
+
+def test_a_gate_of_a_large_scale_does_not_swell_the_build_for_idle_parameters() -> None:
+    draw = Random(1)
+    strings = [" ".join(f"{draw.choice('XYZ')}{q}" for q in draw.sample(range(20), 2)) for _ in range(160)]
+    fields = job({"Z3 Z7": 1}, [("Z3", 1, 1), ("Z7", 2, 1), ("Y3", 0, 1e3)], [2.5e-3, 0, 0], 3e-4, qubits=20)
+    fields["gates"][2:2] = [{"pauli": string, "angle": 0.13} for string in strings]
+    assert hashferry.minimize(fields, 1, memory="64MiB", radius=5e-4).is_converged

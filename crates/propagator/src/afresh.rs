@@ -525,6 +525,7 @@ impl<A: Algebra> Propagator<A> {
                 let number = position.values.len() - 1;
                 self.tell_own_stops(world, number)?;
                 engine::cheap_safe_point(world, |save| self.state.save(save))?;
+                self.keep_journal_out_of_rung(world);
             } else {
                 return build.settle(setting, &mut self.algebra).map(drop);
             }

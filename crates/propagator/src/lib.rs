@@ -473,7 +473,7 @@ impl<A: Algebra> Propagator<A> {
 
     fn safe_point(&self, world: &mut World) -> Result<()> {
         self.state.climbing.iter().try_for_each(|climbing| climbing.check_disk(world))?;
-        engine::safe_point(world, |save| self.state.save(save))
+        engine::safe_point(world, |save| self.state.save(save)).map(|()| self.keep_journal_out_of_rung(world))
     }
 }
 

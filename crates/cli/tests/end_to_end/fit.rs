@@ -158,6 +158,13 @@ fn a_small_gate_of_a_huge_scale_leaves_a_rung_that_fits() {
 }
 
 #[test]
+fn the_pace_of_commits_changes_no_cut_off() {
+    let scratch = quench(16, 9, json!({"errors": false}));
+    let ladder = |pace| cut_offs(&scratch.json(&format!("solve job.json -n 3 --fit --memory 12MiB {pace}")));
+    assert_eq!(ladder("--commit-every 3"), ladder("--commit-interval 1h"));
+}
+
+#[test]
 fn a_ladder_leaves_room_for_the_results_of_all_points() {
     let point = |number: u32| [vec![0.6 + 1e-3 * f64::from(number)], vec![0.4; 6000]].concat();
     let scratch = quench(16, 9, json!({"parameters": point(0), "evaluate_at": Vec::from_iter((1..64).map(point))}));

@@ -248,7 +248,14 @@ impl<A: Algebra> Propagator<A> {
         engine::release_all_scratch(world);
         let results_bytes = self.state.afresh.results_bytes();
         self.climbing().measure.note_leftover(world, results_bytes);
-        self.commit(world)
+        self.commit(world).map(|()| self.keep_journal_out_of_rung(world))
+    }
+
+    /// Call after a cut may have begun one. Its memory depends on where the cuts fall, and a rung's peak must not.
+    pub(super) fn keep_journal_out_of_rung(&self, world: &mut World) {
+        if self.state.climbing.is_some() {
+            engine::abandon_journal(world);
+        }
     }
 
     /// Begins a rung anew that a fault has cut, unless that was tried too often. Returns whether it has.
