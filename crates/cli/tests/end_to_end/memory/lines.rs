@@ -240,8 +240,8 @@ fn an_operator_that_was_skipped_is_written_after_all_if_the_next_line_no_longer_
         scratch.write("lines", lines[..count].concat());
         let solve = |budget: &str| scratch.run(&format!("solve job.json -n 2 --points lines --dir state {budget}"));
         assert!(solve("--memory 30MiB").expect(count as i32 - 2, &[]).stdout.lines().nth(2).unwrap().contains("value"));
-        // An operator that is still in place would be given without any work.
-        std::fs::remove_dir_all(scratch.path("out")).unwrap();
+        // This replaces the last answer's operator and its terms, either of which would spare the next launch the work.
+        scratch.run("solve job.json -n 2 --dir state").expect(0, &[]);
         let again = solve(BUDGET).expect(1, &["need a larger --memory"]);
         let replies: Vec<Value> = again.stdout.lines().map(|line| line.parse().unwrap()).collect();
         assert_too_large(&replies[2], 2);
