@@ -12,3 +12,6 @@ The order that takes back a refused record names that record's end, so it cannot
 **Cost.** One more request after such a return, or after a restart that has hidden a commit.
 
 **Test.** `a_launcher_that_returns_keeps_the_steps_of_its_stand_in`, in `crates/workloads/src/pauli/session/tests.rs`.
+
+**Its recap.** Such a launcher also gives no recap until it has caught up. That rule at first lost steps itself: a tester restarted a new build before it had asked for anything, and
+the only launcher then took itself for stale. An attempt now names the recap that it has built from, and a launcher knows its own. See the last test of `crates/agent/src/recap.rs`.

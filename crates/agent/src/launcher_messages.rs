@@ -15,6 +15,8 @@ pub enum ToLauncher {
     WantsRequest {
         attempt: u64,
         origin: u64,
+        /// The digest of the recap that it has built again from, if any.
+        recap: Option<[u8; 32]>,
     },
     Answer(u64, Vec<u8>),
     /// The job may build again. It says so at each beat, until it has the recap.

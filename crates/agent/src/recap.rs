@@ -58,10 +58,11 @@ impl RecapSource {
         self.state().is_complete = false;
     }
 
-    /// An attempt asks for requests. `origin` is the one that made the state which it goes on from.
-    pub(crate) fn note_attempt(&self, attempt: u64, origin: u64) {
+    /// An attempt asks for requests. `origin` is the one that made the state which it goes on from. A state that is
+    /// only this launcher's own `recap` holds no other's steps.
+    pub(crate) fn note_attempt(&self, attempt: u64, origin: u64, recap: Option<[u8; 32]>) {
         let mut state = self.state();
-        state.may_be_behind |= state.has_missed(origin);
+        state.may_be_behind |= state.has_missed(origin) && recap != Some(digest(&state.requests));
         state.last_attempt = state.last_attempt.max(Some(attempt));
     }
 
@@ -81,9 +82,18 @@ impl RecapSource {
 pub struct Recapping {
     pub requests: Recap,
     pub answered: usize,
+    digest: std::cell::OnceCell<[u8; 32]>,
+}
+
+fn digest(requests: &[Vec<u8>]) -> [u8; 32] {
+    requests.iter().fold(&mut blake3::Hasher::new(), |hasher, request| hasher.update(request)).finalize().into()
 }
 
 impl Recapping {
+    pub fn digest(&self) -> Option<[u8; 32]> {
+        (!self.requests.is_empty()).then(|| *self.digest.get_or_init(|| digest(&self.requests)))
+    }
+
     pub fn has_id(&self, id: u64) -> bool {
         id >= u64::MAX - self.requests.len() as u64
     }
@@ -98,13 +108,23 @@ impl Recapping {
 #[test]
 fn a_launcher_that_another_has_stood_in_for_gives_no_recap_until_it_has_caught_up() {
     let source = RecapSource::default();
-    source.note_attempt(3, 2);
+    source.note_attempt(3, 2, None);
     source.complete(vec![vec![1]]);
-    source.note_attempt(5, 3);
+    source.note_attempt(5, 3, None);
     assert!(source.get(5).is_some() && source.get(6).is_none());
-    source.note_attempt(7, 6);
+    source.note_attempt(7, 6, Some(digest(&[vec![1], vec![2]])));
     source.complete(Vec::new());
     assert!(source.get(7).is_none());
     source.complete(vec![vec![2]]);
     assert_eq!(source.get(7), Some(Arc::new(vec![vec![1], vec![2]])));
+}
+
+#[test]
+fn a_new_build_that_is_restarted_before_it_asks_leaves_its_own_launcher_current() {
+    let source = RecapSource::default();
+    source.note_attempt(3, 2, None);
+    source.complete(vec![vec![1]]);
+    let recapping = Recapping { requests: source.get(3).unwrap(), ..Recapping::default() };
+    source.note_attempt(5, 4, recapping.digest());
+    assert!(source.get(5).is_some());
 }

@@ -245,7 +245,11 @@ impl Attempt {
             }
             News::WantsRequest => {
                 view.is_idle = true;
-                ToLauncher::WantsRequest { attempt: self.epoch.counter, origin: self.origin }
+                ToLauncher::WantsRequest {
+                    attempt: self.epoch.counter,
+                    origin: self.origin,
+                    recap: self.recapping.digest(),
+                }
             }
             other => return Some(other),
         };

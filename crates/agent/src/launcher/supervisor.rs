@@ -190,8 +190,8 @@ impl<'a> Supervisor<'a> {
                 // An agent that still has lines to deliver is not stuck, however long their reader takes.
                 self.deadline = self.deadline.map(|_| Instant::now() + 2 * FAREWELL);
             }
-            Message::Agent(place, ToLauncher::WantsRequest { attempt, origin }) => {
-                self.site.launch.recap.note_attempt(attempt, origin);
+            Message::Agent(place, ToLauncher::WantsRequest { attempt, origin, recap }) => {
+                self.site.launch.recap.note_attempt(attempt, origin, recap);
                 self.requests.note_asker(place);
             }
             Message::Agent(_, ToLauncher::Forgiven(failures)) if failures > self.site.forgiven => {
