@@ -18,8 +18,7 @@ use std::sync::mpsc::channel;
 
 pub use claim::are_all_frozen;
 use fence::FencedDisk;
-use file::LOCK;
-pub use file::{LockedFile, is_in_use};
+pub use file::{LOCK, LockedFile, is_in_use};
 use hashferry_store::{Disk, Folder, RealDisk, at};
 use lease::Lease;
 pub use owner::check as check_owner;
