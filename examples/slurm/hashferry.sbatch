@@ -39,6 +39,13 @@ has_room() {
 }
 was_getting_on() { [[ $(saved) != "$saved_before" ]]; }
 
+# A signal long before the time limit, as for maintenance, says nothing of whether the job would have committed.
+was_cut_short() {
+    local end
+    end=$(scontrol show job "$SLURM_JOB_ID" | sed -n 's/.*EndTime=\([0-9][^ ]*\).*/\1/p')
+    [[ $end && $(seen) == *'stopped on a signal'* ]] && (($(date -d "$end" +%s) - $(date +%s) > 300))
+}
+
 # Where answers cannot be kept, each launch begins a file of points anew. If two have run out of time, so will the next.
 is_stuck_in_points() {
     local log
@@ -74,7 +81,7 @@ elif ((${SLURM_RESTART_COUNT:-0} >= most_requeues)); then
     echo "not requeueing: the limit of $most_requeues requeues is reached; the state is in $dir" >&2
 elif [[ -d $dir ]] && ! has_room; then
     echo "not requeueing: $dir takes no more data; make room, and submit again with HASHFERRY_DIR=$dir" >&2
-elif ! was_getting_on && ((${SLURM_RESTART_COUNT:-0} > 0)); then
+elif ! was_getting_on && ((${SLURM_RESTART_COUNT:-0} > 0)) && ! was_cut_short; then
     echo "not requeueing: this allocation committed nothing; mend the cause, and submit with HASHFERRY_DIR=$dir" >&2
 elif is_stuck_in_points; then
     echo "not requeueing: the points take over one allocation; put them in evaluate_at, or split their file" >&2

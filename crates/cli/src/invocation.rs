@@ -10,15 +10,16 @@ use std::time::Duration;
 
 use crate::input;
 
-/// A digest of the arguments and the working folder, and of the size and time of any file of points. A stream has none, since
-/// another launch's may have other lines.
-pub fn digest(points: Option<&Path>, timeout: Duration) -> Option<[u8; 32]> {
+/// A digest of the arguments and the working folder, and of the size and time of any file of points. There is none if a stream can
+/// grow the job, since another launch's stream may mean to start from the job file.
+pub fn digest(points: Option<&Path>, can_grow: bool, timeout: Duration) -> Option<[u8; 32]> {
     let mut hasher = blake3::Hasher::new();
     if let Some(path) = points {
         let _watch = input::watch(path, timeout);
         let path = if input::is_standard(path) { Path::new("/dev/stdin") } else { path };
-        let file = path.metadata().ok().filter(Metadata::is_file)?;
-        hasher.update([file.size() as i64, file.mtime(), file.mtime_nsec()].map(i64::to_le_bytes).as_flattened());
+        let file = path.metadata().ok().filter(Metadata::is_file);
+        let stamp = file.map(|file| [file.size() as i64, file.mtime(), file.mtime_nsec()]);
+        hasher.update(stamp.or((!can_grow).then_some([-1; 3]))?.map(i64::to_le_bytes).as_flattened());
     }
     for word in env::args_os().skip(1).chain([env::current_dir().ok()?.into()]) {
         hasher.update(word.as_encoded_bytes()).update(&[0]);

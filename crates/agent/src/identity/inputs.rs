@@ -74,6 +74,8 @@ pub struct Inputs {
     pub(super) way: HashMap<OsString, Stamp>,
     /// Those whose parts have been looked for.
     pub(super) arguments: Vec<OsString>,
+    /// The launch's state folder and its log, which are no part of an input folder.
+    own_files: Vec<OsString>,
     /// Why this launcher does not get the standard input that the user gave, if it does not.
     pub withheld_stdin: Option<String>,
     /// A Unix time.
@@ -82,7 +84,12 @@ pub struct Inputs {
 
 impl Inputs {
     /// Looks at the files, and reads none. There is no `program` if the ranks run already.
-    pub fn find(program: Option<&OsStr>, arguments: &[OsString], listing: Listing) -> Result<Self, Error> {
+    pub fn find(
+        program: Option<&OsStr>,
+        arguments: &[OsString],
+        listing: Listing,
+        state_folder: Option<&Path>,
+    ) -> Result<Self, Error> {
         let (files, folders, written_folders, way) = Default::default();
         // Ranks that run already may have written what a part names, so their own reports decide about those.
         let split = program.map_or(Vec::new(), |_| arguments.to_vec());
@@ -95,6 +102,12 @@ impl Inputs {
             written_folders,
             way,
             arguments: split,
+            own_files: state_folder
+                .map(PathBuf::from)
+                .into_iter()
+                .chain(fs::canonicalize("/proc/self/fd/2"))
+                .map(Into::into)
+                .collect(),
             withheld_stdin: None,
             found_at: unix_time(),
         };
@@ -162,7 +175,8 @@ impl Inputs {
             Ok(file) if file.is_dir() && is_explicit => {
                 let has_cache = stamp_of(&path.join(BYTECODE)).map_err(failed)?.is_some();
                 let (stamp, files) = (stamp_of(path).map_err(failed)?, self.files_in(path).map_err(failed)?);
-                let has_output = self.listing.outputs.iter().any(|output| lies_in(output.as_ref(), path));
+                let has_output =
+                    self.listing.outputs.iter().chain(&self.own_files).any(|output| lies_in(output.as_ref(), path));
                 if has_output || files.iter().any(|file| file.as_bytes().ends_with(b".py")) {
                     self.written_folders.push(WrittenFolder {
                         path: path.into(),
@@ -208,7 +222,9 @@ impl Inputs {
     }
 
     pub(super) fn is_made_by_job(&self, file: &Path) -> bool {
-        file.ends_with(BYTECODE) || self.is_output(file)
+        file.ends_with(BYTECODE)
+            || self.is_output(file)
+            || self.own_files.iter().map(Path::new).any(|own| own.file_name() == file.file_name() && lies_in(file, own))
     }
 
     pub(super) fn is_output(&self, path: &Path) -> bool {

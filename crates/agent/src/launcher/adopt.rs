@@ -77,7 +77,12 @@ fn launch(Adoption { settings, identity, hosts, machine_of, .. }: &Adoption) -> 
     let defaults = Launch::new(Vec::new(), machine_of.len() as u32, *identity);
     let timeout = settings.timeout.unwrap_or(defaults.timeout);
     let _watch = DiskWatch::over_inputs(timeout);
-    let inputs = Inputs::find(None, &system::arguments_of(parent_id()), settings.listing.clone())?;
+    let inputs = Inputs::find(
+        None,
+        &system::arguments_of(parent_id()),
+        settings.listing.clone(),
+        settings.dir.as_ref().map(AsRef::as_ref),
+    )?;
     // A job on one host stays on loopback.
     let interfaces = settings.interface.iter().filter(|_| hosts.len() > 1 && settings.machines.is_none());
     Ok(Launch {

@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use hashferry_control::wire;
 use hashferry_store::DiskFile;
 
 use crate::Placement;
@@ -22,12 +23,14 @@ pub(super) struct Bookmark {
 }
 
 impl Bookmark {
-    /// `None` for a launch that always starts anew. So do several hosts, since each would decide alone.
+    /// `None` for a launch that always starts anew.
     pub fn name(site: &Site) -> Option<String> {
-        let digest = blake3::keyed_hash(
-            &site.launch.invocation.filter(|_| !matches!(site.launch.placement, Placement::Hosts(_)))?,
-            &site.launch.identity,
-        );
+        let mut hasher = blake3::Hasher::new_keyed(&site.launch.invocation?);
+        hasher.update(&site.launch.identity);
+        if matches!(site.launch.placement, Placement::Hosts(_)) {
+            hasher.update(&wire::encode(&(&site.hosts, site.machine)));
+        }
+        let digest = hasher.finalize();
         Some(format!("{PREFIX}{}", &digest.to_hex()[..32]))
     }
 

@@ -1,5 +1,6 @@
 //! The state folder of a launch that was given none.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
@@ -27,6 +28,8 @@ pub struct DefaultFolder {
     /// After which a disk that hangs is named.
     timeout: Duration,
     bookmark: Option<Bookmark>,
+    /// One of several hosts gets its bookmark only as it stops. If it is killed, the others may finish without it.
+    later_bookmark: Option<String>,
     /// A launch of the same command was stopped in it.
     pub(super) was_found: bool,
     /// If one host prints the result for all.
@@ -45,7 +48,10 @@ impl DefaultFolder {
         };
         let bookmark = Bookmark::name(site);
         let made = match (bookmark.as_ref().and_then(|name| Self::find(&parent, name, timeout)), launch_name) {
-            (Some(found), _) => Ok(found),
+            (Some(mut found), _) => {
+                found.own = launch_name.map(|_| Folder::path_of(&found.path, site.machine)).or(found.own.take());
+                Ok(found)
+            }
             (None, Some(launch)) => {
                 let name = blake3::Hash::from(site.secret.prove(&[b"folder", &site.terms(), launch.as_bytes()]));
                 Self::make_part(parent.join(format!("{PREFIX}{}", &name.to_hex()[..12])), site.machine, timeout)
@@ -55,19 +61,25 @@ impl DefaultFolder {
         let mut folder = made.map_err(|error| {
             io::Error::new(error.kind(), format!("cannot make a state folder in {}: {error}", parent.display()))
         })?;
-        folder.bookmark = folder.bookmark.take().or_else(|| Bookmark::put_in(&folder.path, &bookmark?));
+        if matches!(site.launch.placement, Placement::Hosts(_)) {
+            folder.bookmark.take().into_iter().for_each(Bookmark::remove);
+            folder.later_bookmark = bookmark;
+        } else {
+            folder.bookmark = folder.bookmark.take().or_else(|| Bookmark::put_in(&folder.path, &bookmark?));
+        }
         folder.delivery = launch_name.and_then(|launch| Delivery::new(site, listeners, launch).ok());
         Ok(folder)
     }
 
     fn new(path: PathBuf, own: PathBuf, timeout: Duration) -> Self {
-        Self { path, own: Some(own), timeout, bookmark: None, was_found: false, delivery: None }
+        Self { path, own: Some(own), timeout, bookmark: None, later_bookmark: None, was_found: false, delivery: None }
     }
 
     fn find(parent: &Path, bookmark: &str, timeout: Duration) -> Option<Self> {
         let names = fs::read_dir(parent).ok()?.flatten().map(|entry| entry.file_name());
-        names
-            .filter(|name| name.as_encoded_bytes().starts_with(PREFIX.as_bytes()))
+        // All hosts must pick the same one.
+        BTreeSet::from_iter(names.filter(|name| name.as_encoded_bytes().starts_with(PREFIX.as_bytes())))
+            .into_iter()
             .map(|name| parent.join(name))
             .find_map(|path| {
                 let bookmark = Bookmark::find_in(&path, bookmark)?;
@@ -113,11 +125,15 @@ impl DefaultFolder {
     /// Leaves the folder for the user, who must be told its name.
     pub fn keep(mut self) -> PathBuf {
         self.bookmark.take().into_iter().for_each(Bookmark::remove);
-        self.keep_for_next_launch()
+        self.keep_for_next_launch(false)
     }
 
-    /// The same, but an equal command will go on in it.
-    pub(super) fn keep_for_next_launch(mut self) -> PathBuf {
+    /// The same, but an equal command will go on in it. Of several hosts, each must be sure that the others keep theirs.
+    pub(super) fn keep_for_next_launch(mut self, all_keep_theirs: bool) -> PathBuf {
+        self.later_bookmark
+            .iter()
+            .filter(|_| all_keep_theirs)
+            .for_each(|name| drop(Bookmark::put_in(&self.path, name)));
         self.own = None;
         self.path.clone()
     }

@@ -65,9 +65,13 @@ pub fn run_site(
     };
     let is_refusal = matches!(error.kind, ErrorKind::Usage | ErrorKind::Budget | ErrorKind::Limit) && !has_committed;
     if let Some(folder) = temporary.filter(|folder| !is_refusal || folder.was_found) {
-        let keep =
-            if error.kind == ErrorKind::Resumable { DefaultFolder::keep_for_next_launch } else { DefaultFolder::keep };
-        keep(folder);
+        // If it has not even started, the job has been waiting for a host, which still has its bookmark.
+        let all_keep_theirs = error.is_common_stop() || (folder.was_found && !has_committed);
+        _ = if error.kind == ErrorKind::Resumable {
+            folder.keep_for_next_launch(all_keep_theirs)
+        } else {
+            folder.keep()
+        };
     }
     Err(Error { dir: dir.filter(|_| !is_refusal || found.is_some()), ..error })
 }

@@ -45,7 +45,12 @@ pub fn run(Run { command, accept_changes, files, options }: &Run) -> Result<()> 
     let mut launcher = Launcher::new(options, &cluster, command.clone(), identity(command))?;
     let FileOptions { input: inputs, host_input: host_inputs, output: outputs, env } = files.clone();
     let watch = DiskWatch::over_inputs(launcher.launch.timeout);
-    let mut inputs = Inputs::find(Some(&command[0]), &command[1..], Listing { env, inputs, host_inputs, outputs })?;
+    let mut inputs = Inputs::find(
+        Some(&command[0]),
+        &command[1..],
+        Listing { env, inputs, host_inputs, outputs },
+        launcher.launch.dir.as_deref(),
+    )?;
     drop(watch);
     match launcher.machine {
         0 => inputs.withheld_stdin = cluster.why_no_input(),

@@ -49,7 +49,8 @@ pub fn solve(arguments: &Solve) -> Result<()> {
     let saved = SavedCount::new(&job, arguments.count.as_deref(), options);
     drop(watch);
     let (server, requests) = Server::start(arguments, &job, &cluster, &launcher)?.unzip();
-    launcher.launch.invocation = invocation::digest(arguments.points.as_deref(), launcher.launch.timeout);
+    let can_grow = launcher.launch.rebuild == Rebuild::WithRecap;
+    launcher.launch.invocation = invocation::digest(arguments.points.as_deref(), can_grow, launcher.launch.timeout);
     let mut series = Series::new(&job, arguments);
     let mut job = PackedJob::new(job);
     job.is_served = mode.serve;

@@ -361,6 +361,17 @@ fn a_library_that_the_solver_has_closed_again_is_checked() {
 }
 
 #[test]
+fn an_input_folder_may_hold_the_state_folder_and_the_log() {
+    let scratch = Scratch::new();
+    fs::create_dir(scratch.path("case")).unwrap();
+    for (deck, status) in [("1", 0), ("1", 0), ("2", 2)] {
+        scratch.write("case/deck", deck);
+        let command = format!("run -n 2 --dir case/state --input case -- {}", example("storing"));
+        Running::start(&mut scratch.command_after("exec 2>> case/log", &command)).finish().expect(status, &[]);
+    }
+}
+
+#[test]
 fn an_argument_may_be_a_pipe_only_to_write_to() {
     let scratch = Scratch::new();
     run_line(&scratch, "", "SOLVER <(echo 1)").expect(2, &["is a pipe, which could not be read again"]);

@@ -70,6 +70,39 @@ fn only_the_very_same_command_resumes_a_stopped_job() {
     }
 }
 
+#[test]
+fn so_it_does_on_several_hosts_that_a_stream_drives() {
+    for starter in ["unset SLURM_STEP_NUM_TASKS; set -- \"$@\" --machine $SLURM_PROCID", "SLURM_STEP_ID=STEP"] {
+        let (scratch, port) = (Scratch::new(), Port::claim());
+        let command = format!("{SOLVE} --points - --hosts 127.0.0.[21-22] --port {port}");
+        for (step, status) in [("=0", 75), ("=1", 75), ("=2", 0)] {
+            let mut runs = tasks(&scratch, &starter.replace("=STEP", step), &command).each_mut().map(Running::start);
+            runs[0].next_json();
+            if status == 75 {
+                runs[1].launcher().signal(Signal::TERM);
+                eventually("its end", || runs[0].has_ended().then_some(()));
+            }
+            let [first, _] = runs.map(|run| run.finish().expect(status, &[]));
+            assert_eq!(first.stderr.contains("resumed from round"), step != "=0", "{}", first.stderr);
+        }
+        assert_eq!(ledgers(&scratch), 0);
+    }
+}
+
+#[test]
+fn a_host_that_was_killed_brings_no_folder_into_the_next_job() {
+    let (scratch, port) = (Scratch::new(), Port::claim());
+    let command = format!("{SOLVE} --points - --hosts 127.0.0.[21-22] --port {port}");
+    let start = |shell| tasks(&scratch, shell, &command).each_mut().map(Running::start);
+    let [mut first, second] = start(":");
+    first.next_json();
+    second.kill_all();
+    stop(first);
+    for run in start("SLURM_STEP_ID=1") {
+        assert!(!run.finish().expect(0, &[]).stderr.contains("goes on there"));
+    }
+}
+
 /// A fix must not resume a solver that would now read other files or variables.
 #[test]
 #[should_panic = "it has started anew"]

@@ -268,9 +268,9 @@ fn a_change_after_an_accepted_one_is_refused_on_any_number_of_machines() {
 
 #[test]
 fn so_it_is_in_a_take_over() {
-    for is_loaded in [true, false] {
+    for (way, is_loaded) in [("LD_PRELOAD", true), ("LOAD", true), ("LOAD", false)] {
         let Some(cluster) = cluster_with_library([0; 3]) else { return };
-        cluster.edit_wrapper("export LD_PRELOAD", "! [ -e skip ] && export LOAD");
+        cluster.edit_wrapper("export LD_PRELOAD", &format!("! [ -e skip ] && export {way}"));
         cluster.expect(EVERYONE, "", 0, "started");
         (0..3).for_each(|host| mend_library(&cluster, host));
         cluster.expect(EVERYONE, ACCEPT, 0, RESUMED);

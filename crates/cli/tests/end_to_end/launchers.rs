@@ -215,12 +215,13 @@ fn the_slurm_script_takes_only_a_new_commit_or_answer_for_progress() {
     let requeues = |job: &str, text: &str, count: u32| {
         let stop = format!("until (($(grep -c {text} out) >= {count})); do sleep 0.01; done; kill $!; wait; return 75");
         let srun = format!(": > out; \"$HASHFERRY\" {} &> out & {stop}", job.replace("-n 2", "-n 2 --dir hashferry-7"));
-        let stand_ins = format!("srun() {{ {srun}; }}; scontrol() {{ echo \"$@\"; }}; . \"$0\" {job}");
+        let stand_ins = format!("srun() {{ {srun}; }}; scontrol() {{ cat facts; echo \"$@\"; }}; . \"$0\" {job}");
         let mut command = scratch.program("bash");
         command.args(["-c", &stand_ins, SLURM_SCRIPT]).envs(SLURM_VARIABLES).env("SLURM_RESTART_COUNT", "1");
         Running::start(&mut command).finish().expect(75, &[]).stdout.ends_with("requeue 7\n")
     };
     let solve = "solve three-qubits.json -n 2 --points points";
+    scratch.write("facts", "StartTime=2001-01-01T00:00:00 EndTime=2001-01-01T04:00:00 Deadline=N/A\n");
     assert!(requeues(solve, "value", 1));
     let answers = fs::read_to_string(scratch.path("out")).unwrap().matches("\"value\"").count();
     assert!(requeues(solve, "value", answers as u32 + 100));
@@ -229,6 +230,8 @@ fn the_slurm_script_takes_only_a_new_commit_or_answer_for_progress() {
     fs::remove_dir_all(scratch.path("hashferry-7")).unwrap();
     let hung = format!("run -n 2 --timeout 1s -- {} busy", crate::own_solvers::example("lingering"));
     assert!(!requeues(&hung, "started", 1));
+    scratch.write("facts", "StartTime=2001-01-01T00:00:00 EndTime=2999-01-01T04:00:00 Deadline=N/A\n");
+    assert!(requeues(&hung, "started", 1), "it was signalled long before its time was up");
 }
 
 /// `srun` gives 137 if one launcher was killed, even if the others went on to the end.

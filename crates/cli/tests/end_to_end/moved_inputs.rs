@@ -183,12 +183,14 @@ fn so_is_its_old_checkout_after_an_accepted_change() {
 
 #[test]
 fn a_host_that_lacks_a_ranks_library_does_not_take_it_over() {
-    let Some(cluster) = cluster_with_library([0; 3]) else { return };
-    cluster.edit_wrapper("LD_PRELOAD", "LOAD");
-    cluster.expect(EVERYONE, "", 0, "started");
-    (1..3).for_each(|host| fs::remove_file(cluster.scratch.path(&format!("host-{host}/own.so"))).unwrap());
-    cluster.expect(&[1, 2], "--take-over --max-restarts 1", 75, "a host lacks own.so");
-    cluster.expect(EVERYONE, "", 0, RESUMED);
+    for way in ["LD_PRELOAD", "LOAD"] {
+        let Some(cluster) = cluster_with_library([0; 3]) else { return };
+        cluster.edit_wrapper("LD_PRELOAD", way);
+        cluster.expect(EVERYONE, "", 0, "started");
+        (1..3).for_each(|host| fs::remove_file(cluster.scratch.path(&format!("host-{host}/own.so"))).unwrap());
+        cluster.expect(&[1, 2], "--take-over --max-restarts 1", 75, "a host lacks own.so");
+        cluster.expect(EVERYONE, "", 0, RESUMED);
+    }
 }
 
 #[test]

@@ -269,6 +269,16 @@ fn a_crash_that_follows_its_rank_is_the_solvers() {
 }
 
 #[test]
+fn a_new_job_of_three_machines_does_without_the_ranks_of_its_first() {
+    let mut world = World::new(1, 3, 6, Pace::EveryRounds(1));
+    default_restarts(&mut world);
+    world.boot_all();
+    world.crash_ranks(5 * TIMEOUT, |_, machine| machine == 0);
+    assert!(world.was_told("host0 is left out: its ranks keep dying"));
+    world.verdict().unwrap().unwrap();
+}
+
+#[test]
 fn a_machine_that_the_job_needs_is_tried_until_the_restarts_are_used_up() {
     let full = running(3, |world| (world.config.max_restarts, world.config.means.room_bytes) = (10, 2));
     for mut world in [full, running(2, default_restarts)] {

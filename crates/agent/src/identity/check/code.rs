@@ -232,7 +232,12 @@ impl Check {
                 && !self.inputs.is_output(path.as_ref())
                 && linked.iter().all(|(name, _)| name != old)
             {
-                let refusal = self.refuse().changed(format_args!("{name} is no longer loaded at the start"));
+                let refusal = match self.stamp_of(path.as_ref()) {
+                    Ok(None) if self.is_takeover => {
+                        self.gone(&Place { path: path.clone(), is_in_container: false, searched: None })
+                    }
+                    _ => self.refuse().changed(format_args!("{name} is no longer loaded at the start")),
+                };
                 surprises.push((Surprise::Dropped, refusal));
             }
         }

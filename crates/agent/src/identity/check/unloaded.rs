@@ -179,7 +179,7 @@ impl Check {
         Ok(other)
     }
 
-    fn gone(&self, Place { path, .. }: &Place) -> Error {
+    pub(super) fn gone(&self, Place { path, .. }: &Place) -> Error {
         if self.is_takeover {
             // This kind makes the others wait for the host that is away.
             return Error::new(ErrorKind::Limit, format!("a host lacks {}", path.display()));

@@ -150,6 +150,15 @@ fn an_upgraded_job_builds_again_in_a_common_folder_and_keeps_its_marks() {
 
 #[test]
 fn a_line_that_is_too_large_gets_only_an_error_after_a_new_build_too() {
+    send_too_large_a_line_after_a_new_build("--memory 64MiB", "--memory 12MiB");
+}
+
+#[test]
+fn a_line_that_is_too_large_for_the_host_that_gives_rank_0_the_recap_does_too() {
+    send_too_large_a_line_after_a_new_build("--memory 12MiB", "--memory 64MiB");
+}
+
+fn send_too_large_a_line_after_a_new_build(first_host: &str, others: &str) {
     let mut cluster = on_five_hosts(None, "solve job.json -n 5 --points -");
     let gates: Vec<_> = (0..40).map(|qubit| json!({"pauli": format!("X{qubit}"), "parameter": 0})).collect();
     let all = Vec::from_iter((0..40).map(|qubit| format!("Z{qubit}"))).join(" ");
@@ -161,8 +170,7 @@ fn a_line_that_is_too_large_gets_only_an_error_after_a_new_build_too() {
     cluster.boot_all("");
     cluster.reader().next_json();
     cluster.end_well();
-    // The host that runs out is not the one that gives rank 0 the recap.
-    (0..5).for_each(|machine| cluster.boot(machine, if machine == 0 { "--memory 64MiB" } else { "--memory 12MiB" }));
+    (0..5).for_each(|machine| cluster.boot(machine, if machine == 0 { first_host } else { others }));
     cluster.reader().next_json();
     cluster.lose_pair_and_build_again();
     cluster.reader().send_line("[0.78]");
