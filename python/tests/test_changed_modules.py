@@ -867,3 +867,39 @@ def test_a_solver_that_only_prints_a_new_variable_may_choose_other_code(monkeypa
     expect_answer()
     monkeypatch.setenv("JOB_ID", "2")
     should_end_with(0, launch())
+
+
+@known_issue
+def test_an_output_of_a_launch_that_made_no_commit_is_no_input() -> None:
+    add_lines("open(sys.argv[1], 'a'); os.path.exists('mended') or sys.exit(1)", "open(sys.argv[1], 'a').write('1')")
+    assert launch("--max-restarts=0", "-B solver.py log").returncode == 1
+    write({"mended": ""})
+    should_end_with(0, launch(python="-B solver.py log"))
+
+
+@known_issue
+def test_a_resume_may_load_a_second_library_of_the_same_name() -> None:
+    write_library("first/libown.so", b"1")
+    write_library("second/libown.so", b"2")
+    add_lines(in_the_step="ctypes.CDLL('first/libown.so')")
+    later = "world.checkpoint(); os.path.exists('later') and ctypes.CDLL('second/libown.so')"
+    write({"solver.py": Path("solver.py").read_text().replace("world.checkpoint()", later)})
+    expect_answer()
+    write({"later": ""})
+    should_end_with(0, launch())
+
+
+@known_issue
+def test_a_finished_job_keeps_an_accepted_change_on_more_machines() -> None:
+    expect_answer("--machines=2")
+    edit("early.py")
+    expect_answer("--accept-changes")
+    should_end_with(0, launch("--machines=2"))
+
+
+@known_issue
+def test_an_input_folder_may_hold_the_log_of_an_earlier_launch() -> None:
+    write({"case/deck": ""})
+    job = f"{hashferry.executable()} run -n2 --dir=state --input=case -- {sys.executable} -Bum solver"
+    subprocess.run(["sh", "-c", f"{job} 2> case/first.log"], check=True, capture_output=True)
+    should_end_with(0, launch("--input=case"))

@@ -147,8 +147,10 @@ fn the_others_keep_their_parts_if_the_first_host_is_lost_as_it_prints() {
 }
 
 #[test]
-fn json_has_a_result_that_is_no_text() {
+fn json_has_a_result_that_is_no_text_and_one_that_is_too_long_is_refused() {
     let (scratch, solver) = (Scratch::new(), example("talking"));
     scratch.write("result", b"21\xB0");
     assert_eq!(scratch.run(&format!("run -n 1 --json -- {solver} 0")).json()["result_bytes"], json!([50, 49, 176]));
+    fs::File::create(scratch.path("result")).unwrap().set_len(1001 << 20).unwrap();
+    scratch.run(&format!("run -n 1 -- {solver} 0")).expect(1, &["1000 MiB", "`write`"]);
 }

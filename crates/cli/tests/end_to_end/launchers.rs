@@ -150,8 +150,10 @@ fn the_default_folders_of_one_mpirun_have_one_name_and_resume_with_it() {
     tasks[1].wait_for_log("to resume");
     let [log, ..] = tasks.map(|task| task.finish().expect(75, &[]).stderr);
     let folder = log.split_whitespace().last().unwrap();
-    // This starter names no launch, so the same command comes to the same name.
-    start("").into_iter().for_each(|task| _ = task.finish().expect(2, &[folder, "holds an earlier launch"]));
+    // This starter names no launch, so another command for this job comes to the same name.
+    start("--max-restarts 9")
+        .into_iter()
+        .for_each(|task| _ = task.finish().expect(2, &[folder, "holds an earlier launch"]));
     let [log, ..] = start(&format!("--dir {folder}")).map(|task| task.finish().expect(0, &[]).stderr);
     assert!(log.contains("resumed from"), "{log}");
     fs::remove_dir_all(folder).unwrap();

@@ -194,6 +194,19 @@ fn a_host_that_lacks_a_ranks_library_does_not_take_it_over() {
 }
 
 #[test]
+#[should_panic = "a host lacks"]
+fn known_issue_an_heir_may_keep_a_skipped_steps_library_elsewhere() {
+    let cluster = cluster_with_library([0; 3]).expect("a host lacks dynamic linking");
+    cluster.edit_wrapper("LD_PRELOAD", "LOAD");
+    for folder in [1, 2].map(|host| cluster.scratch.path(&format!("host-{host}"))) {
+        fs::create_dir(folder.join("lib")).unwrap();
+        fs::rename(folder.join("own.so"), folder.join("lib/own.so")).unwrap();
+    }
+    cluster.expect(EVERYONE, "", 0, "started");
+    cluster.expect(&[1, 2], "--take-over --max-restarts 1", 0, RESUMED);
+}
+
+#[test]
 fn hosts_are_compared_on_libraries_that_they_load_in_different_launches() {
     let Some(cluster) = cluster_with_library([0, 1, 0]) else { return };
     cluster.edit_wrapper("= 0 ]", "= $(wc -c < ../turn) ]");

@@ -2,11 +2,15 @@
 
 use std::ops::Range;
 
-use hashferry_control::ToAgent;
+use hashferry_control::{ToAgent, wire};
 
 use super::blocks::Piece;
 use super::{Commits, ORIGIN_REGION, RESULT_STREAM, region_stream};
 use crate::Result;
+use crate::error::require;
+
+/// It travels in one message, beside the figures of all ranks.
+const MAX_RESULT_BYTES: usize = wire::MAX_MESSAGE_BYTES - (24 << 20);
 
 /// Where the result is.
 pub(super) enum Publication {
@@ -127,6 +131,12 @@ impl Commits {
             }
             let is_in_doubt = may_be_unmoved && published.skip_repeated(piece, 0);
             published.doubted_from = is_in_doubt.then(|| published.doubted_from.unwrap_or(published.bytes.len()));
+            let bytes = published.bytes.len() + piece.len();
+            require!(
+                bytes <= MAX_RESULT_BYTES,
+                "a result of {bytes} bytes is over the limit of {} MiB; put it in a file with `write`",
+                MAX_RESULT_BYTES >> 20
+            );
             published.add(piece);
         }
         // The rest goes at the end, or each piece would cost as much as all before it.
