@@ -18,7 +18,11 @@ The folder of a `solve` gets an empty file that is named after the job, the argu
 file that no launcher has locked. The file goes at any status but 75, and when the user names the folder with `--dir`. A file of points
 must be unchanged.
 
-It is not fixed for `run`, for several hosts, or for a stream of points. Those still need the `--dir` that their log gives.
+A stream of points resumes too if the job has a gradient, since every launch then starts from the job file's build. Each of several hosts makes its file only as it ends, and only if the leader has stopped them all on a signal.
+So a host that was killed or left out brings no folder to the next job. One that misses the launch after such a stop still does.
+
+No fix exists for `run` without tracing opens. Two launches can have the same command, variables and listed files, while only a file that the solver opens has changed. One must resume and the other must not.
+The same goes for a stream that can grow the job, whose next lines are unknown when the folder is chosen.
 
 ## What did not work
 
@@ -28,7 +32,7 @@ left out of the comparison, and their prefix `PMI` took a user's `PMIN` with it.
 what a solver has read, and a wrong answer is worse than a new start, so that part was undone.
 
 So was the part for several hosts, each of which decided alone whether it had found a folder. One that had been lost, or had kept its
-part, made the next job fail with 1 or print the old result. They would have to agree before they open their folders.
+part, made the next job fail with 1 or print the old result. To resume after any other stop, they would have to agree before they open their folders.
 
 ## What it cost
 
@@ -36,4 +40,4 @@ A listing of the temporary folder at each launch.
 
 ## Tests
 
-`only_the_very_same_command_resumes_a_stopped_job` and three more in `crates/cli/tests/end_to_end/default_folders.rs`.
+`only_the_very_same_command_resumes_a_stopped_job` and five more in `crates/cli/tests/end_to_end/default_folders.rs`.

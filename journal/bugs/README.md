@@ -460,6 +460,7 @@ so the code and tests that they name may be gone.
 - [A stop with a hung disk barely kept its limit](N5-a-stop-barely-kept-its-limit.md)
 - [Two defaults were tuned to single jobs, and a trial no longer showed its fault](N5-tuned-defaults-and-a-stale-trial.md)
 - [Three tests had become looser](N5-three-tests-had-become-looser.md)
+- [Narrowed tests, and three needless stops](N12-narrowed-tests-and-three-needless-stops.md)
 - [The independent check had gaps, and was looser than the manual](N5-the-independent-check-had-gaps.md)
 - [Loosened tests of memory](N5-loosened-tests-of-memory.md)
 - [A test compared the kernel's rough peaks](N5-a-test-compared-the-kernels-rough-peaks.md)

@@ -20,3 +20,5 @@ and Python's cache wipes a folder's move from them.
 **Tests.** `test_an_heir_may_start_with_more_code_only_if_the_lost_host_had_it_too` and the four after it.
 
 **Still refused.** A start with other code, if a variable that the solver names or a wrapper's argument has changed too. A solver that chooses its code by that variable looks just the same.
+
+**A second look** by another model found `os.environ["SIM_" + name]`, whose name stands nowhere. A prefix, or a quoted word in small letters, now names a variable too. A name that is made in any other way still needs `--env`.

@@ -19,3 +19,5 @@ The library defines `dlclose`, which notes the file and calls the C library's. A
 
 **Still unseen.** What a child loads that is not this Python, since none of hashferry runs there. And a library that compiled code closes within Python: the package is loaded after the C library, so its `dlclose` is never the one that is found.
 Only tracing opens would show either. The manual's three kinds of edit stay for [the same reason](../a-job-is-a-list.md#what-no-look-can-find).
+
+**A second look** by another model found a restart refused for the kernel that the first attempt had compiled. A closed library that is new to the list and younger than the job is now its own work too. See `but_not_one_that_the_job_has_built`.

@@ -18,3 +18,5 @@ An imported module still needs `--output`, as in `396046d6`.
 **Tests.** `test_all_ranks_may_evaluate_the_notes_of_one_and_again_on_resuming` and the one after it.
 
 **Still stopped.** A job that runs a file which another host's rank or a program other than Python has written.
+
+**A second look** by another model edited the default settings that a job had written, and got a mixed answer. A file that a rank has written once and has run now keeps its digest, which binds later launches. See `test_default_settings_*`.

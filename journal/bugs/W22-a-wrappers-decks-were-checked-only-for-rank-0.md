@@ -23,3 +23,5 @@ A finished job adds its new outputs to the file `accepted`. One that holds nothi
 
 **Still so.** Where a disk keeps no times of access, as on NFS, a wrapper's log counts as a deck until the solver opens or changes it. An edit to a wrapper's file passes for the job's own work
 if it comes before a compiled solver's first join, or if the wrapper made that file in this launch. The same bytes and times are left by a solver that writes its own result there, and only tracing opens would tell who wrote.
+
+**A second look** by another model found that `--accept-changes` forgot that a finished step had read a deck. A deck now inherits that, as `test_a_copy_that_a_finished_step_has_read_*` shows.

@@ -36,7 +36,8 @@ _seen: set[str] = set()
 # The latest files of the user's that were opened to be read, as they were then.
 _opened: dict[str, stat_result] = {}
 # The latest that this process has written from their start. They are its data, though it may run them.
-_made: dict[str, None] = {}
+# Each is "made", then "ran", and "remade" if it is written again.
+_made: dict[str, str] = {}
 # The process that has made the memory file, its descriptor, and how much of it has been read.
 _owner, _children_log, _read_bytes = 0, -1, 0
 failed_imports: list[str] = []
@@ -94,6 +95,9 @@ def _note(path: str, is_library: bool = False) -> None:
         return
     path = _absolute(path)
     if _is_made(path) and not is_library:
+        if _made.get(normpath(path)) == "made" and len(_made) < _MOST_MADE:
+            _made[normpath(path)] = "ran"
+            _log("ran", "", path)
         # It may be a copy of the user's code.
         _note_text(_unless_refused(_read, path) or b"")
     elif path not in _seen and (stamp := _stamp(path)):
@@ -147,9 +151,9 @@ def _is_made(path: str) -> bool:
 
 def _note_making(path: str) -> None:
     path = normpath(path)
-    if path not in _made and len(_made) < _MOST_MADE:
+    if _made.get(path) == "ran" or (path not in _made and len(_made) < _MOST_MADE):
         _log("made", "", path)
-    _made[path] = None
+    _made[path] = "remade" if path in _made else "made"
     for old in list(_made)[:-_MOST_MADE]:
         _made.pop(old, None)
 

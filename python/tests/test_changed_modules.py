@@ -526,11 +526,14 @@ def test_a_later_launch_may_start_with_other_code_by_its_own_choice(
         expect_answer()
 
 
-def test_but_not_by_a_variable_that_it_reads_nor_by_a_wrappers_argument(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("name", ["'SIM_FIRST'", "'SIM_' + 'FIRST'", "'sim_first'.upper()"])
+def test_but_not_by_a_variable_that_it_reads_nor_by_a_wrappers_argument(
+    name: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
     write({"a.py": "", "b.py": "", "job": f"exec {sys.executable} -B solver.py $SECOND"})
-    add_lines("__import__(os.environ['FIRST']); __import__(sys.argv[1])")
+    add_lines(f"__import__(os.environ[{name}]); __import__(sys.argv[1])")
     for first, second, status in [("a", "a", 0), ("b", "a", 2), ("a", "b", 2)]:
-        monkeypatch.setenv("FIRST", first)
+        monkeypatch.setenv("SIM_FIRST", first)
         monkeypatch.setenv("SECOND", second)
         ended = command("run", "-n2", "--dir=state", "--", "sh", "job")
         assert (ended.returncode, "the module b is new" in ended.stderr) == (status, bool(status)), ended.stderr
@@ -801,6 +804,25 @@ def test_a_temporary_copy_may_be_run_and_its_original_is_checked() -> None:
     expect_answer()
     edit("own.py")
     expect_refusal("own.py has changed")
+
+
+def test_default_settings_that_the_job_has_written_and_run_may_not_be_edited() -> None:
+    add_lines("import runpy", "world.rank or (open('own.py', 'w').write('FACTOR = 1\\n'), runpy.run_path('own.py'))")
+    for options in ["", "--accept-changes"]:
+        expect_answer(options)
+        expect_answer()
+        edit("own.py")
+        expect_refusal("own.py has changed")
+
+
+def test_a_copy_that_a_finished_step_has_read_is_still_checked_after_an_accepted_change() -> None:
+    write({"deck": "1"})
+    add_lines(in_the_step="open(sys.argv[1]).read()")
+    expect_status(0, run_wrapper("cp deck $$", "$$"))
+    edit("deck")
+    expect_status(0, command("run", "-n1", "--dir=state", "--accept-changes", "--", "sh", "job"))
+    edit("deck")
+    expect_status(2, run_wrapper("cp deck $$", "$$"))
 
 
 class KnownIssueError(Exception):

@@ -1,6 +1,6 @@
 //! The files that belong to one rank: those that its wrapper has made for it, and those that it has written.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,8 @@ pub struct Given {
     pub decks: Vec<Deck>,
     /// The paths that the rank's Python has written from their start.
     pub made: BTreeSet<Mark>,
+    /// Those that it has written once and has run, such as default settings, which the user may edit.
+    pub scripts: BTreeMap<OsString, Digest>,
 }
 
 /// A file that a wrapper has made.

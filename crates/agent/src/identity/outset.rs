@@ -35,8 +35,8 @@ pub struct Outset {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Variables {
     pub of_loaders: Mark,
-    /// Each name with its value, sorted.
-    all: Vec<(Mark, Mark)>,
+    /// Each name and its prefix, with its value, sorted.
+    all: Vec<([Mark; 2], Mark)>,
 }
 
 impl Variables {
@@ -51,26 +51,40 @@ impl Variables {
         let of_loaders: Vec<_> = of_loaders.flat_map(|(name, value)| [name.as_os_str(), value]).collect();
         Self {
             of_loaders: mark(of_loaders.join(OsStr::new("\0"))),
-            all: variables.iter().map(|(name, value)| (mark(name), mark(value))).collect(),
+            all: variables
+                .iter()
+                .map(|(name, value)| ([mark(name), mark_of_prefix(name.as_bytes())], mark(value)))
+                .collect(),
         }
     }
 
-    /// The names of those that have come, gone or changed.
+    /// The names and prefixes of those that have come, gone or changed.
     pub fn changed_since(&self, old: &Self) -> BTreeSet<Mark> {
         let [new, old] = [self, old].map(|variables| BTreeSet::from_iter(&variables.all));
-        new.symmetric_difference(&old).map(|(name, _)| *name).collect()
+        new.symmetric_difference(&old).flat_map(|(name, _)| *name).collect()
     }
 }
 
-/// Whether a source or a program holds one of these names as a word.
+/// Up to the first underscore, and with it.
+fn mark_of_prefix(name: &[u8]) -> Mark {
+    mark(OsStr::from_bytes(name.split_inclusive(|byte| *byte == b'_').next().unwrap_or_default()))
+}
+
+/// Whether a source or a program holds one of these names as a word, or what it may make one from: a prefix such as `SIM_`,
+/// or a quoted word in small letters.
 pub fn mentions(text: impl BufRead, names: &BTreeSet<Mark>) -> io::Result<bool> {
+    let is_name = |word: &[u8], end: u8| {
+        names.contains(&mark(OsStr::from_bytes(word)))
+            || (word.ends_with(b"_") && word[0] != b'_' && names.contains(&mark_of_prefix(word)))
+            || (b"\"'".contains(&end) && names.contains(&mark(OsStr::from_bytes(word).to_ascii_uppercase())))
+    };
     let mut word = Vec::new();
     for byte in text.bytes().chain([Ok(0)]) {
         match byte? {
             letter if letter.is_ascii_alphanumeric() || letter == b'_' => {
                 word.extend((word.len() < WORD_BYTES).then_some(letter));
             }
-            _ if !word.is_empty() && names.contains(&mark(OsStr::from_bytes(&word))) => return Ok(true),
+            end if !word.is_empty() && is_name(&word, end) => return Ok(true),
             _ => word.clear(),
         }
     }

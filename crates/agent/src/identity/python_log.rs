@@ -15,6 +15,8 @@ const DESCRIPTOR: u32 = 213;
 #[derive(Debug, PartialEq)]
 pub enum Note {
     Made(PathBuf),
+    /// The rank has run it after making it for the first time.
+    Ran(PathBuf),
     /// Another process has changed it between its reading and the join. It had this `ctime` before.
     Edited(PathBuf, Duration),
 }
@@ -56,6 +58,7 @@ fn decode(record: &[u8]) -> Option<Note> {
     let path = PathBuf::from(path).components().collect();
     match kind {
         b"made" => Some(Note::Made(path)),
+        b"ran" => Some(Note::Ran(path)),
         b"edited" => Some(Note::Edited(path, Duration::from_nanos(str::from_utf8(time).ok()?.parse().ok()?))),
         _ => None,
     }

@@ -361,6 +361,16 @@ fn a_library_that_the_solver_has_closed_again_is_checked() {
 }
 
 #[test]
+fn but_not_one_that_the_job_has_built() {
+    let Some(cluster) = crate::moved_inputs::cluster_with_library([0; 3]) else { return };
+    cluster.edit_wrapper(
+        "LD_PRELOAD=$PWD/own.so; exec",
+        "CLOSE=1 LOAD=$PWD/built.so && { cat own.so; echo $$; } > built.so; exec",
+    );
+    ["started", RESUMED].iter().for_each(|text| cluster.expect(&[0, 1, 2], "", 0, text));
+}
+
+#[test]
 fn an_input_folder_may_hold_the_state_folder_and_the_log() {
     let scratch = Scratch::new();
     fs::create_dir(scratch.path("case")).unwrap();

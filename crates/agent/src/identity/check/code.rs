@@ -70,8 +70,10 @@ impl Check {
     /// A file that the job has written is its data, though it runs that. One that it had run before stays code.
     fn is_own_work(&self, state: &mut State, code: &Code) -> bool {
         let path = self.shorten(code.path.as_ref());
+        // An earlier attempt may have compiled a library that this one loads and closes.
+        let may_be_built = |stamp| self.is_staged(stamp) || (self.is_resuming() && self.may_be_output(stamp));
         !code.stamp.is_ok_and(|stamp| state.code.contains_key(&stamp))
-            && self.is_made_by_rank(state, path)
+            && ((code.name.ends_with(".so") && code.stamp.is_ok_and(may_be_built)) || self.is_made_by_rank(state, path))
             && state.items.iter().all(|item| item.path().is_none_or(|listed| listed != path))
     }
 

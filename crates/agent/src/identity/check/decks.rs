@@ -51,6 +51,7 @@ impl Check {
                 files: files.len(),
                 listed: self.order_of_listed(state, &files)?,
                 made: old.as_mut().map(|old| std::mem::take(&mut old.made)).unwrap_or_default(),
+                scripts: old.as_mut().map(|old| std::mem::take(&mut old.scripts)).unwrap_or_default(),
                 decks: Vec::new(),
             },
             decks: Vec::new(),
@@ -63,6 +64,7 @@ impl Check {
         {
             return Err(self.refuse().edited(path));
         }
+        self.check_own_scripts(state, &mut own.given)?;
         // At another P, the ranks get other shares.
         let old = old.filter(|old| rank == 0 || old.processes == self.config.processes);
         let added = self.find_decks(state, (pid, rank), &files, old.as_ref(), &mut own)?;
@@ -78,6 +80,20 @@ impl Check {
             }
         }
         state.rank_files.insert(rank, own);
+        Ok(())
+    }
+
+    /// Within a launch, the job may have written one again since its commit.
+    fn check_own_scripts(&self, state: &State, given: &mut Given) -> Result<(), Error> {
+        for (path, old) in given.scripts.iter_mut().filter(|(path, _)| !self.inputs.is_output(path.as_ref())) {
+            match self.hash_anew(path.as_ref())? {
+                Some((digest, _)) if state.accepted.is_some() => *old = digest,
+                Some((digest, stamp)) if digest != *old && !self.is_staged(stamp) => {
+                    return Err(self.refuse().changed_by_wrapper(path.as_ref()));
+                }
+                _ => {}
+            }
+        }
         Ok(())
     }
 
@@ -113,6 +129,12 @@ impl Check {
             if let Some(same) = due.pop_if(|next| next.digest == digest) {
                 deck.reading = same.reading;
             } else if is_deck {
+                if state.accepted.is_some() && old.is_some() {
+                    // A finished step will not read it again.
+                    let same = old_decks().find(|old| old.path == deck.path || old.digest == digest);
+                    let same = same.or_else(|| old_decks().nth(own.decks.len()));
+                    deck.reading = deck.reading.max(same.map_or(Reading::Unknown, |same| same.reading));
+                }
                 added.push(deck.clone());
             } else {
                 continue;
@@ -170,8 +192,16 @@ impl Check {
         let mut edited = Vec::new();
         for note in own.log.iter_mut().flat_map(PythonLog::news) {
             match note {
-                Note::Made(path) if own.given.made.len() < MOST_MADE => {
-                    own.is_saved &= !own.given.made.insert(mark(self.plainest(&path)));
+                Note::Made(path) => {
+                    let (path, Given { made, scripts, .. }) = (self.plainest(&path), &mut own.given);
+                    own.is_saved &= scripts.remove(path.as_os_str()).is_none();
+                    own.is_saved &= made.len() >= MOST_MADE || !made.insert(mark(path));
+                }
+                Note::Ran(path) if own.given.scripts.len() < MOST_MADE => {
+                    if let Ok(Some((digest, _))) = self.hash_anew(&path) {
+                        own.given.scripts.insert(self.plainest(&path).into(), digest);
+                        own.is_saved = false;
+                    }
                 }
                 Note::Edited(path, time) if time < self.inputs.found_at.min(self.began) => {
                     edited.push(self.plainest(&path));
