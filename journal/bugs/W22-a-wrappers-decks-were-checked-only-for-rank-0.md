@@ -25,3 +25,4 @@ A finished job adds its new outputs to the file `accepted`. One that holds nothi
 if it comes before a compiled solver's first join, or if the wrapper made that file in this launch. The same bytes and times are left by a solver that writes its own result there, and only tracing opens would tell who wrote.
 
 **A second look** by another model found that `--accept-changes` forgot that a finished step had read a deck. A deck now inherits that, as `test_a_copy_that_a_finished_step_has_read_*` shows.
+In an earlier release's folder, rank 0's decks count as read. A copy of which the solver takes only the size is not read, so it now goes unchecked, though `29a4b4a2` checked rank 0's. It cannot be told from a log.

@@ -925,3 +925,12 @@ def test_an_input_folder_may_hold_the_log_of_an_earlier_launch() -> None:
     job = f"{hashferry.executable()} run -n2 --dir=state --input=case -- {sys.executable} -Bum solver"
     subprocess.run(["sh", "-c", f"{job} 2> case/first.log"], check=True, capture_output=True)
     should_end_with(0, launch("--input=case"))
+
+
+@known_issue
+def test_a_copy_of_which_the_solver_takes_only_the_size_is_checked() -> None:
+    write({"deck": "1"})
+    add_lines(in_the_step="os.path.getsize('copy')")
+    assert run_wrapper("cp deck copy", "copy").returncode == 0
+    edit("deck")
+    should_end_with(2, run_wrapper("cp deck copy", "copy"))

@@ -1,6 +1,5 @@
 //! This rank's line to the agent of its machine.
 
-mod closed;
 mod loaded;
 
 use std::fs::File;

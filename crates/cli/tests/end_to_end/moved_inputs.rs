@@ -194,9 +194,10 @@ fn a_host_that_lacks_a_ranks_library_does_not_take_it_over() {
 }
 
 #[test]
-#[should_panic = "a host lacks"]
+#[cfg(not(target_feature = "crt-static"))]
+#[should_panic = "a host lacks own.so"]
 fn known_issue_an_heir_may_keep_a_skipped_steps_library_elsewhere() {
-    let cluster = cluster_with_library([0; 3]).expect("a host lacks dynamic linking");
+    let cluster = cluster_with_library([0; 3]).unwrap();
     cluster.edit_wrapper("LD_PRELOAD", "LOAD");
     for folder in [1, 2].map(|host| cluster.scratch.path(&format!("host-{host}"))) {
         fs::create_dir(folder.join("lib")).unwrap();

@@ -12,7 +12,6 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use hashferry_control::{Code, CodeKind, Stamp, ToAgent, env};
 
-use super::closed;
 use crate::Result;
 
 /// The agent may hold a message of each of its ranks at once. This keeps one to about 10 KB.
@@ -92,21 +91,7 @@ impl LoadedCode {
             let is_unnamed = |library: &Code| !library.stamp.as_ref().is_ok_and(|stamp| named.contains(stamp));
             news.extend(self.new_libraries()?.into_iter().filter(is_unnamed));
         }
-        news.extend(self.closed_libraries());
         Ok(news)
-    }
-
-    /// They count as scripts, which a rank runs and does not keep. One that is younger than the rank is its own work.
-    fn closed_libraries(&mut self) -> impl Iterator<Item = Code> {
-        let is_old = |stamp: Stamp| START.get().is_some_and(|start| stamp.changed < *start);
-        let is_news = move |code: &Code| {
-            code.stamp.is_ok_and(is_old)
-                && is_listed(code.path.as_ref())
-                && Path::new(&code.path).exists()
-                && self.mapped.iter().all(|(_, path)| *path != code.path)
-                && self.mapped.insert((Vec::new(), code.path.clone().into()))
-        };
-        closed::take().into_iter().filter(is_news).map(|code| Code { kind: CodeKind::Script, ..code })
     }
 
     fn new_libraries(&mut self) -> io::Result<Vec<Code>> {

@@ -70,10 +70,8 @@ impl Check {
     /// A file that the job has written is its data, though it runs that. One that it had run before stays code.
     fn is_own_work(&self, state: &mut State, code: &Code) -> bool {
         let path = self.shorten(code.path.as_ref());
-        // An earlier attempt may have compiled a library that this one loads and closes.
-        let may_be_built = |stamp| self.is_staged(stamp) || (self.is_resuming() && self.may_be_output(stamp));
         !code.stamp.is_ok_and(|stamp| state.code.contains_key(&stamp))
-            && ((code.name.ends_with(".so") && code.stamp.is_ok_and(may_be_built)) || self.is_made_by_rank(state, path))
+            && self.is_made_by_rank(state, path)
             && state.items.iter().all(|item| item.path().is_none_or(|listed| listed != path))
     }
 
@@ -120,7 +118,7 @@ impl Check {
         self.watch_code(state, path, is_in_container.then_some(pid), stamp, digest);
 
         // No step can have loaded it, so the commit's ranks would have had it too.
-        // Lists without outsets lack some scripts, and the libraries that were closed again.
+        // Lists without outsets lack some scripts of children, and the originals of copies.
         let would_be_known = self.has_reports() && !(kind == CodeKind::Script && state.committed_outsets.is_empty());
         if !is_named && !self.is_known(state, &name) {
             if kind == CodeKind::Program && self.is_resuming() {
@@ -201,7 +199,7 @@ impl Check {
     /// MPI loads other libraries on other hosts and networks. It preloads none.
     fn may_be_mpis(&self, pid: u32, code: &Code) -> bool {
         self.config.placed.is_some()
-            && (code.kind == CodeKind::Library || code.name.ends_with(".so"))
+            && code.kind == CodeKind::Library
             && !system::variable_of(pid, "LD_PRELOAD").is_some_and(|list| list.to_string_lossy().contains(&code.name))
     }
 

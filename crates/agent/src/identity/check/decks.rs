@@ -129,8 +129,10 @@ impl Check {
             if let Some(same) = due.pop_if(|next| next.digest == digest) {
                 deck.reading = same.reading;
             } else if is_deck {
-                if state.accepted.is_some() && old.is_some() {
-                    // A finished step will not read it again.
+                // A finished step will not read it again, and an earlier release has not noted whether one did.
+                let may_have_been_read =
+                    if old.is_some() { state.accepted.is_some() } else { rank == 0 && state.resumed.is_some() };
+                if may_have_been_read {
                     let same = old_decks().find(|old| old.path == deck.path || old.digest == digest);
                     let same = same.or_else(|| old_decks().nth(own.decks.len()));
                     deck.reading = deck.reading.max(same.map_or(Reading::Unknown, |same| same.reading));
