@@ -26,3 +26,5 @@ if it comes before a compiled solver's first join, or if the wrapper made that f
 
 **A second look** by another model found that `--accept-changes` forgot that a finished step had read a deck. A deck now inherits that, as `test_a_copy_that_a_finished_step_has_read_*` shows.
 In an earlier release's folder, rank 0's decks count as read. A copy of which the solver takes only the size is not read, so it now goes unchecked, though `29a4b4a2` checked rank 0's. It cannot be told from a log.
+
+The new outputs at first raced with an accepted list for that file, and could replace it. The old deck then passed for the job's, as `a_deck_is_checked_however_it_is_handed_over` showed now and then. Only one of the two is written now.

@@ -114,6 +114,8 @@ impl Check {
     pub fn conclude(&self, list: &[Entry]) {
         let mut state = self.state();
         let Some(commit) = state.accepted.take() else { return self.keep_new_outputs(&mut state, list) };
+        // Each rank's session calls this, and no later call may write the file too.
+        state.resumed = None;
         self.folder.counted(|| state.note_written_files());
         self.ranks.iter().for_each(|rank| drop(self.review_decks(&mut state, *rank)));
         let others =
