@@ -658,6 +658,26 @@ mod tests {
     }
 
     #[test]
+    fn only_each_agents_newest_report_waits_to_be_passed_on() {
+        let report = |serial: u64| {
+            let mut gossip = Gossip::Report(Arc::default());
+            if let Gossip::Report(report) = &mut gossip {
+                let report = Arc::make_mut(report);
+                (report.from.machine, report.serial) = (serial as u16 % 2, serial);
+            }
+            gossip
+        };
+        let mut mesh = mesh();
+        let mut far = link(&mut mesh, &Chain::default().chunk(&wire::encode(&Gossip::Beat)));
+        // They wait until that beat has been read.
+        (0..20).for_each(|serial| mesh.send(PEER.machine, report(serial)));
+        mesh.serve(mesh.last_token, Duration::ZERO);
+        drop(mesh);
+        let sent = messages(&mut far).into_iter().map(|(gossip, _)| gossip).filter(|gossip| *gossip != Gossip::Beat);
+        assert_eq!(Vec::from_iter(sent), [18, 19].map(report));
+    }
+
+    #[test]
     fn a_backlog_of_reports_is_decoded_a_read_at_a_time() {
         let (mut mesh, mut chain, report) = (mesh(), Chain::default(), wire::encode(&Gossip::Report(Arc::default())));
         let count = (48 << 10) / Chain::default().chunk(&report).len();

@@ -1,5 +1,7 @@
 //! Jobs that a majority can carry on, though two machines are cut apart or failures have mounted up.
 
+use std::time::Duration;
+
 use super::rules::{running, stopped};
 use super::world::{Due, TIMEOUT, World, millis};
 use crate::{ErrorKind, Fault, Pace};
@@ -172,31 +174,39 @@ fn a_longer_list_goes_on_whichever_two_hosts_are_cut_apart() {
 }
 
 /// Whom the restarts name, and for what, after a firewall has made the leader and machine 1 look dead to each other.
-fn blamed_for_a_reset(seed: u64) -> Vec<(u16, Fault)> {
+fn blamed_for_a_reset(seed: u64, is_mutual: bool, wait: Duration) -> Vec<(u16, Fault)> {
     let mut world = running(3, |world| world.rng.seed(seed));
     let [leader, other] = [0, 1].map(|machine| world.agent(machine).unwrap().ident);
     world.cut_apart(0, 1);
     world.soon(1, Due::Gone(leader));
-    if seed % 2 == 1 {
+    if is_mutual {
         world.soon(0, Due::Gone(other));
     }
-    world.wait(2 * TIMEOUT).unwrap();
+    world.wait(wait).unwrap();
     let told = world.all().flat_map(|listener| world.restarts_told(listener));
     told.map(|(_, culprit)| (culprit.machine, culprit.fault)).collect()
 }
 
+/// Like any cut, it is waited out for one timeout.
+fn resets() -> impl Iterator<Item = (u64, bool, Duration)> {
+    (0..32).flat_map(|case| [5 * TIMEOUT / 4, 2 * TIMEOUT].map(|wait| (case / 2, case % 2 == 1, wait)))
+}
+
 #[test]
 fn a_cut_that_resets_connections_is_blamed_on_one_of_its_ends() {
-    for seed in 0..16 {
-        let blamed = blamed_for_a_reset(seed);
-        assert!(!blamed.is_empty() && blamed.iter().all(|(machine, _)| *machine != 2), "seed {seed}: {blamed:?}");
+    for (seed, is_mutual, wait) in resets() {
+        let blamed = blamed_for_a_reset(seed, is_mutual, wait);
+        assert!(
+            !blamed.is_empty() && blamed.iter().all(|(machine, _)| *machine != 2),
+            "{seed} {is_mutual} {wait:?}: {blamed:?}"
+        );
     }
 }
 
 #[test]
 fn that_end_is_not_called_dead() {
-    for seed in 0..16 {
-        let blamed = blamed_for_a_reset(seed);
+    for (seed, is_mutual, wait) in resets() {
+        let blamed = blamed_for_a_reset(seed, is_mutual, wait);
         assert!(blamed.iter().all(|(_, fault)| *fault == Fault::CutOff), "seed {seed}: {blamed:?}");
     }
 }
@@ -206,9 +216,7 @@ fn an_agent_that_says_why_it_ends_is_quoted() {
     for (seed, machine) in (0..12).map(|seed| (seed, seed as u16 % 3)) {
         let mut world = running(3, |world| world.rng.seed(seed));
         let parting = crate::Gossip::Parting(world.agent(machine).unwrap().ident, "its folder has failed".into());
-        world
-            .all()
-            .for_each(|other| world.after(std::time::Duration::ZERO, other, Due::Gossip(machine, parting.clone())));
+        world.all().for_each(|other| world.after(Duration::ZERO, other, Due::Gossip(machine, parting.clone())));
         world.kill(machine);
         world.boot(machine);
         world.wait(TIMEOUT).unwrap();

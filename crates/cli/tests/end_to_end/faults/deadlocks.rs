@@ -98,7 +98,17 @@ fn a_deadlock_is_named_though_another_rank_waits_only_for_its_cuts_to_be_committ
 
 #[test]
 fn the_frames_for_a_late_rank_fit_its_agents_allowance() {
-    let program = solver("deadlocks::the_frames_for_a_late_rank_fit_its_agents_allowance", |world| {
+    send_to_a_late_rank("deadlocks::the_frames_for_a_late_rank_fit_its_agents_allowance", 400 << 10, 50);
+}
+
+#[test]
+#[should_panic = "the agent holds"]
+fn known_issue_the_frames_for_a_late_rank_fit_it_on_a_large_host() {
+    send_to_a_late_rank("deadlocks::known_issue_the_frames_for_a_late_rank_fit_it_on_a_large_host", 64 << 20, 600);
+}
+
+fn send_to_a_late_rank(test: &str, host_kib: u64, looks: u32) {
+    let program = solver(test, |world| {
         let layer = layer_to(world, &[0; 200])?;
         std::fs::write(format!("began-{}", world.rank()), "")?;
         while world.rank() == 0 && !std::fs::exists("go")? {
@@ -108,11 +118,11 @@ fn the_frames_for_a_late_rank_fit_its_agents_allowance() {
     });
     let scratch = Scratch::new();
     let Some(namespace) = Namespace::new(&scratch) else { return };
-    namespace.run("echo 'MemAvailable: 409600 kB' > meminfo && mount --bind meminfo /proc/meminfo");
+    namespace.run(&format!("echo 'MemAvailable: {host_kib} kB' > meminfo && mount --bind meminfo /proc/meminfo"));
     let mut run = namespace.start(&format!("run -n 32 --tcp {program}"));
     run.wait_for("the ranks", |_| (0..32).all(|rank| scratch.path(&format!("began-{rank}")).exists()).then_some(()));
     // The senders have 50 MB for it, and get rid of that in well under a second if they may.
-    for _ in 0..50 {
+    for _ in 0..looks {
         let kib = run.launcher().heap_kib().unwrap();
         assert!(kib <= 16 << 10, "the agent holds {kib} KiB");
         std::thread::sleep(Duration::from_millis(100));

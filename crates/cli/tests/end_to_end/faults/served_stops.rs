@@ -3,10 +3,14 @@
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::Scratch;
+use crate::support::{Running, Scratch, eventually};
 
-/// Each launch is stopped as soon as it has committed a round more than the last.
 fn assert_gets_on(more: Value) {
+    assert_gets_on_through(more, Signal::TERM);
+}
+
+/// As soon as an attempt has committed a round more than the last, its launcher is stopped or a rank is killed.
+fn assert_gets_on_through(more: Value, signal: Signal) {
     let letter = |number: usize| ["X", "Y", "Z"][number % 3];
     let string = |at: usize| format!("{}{} {}{}", letter(at), at * 7 % 20, letter(at / 4), (at * 7 + 1 + at / 20) % 20);
     let gates = Vec::from_iter((0..160).map(|at| json!({"pauli": string(at), "parameter": 0})));
@@ -31,9 +35,18 @@ fn assert_gets_on(more: Value) {
         rounds_in(&scratch.run(&format!("{} state", solve.replace("points points", "points none"))).stdout);
     let last = loop {
         let mut run = scratch.start_on_leash(&format!("{solve} state"));
-        if reached < rounds {
-            run.wait_for("a further commit", |run| (run.committed_round() > reached).then_some(()));
-            run.launcher().signal(Signal::TERM);
+        while reached < rounds {
+            reached = run.wait_for("a further commit", |run| Some(run.committed_round()).filter(|new| *new > reached));
+            if signal == Signal::TERM {
+                run.launcher().signal(signal);
+                break;
+            }
+            // The job may have ended by now.
+            let Some(rank) = run.family().into_iter().find(|process| process.rank == Some(1)) else { break };
+            let resumes = |run: &Running| run.stderr().matches("resumed from").count();
+            let before = resumes(&run);
+            rank.signal(signal);
+            eventually("the next attempt", || (run.has_ended() || resumes(&run) > before).then_some(()));
         }
         let finished = run.finish();
         reached = finished.stderr.lines().filter_map(crate::support::committed_round).fold(reached, u64::max);
@@ -44,11 +57,17 @@ fn assert_gets_on(more: Value) {
         finished.expect(75, &[]);
     };
     assert_eq!(replies(&last.stdout), replies(&clean));
+    assert!(signal == Signal::TERM || last.stderr.matches("resumed from").count() > 3, "{}", last.stderr);
 }
 
 #[test]
 fn a_checked_point_is_propagated_once() {
     assert_gets_on(json!({"check": true}));
+}
+
+#[test]
+fn so_it_is_though_its_ranks_are_killed() {
+    assert_gets_on_through(json!({"check": true}), Signal::KILL);
 }
 
 #[test]

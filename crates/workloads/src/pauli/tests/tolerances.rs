@@ -112,6 +112,19 @@ fn the_errors_cover_the_rounding_of_many_small_gates() {
     assert!(errors.value >= norm * value && errors.slopes[0] >= norm * slope, "{slope:e}, {errors:?}");
 }
 
+#[test]
+fn they_cover_it_past_the_tolerances_too() {
+    let undone =
+        (0..40_000).map(|number| json!({"pauli": "X0", "angle": if number % 2 == 0 { 1.5e-8 } else { -1.5e-8 }}));
+    for (turns, part, tolerance) in [(0, 0, 1e-12), (101, 1, 1e-10)] {
+        let gates = std::iter::repeat_n(json!({"pauli": "X0", "parameter": 0}), turns).chain(undone.clone());
+        let job = two_qubits(0.500001, gates.collect(), FRAC_PI_2 / 101.0);
+        let (apart, errors) = (spread(&job)[part], results(&solve(&job, 1)).2[0].errors.clone().unwrap());
+        let error = [errors.value, errors.slopes[0]][part];
+        assert!(apart > tolerance && error >= job.observable[0].coefficient * apart, "{apart:e}, {errors:?}");
+    }
+}
+
 /// The proof that the tolerances can be no tighter. It uses neither the solver nor the reference.
 #[test]
 fn floats_that_are_turned_gate_by_gate_come_near_the_tolerances() {
