@@ -31,3 +31,15 @@ A pool of parts was not built: these machines have one router, whose heap was ne
 **Still open.** A router must hold all of a pass to sort it by source, so it outweighs a rank. `agent_outweighs_sixteen_ranks.py` shows that. The leader keeps about 4 KiB for each machine.
 
 **Tests.** `crates/cli/tests/end_to_end/memory/agents.rs`, and `an_agent_gives_back_the_memory_that_its_ranks_no_longer_set_aside`.
+
+## Time
+
+These are seconds on 32 idle cores, three runs each in turn. The later commit also has the replay's variable bound, and the comparison of ranks through their agents.
+
+| | `29a4b4a2` | `bb2c60a6` |
+| --- | --- | --- |
+| `ising-91m`, 16 ranks on 2 machines: build | 31.3 (its host was busy), 18.5, 17.9 | 18.5, 18.1, 17.6 |
+| its first evaluation | 1.30, 0.81, 0.89 | 0.87, 0.81, 1.21 |
+| its second | 0.69, 0.76, 0.78 | 0.69, 0.71, 0.74 |
+| `ising-10m`, 128 ranks on 8 machines, no commits | 2.79, 2.74, 2.78 | 2.80, 2.80, 2.81 |
+| `ising-10m`, 8 ranks, `--commit-every 20` | 4.60, 3.71, 4.02 | 4.44, 4.08, 4.25 |

@@ -16,3 +16,5 @@ with a scale of 1e9 still divides by 1e8.
 
 **Tests.** `a_small_gate_of_a_large_scale_lacks_no_more_than_is_stated` and `a_small_gates_slope_keeps_its_bound_wherever_its_path_is_weak`, which now has the tighter bound.
 A test that asserted the missing path and its error now does so with no slope floor.
+
+**Still open.** A third tester resumed an unfinished ladder of `396046d6`. It goes on from undivided cut-offs, so each new rung is far too fine, and it ended with 12,664 terms where a million fit.
