@@ -41,6 +41,8 @@ __all__ = [
     "digest",
     "join",
     "join_gathered",
+    "lay_out_set",
+    "layout_of_set",
     "local_worlds",
     "mixing_hash",
     "owner",
