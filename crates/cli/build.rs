@@ -31,6 +31,19 @@ fn main() -> io::Result<()> {
     let script = format!("GROUP({})", ARCHIVES.map(|archive| format!("-l:{archive}")).join(" "));
     SHARED.iter().try_for_each(|library| fs::write(folder.join(format!("lib{library}.so")), &script))?;
     [&format!("-L{}", folder.display()), "-static", "-no-pie"].into_iter().for_each(link_with);
+    avoid_huge_pages(&folder)
+}
+
+/// A file that was written or read in large blocks can lie in huge pages. The kernel maps such a page whole, before the
+/// program can object, if its address is aligned as its offset is. So the program starts 64 KiB past such an address.
+fn avoid_huge_pages(folder: &Path) -> io::Result<()> {
+    // LLD has the first name, and GNU ld the second.
+    for argument in ["-Wl,--image-base=0x410000", "-Wl,-Ttext-segment=0x410000"] {
+        if can_link_with(argument, folder)? {
+            link_with(argument);
+            break;
+        }
+    }
     Ok(())
 }
 
@@ -50,6 +63,7 @@ fn order_code(folder: &Path) -> io::Result<()> {
     let script = folder.join("order.ld");
     fs::write(&script, section(".text", code) + &section(".rodata", tables))?;
     let argument = format!("-T{}", script.display());
+    // LLD and GNU ld can add to their own layout. Gold and mold cannot.
     if can_link_with(&argument, folder)? {
         link_with(&argument);
         if is_built_as_traced(folder)? {
@@ -73,7 +87,6 @@ fn is_built_as_traced(folder: &Path) -> io::Result<bool> {
     Ok(has_own_profile && sample.windows(name.len()).any(|bytes| bytes == name))
 }
 
-/// LLD and GNU ld can add to their own layout. Gold and mold cannot.
 fn can_link_with(argument: &str, folder: &Path) -> io::Result<bool> {
     fs::write(folder.join("empty.rs"), "fn main() {}")?;
     let setting = |name| env::var(name).unwrap_or_default();

@@ -447,6 +447,7 @@ so the code and tests that they name may be gone.
 - [A restart repeated old news](N16-a-restart-repeated-old-news.md)
 - [A whole commit needs `--accept-loss`](N8-a-whole-commit-needs-accept-loss.md)
 - [Declaring a Python variable took four times its size](N13-declaring-a-python-variable-took-four-times-its-size.md)
+- [A copied executable was refused at the budget that `plan` gave](N13-a-copied-executable-was-refused-at-plans-budget.md)
 - [New code lay outside the order](B-new-code-lay-outside-the-order.md)
 
 ## Seen once, or only in the code

@@ -2,6 +2,7 @@
 
 mod accepted;
 mod agents;
+mod copied;
 mod falling;
 mod jobs;
 mod just_enough;
