@@ -20,3 +20,9 @@ rotations and diagonals drop angles under 1e-10.
 
 **Wrong guesses.** I first used a controlled gate's base whatever it held. But `assign_parameters` does not reach the base's definition, so its angles are stale.
 And a gate's type and numbers do not always say what it does: `reverse_ops` keeps both. `test_a_reversed_gate_is_its_definition` holds that, for evolution gates too.
+
+## No converter can undo the merge
+
+A `UCGate` of two blocks that are 5e-6 apart has the same pickle, byte for byte, as one of two equal blocks: `test_qiskit_keeps_no_trace_of_the_blocks_that_it_merges`.
+So whatever a converter does with one, it does with the other. Refusing every merged gate would turn away the sound one, and Qiskit's own simulators run the merged gate too.
+Only replacing Qiskit's constructor would help. That would change the user's other programs, and miss gates that were made before the import.

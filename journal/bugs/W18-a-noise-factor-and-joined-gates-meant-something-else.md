@@ -17,3 +17,8 @@ A second tester joined a step that equals the circuit, and the first fix took on
 **Cost.** A converted job keeps a second list of its gates.
 
 **Tests.** The last six of `python/tests/test_converted_fields.py`.
+
+## A script that still fails
+
+The first finder's script for a model's errors expects Aer to ignore a delay's label, and fails on its two labelled delays. Aer ignores it only in a copy of the circuit, whose operation has lost the label.
+The converter follows Aer on the circuit that it is given. `test_a_labelled_instruction_gets_the_error_that_aer_gives_it` holds both the original and a copy against Aer.

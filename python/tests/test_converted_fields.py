@@ -1,6 +1,7 @@
 """Each field of a converted job means what its caller meant, or is refused."""
 
 import json
+import pickle
 import re
 import subprocess
 import sys
@@ -204,6 +205,11 @@ def test_a_multiplexer_keeps_blocks_that_are_nearly_equal():
     circuit.x(1)
     circuit.append(library.UCGate([library.RYGate(angle).to_matrix() for angle in (1, 1 + 5e-6)]), [0, 1])
     assert evaluate(job(circuit, "IZ")).value == pytest.approx(np.cos(1 + 5e-6), abs=1e-9)
+
+
+def test_qiskit_keeps_no_trace_of_the_blocks_that_it_merges():
+    near, equal = (library.UCGate([library.RYGate(angle).to_matrix() for angle in (1, 1 + off)]) for off in (5e-6, 0))
+    assert pickle.dumps(near) == pickle.dumps(equal)
 
 
 def test_a_pauli_error_physical_qubits_and_a_matrix_on_two_targets_are_converted():
