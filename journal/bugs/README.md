@@ -235,6 +235,8 @@ so the code and tests that they name may be gone.
 - [`minimize` converged on the slopes of weak terms](W-minimize-converged-on-weak-slopes.md)
 - [A small gate of a large scale lacked more than is stated](W26-a-small-gate-of-a-large-scale-lacked-more-than-stated.md)
 - [A stop changed the answer of a ladder](W27-a-stop-changed-the-answer-of-a-ladder.md)
+- [An old ladder with a large scale ended early](W27-an-old-ladder-with-a-large-scale-ended-early.md)
+- [A lost host changed the answer of a ladder](W27-a-lost-host-changed-the-answer-of-a-ladder.md)
 - [Serving an old folder changed its counts](W-serving-an-old-folder-changed-its-counts.md)
 - [One wide turn hid the weak terms of another](W-one-wide-turn-hid-the-weak-terms-of-another.md)
 - [A noise factor and joined gates meant something else](W18-a-noise-factor-and-joined-gates-meant-something-else.md)
@@ -423,6 +425,7 @@ so the code and tests that they name may be gone.
 - [A file that was run again answered lines that had been refused](B-a-rerun-file-answered-refused-lines.md)
 - [A job that had grown to its budget stopped for memory](B2-a-full-grown-job-stopped-for-memory.md)
 - [A folder of 752b25e is refused at the budget that `plan` gives](B-an-old-plan-is-refused-at-the-budget-of-plan.md)
+- [A finished ladder committed, and then ran out of memory](N13-a-finished-ladder-committed-and-then-ran-out.md)
 - [Restarts and warnings named the wrong cause](N14-restarts-and-warnings-named-the-wrong-cause.md)
 - [The largest process, an agent, stopped falling](B13-the-agent-is-the-largest-process.md)
 - [Jobs filled the disk that `plan` asked for](B14-jobs-filled-the-disk-that-plan-asked-for.md)

@@ -65,6 +65,31 @@ def ladders(scratch: Path) -> Json:
     return folders
 
 
+def scaled_ladder(scratch: Path) -> Json:
+    """An unfinished one, whose last gate has an angle of 0 and a large scale."""
+    step = [
+        gate
+        for q in range(16)
+        for gate in (
+            {"pauli": f"Z{q} Z{(q + 1) % 16}", "angle": 0.7 + 0.01 * q},
+            {"pauli": f"X{q}", "parameter": 0},
+            {"pauli": f"Z{q}", "parameter": 1},
+        )
+    ]
+    job = {
+        "kind": "pauli",
+        "qubits": 16,
+        "observable": [{"pauli": "Z1", "coefficient": 2.5}],
+        "gates": [*step * 9, {"pauli": "Y1", "parameter": 2, "scale": 1000}],
+        "parameters": [0.6, 0.4, 0],
+        "errors": False,
+    }
+    (maker.OUT / "scaled.json").write_text(json.dumps(job, separators=(",", ":")) + "\n")
+    options = "-n 2 --fit --memory 16MiB"
+    maker.store(functools.partial(maker.solve, "scaled", options), maker.OUT / "scaled-climbing", 0.3, scratch)
+    return {"scaled-climbing": {"job": "scaled", "options": options}}
+
+
 if __name__ == "__main__":
     maker.JOBS |= {
         "banded": lattice(7, 1000) | {"error_terms": 500},
@@ -79,3 +104,4 @@ if __name__ == "__main__":
     maker.write_list("bundled", functools.partial(maker.bundled, BUNDLED))
     maker.write_list("served", functools.partial(maker.served, SERVED))
     maker.write_list("ladder", ladders)
+    maker.write_list("scaled", scaled_ladder)

@@ -155,6 +155,10 @@ impl Afresh {
         self.run.is_some()
     }
 
+    pub fn has_finished_terms(&self) -> bool {
+        self.run.as_ref().is_some_and(|(position, _)| position.passed.is_some())
+    }
+
     /// The latest propagation's terms, and the values at its stops so far.
     pub fn under_way(&self) -> Option<(&Build, &[f64])> {
         self.run.as_ref().map(|(position, build)| (&**build, &position.values[..]))
@@ -194,7 +198,7 @@ impl Afresh {
 
     /// Leaves only terms that are still on their way, as in a resumed program. All ranks must call it.
     pub fn drop_finished_terms(&mut self, world: &mut World) {
-        if self.run.as_ref().is_some_and(|(position, _)| position.passed.is_some()) {
+        if self.has_finished_terms() {
             self.drop_terms(world);
         }
     }

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use crate::support::{Scratch, assert_close, result_bits};
 
 /// A quench on a ring, at generic angles.
-fn quench(qubits: usize, steps: usize, more: Value) -> Scratch {
+pub fn quench(qubits: usize, steps: usize, more: Value) -> Scratch {
     let step = (0..qubits).flat_map(|qubit| {
         let coupling = format!("Z{qubit} Z{}", (qubit + 1) % qubits);
         [
@@ -192,6 +192,39 @@ fn a_finished_ladder_answers_under_a_budget_that_is_too_small_for_its_build() {
     let solve = "solve job.json -n 1 --fit --dir state --commit-interval 10min";
     let first = result_bits(&scratch.json(&format!("{solve} --memory 200MiB")));
     assert_eq!(result_bits(&scratch.json(&format!("{solve} --memory 9MiB"))), first);
+}
+
+#[test]
+fn a_finished_ladder_whose_operator_does_not_fit_is_refused_and_keeps_its_terms() {
+    let scratch = quench(16, 9, json!({"gradient": false, "operator": {"folder": "out", "above": 0.01}}));
+    let solve = "solve job.json -n 2 --fit --dir state --commit-every 2 --memory";
+    let first = scratch.json(&format!("{solve} 24MiB"));
+    let log = scratch.run(&format!("{solve} 8MiB")).expect(3, &["--memory"]).stderr;
+    assert!(!log.contains("committed round"), "{log}");
+    let again = scratch.json(&format!("{solve} 24MiB"));
+    assert_eq!(result_bits(&again), result_bits(&first));
+    assert!(again["rounds"].as_u64().unwrap() <= first["rounds"].as_u64().unwrap() + 2, "{again}");
+}
+
+#[test]
+fn a_fault_uses_one_of_a_rungs_repeats() {
+    let scratch = quench(16, 9, json!({}));
+    let mut run = scratch.start_on_leash("solve job.json -n 3 --fit --memory 16MiB --commit-every 1");
+    run.wait_for_log("% of the memory");
+    let within_rung = run.committed_round() + 8;
+    run.hold_after_commit(within_rung).signal(Signal::KILL);
+    let log = run.finish().expect(0, &[]).stderr;
+    assert!(log.matches("runs again in one piece").count() <= 1, "{log}");
+}
+
+#[test]
+fn an_unfinished_ladder_goes_on_with_less_memory() {
+    let scratch = quench(16, 9, json!({}));
+    let solve = "solve job.json -n 3 --fit --dir state --memory";
+    let mut run = scratch.start_on_leash(&format!("{solve} 200MiB"));
+    run.wait_for_log("committed round");
+    run.crash();
+    assert_is_that_of_its_cut_off(&scratch, &scratch.json(&format!("{solve} 16MiB")));
 }
 
 #[test]

@@ -224,6 +224,15 @@ fn stored_ladders_end_at_the_same_rung() {
 }
 
 #[test]
+fn a_stored_ladder_with_a_large_scale_ends_where_a_new_one_does() {
+    let scratch = copy_of(WITH_ERRORS);
+    let stored = &scratch.read_json("scaled-folders.json")["scaled-climbing"];
+    let [resumed, new] = ["scaled-climbing", "new"].map(|name| scratch.json(&solve(name, stored)));
+    assert!(resumed["resumed_from_round"].as_u64() > Some(0));
+    assert_eq!((&resumed["min_coefficient"], &resumed["evaluations"]), (&new["min_coefficient"], &new["evaluations"]));
+}
+
+#[test]
 fn a_build_with_zeros_filed_under_fingerprints_of_88_bits_resumes() {
     resume_each("30f970d", 2, is_of(&["wide"]), matches_the_reference_and_the_release);
 }

@@ -6,6 +6,8 @@
 use hashferry_core::{Budget, Result, Save, World, engine};
 use serde::{Deserialize, Serialize};
 
+use crate::state::common_value;
+
 const REGION: &str = "measure of the rung";
 
 /// A rung is begun anew so many times at most, since a job must get on even if no attempt lasts as long as a rung.
@@ -37,6 +39,11 @@ impl Measure {
     /// That of the rung after one which has left so many propagations.
     pub fn after(self, kept_results: Option<u64>) -> Self {
         Self { kept_results, base_bytes: self.base_bytes, has_outgrown_disk: self.has_outgrown_disk, ..Self::default() }
+    }
+
+    /// Whether the last commit has one, at any P. All ranks must call it.
+    pub fn is_saved(world: &mut World) -> Result<bool> {
+        Ok(common_value::<Self>(world, REGION)?.is_some())
     }
 
     pub fn restore(world: &mut World) -> Result<Self> {

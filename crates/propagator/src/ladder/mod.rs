@@ -28,6 +28,9 @@ const NEVER_WHOLE: &str = "warning: no attempt has lasted for this whole rung, s
 /// Set in a rung's name if it has outgrown the disk, and not the memory.
 const FOR_DISK: u64 = 1;
 
+/// In place of a rung's name: the memory that the ladder has had so far.
+const EARLIER_ROOM: u64 = f64::INFINITY.to_bits();
+
 /// How an attempt tells the next of a rung: the bits of a number just above its cut-off.
 fn name_of(cut_off: f64) -> u64 {
     (cut_off.to_bits() + 1) & !FOR_DISK
@@ -82,6 +85,9 @@ pub struct Climbing {
     /// It has a region of its own.
     #[serde(skip)]
     measure: Measure,
+    /// It is from a release that had no such region.
+    #[serde(skip)]
+    is_unmeasured: bool,
 }
 
 impl Climbing {
@@ -91,7 +97,8 @@ impl Climbing {
             // So much room would give today's ranks the old ones' shares.
             climbing.room_bytes = climbing.room_bytes.saturating_mul(old_size.into()) / u64::from(world.size());
         }
-        climbing.map(|climbing| Ok(Self { measure: Measure::restore(world)?, ..climbing })).transpose()
+        let Some(climbing) = climbing else { return Ok(None) };
+        Ok(Some(Self { is_unmeasured: !Measure::is_saved(world)?, measure: Measure::restore(world)?, ..climbing }))
     }
 
     pub fn save(&self, save: &mut Save<'_>, budget: &Budget) {
@@ -111,6 +118,16 @@ impl Climbing {
 
     fn is_stopped_by_disk(&self) -> bool {
         self.bound.is_none() && self.measure.has_outgrown_disk && !self.climb.has_filled_memory()
+    }
+
+    /// Less memory gives another answer, so it ends the attempt. The job then waits for hosts that could give more, or
+    /// tells the next attempt that none can.
+    fn ask_for_earlier_room(&self, world: &World, room_bytes: u64) -> Result<()> {
+        if self.bound.is_some() || room_bytes as f64 * ROOM_NOISE >= self.room_bytes as f64 {
+            return Ok(());
+        }
+        engine::admission(world).name_optional_work(Some(EARLIER_ROOM));
+        Err(Error::Budget(format!("the ladder has had {} KiB for each process", self.room_bytes >> 10)))
     }
 
     fn allow_for_room(&mut self, room_bytes: u64) {
@@ -142,6 +159,10 @@ impl<A: Algebra> Propagator<A> {
         let unit = self.circuit.largest_sum().filter(|&sum| sum > 0.0).unwrap_or(1.0);
         self.set_cut_off(unit)?;
         let coarsest = unit * self.threshold.finer_for_slopes().map_or(1.0, |finer| unit / finer);
+        // Earlier releases built far less at the same cut-offs, so their rungs say nothing of today's.
+        if self.state.climbing.take_if(|old| old.is_unmeasured && old.bound.is_none() && coarsest > unit).is_some() {
+            self.state.progress.summary = None;
+        }
         self.climbing().climb.coarsest = coarsest;
         let goes_on = |climb: &Climb| !matches!(climb.next(unit, finest, seconds), Next::End(_));
         self.take_up_ladder(world, goes_on)?;
@@ -189,6 +210,14 @@ impl<A: Algebra> Propagator<A> {
         self.climbing().climb.finish_seconds = seconds;
     }
 
+    /// For a solver that goes on to read the last rung's terms. Commits then keep those under any budget, and terms that must
+    /// be made again are on trial.
+    #[doc(hidden)]
+    pub fn need_terms_of_last_rung(&mut self, world: &mut World) -> Result<()> {
+        self.state.is_serving = false;
+        if self.state.afresh.has_finished_terms() { Ok(()) } else { world.begin_trial() }
+    }
+
     fn climbing(&mut self) -> &mut Climbing {
         self.state.climbing.get_or_insert_default()
     }
@@ -202,6 +231,11 @@ impl<A: Algebra> Propagator<A> {
         self.begin_serving();
         let mut room_bytes = [engine::admission(world).room_bytes()];
         world.all_reduce(&mut room_bytes, u64::min)?;
+        let outgrown = engine::admission(world).outgrown_work();
+        let outgrown = world.broadcast_value(&outgrown)?;
+        if outgrown.is_none() {
+            self.climbing().ask_for_earlier_room(world, room_bytes[0])?;
+        }
         let mut climbing = self.climbing().clone();
         climbing.allow_for_room(room_bytes[0]);
         match climbing.bound {
@@ -213,8 +247,7 @@ impl<A: Algebra> Propagator<A> {
             )?,
             Some(_) => {}
         }
-        let outgrown = engine::admission(world).outgrown_work();
-        let Some(failed) = world.broadcast_value(&outgrown)?.map(f64::from_bits) else { return Ok(()) };
+        let Some(failed) = outgrown.filter(|&name| name != EARLIER_ROOM).map(f64::from_bits) else { return Ok(()) };
         self.climbing().climb.too_fine = Some(failed);
         self.climbing().climb.trying.take_if(|cut_off| *cut_off <= failed);
         self.climbing().measure.has_outgrown_disk = failed.to_bits() & FOR_DISK != 0;
@@ -283,7 +316,7 @@ impl<A: Algebra> Propagator<A> {
         if self.climbing().climb.trying.replace(min_coefficient) != Some(min_coefficient) {
             self.climbing().measure = measure.after(measure.kept_results);
             self.begin_rung(world)?;
-        } else if measure.has_nothing_to_keep() {
+        } else if measure.is_cut && measure.has_nothing_to_keep() {
             self.repeat_rung(world)?;
         }
         self.climbing().measure.start(world);

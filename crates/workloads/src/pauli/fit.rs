@@ -19,6 +19,9 @@ pub fn solve(world: &mut World, payload: &Payload, mut propagator: Propagator<St
         &mut |world, propagator| rung(world, payload, &reader, propagator),
         &mut |world, propagator| finish(world, payload, &reader, propagator),
     )?;
+    if reader.operator().is_some() {
+        propagator.need_terms_of_last_rung(world)?;
+    }
     match payload.header.method {
         Method::Replayed => replayed::solve(world, payload, propagator, Some(ladder)),
         _ => session::solve(world, payload, &reader, propagator, Some(ladder)),

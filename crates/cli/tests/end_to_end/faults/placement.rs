@@ -319,6 +319,26 @@ fn a_drain_is_refused_if_the_others_lack_the_files_for_its_ranks() {
 }
 
 #[test]
+fn a_ladder_waits_for_a_lost_host_whose_memory_it_needs() {
+    let scratch = crate::fit::quench(16, 9, serde_json::json!({"errors": false}));
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    mounts.run("echo 'MemAvailable: 53000 kB' > meminfo && mount --bind meminfo /proc/meminfo");
+    let solve = "solve job.json -n 3 --fit --memory 28MiB --json";
+    scratch.write("secret", "a secret of the tests");
+    let on = |machine: u16| {
+        format!(
+            "{solve} --hosts 127.0.0.[1-3] --port 7431 --secret-file secret --machine {machine} --dir disk-{machine}"
+        )
+    };
+    let (mut first, _second, mut third) = (mounts.start(&on(0)), mounts.start(&on(1)), mounts.start_on_leash(&on(2)));
+    third.wait_for_log("committed round");
+    third.crash();
+    first.wait_for_log("the others have too little memory");
+    let _third = mounts.start(&on(2));
+    assert_eq!(result_bits(&first.finish().json()), result_bits(&scratch.run(solve).json()));
+}
+
+#[test]
 fn a_host_that_lacks_disk_is_not_said_to_lack_memory() {
     let scratch = super::scratch();
     let Some(mounts) = Namespace::new(&scratch) else { return };
