@@ -1,6 +1,7 @@
 //! The promises about memory: it falls as P doubles, routing follows the traffic, and an accepted job keeps its budget.
 
 mod accepted;
+mod advice;
 mod agents;
 mod copied;
 mod falling;
