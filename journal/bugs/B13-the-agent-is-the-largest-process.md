@@ -1,6 +1,6 @@
 # The largest process, an agent, stopped falling
 
-**Fixed.** An agent still outweighs each of its ranks.
+**Partly fixed.** An agent still outweighs each of its ranks, and the leader grows with the machines.
 
 **Found by** a model that wrote none of the code, testing budgets.
 
@@ -31,6 +31,7 @@ A pool of parts was not built: these machines have one router, whose heap was ne
 **Still open.** A router must hold all of a pass to sort it by source, so it outweighs a rank. `agent_outweighs_sixteen_ranks.py` shows that. The leader keeps about 4 KiB for each machine.
 
 **Tests.** `crates/cli/tests/end_to_end/memory/agents.rs`, and `an_agent_gives_back_the_memory_that_its_ranks_no_longer_set_aside`.
+On `396046d6`, `agents_and_their_launcher_hardly_grow_with_the_machines` fails: the heap of the launcher grows from 3.4 to 6.7 MiB. `the_largest_process_falls_at_each_doubling` passes there too.
 
 ## Time
 
