@@ -44,4 +44,14 @@ The random schedules launch again after any stop. `random_lasting_faults_stop_no
 
 At first any two deaths of one rank moved it. The random moves then showed an older bug: a new job was refused for memory if a host stood aside. `a_new_job_is_not_refused_for_the_memory_of_a_machine_that_stands_aside` has that.
 
-The last stop has three faults on four machines, and is listed as a known bug. The property has no limits on files or disk, and at most one lost machine.
+The property has no limits on files or disk, and at most one lost machine.
+
+The last stop had ranks dying on two of the three machines that a cut left. The choice of the end to leave out ignored those deaths, and now prefers the end that has them. `two_deadly_machines_of_four_and_a_cut_stop_no_job` was an expected failure.
+
+Four machines in place of two have a price. If a moved rank dies on only one or two more and then runs, its first host now sits out its ten timeouts, where `396046d6` took it back at once. Those deaths are just what two or three sick hosts show, and taking the first back made such jobs give up.
+
+## A line that needed a drained host ended the job
+
+A request is refused only if no machine could give it more memory. So the job waited for the drained host, and then exited with 75. It still waits, and then refuses the line and serves on. A new leader does not know who was drained, so that case is listed as a known bug.
+
+**Test.** `a_request_that_needs_a_drained_machine_is_refused_if_that_stays_away`.

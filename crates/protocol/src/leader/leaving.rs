@@ -63,7 +63,7 @@ impl Leader {
         let mut excused: BTreeMap<_, _> = here.iter().chain(&slow).filter_map(excuse).collect();
         while !excused.is_empty() {
             let mut rest = here.iter().copied().filter(|report| !excused.contains_key(&report.from.machine)).collect();
-            let cut_off = self.choose_members(&mut rest, suspect);
+            let cut_off = self.choose_members(&mut rest, suspect, now);
             if matches!(recovery::rule(&self.config, &rest), Ruling::Resume(_))
                 && self.why_too_few(&rest).is_none()
                 && !(here.iter().any(|report| report.wants_to_leave) && self.are_too_small(&rest))
@@ -83,7 +83,7 @@ impl Leader {
         };
         here.retain(|report| !stays_out(report));
         excused.retain(|machine, _| stays_out(&self.membership.entries[machine].report));
-        (excused, self.choose_members(here, suspect))
+        (excused, self.choose_members(here, suspect, now))
     }
 
     /// Whether a machine asks to leave, and a failure has come before the commit of its local save.
@@ -109,6 +109,12 @@ impl Leader {
             let farewell = self.config.why_needed(agent.machine).map(|why| Err(why.into())).or(leave);
             self.directive.farewells.extend(farewell.map(|farewell| (agent, farewell)));
         }
+    }
+
+    /// Whether each of these machines has been let go, and has not been started since.
+    pub(super) fn are_drained(&self, machines: &[u16]) -> bool {
+        let farewell = |machine| self.directive.farewells.get(&self.membership.entries.get(machine)?.report.from);
+        machines.iter().all(|machine| farewell(machine) == Some(&Ok(())))
     }
 
     /// A new attempt takes in those that ask only if it cannot do without them.

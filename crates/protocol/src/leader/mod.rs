@@ -46,6 +46,8 @@ pub struct Leader {
     last_counter: u64,
     /// The groups of agents that have proved too few, one after the other, and why. No attempt starts without others.
     too_few: Vec<(Vec<Ident>, String)>,
+    /// The request that the last attempt lacked the memory for, and how.
+    unmet_request: Option<(u64, String)>,
     /// The agents that those groups could ask for ranks, besides their members.
     lenders: Vec<Ident>,
     /// Whichever end of a cut was left out, the rest have proved too few.
@@ -88,6 +90,7 @@ impl Leader {
             since: now,
             last_counter: 0,
             too_few: Vec::new(),
+            unmet_request: None,
             lenders: Vec::new(),
             asks_cut_off: false,
             has_swapped_ends: false,
@@ -379,7 +382,7 @@ impl Leader {
 
     fn begin(&mut self, mut attempt: Attempt, serial: u64, now: Duration) {
         self.refuse_leavers_among(&attempt.members, now);
-        self.restarts_before = self.restarts();
+        (self.restarts_before, self.unmet_request) = (self.restarts(), None);
         self.note_slow_members(&mut attempt, now);
         self.note_newcomers(&attempt.members, now);
         attempt.lenders = self.lenders_to(&attempt.members, now);
@@ -490,7 +493,15 @@ impl Leader {
         let is_new_launch = here.iter().all(|report| report.last_epoch == 0);
         let is_refused = matches!(ruling, Ruling::Wait) && away.iter().all(|away| refusal_of(away).is_some());
         self.refused_since = (is_new_launch && is_refused).then(|| self.refused_since.unwrap_or(now));
-        self.wait_for(culprit, away.iter().find_map(refusal_of), now)
+        let refusal = away.iter().find_map(refusal_of);
+        match self.wait_for(culprit, refusal, now) {
+            // The user has chosen to do without these machines, so a request that needs them costs only itself.
+            Turn::End(_) if self.unmet_request.is_some() && self.are_drained(&away) => {
+                self.directive.refused_request = self.unmet_request.take();
+                Turn::Regroup
+            }
+            turn => turn,
+        }
     }
 
     /// Says whom the job waits for, or gives up. `refusal` is that of a machine which is away.
@@ -543,9 +554,9 @@ impl Leader {
     }
 
     /// Leaves out machines for cuts, and returns them. If the rest lack the votes to resume, it looks for a better choice.
-    fn choose_members(&self, here: &mut Vec<&Report>, suspect: Option<u16>) -> Vec<u16> {
+    fn choose_members(&self, here: &mut Vec<&Report>, suspect: Option<u16>, now: Duration) -> Vec<u16> {
         let (config, all_heard) = (&*self.config, here.clone());
-        let cut_off = self.leave_out_for_cuts(here, suspect);
+        let cut_off = self.leave_out_for_cuts(here, suspect, now);
         let can_resume = |reports: &[&Report]| matches!(recovery::rule(config, reports), Ruling::Resume(_));
         if cut_off.is_empty() || !config.is_majority(here.len()) || can_resume(here) {
             return cut_off;
@@ -574,13 +585,15 @@ impl Leader {
 
     /// Removes machines until the rest all reach each other, and returns them. If the job could not do without one end
     /// of a cut, it tries without the other.
-    fn leave_out_for_cuts(&self, here: &mut Vec<&Report>, suspect: Option<u16>) -> Vec<u16> {
+    fn leave_out_for_cuts(&self, here: &mut Vec<&Report>, suspect: Option<u16>, now: Duration) -> Vec<u16> {
         let mut left_out = Vec::new();
         let blame = |machine: u16, partners: usize| {
             let was_missed =
                 self.too_few.last().is_some_and(|(tried, _)| tried.iter().all(|agent| agent.machine != machine));
-            let is_warm = self.membership.entries[&machine].report.standing.seats.iter().any(|seat| seat.is_warm);
-            (!was_missed, partners, Some(machine) != self.config.reader, !is_warm, Some(machine) == suspect)
+            let report = &self.membership.entries[&machine].report;
+            let is_warm = report.standing.seats.iter().any(|seat| seat.is_warm);
+            let is_sick = self.membership.cannot_run_ranks(report, now) || self.is_in_doubt(report.from, now);
+            (!was_missed, partners, Some(machine) != self.config.reader, is_sick, !is_warm, Some(machine) == suspect)
         };
         while let Some(machine) = blame::most_cut(&blame::cuts(here), blame) {
             here.retain(|report| report.from.machine != machine);

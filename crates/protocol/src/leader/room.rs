@@ -137,6 +137,7 @@ impl Leader {
         }
         let failures: Vec<_> =
             works().filter_map(|(report, work)| Some((report.from.machine, work.crew.failure.clone()?))).collect();
+        self.unmet_request = works().find_map(|(_, work)| work.crew.refused_request.clone());
         let (means, layout) = (self.means_of(&attempt.members), attempt.layout.clone());
         let has_sick = !attempt.sick.is_empty();
         // A request is refused only if no machine could give it more.

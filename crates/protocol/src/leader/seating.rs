@@ -69,15 +69,21 @@ impl Leader {
         if self.seating.members != members {
             self.seating = Seating { members: members.to_vec(), ..Seating::default() };
         }
-        let (health, mut sick) = (&self.membership.health, members.to_vec());
+        let mut sick = members.to_vec();
         sick.retain(|&agent| {
+            let health = &self.membership.health;
             let why = health.probation((agent, Sickness::Deaths), now).and_then(|_| health.excuse(agent, now));
-            let is_in_doubt = self.directive.failures_in_a_row() > 0 && health.is_in_doubt(agent, &self.config, now);
+            let is_in_doubt = self.is_in_doubt(agent, now);
             why.or(is_in_doubt.then(String::new)).is_some_and(|why| {
                 !self.seating.needs_sick && self.seating.stand_aside(&self.config, agent.machine, why)
             })
         });
         sick
+    }
+
+    /// Whether a sick machine's rank has died there too, and the job has made no progress since.
+    pub(super) fn is_in_doubt(&self, agent: Ident, now: Duration) -> bool {
+        self.directive.failures_in_a_row() > 0 && self.membership.health.is_in_doubt(agent, &self.config, now)
     }
 
     /// The next attempt is to run each rank on the machine that has its local save.

@@ -5,7 +5,7 @@ use fastrand::Rng;
 use super::rules::running;
 use super::schedules::assert_all_pass;
 use super::world::{Checked, TIMEOUT, World, millis};
-use crate::{Farewell, Pace};
+use crate::{Error, ErrorKind, Farewell, Pace};
 
 impl World {
     fn drain(&mut self, machine: u16) -> Farewell {
@@ -13,6 +13,45 @@ impl World {
         assert!(self.run_until(millis(1500), |world| !world.farewells.is_empty()).unwrap());
         self.farewells.pop().unwrap().1
     }
+
+    /// Makes the ranks run out of memory wherever more than two run, until the job ends or refuses that request.
+    fn outgrow_heirs(&mut self, request: Option<u64>) {
+        self.endings.clear();
+        while self.endings.is_empty() && self.agent(0).unwrap().node.directive().refused_request.is_none() {
+            for machine in self.all() {
+                let is_heir = self.layout(machine).is_some_and(|layout| layout.ranks_of(machine).len() > 2);
+                let node = self.agent(machine).map(|agent| &mut agent.node);
+                let node = node.filter(|node| is_heir && node.directive().is_running());
+                if let Some(view) = node.and_then(|node| node.crew(node.directive().epoch?)) {
+                    view.failure = Some(Error::new(ErrorKind::Budget, "it does not fit"));
+                    (view.failed_after, view.refused_request) = (Some(0), request.map(|id| (id, String::new())));
+                }
+            }
+            self.wait(millis(1)).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_request_that_needs_a_drained_machine_is_refused_if_that_stays_away() {
+    let mut world = running(4, |world| world.work_time = millis(300));
+    assert_eq!(world.drain(2), Ok(()));
+    world.outgrow_heirs(Some(7));
+    world.verdict().unwrap().unwrap();
+}
+
+#[test]
+#[should_panic = "too little memory"]
+fn known_issue_a_drain_within_a_count_is_refused_or_the_job_finishes() {
+    let mut world = running(4, |world| world.work_time = millis(300));
+    for machine in world.all() {
+        let node = &mut world.agent(machine).unwrap().node;
+        node.crew(node.directive().epoch.unwrap()).unwrap().trial_until = u64::MAX;
+    }
+    if world.drain(2).is_ok() {
+        world.outgrow_heirs(None);
+    }
+    world.verdict().unwrap().unwrap();
 }
 
 #[test]

@@ -91,8 +91,7 @@ fn random_lasting_faults_stop_no_job_that_has_a_layout() {
 }
 
 #[test]
-#[should_panic = "giving up after 10 restarts"]
-fn known_issue_two_deadly_machines_of_four_and_a_cut_stop_no_job() {
+fn two_deadly_machines_of_four_and_a_cut_stop_no_job() {
     for seed in 0..20 {
         let mut world = running(4, |world| (world.config.max_restarts, _) = (10, world.rng.seed(seed)));
         world.work_time = millis(500);
