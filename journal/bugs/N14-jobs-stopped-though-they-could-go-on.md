@@ -55,3 +55,11 @@ Four machines in place of two have a price. If a moved rank dies on only one or 
 A request is refused only if no machine could give it more memory. So the job waited for the drained host, and then exited with 75. It still waits, and then refuses the line and serves on. A new leader does not know who was drained, so that case is listed as a known bug.
 
 **Test.** `a_request_that_needs_a_drained_machine_is_refused_if_that_stays_away`.
+
+## A cut from a left-out reader restarted the job for ever
+
+Counting a wait for requests as progress caused this. The host of rank 0 calls the reader for a timeout before it gives up, and its ranks wait meanwhile. So each failure was forgiven, and rank 0 never moved.
+
+An attempt whose line from the reader breaks now counts as progress only if it has committed a new round or answered a line. The cost is that such breaks add up in an idle job, however far apart they are.
+
+**Test.** `a_wait_on_a_line_that_never_opens_is_no_progress`.

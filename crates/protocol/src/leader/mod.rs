@@ -336,7 +336,8 @@ impl Leader {
     /// Counts a failed attempt, and returns whether it was the last.
     fn suffer(&mut self, setback: Setback, now: Duration) -> bool {
         let last_commit = self.attempt.as_ref().zip(self.directive.commits.committed);
-        if setback.is_crash && last_commit.is_some_and(|(attempt, point)| !attempt.is_surely_new(point)) {
+        let may_repeat = setback.is_crash && last_commit.is_some_and(|(attempt, point)| !attempt.is_surely_new(point));
+        if may_repeat || self.has_waited_in_vain() {
             self.directive.experience.forgiven = self.forgiven_before;
         }
         self.note_failure(&setback.culprit, now);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::{Attempt, Leader};
 use crate::health::Sickness;
 use crate::membership::Membership;
-use crate::message::Ident;
+use crate::message::{Ident, Work};
 use crate::placement::{Sharing, less_noise, place, with_copies};
 use crate::{Config, Layout, Means};
 
@@ -96,6 +96,16 @@ impl Leader {
         (self.seating.saved, self.seating.has_tried_saved) = (Some(holders), true);
         let saved = self.seating.place(&self.config, &means, Sharing::ByCores);
         self.seating.is_saved_crowded = least_share(&saved) < least_share(&attempt.layout).map(less_noise);
+    }
+
+    /// Whether the ranks have done nothing but wait for requests, on a line from the reader that has proved broken.
+    pub(super) fn has_waited_in_vain(&self) -> bool {
+        let (Some(attempt), commits) = (&self.attempt, &self.directive.commits) else { return false };
+        commits.committed.is_none_or(|point| point.round <= commits.resumed_round)
+            && self.membership.works(&attempt.members, attempt.epoch).any(|(report, Work { crew, .. })| {
+                let is_relayed = self.config.reader.is_some_and(|reader| reader != report.from.machine);
+                crew.lacks_requests || (is_relayed && crew.is_idle && crew.symptom.is_some())
+            })
     }
 
     /// If the line from a reader that is left out breaks twice, another machine is to run rank 0.

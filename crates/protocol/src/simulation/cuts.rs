@@ -225,3 +225,22 @@ fn an_agent_that_says_why_it_ends_is_quoted() {
         assert_eq!(told, [(machine, "its folder has failed".into())], "seed {seed}");
     }
 }
+
+#[test]
+fn a_wait_on_a_line_that_never_opens_is_no_progress() {
+    let mut world = running(3, |world| (world.config.reader, world.config.max_restarts) = (Some(0), 3));
+    (world.work_time, world.config.pace) = (1000 * TIMEOUT, crate::Pace::EveryRounds(100));
+    world.agent(0).unwrap().node.lose_disk(crate::Error::new(ErrorKind::Resumable, "its disk is full"));
+    for _ in 0..20 {
+        world.wait(3 * TIMEOUT).unwrap();
+        let Some(layout) = world.layout(1).filter(|_| world.endings.is_empty()) else { break };
+        for has_broken in [false, true] {
+            let node = &mut world.agent(layout.machine_of[0]).unwrap().node;
+            let view = node.crew(node.directive().epoch.unwrap()).unwrap();
+            (view.is_idle, view.lacks_requests) = (true, has_broken);
+            world.wait(2 * TIMEOUT).unwrap();
+        }
+    }
+    let (_, ending) = world.endings.first().expect("the job restarts for ever");
+    assert!(ending.verdict.as_ref().is_err_and(|error| error.message.contains("passes on the points")), "{ending:?}");
+}
