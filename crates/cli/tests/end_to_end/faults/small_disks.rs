@@ -131,3 +131,14 @@ fn a_rung_that_outgrows_the_disk_gives_way_to_a_coarser_one() {
         assert_eq!(mounts.start(&solve).finish().json()["limited_by"], "disk");
     }
 }
+
+#[test]
+#[should_panic = "the operator does not fit"]
+fn known_issue_a_ladder_leaves_room_for_its_operator() {
+    let wide = json!({"qubits": 16_000, "gradient": false, "operator": {"folder": "state/out"}});
+    let scratch = crate::fit::quench(16, 9, wide);
+    let mounts = Namespace::new(&scratch).expect("it takes a namespace to show that the operator does not fit");
+    mount(&mounts, 32 << 20);
+    let finished = mounts.start("solve job.json -n 2 --fit --memory 12MiB --dir state/job").finish();
+    assert!(!finished.stderr.contains("No space left"), "the operator does not fit");
+}
