@@ -6,15 +6,18 @@
 
 **Cause.** The heir's ranks had half of their memory, and the ladder took that for its new budget. The leader waits for a host whose memory a job needs, but only once the job has run out. A ladder aims at what it has, so it never did.
 
-**Fix.** An unfinished ladder that finds less room than it has had ends the attempt, as a rung that does not fit would. The leader then waits, if an absent host could give more. If none could, as under a smaller `--memory`,
+**Still open. The attempt that was undone** is in `f4b3d1ca`. An unfinished ladder that finds less room than it has had ends the attempt, as a rung that does not fit would. The leader then waits, if an absent host could give more. If none could, as under a smaller `--memory`,
 it tells the next attempt so, and the ladder goes on with what there is.
 
 **A wrong start.** The first idea was to go on aiming at the old room. But a rung's share includes a margin that grows with the budget, so the cut-offs would still have moved.
 
-**Cost.** Such a job now waits for the host, and ends with 75 if that stays away. A launch with less memory takes one more attempt.
+**Why it was undone.** It passed the finder's script and seven runs of its test, and had two faults:
 
-**What is left.** A share of free memory differs from launch to launch, so a fall of under a tenth passes for noise, even under `--memory`.
+- Under load, its test failed: the job took over and went on. The likely cause is that every rank raised the error, so the leader could hear it from a host that had all of its budget, and see nothing to wait for.
+- Another model found that a ladder with no `--memory`, which needed 4% of its room, now waited for a lost host where it used to take over.
+
+**What to try next.** Let only the ranks that are short raise the error, and only if `--memory` gave the ladder its room, and only once the room steers a rung.
 
 **A second find.** The first fault in a rung used two of its five repeats, since the rung that was begun anew passed for one that had been cut again. Only a cut rung now counts.
 
-**Tests.** `a_ladder_waits_for_a_lost_host_whose_memory_it_needs` and `a_fault_uses_one_of_a_rungs_repeats` failed without their fixes. `an_unfinished_ladder_goes_on_with_less_memory` holds the sound case.
+**Tests.** `known_issue_a_ladder_keeps_its_bits_through_a_lost_host` is expected to fail. `a_fault_uses_one_of_a_rungs_repeats` failed without its fix.

@@ -28,9 +28,6 @@ const NEVER_WHOLE: &str = "warning: no attempt has lasted for this whole rung, s
 /// Set in a rung's name if it has outgrown the disk, and not the memory.
 const FOR_DISK: u64 = 1;
 
-/// In place of a rung's name: the memory that the ladder has had so far.
-const EARLIER_ROOM: u64 = f64::INFINITY.to_bits();
-
 /// How an attempt tells the next of a rung: the bits of a number just above its cut-off.
 fn name_of(cut_off: f64) -> u64 {
     (cut_off.to_bits() + 1) & !FOR_DISK
@@ -118,16 +115,6 @@ impl Climbing {
 
     fn is_stopped_by_disk(&self) -> bool {
         self.bound.is_none() && self.measure.has_outgrown_disk && !self.climb.has_filled_memory()
-    }
-
-    /// Less memory gives another answer, so it ends the attempt. The job then waits for hosts that could give more, or
-    /// tells the next attempt that none can.
-    fn ask_for_earlier_room(&self, world: &World, room_bytes: u64) -> Result<()> {
-        if self.bound.is_some() || room_bytes as f64 * ROOM_NOISE >= self.room_bytes as f64 {
-            return Ok(());
-        }
-        engine::admission(world).name_optional_work(Some(EARLIER_ROOM));
-        Err(Error::Budget(format!("the ladder has had {} KiB for each process", self.room_bytes >> 10)))
     }
 
     fn allow_for_room(&mut self, room_bytes: u64) {
@@ -231,11 +218,6 @@ impl<A: Algebra> Propagator<A> {
         self.begin_serving();
         let mut room_bytes = [engine::admission(world).room_bytes()];
         world.all_reduce(&mut room_bytes, u64::min)?;
-        let outgrown = engine::admission(world).outgrown_work();
-        let outgrown = world.broadcast_value(&outgrown)?;
-        if outgrown.is_none() {
-            self.climbing().ask_for_earlier_room(world, room_bytes[0])?;
-        }
         let mut climbing = self.climbing().clone();
         climbing.allow_for_room(room_bytes[0]);
         match climbing.bound {
@@ -247,7 +229,8 @@ impl<A: Algebra> Propagator<A> {
             )?,
             Some(_) => {}
         }
-        let Some(failed) = outgrown.filter(|&name| name != EARLIER_ROOM).map(f64::from_bits) else { return Ok(()) };
+        let outgrown = engine::admission(world).outgrown_work();
+        let Some(failed) = world.broadcast_value(&outgrown)?.map(f64::from_bits) else { return Ok(()) };
         self.climbing().climb.too_fine = Some(failed);
         self.climbing().climb.trying.take_if(|cut_off| *cut_off <= failed);
         self.climbing().measure.has_outgrown_disk = failed.to_bits() & FOR_DISK != 0;
