@@ -331,7 +331,7 @@ fn known_issue_a_ladder_keeps_its_bits_through_a_lost_host() {
             "{solve} --hosts 127.0.0.[1-3] --port 7431 --secret-file secret --machine {machine} --dir disk-{machine}"
         )
     };
-    let (mut first, _second, mut third) = (mounts.start(&on(0)), mounts.start(&on(1)), mounts.start_on_leash(&on(2)));
+    let (first, _second, mut third) = (mounts.start(&on(0)), mounts.start(&on(1)), mounts.start_on_leash(&on(2)));
     third.wait_for_log("committed round");
     third.crash();
     let [hit, calm] = [first.finish(), scratch.run(solve)].map(|finished| result_bits(&finished.json()));
