@@ -289,6 +289,39 @@ fn known_issue_a_title_with_other_bytes_at_each_start_is_printed_once() {
     assert!(printed.matches("the title of").count() < 2, "both are printed");
 }
 
+/// It makes the same calls as a solver that repeats the verdict of a finished phase.
+#[test]
+#[should_panic = "a line is dropped"]
+fn known_issue_an_equal_line_of_the_first_step_after_a_resume_is_kept() {
+    let program = solver("solvers::known_issue_an_equal_line_of_the_first_step_after_a_resume_is_kept", |world| {
+        for step in world.restore_value("step")?.unwrap_or(0u64)..3 {
+            world.publish(b"converged")?;
+            world.commit(|save| _ = save.value("step", &(step + 1)))?;
+            if !world.is_resumed() {
+                std::process::exit(9);
+            }
+        }
+        Ok(())
+    });
+    let printed = scratch().run(&format!("run -n 1 --dir state {program}")).expect(0, &[]).stdout;
+    assert!(printed.matches("converged").count() >= 3, "a line is dropped");
+}
+
+#[test]
+#[should_panic = "the first line is replaced"]
+fn known_issue_a_new_line_that_differs_only_in_digits_replaces_nothing() {
+    let program = solver("solvers::known_issue_a_new_line_that_differs_only_in_digits_replaces_nothing", |world| {
+        if world.restore_value::<u64>("cells")?.is_some() {
+            return world.publish(b"mesh 2 has 6 cells");
+        }
+        world.commit(|save| _ = save.value("cells", &3u64))?;
+        world.publish(b"mesh 1 has 3 cells")?;
+        world.commit(|save| _ = save.value("cells", &3u64)).map(|()| std::process::exit(9))
+    });
+    let printed = scratch().run(&format!("run -n 1 --dir state {program}")).expect(0, &[]).stdout;
+    assert!(printed.contains("mesh 1 has 3 cells"), "the first line is replaced");
+}
+
 #[test]
 fn an_edited_struct_does_not_read_the_old_bytes_as_other_fields() {
     #[derive(Default, serde::Serialize, serde::Deserialize)]
@@ -355,6 +388,58 @@ fn a_lone_ranks_keys_are_dealt_out_only_if_they_came_by_their_hash() {
         let reason = if status == 0 { "resized" } else { "\"other\" cannot move" };
         scratch.run(&format!("run -n 2 --resize --dir state {program}")).expect(status, &[reason]);
     }
+}
+
+fn resize_a_lone_rank(program: &str, way: &str, status: i32, said: &str) {
+    let scratch = scratch();
+    scratch.write("way", way);
+    scratch.run(&format!("run -n 1 --dir state {program}")).expect(0, &[]);
+    scratch.run(&format!("run -n 2 --resize --dir state {program}")).expect(status, &[said]);
+}
+
+/// Sends three edges that lead to the node 1, each by the hash of its tail, and inserts one end of each twice.
+fn insert_ends_of_edges(world: &mut World) -> hashferry::Result<()> {
+    use hashferry::{Buffer, Combine, Keys, Records};
+    let (nodes, way) = (Keys::declare(world, "nodes", 1)?, std::fs::read_to_string("way")?);
+    world.once(|world| {
+        let (hashes, mut slots) = (nodes.hashes(&[1, 2, 3])?, Buffer::new(world.budget()));
+        let edges = Records::fixed(&hashes, &[1u64, 1, 2, 1, 3, 1], 2);
+        let received = world.open_round(edges, Combine::No, |arrived| {
+            let edges = arrived.elements().chunks(2);
+            edges.clone().chain(edges).try_for_each(|edge| match way.as_str() {
+                "tails" => nodes.insert(&edge[..1], &mut slots),
+                "heads" => nodes.insert(&edge[1..], &mut slots),
+                "copied tails" => nodes.insert(&[edge[0]], &mut slots),
+                _ => nodes.insert(&[edge[1]], &mut slots),
+            })
+        });
+        received.map(drop)
+    })?;
+    world.checkpoint()
+}
+
+#[test]
+fn neighbours_that_are_inserted_twice_have_not_come_by_their_hash() {
+    let program =
+        solver("solvers::neighbours_that_are_inserted_twice_have_not_come_by_their_hash", insert_ends_of_edges);
+    for way in ["heads", "copied heads"] {
+        resize_a_lone_rank(&program, way, 2, "cannot move");
+    }
+}
+
+#[test]
+#[should_panic = "not known to have come by their hash"]
+fn known_issue_arrivals_that_are_inserted_twice_have_come_by_their_hash() {
+    let program =
+        solver("solvers::known_issue_arrivals_that_are_inserted_twice_have_come_by_their_hash", insert_ends_of_edges);
+    resize_a_lone_rank(&program, "tails", 0, "resized");
+}
+
+#[test]
+#[should_panic = "not known to have come by their hash"]
+fn known_issue_so_have_copies_of_them() {
+    let program = solver("solvers::known_issue_so_have_copies_of_them", insert_ends_of_edges);
+    resize_a_lone_rank(&program, "copied tails", 0, "resized");
 }
 
 #[test]
