@@ -6,7 +6,15 @@
 
 **Cause.** The heir's ranks had half of their memory, and the ladder took that for its new budget. The leader waits for a host whose memory a job needs, but only once the job has run out. A ladder aims at what it has, so it never did.
 
-**Still open. The attempt that was undone** is in `f4b3d1ca`. An unfinished ladder that finds less room than it has had ends the attempt, as a rung that does not fit would. The leader then waits, if an absent host could give more. If none could, as under a smaller `--memory`,
+**Fix.** The agent tells a rank if an absent host leaves it less than `--memory`. The ladder then notes its state, in a region that only such commits have, and climbs on. If it reaches the job's own cut-off, the answer
+is the undisturbed one. If it would end for memory, the short ranks end the attempt, and the leader waits for the host. With the whole budget back, the ladder returns to the noted state.
+
+**Cost.** Such a job now waits, and stops with 75 if the host stays away, where it used to give a coarser answer. That goes for a drained host too. The rungs on less memory are work for nothing. Each attempt of a ladder has one more
+reduction, and the welcome one more field.
+
+**What is left.** A ladder with a little less memory has other rungs, and might jump to the job's own cut-off where the undisturbed one ends just above it. That was not seen.
+
+**A first attempt, which was undone,** is in `f4b3d1ca`. An unfinished ladder that finds less room than it has had ends the attempt, as a rung that does not fit would. The leader then waits, if an absent host could give more. If none could, as under a smaller `--memory`,
 it tells the next attempt so, and the ladder goes on with what there is.
 
 **A wrong start.** The first idea was to go on aiming at the old room. But a rung's share includes a margin that grows with the budget, so the cut-offs would still have moved.
@@ -16,8 +24,8 @@ it tells the next attempt so, and the ladder goes on with what there is.
 - Under load, its test failed: the job took over and went on. The likely cause is that every rank raised the error, so the leader could hear it from a host that had all of its budget, and see nothing to wait for.
 - Another model found that a ladder with no `--memory`, which needed 4% of its room, now waited for a lost host where it used to take over.
 
-**What to try next.** Let only the ranks that are short raise the error, and only if `--memory` gave the ladder its room, and only once the room steers a rung.
+**A second idea** was to wait as soon as memory steers a rung. It does so from 7% of the room on, so jobs that fit well would have waited. And rungs that ran on less memory cannot be rescaled exactly.
 
 **A second find.** The first fault in a rung used two of its five repeats, since the rung that was begun anew passed for one that had been cut again. Only a cut rung now counts.
 
-**Tests.** `known_issue_a_ladder_keeps_its_bits_through_a_lost_host` is expected to fail. `a_fault_uses_one_of_a_rungs_repeats` failed without its fix.
+**Tests.** `a_ladder_keeps_its_bits_through_a_host_that_is_lost_early` and `_late` replace an expected failure. `a_ladder_that_reaches_its_own_cut_off_goes_on_without_a_lost_host` guards against the needless wait. `a_fault_uses_one_of_a_rungs_repeats` failed without its fix.

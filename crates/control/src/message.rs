@@ -220,6 +220,8 @@ pub struct Welcome {
     pub memory_bytes: u64,
     /// What its machine has for each of its ranks.
     pub share_bytes: u64,
+    /// A host is away, and that leaves this process less than the `--memory` which its machine's own ranks can have.
+    pub is_cramped: bool,
     /// What the disk had free for one copy of each rank's cuts when the attempt began.
     pub disk_bytes: u64,
     /// The bytes of the path of a folder on a disk, in which the rank may make files with no name.

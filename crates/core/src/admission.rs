@@ -58,6 +58,7 @@ pub struct Admission {
     longest_request: Duration,
     /// What the machine has for each of its ranks, if an agent has said.
     share_bytes: Option<u64>,
+    is_cramped: bool,
     /// What the disk has for this rank's cuts, if they are stored.
     disk_bytes: Option<u64>,
     pub(crate) shelf_disk: Option<Disk>,
@@ -102,6 +103,7 @@ impl Admission {
             requests_began: None,
             longest_request: Duration::ZERO,
             share_bytes: welcome.map(|welcome| welcome.share_bytes),
+            is_cramped: welcome.is_some_and(|welcome| welcome.is_cramped),
             disk_bytes,
             shelf_disk,
             earlier_need_bytes: welcome.and_then(|welcome| welcome.admitted_bytes),
@@ -146,6 +148,11 @@ impl Admission {
     /// What this process may have: its budget, or its share of the machine's free memory if that is less.
     pub fn room_bytes(&self) -> u64 {
         self.budget.room_bytes()
+    }
+
+    /// Whether a host that is away has left this process less than its `--memory`.
+    pub fn is_cramped(&self) -> bool {
+        self.is_cramped
     }
 
     /// Whether this rank's [shelves](crate::engine::Shelf) have a disk.

@@ -3,6 +3,7 @@
 //! A rung that runs out of memory ends the attempt. The next one is told so, and goes on from the rung before.
 
 mod choice;
+mod cramped;
 mod measure;
 
 use std::time::Instant;
@@ -11,6 +12,7 @@ use hashferry_core::{Budget, Error, Result, Save, World, engine};
 use serde::{Deserialize, Serialize};
 
 use self::choice::{Climb, Finished, Next};
+use self::cramped::Parting;
 use self::measure::Measure;
 use crate::state::common_value;
 use crate::{Algebra, Propagator, size};
@@ -85,6 +87,9 @@ pub struct Climbing {
     /// It is from a release that had no such region.
     #[serde(skip)]
     is_unmeasured: bool,
+    /// It too has a region of its own.
+    #[serde(skip)]
+    parting: Option<Parting>,
 }
 
 impl Climbing {
@@ -95,11 +100,13 @@ impl Climbing {
             climbing.room_bytes = climbing.room_bytes.saturating_mul(old_size.into()) / u64::from(world.size());
         }
         let Some(climbing) = climbing else { return Ok(None) };
-        Ok(Some(Self { is_unmeasured: !Measure::is_saved(world)?, measure: Measure::restore(world)?, ..climbing }))
+        let (is_unmeasured, parting) = (!Measure::is_saved(world)?, Parting::restore(world)?);
+        Ok(Some(Self { is_unmeasured, parting, measure: Measure::restore(world)?, ..climbing }))
     }
 
     pub fn save(&self, save: &mut Save<'_>, budget: &Budget) {
         self.measure.save(save.value(REGION, self), budget);
+        self.parting.iter().for_each(|parting| parting.save(save));
     }
 
     /// Gives up a rung whose next cut might not fit on the disk, if there is an earlier one.
@@ -152,6 +159,10 @@ impl<A: Algebra> Propagator<A> {
         }
         self.climbing().climb.coarsest = coarsest;
         let goes_on = |climb: &Climb| !matches!(climb.next(unit, finest, seconds), Next::End(_));
+        // Under a limit in time, no answer is that of an undisturbed ladder.
+        if seconds.is_none() {
+            self.allow_for_absent_hosts(world, finest)?;
+        }
         self.take_up_ladder(world, goes_on)?;
         let bound = loop {
             let climbing = self.climbing();
@@ -161,7 +172,7 @@ impl<A: Algebra> Propagator<A> {
                 Next::Try(cut_off) => self.climb_to(world, cut_off, Some(name_of(cut_off)), work)?,
                 Next::Need(cut_off) => self.climb_to(world, cut_off, None, work)?,
                 Next::End(LadderBound::Memory) if self.climbing().is_stopped_by_disk() => break LadderBound::Disk,
-                Next::End(bound) => break bound,
+                Next::End(bound) => break self.climbing().confirm_end(world, bound)?,
             };
             // Under a limit in time, the clock steers too.
             if self.climbing().measure.is_cut && seconds.is_none() {
@@ -230,7 +241,8 @@ impl<A: Algebra> Propagator<A> {
             Some(_) => {}
         }
         let outgrown = engine::admission(world).outgrown_work();
-        let Some(failed) = world.broadcast_value(&outgrown)?.map(f64::from_bits) else { return Ok(()) };
+        let outgrown = world.broadcast_value(&outgrown.filter(|&name| name != cramped::WHOLE_MEMORY))?;
+        let Some(failed) = outgrown.map(f64::from_bits) else { return Ok(()) };
         self.climbing().climb.too_fine = Some(failed);
         self.climbing().climb.trying.take_if(|cut_off| *cut_off <= failed);
         self.climbing().measure.has_outgrown_disk = failed.to_bits() & FOR_DISK != 0;

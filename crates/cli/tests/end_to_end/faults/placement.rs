@@ -318,24 +318,42 @@ fn a_drain_is_refused_if_the_others_lack_the_files_for_its_ranks() {
     ask(cluster.reader(), POINT);
 }
 
-#[test]
-#[should_panic = "the ladder has other bits"]
-fn known_issue_a_ladder_keeps_its_bits_through_a_lost_host() {
-    let scratch = crate::fit::quench(16, 9, serde_json::json!({"errors": false}));
-    let mounts = Namespace::new(&scratch).expect("it takes a namespace to show that the ladder has other bits");
+/// Runs a ladder on three hosts that have room for one rank's `--memory` each, and loses one after so many rungs. It
+/// comes back once the others wait for it, if they are to. The answer must be that of an undisturbed ladder.
+fn lose_a_host_in_a_ladder(more: serde_json::Value, rungs: usize, is_needed: bool) {
+    let scratch = crate::fit::quench(16, 9, more);
+    let Some(mounts) = Namespace::new(&scratch) else { return };
     mounts.run("echo 'MemAvailable: 53000 kB' > meminfo && mount --bind meminfo /proc/meminfo");
-    let solve = "solve job.json -n 3 --fit --memory 28MiB --json";
+    let solve = "solve job.json -n 3 --fit --memory 28MiB --commit-every 4 --json";
     scratch.write("secret", "a secret of the tests");
     let on = |machine: u16| {
         format!(
             "{solve} --hosts 127.0.0.[1-3] --port 7431 --secret-file secret --machine {machine} --dir disk-{machine}"
         )
     };
-    let (first, _second, mut third) = (mounts.start(&on(0)), mounts.start(&on(1)), mounts.start_on_leash(&on(2)));
-    third.wait_for_log("committed round");
+    let (mut first, _second, mut third) = (mounts.start(&on(0)), mounts.start(&on(1)), mounts.start_on_leash(&on(2)));
+    third.wait_for("the rungs", |_| (first.stderr().matches("% of the memory").count() >= rungs).then_some(()));
     third.crash();
-    let [hit, calm] = [first.finish(), scratch.run(solve)].map(|finished| result_bits(&finished.json()));
-    assert_eq!(hit, calm, "the ladder has other bits");
+    let _third = is_needed.then(|| {
+        first.wait_for_log("the others have too little memory");
+        mounts.start(&on(2))
+    });
+    assert_eq!(result_bits(&first.finish().json()), result_bits(&scratch.run(solve).json()));
+}
+
+#[test]
+fn a_ladder_keeps_its_bits_through_a_host_that_is_lost_early() {
+    lose_a_host_in_a_ladder(serde_json::json!({"errors": false}), 1, true);
+}
+
+#[test]
+fn a_ladder_keeps_its_bits_through_a_host_that_is_lost_late() {
+    lose_a_host_in_a_ladder(serde_json::json!({"errors": false}), 7, true);
+}
+
+#[test]
+fn a_ladder_that_reaches_its_own_cut_off_goes_on_without_a_lost_host() {
+    lose_a_host_in_a_ladder(serde_json::json!({"errors": false, "min_coefficient": 3e-3}), 1, false);
 }
 
 #[test]
