@@ -52,7 +52,7 @@ left out the solver's own rounding: a model that wrote none of the code chose 8,
 lift both limits, for twice the memory of a replay and several times its arithmetic. A job's gate counts cannot tell which jobs need that, short of
 taking in the named `ising` jobs. The finder's script for scales of 1e9 asks for less than the distance between two floats, and so still fails.
 
-**Still open.** The release stated both tolerances for every job. The table's first row proves that no 64-bit answer can keep that of slopes. For values, wider numbers could, so
+**Still open.** The release stated both tolerances for every job. The table's first row proves that no 64-bit answer can keep that of slopes. For values, wider numbers could.
 After 40,000 such gates, two values are 4.4e-12 apart. Their errors allow for that: `the_errors_cover_the_rounding_of_more_small_gates_than_the_tolerances_do`.
 
 ## Two floats in the reference
@@ -63,3 +63,15 @@ A test that demanded the old error of a slope no longer does.
 
 The first attempt carried both floats through pairs too. Then 40,000 tiny gates that undo each other left the solver 2e-12 to 6e-12 from the reference, where the two had agreed. That
 rounding is the solver's own, and two floats there would double a replay's memory. So pairs round as they did, and that case is the new expected failure, held against whole numbers.
+
+## Turning by the versine
+
+The last attempt kept one float, and turned a pair as `c - (c v + s sin θ)`, with `v = 2 sin²(θ/2)` in place of the rounded cosine. It was tried in numpy, on 4,000 drawn coefficients and angles from 3e-9 to 0.01, through 120,000 gates.
+
+| the angles repeat as | worst drift today | with the versine | share over 1e-12, today and with it |
+| --- | --: | --: | --- |
+| θ, -θ | 2.2e-11 | 4.3e-16 | 46%, 0% |
+| θ, θ, -2θ | 1.9e-11 | 8.9e-12 | 51%, 28% |
+| θ, 2θ, -3θ | 1.8e-11 | 8.9e-12 | 43%, 22% |
+
+It would pass the expected failure, whose gates are the first row, and leave the kind. The last sum still rounds the same way in each cycle. It would also change the bits of every job, so it was not taken.
