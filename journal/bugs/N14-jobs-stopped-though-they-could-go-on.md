@@ -30,7 +30,12 @@ Only the first attempt after the refusal was told of it. A second read back what
 
 Only a full disk was watched, and only on a host that neither led nor read the points, since its agent has to start afresh. Now every failed disk is. Such a host asks for a commit, and starts afresh between two attempts, which costs no restart.
 
-**Tests.** `a_leader_or_a_reader_whose_disk_works_again_gets_its_ranks_back_with_no_restart`, and `so_it_does_if_it_leads_and_reads_the_points` in `crates/cli/tests/end_to_end/faults/placement.rs`. Both fill the disk. None has a disk that fails in another way and then works.
+**Tests.** `a_leader_or_a_reader_whose_disk_works_again_gets_its_ranks_back_with_no_restart`, and `so_it_does_if_it_leads_and_reads_the_points` in `crates/cli/tests/end_to_end/faults/placement.rs`. Both fill the disk.
+
+That fix brought a regression. If the disk failed again as the agent started afresh, the launcher ended, and so did a job whose points it read. Looking at the lock and the ledger first only narrowed that.
+Now such an agent starts without its folder, with what the last one knew of it. It stays left out, passes on the points, lends what it can read, and tries again after twice as long.
+
+**Test.** `and_if_the_disk_fails_again_as_its_agent_starts_afresh`, in the same file.
 
 ## No test asked whether a layout existed
 

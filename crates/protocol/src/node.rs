@@ -183,6 +183,10 @@ impl Node {
         })
     }
 
+    pub fn standing(&self) -> &Standing {
+        &self.member.report.standing
+    }
+
     /// Whether the job waits for [`Node::give_recap`].
     pub fn wants_recap(&self) -> bool {
         self.directive.lacks_ranks && self.me.machine == 0 && self.member.report.recap.is_none()

@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 
 use hashferry_protocol::{CrewView, Surveyed, stop_patience};
 use hashferry_store::{
-    BLOCK_BYTES, Disk, Done, Epoch, Folder, Inventory, Job, JobRunner, NoDisk, Seat, StallDetector, Standing, is_full,
-    measure_write_speed,
+    BLOCK_BYTES, Disk, Done, Epoch, Folder, Inventory, Job, JobRunner, NoDisk, RealDisk, Seat, StallDetector, Standing,
+    is_full, measure_write_speed,
 };
 
 use super::fixtures::Fixtures;
@@ -98,10 +98,30 @@ pub fn disk_sharers(site: &Site) -> u64 {
 impl DiskThread {
     /// Locks and reads this machine's folder. The caller's thread must be the agent's loop.
     pub fn start(fixtures: &Fixtures, life: u64) -> io::Result<(Self, Standing)> {
+        let _watch = DiskWatch::over(fixtures.site.dir.as_deref(), fixtures.site.launch.timeout);
+        let mut left = Legacy::take(fixtures);
+        let started = Self::start_with(fixtures, life, &mut left);
+        started.inspect_err(|_| _ = fixtures.legacy.lock().map(|mut legacy| *legacy = left))
+    }
+
+    /// In place of one that a failed disk has kept from starting. It only lends, as any does after a failure.
+    pub fn failed(Fixtures { site, inbox, .. }: &Fixtures) -> io::Result<Self> {
+        let dir = site.dir.as_deref().unwrap_or(Path::new(""));
+        let folder = Folder::new(Arc::new(RealDisk), dir, site.machine, site.launch.identity);
+        folder.calls.spare_this_thread();
+        let ((jobs, queue), (present, presence), lent, inbox) = (channel(), channel(), folder.clone(), inbox.clone());
+        Builder::new().name("disk".into()).spawn(move || {
+            let _present = present;
+            only_lend(&queue, &lent, &inbox);
+        })?;
+        let stall_detector = StallDetector::new(folder.calls.clone());
+        Ok(Self { jobs, presence, stall_detector, folder, folder_bytes: Arc::default(), write_speed: None })
+    }
+
+    fn start_with(fixtures: &Fixtures, life: u64, left: &mut Legacy) -> io::Result<(Self, Standing)> {
         let (site, outbox) = (&fixtures.site, fixtures.outbox.clone());
-        let _watch = DiskWatch::over(site.dir.as_deref(), site.launch.timeout);
         let host = site.hosts[usize::from(site.machine)].clone();
-        let Legacy { seat, runner: mut last_runner, is_stranded } = Legacy::take(fixtures);
+        let (seat, last_runner, is_stranded) = (left.seat.clone(), &mut left.runner, left.is_stranded);
         let turn = renumber::take_turn(site);
         let renumbered = renumber::reclaim_folder(site, turn.is_some())?;
         let lock =
@@ -118,7 +138,7 @@ impl DiskThread {
         });
         let (mut runner, damage) =
             JobRunner::open(folder.clone(), site.machine, site.hosts.len() as u16, fixtures.written_bytes.clone())?;
-        last_runner.into_iter().for_each(|last| runner.take_files_of(last));
+        last_runner.take().into_iter().for_each(|last| runner.take_files_of(last));
         // A launch that was killed could not free what had filled the disk.
         if lock.as_ref().is_some_and(|lock| lock.is_cramped() || free_bytes_at(&folder) < BLOCK_BYTES as u64) {
             runner.sweep()?;
@@ -193,6 +213,20 @@ impl DiskThread {
     }
 }
 
+fn lend(folder: &Folder, inbox: &Mailbox<Input>, epoch: Epoch, commits: Surveyed) {
+    inbox.send(Input::Lent(epoch, commits, Arc::new(Inventory::to_lend(folder, commits))));
+}
+
+/// Drops all other tasks, until the agent ends.
+fn only_lend(queue: &Receiver<Task>, folder: &Folder, inbox: &Mailbox<Input>) {
+    for task in queue {
+        if let Task::Lend(epoch, commits) = task {
+            folder.calls.close_files();
+            lend(folder, inbox, epoch, commits);
+        }
+    }
+}
+
 /// What the thread works with. Each of its calls is counted, or a disk could hang unnamed.
 struct Worker {
     life: u64,
@@ -220,12 +254,7 @@ impl Worker {
             self.inbox.send(Input::Disk { life: self.life, result: Err(error) });
         }
         // The folder stays locked until the agent has written its status.
-        for task in queue {
-            if let Task::Lend(epoch, commits) = task {
-                self.folder.calls.close_files();
-                self.lend(epoch, commits);
-            }
-        }
+        only_lend(queue, &self.folder, &self.inbox);
         // This is the last chance for files that a purger has taken.
         let checked = self.check_files();
         // After a full disk, the next launch might have no room even for its claim.
@@ -277,7 +306,7 @@ impl Worker {
                 Ok(Task::MeasureWriteSpeed) => {
                     self.inbox.send(Input::WriteSpeed(measure_write_speed(&self.folder).unwrap_or(u64::MAX)));
                 }
-                Ok(Task::Lend(epoch, commits)) => self.lend(epoch, commits),
+                Ok(Task::Lend(epoch, commits)) => lend(&self.folder, &self.inbox, epoch, commits),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }
@@ -353,10 +382,6 @@ impl Worker {
         self.seat = standing.seats.first().cloned();
         self.inbox.send(Input::Disk { life: self.life, result: Ok((epoch, done, standing)) });
         Ok(())
-    }
-
-    fn lend(&self, epoch: Epoch, commits: Surveyed) {
-        self.inbox.send(Input::Lent(epoch, commits, Arc::new(Inventory::to_lend(&self.folder, commits))));
     }
 
     /// Tells the loop of a refusal, and returns whether there is one.

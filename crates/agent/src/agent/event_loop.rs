@@ -12,7 +12,7 @@ use hashferry_protocol::{
     Action, Config, CrewOrder, CrewStage, CrewView, Ending, Gossip, Ident, JOINING_ADVICE, Layout, Node,
     PROBATION_TIMEOUTS, Setback, stop_patience,
 };
-use hashferry_store::{Done, Epoch, is_disk_error};
+use hashferry_store::{Done, Epoch, Standing, is_disk_error};
 
 use super::attempt::{Attempt, RANK_LISTENER_TOKEN};
 use super::disk_thread::DiskThread;
@@ -34,6 +34,8 @@ pub enum Exit {
     End(Ending),
     /// The folder or the address is not what the agent believed, so it starts afresh, as a rebooted machine would.
     Reboot,
+    /// The same, since its failed disk seems to work. This is what the folder held.
+    Retry(Box<Standing>),
 }
 
 pub struct Agent<'a> {
@@ -60,10 +62,18 @@ pub struct Agent<'a> {
 }
 
 impl<'a> Agent<'a> {
-    pub fn new(fixtures: &'a mut Fixtures, queue: &'a mut EventQueue<Input>) -> io::Result<Self> {
+    /// If a disk that is `retried` fails again, its machine stays left out.
+    pub fn new(
+        fixtures: &'a mut Fixtures,
+        queue: &'a mut EventQueue<Input>,
+        retried: Option<Standing>,
+    ) -> io::Result<Self> {
         let (site, life) = (&fixtures.site, u64::from_le_bytes(random_bytes()));
         let (config, me) = (Arc::new(site.config()), Ident { machine: site.machine, life });
-        let (disk_thread, standing) = DiskThread::start(fixtures, life)?;
+        let ((disk_thread, standing), failure) = match (DiskThread::start(fixtures, life), retried) {
+            (Err(error), Some(last)) if is_disk_error(&error) => ((DiskThread::failed(fixtures)?, last), Some(error)),
+            (started, _) => (started?, None),
+        };
         let listeners = &fixtures.listeners.agents;
         let (fabric, mut all_listeners) = site.open_fabric(listeners)?;
         all_listeners.extend(listeners.iter().map(TcpListener::try_clone).collect::<io::Result<Vec<_>>>()?);
@@ -77,10 +87,10 @@ impl<'a> Agent<'a> {
                 RANK_LISTENER_TOKEN + 1,
             )
         };
-        let status_writer = StatusWriter::start(site, &disk_thread.folder, &standing)?;
+        let status_writer = StatusWriter::start(site, failure.is_none().then_some(&disk_thread.folder), &standing)?;
         let mut node = Node::new(config.clone(), life, standing, site.setback.clone(), Duration::ZERO);
         node.forgive(site.forgiven);
-        Ok(Self {
+        let mut agent = Self {
             mesh: (!listeners.is_empty()).then(mesh).transpose()?,
             status_writer,
             drain_listener: DrainListener::open(site),
@@ -99,7 +109,9 @@ impl<'a> Agent<'a> {
             config,
             endpoint,
             disk_thread,
-        })
+        };
+        failure.inspect(|error| agent.lose_disk(&format!("the disk has failed again: {error}")));
+        Ok(agent)
     }
 
     pub fn run(mut self) -> Exit {
@@ -224,7 +236,21 @@ impl<'a> Agent<'a> {
             && self.loan.is_none()
             && (!is_needed || self.node.may_start_afresh(now))
         {
-            self.exit = Some(Exit::Reboot);
+            self.exit = Some(Exit::Retry(Box::new(self.node.standing().clone())));
+        }
+    }
+
+    /// Has the job do without this machine until its disk works.
+    fn lose_disk(&mut self, what: &str) {
+        let message = format!("on {}, {what}", self.config.host(self.config.machine));
+        // The machines of one host have one disk.
+        let give_up = if self.fixtures.site.shares_launcher() { Node::fail } else { Node::lose_disk };
+        give_up(&mut self.node, Error::new(ErrorKind::Resumable, message));
+        if self.failed_disk.is_none() {
+            let timeouts = PROBATION_TIMEOUTS.saturating_mul(2_u32.saturating_pow(self.fixtures.failed_disks));
+            let interval = self.config.timeout.saturating_mul(timeouts);
+            self.failed_disk = FailedDisk::watch(self.disk_thread.folder.path.clone(), interval).ok();
+            self.fixtures.failed_disks += 1;
         }
     }
 
@@ -641,19 +667,7 @@ impl<'a> Agent<'a> {
                 self.fixtures.site.forgiven = directive.experience.forgiven;
                 self.exit = Some(Exit::Reboot);
             }
-            (true, _) => {
-                let message = format!("on {}, the disk has failed: {error}", config.host(config.machine));
-                // The machines of one host have one disk.
-                let give_up = if self.fixtures.site.shares_launcher() { Node::fail } else { Node::lose_disk };
-                give_up(&mut self.node, Error::new(ErrorKind::Resumable, message));
-                let folder = &self.disk_thread.folder;
-                if self.failed_disk.is_none() {
-                    let timeouts = PROBATION_TIMEOUTS.saturating_mul(2_u32.saturating_pow(self.fixtures.failed_disks));
-                    self.failed_disk =
-                        FailedDisk::watch(folder.path.clone(), config.timeout.saturating_mul(timeouts)).ok();
-                    self.fixtures.failed_disks += 1;
-                }
-            }
+            (true, _) => self.lose_disk(&format!("the disk has failed: {error}")),
             (false, io::ErrorKind::InvalidInput) => self.fail(ErrorKind::Failed, error),
             (false, _) => {
                 let detail = format!("copying between its machine and {} failed: {error}", config.host(config.machine));

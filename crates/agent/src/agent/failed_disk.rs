@@ -35,7 +35,7 @@ impl FailedDisk {
     }
 }
 
-/// An agent that cannot read its ledger, or write that and its lock, does not start, and its launcher ends.
+/// An agent that cannot read its ledger, or write that and its lock, would start afresh in vain.
 fn lets_an_agent_start(folder: &Path) -> bool {
     let write = |name| rustix::fs::access(folder.join(name), rustix::fs::Access::WRITE_OK).map_err(io::Error::from);
     let tries = [std::fs::read(folder.join(LEDGER)).map(drop), write(LEDGER), write(LOCK)];

@@ -88,8 +88,10 @@ fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<FromLauncher
             warnings: Default::default(),
             is_stopping: false,
         };
+        let mut retried = None;
         let ending = loop {
-            match Agent::new(&mut fixtures, &mut queue).map(Agent::run) {
+            match Agent::new(&mut fixtures, &mut queue, retried.take()).map(Agent::run) {
+                Ok(Exit::Retry(standing)) => retried = Some(*standing),
                 Ok(Exit::Reboot) => {}
                 Ok(Exit::End(ending)) => break ending,
                 Err(error) => break cannot_start(&fixtures.site.hosts[usize::from(fixtures.site.machine)], &error),

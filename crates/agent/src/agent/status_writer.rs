@@ -58,8 +58,9 @@ fn obey(folder: &Folder, orders: &Receiver<Order>) {
 }
 
 impl StatusWriter {
-    pub fn start(site: &Site, folder: &Folder, standing: &Standing) -> io::Result<Self> {
-        let writer = || {
+    /// It is given the folder only if that is locked.
+    pub fn start(site: &Site, folder: Option<&Folder>, standing: &Standing) -> io::Result<Self> {
+        let writer = |folder: &Folder| {
             let (folder, (sender, orders), (present, presence)) = (folder.clone(), channel(), channel());
             let write = move || {
                 let _present = present;
@@ -69,7 +70,7 @@ impl StatusWriter {
         };
         let status = Status::stopped(site.launch.processes, site.hosts.len() as u16);
         Ok(Self {
-            writer: site.dir.is_some().then(writer).transpose()?,
+            writer: folder.filter(|_| site.dir.is_some()).map(writer).transpose()?,
             content: StatusFile {
                 message: None,
                 status,

@@ -221,15 +221,26 @@ fn so_is_one_whose_disk_is_full_even_if_it_leads() {
 
 #[test]
 fn it_gets_its_ranks_back_once_the_disk_has_room() {
-    assert_returns_once_the_disk_has_room(2);
+    assert_returns_once_the_disk_has_room(2, |_, _| {});
 }
 
 #[test]
 fn so_it_does_if_it_leads_and_reads_the_points() {
-    assert_returns_once_the_disk_has_room(0);
+    assert_returns_once_the_disk_has_room(0, |_, _| {});
 }
 
-fn assert_returns_once_the_disk_has_room(sick: usize) {
+#[test]
+fn and_if_the_disk_fails_again_as_its_agent_starts_afresh() {
+    assert_returns_once_the_disk_has_room(0, |mounts, reader| {
+        // Only an agent that starts looks for folders to inherit, and it cannot lock this one.
+        mounts.run("mkdir -p -m 700 disk-0/state/machine-3 disk-0/state/machine-3/lock");
+        reader.wait_for_log("the disk has failed again");
+        assert!(ask(reader, "[0.5, 0.6]").to_string().contains("value"));
+        mounts.run("rm -r disk-0/state/machine-3");
+    });
+}
+
+fn assert_returns_once_the_disk_has_room(sick: usize, meanwhile: fn(&Namespace, &mut Running)) {
     let scratch = super::scratch();
     let Some(mounts) = Namespace::new(&scratch) else { return };
     mounts.run(&format!("mkdir disk-{sick} && mount -t tmpfs -o size=32m small disk-{sick}"));
@@ -247,6 +258,7 @@ fn assert_returns_once_the_disk_has_room(sick: usize) {
         assert_eq!(ask(&mut hosts[0], POINT), answer);
     }
     ballast.set_len(0).unwrap();
+    meanwhile(&mounts, &mut hosts[0]);
     wait_for_attempt(&mut hosts[0], 3);
     hosts[sick].rank(sick as u32);
     assert_eq!(ask(&mut hosts[0], POINT), answer);
