@@ -39,6 +39,14 @@ And an equal line after a round is taken back if the next safe point names the s
 Solvers with steps had the same two faults within a `build`, and just before the commit's checkpoint. A cut now holds how much had been published as its build began, and a build that starts again drops the rest.
 A call before that checkpoint is left out if the commit has a result. `builds_and_the_code_before_a_checkpoint_publish_each_line_once` tests both.
 
+## A committed line was erased
+
+A model that read the rule of digits found that "mesh 2 has 6 cells" replaced the committed "mesh 1 has 3 cells", with status 0. Nothing in a line's text tells a new time from a new figure.
+The rule is gone: other bytes are always added, and such a solver's committed lines are never taken back. `a_new_line_that_differs_only_in_digits_replaces_nothing` failed before.
+
+The price is that a result with a time, between two commits of one state, is printed once more at each launch. To keep the old line and drop the new one would only lose the other line of the twin.
+The test which asked for one line is now `known_issue_so_is_one_with_other_bytes`.
+
 ## What has no fix
 
 Before that round or safe point, these pairs make the same calls on the same commit:
@@ -46,6 +54,7 @@ Before that round or safe point, these pairs make the same calls on the same com
 | the call is a repeat | the call is new |
 | --- | --- |
 | a title with the time, then a loop | a loop with a line at the top of each step |
+| a result with the time, between two commits of one state | another line for each launch, in that place |
 | the verdict of a finished phase, then a loop | a loop with no rounds, whose next verdict is the same |
 
 Going by the place of the call in the program was weighed. Under `test-resume` each attempt runs one step, so the loop calls from one place once in each attempt, just as the title does. A refusal would bar
@@ -53,5 +62,5 @@ the sound twin's only resume. So other bytes are added, and equal ones are not. 
 
 ## Tests
 
-`each_publication_is_printed_once_wherever_the_job_crashes` and the three after it in `crates/cli/tests/end_to_end/faults/solvers.rs`, and a test in
+`each_publication_is_printed_once_wherever_the_job_crashes` and those after it in `crates/cli/tests/end_to_end/faults/solvers.rs`, and a test in
 `crates/core/src/commit/result.rs`.

@@ -40,7 +40,7 @@ pub(super) struct Standing {
     /// The safe point and the round of the last image.
     last_image: Option<(u64, u64)>,
     /// The result from this byte on was published between two images of one state. A solver that resumes from the
-    /// second cannot tell it from the first, so it may publish them again, with other times.
+    /// second cannot tell it from the first, so it may publish them again.
     pub restated_from: Option<u64>,
     /// That of the commit that this attempt started from.
     first_restated_from: Option<u64>,
@@ -81,16 +81,6 @@ impl Published {
         start.map(|start| repeatable.start = start + piece.len()).is_some()
     }
 
-    /// Whether an earlier attempt's next piece from this byte on differs from it only in digits, as by a time.
-    fn is_restated_by(&self, piece: &[u8], from: usize) -> bool {
-        let earlier = self.bytes.get(from.max(self.repeatable.start)..self.repeatable.end).unwrap_or_default();
-        let [earlier, piece] = [earlier, piece].map(|text| {
-            let words = text.trim_ascii().iter().copied().filter(|byte| !byte.is_ascii_digit());
-            Vec::from_iter(words.chain([b'\n']))
-        });
-        earlier.starts_with(&piece)
-    }
-
     /// Drops the last pieces of earlier attempts, from this byte on, unless they have been repeated.
     fn withdraw(&mut self, from: usize) {
         if self.repeatable.end == self.bytes.len() {
@@ -111,9 +101,7 @@ impl Published {
 impl Commits {
     /// Adds to the result. With `may_repeat`, the commit may hold this very call, and then nothing is added.
     pub(crate) fn publish(&mut self, piece: &[u8], round: u64, may_repeat: bool) -> Result<()> {
-        let Standing { last_image, restated_from, .. } = self.standing;
         let first_repeatable = self.standing.first_repeatable(round).filter(|_| may_repeat);
-        let restated_from = restated_from.filter(|_| may_repeat && last_image == Some((self.safe_point, round)));
         let may_be_unmoved = may_repeat && !self.standing.has_moved;
         let origin = region_stream(ORIGIN_REGION);
         let mut old_streams =
@@ -126,9 +114,6 @@ impl Commits {
         }
         published.has_had_call = true;
         if !first_repeatable.is_some_and(|first| published.skip_repeated(piece, first as usize)) {
-            if let Some(from) = restated_from.filter(|&from| published.is_restated_by(piece, from as usize)) {
-                published.withdraw(from as usize);
-            }
             let is_in_doubt = may_be_unmoved && published.skip_repeated(piece, 0);
             published.doubted_from = is_in_doubt.then(|| published.doubted_from.unwrap_or(published.bytes.len()));
             let bytes = published.bytes.len() + piece.len();

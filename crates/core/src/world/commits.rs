@@ -122,8 +122,8 @@ impl World {
     /// Adds to the job's result, on a new line. Call it on rank 0, after a [`commit`](Self::commit) that covers it.
     ///
     /// Later commits hold it, so a solver that resumes from one need not publish it again. If one with safe points of
-    /// its own does so before its first round, the same bytes are not added twice. Other digits replace only what it
-    /// published between two commits of the same state.
+    /// its own does so before its first round, the same bytes are not added twice. Other bytes are always added, and
+    /// replace nothing.
     pub fn publish(&mut self, result: &[u8]) -> Result<()> {
         if self.state.has_published_here(&mut self.commits)? {
             return Ok(());
