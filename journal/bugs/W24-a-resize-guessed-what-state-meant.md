@@ -22,4 +22,17 @@ Keys that are copied from a sound table no longer need the user's word, nor does
 At first only new keys were held against the hashes. A model that tested it found that 30 neighbours then pass among 5,000 edges.
 A lone rank hashes each such key once more, and keeps 4 bytes for each record that has arrived, outside the budget.
 
+**Arrivals that were inserted twice** were then refused, since their hashes no longer followed those that were sent. A key that lies within the arrivals now counts once, in the order of its address.
+Copies have no such address, and count once if those of all records were inserted equally often. Both ways failed in `arrivals_that_are_inserted_twice_have_come_by_their_hash`. It costs a lone rank 16 bytes for each key of one call of `receive`.
+
+**What has no fix.** Each sound solver here makes the same calls, on one rank, as one whose table must not be dealt out:
+
+| sound | its twin |
+| --- | --- |
+| inserts copies of its arrivals in another order | inserts the other ends of the edges of a symmetric graph |
+| picks its keys with `owns`, or in Python from the array that arrived | inserts all keys on every rank |
+| filled its table under an earlier release | the same |
+
+Dealing the keys out and refusing a later search for another rank's key was weighed. It misses a solver that only sums its column, and by then the old commit is gone.
+
 **Tests.** `a_lone_ranks_keys_are_dealt_out_only_if_they_came_by_their_hash` in Rust and Python, `test_a_resized_solver_takes_all_of_its_old_state_or_none`, `test_a_lone_ranks_table_of_its_own_moves_only_on_the_users_word`, and the cases `partial_sums_fill_their_type` and `two_tables_carry_the_layers`.

@@ -10,6 +10,7 @@ use super::column::Rows;
 use super::declared::Held;
 use super::keys::AnyTable;
 use super::loans::Loans;
+use super::routed::Received;
 use super::{Part, SEE_PORTING, cannot_move};
 use crate::error::require;
 use crate::{Alarm, Error, Result};
@@ -102,8 +103,8 @@ pub(super) struct Access {
     pub is_stale: Flag,
     /// It is a table with keys that nothing has chosen for this rank.
     pub has_unrouted_keys: Flag,
-    /// Those of all the keys that a lone rank has given it within the round under way.
-    pub received_hashes: Mutex<Vec<u32>>,
+    /// The keys that a lone rank has given it within the round under way.
+    pub received: Mutex<Received>,
     /// It holds what the commit has.
     pub was_read_back: Flag,
 }
@@ -127,7 +128,7 @@ impl Access {
             was_written,
             is_stale,
             has_unrouted_keys,
-            received_hashes: Mutex::default(),
+            received: Mutex::default(),
             was_read_back,
         }
     }
@@ -139,8 +140,8 @@ impl Access {
         }
     }
 
-    pub fn received_hashes(&self) -> MutexGuard<'_, Vec<u32>> {
-        self.received_hashes.lock().unwrap_or_else(PoisonError::into_inner)
+    pub fn received(&self) -> MutexGuard<'_, Received> {
+        self.received.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn is_scratch(&self) -> bool {

@@ -143,7 +143,7 @@ impl Keys {
         let gate = &self.part.0.access.gate;
         self.insert_chosen(keys, slots, address, &|part| {
             if gate.is_receiving.get() {
-                self.part.0.access.received_hashes().extend(part.hashes(keys));
+                self.part.0.access.received().note(keys, self.words(), part.hashes(keys));
                 return true;
             }
             let has_them = |other: Arc<AnyTable>| {

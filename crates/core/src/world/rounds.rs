@@ -14,7 +14,7 @@ impl World {
         combine: Combine,
         receive: impl FnMut(Arrivals<'_>) -> Result<()>,
     ) -> Result<Route> {
-        self.state.watch_insertions(self.rounds.size(), records.hashes(), || {
+        self.state.watch_insertions(self.rounds.size(), records.hashes(), receive, |receive| {
             self.rounds.open_round(records, combine, receive)
         })
     }
@@ -28,8 +28,9 @@ impl World {
         records: Records<'_>,
         receive: impl FnMut(Arrivals<'_>) -> Result<()>,
     ) -> Result<Route> {
-        self.state
-            .watch_insertions(self.rounds.size(), records.hashes(), || self.rounds.shift_round(shift, records, receive))
+        self.state.watch_insertions(self.rounds.size(), records.hashes(), receive, |receive| {
+            self.rounds.shift_round(shift, records, receive)
+        })
     }
 
     /// Runs a round of either kind.
@@ -39,7 +40,9 @@ impl World {
         records: Records<'_>,
         receive: impl FnMut(Arrivals<'_>) -> Result<()>,
     ) -> Result<Route> {
-        self.state.watch_insertions(self.rounds.size(), records.hashes(), || self.rounds.round(kind, records, receive))
+        self.state.watch_insertions(self.rounds.size(), records.hashes(), receive, |receive| {
+            self.rounds.round(kind, records, receive)
+        })
     }
 
     /// Sends `width` values for each record that this rank sent, and sets `arrived` to those of the records that

@@ -194,20 +194,37 @@ fn each_publication_is_printed_once_wherever_the_job_crashes() {
     }
 }
 
-#[test]
-fn a_result_that_is_published_again_with_other_bytes_is_printed_once() {
-    let program = solver("solvers::a_result_that_is_published_again_with_other_bytes_is_printed_once", |world| {
+/// Launches a finished job twice more, and returns how often the last launch prints its result.
+fn results_after_three_launches(name: &str, result: fn() -> String) -> usize {
+    let program = solver(name, move |world| {
         world.restore_value::<u64>("step")?;
         world.publish(b"title")?;
         world.commit(|save| _ = save.value("step", &10u64))?;
-        world.publish(format!("the result of process {}", std::process::id()).as_bytes())?;
+        world.publish(format!("the result is {}", result()).as_bytes())?;
         world.commit(|save| _ = save.value("step", &10u64))
     });
     let scratch = scratch();
-    for _ in 0..3 {
-        let printed = scratch.run(&format!("run -n 1 --dir state {program}")).expect(0, &[]).stdout;
-        assert_eq!(["title", "the result of"].map(|text| printed.matches(text).count()), [1, 1], "{printed}");
-    }
+    let [.., printed] = [(); 3].map(|()| scratch.run(&format!("run -n 1 --dir state {program}")).expect(0, &[]).stdout);
+    assert_eq!(printed.matches("title").count(), 1, "{printed}");
+    printed.matches("the result is").count()
+}
+
+#[test]
+fn a_result_that_is_published_again_is_printed_once() {
+    assert_eq!(
+        results_after_three_launches("solvers::a_result_that_is_published_again_is_printed_once", || "6".into()),
+        1
+    );
+}
+
+/// It makes the same calls as a solver that has another line for each launch.
+#[test]
+#[should_panic = "each is printed"]
+fn known_issue_so_is_one_with_other_bytes() {
+    let results = results_after_three_launches("solvers::known_issue_so_is_one_with_other_bytes", || {
+        std::process::id().to_string()
+    });
+    assert!(results == 1, "each is printed");
 }
 
 #[test]
@@ -308,9 +325,8 @@ fn known_issue_an_equal_line_of_the_first_step_after_a_resume_is_kept() {
 }
 
 #[test]
-#[should_panic = "the first line is replaced"]
-fn known_issue_a_new_line_that_differs_only_in_digits_replaces_nothing() {
-    let program = solver("solvers::known_issue_a_new_line_that_differs_only_in_digits_replaces_nothing", |world| {
+fn a_new_line_that_differs_only_in_digits_replaces_nothing() {
+    let program = solver("solvers::a_new_line_that_differs_only_in_digits_replaces_nothing", |world| {
         if world.restore_value::<u64>("cells")?.is_some() {
             return world.publish(b"mesh 2 has 6 cells");
         }
@@ -319,7 +335,7 @@ fn known_issue_a_new_line_that_differs_only_in_digits_replaces_nothing() {
         world.commit(|save| _ = save.value("cells", &3u64)).map(|()| std::process::exit(9))
     });
     let printed = scratch().run(&format!("run -n 1 --dir state {program}")).expect(0, &[]).stdout;
-    assert!(printed.contains("mesh 1 has 3 cells"), "the first line is replaced");
+    assert!(printed.ends_with("mesh 1 has 3 cells\nmesh 2 has 6 cells\n"), "{printed}");
 }
 
 #[test]
@@ -405,8 +421,11 @@ fn insert_ends_of_edges(world: &mut World) -> hashferry::Result<()> {
         let (hashes, mut slots) = (nodes.hashes(&[1, 2, 3])?, Buffer::new(world.budget()));
         let edges = Records::fixed(&hashes, &[1u64, 1, 2, 1, 3, 1], 2);
         let received = world.open_round(edges, Combine::No, |arrived| {
-            let edges = arrived.elements().chunks(2);
-            edges.clone().chain(edges).try_for_each(|edge| match way.as_str() {
+            let mut edges = Vec::from_iter(arrived.elements().chunks(2)).repeat(2);
+            if way.ends_with(" backwards") {
+                edges.reverse();
+            }
+            edges.into_iter().try_for_each(|edge| match way.trim_end_matches(" backwards") {
                 "tails" => nodes.insert(&edge[..1], &mut slots),
                 "heads" => nodes.insert(&edge[1..], &mut slots),
                 "copied tails" => nodes.insert(&[edge[0]], &mut slots),
@@ -422,24 +441,25 @@ fn insert_ends_of_edges(world: &mut World) -> hashferry::Result<()> {
 fn neighbours_that_are_inserted_twice_have_not_come_by_their_hash() {
     let program =
         solver("solvers::neighbours_that_are_inserted_twice_have_not_come_by_their_hash", insert_ends_of_edges);
-    for way in ["heads", "copied heads"] {
+    for way in ["heads", "copied heads", "heads backwards"] {
         resize_a_lone_rank(&program, way, 2, "cannot move");
     }
 }
 
 #[test]
-#[should_panic = "not known to have come by their hash"]
-fn known_issue_arrivals_that_are_inserted_twice_have_come_by_their_hash() {
-    let program =
-        solver("solvers::known_issue_arrivals_that_are_inserted_twice_have_come_by_their_hash", insert_ends_of_edges);
-    resize_a_lone_rank(&program, "tails", 0, "resized");
+fn arrivals_that_are_inserted_twice_have_come_by_their_hash() {
+    let program = solver("solvers::arrivals_that_are_inserted_twice_have_come_by_their_hash", insert_ends_of_edges);
+    for way in ["tails", "copied tails", "tails backwards"] {
+        resize_a_lone_rank(&program, way, 0, "resized");
+    }
 }
 
+/// It makes the same calls as a solver that inserts the heads of the edges 1 to 3, 2 to 2 and 3 to 1.
 #[test]
 #[should_panic = "not known to have come by their hash"]
-fn known_issue_so_have_copies_of_them() {
-    let program = solver("solvers::known_issue_so_have_copies_of_them", insert_ends_of_edges);
-    resize_a_lone_rank(&program, "copied tails", 0, "resized");
+fn known_issue_so_have_copies_of_them_in_another_order() {
+    let program = solver("solvers::known_issue_so_have_copies_of_them_in_another_order", insert_ends_of_edges);
+    resize_a_lone_rank(&program, "copied tails backwards", 0, "resized");
 }
 
 #[test]
