@@ -29,6 +29,7 @@ _STANDARD_LIBRARY = os.path.dirname(os.__file__) + "/"
 _COMPARED_BYTES = 1 << 20
 _MOST_OPENED = 64
 _MOST_MADE = 256
+_PRIME = (1 << 120) - 119
 
 # Each load is whether it is of a library, the path, and the file's stamp at the time.
 _loads: list[tuple[bool, str, str]] = []
@@ -36,8 +37,11 @@ _seen: set[str] = set()
 # The latest files of the user's that were opened to be read, as they were then.
 _opened: dict[str, stat_result] = {}
 # The latest that this process has written from their start. They are its data, though it may run them.
-# Each is "made", then "ran", and "remade" if it is written again.
-_made: dict[str, str] = {}
+# Each has its digest if it has been run since it was last written.
+_made: "dict[str, int | None]" = {}
+# Those whose digests stand in the log, and other files that it names as written.
+_logged_runs: set[str] = set()
+_amended: set[str] = set()
 # The process that has made the memory file, its descriptor, and how much of it has been read.
 _owner, _children_log, _read_bytes = 0, -1, 0
 failed_imports: list[str] = []
@@ -95,11 +99,10 @@ def _note(path: str, is_library: bool = False) -> None:
         return
     path = _absolute(path)
     if _is_made(path) and not is_library:
-        if _made.get(normpath(path)) == "made" and len(_made) < _MOST_MADE:
-            _made[normpath(path)] = "ran"
-            _log("ran", "", path)
-        # It may be a copy of the user's code.
-        _note_text(_unless_refused(_read, path) or b"")
+        if (text := _unless_refused(_read, path)) is not None:
+            _note_run(normpath(path), text)
+            # It may be a copy of the user's code.
+            _note_text(text)
     elif path not in _seen and (stamp := _stamp(path)):
         _seen.add(path)
         _loads.append((is_library, path, stamp))
@@ -141,8 +144,11 @@ def _note_opening(path: str, mode: object, flags: int) -> None:
                 _opened.pop(old, None)
     elif flags & (os.O_WRONLY | os.O_RDWR):
         _opened.pop(path := _absolute(path), None)
-        if flags & os.O_TRUNC or (flags & os.O_CREAT and not _unless_refused(stat, path)):
+        if flags & os.O_TRUNC or _is_made(path) or (flags & os.O_CREAT and not _unless_refused(stat, path)):
             _note_making(path)
+        elif path not in _amended and len(_amended) < _MOST_MADE:
+            _amended.add(path)
+            _log("amended", "", path)
 
 
 def _is_made(path: str) -> bool:
@@ -151,11 +157,32 @@ def _is_made(path: str) -> bool:
 
 def _note_making(path: str) -> None:
     path = normpath(path)
-    if _made.get(path) == "ran" or (path not in _made and len(_made) < _MOST_MADE):
+    if path in _logged_runs or (path not in _made and len(_made) < _MOST_MADE):
+        _logged_runs.discard(path)
         _log("made", "", path)
-    _made[path] = "remade" if path in _made else "made"
+    _made[path] = None
     for old in list(_made)[:-_MOST_MADE]:
         _made.pop(old, None)
+
+
+def _digest(text: bytes) -> int:
+    return int.from_bytes(b"\1" + text, "big") % _PRIME
+
+
+def _note_run(path: str, text: bytes) -> None:
+    if _made.get(path) not in (None, digest := _digest(text)):
+        _log("differs", "", path)
+    _made[path] = digest
+    if _owner != getpid():
+        _log_runs()
+
+
+def _log_runs() -> None:
+    """A rank does so only as it reports, or a script that each step writes would swell the log."""
+    for path, digest in list(_made.items()):
+        if digest is not None and path not in _logged_runs and len(_logged_runs) < _MOST_MADE:
+            _logged_runs.add(path)
+            _log("ran", digest, path)
 
 
 def _is_literal(text: bytes) -> bool:
@@ -170,7 +197,11 @@ def _note_text(text: bytes) -> None:
     """Notes each of those that holds just this, with either kind of line end. A literal is only data."""
     for form in {text, text.replace(b"\n", b"\r\n")} if text else ():
         for path in [path for path, file in list(_opened.items()) if file.st_size == len(form)]:
-            if not _is_made(path) and _unless_refused(_read, path) == form and not _is_literal(text):
+            if _unless_refused(_read, path) != form or _is_literal(text):
+                continue
+            if _is_made(path):
+                _note_run(normpath(path), form)
+            else:
                 _note(path)
 
 
@@ -206,6 +237,7 @@ def loads_from(start: int) -> list[tuple[bool, str, bool]]:
     """With whether each file is still as it was loaded, in place of its stamp."""
     global _read_bytes
     if _owner == getpid():
+        _log_runs()
         for record in pread(_children_log, stat(_children_log).st_size - _read_bytes, _read_bytes).split(b"\0")[:-1]:
             _read_bytes += len(record) + 1
             kind, stamp, path = os.fsdecode(record).split("\n", 2)

@@ -514,7 +514,7 @@ def test_an_heir_may_start_with_more_code_only_if_the_lost_host_had_it_too(sign:
 
 
 @pytest.mark.parametrize("folder", [".", "lib", "../elsewhere"])
-def test_a_later_launch_may_start_with_other_code_by_its_own_choice(
+def test_a_later_launch_may_start_with_other_code_that_is_named_as_an_output(
     folder: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     write({f"{folder}/reader.py": ""})
@@ -523,7 +523,7 @@ def test_a_later_launch_may_start_with_other_code_by_its_own_choice(
     add_lines(start, "open('mesh', 'w')")
     for login in "123":
         monkeypatch.setenv("SSH_TTY", login)
-        expect_answer()
+        expect_answer(f"--output {folder}/reader.py --output libmesh.so")
 
 
 @pytest.mark.parametrize("name", ["'SIM_FIRST'", "'SIM_' + 'FIRST'", "'sim_first'.upper()"])
@@ -743,9 +743,9 @@ def test_a_job_may_evaluate_its_own_notes_that_are_no_literal() -> None:
     expect_status(0, launch())
 
 
-def test_a_wrapper_may_pass_a_log_that_it_adds_to_at_each_start() -> None:
-    assert run_wrapper("echo >> log", "log").returncode == 0
-    expect_status(0, run_wrapper("echo >> log", "log"))
+def test_a_wrapper_may_pass_a_log_that_it_begins_anew_at_each_start() -> None:
+    for _ in range(2):
+        expect_status(0, run_wrapper("date +%N > log", "log"))
 
 
 def test_a_wrappers_decks_may_not_swap_places() -> None:
@@ -823,6 +823,60 @@ def test_a_copy_that_a_finished_step_has_read_is_still_checked_after_an_accepted
     expect_status(0, command("run", "-n1", "--dir=state", "--accept-changes", "--", "sh", "job"))
     edit("deck")
     expect_status(2, run_wrapper("cp deck $$", "$$"))
+
+
+@pytest.mark.parametrize(
+    "choice", ["open('choice').read()", "'ab'[os.path.exists('flag')]", "os.environ['LEDOM'[::-1]]"]
+)
+def test_no_unlisted_file_or_computed_variable_may_choose_other_code(
+    choice: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    write({"a.py": "", "b.py": "", "choice": "a"})
+    monkeypatch.setenv("MODEL", "a")
+    add_lines(f"__import__({choice})")
+    expect_answer()
+    write({"choice": "b", "flag": ""})
+    monkeypatch.setenv("MODEL", "b")
+    expect_refusal("the module b is new")
+
+
+OWN_SCRIPT = """import runpy
+def make(text, mode='w'): open('own.py', mode).write(f'FACTOR = {text}\\n')
+def run(): runpy.run_path('own.py')
+"""
+
+
+@pytest.mark.parametrize("step", ["make(1), run(), make(2), run()", "make(1), exec(open('own.py').read())"])
+def test_a_script_of_the_jobs_may_not_be_edited_however_it_was_written_and_run(step: str) -> None:
+    add_lines(OWN_SCRIPT, f"world.rank or ({step})")
+    expect_answer()
+    expect_answer()
+    edit("own.py")
+    expect_refusal("own.py has changed")
+
+
+@pytest.mark.parametrize("then", ["run()", "run(), make(1)", "0"])
+def test_nor_may_it_be_edited_within_a_launch(then: str) -> None:
+    add_lines(OWN_SCRIPT, f"world.rank or (make(1), run(), os.system('echo >> own.py'), {then})")
+    expect_refusal("own.py has changed", "--no-commit" if then == "0" else "")
+
+
+@pytest.mark.parametrize("mode", "wa")
+def test_a_restart_may_find_a_script_that_the_job_has_written_since_its_commit(mode: str) -> None:
+    add_lines(OWN_SCRIPT, "world.rank or (make(1), run())")
+    crash = "os.path.exists('crashed') or (open('crashed', 'w'), os.kill(os.getpid(), 9))"
+    later = f"world.checkpoint(); world.once(lambda: bool(world.rank or (make(2, '{mode}'), run(), {crash})))"
+    write({"solver.py": Path("solver.py").read_text().replace("world.checkpoint()", later)})
+    expect_answer()
+    expect_answer()
+
+
+def test_a_copy_of_which_the_solver_takes_only_the_size_is_checked() -> None:
+    write({"deck": "1"})
+    add_lines(in_the_step="os.path.getsize('copy')")
+    assert run_wrapper("cp deck copy", "copy").returncode == 0
+    edit("deck")
+    expect_status(2, run_wrapper("cp deck copy", "copy"))
 
 
 class KnownIssueError(Exception):
@@ -928,9 +982,37 @@ def test_an_input_folder_may_hold_the_log_of_an_earlier_launch() -> None:
 
 
 @known_issue
-def test_a_copy_of_which_the_solver_takes_only_the_size_is_checked() -> None:
+def test_a_wrapper_may_pass_a_log_that_it_adds_to_at_each_start() -> None:
+    assert run_wrapper("echo >> log", "log").returncode == 0
+    should_end_with(0, run_wrapper("echo >> log", "log"))
+
+
+@known_issue
+def test_a_later_launch_may_start_with_other_code_by_its_own_choice() -> None:
+    write({"reader.py": ""})
+    add_lines("os.path.exists('mesh') and __import__('reader')", "open('mesh', 'w')")
+    expect_answer()
+    should_end_with(0, launch())
+
+
+@known_issue
+def test_an_edit_between_the_writing_of_a_script_and_its_first_run_is_seen() -> None:
+    add_lines(OWN_SCRIPT, "world.rank or (make(1), os.system('echo >> own.py'), run())")
+    should_end_with(2, launch())
+
+
+@known_issue
+def test_a_script_of_a_child_that_is_not_python_is_checked() -> None:
+    write({"own.sh": "exit\n"})
+    add_lines(in_the_step="os.system('sh own.sh')")
+    expect_answer()
+    edit("own.sh")
+    should_end_with(2, launch())
+
+
+@known_issue
+@pytest.mark.parametrize("line", ["chmod 600 deck", "ln deck link", "chmod 600 early.py", "touch early.py"])
+def test_a_job_goes_on_if_its_files_keep_their_bytes(line: str) -> None:
     write({"deck": "1"})
-    add_lines(in_the_step="os.path.getsize('copy')")
-    assert run_wrapper("cp deck copy", "copy").returncode == 0
-    edit("deck")
-    should_end_with(2, run_wrapper("cp deck copy", "copy"))
+    add_lines(in_the_step=f"world.rank or os.system('{line}')")
+    should_end_with(0, launch("--input deck"))

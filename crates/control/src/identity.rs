@@ -26,7 +26,8 @@ pub struct Listing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stamp {
     inode: (u64, u64),
-    bytes: u64,
+    /// Its size.
+    pub bytes: u64,
     modified: (i64, i64),
     /// The file's `ctime`, in Unix time. No program can set it.
     pub changed: Duration,

@@ -4,10 +4,12 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Seek, SeekFrom};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
+
+use super::Digest;
 
 /// Where the listener keeps its memory file.
 const DESCRIPTOR: u32 = 213;
@@ -15,8 +17,12 @@ const DESCRIPTOR: u32 = 213;
 #[derive(Debug, PartialEq)]
 pub enum Note {
     Made(PathBuf),
-    /// The rank has run it after making it for the first time.
-    Ran(PathBuf),
+    /// The rank has opened it for writing, and has kept its bytes.
+    Amended(PathBuf),
+    /// The rank has run it since it last wrote it, with this result of [`digest_of`].
+    Ran(PathBuf, Digest),
+    /// It has run it once more, with other bytes.
+    Differs(PathBuf),
     /// Another process has changed it between its reading and the join. It had this `ctime` before.
     Edited(PathBuf, Duration),
 }
@@ -52,14 +58,27 @@ impl PythonLog {
     }
 }
 
+/// The listener's `_digest`, which must do without imports. `None` if the file is gone.
+pub fn digest_of(path: &Path) -> io::Result<Option<Digest>> {
+    const PRIME: u128 = (1 << 120) - 119;
+    let mut bytes = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        file => BufReader::new(file?).bytes(),
+    };
+    let rest = bytes.try_fold(1, |rest: u128, byte| byte.map(|byte| (rest << 8 | u128::from(byte)) % PRIME))?;
+    Ok(Some(rest.to_le_bytes()))
+}
+
 fn decode(record: &[u8]) -> Option<Note> {
     let mut fields = record.splitn(3, |byte| *byte == b'\n');
-    let (kind, time, path) = (fields.next()?, fields.next()?, OsStr::from_bytes(fields.next()?));
+    let (kind, number, path) = (fields.next()?, fields.next()?, OsStr::from_bytes(fields.next()?));
     let path = PathBuf::from(path).components().collect();
     match kind {
         b"made" => Some(Note::Made(path)),
-        b"ran" => Some(Note::Ran(path)),
-        b"edited" => Some(Note::Edited(path, Duration::from_nanos(str::from_utf8(time).ok()?.parse().ok()?))),
+        b"amended" => Some(Note::Amended(path)),
+        b"ran" => Some(Note::Ran(path, str::from_utf8(number).ok()?.parse::<u128>().ok()?.to_le_bytes())),
+        b"differs" => Some(Note::Differs(path)),
+        b"edited" => Some(Note::Edited(path, Duration::from_nanos(str::from_utf8(number).ok()?.parse().ok()?))),
         _ => None,
     }
 }

@@ -29,6 +29,22 @@ impl Refusals<'_> {
         self.changed(format_args!("{name} is new to the job"))
     }
 
+    /// `what` tells how the code at a rank's start differs.
+    pub fn other_code(&self, what: impl Display) -> Error {
+        let output = self.0.name_list("output");
+        self.changed(format_args!("{what} (if the solver chooses that by itself, name the code with {output})"))
+    }
+
+    pub fn own_script(&self, path: &Path) -> Error {
+        self.here(format_args!(
+            "{} has changed since the job wrote and ran it. If the job itself did that, name it with {}. Otherwise undo \
+             that and launch again, or carry on anyway with {}",
+            path.display(),
+            self.0.name_list("output"),
+            self.accept()
+        ))
+    }
+
     pub fn left_out(&self, name: &Name) -> Error {
         self.changed(format_args!("{name} is gone, or is no longer named"))
     }

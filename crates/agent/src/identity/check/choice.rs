@@ -1,7 +1,8 @@
 //! Telling a solver's own choice of code, as by a cache that it has made, from a change around it.
 //!
 //! Each rank's cuts hold what it started from. It may start with other code if it had that file then too, and if its
-//! arguments and the variables that its code names are the same.
+//! arguments and the variables that its code names are the same. That holds only within a launch. Between two, the user
+//! may have changed any file or variable, and nothing shows which of them a solver has looked at.
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
@@ -98,6 +99,7 @@ impl Check {
                 && !self.look(path, || has_turned(path, old.launch, |step| self.reach(Some(*pid), step)))?)
         };
         let was_possible = match surprise {
+            Surprise::Added(..) | Surprise::Dropped if !(is_restart || state.is_own_commit) => false,
             Surprise::Added(path, stamp) => {
                 // A source goes by its end on the search path, wherever that is now.
                 let is_reached = has_same_loaders || path.extension().is_some_and(|end| end == "py");

@@ -36,6 +36,10 @@ pub struct RankCode {
     /// Each with the refusal that it brings, unless it is the solver's own choice.
     pub(super) surprises: Vec<(Surprise, Error)>,
     pub(super) start: Option<Start>,
+    /// Known from its join on.
+    pub(super) number: Option<u32>,
+    /// The job's own scripts that it has run without writing them, until they are judged.
+    pub(super) inherited_scripts: Vec<PathBuf>,
 }
 
 impl RankCode {
@@ -59,11 +63,12 @@ impl Check {
                 CodeKind::NoLibrary => self.list_outcome(state, rank, CodeKind::Library, &code.name, false)?,
                 CodeKind::NoModule => self.list_outcome(state, rank, CodeKind::Module, &code.name, false)?,
                 _ if self.inputs.is_output(path) => state.mark(Name::Excused(path.into())),
-                CodeKind::Script if self.is_own_work(state, code) => {}
+                CodeKind::Script if self.is_own_work(state, code) => rank.inherited_scripts.push(path.into()),
                 _ => self.note_file(state, (pid, started), rank, code)?,
             }
         }
         self.judge_surprises(state, rank)?;
+        self.check_inherited_scripts(state, rank)?;
         Ok(self.news(state))
     }
 
@@ -125,7 +130,7 @@ impl Check {
                 return Err(self.refuse().added(&name));
             } else if is_at_start && would_be_known {
                 let surprise = Surprise::Added(self.working_folder.join(&code.path), stamp);
-                rank.surprises.push((surprise, self.refuse().added(&name)));
+                rank.surprises.push((surprise, self.refuse().other_code(format_args!("{name} is new to the job"))));
             }
         }
         let (entry, place) = (Entry { name, digest }, Place { path: path.into(), is_in_container, searched });
@@ -236,7 +241,7 @@ impl Check {
                     Ok(None) if self.is_takeover => {
                         self.gone(&Place { path: path.clone(), is_in_container: false, searched: None })
                     }
-                    _ => self.refuse().changed(format_args!("{name} is no longer loaded at the start")),
+                    _ => self.refuse().other_code(format_args!("{name} is no longer loaded at the start")),
                 };
                 surprises.push((Surprise::Dropped, refusal));
             }

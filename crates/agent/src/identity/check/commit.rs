@@ -79,6 +79,7 @@ impl Check {
         let is_of_earlier_launch = self.memory.is_of_earlier_launch(commit);
         self.state().epoch = epoch.counter;
         self.state().resumed = commit;
+        self.state().is_own_commit = !is_of_earlier_launch;
         self.state().accepted = commit.filter(|_| self.accepts_changes && is_of_earlier_launch);
         self.read_list(commit, self.own(annexes))
     }

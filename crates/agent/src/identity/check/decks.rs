@@ -1,8 +1,9 @@
 //! Holding each rank to the files that its wrapper has made for it, and to the order of all that it is passed.
 //!
-//! Such a file may have a new name at each start, so it goes by its bytes. One that nobody reads, or that changes under
-//! the job, is a log or a result.
+//! Such a file may have a new name at each start, so it goes by its bytes. One that nobody reads goes by its size,
+//! which a solver can take unseen. One that changes under the job is a log or a result.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -14,7 +15,7 @@ use super::{Check, RankCode, State};
 use crate::Error;
 use crate::identity::given::{Deck, Given, Reading};
 use crate::identity::hashing::{is_newer, may_be_newer, shorten, tick_of};
-use crate::identity::python_log::{Note, PythonLog};
+use crate::identity::python_log::{self, Note, PythonLog};
 use crate::identity::sight::mark;
 use crate::identity::{Digest, Name, words};
 use crate::system::{self, Invocation};
@@ -30,11 +31,24 @@ pub struct RankFiles {
     started: Option<Duration>,
     log: Option<PythonLog>,
     is_saved: bool,
+    /// Its scripts that were not as the commit has them when it joined. It must write each again before it runs that.
+    stale_scripts: Vec<PathBuf>,
+    /// A script that it has run with two contents, and has not written in between.
+    edited_script: Option<PathBuf>,
+}
+
+/// Stands for the digest of a deck that nobody has read.
+fn digest_of_size(stamp: Stamp) -> Digest {
+    u128::from(stamp.bytes).to_le_bytes()
 }
 
 impl RankFiles {
     pub fn given(&self) -> Given {
-        Given { decks: self.decks.iter().map(|(deck, _)| deck.clone()).collect(), ..self.given.clone() }
+        let as_stored = |(deck, stamp): &(Deck, Stamp)| match deck.reading {
+            Reading::Unread => Deck { digest: digest_of_size(*stamp), ..deck.clone() },
+            _ => deck.clone(),
+        };
+        Given { decks: self.decks.iter().map(as_stored).collect(), ..self.given.clone() }
     }
 }
 
@@ -58,13 +72,15 @@ impl Check {
             started: code.started,
             log: (!code.search_path.0.is_empty()).then(|| PythonLog::of(pid)),
             is_saved: false,
+            stale_scripts: Vec::new(),
+            edited_script: None,
         };
         if let Some(path) =
             self.read_log(&mut own).iter().find(|path| files.iter().any(|file| self.plainest(&file.0) == **path))
         {
             return Err(self.refuse().edited(path));
         }
-        self.check_own_scripts(state, &mut own.given)?;
+        self.find_stale_scripts(state, &mut own)?;
         // At another P, the ranks get other shares.
         let old = old.filter(|old| rank == 0 || old.processes == self.config.processes);
         let added = self.find_decks(state, (pid, rank), &files, old.as_ref(), &mut own)?;
@@ -83,18 +99,56 @@ impl Check {
         Ok(())
     }
 
-    /// Within a launch, the job may have written one again since its commit.
-    fn check_own_scripts(&self, state: &State, given: &mut Given) -> Result<(), Error> {
-        for (path, old) in given.scripts.iter_mut().filter(|(path, _)| !self.inputs.is_output(path.as_ref())) {
-            match self.hash_anew(path.as_ref())? {
-                Some((digest, _)) if state.accepted.is_some() => *old = digest,
-                Some((digest, stamp)) if digest != *old && !self.is_staged(stamp) => {
-                    return Err(self.refuse().changed_by_wrapper(path.as_ref()));
-                }
-                _ => {}
+    /// The job may have written one since its commit. If so, it will do that again.
+    fn find_stale_scripts(&self, state: &State, own: &mut RankFiles) -> Result<(), Error> {
+        for (path, old) in &mut own.given.scripts {
+            match self.other_digest_of_script(path.as_ref(), *old)? {
+                Some(digest) if state.accepted.is_some() => *old = digest,
+                Some(_) => own.stale_scripts.push(path.into()),
+                None => {}
             }
         }
         Ok(())
+    }
+
+    /// Refuses a rank that has run a stale script before writing it.
+    pub(super) fn check_inherited_scripts(&self, state: &mut State, code: &mut RankCode) -> Result<(), Error> {
+        let Some(own) = code.number.and_then(|rank| state.rank_files.get_mut(&rank)) else { return Ok(()) };
+        self.read_log(own);
+        let mut paths = code.inherited_scripts.drain(..).map(|path| self.plainest(&path));
+        paths.find(|path| own.stale_scripts.contains(path)).map_or(Ok(()), |path| Err(self.refuse().own_script(&path)))
+    }
+
+    /// Once no rank writes any more, each script must be as one of its writers last ran or wrote it.
+    pub(super) fn check_final_scripts(&self, state: &mut State) -> Result<(), Error> {
+        state.rank_files.values_mut().try_for_each(|own| self.check_reruns(own))?;
+        let all = || state.rank_files.values().map(|own| &own.given);
+        'paths: for path in BTreeSet::from_iter(all().flat_map(|given| given.scripts.keys())) {
+            for given in all() {
+                let is_explained = match given.scripts.get(path) {
+                    Some(old) => self.other_digest_of_script(path.as_ref(), *old)?.is_none(),
+                    None => given.made.contains(&mark(path)),
+                };
+                if is_explained {
+                    continue 'paths;
+                }
+            }
+            return Err(self.refuse().own_script(path.as_ref()));
+        }
+        Ok(())
+    }
+
+    fn check_reruns(&self, own: &mut RankFiles) -> Result<(), Error> {
+        self.read_log(own);
+        own.edited_script.as_ref().map_or(Ok(()), |path| Err(self.refuse().own_script(path)))
+    }
+
+    /// `None` if it is the same, gone or an output. Earlier releases stored the digest that other files have.
+    fn other_digest_of_script(&self, path: &Path, old: Digest) -> Result<Option<Digest>, Error> {
+        if self.inputs.is_output(path) || self.hash_anew(path)?.is_none_or(|(digest, _)| digest == old) {
+            return Ok(None);
+        }
+        Ok(self.look(path, || python_log::digest_of(path))?.filter(|digest| *digest != old))
     }
 
     /// Finds the commit's decks again, in their order, and then any new ones. Returns those.
@@ -109,8 +163,10 @@ impl Check {
         let is_due = |deck: &&Deck| match deck.reading {
             _ if state.accepted.is_some() || self.inputs.is_output(deck.path.as_ref()) => false,
             // Rank 0 has it too, and knows better whose it is.
-            Reading::Unknown => rank == 0 || !self.committed().contains_key(&Name::Written(deck.path.clone())),
-            reading => reading == Reading::Read,
+            Reading::Unknown | Reading::Unread => {
+                rank == 0 || !self.committed().contains_key(&Name::Written(deck.path.clone()))
+            }
+            Reading::Read => true,
         };
         let old_decks = || old.into_iter().flat_map(|old| &old.decks);
         let (mut due, mut added) = (Vec::from_iter(old_decks().filter(is_due).rev()), Vec::new());
@@ -119,6 +175,9 @@ impl Check {
             let is_fresh =
                 if old.is_some() { may_be_newer(*stamp, self.began - tick_of(*stamp)) } else { self.is_staged(*stamp) };
             let is_wrappers = is_fresh && own.started.is_none_or(|time| !is_newer(*stamp, time));
+            // A solver that has it open for writing shows that it is a log.
+            let is_unread = |next: &&Deck| next.reading == Reading::Unread && next.path == *path;
+            due.retain(|next| !(is_unread(next) && self.folder.counted(|| system::is_writing(pid, path))));
             let is_deck = (is_wrappers || old_decks().any(|deck| deck.path == *path))
                 && !self.is_listed(state, path, *stamp)
                 && (rank == 0 || !state.decks.contains(stamp))
@@ -126,7 +185,9 @@ impl Check {
             let hashed = if is_deck || !due.is_empty() { self.hash_anew(path)? } else { None };
             let Some((digest, stamp)) = hashed else { continue };
             let mut deck = Deck { path: path.into(), digest, reading: self.reading_of(path, stamp, own.started) };
-            if let Some(same) = due.pop_if(|next| next.digest == digest) {
+            let size = (!self.is_listed(state, path, stamp)).then(|| digest_of_size(stamp));
+            let is_same = |next: &mut &Deck| next.digest == digest || Some(next.digest) == size;
+            if let Some(same) = due.pop_if(is_same) {
                 deck.reading = same.reading;
             } else if is_deck {
                 // A finished step will not read it again, and an earlier release has not noted whether one did.
@@ -154,7 +215,7 @@ impl Check {
     /// What a rank's next cut must say of its files, if that has changed.
     pub(super) fn review_decks(&self, state: &mut State, rank: u32) -> Result<Option<Given>, Error> {
         let Some(own) = state.rank_files.get_mut(&rank) else { return Ok(None) };
-        self.read_log(own);
+        self.check_reruns(own)?;
         for (mut deck, stamp) in std::mem::take(&mut own.decks) {
             let path = Path::new(&deck.path);
             let (stamp, reading) = match self.stamp_of(path)? {
@@ -199,11 +260,17 @@ impl Check {
                     own.is_saved &= scripts.remove(path.as_os_str()).is_none();
                     own.is_saved &= made.len() >= MOST_MADE || !made.insert(mark(path));
                 }
-                Note::Ran(path) if own.given.scripts.len() < MOST_MADE => {
-                    if let Ok(Some((digest, _))) = self.hash_anew(&path) {
-                        own.given.scripts.insert(self.plainest(&path).into(), digest);
-                        own.is_saved = false;
-                    }
+                Note::Amended(path) => {
+                    let path = self.plainest(&path);
+                    own.stale_scripts.retain(|stale| *stale != path);
+                    own.is_saved &= own.given.scripts.remove(path.as_os_str()).is_none();
+                }
+                Note::Ran(path, digest) if own.given.scripts.len() < MOST_MADE => {
+                    own.given.scripts.insert(self.plainest(&path).into(), digest);
+                    own.is_saved = false;
+                }
+                Note::Differs(path) if !self.inputs.is_output(&self.plainest(&path)) => {
+                    own.edited_script = Some(self.plainest(&path));
                 }
                 Note::Edited(path, time) if time < self.inputs.found_at.min(self.began) => {
                     edited.push(self.plainest(&path));

@@ -97,6 +97,8 @@ struct State {
     /// How many items the cuts up to each safe point hold.
     saved: BTreeMap<u64, usize>,
     resumed: Option<Commit>,
+    /// Whether this launch has made that commit.
+    is_own_commit: bool,
     /// The commit whose list is being replaced, and this host's part of that list.
     accepted: Option<Commit>,
     replaced: HashMap<Name, Digest>,
@@ -227,6 +229,8 @@ impl Check {
         self.note_start(state, pid, rank, code);
         self.judge_surprises(state, code)?;
         self.check_decks(state, pid, rank, code)?;
+        code.number = Some(rank);
+        self.check_inherited_scripts(state, code)?;
         code.has_joined = true;
         state.ready_ranks += 1;
         state.search_paths.insert(code.search_path.clone(), pid);
@@ -257,6 +261,7 @@ impl Check {
         if state.done_ranks < self.ranks.len() {
             return Ok(());
         }
+        self.check_final_scripts(&mut state)?;
         state.final_stdin = self.taken_stdin()?;
         drop(state);
         self.check_inputs()?;

@@ -1,0 +1,24 @@
+# Three changes passed for the job's own work
+
+**Fixed**, but for the cases at the end.
+
+**Found by** the model that had let them in, as it lifted needless refusals. `29a4b4a2` refused all three.
+
+**How it showed.** A resume ended with 0 after a change to a wrapper's copy of which the solver took only the size, to a file or a computed variable that chose the solver's code, or to a script that the job had written twice.
+So did a launch within which such a script was edited.
+
+**Cause.** Each leaves the traces of a sound job: a wrapper's log, a reader for the solver's cache, a script that each step writes.
+
+**Fix.** A cut holds the size of a deck that nobody has read, in place of its digest. Other code at the join passes only within the launch that made the commit.
+Python's listener takes the digest of an own script whenever it is run. The file must still have that at its next run and at the job's end, unless the rank has written it since.
+A write after the last commit is repeated by the resume, so a crash in between no longer gets the job refused. A model that wrote none of the code had found that refusal.
+
+**What lost.** Taking a file that has only grown for a log would miss a deck that has gained a line. Looking for new files around the solver would refuse every batch job for its log, and miss a flag elsewhere.
+Python tells a listener of neither `stat` nor `getenv`. None of these was built.
+
+**Cost.** Two sound jobs need `--output` again, and their tests are now expected failures: one whose wrapper adds to a log that the solver leaves alone, and one that starts a later launch with other code by its own choice.
+An edit to a script that only finished steps have run is refused at the job's end, and no longer at its start. The time was not measured.
+
+**Tests.** `test_no_unlisted_file_or_computed_variable_may_choose_other_code` and the four after it.
+
+**Still unseen.** An edit between a script's writing and its writer's next run of it, and one to such a script in a folder of `396046d6`, which has no digest of it. An unlisted file can still choose other code at a restart within a launch.
