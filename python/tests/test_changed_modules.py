@@ -498,17 +498,21 @@ def test_but_functions_in_brackets_are_code() -> None:
     expect_refusal("rules has changed")
 
 
+def lose_machine_1(line: str) -> subprocess.CompletedProcess[str]:
+    """Its rank makes `../cache` after the commit, and then freezes its agent."""
+    freeze = "open('../cache', 'w'), os.kill(os.getppid(), 19), time.sleep(60)"
+    fault = f"world.checkpoint(); world.rank != 1 or os.path.exists('../cache') or ({freeze})"
+    write({"solver.py": Path("solver.py").read_text().replace("world.checkpoint()", fault)})
+    return command("run", "-n3", "--machines=3", "--timeout=2s", "--dir=state", "--", "sh", "-c", line)
+
+
 @pytest.mark.parametrize(("sign", "hosts", "status"), [("../cache", "012", 0), ("reader.py", "02", 2)])
 def test_an_heir_may_start_with_more_code_only_if_the_lost_host_had_it_too(sign: str, hosts: str, status: int) -> None:
     write({"1/other.py": ""} | {f"{host}/reader.py": "" for host in hosts})
     add_lines(
         f"sys.path.append('')\nif os.environ['HASHFERRY_RANK'] == '1' and os.path.exists('{sign}'): import reader"
     )
-    freeze = "open('../cache', 'w'), os.kill(os.getppid(), 19), time.sleep(60)"
-    fault = f"world.checkpoint(); world.rank != 1 or os.path.exists('../cache') or ({freeze})"
-    write({"solver.py": Path("solver.py").read_text().replace("world.checkpoint()", fault)})
-    line = f"cd $HASHFERRY_MACHINE; exec {sys.executable} -B ../solver.py"
-    ended = command("run", "-n3", "--machines=3", "--timeout=2s", "--dir=state", "--", "sh", "-c", line)
+    ended = lose_machine_1(f"cd $HASHFERRY_MACHINE; exec {sys.executable} -B ../solver.py")
     assert (ended.returncode, ended.stdout) == (status, "" if status else "6\n"), ended.stderr
     assert ("the module reader is new to the job" in ended.stderr) == bool(status)
 
@@ -526,17 +530,28 @@ def test_a_later_launch_may_start_with_other_code_that_is_named_as_an_output(
         expect_answer(f"--output {folder}/reader.py --output libmesh.so")
 
 
-@pytest.mark.parametrize("name", ["'SIM_FIRST'", "'SIM_' + 'FIRST'", "'sim_first'.upper()"])
+SPELLINGS = ["'FIRST'", "'SIM_FIRST'", "'SIM_' + 'FIRST'", "'sim_first'.upper()"]
+
+
+@pytest.mark.parametrize("name", SPELLINGS)
 def test_but_not_by_a_variable_that_it_reads_nor_by_a_wrappers_argument(
     name: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     write({"a.py": "", "b.py": "", "job": f"exec {sys.executable} -B solver.py $SECOND"})
     add_lines(f"__import__(os.environ[{name}]); __import__(sys.argv[1])")
     for first, second, status in [("a", "a", 0), ("b", "a", 2), ("a", "b", 2)]:
-        monkeypatch.setenv("SIM_FIRST", first)
+        monkeypatch.setenv(eval(name), first)
         monkeypatch.setenv("SECOND", second)
         ended = command("run", "-n2", "--dir=state", "--", "sh", "job")
         assert (ended.returncode, "the module b is new" in ended.stderr) == (status, bool(status)), ended.stderr
+
+
+@pytest.mark.parametrize("name", SPELLINGS)
+def test_nor_may_an_heir_by_a_variable_that_differs_on_its_host(name: str) -> None:
+    write({"reader.py": ""})
+    add_lines(f"os.environ['HASHFERRY_RANK'] == '1' and os.environ[{name}] != '1' and __import__('reader')")
+    ended = lose_machine_1(f"export {eval(name)}=$HASHFERRY_MACHINE; exec {sys.executable} -B solver.py")
+    assert ended.returncode == 2 and "the module reader is new" in ended.stderr, ended.stderr
 
 
 def test_nor_with_an_old_folder_that_has_been_moved_into_its_reach() -> None:

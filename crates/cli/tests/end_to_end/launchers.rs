@@ -144,12 +144,18 @@ fn the_default_folders_of_one_mpirun_have_one_name_and_resume_with_it() {
             )
         })
     };
-    let mut tasks = start("");
-    tasks[0].next_json();
-    tasks[0].launcher().signal(Signal::TERM);
-    tasks[1].wait_for_log("to resume");
-    let [log, ..] = tasks.map(|task| task.finish().expect(75, &[]).stderr);
+    let start_and_stop = || {
+        let mut tasks = start("");
+        tasks[0].next_json();
+        tasks[0].launcher().signal(Signal::TERM);
+        tasks[1].wait_for_log("to resume");
+        let [log, ..] = tasks.map(|task| task.finish().expect(75, &[]).stderr);
+        log
+    };
+    let log = start_and_stop();
     let folder = log.split_whitespace().last().unwrap();
+    let again = start_and_stop();
+    assert!(again.contains(&format!("stopped in {folder}")) && again.contains("resumed from"), "{again}");
     // This starter names no launch, so another command for this job comes to the same name.
     start("--max-restarts 9")
         .into_iter()
