@@ -14,6 +14,6 @@ A lost index is written again from memory.
 
 **Cost.** With one copy, an ordered cut waits for a `stat` of each file. Under `--commit-every`, one image a second does. The agent keeps each rank's part of the list of inputs.
 
-**Still open.** Ranks that wait for a point pass no safe point, so a stop then saves nothing. Bytes that were only on the disk cannot come back.
+**Still open.** Bytes that were only on the disk cannot come back. Ranks that wait for a point have [a fix of their own](L18-a-waiting-job-did-not-save-again-what-it-had-lost.md).
 
 **Tests.** `ranks_save_again_what_an_only_copy_has_lost` and the three after it, in `crates/cli/tests/end_to_end/faults/cleaners.rs`.

@@ -189,6 +189,8 @@ pub enum ToRank {
     Plot(Range<u64>),
     /// The id of the oldest request, and its length with those of a few that follow it, or `None` when no more will
     /// come. Their bytes lie back to back in the machine's file of requests, until the rank asks again.
+    ///
+    /// With no lengths, it asks the ranks to commit and then to ask again.
     Request(Option<(u64, Vec<u64>)>),
     /// The job is over, and the rank may exit.
     Release,

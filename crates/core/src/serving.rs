@@ -49,6 +49,24 @@ impl World {
     /// If memory runs out before the next call, and not in a trial, the launcher refuses the first of them, and the job
     /// goes on from its last commit.
     pub fn share_requests(&mut self, most: usize) -> Result<Option<SharedRequests>> {
+        self.share_requests_or_commit(most, |_| Ok(()))
+    }
+
+    /// The same, but all ranks call `commit` if the only copy of the last commit is damaged while they wait.
+    pub fn share_requests_or_commit(
+        &mut self,
+        most: usize,
+        mut commit: impl FnMut(&mut Self) -> Result<()>,
+    ) -> Result<Option<SharedRequests>> {
+        loop {
+            match self.share_waiting(most)? {
+                Some(shared) if shared.places.is_empty() => commit(self)?,
+                shared => return Ok(shared),
+            }
+        }
+    }
+
+    fn share_waiting(&mut self, most: usize) -> Result<Option<SharedRequests>> {
         let Some(agent) = self.agent.clone() else { return Ok(None) };
         let own = &agent.requests;
         self.admission.tell_budgets(&mut self.rounds)?;
@@ -59,7 +77,8 @@ impl World {
         self.admission.end_requests(peak_bytes)?;
         let waiting = if self.rank() == 0 { await_requests(self)? } else { None };
         let waiting = self.broadcast_value(&waiting)?;
-        let refusable = waiting.as_ref().filter(|_| !self.is_on_trial()).map(|(id, _)| *id);
+        let refusable =
+            waiting.as_ref().filter(|(_, lengths)| !lengths.is_empty() && !self.is_on_trial()).map(|(id, _)| *id);
         agent.set_refusable(refusable);
         let Some((first_id, lengths)) = waiting else { return Ok(None) };
         let places: Vec<_> = places(&lengths).take(most.max(1)).collect();
@@ -106,6 +125,9 @@ fn await_requests(world: &mut World) -> Result<Option<(u64, Vec<u64>)>> {
 /// The oldest request, and those after it that fit in `further_bytes`.
 fn read_requests(world: &mut World, further_bytes: u64) -> Result<Option<(u64, Vec<Vec<u8>>)>> {
     let (Some((id, lengths)), Some(agent)) = (await_requests(world)?, &world.agent) else { return Ok(None) };
+    if lengths.is_empty() {
+        return read_requests(world, further_bytes);
+    }
     let read = |place: Range<u64>| {
         let mut bytes = vec![0; (place.end - place.start) as usize];
         agent.requests.file.read_exact_at(&mut bytes, place.start)?;

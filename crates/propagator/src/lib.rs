@@ -329,6 +329,13 @@ impl<A: Algebra> Propagator<A> {
     ///
     /// After a resize the old commit holds them, and so it stays until something has been built or propagated at the new P.
     pub fn commit(&mut self, world: &mut World) -> Result<()> {
+        // A job that waits reads nothing, and could not save again a plan that only the disk has.
+        if let Phase::Ready(plan, _) = &self.state.phase
+            && self.state.is_serving
+            && engine::commits(world).has_one_copy()
+        {
+            plan.load()?;
+        }
         // A build that was restored from a provisional commit has yet to be judged.
         let is_judged = engine::admission(world).has_addressed_size() && !world.is_on_trial();
         let has_news = (self.is_built() && is_judged) || engine::admission(world).has_fitted() || self.has_new_notes();

@@ -36,6 +36,7 @@ mod layout;
 mod leader;
 mod member;
 mod membership;
+mod mending;
 mod message;
 mod mutation;
 mod news;
@@ -72,6 +73,7 @@ pub use config::{Arrangement, Config, Pace, Rebuild};
 use config::{NO_MAJORITY, name_a_few};
 pub use entry::{Digest, Entry, Name};
 pub use layout::{Layout, neighbours};
+pub use mending::{Mending, OnlyCopy};
 pub use message::{
     CrewStage, CrewView, Ending, Farewell, Gossip, HeldBack, Ident, Setback, Stuck, Surveyed, Unserved, Verdict,
 };

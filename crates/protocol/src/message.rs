@@ -13,7 +13,7 @@ use super::price::{Price, Prices};
 use super::{Config, Layout, Means};
 use crate::agreement::{ListTail, Offer};
 use crate::alike::CutDigests;
-use crate::{Culprit, Error, Outcome, Progress, RollCall, Strain};
+use crate::{Culprit, Error, Mending, OnlyCopy, Outcome, Progress, RollCall, Strain};
 
 /// One life of one machine's agent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -254,6 +254,7 @@ pub struct Commits {
     /// How long the attempt has waited for requests, as of the last beat.
     pub idle_time: Duration,
     pub roll_call: RollCall,
+    pub mending: Mending,
 }
 
 /// Everything that one machine has done and seen.
@@ -478,4 +479,5 @@ pub struct CrewView {
     pub agent_peak_rss_bytes: u64,
     pub strain: Strain,
     pub roll_call: RollCall,
+    pub only_copy: Option<OnlyCopy>,
 }

@@ -152,6 +152,9 @@ impl Store {
         written_bytes: Arc<AtomicU64>,
     ) -> Self {
         let extents = origin.values().flat_map(Streams::values).flatten();
+        for Extent { segment, block } in extents.clone() {
+            segment.file.shrinkage.note_write(block.offset + u64::from(block.bytes));
+        }
         let segments = extents.map(|extent| (extent.segment.id, extent.segment.clone())).collect();
         let state = Mutex::new(State { origin, segments, ..State::default() });
         Self {

@@ -3,6 +3,7 @@
 //! With a second copy the attempt ends, and the next fetches from there. An only copy is *mended* instead: at its next cut, each
 //! rank hands over again the streams that have bytes in such a file.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -10,7 +11,7 @@ use std::sync::{Mutex, PoisonError};
 
 use crate::live::{Part, Point, State, Store, misuse};
 use crate::parcel::Parcel;
-use crate::segment::{self, Extent, Streams};
+use crate::segment::{self, Extent, SegmentId, Streams};
 
 #[derive(Default)]
 pub(super) struct Losses {
@@ -23,6 +24,8 @@ pub(super) struct Losses {
     is_mended: AtomicBool,
     /// The log has been told that the last commit is damaged.
     is_told: AtomicBool,
+    /// The files that have been found lost while it was.
+    lost_files: Mutex<BTreeSet<SegmentId>>,
     /// The last safe point for whose cuts the files were looked at.
     looked_at: Mutex<u64>,
 }
@@ -64,6 +67,12 @@ impl Store {
         self.losses.held_votes.load(SeqCst)
     }
 
+    /// How many files its commits have lost, and whether the last one is damaged. This does not look at the disk.
+    pub fn known_losses(&self) -> (u64, bool) {
+        let is_damaged = self.losses.is_told.load(SeqCst) && self.state().loss_in_commit().is_some();
+        (self.losses.lost_files.lock().unwrap_or_else(PoisonError::into_inner).len() as u64, is_damaged)
+    }
+
     pub(super) fn has_lost_files(&self) -> io::Result<bool> {
         self.segments().iter().try_for_each(|segment| segment.file.look_for_loss())?;
         let mut state = self.state();
@@ -103,6 +112,10 @@ impl Store {
         self.has_lost_files()?;
         self.fail_unless_losses_can_be_mended()?;
         let loss = self.state().loss_in_commit();
+        if loss.is_some() {
+            let lost = self.segments().into_iter().filter(|segment| segment.file.is_lost()).map(|segment| segment.id);
+            self.losses.lost_files.lock().unwrap_or_else(PoisonError::into_inner).extend(lost);
+        }
         Ok((self.losses.is_told.swap(loss.is_some(), SeqCst) != loss.is_some()).then(|| match loss {
             Some(loss) => {
                 format!("{loss}; the job cannot be resumed until the ranks have saved that again, at their next commit")

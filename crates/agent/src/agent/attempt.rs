@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hashferry_control::{Secret, ToRank, Welcome};
-use hashferry_protocol::{Config, CrewOrder, CrewStage, CrewView, Layout, ListCopy, Price};
+use hashferry_protocol::{Config, CrewOrder, CrewStage, CrewView, Layout, ListCopy, Mending, OnlyCopy, Price};
 use hashferry_router::Routers;
 use hashferry_store::{Epoch, Folder, Inventory, Job, Store};
 use mio::unix::SourceFd;
@@ -44,6 +44,8 @@ pub struct Attempt {
     pub check: Option<Arc<Check>>,
     pub list: ListCopy,
     pub ended_roll_calls: u64,
+    /// As far as it has been obeyed.
+    pub mending: Mending,
     recapping: Recapping,
     /// The counter of the attempt that made the state which it goes on from.
     origin: u64,
@@ -128,6 +130,7 @@ impl Attempt {
             check,
             list,
             ended_roll_calls: 0,
+            mending: Mending::default(),
             recapping: Recapping::default(),
             origin: 0,
             held_job,
@@ -150,6 +153,7 @@ impl Attempt {
                 let store = self.store.clone().expect("the store opens before the welcome");
                 if welcome.is_only_copy {
                     store.mend_losses();
+                    view.only_copy = Some(OnlyCopy::default());
                 }
                 late_copies.into_iter().for_each(|rank| self.copier.shipper.push(store.late_copy(rank)));
                 crew.welcome(Terms {
@@ -293,6 +297,9 @@ impl Attempt {
     pub fn refresh(&mut self, fixtures: &Fixtures, view: &mut CrewView, is_beat: bool, now: Duration) {
         view.last_cut = self.crew.last_cut();
         self.store.iter().for_each(|store| self.crew.ask_for_lost_streams(store.held_votes()));
+        if let Some((copy, store)) = view.only_copy.as_mut().zip(self.store.as_ref()) {
+            (copy.lost_files, copy.is_damaged) = store.known_losses();
+        }
         if would_move_ranks_from_their_inputs(&fixtures.site, &self.layout) {
             view.failure
                 .get_or_insert_with(|| Error::new(ErrorKind::Limit, "--host-input keeps each rank on its host"));

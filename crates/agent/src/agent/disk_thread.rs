@@ -31,6 +31,7 @@ enum Task {
     Job(Epoch, Job, Option<Arc<Check>>),
     ListWithoutRanks(Epoch, Arc<Check>),
     MeasureWriteSpeed,
+    LookAtFiles(Epoch, u64),
     Lend(Epoch, Surveyed),
 }
 
@@ -190,6 +191,10 @@ impl DiskThread {
         let _ = self.jobs.send(Task::ListWithoutRanks(epoch, check));
     }
 
+    pub fn look_at_files(&self, epoch: Epoch, look: u64) {
+        let _ = self.jobs.send(Task::LookAtFiles(epoch, look));
+    }
+
     /// This only reads, so it is done even after a failure.
     pub fn lend(&self, epoch: Epoch, commits: Surveyed) {
         let _ = self.jobs.send(Task::Lend(epoch, commits));
@@ -305,6 +310,10 @@ impl Worker {
                 // If the disk is full or has failed, the next cut will say so.
                 Ok(Task::MeasureWriteSpeed) => {
                     self.inbox.send(Input::WriteSpeed(measure_write_speed(&self.folder).unwrap_or(u64::MAX)));
+                }
+                Ok(Task::LookAtFiles(epoch, look)) => {
+                    self.check_files()?;
+                    self.inbox.send(Input::LookedAtFiles(epoch, look));
                 }
                 Ok(Task::Lend(epoch, commits)) => lend(&self.folder, &self.inbox, epoch, commits),
                 Err(RecvTimeoutError::Timeout) => {}

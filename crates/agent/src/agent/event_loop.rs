@@ -223,7 +223,7 @@ impl<'a> Agent<'a> {
             let actions = self.node.step(now);
             has_more = actions.iter().any(|action| matches!(action, Action::Crew(_)));
             actions.into_iter().for_each(|action| self.act(action));
-            has_more |= self.follow_list() | self.answer_roll_call();
+            has_more |= self.follow_list() | self.answer_roll_call() | self.follow_mending();
         }
         self.mesh.iter_mut().for_each(|mesh| mesh.flush(now));
         self.status_writer.note(&self.node, now);
@@ -280,6 +280,22 @@ impl<'a> Agent<'a> {
             attempt.crew.end_roll_call();
         }
         std::mem::replace(&mut view.roll_call.answered, all.asked) != all.asked
+    }
+
+    /// Returns whether there is something new to report.
+    fn follow_mending(&mut self) -> bool {
+        let (epoch, asked) = (self.node.directive().epoch, self.node.directive().commits.mending);
+        let Some(attempt) = self.attempt.as_mut().filter(|attempt| epoch == Some(attempt.epoch)) else { return false };
+        if std::mem::replace(&mut attempt.mending.looks, asked.looks) < asked.looks {
+            self.disk_thread.look_at_files(attempt.epoch, asked.looks);
+        }
+        let must_commit = attempt.mending.lost_files < asked.lost_files
+            && self.node.crew(attempt.epoch).is_some_and(|view| std::mem::take(&mut view.is_idle));
+        if must_commit {
+            attempt.mending.lost_files = asked.lost_files;
+            attempt.crew.request(Some((0, Vec::new())));
+        }
+        must_commit
     }
 
     fn tend_relay(&mut self, now: Duration) {
@@ -640,6 +656,13 @@ impl<'a> Agent<'a> {
                 }
             }
             Input::WriteSpeed(speed) => self.disk_thread.write_speed = Some(speed),
+            Input::LookedAtFiles(epoch, look) => {
+                self.node
+                    .crew(epoch)
+                    .into_iter()
+                    .flat_map(|view| &mut view.only_copy)
+                    .for_each(|copy| copy.looks = look);
+            }
             Input::CutsAreReady(epoch) => self.node.cuts_are_ready(epoch),
             Input::Fetched(epoch, from) => self.node.fetched(epoch, from),
             Input::CopyFailed(epoch, machine, error) if self.attempt_of(epoch).is_some() => {

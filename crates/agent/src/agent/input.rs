@@ -38,6 +38,8 @@ pub enum Input {
     ListedWithoutRanks(Epoch, Vec<Entry>),
     /// It has found that the disk takes so many bytes a second.
     WriteSpeed(u64),
+    /// It has taken this look at an attempt's files.
+    LookedAtFiles(Epoch, u64),
     /// It has surveyed the folder for an attempt of other machines.
     Lent(Epoch, Surveyed, Arc<Inventory>),
     Relayed(Epoch, Relayed),

@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use hashferry_control::{Edit, ToAgent, ToRank};
 
-use super::Save;
 use super::cut::write_exactly;
 use super::save::{Producer, Region};
+use super::{Commits, Save};
 use crate::Result;
 use crate::agent::{Agent, Writer};
 use crate::shelf::Shelf;
@@ -29,6 +29,13 @@ impl Checks {
         }
         self.0 = Some((obeyed, Instant::now()));
         agent.tell(&ToAgent::CheckNextCut, &[]).map(|()| true)
+    }
+}
+
+impl Commits {
+    /// Whether the ranks may be asked for what the disk loses.
+    pub fn has_one_copy(&self) -> bool {
+        self.checks.is_some()
     }
 }
 

@@ -169,6 +169,11 @@ impl Shelf {
         self.stock.lock().is_resident()
     }
 
+    /// Takes those strings from the disk now.
+    pub fn load(&self) -> Result<()> {
+        self.stock.lock().load_unread()
+    }
+
     /// A buffer that ends with the open string. Append to it, and leave what lies before that string alone.
     #[inline]
     pub fn open(&mut self) -> &mut Buffer<u8> {

@@ -247,6 +247,11 @@ impl Stock {
         Ok(())
     }
 
+    pub fn load_unread(&mut self) -> Result<()> {
+        (0..self.volumes.len())
+            .try_for_each(|number| if self.volumes[number].is_unread { self.load(number) } else { Ok(()) })
+    }
+
     pub fn read_stream(&mut self, from: u64, into: &mut [u8]) -> Result<()> {
         let (caching, stream) = (self.caching(), self.stream.as_mut().filter(|_| !into.is_empty()));
         stream.map_or(Ok(()), |stream| stream.read(from, into, caching))

@@ -636,7 +636,9 @@ impl Attempt {
         if crews.iter().all(|crew| crew.stage >= CrewStage::Done) && have_whole_list(works, directive) {
             return Ok(Phase::Finish);
         }
-        let is_safe = self.is_at_rest(&crews, directive, now) || self.pacer.has_caught_up();
+        let is_at_rest = self.is_at_rest(&crews, directive, now);
+        directive.commits.mending.step(&crews, is_urgent && is_at_rest);
+        let is_safe = (is_at_rest && directive.commits.mending.is_whole(&crews)) || self.pacer.has_caught_up();
         // Ranks that crash as they start may ask for a request first, so that alone is no progress.
         if self.idle_since.is_some_and(|(since, _)| now - since >= self.config.timeout) && directive.waiting.is_none() {
             directive.forgive();

@@ -1,8 +1,8 @@
 //! Reads that fail, files that vanish or were never synced, and how far `--accept-loss` goes back.
 
 use super::rules::{running, stopped};
-use super::world::{World, folder_of};
-use crate::ErrorKind;
+use super::world::{TIMEOUT, World, folder_of};
+use crate::{ErrorKind, OnlyCopy, Pace};
 
 fn fail_reads(world: &World, start: &str, count: u32) {
     world.files.lock().unwrap().fail_reads(start, count);
@@ -235,4 +235,22 @@ fn a_ruined_data_file_goes_once_its_ranks_are_fetched_again() {
     world.succeed(None);
     let left = world.files.lock().unwrap().contents();
     assert!(!ruined.is_empty() && ruined.keys().all(|path| !left.contains_key(path)));
+}
+
+#[test]
+fn a_stop_of_waiting_ranks_waits_until_every_only_copy_is_whole() {
+    let mut world = World::new(1, 3, 3, Pace::Interval(600 * TIMEOUT));
+    world.boot_all();
+    world.wait(5 * TIMEOUT).unwrap();
+    world.view(0).unwrap().is_idle = true;
+    world.view(2).unwrap().only_copy = Some(OnlyCopy::default());
+    world.agent(0).unwrap().node.stop();
+    for (lost_files, is_damaged) in [(0, true), (2, false)] {
+        world.wait(TIMEOUT / 2).unwrap();
+        assert!(world.endings.is_empty(), "{:?}", world.endings);
+        let asked = world.agent(2).unwrap().node.directive().commits.mending;
+        assert_eq!((asked.looks, asked.lost_files), (1, lost_files));
+        world.view(2).unwrap().only_copy = Some(OnlyCopy { looks: 1, lost_files: 2, is_damaged });
+    }
+    world.fail(ErrorKind::Resumable, &["stopped on a signal"]);
 }

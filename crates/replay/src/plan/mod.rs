@@ -164,6 +164,11 @@ impl Plan {
         self.blocks.is_resident() && self.routes.is_resident()
     }
 
+    /// Reads a restored plan now, if all of it has room.
+    pub fn load(&self) -> Result<()> {
+        if self.is_resident() { self.blocks.load().and_then(|()| self.routes.load()) } else { Ok(()) }
+    }
+
     /// Of its blocks and tables.
     pub fn bytes(&self) -> u64 {
         self.blocks.bytes() + self.routes.bytes() - self.route_sizes.bytes()

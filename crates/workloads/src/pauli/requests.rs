@@ -50,9 +50,9 @@ pub fn decode(shared: &SharedRequests, place: &Range<u64>) -> Result<(Point<'sta
     Ok((Point::in_file(shared.file.clone(), start, count as usize)?, end..place.end))
 }
 
-/// Gives every rank the oldest request, and its id.
-pub fn next_request(world: &mut World) -> Result<Option<(u64, Request)>> {
-    let Some(shared) = world.share_requests(1)? else { return Ok(None) };
+/// Gives every rank the oldest request, and its id. See [`World::share_requests_or_commit`].
+pub fn next_request(world: &mut World, commit: impl FnMut(&mut World) -> Result<()>) -> Result<Option<(u64, Request)>> {
+    let Some(shared) = world.share_requests_or_commit(1, commit)? else { return Ok(None) };
     let (point, place) = decode(&shared, &shared.places[0])?;
     let mut growth = vec![0; (place.end - place.start) as usize];
     shared.file.read_exact_at(&mut growth, place.start)?;

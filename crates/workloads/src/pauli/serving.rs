@@ -106,7 +106,8 @@ pub fn serve(
     propagator.commit(world)?;
     let answer = publish(world, own, Findings::default())?;
     let is_checked = header.method == Method::Checked;
-    while let Some(shared) = world.share_requests(if is_checked { 1 } else { MOST_POINTS })? {
+    let most = if is_checked { 1 } else { MOST_POINTS };
+    while let Some(shared) = world.share_requests_or_commit(most, |world| propagator.commit(world))? {
         let waiting = shared.places.iter().map(|place| Asked::read(&shared, place, header.parameters));
         let (waiting, id) = (waiting.collect::<Result<Vec<_>>>()?, shared.first_id);
         if let Some((floor, point)) = &waiting[0].build {

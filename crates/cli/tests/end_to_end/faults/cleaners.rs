@@ -202,8 +202,7 @@ fn a_served_job_saves_again_what_its_only_copy_has_lost() {
 }
 
 #[test]
-#[should_panic = "the last commit cannot be recovered"]
-fn known_issue_a_job_that_waits_saves_again_what_its_only_copy_has_lost() {
+fn a_job_that_waits_saves_again_what_its_only_copy_has_lost() {
     let scratch = Scratch::new();
     let mut run = serve(&scratch, "");
     cut_short(&scratch, "data-");
@@ -211,6 +210,60 @@ fn known_issue_a_job_that_waits_saves_again_what_its_only_copy_has_lost() {
     run.launcher().signal(Signal::TERM);
     run.wait_for("the end", |run| run.processes().is_empty().then_some(()));
     scratch.run(SERVE).expect(0, &[]);
+}
+
+#[test]
+fn it_needs_no_stop_for_that_and_goes_on_serving() {
+    let scratch = Scratch::new();
+    let mut run = serve(&scratch, "");
+    let lose = |run: &mut Running, times: usize| {
+        cut_short(&scratch, "data-");
+        run.wait_for("the mend", |run| (run.stderr().matches("has been saved again").count() == times).then_some(()));
+    };
+    lose(&mut run, 1);
+    grow(&mut run, 2);
+    lose(&mut run, 2);
+    for _ in 0..2 {
+        run.crash();
+        run = scratch.start(SERVE);
+        assert_eq!(run.next_json()["grown_steps"], 2);
+        lose(&mut run, 1);
+    }
+}
+
+#[test]
+fn so_does_a_resumed_job_with_a_gradient_before_its_first_point() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", scratch.run("example ising-1m").stdout);
+    let mut run = scratch.start(SERVE);
+    run.next_json();
+    run.crash();
+    run = scratch.start(SERVE);
+    run.next_json();
+    cut_short(&scratch, "data-");
+    run.wait_for_log("has been saved again");
+    run.crash();
+    scratch.run(SERVE).expect(0, &["resumed"]);
+}
+
+#[test]
+fn a_stop_of_a_job_that_waits_looks_at_the_files_of_every_machine() {
+    for (options, machine) in [("", 0), ("--machines 2 --shared-storage", 1)] {
+        let (scratch, command) = (Scratch::new(), format!("{SERVE} {options}"));
+        let (observable, gates) =
+            (json!([{"pauli": "Z0", "coefficient": 1}]), json!([{"pauli": "X0", "parameter": 0}]));
+        let job = json!({"kind": "pauli", "qubits": 2, "parameters": [0.2], "preparation": [], "observable": observable, "gates": gates});
+        scratch.write("job.json", job.to_string());
+        let mut run = scratch.start(&command);
+        run.next_json();
+        run.send_line("[0.3]");
+        run.next_json();
+        let data = files(scratch.path(&format!("state/machine-{machine}")), "data-");
+        data.into_iter().for_each(|file| fs::write(file, "").unwrap());
+        run.launcher().signal(Signal::TERM);
+        run.wait_for("the end", |run| run.processes().is_empty().then_some(()));
+        scratch.run(&command).expect(0, &["resumed"]);
+    }
 }
 
 #[test]

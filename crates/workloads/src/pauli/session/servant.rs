@@ -20,12 +20,14 @@ pub struct Servant<'a> {
     /// Of the job's own gates.
     own: Whole,
     last_counts: Option<[u64; 2]>,
+    /// The last order may have left half a note, which no commit must hold.
+    is_within_notes: bool,
 }
 
 /// Carries out orders until there are no more. The answer has the counts of the circuit as it has grown.
 pub fn serve(world: &mut World, reader: &Reader, propagator: Propagator<Strings>) -> Result<Answer> {
     let mut servant = Servant::new(reader, propagator);
-    while let Some((id, request)) = next_request(world)? {
+    while let Some((id, request)) = next_request(world, |world| servant.save_again(world))? {
         let report = servant.obey(world, request)?;
         if servant.last_counts.is_some() {
             break;
@@ -49,12 +51,18 @@ impl<'a> Servant<'a> {
         propagator.begin_serving();
         let mut own = Whole { gain: 1.0, all_zeros_ask: false };
         propagator.expect_parts(own.gain, |strings| own.all_zeros_ask = strings.all_zeros_ask);
-        Self { reader, propagator, unkept: None, own, last_counts: None }
+        Self { reader, propagator, unkept: None, own, last_counts: None, is_within_notes: false }
+    }
+
+    /// Within notes, further orders are on their way.
+    fn save_again(&mut self, world: &mut World) -> Result<()> {
+        if self.is_within_notes { Ok(()) } else { self.propagator.commit(world) }
     }
 
     pub fn obey(&mut self, world: &mut World, Request { point, growth }: Request) -> Result<Report> {
         let order = postcard::from_bytes(&growth);
         drop(growth);
+        self.is_within_notes = matches!(order, Ok(Order::Keep { is_last: false, .. } | Order::Restore { .. }));
         match order.map_err(|error| Error::Malformed(format!("an order does not decode: {error}")))? {
             Order::Recall { start } => {
                 let bytes = self.propagator.read_notes(world, start, NOTES_AT_ONCE)?;
