@@ -19,6 +19,9 @@ an unrelated edit would bar a resume. A plain struct is therefore named by its m
 
 **What failed.** A model that tested the fix found that the list stopped at an optional, whose conversion was ambiguous, and that g++ 12 crashed on an anonymous union. I blamed the requires-expression, but it was `typeid` of that union.
 
+**The angle's index** needs a cast in `std::max` and `?:`, which a plain `uint32_t` did not. No form has both: a plain member takes `Angle(0.3)`, an anonymous union refuses `Angle(2u, 0.3)`, and
+a constructor refuses `Angle{.scale = 0.3}`. A wrong answer was at stake, so the cast is an upgrade step. The example of `396046d6` compiles unchanged.
+
 **What remains.** An optional within a struct still has its unused bytes compared. A Rust struct is known only as a struct, and a C one only if the program names it.
 
 **Tests.** `values_keep_their_types_and_come_back_as_no_other`, `a_step_that_returns_a_status_does_not_compile`, and the folders `396046d6/solver-cpp-*`.
