@@ -188,6 +188,7 @@ so the code and tests that they name may be gone.
 - [A skipped operator was never replaced](W-a-skipped-operator-was-never-replaced.md)
 - [A result from the top of a program replaced the committed one](W-an-early-result-replaced-the-committed-one.md)
 - [A branch that was moved replaced its original](W-a-moved-branch-replaced-its-original.md)
+- [An old pickle barred a resize](H-an-old-pickle-barred-a-resize.md)
 - [A port with a missing mark ran a step twice](N9-a-port-with-a-missing-mark-ran-a-step-twice.md)
 - [A controlled rotation about the identity lost its phase](W17-a-controlled-rotation-lost-its-phase.md)
 - [OpenQASM was read as another circuit](W17-openqasm-was-read-as-another-circuit.md)

@@ -8,6 +8,7 @@ import io
 import pickle
 import random
 import sys
+import weakref
 from collections.abc import Callable, Iterator
 from types import FunctionType, SimpleNamespace
 from typing import Any
@@ -101,6 +102,34 @@ def copied(value: object) -> Any:
     copier.dump(value)
     (reader := _CopyReader(io.BytesIO(file.getvalue()))).arrays = copier.arrays
     return reader.load()
+
+
+class _SavedReader(pickle.Unpickler):
+    """It notes the arrays that numpy makes."""
+
+    arrays: list[weakref.ref[NDArray[Any]]]
+
+    def find_class(self, module: str, name: str) -> Any:
+        found = super().find_class(module, name)
+        if name != "_reconstruct" or not module.startswith("numpy."):
+            return found
+        arrays = self.arrays
+
+        def reconstruct(*arguments: Any) -> Any:
+            arrays.append(weakref.ref(array := found(*arguments)))
+            return array
+
+        return reconstruct
+
+
+def loads_saved(saved: bytes) -> Any:
+    """Reads a commit's pickle. An earlier release's leaves long arrays within bytes, where they cannot be resized."""
+    arrays: list[weakref.ref[NDArray[Any]]] = []
+    (reader := _SavedReader(io.BytesIO(saved))).arrays = arrays
+    value = reader.load()
+    del reader
+    has_views = any(type(array) is np.ndarray and array.base is not None for array in (held() for held in arrays))
+    return copied(value) if has_views else value
 
 
 @functools.cache

@@ -5,7 +5,6 @@
 use std::sync::{Arc, Mutex};
 
 use hashferry::{Kind, Result, Variable};
-use numpy::PyUntypedArray;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
@@ -13,7 +12,6 @@ use pyo3::types::{PyBytes, PyDict, PyTuple, PyType};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::array::owns_its_elements;
 use crate::compare::digest;
 use crate::error::{PORTING, UsageError, ensure, in_python, raise};
 use crate::loans::{Loans, locked};
@@ -21,14 +19,35 @@ use crate::parts::Lease;
 use crate::pickle::{VALUES, dumps, is_as_good_as_a_copy, loads};
 use crate::world::PyWorld;
 
-/// What the library holds. Either is stored as a pickle.
-enum Value {
+/// What the library holds. It is stored as a pickle.
+struct Value {
+    form: Form,
+    /// A resize knows a build's input by its pickle, so that must stay the same while the value does.
+    alias: Mutex<Option<Alias>>,
+}
+
+enum Form {
+    /// A commit's pickle, which may be an earlier release's.
+    Saved(Py<PyBytes>),
     Pickle(Py<PyBytes>),
     /// It is as good as a copy, which spares each step one.
     Object(Py<PyAny>),
 }
 
-impl Value {
+/// A commit's pickle of a value that now pickles otherwise.
+struct Alias {
+    saved: Py<PyBytes>,
+    /// The hash of the pickle that it stands for.
+    hash: u128,
+}
+
+impl From<Form> for Value {
+    fn from(form: Form) -> Self {
+        Self { form, alias: Mutex::default() }
+    }
+}
+
+impl Form {
     fn copy_of(object: Bound<'_, PyAny>) -> PyResult<Self> {
         Ok(if is_as_good_as_a_copy(&object)? {
             Self::Object(object.unbind())
@@ -39,6 +58,7 @@ impl Value {
 
     fn clone_ref(&self, py: Python<'_>) -> Self {
         match self {
+            Self::Saved(pickle) => Self::Saved(pickle.clone_ref(py)),
             Self::Pickle(pickle) => Self::Pickle(pickle.clone_ref(py)),
             Self::Object(object) => Self::Object(object.clone_ref(py)),
         }
@@ -46,20 +66,34 @@ impl Value {
 
     fn pickle<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyBytes>> {
         match self {
-            Self::Pickle(pickle) => Ok(pickle.bind(py).clone()),
+            Self::Saved(pickle) | Self::Pickle(pickle) => Ok(pickle.bind(py).clone()),
             Self::Object(object) => dumps(object.bind(py)),
         }
     }
 
     fn object<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         match self {
-            Self::Pickle(pickle) => loads(pickle.bind(py)).and_then(|object| {
-                // An earlier release's pickle of a long array gives a view, which could not be resized.
-                let is_view = object.cast_exact::<PyUntypedArray>().is_ok_and(|array| !owns_its_elements(array));
-                if is_view { object.call_method1("copy", ("K",)) } else { Ok(object) }
-            }),
+            Self::Saved(pickle) => py.import(VALUES)?.call_method1("loads_saved", (pickle,)),
+            Self::Pickle(pickle) => loads(pickle.bind(py)),
             Self::Object(object) => Ok(object.bind(py).clone()),
         }
+    }
+}
+
+impl Value {
+    fn copy_of(object: Bound<'_, PyAny>) -> PyResult<Self> {
+        Form::copy_of(object).map(Self::from)
+    }
+
+    fn object<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        self.form.object(py)
+    }
+
+    fn pickle<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyBytes>> {
+        let pickle = self.form.pickle(py)?;
+        let mut alias = locked(&self.alias);
+        alias.take_if(|alias| alias.hash != xxh3_128(pickle.as_bytes()));
+        Ok(alias.as_ref().map_or(pickle, |alias| alias.saved.bind(py).clone()))
     }
 
     fn digest(&self) -> u64 {
@@ -87,7 +121,8 @@ impl Serialize for Value {
 
 impl<'de> Deserialize<'de> for Value {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        <&[u8]>::deserialize(from).map(|bytes| Self::Pickle(Python::attach(|py| PyBytes::new(py, bytes).unbind())))
+        <&[u8]>::deserialize(from)
+            .map(|bytes| Form::Saved(Python::attach(|py| PyBytes::new(py, bytes).unbind())).into())
     }
 }
 
@@ -146,12 +181,18 @@ impl PyVariable {
         // Freeing an object may run any code, so that waits until the borrow has ended.
         let replace = |value| self.part.try_write().map(|mut held| std::mem::replace(&mut *held, value)).map_err(raise);
         // The library's own reference must not count as the program's.
-        let earlier = Some(replace(Value::Object(py.None()))?).filter(|_| unchanged.is_some());
-        match (Value::copy_of(object)?, earlier) {
+        let Value { form: earlier, mut alias } = replace(Form::Object(py.None()).into())?;
+        let earlier = Some(earlier).filter(|_| unchanged.is_some());
+        let form = match (Form::copy_of(object)?, earlier, unchanged) {
             // Each further copy of a set could have another order.
-            (Value::Pickle(pickle), Some(earlier)) if is_unchanged(pickle.as_bytes(py)) => replace(earlier).map(drop),
-            (value, _) => replace(value).map(drop),
-        }
+            (Form::Pickle(pickle), Some(earlier), _) if is_unchanged(pickle.as_bytes(py)) => earlier,
+            (form, Some(Form::Saved(saved)), Some(hash)) if hash != xxh3_128(saved.as_bytes(py)) => {
+                alias = Mutex::new(Some(Alias { saved, hash }));
+                form
+            }
+            (form, ..) => form,
+        };
+        replace(Value { form, alias }).map(drop)
     }
 }
 
@@ -188,14 +229,17 @@ impl PyVariable {
         // Nothing shows whether the step will change the object, so it counts as written.
         let is_read_only = variable.is_read_only();
         let held = match is_read_only {
-            true => variable.part.try_read().map_err(raise)?.clone_ref(py),
-            false => variable.part.try_write().map_err(raise)?.clone_ref(py),
+            true => variable.part.try_read().map_err(raise)?.form.clone_ref(py),
+            false => variable.part.try_write().map_err(raise)?.form.clone_ref(py),
         };
         if let Some(lent) = &*locked(&variable.lent) {
             return Ok(lent.object.bind(py).clone());
         }
-        let object = if is_read_only { loads(&held.pickle(py)?)? } else { held.object(py)? };
-        let is_copy = is_read_only || matches!(held, Value::Pickle(_));
+        let object = match held {
+            Form::Object(_) if is_read_only => loads(&held.pickle(py)?)?,
+            _ => held.object(py)?,
+        };
+        let is_copy = is_read_only || !matches!(held, Form::Object(_));
         let unchanged = if is_copy { Some(xxh3_128(dumps(&object)?.as_bytes())) } else { None };
         variable.loans.lend_variable(this);
         // Another thread of the step may have asked meanwhile.

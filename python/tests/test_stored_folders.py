@@ -56,9 +56,9 @@ def test_a_folder_is_resized(name: str, tmp_path: Path, monkeypatch: pytest.Monk
     assert (ended.stdout, "kept the solver's place" in ended.stderr) == (FOLDERS[name]["answer"], True), ended.stderr
 
 
-def test_a_build_that_read_a_variable_is_resized_after_the_upgrade(tmp_path: Path) -> None:
-    name = "python-array-growing"
-    for options in ["-n 1", "-n 2 --resize"]:
+@pytest.mark.parametrize("name", ["python-array-growing", "python-arrays-in-dicts"])
+def test_a_build_that_read_a_variable_is_resized_after_the_upgrade(name: str, tmp_path: Path) -> None:
+    for options in [FOLDERS[name]["options"], "-n 3 --resize"]:
         ended = launch(name, tmp_path, options)
         assert ended.stdout == FOLDERS[name]["answer"], ended.stderr
 

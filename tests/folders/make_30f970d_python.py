@@ -42,6 +42,7 @@ FOLDERS = [
     ("sum-unfinished", "ported.py partial_sum", "-n 3", "step 3"),
     ("sum-finished", "ported.py partial_sum", "-n 2", None),
     ("array-growing", "ported.py growing_array", "-n 1", "step 3"),
+    ("arrays-in-dicts", "ported.py arrays_in_dicts", "-n 2", "step 3"),
     ("diffusion-replaying", "diffusion.py", "-n 3", "step 9"),
     ("diffusion-finished", "diffusion.py", "-n 2", None),
     ("tape-recording", TAPE, "-n 2", "layer 20"),

@@ -64,6 +64,19 @@ def growing_array(world):
     return str(history.value[-1])
 
 
+def arrays_in_dicts(world):
+    weights = hashferry.Variable(world, "weights", {"edges": np.ones(200, int)})
+    notes = hashferry.Variable(world, "notes", None)
+    total = world.build(lambda: int(weights.value["edges"].sum()))
+    for step in world.steps(6):
+        world.open_round(np.zeros(1, np.uint32), np.zeros(1))
+        notes.value = notes.value or {"history": np.ones(200, int)}
+        notes.value["history"].resize(201 + step, refcheck=False)
+        notes.value["history"][-1] = total + weights.value["edges"][step]
+        pass_by(f"step {step}")
+    return str(notes.value["history"].sum())
+
+
 with hashferry.join("stored") as world:
     answer = globals()[sys.argv[1]](world)
     if world.rank == 0:

@@ -59,6 +59,20 @@ def growing_array(world):
     return world.once(lambda: str(history.value[-1]))
 
 
+def arrays_in_dicts(world):
+    def extend(step):
+        notes.value = notes.value or {"history": np.ones(200, int)}
+        notes.value["history"].resize(201 + step, refcheck=False)
+        notes.value["history"][-1] = total + weights.value["edges"][step]
+
+    weights = Variable.shared(world, "weights", {"edges": np.ones(200, int)})
+    notes = Variable.shared(world, "notes", None)
+    total = world.build(lambda: int(weights.value["edges"].sum()))
+    world.steps(6, extend)
+    world.checkpoint()
+    return world.once(lambda: str(notes.value["history"].sum()))
+
+
 with hashferry.join("stored") as world:
     answer = globals()[sys.argv[1]](world)
     if world.rank == 0:
