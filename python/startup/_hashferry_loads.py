@@ -237,13 +237,17 @@ def loads_from(start: int) -> list[tuple[bool, str, bool]]:
     """With whether each file is still as it was loaded, in place of its stamp."""
     global _read_bytes
     if _owner == getpid():
-        _log_runs()
         for record in pread(_children_log, stat(_children_log).st_size - _read_bytes, _read_bytes).split(b"\0")[:-1]:
             _read_bytes += len(record) + 1
             kind, stamp, path = os.fsdecode(record).split("\n", 2)
             if kind in {"library", "script"} and path not in _seen and not _is_made(path):
                 _seen.add(path)
                 _loads.append((kind == "library", path, stamp))
+            elif kind == "script" and _is_made(path):
+                # The rank may have written it again since the child ran it.
+                if (text := _unless_refused(_read, path)) is not None and _stamp(path) == stamp:
+                    _note_run(normpath(path), text)
+        _log_runs()
     # The rank looks at each file too, and knows a failed look from a file that has gone.
     return [(is_library, path, _stamp(path) in (stamp, "")) for is_library, path, stamp in _loads[start:]]
 

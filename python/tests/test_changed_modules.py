@@ -894,6 +894,37 @@ def test_a_copy_of_which_the_solver_takes_only_the_size_is_checked() -> None:
     expect_status(2, run_wrapper("cp deck copy", "copy"))
 
 
+def launch_into(redirection: str, options: str = "") -> subprocess.CompletedProcess[str]:
+    job = f"{hashferry.executable()} run -n2 --dir=state --input=case {options} -- {sys.executable} -Bum solver"
+    return subprocess.run(["sh", "-c", f"{job} {redirection}"], check=False, capture_output=True, text=True)
+
+
+@pytest.mark.parametrize("stream", "12")
+def test_an_input_folder_may_hold_the_logs_of_earlier_launches(stream: str) -> None:
+    write({"case/deck": "1"})
+    add_lines("print('began', flush=True)")
+    for number in range(3):
+        expect_status(0, launch_into(f"{stream}> case/{number}.log"))
+    expect_status(0, launch("--input=case"))
+    expect_status(2, launch_into(f"{stream}>> case/deck"))
+
+
+def test_a_file_that_was_listed_empty_may_take_the_output() -> None:
+    write({"case/out": ""})
+    expect_answer("--input=case")
+    expect_status(0, launch_into("> case/out"))
+    expect_answer("--input=case")
+
+
+def test_a_script_that_a_rank_writes_for_its_child_may_not_be_edited() -> None:
+    child = "os.system(f'{sys.executable} own.py')"
+    add_lines(OWN_SCRIPT, f"world.rank or (make(1), {child}, make(2), {child})")
+    expect_answer()
+    expect_answer()
+    edit("own.py")
+    expect_refusal("own.py has changed")
+
+
 class KnownIssueError(Exception):
     pass
 
@@ -989,10 +1020,10 @@ def test_a_finished_job_keeps_an_accepted_change_on_more_machines() -> None:
 
 
 @known_issue
-def test_an_input_folder_may_hold_the_log_of_an_earlier_launch() -> None:
+def test_an_input_folder_may_hold_the_log_of_a_launch_that_was_refused() -> None:
     write({"case/deck": ""})
-    job = f"{hashferry.executable()} run -n2 --dir=state --input=case -- {sys.executable} -Bum solver"
-    subprocess.run(["sh", "-c", f"{job} 2> case/first.log"], check=True, capture_output=True)
+    expect_status(0, launch_into("2> case/first.log"))
+    expect_status(2, launch_into("2> case/second.log", "--env=MORE"))
     should_end_with(0, launch("--input=case"))
 
 

@@ -4,6 +4,7 @@ import os
 import shutil
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import numpy
@@ -16,9 +17,9 @@ STORED = ROOT / "tests/folders/396046d6"
 UNLISTED = [os.path.realpath(sys.executable), sys.base_prefix, Path(numpy.__file__).parents[1]]
 
 
-def launch(deck="13\n", python=sys.executable):
+def launch(deck="13\n", python=sys.executable, command="./job", options=()):
     words = [hashferry.executable(), "run", "-n2", "--machines=2", "--dir=state", "--input=mesh", "--env=RATE"]
-    words += [*(f"--output={path}" for path in UNLISTED), "--", "./job", "deck", "-imore", "result"]
+    words += [*(f"--output={path}" for path in UNLISTED), *options, "--", command, "deck", "-imore", "result"]
     variables = os.environ | {"PYTHON": python, "RATE": "11"}
     return subprocess.run(words, env=variables, input=deck, capture_output=True, text=True, check=False)
 
@@ -53,3 +54,22 @@ def test_a_file_that_it_had_not_listed_may_be_the_jobs_own(tmp_path, monkeypatch
     Path("more").write_text("a log")
     ended = launch(python="./python")
     assert ended.stdout == "30030\n", ended.stderr
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_a_script_that_it_had_not_listed_must_be_older_than_its_commit(is_edited, tmp_path, monkeypatch):
+    unpack("list-settings", tmp_path, monkeypatch)
+    for rank in "01":
+        Path(f"settings{rank}.py").write_text("FACTOR = 1\n")
+    for path in Path("state").rglob("data-*"):
+        os.utime(path, (time.time(), time.time()))
+    if is_edited:
+        # The kernel's clock for files must tick.
+        time.sleep(0.02)
+        Path("settings0.py").write_text("FACTOR = 5\n")
+    for _ in range(2):
+        ended = launch(command="./settings_job")
+        assert (ended.returncode, ended.stdout) == ((2, "") if is_edited else (0, "1 1\n")), ended.stderr
+    if is_edited:
+        assert "settings0.py is newer than the commit" in ended.stderr
+        assert launch(command="./settings_job", options=["--accept-changes"]).stdout == "1 5\n"

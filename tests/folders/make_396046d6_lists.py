@@ -17,9 +17,9 @@ STORE = Path(__file__).resolve().parent / [*sys.argv, "396046d6"][1]
 UNLISTED = [os.path.realpath(sys.executable), sys.base_prefix, Path(numpy.__file__).parents[1]]
 
 
-def launch(project: Path, *options: str) -> None:
+def launch(project: Path, *options: str, command: str = "./job") -> None:
     words = [str(hashferry.executable()), "run", "-n2", "--machines=2", "--dir=state", "--input=mesh", "--env=RATE"]
-    words += [*options, *(f"--output={path}" for path in UNLISTED), "--", "./job", "deck", "-imore", "result"]
+    words += [*options, *(f"--output={path}" for path in UNLISTED), "--", command, "deck", "-imore", "result"]
     variables = os.environ | {"PYTHON": sys.executable, "RATE": "11"}
     subprocess.run(words, cwd=project, env=variables, input=b"13\n", check=True)
 
@@ -33,3 +33,6 @@ with tempfile.TemporaryDirectory() as scratch:
             file.write("# accepted\n")
     launch(project, "--accept-changes")
     shutil.copytree(project / "state", STORE / "list-accepted")
+    shutil.rmtree(project / "state")
+    launch(project, command="./settings_job")
+    shutil.copytree(project / "state", STORE / "list-settings")

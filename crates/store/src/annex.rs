@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::time::Duration;
 
 use hashferry_control::{Cut, Edit};
 
@@ -38,6 +39,11 @@ impl Annex {
             }
         });
         annexes.into_values().collect()
+    }
+
+    /// The Unix time at which its files were last written.
+    pub fn written_at(&self) -> Option<Duration> {
+        self.extents.iter().filter_map(|extent| extent.segment.file.times().ok()).map(|times| times.modified).max()
     }
 
     pub fn read(&self) -> io::Result<Vec<u8>> {

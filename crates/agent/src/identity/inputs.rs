@@ -74,8 +74,10 @@ pub struct Inputs {
     pub(super) way: HashMap<OsString, Stamp>,
     /// Those whose parts have been looked for.
     pub(super) arguments: Vec<OsString>,
-    /// The launch's state folder and its log, which are no part of an input folder.
+    /// The launch's state folder, its output and its log, which are no part of an input folder.
     own_files: Vec<OsString>,
+    /// Those of them that are files in one, by their paths through it.
+    pub(super) logs: Vec<OsString>,
     /// Why this launcher does not get the standard input that the user gave, if it does not.
     pub withheld_stdin: Option<String>,
     /// A Unix time.
@@ -105,9 +107,10 @@ impl Inputs {
             own_files: state_folder
                 .map(PathBuf::from)
                 .into_iter()
-                .chain(fs::canonicalize("/proc/self/fd/2"))
+                .chain(["/proc/self/fd/1", "/proc/self/fd/2"].into_iter().flat_map(fs::canonicalize))
                 .map(Into::into)
                 .collect(),
+            logs: Vec::new(),
             withheld_stdin: None,
             found_at: unix_time(),
         };
@@ -175,6 +178,9 @@ impl Inputs {
             Ok(file) if file.is_dir() && is_explicit => {
                 let has_cache = stamp_of(&path.join(BYTECODE)).map_err(failed)?.is_some();
                 let (stamp, files) = (stamp_of(path).map_err(failed)?, self.files_in(path).map_err(failed)?);
+                let own = self.own_files.iter().filter_map(|own| Some(path.join(Path::new(own).file_name()?)));
+                let logs: Vec<_> = own.filter(|log| self.is_own_file(log) && log.is_file()).collect();
+                self.logs.extend(logs.into_iter().map(OsString::from));
                 let has_output =
                     self.listing.outputs.iter().chain(&self.own_files).any(|output| lies_in(output.as_ref(), path));
                 if has_output || files.iter().any(|file| file.as_bytes().ends_with(b".py")) {
@@ -222,9 +228,11 @@ impl Inputs {
     }
 
     pub(super) fn is_made_by_job(&self, file: &Path) -> bool {
-        file.ends_with(BYTECODE)
-            || self.is_output(file)
-            || self.own_files.iter().map(Path::new).any(|own| own.file_name() == file.file_name() && lies_in(file, own))
+        file.ends_with(BYTECODE) || self.is_output(file) || self.is_own_file(file)
+    }
+
+    fn is_own_file(&self, file: &Path) -> bool {
+        self.own_files.iter().map(Path::new).any(|own| own.file_name() == file.file_name() && lies_in(file, own))
     }
 
     pub(super) fn is_output(&self, path: &Path) -> bool {

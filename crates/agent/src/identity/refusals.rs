@@ -45,6 +45,16 @@ impl Refusals<'_> {
         ))
     }
 
+    pub fn unlisted_script(&self, path: &Path) -> Error {
+        self.here(format_args!(
+            "{} is newer than the commits in {}, whose release kept no hash of it. If it is as the finished steps had \
+             it, carry on with {}. Otherwise start afresh in another folder",
+            path.display(),
+            self.0.folder,
+            self.accept()
+        ))
+    }
+
     pub fn left_out(&self, name: &Name) -> Error {
         self.changed(format_args!("{name} is gone, or is no longer named"))
     }

@@ -369,7 +369,9 @@ fn an_input_folder_may_hold_the_state_folder_and_the_log() {
     for (deck, status) in [("1", 0), ("1", 0), ("2", 2)] {
         scratch.write("case/deck", deck);
         let command = format!("run -n 2 --dir case/state --input case -- {}", example("storing"));
-        Running::start(&mut scratch.command_after("exec 2>> case/log", &command)).finish().expect(status, &[]);
+        Running::start(&mut scratch.command_after("exec 2>> case/log > case/out", &command))
+            .finish()
+            .expect(status, &[]);
     }
 }
 

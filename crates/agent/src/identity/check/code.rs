@@ -128,6 +128,8 @@ impl Check {
         if !is_named && !self.is_known(state, &name) {
             if kind == CodeKind::Program && self.is_resuming() {
                 return Err(self.refuse().added(&name));
+            } else if kind == CodeKind::Script && self.may_be_edited_unlisted(state, path, stamp) {
+                return Err(self.refuse().unlisted_script(path));
             } else if is_at_start && would_be_known {
                 let surprise = Surprise::Added(self.working_folder.join(&code.path), stamp);
                 rank.surprises.push((surprise, self.refuse().other_code(format_args!("{name} is new to the job"))));
@@ -138,6 +140,15 @@ impl Check {
             return self.list_namesake(state, entry, path);
         }
         self.list(state, entry, Some(place))
+    }
+
+    /// Lists without reports have no scripts, so only its time can show that one is what the finished steps have run.
+    /// Packages are installed anew for an upgrade.
+    fn may_be_edited_unlisted(&self, state: &State, path: &Path, stamp: Stamp) -> bool {
+        self.is_resuming()
+            && !self.has_reports()
+            && !is_installed(path)
+            && state.committed_at.is_some_and(|time| is_newer(stamp, time))
     }
 
     fn stamp_as_loaded(&self, code: &Code) -> Result<Stamp, Error> {

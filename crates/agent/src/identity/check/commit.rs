@@ -155,7 +155,10 @@ impl Check {
         annexes: impl Iterator<Item = &'a Annex>,
     ) -> io::Result<Result<Vec<Entry>, Error>> {
         let state = &mut *self.state();
-        let read_annexes = || annexes.map(|annex| Ok(stored::decode(&annex.read()?))).collect::<io::Result<Vec<_>>>();
+        let annexes = Vec::from_iter(annexes);
+        state.committed_at = annexes.iter().filter_map(|annex| annex.written_at()).max();
+        let read_annexes =
+            || annexes.iter().map(|annex| Ok(stored::decode(&annex.read()?))).collect::<io::Result<Vec<_>>>();
         let parts = match commit.and_then(|commit| stored::read_accepted(&self.folder, commit)) {
             Some(accepted) if accepted.has_only_outputs() => [read_annexes()?, vec![Some(accepted.items)]].concat(),
             Some(Accepted { ranks, mut items }) => {

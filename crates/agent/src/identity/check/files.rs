@@ -1,6 +1,7 @@
 //! Listing the files and variables that a launch names.
 
 use std::collections::HashSet;
+use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
@@ -11,7 +12,12 @@ use super::{Check, State};
 use crate::Error;
 use crate::identity::hashing::{is_newer, shorten};
 use crate::identity::inputs::{HASH_SEED, Input, Role, hash_seed, unrepeatable};
-use crate::identity::{ABSENT, Digest, Entry, GONE, Name};
+use crate::identity::{ABSENT, Digest, Entry, GONE, Name, words};
+
+/// Says that a launch has had this file as its output or log. The slash keeps it apart from a wrapper's words.
+fn name_of_log(path: &OsStr) -> Name {
+    Name::Written(Path::new(path).join("").into())
+}
 
 impl Check {
     /// For a host with no ranks, which may get some at any time. Returns what is new for the leader.
@@ -36,7 +42,8 @@ impl Check {
             }
         }
         let mut entries = Vec::new();
-        for file in &self.inputs.files {
+        self.inputs.logs.iter().for_each(|log| state.mark(name_of_log(log)));
+        for file in self.inputs.files.iter().filter(|file| file.role != Role::Input || !self.is_log(&file.path)) {
             entries.extend(self.hash_input(state, file)?);
         }
         state.watched.extend(self.inputs.folders.iter().cloned());
@@ -51,6 +58,8 @@ impl Check {
         let is_left_out = |(name, digest): &(&Name, &Digest)| match name {
             Name::Input(_) | Name::HostInput { .. } if **digest == GONE => false,
             Name::Input(_) if **digest == ABSENT => false,
+            // Earlier releases listed the launch's output, which was still empty.
+            Name::Input(path) if self.is_log(path) && **digest == shorten(blake3::hash(&[])) => false,
             Name::HostInput { machine: other, .. } if other != machine => false,
             // Only rank 0's host must still have the parts that it had.
             Name::Input(path) => !names.contains(name) && !self.inputs.is_part(path),
@@ -73,6 +82,13 @@ impl Check {
             entries.push(Entry { name: Name::Ranks { machine: *machine, processes: *processes }, digest });
         }
         entries.into_iter().try_for_each(|entry| self.list(state, entry, None))
+    }
+
+    /// Whether a file of an input folder is the output or the log of some launch, and the user has not named it too.
+    fn is_log(&self, path: &OsStr) -> bool {
+        (self.inputs.logs.iter().any(|log| log == path) || self.committed().contains_key(&name_of_log(path)))
+            && !self.inputs.listing.inputs.iter().any(|input| input == path)
+            && !words::mention(&self.inputs.arguments, path)
     }
 
     /// `None` for an argument that stays off the list.

@@ -99,6 +99,8 @@ struct State {
     resumed: Option<Commit>,
     /// Whether this launch has made that commit.
     is_own_commit: bool,
+    /// The Unix time at which this host last wrote to that commit's files.
+    committed_at: Option<Duration>,
     /// The commit whose list is being replaced, and this host's part of that list.
     accepted: Option<Commit>,
     replaced: HashMap<Name, Digest>,
