@@ -4,6 +4,7 @@
 //! side by side.
 
 use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -34,6 +35,11 @@ impl Bookmark {
         Some(format!("{PREFIX}{}", &digest.to_hex()[..32]))
     }
 
+    /// That of a job which was refused. No command has this name.
+    pub fn name_of_refused(job: &[u8; 32]) -> String {
+        format!("{PREFIX}none-{}", &blake3::Hash::from(*job).to_hex()[..32])
+    }
+
     /// `None` where files cannot be locked.
     pub fn put_in(folder: &Path, name: &str) -> Option<Self> {
         // It gets its name only once it is locked.
@@ -57,12 +63,15 @@ impl Bookmark {
         let _ = fs::remove_file(self.path);
     }
 
-    /// A folder that the user has named is theirs from then on, and no launch may remove it.
-    pub fn remove_all_in(folder: &Path) {
-        for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+    /// Then no launch finds the folder, or removes it.
+    pub fn remove_all_in(folder: &Path) -> io::Result<()> {
+        for entry in fs::read_dir(folder)? {
+            let entry = entry?;
             if entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()) {
-                let _ = fs::remove_file(entry.path());
+                fs::remove_file(entry.path())?;
+                File::open(folder)?.sync_all()?;
             }
         }
+        Ok(())
     }
 }

@@ -113,6 +113,39 @@ impl DefaultFolder {
         builder.create(&own).map_err(at(&own)).map(|()| Self::new(path, own, timeout))
     }
 
+    /// Call before a running job's folder gets state that its command does not stand for. That then starts anew.
+    pub fn forget_command(dir: &Path) -> io::Result<()> {
+        match Bookmark::remove_all_in(dir) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed.map_err(at(dir)),
+        }
+    }
+
+    /// Notes that a kept folder of one host holds nothing but the work of this job, which was refused.
+    pub fn note_refusal(dir: &Path, job: &[u8; 32], timeout: Duration) {
+        let _watch = DiskWatch::over(Some(dir), timeout);
+        Bookmark::put_in(dir, &Bookmark::name_of_refused(job));
+    }
+
+    /// Call once the job's whole result has been delivered. Removes the folders of its refusals, and returns their names.
+    pub fn remove_refused(job: &[u8; 32], timeout: Duration) -> Vec<PathBuf> {
+        let _watch = DiskWatch::over(Some("the temporary folder".as_ref()), timeout);
+        let (parent, name) = (default_parent_dir(), Bookmark::name_of_refused(job));
+        let remove_next = || {
+            let folder = Self::find(&parent, &name, timeout)?;
+            // The user may be naming it with `--dir` just now.
+            let lock = crate::lock::whole(&folder.path).ok().filter(|_| folder.path.join(&name).exists());
+            if lock.is_none() {
+                folder.keep_for_next_launch(false);
+                return None;
+            }
+            let path = folder.path.clone();
+            drop(folder);
+            Some(path).filter(|path| !path.exists())
+        };
+        std::iter::from_fn(remove_next).collect()
+    }
+
     /// This host's part, if the job's hosts each remove their own.
     pub fn part(&self) -> Option<&Path> {
         self.own.as_deref().filter(|own| *own != self.path)

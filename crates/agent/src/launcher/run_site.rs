@@ -45,7 +45,8 @@ pub fn run_site(
     let watch = DiskWatch::over(dir.as_deref(), site.launch.timeout);
     let lock = dir.as_deref().filter(|_| is_ours_alone).map(crate::lock::whole).transpose();
     let _lock = lock.map_err(|error| folder_error(&error))?;
-    dir.iter().filter(|_| temporary.is_none()).for_each(|dir| Bookmark::remove_all_in(dir));
+    // A folder that the user has named is theirs from then on.
+    dir.iter().filter(|_| temporary.is_none()).for_each(|dir| drop(Bookmark::remove_all_in(dir)));
     site.shelf_folder = crate::shelf_folder(dir.as_deref().or(site.launch.dir.as_deref()));
     drop(watch);
     dir.iter().for_each(|dir| events(Event::Folder(dir.clone())));

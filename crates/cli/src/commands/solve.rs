@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Instant;
 
-use hashferry_agent::{DiskWatch, Event, Rebuild};
+use hashferry_agent::{DefaultFolder, DiskWatch, Event, Placement, Rebuild};
 use hashferry_workloads::job::{Fit, Method};
 use hashferry_workloads::{Answer, Job, Mode};
 use serde::Serialize;
@@ -49,8 +49,12 @@ pub fn solve(arguments: &Solve) -> Result<()> {
     let saved = SavedCount::new(&job, arguments.count.as_deref(), options);
     drop(watch);
     let (server, requests) = Server::start(arguments, &job, &cluster, &launcher)?.unzip();
-    let can_grow = launcher.launch.rebuild == Rebuild::WithRecap;
-    launcher.launch.invocation = invocation::digest(arguments.points.as_deref(), can_grow, launcher.launch.timeout);
+    let (timeout, has_hosts) = (launcher.launch.timeout, matches!(launcher.launch.placement, Placement::Hosts(_)));
+    // Only the first host would see the line that grows it.
+    let can_grow_unseen = launcher.launch.rebuild == Rebuild::WithRecap && has_hosts;
+    launcher.launch.invocation = invocation::digest(arguments.points.as_deref(), can_grow_unseen, timeout);
+    // All that such a job saves leads to its result.
+    let work = (!mode.serve && !has_hosts).then(|| blake3::keyed_hash(&job.fingerprint(), &job.settings()).into());
     let mut series = Series::new(&job, arguments);
     let mut job = PackedJob::new(job);
     job.is_served = mode.serve;
@@ -70,9 +74,13 @@ pub fn solve(arguments: &Solve) -> Result<()> {
     });
     let explain = |error| server.iter().fold(admission.explain(error), |error, server| server.explain(error));
     let salvage = |error| series.iter().fold(error, |error, series| series.salvage(error));
-    let finished =
-        finished.map_err(explain).map_err(salvage).map_err(|error| clear_up_after_driver(arguments, error))?;
-    let delivered = finished.deliver(|outcome| {
+    let finished = finished.map_err(explain).map_err(salvage).map_err(|error| clear_up_after_driver(arguments, error));
+    if let (Err(Error { kind: ErrorKind::Budget | ErrorKind::Limit, dir: Some(dir), .. }), Some(work), None) =
+        (&finished, &work, &options.commits.dir)
+    {
+        DefaultFolder::note_refusal(dir, work, timeout);
+    }
+    let delivered = finished?.deliver(|outcome| {
         let error_seconds = server.map_or(Ok(None), Server::finish)?;
         let Some(mut outcome) = outcome else { return Ok(()) };
 
@@ -92,7 +100,11 @@ pub fn solve(arguments: &Solve) -> Result<()> {
         }
         print(solved.text(false))
     });
-    delivered.map_err(|error| clear_up_after_driver(arguments, error))
+    delivered.map_err(|error| clear_up_after_driver(arguments, error))?;
+    for dir in work.iter().flat_map(|work| DefaultFolder::remove_refused(work, timeout)) {
+        say(format_args!("removed {}, which a refusal of this job had left", dir.display()));
+    }
+    Ok(())
 }
 
 fn read_job(arguments: &Solve) -> Result<Job> {

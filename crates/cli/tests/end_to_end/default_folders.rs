@@ -103,6 +103,54 @@ fn a_host_that_was_killed_brings_no_folder_into_the_next_job() {
     }
 }
 
+#[test]
+fn a_job_with_no_gradient_resumes_unless_its_stream_has_grown_it() {
+    let scratch = Scratch::new();
+    scratch.vary("ising-ring.json", "job.json", json!({"gradient": false, "evaluate_at": []}));
+    let start = |is_resumed: bool| {
+        let mut run = scratch.start("solve job.json -n 2 --commit-every 1 --points -");
+        assert_eq!(run.next_json()["grown_steps"], 0);
+        run.wait_for_log(if is_resumed { "resumed from round" } else { "started" });
+        run
+    };
+    stop(committed(start(false)));
+    let mut run = start(true);
+    run.send_line(r#"{"grow": [{"pauli": "X0", "angle": 0.3}], "at": "start"}"#);
+    assert_eq!(run.next_json()["steps"], 1);
+    stop(run);
+    start(false).finish().expect(0, &[]);
+    assert_eq!(ledgers(&scratch), 1);
+}
+
+#[test]
+fn the_folders_of_a_jobs_refusals_go_once_it_has_finished() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", scratch.run("example ising-200k").stdout);
+    let need_bytes = scratch.json("plan job.json -n 2")["peak_rss_bytes"].as_u64().unwrap();
+    let refuse = || scratch.run(&format!("solve job.json -n 2 --memory {}", need_bytes - 1)).expect(3, &["is kept in"]);
+    // This one is the user's from now on.
+    scratch.json(&format!("solve job.json -n 2 --dir {}", refuse().stderr.split_whitespace().last().unwrap()));
+    (0..2).for_each(|_| drop(refuse()));
+    scratch.json("solve ising-ring.json -n 2");
+    assert_eq!(ledgers(&scratch), 3);
+    scratch.json("solve job.json -n 3");
+    assert_eq!(ledgers(&scratch), 1);
+}
+
+#[test]
+#[should_panic = "it has started anew"]
+fn known_issue_the_same_command_resumes_hosts_of_which_one_was_killed() {
+    let (scratch, port) = (Scratch::new(), Port::claim());
+    let command = format!("{SOLVE} --points - --timeout 2s --hosts 127.0.0.[21-22] --port {port}");
+    let start = |shell| tasks(&scratch, shell, &command).each_mut().map(Running::start);
+    let [mut first, second] = start(":");
+    first.next_json();
+    second.kill_all();
+    stop(committed(first));
+    let [first, _] = start("SLURM_STEP_ID=1").map(|run| run.finish().expect(0, &[]));
+    assert!(first.stderr.contains("resumed from round"), "it has started anew");
+}
+
 /// A fix must not resume a solver that would now read other files or variables.
 #[test]
 #[should_panic = "it has started anew"]

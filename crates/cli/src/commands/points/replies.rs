@@ -1,6 +1,7 @@
 //! The replies that are due. The thread that reads points adds to them, and the job's events settle them.
 
 use std::collections::VecDeque;
+use std::path::PathBuf;
 use std::sync::mpsc::Sender;
 
 use hashferry_workloads::job::JobError;
@@ -108,6 +109,10 @@ pub struct Replies {
     pub is_reading: bool,
     /// It is a regular file, which the same command would read again.
     pub is_file: bool,
+    /// The launch has one host and names no folder.
+    pub is_findable: bool,
+    /// Its folder, while the same command would find that and send other lines.
+    pub findable_dir: Option<PathBuf>,
     /// The lines read, but for blank ones, and those of them that got an error.
     pub lines: u64,
     pub bad_lines: u64,
