@@ -22,7 +22,9 @@ A stream of points resumes too if the job has a gradient, since every launch the
 So a host that was killed or left out brings no folder to the next job. One that misses the launch after such a stop still does.
 
 No fix exists for `run` without tracing opens. Two launches can have the same command, variables and listed files, while only a file that the solver opens has changed. One must resume and the other must not.
-The same goes for a stream that can grow the job, whose next lines are unknown when the folder is chosen.
+The same goes for a stream that has grown the job, whose next lines are unknown when the folder is chosen. If they are the old ones, a resume would add each step twice.
+
+Until its first `grow` line, such a job holds only what the job file says. So on one host it has the file too, and loses it, with a sync, before that line is passed on. Of several hosts, only the first sees the line.
 
 ## What did not work
 
@@ -40,4 +42,4 @@ A listing of the temporary folder at each launch.
 
 ## Tests
 
-`only_the_very_same_command_resumes_a_stopped_job` and five more in `crates/cli/tests/end_to_end/default_folders.rs`.
+`only_the_very_same_command_resumes_a_stopped_job` and those after it in `crates/cli/tests/end_to_end/default_folders.rs`.

@@ -77,6 +77,7 @@ so the code and tests that they name may be gone.
 - [Hosts removed their parts before the result was printed](L17-hosts-removed-their-parts-before-the-result-was-printed.md)
 - [`--json` dropped a result that was no text](L17-json-dropped-a-result-that-was-no-text.md)
 - [Without `--dir`, the same command started anew after status 75](L17-the-same-command-started-anew-after-a-75.md)
+- [Refusals left their default folders](L17-refusals-left-their-default-folders.md)
 - [A deleted file cost a running host its vote](L18-a-deleted-file-cost-a-running-host-its-vote.md)
 - [A waiting job did not save again what its only copy had lost](L18-a-waiting-job-did-not-save-again-what-it-had-lost.md)
 - [Commits rested on a file that had been cut short](L18-commits-rested-on-a-file-that-was-cut-short.md)
@@ -214,6 +215,7 @@ so the code and tests that they name may be gone.
 - [A wrapper's decks were checked only for rank 0, and its log was refused](W22-a-wrappers-decks-were-checked-only-for-rank-0.md)
 - [A job could not run what it had written](W22-a-job-could-not-run-what-it-had-written.md)
 - [Three changes passed for the job's own work](W22-three-changes-passed-for-the-jobs-own.md)
+- [A script was edited before an upgrade](W20-a-script-was-edited-before-an-upgrade.md)
 - [A child's code and closed libraries were not checked](W22-a-childs-code-and-closed-libraries-were-not-checked.md)
 - [A starter's standard input did not reach rank 0](W23-a-starters-standard-input-did-not-reach-rank-0.md)
 - [A stop committed half of a piped deck](W23-a-stop-committed-half-of-a-piped-deck.md)
@@ -425,6 +427,7 @@ so the code and tests that they name may be gone.
 - [Python 3.12 and 3.13 kept a function's variables alive, and miscounted names](B-a-look-at-the-frames-kept-variables-alive.md)
 - [Importing the package can break another thread's unfinished tuple](B-importing-breaks-another-threads-tuple.md): ended by [the list of files](../a-job-is-a-list.md)
 - [A refusal said that a host differed from itself](B-a-host-differed-from-itself.md)
+- [Logs in an input folder passed for inputs](B-logs-in-an-input-folder-passed-for-inputs.md)
 - [A file that was run again answered lines that had been refused](B-a-rerun-file-answered-refused-lines.md)
 - [A job that had grown to its budget stopped for memory](B2-a-full-grown-job-stopped-for-memory.md)
 - [A folder of 752b25e is refused at the budget that `plan` gives](B-an-old-plan-is-refused-at-the-budget-of-plan.md)

@@ -244,8 +244,9 @@ def loads_from(start: int) -> list[tuple[bool, str, bool]]:
                 _seen.add(path)
                 _loads.append((kind == "library", path, stamp))
             elif kind == "script" and _is_made(path):
+                text = _unless_refused(_read, path)
                 # The rank may have written it again since the child ran it.
-                if (text := _unless_refused(_read, path)) is not None and _stamp(path) == stamp:
+                if text is not None and _stamp(path) == stamp:
                     _note_run(normpath(path), text)
         _log_runs()
     # The rank looks at each file too, and knows a failed look from a file that has gone.
