@@ -53,11 +53,14 @@ The property has no limits on files or disk, and at most one lost machine.
 
 The last stop had ranks dying on two of the three machines that a cut left. The choice of the end to leave out ignored those deaths, and now prefers the end that has them. `two_deadly_machines_of_four_and_a_cut_stop_no_job` was an expected failure.
 
-Four machines in place of two have a price. If a moved rank dies on only one or two more and then runs, its first host now sits out its ten timeouts, where `396046d6` took it back at once. Those deaths are just what two or three sick hosts show, and taking the first back made such jobs give up.
+Four machines in place of two brought a regression. If a moved rank died on only one or two more and then ran, its first host sat out its ten timeouts, where `396046d6` took it back. Taking it back at once makes a job with two sick hosts give up.
+So it now comes back with the next progress, which has set the count of restarts back. That happens once in the time of a probation, or two sick hosts would clear each other for ever. The cost is three more restarts if the first host is sick after all.
+
+**Test.** `a_machine_comes_back_with_the_next_progress_if_its_rank_has_died_elsewhere_too`.
 
 ## A line that needed a drained host ended the job
 
-A request is refused only if no machine could give it more memory. So the job waited for the drained host, and then exited with 75. It still waits, and then refuses the line and serves on. A new leader does not know who was drained, so that case is listed as a known bug.
+A request is refused only if no machine could give it more memory. So the job waited for the drained host, and then exited with 75. It still waits, and then refuses the line and serves on. Each agent reports who was drained, so that a new leader knows it too.
 
 **Test.** `a_request_that_needs_a_drained_machine_is_refused_if_that_stays_away`.
 
@@ -65,6 +68,7 @@ A request is refused only if no machine could give it more memory. So the job wa
 
 Counting a wait for requests as progress caused this. The host of rank 0 calls the reader for a timeout before it gives up, and its ranks wait meanwhile. So each failure was forgiven, and rank 0 never moved.
 
-An attempt whose line from the reader breaks now counts as progress only if it has committed a new round or answered a line. The cost is that such breaks add up in an idle job, however far apart they are.
+An attempt whose line from the reader breaks now counts as progress only if it has committed a new round or answered a line. That made such breaks add up in an idle job, however far apart they were.
+So the wait counts after all if the reader was heard on the line a timeout after it began. How long the line has been open would not do: one that passes only small packets lasts through any restore.
 
-**Test.** `a_wait_on_a_line_that_never_opens_is_no_progress`.
+**Tests.** `a_wait_on_a_line_that_never_opens_is_no_progress`, `breaks_of_a_line_that_has_worked_for_a_timeout_do_not_add_up`, and `a_line_has_lasted_only_if_*` in `crates/agent/src/agent/relay.rs`.

@@ -324,6 +324,7 @@ so the code and tests that they name may be gone.
 - [A sound line was refused in a take-over](H15-a-sound-line-was-refused-in-a-take-over.md)
 - [One unfit member stopped a job that had a layout](H15-one-unfit-member-stopped-a-job-that-had-a-layout.md)
 - [A rank that was killed in every `write` restarted for ever](H16-a-rank-that-was-killed-in-every-write-restarted-for-ever.md)
+- [A drain reported success, and the job then stopped](H16-a-drain-stranded-the-job.md)
 - [An exception inside MPI hung the job](H16-an-exception-inside-mpi-hung-the-job.md)
 - [Answers without commits were not progress](H16-answers-without-commits-were-not-progress.md)
 - [The Slurm script requeued a hung job, and a finished one](H16-the-slurm-script-requeued-hung-and-finished-jobs.md)

@@ -18,7 +18,7 @@ use crate::system::{Cores, Cpus};
 use crate::{Launch, Pace, Placement};
 
 /// Of what agents and routers say to each other. Hosts that differ in it form no job.
-const GOSSIP_VERSION: u32 = 7;
+const GOSSIP_VERSION: u32 = 8;
 
 /// Containers on one host have the same.
 static HOST_NUMBER: LazyLock<u64> = LazyLock::new(|| {

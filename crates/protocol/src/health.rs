@@ -18,6 +18,8 @@ pub struct Health {
     damaged_attempts: usize,
     damaged_links: BTreeSet<DamagedLink>,
     probations: BTreeMap<(Ident, Sickness), Probation>,
+    /// The machines that were let off, and when their probations would have ended.
+    pardons: BTreeMap<Ident, Duration>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Debug, Serialize, Deserialize)]
@@ -62,7 +64,22 @@ impl DamagedLink {
 
 impl Health {
     pub fn note_progress(&mut self) {
-        *self = Self { probations: std::mem::take(&mut self.probations), ..Self::default() };
+        let Self { probations, pardons, .. } = std::mem::take(self);
+        *self = Self { probations, pardons, ..Self::default() };
+    }
+
+    /// Call it once the job has made progress. A machine whose rank has died elsewhere too gets its ranks back. But both
+    /// may be sick, so it is let off only once in the time of a probation.
+    pub fn pardon(&mut self, now: Duration) {
+        self.pardons.retain(|_, until| now < *until);
+        for &(rank, agent) in &self.deaths {
+            if self.probation((agent, Sickness::Deaths), now).is_some()
+                && !self.pardons.contains_key(&agent)
+                && self.places_of_death(rank).len() > 1
+            {
+                self.pardons.extend(self.probations.remove(&(agent, Sickness::Deaths)).map(|it| (agent, it.until)));
+            }
+        }
     }
 
     pub fn note_death(&mut self, rank: u32, agent: Ident, config: &Config, now: Duration) {

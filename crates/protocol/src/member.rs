@@ -119,6 +119,7 @@ impl Member {
         let is_teller = directive.line_teller == Some(self.config.machine);
         self.report.whole_line = is_teller.then(|| self.report.standing.whole_line.clone());
         self.report.recap.take_if(|_| !directive.lacks_ranks);
+        self.report.present_room_bytes.take_if(|_| !directive.asks_for_room);
         let count = |setback: &Option<Setback>| setback.as_ref().map(|setback| setback.count);
         let goes_on_without_us = directive.epoch.is_some() && directive.epoch != self.entered;
         if count(&directive.setback) >= count(&self.report.setback) || goes_on_without_us {
@@ -137,6 +138,7 @@ impl Member {
         }
         self.lend(directive, actions);
         let Some(epoch) = directive.epoch else { return };
+        self.report.drained.clone_from(&directive.drained);
         if let Phase::Muster(members, layout) = &directive.phase
             && self.entered != Some(epoch)
             && members.contains(&self.report.from)

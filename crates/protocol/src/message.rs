@@ -127,6 +127,10 @@ pub struct Directive {
     pub turned_away: Vec<(Ident, String)>,
     /// A refusal stands until its agent has stopped asking.
     pub farewells: BTreeMap<Ident, Farewell>,
+    /// An agent asks to leave, so each machine is to say what room it has now.
+    pub asks_for_room: bool,
+    /// The agents that any leader has let go, unless their machines have been heard again.
+    pub drained: BTreeSet<Ident>,
     pub probations: BTreeMap<(Ident, Sickness), Sentence>,
     /// The attempt under way.
     pub epoch: Option<Epoch>,
@@ -277,6 +281,10 @@ pub struct Report {
     pub wants_stop: bool,
     /// The user has asked that the job go on without this machine.
     pub wants_to_leave: bool,
+    /// What it has for ranks now, while the leader asks. Its means are those of the launch.
+    pub present_room_bytes: Option<u64>,
+    /// As of the last attempt that it has heard of, so that they outlive a leader.
+    pub drained: BTreeSet<Ident>,
     /// Its own, so that they outlive a leader.
     pub probations: BTreeMap<Sickness, Sentence>,
     /// The job cannot go on.
@@ -436,6 +444,8 @@ pub struct CrewView {
     pub asked_after: u64,
     /// None can come, since the host that reads them is out of reach.
     pub lacks_requests: bool,
+    /// That host has still been heard on its line after rank 0 had waited for a timeout.
+    pub has_line_lasted: bool,
     /// Up to this safe point, the ranks are finding out whether the job fits.
     pub trial_until: u64,
     /// The need on which they were admitted then.

@@ -196,6 +196,16 @@ impl Node {
         self.member.report.recap = Some(recap);
     }
 
+    /// Whether the job waits for [`Node::give_room`].
+    pub fn wants_room(&self) -> bool {
+        self.directive.asks_for_room && self.member.report.present_room_bytes.is_none()
+    }
+
+    /// What this machine's ranks hold, and what is free beside them.
+    pub fn give_room(&mut self, bytes: u64) {
+        self.member.report.present_room_bytes = Some(bytes);
+    }
+
     /// Asks the whole job to commit and stop.
     pub fn stop(&mut self) {
         self.member.report.wants_stop = true;

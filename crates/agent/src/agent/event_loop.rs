@@ -209,6 +209,7 @@ impl<'a> Agent<'a> {
             }
         }
         self.measure_strain(is_beat, now);
+        self.measure_room();
         let mut has_more = true;
         while has_more && self.exit.is_none() {
             self.take_arrivals(now);
@@ -303,6 +304,9 @@ impl<'a> Agent<'a> {
         if let Err(error) = self.relay.follow(epoch, now) {
             self.fail_to("the points cannot be passed on", &error);
         }
+        if let Some(view) = self.node.crew(epoch) {
+            view.has_line_lasted |= self.relay.has_lasted(epoch, view.is_idle);
+        }
         let is_served =
             !self.fixtures.site.lacks_requests() || (self.relay.is_open(epoch) && self.node.is_reader_heard());
         match self.current().filter(|(attempt, view, _)| attempt.epoch == epoch && view.is_idle && !is_served) {
@@ -363,6 +367,17 @@ impl<'a> Agent<'a> {
         }
         if gauge.next_glimpse.is_some_and(|due| now >= due) {
             gauge.glimpse(crew, mesh, self.disk_thread.stall_detector.is_busy(), now);
+        }
+    }
+
+    /// Ranks that are starting or ending hold memory that no sample shows, so it waits until they run.
+    fn measure_room(&mut self) {
+        if self.node.wants_room()
+            && self.node.directive().is_running()
+            && let Some((attempt, ..)) = self.current()
+        {
+            let held_bytes = attempt.crew.private_bytes();
+            self.node.give_room(system::free_memory_bytes().saturating_add(held_bytes));
         }
     }
 

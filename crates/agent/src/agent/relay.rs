@@ -7,7 +7,7 @@
 use std::io;
 use std::net::TcpStream;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hashferry_control::Requests;
 use hashferry_protocol::Config;
@@ -32,11 +32,13 @@ pub struct Relay {
     line: Option<(Epoch, Line)>,
     /// Calls of attempts that this agent may have yet to hear of, and when they came.
     callers: Vec<(Epoch, TcpStream, Duration)>,
+    /// Since when rank 0 has waited for a request, and in which attempt.
+    idle_since: Option<(Epoch, Instant)>,
 }
 
 impl Relay {
     pub fn new(config: Arc<Config>, inbox: Mailbox<Input>) -> Self {
-        Self { config, inbox, line: None, callers: Vec::new() }
+        Self { config, inbox, line: None, callers: Vec::new(), idle_since: None }
     }
 
     /// For the machine that runs rank 0 in this attempt.
@@ -68,6 +70,15 @@ impl Relay {
         self.line.as_ref().is_some_and(|(own, _)| *own == epoch)
     }
 
+    /// Whether the line has outlasted a timeout of rank 0's wait. Call it at each step.
+    pub fn has_lasted(&mut self, epoch: Epoch, is_idle: bool) -> bool {
+        self.idle_since.take_if(|(own, _)| *own != epoch || !is_idle);
+        is_idle && {
+            let (_, since) = *self.idle_since.get_or_insert_with(|| (epoch, Instant::now()));
+            self.line().and_then(Line::last_heard).is_some_and(|heard| heard - since >= self.config.timeout)
+        }
+    }
+
     pub fn line(&self) -> Option<&Line> {
         self.line.as_ref().map(|(_, line)| line)
     }
@@ -75,4 +86,26 @@ impl Relay {
     pub fn close(&mut self) {
         self.line = None;
     }
+}
+
+#[test]
+fn a_line_has_lasted_only_if_it_is_heard_a_timeout_into_the_wait() {
+    let timeout = Duration::from_millis(100);
+    let site = crate::site::Site::alone(crate::Launch::new(vec!["solver".into()], 1, [0; 32]));
+    let ((inbox, _queue), epoch) = (Mailbox::new().unwrap(), Epoch::default());
+    let mut relay = Relay::new(Arc::new(Config { timeout, ..site.config() }), inbox);
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let open = |stream| Line::open(|| Ok(stream), Duration::from_secs(600), |_: Option<()>| {}).unwrap();
+    relay.line = Some((epoch, open(TcpStream::connect(listener.local_addr().unwrap()).unwrap())));
+    let far_end = open(listener.accept().unwrap().0);
+    assert!(!relay.has_lasted(epoch, true));
+    std::thread::sleep(2 * timeout);
+    assert!(!relay.has_lasted(epoch, true));
+    let has_lasted = |_| {
+        far_end.beat();
+        std::thread::sleep(Duration::from_millis(10));
+        relay.has_lasted(epoch, true)
+    };
+    assert!((0..6000).any(has_lasted));
+    assert!(!relay.has_lasted(epoch, false));
 }

@@ -1,22 +1,37 @@
 //! A connection that carries messages both ways, in order, on threads of its own.
 
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::sync::mpsc::{Sender, channel};
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
 
 use hashferry_control::wire;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::flow::{Heartbeat, Inflow, Outflow};
+use super::waits::locked;
 use crate::mailbox;
+
+/// A reader that notes when it last got bytes, though they be only a beat.
+struct Noted(TcpStream, Arc<Mutex<Option<Instant>>>);
+
+impl Read for Noted {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.0.read(buffer)?;
+        if count > 0 {
+            *locked(&self.1) = Some(Instant::now());
+        }
+        Ok(count)
+    }
+}
 
 /// Dropping it closes the connection, once all that was sent has gone.
 pub struct Line {
     frames: Sender<Vec<u8>>,
     heartbeat: Arc<OnceLock<Heartbeat>>,
+    last_heard: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Line {
@@ -27,7 +42,8 @@ impl Line {
         hear: impl Fn(Option<Heard>) + Send + 'static,
     ) -> io::Result<Self> {
         let ((frames, unsent), heartbeat) = (channel::<Vec<u8>>(), Arc::new(OnceLock::new()));
-        let line = Self { frames, heartbeat: heartbeat.clone() };
+        let line = Self { frames, heartbeat: heartbeat.clone(), last_heard: Arc::default() };
+        let last_heard = line.last_heard.clone();
         let start_writing = move |stream: TcpStream| {
             stream.set_read_timeout(Some(timeout)).and_then(|()| stream.set_write_timeout(Some(timeout)))?;
             let ((mut outflow, beats), closer) = (Outflow::new(stream.try_clone()?), stream.try_clone()?);
@@ -36,7 +52,7 @@ impl Line {
                 let _ = unsent.iter().try_for_each(|frame| outflow.write_all(&frame));
                 let _ = closer.shutdown(Shutdown::Write);
             };
-            mailbox::spawn("line-out", write).map(|()| Inflow::new(stream))
+            mailbox::spawn("line-out", write).map(|()| Inflow::new(Noted(stream, last_heard)))
         };
         let read = move || {
             if let Ok(mut inflow) = connect().and_then(start_writing) {
@@ -51,6 +67,10 @@ impl Line {
 
     pub fn send(&self, message: &impl Serialize) {
         let _ = self.frames.send(wire::encode(message));
+    }
+
+    pub fn last_heard(&self) -> Option<Instant> {
+        *locked(&self.last_heard)
     }
 
     /// Shows the other end that the line works. Call it once a beat.

@@ -252,6 +252,12 @@ impl Crew {
         !self.shared.ranks.is_empty() && self.shared.board.is_building(0)
     }
 
+    /// The memory of all ranks that have joined, as it is now.
+    pub fn private_bytes(&self) -> u64 {
+        let joined = self.shared.pids.iter().zip(&self.shared.has_joined).filter(|(_, joined)| joined.load(Relaxed));
+        joined.map(|(pid, _)| crate::system::private_bytes(pid.load(Relaxed))).sum()
+    }
+
     pub fn deposit_time(&self) -> Duration {
         self.shared.board.deposit_time()
     }

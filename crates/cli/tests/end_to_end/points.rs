@@ -82,7 +82,9 @@ fn points_that_wait_share_passes_and_keep_their_bits() {
     };
     // Each point's errors take rounds of their own.
     let bare = Vec::from_iter(answers.iter().map(without_errors));
-    let [one, two, fifteen] = [1, 2, 15].map(|repeats| rounds("bare.json", &bare, repeats));
-    assert!(two > one && rounds("ising-ring.json", &answers, 15) >= fifteen);
+    let [one, two, three, fifteen] = [1, 2, 3, 15].map(|repeats| rounds("bare.json", &bare, repeats));
+    assert!(two > one);
     assert_eq!(fifteen, two);
+    let for_errors = rounds("ising-ring.json", &answers, 3) - three;
+    assert_eq!(rounds("ising-ring.json", &answers, 15), two + 5 * for_errors);
 }

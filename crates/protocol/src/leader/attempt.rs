@@ -79,6 +79,8 @@ pub struct Attempt {
     pub is_stopgap: bool,
     pub may_follow_save: bool,
     pub may_avoid_cuts: bool,
+    /// Enough is known of the memory to try an attempt without the members that ask to leave.
+    pub may_let_go: bool,
     /// Since when rank 0 has waited for a request, and after which safe point.
     idle_since: Option<(Duration, u64)>,
     pub began: Duration,
@@ -142,6 +144,7 @@ impl Attempt {
             is_stopgap: false,
             may_follow_save: false,
             may_avoid_cuts: false,
+            may_let_go: false,
             idle_since: None,
             began: now,
             fingerprint: [0; 32],
@@ -760,7 +763,7 @@ impl Attempt {
         now: Duration,
     ) -> Option<String> {
         let is_asking = |report: &Report| report.wants_to_leave && !directive.farewells.contains_key(&report.from);
-        if let Some((report, _)) = works.iter().find(|(report, _)| is_asking(report)) {
+        if let Some((report, _)) = works.iter().find(|(report, _)| self.may_let_go && is_asking(report)) {
             return Some(format!(
                 "{} asks to leave; committing, to go on without it",
                 self.config.host(report.from.machine)

@@ -7,9 +7,13 @@ use super::attempt::TOO_LITTLE_MEMORY;
 use super::stop::has_uncopied_work;
 use super::{Attempt, Leader};
 use crate::health::DamagedLink;
-use crate::message::{Ident, Report};
+use crate::message::{Directive, Ident, Report};
 use crate::recovery::{self, Ruling};
 use crate::{Culprit, Error, Fault, NO_MAJORITY};
+
+const STILL_COUNTING: &str = "the job is still being counted, and is not known to fit on the others. Try again once it \
+                              has committed a round, or end this host's launcher with SIGINT, and they take over for \
+                              as long as it fits";
 
 impl Leader {
     /// Whether the attempt has a member that has been turned away, or whose disk has failed.
@@ -95,26 +99,61 @@ impl Leader {
     }
 
     /// A machine may go once an attempt without it has shown that it carries the job.
-    pub(super) fn answer_leavers(&mut self) {
+    pub(super) fn answer_leavers(&mut self, now: Duration) {
         let askers = self.membership.entries.values().filter(|entry| entry.report.wants_to_leave);
         let askers: BTreeMap<_, _> = askers.map(|entry| (entry.report.from, entry.report.standing.promised)).collect();
         self.directive.farewells.retain(|agent, farewell| farewell.is_ok() || askers.contains_key(agent));
-        let carriers = self.attempt.as_ref().filter(|attempt| attempt.carries_the_job);
-        for (agent, promised) in askers {
+        self.leavers_since.retain(|agent, _| askers.contains_key(agent));
+        let verdict = (!askers.is_empty()).then(|| self.judge_room_of_the_rest(&askers, now)).flatten();
+        self.attempt.iter_mut().for_each(|attempt| attempt.may_let_go = verdict == Some(Ok(())));
+        for (&agent, &promised) in &askers {
             // A leader that wakes from a pause may not know that the folder has since been in a later attempt.
             let is_needless = |attempt: &Attempt| {
-                promised < attempt.epoch.counter && !attempt.layout.members.contains(&agent.machine)
+                attempt.carries_the_job
+                    && promised < attempt.epoch.counter
+                    && !attempt.layout.members.contains(&agent.machine)
             };
-            let leave = carriers.is_some_and(is_needless).then_some(Ok(()));
-            let farewell = self.config.why_needed(agent.machine).map(|why| Err(why.into())).or(leave);
-            self.directive.farewells.extend(farewell.map(|farewell| (agent, farewell)));
+            let has_waited = now - *self.leavers_since.entry(agent).or_insert(now) >= self.config.timeout;
+            let farewell = self.config.why_needed(agent.machine).map(Err).or(verdict.filter(|verdict| match verdict {
+                Ok(()) => self.attempt.as_ref().is_some_and(is_needless),
+                Err(why) => *why != STILL_COUNTING || has_waited,
+            }));
+            if let Some(farewell) = farewell {
+                self.directive.farewells.entry(agent).or_insert_with(|| farewell.map_err(Into::into));
+            }
         }
+        let Directive { farewells, asks_for_room, drained, .. } = &mut self.directive;
+        *asks_for_room = askers.keys().any(|agent| !farewells.contains_key(agent));
+        drained.extend(farewells.iter().filter(|(_, farewell)| farewell.is_ok()).map(|(agent, _)| agent));
+        drained.retain(|agent| self.membership.entries.get(&agent.machine).is_none_or(|it| it.report.from == *agent));
+    }
+
+    /// Whether the members that would stay are known to have the memory. `None` until all have said what they have now.
+    fn judge_room_of_the_rest(&self, askers: &BTreeMap<Ident, u64>, now: Duration) -> Option<Result<(), &'static str>> {
+        let attempt = self.attempt.as_ref().filter(|_| self.directive.is_running())?;
+        let works = Vec::from_iter(self.membership.works(&attempt.members, attempt.epoch));
+        if works.iter().filter(|(report, _)| report.present_room_bytes.is_some()).count() < attempt.members.len() {
+            return None;
+        }
+        let rest = Vec::from_iter(attempt.members.iter().copied().filter(|agent| !askers.contains_key(agent)));
+        let is_counting = works.iter().any(|(_, work)| work.crew.trial_until == u64::MAX);
+        let has_left = rest.len() == attempt.members.len();
+        let is_useless =
+            |agent: &Ident| self.membership.cannot_run_ranks(&self.membership.entries[&agent.machine].report, now);
+        Some(match () {
+            _ if askers.keys().all(is_useless) => Ok(()),
+            _ if is_counting && !self.keep_the_budget(&rest) => Err(STILL_COUNTING),
+            // While they are members, the next gathering may find others to help.
+            _ if has_left && self.are_too_small(&Vec::from_iter(works.iter().map(|(report, _)| *report))) => {
+                Err(TOO_LITTLE_MEMORY)
+            }
+            _ => Ok(()),
+        })
     }
 
     /// Whether each of these machines has been let go, and has not been started since.
     pub(super) fn are_drained(&self, machines: &[u16]) -> bool {
-        let farewell = |machine| self.directive.farewells.get(&self.membership.entries.get(machine)?.report.from);
-        machines.iter().all(|machine| farewell(machine) == Some(&Ok(())))
+        machines.iter().all(|machine| self.directive.drained.iter().any(|agent| agent.machine == *machine))
     }
 
     /// A new attempt takes in those that ask only if it cannot do without them.

@@ -67,6 +67,8 @@ pub struct Leader {
     slowness: Slowness,
     /// No attempt begins before then.
     backs_off_until: Duration,
+    /// Since when it has heard each agent ask to leave.
+    leavers_since: BTreeMap<Ident, Duration>,
     /// When it first heard of a signal.
     stop_asked: Option<Duration>,
     /// The failures that had been forgiven when this attempt began.
@@ -101,6 +103,7 @@ impl Leader {
             seating: Seating::default(),
             patience: Patience::default(),
             slowness: Slowness::default(),
+            leavers_since: BTreeMap::new(),
             stop_asked: None,
             backs_off_until: now,
             forgiven_before: 0,
@@ -140,7 +143,7 @@ impl Leader {
             self.look_for_slowness(now);
         }
         self.learn(now, is_beat);
-        self.answer_leavers();
+        self.answer_leavers(now);
         let reports = || self.membership.entries.values().map(|entry| &*entry.report);
         if let Some(error) = reports().find_map(|report| report.fatal.clone()) {
             return self.end(Err(error));
@@ -298,11 +301,15 @@ impl Leader {
     }
 
     fn learn(&mut self, now: Duration, is_beat: bool) {
+        if self.directive.failures_in_a_row() == 0 {
+            self.membership.health.pardon(now);
+        }
         self.directive.probations = self.membership.health.sentences(now);
         let experience = &mut self.directive.experience;
         let answered = self.membership.entries.get(&0).map_or(0, |entry| entry.report.failures_before_reply);
         experience.forgiven = experience.forgiven.max(answered);
         if self.last_counter == 0 {
+            self.directive.drained.extend(self.membership.entries.values().flat_map(|entry| &entry.report.drained));
             for earlier in self.membership.entries.values().map(|entry| entry.report.experience) {
                 experience.forgiven = experience.forgiven.max(earlier.forgiven);
                 experience.respite = experience.respite.max(earlier.respite);

@@ -13,7 +13,11 @@ use crate::{Error, ErrorKind, Layout, Means, blame};
 
 impl Leader {
     pub(super) fn means_of(&self, members: &[Ident]) -> BTreeMap<u16, Means> {
-        members.iter().map(|member| (member.machine, self.membership.entries[&member.machine].report.means)).collect()
+        let means = |Report { means, present_room_bytes, .. }: &Report| Means {
+            room_bytes: means.room_bytes.min(present_room_bytes.unwrap_or(u64::MAX)),
+            ..*means
+        };
+        members.iter().map(|member| (member.machine, means(&self.membership.entries[&member.machine].report))).collect()
     }
 
     /// The same, with the slow ones marked that the job cannot leave out.
@@ -31,7 +35,9 @@ impl Leader {
         let means = self.means_to_use(members, now);
         let need_bytes = need_bytes(&means);
         let mut layout = self.seating.place(&self.config, &means, self.sharing(means.len()));
-        if tightest_bytes(&layout, &means) < need_bytes {
+        // A drain goes by the job's peak, which no attempt need show in time.
+        let peak_bytes = if self.directive.asks_for_room { self.directive.stake.need_bytes } else { 0 };
+        if tightest_bytes(&layout, &means) < need_bytes.max(peak_bytes) {
             self.seating.saved = None;
             layout = self.by_room(&means);
         }
@@ -94,6 +100,13 @@ impl Leader {
         let need_bytes =
             self.directive.stake.need_bytes.min(self.possible_budget_bytes(self.seating.uses_spares)).max(1);
         means.values().map(|means| means.room_bytes / need_bytes).sum::<u64>() < self.config.processes.into()
+    }
+
+    /// Whether each rank can have as much on these machines as on all.
+    pub(super) fn keep_the_budget(&self, members: &[Ident]) -> bool {
+        let means = self.means_of(members);
+        let possible_bytes = less_noise(self.possible_budget_bytes(self.seating.uses_spares));
+        !means.is_empty() && tightest_bytes(&self.by_room(&means), &means) >= possible_bytes
     }
 
     /// Each launcher has checked its disk for equal shares only.

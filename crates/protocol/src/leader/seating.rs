@@ -98,13 +98,14 @@ impl Leader {
         self.seating.is_saved_crowded = least_share(&saved) < least_share(&attempt.layout).map(less_noise);
     }
 
-    /// Whether the ranks have done nothing but wait for requests, on a line from the reader that has proved broken.
+    /// Whether the ranks have done nothing but wait for requests, on a line from the reader that was broken meanwhile.
     pub(super) fn has_waited_in_vain(&self) -> bool {
         let (Some(attempt), commits) = (&self.attempt, &self.directive.commits) else { return false };
         commits.committed.is_none_or(|point| point.round <= commits.resumed_round)
             && self.membership.works(&attempt.members, attempt.epoch).any(|(report, Work { crew, .. })| {
                 let is_relayed = self.config.reader.is_some_and(|reader| reader != report.from.machine);
-                crew.lacks_requests || (is_relayed && crew.is_idle && crew.symptom.is_some())
+                let has_broken = crew.lacks_requests || (is_relayed && crew.is_idle && crew.symptom.is_some());
+                has_broken && !crew.has_line_lasted
             })
     }
 

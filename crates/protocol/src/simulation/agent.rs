@@ -26,7 +26,11 @@ impl World {
 
     pub fn handle(&mut self, machine: u16, due: Due) -> io::Result<()> {
         let (now, recap) = (self.now, self.recap.clone().filter(|_| self.launcher_has_recap));
+        let room_bytes = self.present_rooms.get(&machine).copied().unwrap_or(u64::MAX);
         let agent = self.agent(machine).expect("it was looked up just now");
+        if agent.node.wants_room() && agent.node.directive().is_running() {
+            agent.node.give_room(room_bytes);
+        }
         match due {
             Due::Beat => {
                 let is_silent = agent.disk_hang.contains(&now) && !agent.jobs.is_empty();

@@ -226,8 +226,8 @@ fn an_agent_that_says_why_it_ends_is_quoted() {
     }
 }
 
-#[test]
-fn a_wait_on_a_line_that_never_opens_is_no_progress() {
+/// The line from a reader that is left out breaks twenty times, each after a long wait for requests.
+fn break_the_line_again_and_again(has_lasted: bool) -> World {
     let mut world = running(3, |world| (world.config.reader, world.config.max_restarts) = (Some(0), 3));
     (world.work_time, world.config.pace) = (1000 * TIMEOUT, crate::Pace::EveryRounds(100));
     world.agent(0).unwrap().node.lose_disk(crate::Error::new(ErrorKind::Resumable, "its disk is full"));
@@ -237,10 +237,22 @@ fn a_wait_on_a_line_that_never_opens_is_no_progress() {
         for has_broken in [false, true] {
             let node = &mut world.agent(layout.machine_of[0]).unwrap().node;
             let view = node.crew(node.directive().epoch.unwrap()).unwrap();
-            (view.is_idle, view.lacks_requests) = (true, has_broken);
+            (view.is_idle, view.lacks_requests, view.has_line_lasted) = (true, has_broken, has_lasted);
             world.wait(2 * TIMEOUT).unwrap();
         }
     }
+    world
+}
+
+#[test]
+fn breaks_of_a_line_that_has_worked_for_a_timeout_do_not_add_up() {
+    let world = break_the_line_again_and_again(true);
+    assert_eq!((&world.endings[..], world.restarts_told(1).len()), (&[][..], 20));
+}
+
+#[test]
+fn a_wait_on_a_line_that_never_opens_is_no_progress() {
+    let world = break_the_line_again_and_again(false);
     let (_, ending) = world.endings.first().expect("the job restarts for ever");
     assert!(ending.verdict.as_ref().is_err_and(|error| error.message.contains("passes on the points")), "{ending:?}");
 }

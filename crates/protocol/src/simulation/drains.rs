@@ -14,10 +14,15 @@ impl World {
         self.farewells.pop().unwrap().1
     }
 
+    /// Has all ranks say that they are counted up to this safe point.
+    fn count_until(&mut self, safe_point: u64) {
+        self.all().for_each(|machine| self.view(machine).into_iter().for_each(|view| view.trial_until = safe_point));
+    }
+
     /// Makes the ranks run out of memory wherever more than two run, until the job ends or refuses that request.
     fn outgrow_heirs(&mut self, request: Option<u64>) {
         self.endings.clear();
-        while self.endings.is_empty() && self.agent(0).unwrap().node.directive().refused_request.is_none() {
+        while self.endings.is_empty() && self.agent(3).unwrap().node.directive().refused_request.is_none() {
             for machine in self.all() {
                 let is_heir = self.layout(machine).is_some_and(|layout| layout.ranks_of(machine).len() > 2);
                 let node = self.agent(machine).map(|agent| &mut agent.node);
@@ -34,24 +39,72 @@ impl World {
 
 #[test]
 fn a_request_that_needs_a_drained_machine_is_refused_if_that_stays_away() {
-    let mut world = running(4, |world| world.work_time = millis(300));
+    for (drained, is_leader_replaced) in [(2, false), (0, false), (2, true)] {
+        let mut world = running(4, |world| (world.work_time, world.config.max_restarts) = (millis(600), 2));
+        assert_eq!(world.drain(drained), Ok(()));
+        if is_leader_replaced {
+            world.commit_more(1);
+            world.kill(0);
+            world.boot(0);
+        }
+        world.outgrow_heirs(Some(7));
+        world.verdict().unwrap().unwrap();
+    }
+}
+
+#[test]
+fn but_not_if_that_has_come_back_and_is_lost() {
+    let mut world = running(4, |world| (world.work_time, world.config.max_restarts) = (millis(600), 2));
     assert_eq!(world.drain(2), Ok(()));
+    world.boot(2);
+    world.wait(2 * TIMEOUT).unwrap();
+    world.kill(2);
     world.outgrow_heirs(Some(7));
+    world.fail(ErrorKind::Resumable, &["giving up waiting", "host2"]);
+}
+
+#[test]
+fn a_drain_within_a_count_is_refused() {
+    let mut world = running(4, |world| world.work_time = millis(300));
+    world.count_until(u64::MAX);
+    assert!(world.drain(2).unwrap_err().contains("still being counted"));
+    assert_eq!(world.layout(2).unwrap().ranks_of(2), [4, 5]);
     world.verdict().unwrap().unwrap();
 }
 
 #[test]
-#[should_panic = "too little memory"]
-fn known_issue_a_drain_within_a_count_is_refused_or_the_job_finishes() {
+fn unless_the_count_ends_within_a_timeout() {
     let mut world = running(4, |world| world.work_time = millis(300));
-    for machine in world.all() {
-        let node = &mut world.agent(machine).unwrap().node;
-        node.crew(node.directive().epoch.unwrap()).unwrap().trial_until = u64::MAX;
+    world.count_until(u64::MAX);
+    world.agent(2).unwrap().node.ask_to_leave();
+    world.wait(TIMEOUT / 2).unwrap();
+    assert_eq!(world.members(0), Some(vec![0, 1, 2, 3]));
+    world.count_until(0);
+    assert_eq!(world.drain(2), Ok(()));
+}
+
+#[test]
+fn or_each_rank_keeps_its_memory() {
+    type Adjust = fn(&mut World);
+    let cases: [Adjust; 2] =
+        [|world| world.config.arrangement.spares = 1, |world| world.config.means.allowed_bytes = Some(300)];
+    for adjust in cases {
+        let mut world = running(4, adjust);
+        world.count_until(u64::MAX);
+        assert_eq!(world.drain(2), Ok(()));
     }
-    if world.drain(2).is_ok() {
-        world.outgrow_heirs(None);
-    }
-    world.verdict().unwrap().unwrap();
+}
+
+#[test]
+fn a_drain_goes_by_the_memory_that_is_free_now() {
+    let mut world = running(4, |world| world.work_time = millis(300));
+    world.view(0).unwrap().need_bytes = 100;
+    world.present_rooms = world.all().map(|machine| (machine, 250)).collect();
+    assert!(world.drain(2).unwrap_err().contains("too little memory"));
+    world.commit_more(2);
+    world.present_rooms.remove(&1);
+    assert_eq!(world.drain(2), Ok(()));
+    assert!([0, 3].iter().all(|machine| world.layout(0).unwrap().ranks_of(*machine).len() <= 2));
 }
 
 #[test]

@@ -269,6 +269,20 @@ fn a_crash_that_follows_its_rank_is_the_solvers() {
 }
 
 #[test]
+fn a_machine_comes_back_with_the_next_progress_if_its_rank_has_died_elsewhere_too() {
+    for deaths in [4, 5] {
+        let mut world = running(7, |world| (world.config.max_restarts, world.work_time) = (10, millis(300)));
+        while world.restarts_told(0).len() < deaths {
+            world.crash_ranks(millis(1), |rank, _| rank == 4);
+        }
+        let since = Some(world.now);
+        assert!(world.was_told("host2 is left out"));
+        assert!(world.run_until(4 * TIMEOUT, |world| world.whole_since > since).unwrap());
+        world.verdict().unwrap().unwrap();
+    }
+}
+
+#[test]
 fn a_new_job_of_three_machines_does_without_the_ranks_of_its_first() {
     let mut world = World::new(1, 3, 6, Pace::EveryRounds(1));
     default_restarts(&mut world);

@@ -98,6 +98,8 @@ pub struct World {
     pub config: Config,
     /// The machines whose room is not that of `config`.
     pub rooms: BTreeMap<u16, u64>,
+    /// Those where other programs have taken some of it since the launch.
+    pub present_rooms: BTreeMap<u16, u64>,
     /// Those that lack the open files for more than so many ranks.
     pub most_ranks: BTreeMap<u16, usize>,
     /// Those whose agents queue for a core, and so act only on several messages at once.
@@ -147,6 +149,7 @@ impl World {
             now: Duration::ZERO,
             config: config(machines, processes, pace),
             rooms: BTreeMap::new(),
+            present_rooms: BTreeMap::new(),
             most_ranks: BTreeMap::new(),
             starved: BTreeSet::new(),
             files: Arc::default(),

@@ -330,6 +330,25 @@ fn a_drain_is_refused_if_the_others_lack_the_files_for_its_ranks() {
     ask(cluster.reader(), POINT);
 }
 
+#[test]
+fn and_while_other_programs_have_taken_their_memory() {
+    let scratch = super::scratch();
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    let leave_free = |kib: u64| mounts.run(&format!("echo 'MemAvailable: {kib} kB' > meminfo"));
+    leave_free(1 << 20);
+    mounts.run("mount --bind meminfo /proc/meminfo");
+    scratch.write("secret", "a secret of the tests");
+    let solve = "solve ising-ring.json -n 3 --points - --hosts 127.0.0.[1-3] --port 7431 --secret-file secret";
+    let mut hosts = [0, 1, 2].map(|machine| mounts.start(&format!("{solve} --machine {machine} --dir disk-{machine}")));
+    hosts[0].next_json();
+    leave_free(1);
+    mounts.start("drain --dir disk-2").finish().expect(1, &["too little memory"]);
+    leave_free(1 << 20);
+    let answer = ask(&mut hosts[0], POINT);
+    mounts.start("drain --dir disk-2").finish().expect(0, &["has left the job"]);
+    assert_eq!(ask(&mut hosts[0], POINT), answer);
+}
+
 /// Runs a ladder on three hosts that have room for one rank's `--memory` each, and loses one after so many rungs. It
 /// comes back once the others wait for it, if they are to. The answer must be that of an undisturbed ladder.
 fn lose_a_host_in_a_ladder(more: serde_json::Value, rungs: usize, is_needed: bool) {

@@ -49,7 +49,7 @@ fn planned_process_bytes() -> u64 {
 }
 
 /// What the worst rank takes beyond that of a `small` job is its share of the results.
-fn assert_excess_falls(job: &Value, small: &Value, result_bytes: u64) {
+fn assert_excess_falls(job: &Value, small: &Value, result_bytes: u64, slack_bytes: u64) {
     let scratch = Scratch::new();
     scratch.write("job.json", job.to_string());
     let right = scratch.json("reference job.json");
@@ -62,7 +62,7 @@ fn assert_excess_falls(job: &Value, small: &Value, result_bytes: u64) {
         // Long messages reach all of the rings between ranks, which a small job hardly touches.
         let ring_bytes = Prediction::floor_bytes(processes) - Prediction::floor_bytes(1);
         let share_bytes = ring_bytes + result_bytes / u64::from(processes);
-        let most_bytes = floor_bytes + share_bytes + (512 << 10);
+        let most_bytes = floor_bytes + share_bytes + slack_bytes;
         assert!(
             exact_peak_bytes(&result) <= most_bytes,
             "{} bytes at P = {processes}, of {most_bytes}",
@@ -78,7 +78,7 @@ fn assert_excess_falls(job: &Value, small: &Value, result_bytes: u64) {
 fn assert_both_fall(parameters: usize, points: usize, [results, errors]: [usize; 2]) {
     for (has_errors, numbers) in [(false, results), (true, results + errors)] {
         let job = |parameters, points| with(ring(120, parameters, points), "errors", has_errors.into());
-        assert_excess_falls(&job(parameters, points), &job(2, 1), 8 * numbers as u64);
+        assert_excess_falls(&job(parameters, points), &job(2, 1), 8 * numbers as u64, 512 << 10);
     }
 }
 
@@ -109,9 +109,9 @@ fn a_rank_holds_only_its_share_of_many_propagations() {
     let (candidates, points) = (1000, 200);
     let job = with(with(ring(24, 2, points), "gradient", false.into()), "preparation", json!([]));
     let job = with(job, "pool", vec![json!([{"pauli": "X0", "coefficient": 1.0}]); candidates].into());
-    // Every rank holds the pool, and the code that saves one point before the next.
-    let small = with(job.clone(), "evaluate_at", json!([point(2, 1), point(2, 2)]));
-    assert_excess_falls(&job, &small, 8 * (candidates * points) as u64);
+    // Every rank holds the pool. Only a second point runs the code that saves one before the next, about 512 KiB.
+    let small = with(job.clone(), "evaluate_at", json!([]));
+    assert_excess_falls(&job, &small, 8 * (candidates * points) as u64, 640 << 10);
 }
 
 /// The replies to so many points, all of which wait from the start.
