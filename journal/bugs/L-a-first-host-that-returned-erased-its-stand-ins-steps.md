@@ -15,3 +15,8 @@ The order that takes back a refused record names that record's end, so it cannot
 
 **Its recap.** Such a launcher also gives no recap until it has caught up. That rule at first lost steps itself: a tester restarted a new build before it had asked for anything, and
 the only launcher then took itself for stale. An attempt now names the recap that it has built from, and a launcher knows its own. See the last test of `crates/agent/src/recap.rs`.
+
+## It then refused the stand-in's count
+
+A model that tested the fix found that the returned host refused `{"steps": 5}` until it had done other work, since only that made it look at the ranks' notes. It now looks before it refuses.
+A file's lines are judged as before, since a stand-in's steps are those of its later lines. `a_launcher_that_returns_keeps_the_steps_of_its_stand_in` has the case.

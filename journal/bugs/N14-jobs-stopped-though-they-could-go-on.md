@@ -72,3 +72,19 @@ An attempt whose line from the reader breaks now counts as progress only if it h
 So the wait counts after all if the reader was heard on the line a timeout after it began. How long the line has been open would not do: one that passes only small packets lasts through any restore.
 
 **Tests.** `a_wait_on_a_line_that_never_opens_is_no_progress`, `breaks_of_a_line_that_has_worked_for_a_timeout_do_not_add_up`, and `a_line_has_lasted_only_if_*` in `crates/agent/src/agent/relay.rs`.
+
+## A host without its mount brought the advice to accept a loss
+
+Under `--shared-storage`, that host's folder is empty, and its ranks look lost. An emptied folder looks the same, and the launch changes nothing. The message now says to check the mounts first.
+
+**Test.** `an_empty_folder_on_shared_storage_may_only_lack_its_mount`.
+
+## A first build ran for 45 s with no save
+
+The record shows a cut at 11 s, of 42 MB, whose second copies then crawled beside the ranks' frames on links of 8 Mbit/s. The next step outlasted the attempt, so no rank came to the safe point at which it would have waited.
+That is within 9.5 s and four steps. The warning comes only when ranks are let past a safe point, so there was none. It is listed with the steps that suddenly grow long.
+
+## Most disks are full
+
+This is open. An epoch and each commit need a record on a majority, and a full disk cannot be trusted to sync one. A ledger that is only overwritten would need no room on ext4, but does on ZFS or Btrfs.
+The job exits with 75 and names the disk, with its commit whole. No fix was tried.

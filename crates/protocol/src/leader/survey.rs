@@ -93,7 +93,9 @@ pub fn judge(config: &Config, layout: &Layout, commit: Commit, works: &[(&Report
     }
     let places = places_to_look(config, commit, works);
     let what = [format!("no machine has a whole copy of {ranks} (look in {})", places.join(" and "))];
-    let what = what.into_iter().chain(damage).collect::<Vec<_>>().join("; ");
+    let may_lack_mount = config.shared_storage && works.iter().any(|(report, _)| report.standing.record.is_none());
+    let hint = may_lack_mount.then(|| "check first that the shared storage is mounted on every host".into());
+    let what = what.into_iter().chain(damage).chain(hint).collect::<Vec<_>>().join("; ");
     if !config.accept_loss {
         return Judgement::Lost(what);
     }

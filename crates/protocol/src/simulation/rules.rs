@@ -393,6 +393,14 @@ fn a_disk_that_is_named_as_stalled_brings_no_waiver() {
 }
 
 #[test]
+fn an_empty_folder_on_shared_storage_may_only_lack_its_mount() {
+    let mut world = stopped(3, |world| world.config.shared_storage = true);
+    world.destroy(2);
+    world.boot_all();
+    world.fail(ErrorKind::Failed, &["job/machine-2 on host2", "is mounted on every host"]);
+}
+
+#[test]
 fn shared_storage_resumes_on_any_number_of_machines() {
     let mut world = stopped(3, |world| world.config.shared_storage = true);
     for machines in [7, 2, 1, 4] {

@@ -367,3 +367,20 @@ fn known_issue_a_machine_with_a_low_clock_is_named() {
     world.strain(seconds(25), &[(2, strain)]).unwrap();
     assert!(world.times_told(1, "is slow") > 0, "a machine that takes ten times as long goes unnamed");
 }
+
+/// All queue three times as long as they run, and one takes 1.4 times as long as that.
+#[test]
+#[should_panic = "unnamed"]
+fn known_issue_the_slowest_of_machines_that_all_lack_cpu_is_named() {
+    let strain = |runnable: f32| Strain {
+        waiting: 1.0 - runnable,
+        longest_runnable: runnable,
+        total_runnable: 2.0 * runnable,
+        longest_run: 0.17,
+        total_run: 0.17,
+        ..WELL
+    };
+    let mut world = long_job(4, seconds(30), |_| {});
+    world.strain(seconds(60), &Vec::from_iter((0..).zip([0.68, 0.68, 0.95, 0.68].map(strain)))).unwrap();
+    assert!(world.was_told("on host2 is slow"), "it costs over a quarter of the time, and is unnamed");
+}

@@ -382,6 +382,11 @@ impl<'a> Dialogue<'a> {
     }
 
     fn go_to(&mut self, steps: u64) -> Result<Reply, Stop> {
+        // A stand-in may have added steps. If it has read the same file, those are of later lines.
+        if steps > self.grown.count() as u64 && !self.input.is_file() {
+            let (more, _) = self.recall()?;
+            self.catch_up(&more)?;
+        }
         let count = self.steps_within_reach();
         if steps > count as u64 {
             let why = format!("the job cannot go on from {steps} steps, since it has grown by {count}");

@@ -36,6 +36,10 @@ impl Input {
         Self { name: Some(digest | FILE_BIT), grows_unannounced: grows_unannounced.unwrap_or(false) }
     }
 
+    pub(super) fn is_file(self) -> bool {
+        self.name.is_some()
+    }
+
     /// Which of these very lines has made a step with this mark, if one has.
     pub(super) fn maker(self, mark: u64) -> Option<Maker> {
         let code = Some(self.name? ^ mark).filter(|code| code >> MAKER_BITS == 0)?;

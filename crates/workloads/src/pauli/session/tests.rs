@@ -181,7 +181,7 @@ fn a_long_step_goes_in_bounded_requests_and_survives_a_loss_at_each() {
 #[test]
 fn a_launcher_that_returns_keeps_the_steps_of_its_stand_in() {
     let (grown, grow) = (job(&json!({}), &[rotation(5)]), |seed| json!({"grow": [rotation(seed)]}));
-    for line in [json!([0.1, 0.2]), grow(78), grow(3)] {
+    for line in [json!([0.1, 0.2]), grow(78), grow(3), json!({"steps": 3}), json!({"steps": 4})] {
         with_ranks(&grown, 2, |ranks| {
             let [mut first, mut second, mut third] = [|request| ranks(request, false); 3];
             let begin = |ask| Dialogue::begin(grown.clone(), Input::default(), ask, &drop).unwrap();
@@ -194,7 +194,9 @@ fn a_launcher_that_returns_keeps_the_steps_of_its_stand_in() {
                 reply(&mut stand_in, &line);
             }
             match reply(&mut cut_off, &line) {
+                Reply::Refusal(error) if line["steps"] == 4 => assert!(error.cause.contains("grown by 3"), "{error}"),
                 Reply::Refusal(_) => assert_eq!(line, grow(3)),
+                Reply::Place(steps) => assert_eq!(line["steps"], steps),
                 found => assert!(line != grow(3) && found == converse(&grown, &[grow(77), line.clone()], 2, &[]).0[1]),
             }
             assert_eq!(begin(&mut third).standing(false).unwrap(), stand_in.standing(false).unwrap(), "{line}");
