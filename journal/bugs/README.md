@@ -80,6 +80,7 @@ so the code and tests that they name may be gone.
 - [Refusals left their default folders](L17-refusals-left-their-default-folders.md)
 - [A deleted file cost a running host its vote](L18-a-deleted-file-cost-a-running-host-its-vote.md)
 - [A waiting job did not save again what its only copy had lost](L18-a-waiting-job-did-not-save-again-what-it-had-lost.md)
+- [Routine looks hid a disk that hung](H-routine-looks-hid-a-disk-that-hung.md)
 - [Commits rested on a file that had been cut short](L18-commits-rested-on-a-file-that-was-cut-short.md)
 - [Deleted files were not always put back](L18-deleted-files-were-not-always-put-back.md)
 - [Ranks were ended though they held what the only copy had lost](L18-ranks-were-ended-though-they-held-what-the-only-copy-had-lost.md)

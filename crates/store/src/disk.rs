@@ -128,7 +128,7 @@ impl Folder {
 
     /// The machines whose folders can be seen from here.
     pub fn visible_machines(&self) -> io::Result<Vec<u16>> {
-        self.calls.others.call(&self.job_dir, || Self::machines_in(&*self.disk, &self.job_dir))
+        self.calls.others().call(&self.job_dir, || Self::machines_in(&*self.disk, &self.job_dir))
     }
 
     /// Whether `machine`, as one of so many, answers for the folder that `other` left in a launch on more.
@@ -142,7 +142,7 @@ impl Folder {
 
     /// A folder that does not exist is empty.
     pub fn list(&self) -> io::Result<Vec<String>> {
-        match patiently(|| self.calls.others.call(&self.path, || self.disk.list(&self.path))) {
+        match patiently(|| self.calls.others().call(&self.path, || self.disk.list(&self.path))) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
             names => names,
         }
@@ -168,7 +168,7 @@ impl Folder {
 
     fn file(&self, name: &str, open: impl FnOnce(&Path) -> io::Result<Box<dyn DiskFile>>) -> io::Result<NamedFile> {
         let path = self.path.join(name);
-        let file = self.calls.others.call(&path, || open(&path))?;
+        let file = self.calls.others().call(&path, || open(&path))?;
         Ok(self.named(file, path))
     }
 
@@ -217,9 +217,9 @@ impl Folder {
         let path = self.path.join(name);
         let written = fill(&draft).and_then(|()| draft.sync());
         // Only its own launch knows a draft's name.
-        written.and_then(|()| self.calls.others.call(&path, || self.disk.rename(&draft.path, &path))).inspect_err(
+        written.and_then(|()| self.calls.others().call(&path, || self.disk.rename(&draft.path, &path))).inspect_err(
             |_| {
-                let _ = self.calls.others.call(&draft.path, || self.disk.remove(&draft.path));
+                let _ = self.calls.others().call(&draft.path, || self.disk.remove(&draft.path));
             },
         )?;
         self.sync()?;
@@ -244,12 +244,17 @@ impl Folder {
 
     /// Fails if another launch may have been let in.
     pub fn check_held(&self) -> io::Result<()> {
-        self.calls.others.call(&self.path, || self.disk.check_held(&self.path))
+        self.calls.others().call(&self.path, || self.disk.check_held(&self.path))
     }
 
     /// Does other work that may hang on a disk, so that it has the deadline of the folder's own calls.
     pub fn counted<T>(&self, work: impl FnOnce() -> T) -> T {
         self.calls.looks.count(work)
+    }
+
+    /// Does work that recurs by itself, so that its calls hide none that hangs.
+    pub fn routinely<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.calls.as_looks(work)
     }
 
     /// If a file has lost its name, moves it to a copy under that name. Returns whether it did.
@@ -272,13 +277,13 @@ impl Folder {
 
     pub fn remove(&self, name: &str) -> io::Result<()> {
         let path = self.path.join(name);
-        self.calls.others.call(&path, || self.disk.remove(&path))
+        self.calls.others().call(&path, || self.disk.remove(&path))
     }
 
     /// With no sync.
     pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let path = self.path.join(to);
-        self.calls.others.call(&path, || self.disk.rename(&self.path.join(from), &path))
+        self.calls.others().call(&path, || self.disk.rename(&self.path.join(from), &path))
     }
 
     /// Makes this folder's own name durable, and those above it. Whoever copied it here may not have.
@@ -339,7 +344,7 @@ impl NamedFile {
         for offset in range.clone().step_by(BLOCK_BYTES).take_while(|_| !Arc::ptr_eq(&file, shared)) {
             buffer.resize((range.end - offset).min(BLOCK_BYTES as u64) as usize, 0);
             let copy = || shared.read_at(&mut buffer, offset).and_then(|()| file.write_at(&buffer, offset));
-            self.calls.others.call(&self.path, copy)?;
+            self.calls.others().call(&self.path, copy)?;
         }
         self.shrinkage.note_write(range.end);
         Ok(())
@@ -391,11 +396,11 @@ impl NamedFile {
     }
 
     pub fn birth(&self) -> Option<u64> {
-        self.calls.others.count(|| self.current().birth())
+        self.calls.others().count(|| self.current().birth())
     }
 
     pub fn is_linked(&self) -> bool {
-        self.calls.others.count(|| self.current().is_linked())
+        self.calls.others().count(|| self.current().is_linked())
     }
 
     /// A file that ends too soon is damaged.
@@ -426,29 +431,29 @@ impl NamedFile {
     }
 
     fn look<T>(&self, mut call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-        let mut call = || self.calls.others.call(&self.path, &mut call);
+        let mut call = || self.calls.others().call(&self.path, &mut call);
         let result = if self.is_failing.load(Relaxed) { call() } else { patiently(call) };
         result.inspect_err(|_| self.is_failing.store(true, Relaxed))
     }
 
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let _writing = self.writing.read().unwrap_or_else(PoisonError::into_inner);
-        self.calls.others.call(&self.path, || self.current().write_at(bytes, offset))?;
+        self.calls.others().call(&self.path, || self.current().write_at(bytes, offset))?;
         self.shrinkage.note_write(offset + bytes.len() as u64);
         Ok(())
     }
 
     pub fn advise(&self, range: Range<u64>, advice: Advice) {
-        self.calls.others.count(|| self.current().advise(range, advice));
+        self.calls.others().count(|| self.current().advise(range, advice));
     }
 
     /// The open file, if another process [may have it](DiskFile::share).
     pub fn share(&self) -> Option<Arc<dyn DiskFile>> {
-        Some(self.current()).filter(|file| self.calls.others.count(|| file.share().is_some()))
+        Some(self.current()).filter(|file| self.calls.others().count(|| file.share().is_some()))
     }
 
     pub fn shorten(&self, bytes: u64) -> io::Result<()> {
-        self.calls.others.call(&self.path, || self.current().shorten(bytes))
+        self.calls.others().call(&self.path, || self.current().shorten(bytes))
     }
 
     pub fn sync(&self) -> io::Result<()> {

@@ -1,5 +1,6 @@
 //! Tells a disk that hangs from one that is idle or slow: calls are under way, and none returns.
 
+use std::cell::Cell;
 use std::io;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,12 +12,16 @@ use std::time::Duration;
 use super::disk::DiskFile;
 use super::{at, is_full};
 
+thread_local! {
+    static IS_LOOKING: Cell<bool> = const { Cell::new(false) };
+}
+
 /// Counts the calls on one agent's folders, from all of its threads.
 #[derive(Default)]
 pub struct DiskCalls {
     /// Apart, because the page cache goes on answering other calls while the disk behind it hangs.
     pub(super) syncs: Calls,
-    pub(super) others: Calls,
+    others: Calls,
     /// Apart too: looks that are made all the time, and may be answered while any other call hangs.
     pub(super) looks: Calls,
     /// A thread that must never wait for the disk, and the files that it has left for others to close.
@@ -25,8 +30,20 @@ pub struct DiskCalls {
 }
 
 impl DiskCalls {
+    /// Where this thread's calls count, other than its syncs.
+    pub(super) fn others(&self) -> &Calls {
+        if IS_LOOKING.get() { &self.looks } else { &self.others }
+    }
+
+    pub(super) fn as_looks<T>(&self, work: impl FnOnce() -> T) -> T {
+        let was_looking = IS_LOOKING.replace(true);
+        let result = work();
+        IS_LOOKING.set(was_looking);
+        result
+    }
+
     pub fn has_found_disk_full(&self) -> bool {
-        [&self.syncs, &self.others].iter().any(|calls| calls.has_found_disk_full.load(Relaxed))
+        [&self.syncs, &self.others, &self.looks].iter().any(|calls| calls.has_found_disk_full.load(Relaxed))
     }
 
     /// From now on, files that this thread drops stay open until another calls `close_files`.
@@ -38,7 +55,7 @@ impl DiskCalls {
         if self.spared.get() == Some(&thread::current().id()) {
             self.to_close.lock().unwrap_or_else(PoisonError::into_inner).push(file);
         } else {
-            self.others.count(|| drop(file));
+            self.others().count(|| drop(file));
         }
     }
 

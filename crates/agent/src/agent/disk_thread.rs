@@ -322,7 +322,7 @@ impl Worker {
             self.runner.look_after()?;
             self.folder.calls.close_files();
             if self.free_bytes.is_some() && Instant::now() >= self.next_look {
-                self.check_files()?;
+                self.folder.clone().routinely(|| self.check_files())?;
             }
             self.runner.take_notices().into_iter().for_each(&self.tell);
             self.look_at_space();

@@ -43,7 +43,7 @@ fn obey(folder: &Folder, orders: &Receiver<Order>) {
         let _ = match (orders.try_iter().last().unwrap_or(order), &found) {
             (Order::Write(mut content, has_committed), _) => {
                 content.status.is_count |= !has_committed && old.as_ref().is_some_and(|old| old.status.is_count);
-                if content.status.state == State::Finished {
+                if content.status.state == State::Finished && folder.routinely(|| folder.check_held()).is_ok() {
                     content.missed_epochs =
                         ledger_of(folder).map_or(0, |own| content.status.epoch.saturating_sub(own.promised.counter));
                 }

@@ -43,6 +43,8 @@ pub struct Tenure {
     /// The last that this launch has found or made.
     ledger: Mutex<Option<File>>,
     is_over: AtomicBool,
+    /// A claim has stayed unreadable for a whole beat, and has not been touched since.
+    is_failing: AtomicBool,
 }
 
 impl Lease {
@@ -58,6 +60,7 @@ impl Lease {
             lock: File::open(own.join(LOCK)).ok(),
             ledger: Mutex::default(),
             is_over: false.into(),
+            is_failing: false.into(),
         });
         let (beating, dropped) = channel();
         let mut lease = Self { tenure: tenure.clone(), is_cramped: false, _keeps_it_beating: beating };
@@ -77,6 +80,8 @@ impl Lease {
             while dropped.recv_timeout(LEASE_BEAT) == Err(RecvTimeoutError::Timeout) {
                 if tenure.claims.iter().filter(|claim| claim::touch(claim).is_err()).count() > 0 {
                     let _ = tenure.check(&tenure.path);
+                } else {
+                    tenure.is_failing.store(false, SeqCst);
                 }
             }
         })?;
@@ -136,13 +141,27 @@ impl Tenure {
             // One failure may be a file server's hiccup, and `rm -r` takes a moment to get to the lock.
             match is_gone(&error) {
                 true if !has_lock() => break,
+                false if self.is_failing.load(SeqCst) => return Err(error),
                 _ if began.elapsed() < LEASE_BEAT => std::thread::sleep(LEASE_BEAT / 20),
                 true if self.is_over.load(SeqCst) || *claim != self.claims[0] => break,
                 true if !self.may_have_successor() => self.is_over.store(true, SeqCst),
                 true => exit_to_resume(&format!("another launch took {} while this one was held up", folder.display())),
-                false => return Err(error),
+                false => self.is_failing.store(true, SeqCst),
             }
         }
         Err(io::Error::new(io::ErrorKind::NotFound, "its folder has been removed or replaced"))
     }
+}
+
+#[test]
+fn a_disk_that_goes_on_failing_is_waited_for_only_once() {
+    let folder = tempfile::tempdir().unwrap();
+    let lease = Lease::take(folder.path(), &[], &[], false).unwrap();
+    let (claim, link) = (&lease.tenure.claims[0], folder.path().join("loop"));
+    std::os::unix::fs::symlink(claim, &link).and_then(|()| fs::rename(&link, claim)).unwrap();
+    let wait = || {
+        let began = Instant::now();
+        lease.tenure.check(folder.path()).map_err(|_| began.elapsed()).unwrap_err()
+    };
+    assert!((0..5).any(|_| wait() < LEASE_BEAT));
 }

@@ -99,15 +99,16 @@ pub fn parts(dir: &Path, machine: u16, machines: u16) -> io::Result<Lock> {
 /// Whether a launch holds any of these folders. If it is on another host, this waits for its next sign of life.
 pub fn is_any_held(folders: &[PathBuf]) -> bool {
     let is_local = folders.iter().all(|folder| is_local_disk(folder));
-    folders.iter().any(|folder| is_flocked(folder)) || claim::is_any_alive(folders, is_local)
+    folders.iter().any(|folder| is_flocked(&folder.join(LOCK)) || is_flocked(folder))
+        || claim::is_any_alive(folders, is_local)
 }
 
 fn is_local_and_flocked(folder: &Path) -> bool {
-    is_local_disk(folder) && is_flocked(folder)
+    is_local_disk(folder) && is_flocked(&folder.join(LOCK))
 }
 
-fn is_flocked(folder: &Path) -> bool {
-    File::open(folder.join(LOCK)).is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+fn is_flocked(path: &Path) -> bool {
+    File::open(path).is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
 }
 
 /// Whether the file system is one that only this kernel can have mounted.

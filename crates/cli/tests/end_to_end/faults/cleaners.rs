@@ -94,6 +94,14 @@ fn nor_does_one_that_spares_the_ledger_just_before_a_restart() {
 }
 
 #[test]
+fn a_job_is_seen_to_run_without_its_lock_file() {
+    let scratch = Scratch::new();
+    let _run = serve(&scratch, "");
+    fs::remove_file(scratch.path("state/machine-0/lock")).unwrap();
+    assert_eq!(scratch.json("status --dir state")["state"], "running");
+}
+
+#[test]
 fn a_deleted_file_costs_a_running_machine_no_vote() {
     let scratch = Scratch::new();
     let mut run = serve(&scratch, "--machines 3 --timeout 2s");

@@ -43,14 +43,21 @@ fn output_that_nobody_reads_does_not_hold_up_a_stop() {
 
 #[test]
 fn a_disk_that_hangs_is_named_and_does_not_hold_up_a_stop() {
-    let scratch = scratch();
-    let trace =
-        "strace -D -f --seccomp-bpf -o /dev/null -e trace=fdatasync -e inject=fdatasync:delay_enter=600s:when=20+";
+    assert_hang_is_named("-e trace=fdatasync -e inject=fdatasync:delay_enter=600s:when=20+");
+}
+
+#[test]
+fn so_is_one_that_hangs_in_a_write_and_answers_every_look() {
+    assert_hang_is_named("-P $(pwd -P)/state/machine-0/data-1-1 -e trace=pwrite64 -e inject=pwrite64:delay_enter=600s");
+}
+
+fn assert_hang_is_named(injection: &str) {
+    let (scratch, trace) = (scratch(), format!("strace -D -f --seccomp-bpf -o /dev/null {injection}"));
     if !scratch.program("sh").args(["-c", &format!("{trace} true")]).output().unwrap().status.success() {
         return hashferry_testing::skip("a disk that hangs, which needs strace");
     }
     let shell = format!("set -- {trace} \"$@\"");
-    let mut run = Running::start(&mut scratch.command_after(&shell, &format!("{LOAD} --timeout 2s")));
+    let mut run = Running::start(&mut scratch.command_after(&shell, &format!("{LOAD} --timeout 2s --dir state")));
     run.wait_for_log("is stalled");
     run.launcher().signal(Signal::TERM);
     // The process lingers for as long as the call does, so only its last words can be awaited.
