@@ -65,14 +65,14 @@ def growing_array(world):
 
 
 def arrays_in_dicts(world):
-    weights = hashferry.Variable(world, "weights", {"edges": np.ones(200, int)})
+    weights = hashferry.Variable(world, "weights", np.ones(200, int))
     notes = hashferry.Variable(world, "notes", None)
-    total = world.build(lambda: int(weights.value["edges"].sum()))
+    total = world.build(lambda: int(weights.value.sum()))
     for step in world.steps(6):
         world.open_round(np.zeros(1, np.uint32), np.zeros(1))
         notes.value = notes.value or {"history": np.ones(200, int)}
         notes.value["history"].resize(201 + step, refcheck=False)
-        notes.value["history"][-1] = total + weights.value["edges"][step]
+        notes.value["history"][-1] = total + weights.value[step]
         pass_by(f"step {step}")
     return str(notes.value["history"].sum())
 

@@ -61,13 +61,14 @@ def growing_array(world):
 
 def arrays_in_dicts(world):
     def extend(step):
+        world.open_round(np.zeros(1, np.uint32), np.zeros(1))
         notes.value = notes.value or {"history": np.ones(200, int)}
         notes.value["history"].resize(201 + step, refcheck=False)
-        notes.value["history"][-1] = total + weights.value["edges"][step]
+        notes.value["history"][-1] = total + weights.value[step]
 
-    weights = Variable.shared(world, "weights", {"edges": np.ones(200, int)})
+    weights = Variable.shared(world, "weights", np.ones(200, int))
     notes = Variable.shared(world, "notes", None)
-    total = world.build(lambda: int(weights.value["edges"].sum()))
+    total = world.build(lambda: int(weights.value.sum()))
     world.steps(6, extend)
     world.checkpoint()
     return world.once(lambda: str(notes.value["history"].sum()))
