@@ -11,4 +11,7 @@ The finder's tape now takes 188,217 bytes, against 76,559 for plain layers. Both
 
 **What it cost.** Such a tape makes no more waves, even if later layers would allow them, and its sums are added in another order than before. A schedule that the solver has fixed is left alone.
 
+**What the fix broke.** A model that tested upgrades found that a folder of `396046d6` did not resume if its journal held waves which a tape now drains. The rule now waits until such a journal has ended.
+The stored folder `solver-python-backlog` was refused before.
+
 **Test.** `layers_that_each_wait_for_the_last_take_room_in_proportion_to_their_number`.

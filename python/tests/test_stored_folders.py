@@ -80,7 +80,7 @@ def test_a_port_cannot_use_a_result_that_the_release_did_not_save(edit: tuple[st
 @pytest.mark.parametrize(
     ("name", "options"),
     [(name, "-n 2") for name in WITH_STEPS if "python" in name]
-    + [(name, "-n 3 --resize") for name in WITH_STEPS if "python" in name and "sweeps" not in name],
+    + [(name, "-n 3 --resize") for name in WITH_STEPS if "python" in name and not name.endswith(("sweeps", "backlog"))],
 )
 def test_a_folder_of_396046d6_opens_even_if_that_could_not_open_it(name: str, options: str, tmp_path: Path) -> None:
     copy_privately(ROOT / "tests/folders/396046d6" / name, tmp_path / "state")

@@ -31,6 +31,7 @@ FOLDERS = {
     "python-reused-name": ("python stored.py reused_name", None),
     "python-late-class": ("python stored.py late_class", None),
     "python-sparse-matrix": ("python stored.py sparse_matrix", None),
+    "python-backlog": ("python stored.py backlog", None),
 }
 
 
@@ -50,7 +51,8 @@ def run(scratch: Path, options: str, words: str, **variables: str) -> subprocess
 
 def make(scratch: Path, name: str, words: str, stop: int | None) -> dict[str, str]:
     how = {"HASHFERRY_REHEARSAL": f"{stop} {tempfile.mkdtemp(dir=scratch)}"} if stop else {"STOP": "1"}
-    stopped = run(scratch, "--dir state --max-restarts 0", words, **how)
+    pace = "--commit-every 1" if "backlog" in name else ""
+    stopped = run(scratch, f"--dir state --max-restarts 0 {pace}", words, **how)
     assert "committed round" in stopped.stderr and not stopped.stdout, (name, stopped)
     shutil.move(scratch / "state", STORE / name)
     straight = run(scratch, "--no-commit", words)

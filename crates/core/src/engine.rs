@@ -69,6 +69,11 @@ pub fn abandon_journal(world: &mut World) {
     world.rounds.links.journal.abandon();
 }
 
+/// Whether the last round came from a journal of `396046d6` or earlier, which fits only that release's rounds.
+pub fn follows_old_journal(world: &World) -> bool {
+    world.rounds.follows_old_journal()
+}
+
 /// Like [`post`](World::post), where most bytes stay within runs of so many ranks. Their lanes then take no more exchanges than even
 /// ones do, and a rank may be sent up to four posts' worth more at once.
 pub fn post_nearby<'a>(world: &'a mut World, sizes: &mut [u32], has_more: bool, ranks: u32) -> Result<Post<'a>> {

@@ -1,12 +1,13 @@
 """The Python solvers of tests/folders/396046d6: stored.py NAME. Change nothing that they save.
 
-With STOP in the environment, a rank dies after the checkpoint. That release could then resume only `sweeps`.
+With STOP in the environment, a rank dies partway. That release could then resume only `sweeps` and `backlog`.
 """
 
 import collections
 import os
 import signal
 import sys
+import time
 
 import numpy as np
 
@@ -84,6 +85,21 @@ def sparse_matrix():
     matrix = Variable.shared(world, "matrix", csr_array(np.eye(3)))
     world.steps(2, epoch)
     return world.once(lambda: matrix.value.sum())
+
+
+def backlog():
+    def record(layer):
+        if layer == 44:
+            time.sleep(0.5 * ("STOP" in os.environ))
+            die_if_asked()
+        slots = np.flatnonzero(table.keys() % 100 == layer)
+        targets = (table.keys(slots) + 1) % 1000
+        tape.record(slots, targets, table.hashes(targets), table.insert)
+
+    tape = hashferry.AddTape(world, "tape", int)
+    world.steps(99, record)
+    tape.finish(table.insert)
+    tape.replay(heat)
 
 
 with hashferry.join("stored") as world:

@@ -82,6 +82,11 @@ impl Journal {
         if self.is_replaying { self.routing } else { Routing::Current }
     }
 
+    /// Those of the stored journal, even once it has been fed.
+    pub fn stored_routing(&self) -> Routing {
+        self.routing
+    }
+
     pub fn read(&mut self, supervisor: &dyn Supervisor, mut into: &mut [u8]) -> Result<()> {
         while !into.is_empty() {
             if self.position == self.bytes.len() {

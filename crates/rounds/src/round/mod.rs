@@ -118,6 +118,11 @@ impl Rounds {
         self.journal_end = last;
     }
 
+    /// Whether the last round came from a journal of commit format 5 or earlier. All ranks get the same answer.
+    pub fn follows_old_journal(&self) -> bool {
+        self.round <= self.journal_end && self.links.journal.stored_routing() <= Routing::Format5
+    }
+
     /// Goes on from the image in another way than the journal recorded. All ranks must call it.
     pub fn discard_journal(&mut self) {
         self.links.journal.discard();

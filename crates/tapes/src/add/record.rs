@@ -172,7 +172,8 @@ impl<V: Value> Additions<V> {
         let mut totals = [u64::from(head.slots), sends, waiting, is_late.into()];
         world.all_reduce(&mut totals, u64::saturating_add)?;
         let [slots, sends, waiting, late_ranks] = totals;
-        if waiting > sends && late_ranks > 0 {
+        // Earlier releases went on with waves, and their journals hold those.
+        if waiting > sends && late_ranks > 0 && !engine::follows_old_journal(world) {
             return Ok(Backlog::Growing);
         }
         let load = Load { slots, sending_one_in: slots.saturating_mul(layers) / sends.max(1) };
