@@ -49,6 +49,8 @@ The random schedules launch again after any stop. `random_lasting_faults_stop_no
 
 At first any two deaths of one rank moved it. The random moves then showed an older bug: a new job was refused for memory if a host stood aside. `a_new_job_is_not_refused_for_the_memory_of_a_machine_that_stands_aside` has that.
 
+Three more seeds stopped once a drain took a round of reports longer. The sound members lacked the room for a sick one's ranks, and that one got them back, though a machine that only asked to leave had it. Such a drain is now refused.
+
 The property has no limits on files or disk, and at most one lost machine.
 
 The last stop had ranks dying on two of the three machines that a cut left. The choice of the end to leave out ignored those deaths, and now prefers the end that has them. `two_deadly_machines_of_four_and_a_cut_stop_no_job` was an expected failure.

@@ -167,9 +167,11 @@ impl Leader {
             self.most_crowded = self.most_crowded.max(means.len());
             return None;
         }
-        // The end of a cut that was left out may be the larger one.
-        let has_cut = !blame::cuts(&Vec::from_iter(self.membership.fresh(now, self.config.lull()))).is_empty();
-        if has_sick && is_crowded && has_cut && !std::mem::replace(&mut self.has_swapped_ends, true) {
+        // A machine that asks to leave may have the room, or the end of a cut that was left out.
+        let here = Vec::from_iter(self.membership.fresh(now, self.config.lull()));
+        let has_leaver = here.iter().any(|it| it.wants_to_leave && !means.contains_key(&it.from.machine));
+        let has_cut = !blame::cuts(&here).is_empty();
+        if has_sick && is_crowded && (has_leaver || (has_cut && !std::mem::replace(&mut self.has_swapped_ends, true))) {
             return Some(turn);
         }
         self.seating.needs_sick |= has_sick;

@@ -87,6 +87,8 @@ fn run_ailments(seed: u64) -> Checked {
 fn random_lasting_faults_stop_no_job_that_has_a_layout() {
     // Two machines on which ranks died passed for a crash of the solver's, and the larger end of a cut was left out.
     assert_eq!([578, 1450].map(run_ailments), [Ok(()), Ok(())]);
+    // A sick machine got the ranks that only one which asked to leave had the room for.
+    assert_eq!([762, 2133].map(run_ailments), [Ok(()), Ok(())]);
     assert_pass(0..600, run_ailments);
 }
 
