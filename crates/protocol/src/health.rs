@@ -68,14 +68,14 @@ impl Health {
         *self = Self { probations, pardons, ..Self::default() };
     }
 
-    /// Call it once the job has made progress. A machine whose rank has died elsewhere too gets its ranks back. But both
+    /// Call it once the job has made progress. A machine whose rank has since died elsewhere gets its ranks back. But both
     /// may be sick, so it is let off only once in the time of a probation.
     pub fn pardon(&mut self, now: Duration) {
         self.pardons.retain(|_, until| now < *until);
         for &(rank, agent) in &self.deaths {
             if self.probation((agent, Sickness::Deaths), now).is_some()
                 && !self.pardons.contains_key(&agent)
-                && self.places_of_death(rank).len() > 1
+                && self.deaths.iter().rfind(|(dead, _)| *dead == rank).is_some_and(|(_, last)| *last != agent)
             {
                 self.pardons.extend(self.probations.remove(&(agent, Sickness::Deaths)).map(|it| (agent, it.until)));
             }
@@ -85,11 +85,12 @@ impl Health {
     pub fn note_death(&mut self, rank: u32, agent: Ident, config: &Config, now: Duration) {
         self.deaths.push((rank, agent));
         let elsewhere = |rank| self.deaths.iter().filter(move |death| death.0 == rank && death.1 != agent);
-        if self.places_of_death(rank).len() >= machines_of_a_solvers_crash(config.hosts.len()) {
+        let is_solvers = |rank| self.places_of_death(rank).len() >= machines_of_a_solvers_crash(config.hosts.len());
+        let own = self.deaths.iter().filter(|(rank, place)| *place == agent && !is_solvers(*rank)).count();
+        if is_solvers(rank) {
             elsewhere(rank).for_each(|(_, other)| _ = self.probations.remove(&(*other, Sickness::Deaths)));
         }
-        let own = self.deaths.iter().filter(|(rank, place)| *place == agent && elsewhere(*rank).next().is_none());
-        if own.count() >= FAILURES_OF_A_SICK_MACHINE {
+        if own >= FAILURES_OF_A_SICK_MACHINE {
             self.put_on_probation((agent, Sickness::Deaths), config.timeout, now);
         }
     }

@@ -89,6 +89,8 @@ fn random_lasting_faults_stop_no_job_that_has_a_layout() {
     assert_eq!([578, 1450].map(run_ailments), [Ok(()), Ok(())]);
     // A sick machine got the ranks that only one which asked to leave had the room for.
     assert_eq!([762, 2133].map(run_ailments), [Ok(()), Ok(())]);
+    // A machine was never left out, since its rank had once died elsewhere.
+    assert_eq!([6192, 16289, 39460].map(run_ailments), [Ok(()), Ok(()), Ok(())]);
     assert_pass(0..600, run_ailments);
 }
 

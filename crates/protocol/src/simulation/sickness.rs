@@ -283,6 +283,15 @@ fn a_machine_comes_back_with_the_next_progress_if_its_rank_has_died_elsewhere_to
 }
 
 #[test]
+fn a_rank_that_has_died_once_elsewhere_does_not_shield_a_machine_where_it_keeps_dying() {
+    let mut world = running(5, |world| (world.config.max_restarts, world.work_time) = (10, millis(300)));
+    world.commit_more(1);
+    world.agent(1).unwrap().node.ask_to_leave();
+    world.crash_ranks(5 * TIMEOUT, |rank, machine| rank == 2 && machine <= 2);
+    assert!(world.was_told("host2 is left out: its ranks keep dying"), "{:?}", world.restarts_told(0));
+}
+
+#[test]
 fn a_new_job_of_three_machines_does_without_the_ranks_of_its_first() {
     let mut world = World::new(1, 3, 6, Pace::EveryRounds(1));
     default_restarts(&mut world);
