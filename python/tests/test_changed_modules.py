@@ -925,6 +925,9 @@ def test_a_script_that_a_rank_writes_for_its_child_may_not_be_edited() -> None:
     expect_refusal("own.py has changed")
 
 
+NO_EVENTS = "echo 0 > /proc/sys/user/max_inotify_instances"
+
+
 class KnownIssueError(Exception):
     pass
 
@@ -1062,3 +1065,39 @@ def test_a_job_goes_on_if_its_files_keep_their_bytes(line: str) -> None:
     write({"deck": "1"})
     add_lines(in_the_step=f"world.rank or os.system('{line}')")
     should_end_with(0, launch("--input deck"))
+
+
+@known_issue
+def test_a_restart_may_not_choose_other_code_by_a_file_that_is_not_the_jobs() -> None:
+    write({"tuning.py": ""})
+    add_lines("os.path.exists('flag') and __import__('tuning')")
+    crash = "os.path.exists('flag') or (os.system('touch flag'), os.kill(os.getpid(), 9))"
+    later = f"world.checkpoint(); world.rank or {crash}"
+    write({"solver.py": Path("solver.py").read_text().replace("world.checkpoint()", later)})
+    should_end_with(2, launch())
+
+
+@known_issue
+def test_an_heir_may_choose_other_code_though_a_word_of_its_source_spells_a_variable() -> None:
+    write({"reader.py": ""})
+    add_lines("row = {'term': 1}\nif os.environ['HASHFERRY_RANK'] == '1' and os.path.exists('../cache'): import reader")
+    should_end_with(0, lose_machine_1(f"TERM=$HASHFERRY_MACHINE exec {sys.executable} -B solver.py"))
+
+
+@known_issue
+def test_a_folder_that_is_swapped_and_put_back_is_seen_without_events() -> None:
+    if subprocess.getstatusoutput(f"unshare -r sh -c '{NO_EVENTS}'")[0]:
+        pytest.skip("a limit on inotify, which needs user namespaces")
+    write({"case/deck": "1", "other/deck": "2"})
+    swap = "mv case kept; mv other case; cat case/deck >&2; mv case other; mv kept case; touch case/new"
+    add_lines(in_the_step=f"world.rank or os.system('{swap}')")
+    job = f"{hashferry.executable()} run -n2 --dir=state --input=case/deck -- {sys.executable} -B solver.py"
+    words = ["unshare", "-r", "sh", "-c", f"{NO_EVENTS}; exec {job}"]
+    should_end_with(2, subprocess.run(words, capture_output=True, text=True, check=False))
+
+
+@known_issue
+def test_an_edit_to_a_wrappers_deck_that_compiled_code_has_read_before_the_join_stops_the_job() -> None:
+    write({"deck": "1"})
+    add_lines("import hashferry; time.sleep(0.05); os.system('cat deck >&2; echo 2 > deck')")
+    should_end_with(2, run_wrapper(":", "deck"))

@@ -73,3 +73,16 @@ def test_a_script_that_it_had_not_listed_must_be_older_than_its_commit(is_edited
     if is_edited:
         assert "settings0.py is newer than the commit" in ended.stderr
         assert launch(command="./settings_job", options=["--accept-changes"]).stdout == "1 5\n"
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="a known issue: see tests/known_bugs")
+def test_an_edit_to_such_a_script_before_its_last_commit_is_seen(tmp_path, monkeypatch):
+    unpack("list-settings", tmp_path, monkeypatch)
+    for rank in "01":
+        Path(f"settings{rank}.py").write_text("FACTOR = 5\n")
+    for path in Path("state").rglob("data-*"):
+        os.utime(path, (time.time(), time.time()))
+    ended = launch(command="./settings_job")
+    if ended.stdout == "1 5\n":
+        pytest.fail("the answer mixes two versions")
+    assert ended.returncode == 2, ended.stderr

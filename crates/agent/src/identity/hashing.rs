@@ -108,3 +108,29 @@ impl Digests {
         Ok(None)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether code that is written so many seconds after its rank's start is refused, where its server's clock leads ours.
+    fn is_refused(written: i64, lead: i64) -> bool {
+        let start = unix_time();
+        let changed = Duration::from_secs(start.as_secs().saturating_add_signed(written + lead));
+        is_newer(hashferry_control::Code::start(changed).stamp.unwrap(), start)
+    }
+
+    #[test]
+    #[should_panic = "it is refused"]
+    fn known_issue_fresh_code_may_lie_on_a_server_whose_clock_is_ahead() {
+        assert!(!is_refused(-5, 0));
+        assert!(!is_refused(-5, 60), "it is refused");
+    }
+
+    #[test]
+    #[should_panic = "it goes unseen"]
+    fn known_issue_an_early_edit_is_seen_on_a_server_whose_clock_is_behind() {
+        assert!(is_refused(5, 0));
+        assert!(is_refused(5, -60), "it goes unseen");
+    }
+}

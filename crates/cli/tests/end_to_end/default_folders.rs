@@ -202,3 +202,42 @@ fn json_has_a_result_that_is_no_text_and_one_that_is_too_long_is_refused() {
     fs::File::create(scratch.path("result")).unwrap().set_len(1001 << 20).unwrap();
     scratch.run(&format!("run -n 1 -- {solver} 0")).expect(1, &["1000 MiB", "`write`"]);
 }
+
+#[test]
+#[should_panic = "the refusal's folder is left"]
+fn known_issue_the_folder_of_a_refusal_goes_once_a_file_of_points_is_answered() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", scratch.run("example ising-200k").stdout);
+    scratch.write("points", "[0.7, 1.4]\n");
+    let need_bytes = scratch.json("plan job.json -n 2")["peak_rss_bytes"].as_u64().unwrap();
+    scratch.run(&format!("solve job.json -n 2 --points points --memory {}", need_bytes * 9 / 10)).expect(3, &["kept"]);
+    scratch.run("solve job.json -n 2 --points points").expect(0, &[]);
+    assert_eq!(ledgers(&scratch), 0, "the refusal's folder is left");
+}
+
+#[test]
+#[should_panic = "it has brought its old folder"]
+fn known_issue_a_host_that_missed_the_end_of_a_job_brings_no_folder_into_the_next() {
+    let (scratch, port) = (Scratch::new(), Port::claim());
+    let command = format!("solve ising-ring.json -n 3 --points - --timeout 3s --hosts 127.0.0.[21-23] --port {port}");
+    let start = |machine: usize, options: &str| {
+        let shell =
+            format!("mkdir -p {machine}; export TMPDIR=$PWD/{machine} HASHFERRY_SECRET='a secret of the tests'");
+        Running::start(&mut scratch.command_after(&shell, &format!("{command} --machine {machine} {options}")))
+    };
+    let mut runs = [0, 1, 2].map(|machine| start(machine, ""));
+    runs[0].next_json();
+    runs[2].wait_for_log("commits go to");
+    runs[0].launcher().signal(Signal::TERM);
+    eventually("its end", || runs[0].has_ended().then_some(()));
+    let logs = runs.map(|run| run.finish().expect(75, &[]).stderr);
+    let take_over = |machine: usize| format!("--take-over --dir {}", logs[machine].split_whitespace().last().unwrap());
+    let finish = |run: Running| drop(run.finish().expect(0, &[]));
+    [0, 1].map(|machine| start(machine, &take_over(machine))).into_iter().for_each(finish);
+    let ends = [0, 1, 2].map(|machine| start(machine, "")).map(Running::finish);
+    assert!(
+        ends.iter().all(|end| !end.stderr.contains("goes on there")),
+        "it has brought its old folder: {}",
+        ends[0].stderr
+    );
+}

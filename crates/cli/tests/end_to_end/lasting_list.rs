@@ -390,3 +390,15 @@ fn one_failed_look_does_not_pick_a_later_program_of_the_path() {
         launch_from_path(&scratch, "").expect(0, &[RESUMED]);
     }
 }
+
+#[test]
+#[cfg(not(target_feature = "crt-static"))]
+#[should_panic = "own.so has changed"]
+fn known_issue_a_second_accepted_change_brings_no_old_checkout_back() {
+    let job = Checkouts::new().unwrap();
+    job.run("old", "012", "-n 3 --machines 3").expect(0, &[]);
+    for loaders in ["0", ""] {
+        job.run("new", loaders, "-n 3 --machines 3 --accept-changes").expect(0, &[RESUMED]);
+    }
+    job.run("new", "0", "-n 3 --machines 3").expect(0, &[RESUMED]);
+}

@@ -287,3 +287,23 @@ fn the_host_of_a_deck_on_standard_input_is_not_drained() {
     hosts[0].launcher().signal(rustix::process::Signal::TERM);
     hosts.into_iter().for_each(|host| drop(host.finish().expect(75, &[])));
 }
+
+#[test]
+#[cfg(not(target_feature = "crt-static"))]
+#[should_panic = "the exit status is Some(0), not 2"]
+fn known_issue_a_spares_library_is_compared_at_the_launch() {
+    cluster_with_library([0, 0, 1]).unwrap().expect(EVERYONE, "--spares 1", 2, "own.so");
+}
+
+#[test]
+#[cfg(not(target_feature = "crt-static"))]
+#[should_panic = "the ledger was written"]
+fn known_issue_a_launch_that_one_host_refuses_writes_no_ledger() {
+    let cluster = cluster_with_library([0; 3]).unwrap();
+    cluster.expect(EVERYONE, "", 0, "started");
+    mend_library(&cluster, 0);
+    let ledger = || fs::read(cluster.scratch.path("host-1/state/machine-1/ledger")).unwrap();
+    let before = ledger();
+    cluster.expect(EVERYONE, "", 2, "own.so has changed");
+    assert!(ledger() == before, "the ledger was written");
+}

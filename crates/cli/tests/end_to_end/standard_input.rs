@@ -199,3 +199,11 @@ fn an_end_that_comes_with_a_stop_bars_no_commit_unless_it_is_read() {
     run.launcher().signal(Signal::TERM);
     assert!(!run.finish().expect(75, &["committed round"]).stderr.contains("standard input"));
 }
+
+#[test]
+#[should_panic = "it has restarted"]
+fn known_issue_a_pipe_that_ends_empty_after_the_start_brings_no_restart() {
+    let scratch = scratch_with(&format!("[ $HASHFERRY_RANK = 0 ] && touch began; {READS_ALL}"));
+    let log = run(&scratch, "until [ -e began ]; do sleep 0.01; done | JOB").expect(0, &[]).stderr;
+    assert!(!log.contains("restart 1"), "it has restarted");
+}
