@@ -216,6 +216,7 @@ so the code and tests that they name may be gone.
 - [A wrapper's decks were checked only for rank 0, and its log was refused](W22-a-wrappers-decks-were-checked-only-for-rank-0.md)
 - [A job could not run what it had written](W22-a-job-could-not-run-what-it-had-written.md)
 - [Three changes passed for the job's own work](W22-three-changes-passed-for-the-jobs-own.md)
+- [Changes that look like a sound job](W22-changes-that-look-like-a-sound-job.md): open
 - [A script was edited before an upgrade](W20-a-script-was-edited-before-an-upgrade.md)
 - [A child's code and closed libraries were not checked](W22-a-childs-code-and-closed-libraries-were-not-checked.md)
 - [A starter's standard input did not reach rank 0](W23-a-starters-standard-input-did-not-reach-rank-0.md)

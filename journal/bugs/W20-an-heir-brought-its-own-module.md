@@ -1,6 +1,6 @@
 # An heir brought in its own module, and a solver's own choice was refused
 
-**Fixed.**
+**Fixed.** A later launch [is refused again](W22-three-changes-passed-for-the-jobs-own.md), so what follows holds only within one.
 
 **Found by** a model that wrote none of the code, trying to break [an earlier fix](W20-a-resume-could-start-with-other-code.md).
 

@@ -16,6 +16,9 @@ A write after the last commit is repeated by the resume, so a crash in between n
 **What lost.** Taking a file that has only grown for a log would miss a deck that has gained a line. Looking for new files around the solver would refuse every batch job for its log, and miss a flag elsewhere.
 Python tells a listener of neither `stat` nor `getenv`. None of these was built.
 
+Letting a later launch add code, and refusing only a swap, would pass `if os.path.exists("cache"): import reader`. It would pass `if os.path.exists("flag"): import tuning` too, in a job that writes a cache.
+The two have the same loads, opens, arguments and variables, and differ only in the path of a `stat`. So no rule on what hashferry sees keeps the first and refuses the second.
+
 **Cost.** Two sound jobs need `--output` again, and their tests are now expected failures: one whose wrapper adds to a log that the solver leaves alone, and one that starts a later launch with other code by its own choice.
 An edit to a script that only finished steps have run is refused at the job's end, and no longer at its start. The time was not measured.
 
