@@ -30,7 +30,7 @@ The recap is a list of requests. The leader asks machine 0's launcher for it, an
 Rank 0's agent plays it to the ranks before any other request, and they pass no safe point meanwhile. So every commit has all steps, and the library needed no change.
 The launcher gives no recap between an answer and the moment at which it has taken that answer in.
 
-A new launcher has no copy. So if the pair is already away at a launch, a job with no gradient waits for it.
+A new launcher has no copy. So [a few ranks keep the recap too](bugs/N8-grown-steps-were-lost-with-a-pair-at-a-launch.md).
 
 ## Hosts that return
 

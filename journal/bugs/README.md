@@ -457,6 +457,7 @@ so the code and tests that they name may be gone.
 - [The work of a resize was not found](N14-the-work-of-a-resize-was-not-found.md)
 - [A new layout dropped a whole local save](N15-a-new-layout-dropped-a-whole-local-save.md)
 - [A restart repeated old news](N16-a-restart-repeated-old-news.md)
+- [Grown steps were lost with a pair that was gone at a launch](N8-grown-steps-were-lost-with-a-pair-at-a-launch.md)
 - [A whole commit needs `--accept-loss`](N8-a-whole-commit-needs-accept-loss.md)
 - [Declaring a Python variable took four times its size](N13-declaring-a-python-variable-took-four-times-its-size.md)
 - [A copied executable was refused at the budget that `plan` gave](N13-a-copied-executable-was-refused-at-plans-budget.md)

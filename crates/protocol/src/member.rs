@@ -340,14 +340,20 @@ impl Attempt {
             (Phase::Promise { founding, newest }, Stage::Entered) if work.crew.stage >= CrewStage::Joined => {
                 Job::Promise { founding: *founding, newest: *newest }
             }
-            (Phase::Survey { commit, provisional, absent, .. }, Stage::Promised)
+            (Phase::Survey { commit, provisional, absent, wants_recap, .. }, Stage::Promised)
                 if (self.surveying, self.provisional) != (Some(*commit), *provisional) =>
             {
                 (self.surveying, self.provisional) = (Some(*commit), *provisional);
                 let members = &self.layout.members;
                 let is_ours = |machine: &u16| members[usize::from(*machine) % members.len()] == config.machine;
                 let absent = absent.iter().copied().filter(is_ours).collect();
-                Job::Survey { commit: *commit, provisional: *provisional, absent, looks_back: config.accept_loss }
+                Job::Survey {
+                    commit: *commit,
+                    provisional: *provisional,
+                    absent,
+                    looks_back: config.accept_loss,
+                    wants_recap: *wants_recap,
+                }
             }
             (Phase::Adopt(adoption), Stage::Promised) => {
                 (self.adopted, work.recaps) = (Some(adoption.record), Vec::new());

@@ -145,6 +145,8 @@ pub struct Directive {
     pub waiting: Option<Culprit>,
     /// Some ranks of the last commit are on no machine that is here, and the job may build again.
     pub lacks_ranks: bool,
+    /// The ranks of that commit which are here keep its recap.
+    pub has_stored_recap: bool,
     /// The counter of the attempt that made the commit which the latest one has chosen, or else began to build again.
     pub origin: u64,
     /// The machine that is to report its whole line of history.
@@ -208,6 +210,8 @@ pub enum Phase {
     },
     Survey {
         commit: Commit,
+        /// The job is to build again from that commit's recap.
+        wants_recap: bool,
         /// A provisional commit or a local save beside it, at this launch's P. Each that a member names has its turn, until one is whole.
         provisional: Option<Commit>,
         /// Machines whose folders the members read for them, on shared storage.

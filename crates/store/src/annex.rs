@@ -11,7 +11,7 @@ use super::history::{History, Moment};
 use super::live::Store;
 use super::provisional::number_beside;
 use super::record::Commit;
-use super::segment::Extent;
+use super::segment::{Extent, read_all};
 
 /// No stream of the library begins with a zero byte.
 pub const ANNEX: &str = "\0annex";
@@ -47,11 +47,7 @@ impl Annex {
     }
 
     pub fn read(&self) -> io::Result<Vec<u8>> {
-        let (mut bytes, mut buffer) = (Vec::new(), Vec::new());
-        for extent in &self.extents {
-            bytes.extend(extent.read(&mut buffer)?);
-        }
-        Ok(bytes)
+        read_all(&self.extents)
     }
 }
 

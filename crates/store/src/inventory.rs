@@ -12,6 +12,7 @@ use super::error::{is_limit, proves_damage};
 use super::history::{History, Moment};
 use super::parcel::Parcel;
 use super::provisional::{has_dropped, number_beside};
+use super::recap::Recap;
 use super::record::Commit;
 use super::segment::{self, Extent, Streams};
 use super::shares::in_shares;
@@ -41,6 +42,10 @@ pub struct Findings {
     pub unread_provisional: Option<Unread>,
     /// The folder shows that a later attempt went on without that commit. It is not taken from borrowed folders.
     pub has_dropped_provisional: bool,
+    /// A whole rank keeps the commit's recap.
+    pub has_recap: bool,
+    /// That one, if it was asked for.
+    pub recap: Option<Recap>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -136,7 +141,10 @@ impl Inventory {
             });
         }
         self.borrowed.sort_unstable();
-        let Findings { damage, unread, older, unread_provisional, has_dropped_provisional: _ } = other.findings;
+        let Findings { damage, unread, older, unread_provisional, has_dropped_provisional: _, has_recap, recap } =
+            other.findings;
+        self.findings.has_recap |= has_recap;
+        self.findings.recap = self.findings.recap.take().or(recap);
         self.findings.damage.extend(damage);
         self.findings.unread = self.findings.unread.take().or(unread);
         self.findings.unread_provisional = self.findings.unread_provisional.take().or(unread_provisional);

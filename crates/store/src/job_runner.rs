@@ -39,7 +39,7 @@ pub enum Job {
     /// Find which ranks are whole at a commit, here and in the folders of some absent machines. With
     /// `looks_back`, also find where the other ranks were last whole. The same for the ranks of a provisional commit,
     /// or of a local save.
-    Survey { commit: Commit, provisional: Option<Commit>, absent: Vec<u16>, looks_back: bool },
+    Survey { commit: Commit, provisional: Option<Commit>, absent: Vec<u16>, looks_back: bool, wants_recap: bool },
     /// Write the record with which the attempt starts.
     Adopt(Arc<Adoption>),
     /// Open a store, into which the missing ranks can be fetched. The ranks go on from a provisional commit or a local save,
@@ -271,8 +271,8 @@ impl JobRunner {
                 self.change_orphans(|orphan| orphan.promise(epoch))?;
                 Done::Promised(self.read_recaps())
             }
-            Job::Survey { commit, provisional, absent, looks_back } => {
-                Done::Surveyed(Arc::new(self.survey(commit, provisional, &absent, looks_back)))
+            Job::Survey { commit, provisional, absent, looks_back, wants_recap } => {
+                Done::Surveyed(Arc::new(self.survey(commit, provisional, &absent, [looks_back, wants_recap])))
             }
             Job::Adopt(adoption) if !self.ledger.accept(adoption.record) => Done::Refused,
             Job::Record(record, _) if !self.ledger.accept(record) => Done::Refused,
@@ -424,9 +424,16 @@ impl JobRunner {
         store.remove_garbage()
     }
 
-    fn survey(&mut self, commit: Commit, provisional: Option<Commit>, absent: &[u16], looks_back: bool) -> Inventory {
+    fn survey(
+        &mut self,
+        commit: Commit,
+        provisional: Option<Commit>,
+        absent: &[u16],
+        [looks_back, wants_recap]: [bool; 2],
+    ) -> Inventory {
         let survey = |folder: &Folder| {
             let mut inventory = Inventory::survey(folder, commit);
+            inventory.look_for_recap(wants_recap);
             if looks_back {
                 inventory.look_back(folder, commit);
             }

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use fastrand::Rng;
 use hashferry_control::{Caching, Edit};
 
-use crate::{CutWriter, Extent, Parcel, Store};
+use crate::segment::read_all;
+use crate::{CutWriter, Parcel, Store};
 
 /// A rank's streams.
 pub type Content = BTreeMap<String, Vec<u8>>;
@@ -45,11 +46,6 @@ pub fn restore(store: &Store, rank: u32) -> io::Result<Content> {
         Ok((name, read_all(&extents)?))
     };
     streams.into_iter().map(read).collect()
-}
-
-fn read_all(extents: &[Extent]) -> io::Result<Vec<u8>> {
-    let pieces = extents.iter().map(|extent| Ok(extent.read(&mut Vec::new())?.to_vec()));
-    Ok(pieces.collect::<io::Result<Vec<_>>>()?.concat())
 }
 
 /// The streams that a rank deposits to, as it sees them between its cuts.

@@ -162,6 +162,14 @@ pub fn length(extents: &[Extent]) -> u64 {
     extents.iter().map(Extent::bytes).sum()
 }
 
+pub fn read_all(extents: &[Extent]) -> io::Result<Vec<u8>> {
+    let (mut bytes, mut buffer) = (Vec::new(), Vec::new());
+    for extent in extents {
+        bytes.extend(extent.read(&mut buffer)?);
+    }
+    Ok(bytes)
+}
+
 pub fn lengths(streams: &Streams) -> BTreeMap<String, u64> {
     streams.iter().map(|(name, extents)| (name.clone(), length(extents))).collect()
 }

@@ -51,8 +51,13 @@ impl Attempt {
             provisional: None,
             newcomers,
         };
-        let survey =
-            commit.map(|commit| Job::Survey { commit, provisional: None, absent: Vec::new(), looks_back: false });
+        let survey = commit.map(|commit| Job::Survey {
+            commit,
+            provisional: None,
+            absent: Vec::new(),
+            looks_back: false,
+            wants_recap: false,
+        });
         for job in [Some(Job::Promise { founding: true, newest: None }), survey, Some(Job::Adopt(Arc::new(adoption)))]
             .into_iter()
             .flatten()
@@ -208,7 +213,8 @@ fn a_file_that_the_old_commit_shares_with_a_provisional_one_outlives_that() {
             newcomers,
         };
         runner.execute(epoch, Job::Promise { founding: true, newest: None }).unwrap();
-        let survey = Job::Survey { commit: old, provisional, absent: Vec::new(), looks_back: false };
+        let survey =
+            Job::Survey { commit: old, provisional, absent: Vec::new(), looks_back: false, wants_recap: false };
         let Done::Surveyed(found) = runner.execute(epoch, survey).unwrap() else { unreachable!() };
         assert!(counter == 1 || found.parts.contains_key(&0), "{:?}", found.findings);
         drop(found);

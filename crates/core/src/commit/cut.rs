@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use hashferry_control::{Cut, Edit, Level, Order, Post, ToAgent};
+use hashferry_control::{Cut, Edit, Level, Order, Post, RECAP_STREAM, ToAgent};
 use zerocopy::IntoBytes;
 
 use super::blocks::{self, Piece};
@@ -234,6 +234,7 @@ impl SafePoint<'_> {
         changes.extend([(WORLD_STREAM, vec![(0..0, &world[..])]), (LAYERS_STREAM, vec![(kept_layers, new_layers)])]);
         changes.push((RESULT_STREAM, vec![self.commits.result_piece(result.as_deref())]));
         changes.push((PEAK_STREAM, vec![(0..0, peak.as_bytes())]));
+        changes.extend(self.commits.recap_bytes.map(|bytes| (RECAP_STREAM, vec![(0..bytes, &[][..])])));
         // The journal is among these.
         let is_unnamed = |stream: &&String| {
             changes.iter().all(|change| change.0 != *stream)
@@ -279,7 +280,7 @@ impl SafePoint<'_> {
 }
 
 impl Commits {
-    fn agent(&self) -> &Agent {
+    pub(super) fn agent(&self) -> &Agent {
         self.agent.as_ref().expect("commits are on")
     }
 

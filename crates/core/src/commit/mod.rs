@@ -18,6 +18,7 @@ mod leash;
 mod mend;
 mod peak;
 mod readable;
+mod recap;
 mod rehearsal;
 mod restore;
 mod result;
@@ -29,7 +30,7 @@ mod spare;
 use std::sync::Arc;
 use std::time::Instant;
 
-use hashferry_control::{Exposure, Level, Resume, Welcome};
+use hashferry_control::{Exposure, Level, RECAP_STREAM, Resume, Welcome};
 
 use self::by_stream::ByStream;
 pub use self::contents::Untyped;
@@ -119,6 +120,8 @@ pub struct Commits {
     checks: Option<Checks>,
     /// If commits are on.
     depot: Option<Arc<Depot>>,
+    /// The length of the recap, if this rank keeps that.
+    recap_bytes: Option<u64>,
     forecasts: Forecasts,
     join_time: Instant,
     /// The length of each stream as of the last cut.
@@ -197,6 +200,10 @@ impl Commits {
             level: Level::Commit,
             exposure: Exposure::default(),
             checks: welcome.is_some_and(|welcome| welcome.is_only_copy).then(Checks::default),
+            recap_bytes: resume
+                .filter(|_| welcome.is_some_and(|welcome| !welcome.is_only_copy))
+                .and_then(|it| it.streams.iter().find(|one| one.0 == RECAP_STREAM))
+                .map(|one| one.1),
             forecasts: Forecasts::new(),
             join_time: Instant::now(),
             streams: ByStream(resume.map_or_else(Vec::new, |resume| resume.streams.clone())),

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_control::Level;
-use hashferry_store::{Adoption, Commit, Epoch, Point, Recap, Record, uneven_safe_points};
+use hashferry_store::{Adoption, Commit, Epoch, Point, Record, uneven_safe_points};
 
 use super::Loans;
-use super::going_back::Leave;
+use super::going_back::{Leave, RecapFrom};
 use super::slow::Relief;
 use super::stop::{self, Stop};
 use super::survey::{self, Beside, Judgement};
@@ -92,7 +92,7 @@ pub struct Attempt {
     /// Why the newest commit is given up, if it is.
     pub loss: Option<String>,
     /// What to build again from, if the commit proves to lack ranks.
-    pub recap: Option<Recap>,
+    pub recap: Option<RecapFrom>,
     /// The ledgers name a commit at this P, beside which local saves can stand.
     has_fallback: bool,
     /// The round of a lost local save, if that was all that its attempt had saved. Disks may go on being lost as often, so
@@ -128,7 +128,7 @@ impl Attempt {
         epoch: Epoch,
         members: Vec<Ident>,
         layout: Layout,
-        recap: Option<Recap>,
+        recap: Option<RecapFrom>,
         now: Duration,
     ) -> Self {
         Self {
@@ -396,7 +396,7 @@ impl Attempt {
                 }
                 self.resume_from(commit, works, directive)?
             }
-            Phase::Survey { commit, provisional, ref absent, ref lenders }
+            Phase::Survey { commit, provisional, ref absent, ref lenders, wants_recap }
                 if works
                     .iter()
                     .all(|(_, work)| work.found.as_ref().is_some_and(|found| found.0 == (commit, provisional))) =>
@@ -405,6 +405,7 @@ impl Attempt {
                     && recovery::sources(survey::to_fetch(commit, provisional), works, &[]).is_err()
                 {
                     return Ok(Phase::Survey {
+                        wants_recap,
                         commit,
                         provisional,
                         absent: absent.clone(),
@@ -521,7 +522,8 @@ impl Attempt {
 
     fn survey(&self, commit: Commit, provisional: Option<Commit>) -> Phase {
         let absent = if self.config.shared_storage { self.away() } else { Vec::new() };
-        Phase::Survey { commit, provisional, absent, lenders: Vec::new() }
+        let wants_recap = matches!(self.recap, Some(RecapFrom::Commit));
+        Phase::Survey { commit, provisional, absent, lenders: Vec::new(), wants_recap }
     }
 
     pub fn adoption(&self, commit: Option<Commit>, works: &Works<'_>) -> Adoption {
@@ -552,6 +554,7 @@ impl Attempt {
         loans: &Loans,
         directive: &mut Directive,
     ) -> Result<Phase, Turn> {
+        directive.has_stored_recap = works.iter().any(|(_, work)| work.findings.has_recap);
         // The user may still go back to the P of the commit.
         let can_rebuild = commit.processes == self.config.processes && self.config.can_rebuild(directive);
         match survey::judge(&self.config, &self.layout, commit, works, loans) {

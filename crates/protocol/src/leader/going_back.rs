@@ -19,6 +19,13 @@ pub enum Leave {
     Rebuild,
 }
 
+/// Where a new build gets its recap.
+pub enum RecapFrom {
+    Launcher(Recap),
+    /// The ranks that are left of the commit which is given up.
+    Commit,
+}
+
 impl Attempt {
     /// Withdraws the leader's leave to build again if a machine has come back, or the reader has gone, since that was given.
     pub(super) fn review_rebuild(&mut self, membership: &Membership, now: Duration) {
@@ -42,7 +49,11 @@ impl Attempt {
             }
             return self.resume_from(older, works, directive);
         }
-        let Some(recap) = self.recap.take() else { return Err(Turn::LacksRanks(why)) };
+        let recap = self.recap.take().and_then(|from| match from {
+            RecapFrom::Launcher(recap) => Some(recap),
+            RecapFrom::Commit => works.iter().find_map(|(_, work)| work.findings.recap.clone()),
+        });
+        let Some(recap) = recap else { return Err(Turn::LacksRanks(why)) };
         let outcome = match directive.stake.results {
             Results::Unique => "its grown steps stay the same, but the job file's finished points are lost",
             _ => "its answers stay the same",

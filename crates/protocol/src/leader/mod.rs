@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use attempt::{Attempt, Turn};
-use hashferry_store::{Epoch, Recap};
+use hashferry_store::Epoch;
 pub use loans::Loans;
 use seating::Seating;
 
@@ -658,7 +658,7 @@ impl Leader {
         culprit
     }
 
-    fn plan(&mut self, members: Vec<Ident>, counter: u64, recap: Option<Recap>, now: Duration) -> Turn {
+    fn plan(&mut self, members: Vec<Ident>, counter: u64, recap: Option<going_back::RecapFrom>, now: Duration) -> Turn {
         // This agent's life is random, and it never uses a counter twice.
         let epoch = Epoch { counter, id: self.directive.leader.life.wrapping_add(self.directive.serial) };
         let sick = self.seat(&members, now);

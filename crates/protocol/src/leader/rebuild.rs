@@ -6,6 +6,7 @@ use std::time::Duration;
 use hashferry_store::{Recap, Results};
 
 use super::Leader;
+use super::going_back::RecapFrom;
 use crate::membership::Membership;
 use crate::message::{Directive, Report};
 use crate::placement::{need_bytes, tightest_bytes};
@@ -24,8 +25,8 @@ impl Config {
             Rebuild::Never => false,
             Rebuild::IfQuick => directive.experience.has_seen_start,
             Rebuild::Always => directive.stake.results != Results::Unique,
-            // Its steps would end with the launch that has read them, and they weigh more than any result.
-            Rebuild::WithRecap => directive.experience.proven_budget_bytes > 0,
+            // Its steps weigh more than any result. A launcher that has read them has them too.
+            Rebuild::WithRecap => directive.has_stored_recap || directive.experience.proven_budget_bytes > 0,
         };
         is_allowed && self.machines() > 1 && !self.shared_storage
     }
@@ -38,7 +39,7 @@ impl Config {
 
 impl Leader {
     /// What these machines would build again from, if they lack ranks and may give the others up.
-    pub(super) fn recap_to_rebuild(&self, here: &[&Report], now: Duration) -> Option<Recap> {
+    pub(super) fn recap_to_rebuild(&self, here: &[&Report], now: Duration) -> Option<RecapFrom> {
         let config = &*self.config;
         if !self.directive.lacks_ranks || here.is_empty() || !config.is_reader_there(&self.membership, now) {
             return None;
@@ -56,8 +57,11 @@ impl Leader {
         match config.rebuild {
             _ if !waited.is_none_or(is_enough) || !self.has_room_to_rebuild(&means) => None,
             // The reader may be left out.
-            Rebuild::WithRecap => self.membership.fresh(now, config.lull()).find_map(|report| report.recap.clone()),
-            _ => Some(Recap::default()),
+            Rebuild::WithRecap => {
+                let given = self.membership.fresh(now, config.lull()).find_map(|report| report.recap.clone());
+                given.map(RecapFrom::Launcher).or(self.directive.has_stored_recap.then_some(RecapFrom::Commit))
+            }
+            _ => Some(RecapFrom::Launcher(Recap::default())),
         }
     }
 

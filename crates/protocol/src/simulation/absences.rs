@@ -67,7 +67,7 @@ impl World {
         if let Some((_, began)) = self.absences.start.filter(|(starter, _)| *starter == epoch && is_redone) {
             self.absences.work_time = self.now - began;
         }
-        if let Some(recap) = self.recap.as_mut().filter(|_| machine == 0) {
+        if let Some(recap) = self.recap.as_mut().filter(|_| machine == 0 && !self.ranks_keep_recap) {
             Arc::make_mut(recap).push(format!("step {safe_point} of {epoch:?}").into_bytes());
         }
     }

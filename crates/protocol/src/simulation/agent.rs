@@ -332,7 +332,12 @@ impl World {
         self.oracle.ranks_go_on(epoch, place)?;
         self.whole_since = self.whole_since.max(is_whole.then(|| self.began[&epoch]));
         for (post, rank) in own.into_iter().enumerate() {
-            let unsent = &mut self.crew(machine, epoch).expect("it still lives").0.ranks[post].unsent;
+            let recap = self.recap.as_ref().filter(|_| self.ranks_keep_recap && rank % 3 == 0);
+            // As postcard writes one short request.
+            let recap = recap.map(|requests| [&[requests[0].len() as u8], &requests[0][..]].concat());
+            let own = &mut self.crew(machine, epoch).expect("it still lives").0.ranks[post];
+            own.recap = recap;
+            let unsent = &mut own.unsent;
             if late_copies.contains(&rank)
                 && let Err(error) = store.late_copy(rank).send(unsent, &mut Vec::new())
             {

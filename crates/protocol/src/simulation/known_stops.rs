@@ -6,9 +6,9 @@ use crate::Rebuild;
 
 #[test]
 #[should_panic = "cannot be recovered"]
-fn known_issue_a_grown_job_builds_again_if_a_pair_is_gone_at_its_launch() {
+fn known_issue_a_grown_job_of_an_earlier_release_builds_again_if_a_pair_is_gone_at_its_upgrade() {
     let mut world = stopped(6, of_kind(Rebuild::WithRecap));
-    world.launcher_has_recap = false;
+    (world.launcher_has_recap, world.ranks_keep_recap) = (false, false);
     [1, 4].into_iter().for_each(|machine| world.destroy(machine));
     world.succeed(None);
 }

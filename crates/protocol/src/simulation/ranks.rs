@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use hashferry_control::{Cut, Exposure, Level, Order};
+use hashferry_control::{Cut, Edit, Exposure, Level, Order, RECAP_STREAM};
 use hashferry_store::simulation::{Content, Shelves};
 use hashferry_store::{CutWriter, Epoch, Inventory, Parcel, Recap, Store};
 
@@ -22,6 +22,8 @@ pub struct Rank {
     pub rank: u32,
     pub content: Content,
     pub shelves: Shelves,
+    /// The stream of it, if this rank keeps the recap.
+    pub recap: Option<Vec<u8>>,
     /// A late copy, which is to travel with its next cut.
     pub unsent: Vec<u8>,
     /// The last safe point that it has passed, and the last that it has shown on the board.
@@ -87,7 +89,12 @@ impl Rank {
     fn cut(&mut self, store: &Arc<Store>, level: Level) -> io::Result<Parcel> {
         self.exposure.note_cut(self.passed);
         let mut rng = Rng::with_seed(store.epoch.id ^ self.passed << 32 ^ u64::from(self.rank));
-        let (edits, bytes) = self.shelves.cut(&mut self.content, &mut rng, 60);
+        let (mut edits, mut bytes) = self.shelves.cut(&mut self.content, &mut rng, 60);
+        if let Some(recap) = self.recap.as_ref().filter(|_| !self.content.contains_key(RECAP_STREAM)) {
+            edits.push(Edit { stream: RECAP_STREAM.into(), keep: 0..0, append_bytes: recap.len() as u64 });
+            bytes.extend(recap);
+            self.content.insert(RECAP_STREAM.into(), recap.clone());
+        }
         let cut = Cut { safe_point: self.passed, round: self.passed, edits, awaited: false, obeyed: self.obeyed };
         let new_writer = if level == Level::Commit { CutWriter::new } else { CutWriter::of_local_save };
         let mut writer = new_writer(store.clone(), self.rank, cut);

@@ -169,6 +169,21 @@ fn a_loss_that_no_new_build_can_mend_is_named_once_all_are_there() {
     world.fail(ErrorKind::Failed, &["cannot be recovered", "rank 2"]);
 }
 
+fn with_stored_recap(world: &mut World) {
+    of_kind(Rebuild::WithRecap)(world);
+    (world.launcher_has_recap, world.ranks_keep_recap) = (false, true);
+}
+
+#[test]
+fn a_grown_job_builds_again_if_a_pair_is_gone_at_its_launch() {
+    for (pair, are_replaced) in [([1, 4], true), ([0, 3], true), ([2, 5], false)] {
+        let mut world = stopped(6, with_stored_recap);
+        pair.into_iter().for_each(|machine| world.destroy(machine));
+        world.all().filter(|machine| are_replaced || !pair.contains(machine)).for_each(|machine| world.boot(machine));
+        assert!(world.verdict().unwrap().is_ok() && world.was_told(BUILDS_AGAIN));
+    }
+}
+
 /// A job that has begun to build again, and has stopped before any commit.
 fn stopped_in_a_rebuild(machines: u16) -> World {
     let mut world = running(machines, of_kind(Rebuild::WithRecap));
@@ -275,6 +290,9 @@ fn run_rebuilds(seed: u64) -> Checked {
     of_kind([Rebuild::IfQuick, Rebuild::Always, Rebuild::WithRecap][rng.usize(..3)])(&mut world);
     (world.config.max_restarts, world.loss_percent) = (1000, [0, 0, 5][rng.usize(..3)]);
     world.config.reader = (world.config.rebuild != Rebuild::IfQuick && seed % 2 == 1).then_some(0);
+    if world.config.rebuild == Rebuild::WithRecap && seed % 4 < 2 {
+        with_stored_recap(&mut world);
+    }
     if seed % 5 == 4 {
         world.config.means.room_bytes = world.config.processes.div_ceil(machines.into()).into();
     }

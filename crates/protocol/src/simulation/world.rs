@@ -122,6 +122,8 @@ pub struct World {
     /// What a job that builds again must give its ranks.
     pub recap: Option<Recap>,
     pub launcher_has_recap: bool,
+    /// Those of earlier releases did not.
+    pub ranks_keep_recap: bool,
     /// The rack that each machine knows itself to be in.
     pub own_racks: Vec<u16>,
     pub oracle: Oracle,
@@ -163,6 +165,7 @@ impl World {
             are_copies_dear: None,
             recap: None,
             launcher_has_recap: false,
+            ranks_keep_recap: false,
             own_racks: Vec::new(),
             oracle: Oracle::default(),
             absences: Absences::default(),

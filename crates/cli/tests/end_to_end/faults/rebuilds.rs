@@ -75,6 +75,44 @@ fn a_grown_job_keeps_its_steps_though_the_first_host_is_lost_before_the_next_com
 }
 
 #[test]
+fn a_grown_job_keeps_its_steps_though_a_pair_is_gone_at_its_launch() {
+    let mut cluster = serving(json!({"gradient": false}));
+    let mut undisturbed = cluster.undisturbed();
+    cluster.assert_answers_like(&mut undisturbed, &[STEP, POINT, STEP]);
+    for (steps, pair, are_replaced) in [(2, [1, 3], true), (3, [0, 2], true), (4, [1, 3], false)] {
+        (0..5)
+            .for_each(|machine| if pair.contains(&machine) { cluster.destroy(machine) } else { cluster.kill(machine) });
+        let present = (0..5).filter(|machine| are_replaced || !pair.contains(machine));
+        present.for_each(|machine| cluster.boot(machine, if are_replaced { "" } else { "--take-over" }));
+        assert_eq!(cluster.reader().next_json()["grown_steps"], steps);
+        cluster.reader().wait_for_log(BUILDS_AGAIN);
+        ask(cluster.reader(), &json!({"steps": steps}).to_string());
+        cluster.assert_answers_like(&mut undisturbed, &[STEP, POINT]);
+    }
+}
+
+#[test]
+fn so_it_does_after_a_resize() {
+    let scratch = Scratch::new();
+    scratch.vary("ising-ring.json", "job.json", json!({"gradient": false}));
+    let serve = |options: &str| scratch.start(&format!("solve job.json --machines 5 --points - --dir state {options}"));
+    let mut answers = Vec::new();
+    for (steps, options) in (0..).zip(["-n 5", "-n 7 --resize", "-n 7"]) {
+        let mut run = serve(options);
+        assert_eq!(run.next_json()["grown_steps"], steps);
+        ask(&mut run, &json!({"steps": 0}).to_string());
+        answers = Vec::from_iter((0..=steps).map(|_| ask(&mut run, STEP)));
+        run.finish().expect(0, if steps == 2 { &[BUILDS_AGAIN] } else { &[] });
+        // A launch that takes no points keeps them too.
+        scratch.run(&format!("solve job.json --machines 5 --dir state {options}")).expect(0, &[]);
+        for machine in [1, 3].into_iter().filter(|_| steps == 1) {
+            std::fs::remove_dir_all(scratch.path(&format!("state/machine-{machine}"))).unwrap();
+        }
+    }
+    assert_eq!(answers[2]["steps"], 3);
+}
+
+#[test]
 fn a_short_job_with_no_points_does_all_of_its_work_again() {
     let mut cluster = Cluster::start(5, &format!("{TIMEOUT} --max-restarts 100"));
     cluster.destroy_at_once([1, 3]);

@@ -639,6 +639,6 @@ impl<'a> Dialogue<'a> {
     }
 }
 
-fn request(point: &[f64], order: &Order) -> Vec<u8> {
+pub(super) fn request(point: &[f64], order: &Order) -> Vec<u8> {
     Request::encode(point, &postcard::to_stdvec(order).expect("plain data serialises"))
 }

@@ -1,6 +1,6 @@
 //! The ranks' side of a dialogue.
 
-use hashferry::{Circuit, Error, Point, Propagator, Result, Summary, World};
+use hashferry::{Circuit, Error, Point, Propagator, Result, Summary, World, engine};
 
 use super::orders::{After, Found, NOTES_AT_ONCE, Order, Part, Report, Whole};
 use super::steps::{COUNTS_BYTES, last_counts};
@@ -27,6 +27,7 @@ pub struct Servant<'a> {
 /// Carries out orders until there are no more. The answer has the counts of the circuit as it has grown.
 pub fn serve(world: &mut World, reader: &Reader, propagator: Propagator<Strings>) -> Result<Answer> {
     let mut servant = Servant::new(reader, propagator);
+    servant.take_up_recap(world)?;
     while let Some((id, request)) = next_request(world, |world| servant.save_again(world))? {
         let report = servant.obey(world, request)?;
         if servant.last_counts.is_some() {
@@ -46,12 +47,44 @@ pub fn serve(world: &mut World, reader: &Reader, propagator: Propagator<Strings>
     publish(world, Summary { terms, pairs, seconds: 0.0 }, Findings::default())
 }
 
+fn recap(world: &mut World, order: &Order) -> Result<()> {
+    engine::commits_mut(world).extend_recap(&super::dialogue::request(&[], order))
+}
+
 impl<'a> Servant<'a> {
     pub fn new(reader: &'a Reader, mut propagator: Propagator<Strings>) -> Self {
         propagator.begin_serving();
         let mut own = Whole { gain: 1.0, all_zeros_ask: false };
         propagator.expect_parts(own.gain, |strings| own.all_zeros_ask = strings.all_zeros_ask);
         Self { reader, propagator, unkept: None, own, last_counts: None, is_within_notes: false }
+    }
+
+    /// A folder that has been resized, or that had no recap, gets one from its notes.
+    fn take_up_recap(&self, world: &mut World) -> Result<()> {
+        if self.propagator.has_lost_gates() {
+            return Ok(());
+        }
+        let (rank, size) = (world.rank(), world.size());
+        let lacks_requests = engine::commits_mut(world).take_up_recap(rank, size)?;
+        let mut does_any = [u8::from(lacks_requests)];
+        world.all_reduce(&mut does_any, u8::max)?;
+        for start in (0..self.propagator.notes_bytes()).step_by(NOTES_AT_ONCE).take_while(|_| does_any == [1]) {
+            let bytes = self.propagator.read_notes(world, start, NOTES_AT_ONCE)?;
+            if lacks_requests {
+                self.recap_notes(world, start, bytes)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write_notes(&mut self, world: &mut World, start: u64, bytes: Vec<u8>) -> Result<()> {
+        self.propagator.write_notes(world, start, &bytes)?;
+        self.recap_notes(world, start, bytes)
+    }
+
+    fn recap_notes(&self, world: &mut World, start: u64, bytes: Vec<u8>) -> Result<()> {
+        let mark = (start == 0 && self.propagator.has_earlier_rules()).then_some(Order::RestoreEarlierRules);
+        [Order::Restore { start, bytes }].into_iter().chain(mark).try_for_each(|order| recap(world, &order))
     }
 
     /// Within notes, further orders are on their way.
@@ -83,7 +116,7 @@ impl<'a> Servant<'a> {
                 Ok(Report::Missing)
             }
             Order::Keep { start, bytes, is_last } => {
-                self.propagator.write_notes(world, start, &bytes)?;
+                self.write_notes(world, start, bytes)?;
                 if let Some(draft) = self.unkept.take_if(|_| is_last) {
                     self.propagator.commit(world)?;
                     draft.map_or(Ok(()), |draft| draft.install(world))?;
@@ -95,13 +128,13 @@ impl<'a> Servant<'a> {
                     && end == self.propagator.notes_bytes()
                     && self.propagator.read_notes(world, end.saturating_sub(tail.len() as u64), tail.len())? == tail
                 {
-                    self.propagator.write_notes(world, start, &[])?;
+                    self.write_notes(world, start, Vec::new())?;
                     self.propagator.commit(world)?;
                 }
                 Ok(Report::Done)
             }
             Order::Restore { start, bytes } => {
-                self.propagator.write_notes(world, start, &bytes)?;
+                self.write_notes(world, start, bytes)?;
                 // Notes begin with the answer at the job's own point, which was its trial.
                 note_own_points_done(world).map(|()| Report::Done)
             }
@@ -111,7 +144,7 @@ impl<'a> Servant<'a> {
             }
             Order::RestoreEarlierRules => {
                 self.propagator.inherit_earlier_rules();
-                Ok(Report::Done)
+                recap(world, &Order::RestoreEarlierRules).map(|()| Report::Done)
             }
             Order::Other { circuit, all_zeros_ask } => {
                 self.expect(Whole { gain: 1.0, all_zeros_ask });
