@@ -54,6 +54,8 @@ Three more seeds stopped once a drain took a round of reports longer. The sound 
 At 40,000 seeds, six more stopped. A rank had died once on a host that then left, and its deaths on the heir no longer counted against that one, which was never left out. They now count until the crash is the solver's.
 The test is `a_rank_that_has_died_once_elsewhere_does_not_shield_*`.
 
+Two of the 40,000 still stop, each with several cuts and little memory. A search of all groups without a cut was tried, and dropped. It found the one with the room, but a member of that could not reach the host that had its ranks, so both seeds still stopped.
+
 The property has no limits on files or disk, and at most one lost machine.
 
 The last stop had ranks dying on two of the three machines that a cut left. The choice of the end to leave out ignored those deaths, and now prefers the end that has them. `two_deadly_machines_of_four_and_a_cut_stop_no_job` was an expected failure.

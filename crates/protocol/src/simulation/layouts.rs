@@ -106,3 +106,18 @@ fn two_deadly_machines_of_four_and_a_cut_stop_no_job() {
         world.verdict().unwrap().unwrap();
     }
 }
+
+/// Only 1, 2 and 4 reach each other and have the room.
+#[test]
+#[should_panic = "giving up waiting"]
+fn known_issue_three_cuts_stop_no_job_whose_uncut_majority_has_the_room() {
+    for seed in 0..10 {
+        let mut world = running(5, |world| {
+            (world.config.max_restarts, _) = (10, world.rng.seed(seed));
+            world.rooms = (0..).zip([2, 4, 4, 2, 2]).collect();
+        });
+        world.work_time = millis(500);
+        world.cuts.extend([(0, 1), (1, 3), (2, 3)].into_iter().flat_map(|(one, other)| [(one, other), (other, one)]));
+        world.verdict().unwrap().unwrap();
+    }
+}
