@@ -13,11 +13,16 @@ use crate::{Error, ErrorKind, Layout, Means, blame};
 
 impl Leader {
     pub(super) fn means_of(&self, members: &[Ident]) -> BTreeMap<u16, Means> {
-        let means = |Report { means, present_room_bytes, .. }: &Report| Means {
-            room_bytes: means.room_bytes.min(present_room_bytes.unwrap_or(u64::MAX)),
-            ..*means
-        };
-        members.iter().map(|member| (member.machine, means(&self.membership.entries[&member.machine].report))).collect()
+        members.iter().map(|member| (member.machine, self.membership.entries[&member.machine].report.means)).collect()
+    }
+
+    /// While a machine asks to leave, the rest count with no more room than they have now.
+    fn lower_for_a_drain(&self, mut all: BTreeMap<u16, Means>) -> BTreeMap<u16, Means> {
+        for (machine, means) in all.iter_mut().filter(|_| self.directive.asks_for_room) {
+            let present_bytes = self.membership.entries[machine].report.present_room_bytes;
+            means.room_bytes = means.room_bytes.min(present_bytes.unwrap_or(u64::MAX));
+        }
+        all
     }
 
     /// The same, with the slow ones marked that the job cannot leave out.
@@ -32,11 +37,18 @@ impl Leader {
     /// Fails if all machines together are known to be too small. If some are away, it is for the ranks to find out,
     /// since a job that is built may need less than its peak.
     pub(super) fn lay_out(&mut self, members: &[Ident], now: Duration) -> Result<Layout, Error> {
-        let means = self.means_to_use(members, now);
+        let mut means = self.means_to_use(members, now);
+        // A drain goes by the job's peak, which no attempt need show in time.
+        let is_drain = self.directive.asks_for_room
+            && members.iter().all(|member| !self.membership.entries[&member.machine].report.wants_to_leave)
+            && members.len() < self.config.hosts.len()
+            && self.seating.saved.is_none();
+        let mut peak_bytes = 0;
+        if is_drain {
+            (means, peak_bytes) = (self.lower_for_a_drain(means), self.directive.stake.need_bytes);
+        }
         let need_bytes = need_bytes(&means);
         let mut layout = self.seating.place(&self.config, &means, self.sharing(means.len()));
-        // A drain goes by the job's peak, which no attempt need show in time.
-        let peak_bytes = if self.directive.asks_for_room { self.directive.stake.need_bytes } else { 0 };
         if tightest_bytes(&layout, &means) < need_bytes.max(peak_bytes) {
             self.seating.saved = None;
             layout = self.by_room(&means);
@@ -96,7 +108,7 @@ impl Leader {
     /// Whether these machines are known to lack the memory that the job has needed. An attempt would show that too late
     /// to keep a machine that asks to leave, since ranks can start and wait with far less.
     pub(super) fn are_too_small(&self, reports: &[&Report]) -> bool {
-        let means = self.means_of(&Vec::from_iter(reports.iter().map(|report| report.from)));
+        let means = self.lower_for_a_drain(self.means_of(&Vec::from_iter(reports.iter().map(|report| report.from))));
         let need_bytes =
             self.directive.stake.need_bytes.min(self.possible_budget_bytes(self.seating.uses_spares)).max(1);
         means.values().map(|means| means.room_bytes / need_bytes).sum::<u64>() < self.config.processes.into()
@@ -104,7 +116,7 @@ impl Leader {
 
     /// Whether each rank can have as much on these machines as on all.
     pub(super) fn keep_the_budget(&self, members: &[Ident]) -> bool {
-        let means = self.means_of(members);
+        let means = self.lower_for_a_drain(self.means_of(members));
         let possible_bytes = less_noise(self.possible_budget_bytes(self.seating.uses_spares));
         !means.is_empty() && tightest_bytes(&self.by_room(&means), &means) >= possible_bytes
     }

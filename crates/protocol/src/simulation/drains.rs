@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 
-use super::rules::running;
+use super::rules::{running, stopped};
 use super::schedules::assert_all_pass;
 use super::world::{Checked, TIMEOUT, World, millis};
 use crate::{Error, ErrorKind, Farewell, Pace};
@@ -105,6 +105,19 @@ fn a_drain_goes_by_the_memory_that_is_free_now() {
     world.present_rooms.remove(&1);
     assert_eq!(world.drain(2), Ok(()));
     assert!([0, 3].iter().all(|machine| world.layout(0).unwrap().ranks_of(*machine).len() <= 2));
+}
+
+#[test]
+fn a_lack_of_memory_that_it_finds_does_not_end_a_launch_that_has_yet_to_commit() {
+    let mut world = stopped(4, |world| world.config.means.need_bytes = 100);
+    (world.work_time, world.config.pace) = (100 * TIMEOUT, Pace::EveryRounds(100));
+    world.start(&[0, 1, 2, 3]);
+    world.wait(TIMEOUT / 2).unwrap();
+    let view = world.view(0).unwrap();
+    (view.is_idle, view.need_bytes) = (true, 100);
+    world.present_rooms = world.all().map(|machine| (machine, 150)).collect();
+    assert!(world.drain(2).unwrap_err().contains("too little memory"));
+    assert_eq!(world.endings, []);
 }
 
 #[test]
