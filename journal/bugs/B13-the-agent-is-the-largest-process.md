@@ -28,9 +28,26 @@ A journal that an earlier release left there is dropped, and its rounds run agai
 **What failed.** With all but the pass's floor mended, the agent was still flat, at about 14 MiB. Routers that watched the charge itself missed one that came and went between two looks. One heap for all threads saves the third copy too, but up to 32 routers would share its lock.
 A pool of parts was not built: these machines have one router, whose heap was nearly all in use at its peak.
 
+## An agent held 2.3 copies of a pass
+
+For 21 million terms on 5 machines of 16 ranks, an agent still took 47 to 52 MiB, where its ranks send 16 MiB in a pass. Of 49 MiB, 37 were the routers' heaps, 8.5 rings and 3.5 code.
+Each row adds to those above it, in one run.
+
+| cause | fix | agent, MiB |
+| --- | --- | --- |
+| A router relayed nothing until its whole hop had come, so it held its ranks' posts beside all that had arrived for them. | Parts are relayed as they come. Only a parcel's last waits for its hop. | 41.0 |
+| Parts piled up for a router of the same machine that had no core. | Their sender reads no rank meanwhile. | 41.2 |
+| A segment of any length had a part of its own, and a buffer while it came through the ring. With 19 MiB in use, the heaps took 28, since small blocks in glibc's thread caches kept the holes apart. | Long segments travel in slices, so parts have one size. Results fill the holes in parts of 7 KiB. | 36.3 |
+| Up to P = 128, a ring had 544 KiB or more, and the agent maps all. | Where ranks queue for cores, those rings have 2 MiB together, or 128 KiB each. | 28.4 |
+
+**What failed.** Smaller parts for results gained nothing alone, and neither did giving received parts one size. One heap for all threads saved 2 MiB.
+Holding posts back until the sockets have room was not built: all ranks send to the lowest machine first, so its link would set the pace. So on a slow network a router can still hold two copies, for which ranks pay.
+
+**Tests.** `an_agent_takes_less_than_two_copies_of_what_its_ranks_send`, whose job takes 47 MiB and more on `df9c18b9`, and `a_router_whose_rank_is_late_passes_parts_on_and_gets_long_segments_in_slices`.
+
 **Still open.** A router must hold all of a pass to sort it by source, so it outweighs a rank. `agent_outweighs_sixteen_ranks.py` shows that. The leader keeps about 4 KiB for each machine.
 
-**Tests.** `crates/cli/tests/end_to_end/memory/agents.rs`, and `an_agent_gives_back_the_memory_that_its_ranks_no_longer_set_aside`.
+**Earlier tests.** `crates/cli/tests/end_to_end/memory/agents.rs`, and `an_agent_gives_back_the_memory_that_its_ranks_no_longer_set_aside`.
 On `396046d6`, `agents_and_their_launcher_hardly_grow_with_the_machines` fails: the heap of the launcher grows from 3.4 to 6.7 MiB. `the_largest_process_falls_at_each_doubling` passes there too.
 
 ## Time

@@ -43,6 +43,11 @@ pub fn shared_bytes(processes: u32) -> usize {
     }
 }
 
+/// The most for the ring to its router, if so many ranks of a machine queue for cores. It is what each of 512 has anyway.
+pub fn crowded_port_bytes(ranks: usize) -> usize {
+    ((2 << 20) / ranks).max(128 << 10)
+}
+
 /// What one rank may have on its way to the ranks of one router, or waiting there until they ask for it, if
 /// memory is ample.
 pub fn credit_bytes(processes: u32) -> u32 {
@@ -104,8 +109,15 @@ pub const SEALED_AHEAD_BYTES: usize = if cfg!(test) { 1000 } else { 256 << 10 };
 /// A parcel leaves in parts of this size, each of which the kernel passes down as one burst. Tests make them tiny.
 pub const PARCEL_PART_BYTES: usize = if cfg!(test) { 700 } else { 58 << 10 };
 
-/// A relay keeps so many emptied parts, one of which is likely to fit the next bundle.
-pub const EMPTIED_PARTS: usize = 8;
+/// The most that is copied into a part at once, so a longer segment travels in slices. Parts are then all of one size and
+/// nearly full. Parts of any size left a third of a router's heap in holes.
+pub const BUNDLE_BYTES: usize = PARCEL_PART_BYTES / 8;
+
+/// A router reads no rank while more than this of its parts wait for the machine's other routers, which may lack a core.
+pub const HANDED_BYTES: usize = 4 * PARCEL_PART_BYTES;
+
+/// A relay keeps so many emptied parts to fill again. It fills about one for each that it empties.
+pub const EMPTIED_PARTS: usize = 2;
 
 /// What a router that has packed so much for a hop of this radix may send to one relay unasked. Even traffic never needs more.
 pub fn unasked_bytes(packed_bytes: usize, radix: u32) -> usize {
@@ -115,8 +127,8 @@ pub fn unasked_bytes(packed_bytes: usize, radix: u32) -> usize {
 /// A relay calls for further parts while it holds less than this. That fills a round trip of 300 µs at 25 Gbit/s.
 pub const RELAYED_BYTES: usize = 16 * PARCEL_PART_BYTES;
 
-/// A rank's result of a spread is kept in parts of this size, which fit where a parcel's have been.
-pub const RESULT_PART_BYTES: usize = PARCEL_PART_BYTES / 2 - 32;
+/// A rank's result of a spread is kept in parts of this size, which fill the holes that a parcel's leave in the heap.
+pub const RESULT_PART_BYTES: usize = PARCEL_PART_BYTES / 8 - 32;
 
 /// On a socket, a record shorter than this is copied to share a seal with others, which costs less than a seal of its
 /// own. Tests make all three tiny.

@@ -6,7 +6,7 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
@@ -85,6 +85,8 @@ pub(crate) struct Desk {
     /// Its links that have brought nothing lately, each with the machine at its other end.
     pub silent: Mutex<BTreeMap<usize, u16>>,
     pub tray: Sender<Handed>,
+    /// The parts of spreads that it has put in the other routers' trays, and that are still there.
+    pub handed_bytes: AtomicUsize,
     pub volleys: Volleys,
     /// Its links that have sockets, each with the router at its other end, ascending. Known once the routers start.
     exits: OnceLock<Vec<(u32, Exit)>>,
@@ -141,6 +143,12 @@ impl Common {
         first(places.start)..first(places.end)
     }
 
+    /// Wakes a router that sleeps for want of work.
+    pub fn wake(&self, rail: usize) {
+        let place = self.places_of(rail).start;
+        self.bells.router(place).wake_router(Reasons::DATA, &self.doorbells[place]);
+    }
+
     /// Wakes a router, whatever it sleeps for.
     fn ring(&self, rail: usize) {
         if let Some(place) = self.places_of(rail).next() {
@@ -172,6 +180,9 @@ impl Routers {
         let (is_alone, is_crowded) = (ranks.len() == processes as usize, ranks.len() > cores);
         // Where ranks queue for cores and most of their traffic leaves, the router's copy is the least of the cost.
         let mut layout = Layout::new(processes, ranks, may_pair && (is_alone || !is_crowded))?;
+        if is_crowded {
+            layout.shrink_ports();
+        }
         if !is_alone || layout.paired_ranks().is_empty() {
             let least = (1 + usize::from(!may_pair)).min(ranks.len().max(1));
             let affordable = spare_files / u64::from(2 + processes.min(MAX_ROUTER_LINKS));
@@ -194,6 +205,7 @@ impl Routers {
                 is_beat_due,
                 silent,
                 tray,
+                handed_bytes: AtomicUsize::new(0),
                 volleys: Volleys::default(),
                 exits,
             });

@@ -23,10 +23,12 @@ use crate::Polling;
 use crate::dispatch::Dispatch;
 use crate::doze::Doze;
 use crate::escort::Escort;
-use crate::limits::{HELD_BYTES, LONGEST_HOLD, QUIET_HOLD, READ_BYTES, ROUTER_POLL_TIME, SILENT_BEATS, UNRETURNED_KIB};
+use crate::limits::{
+    HANDED_BYTES, HELD_BYTES, LONGEST_HOLD, QUIET_HOLD, READ_BYTES, ROUTER_POLL_TIME, SILENT_BEATS, UNRETURNED_KIB,
+};
 use crate::machine::{Common, Desk, Handed, Loss};
 use crate::shared::{Peal, Reasons, Ring};
-use crate::switch::Switch;
+use crate::switch::{Record, Switch};
 
 const DOORBELL: u64 = u64::MAX;
 
@@ -218,12 +220,25 @@ impl Router {
             match handed {
                 Handed::Socket(neighbour, socket) => self.adopt(neighbour, socket)?,
                 Handed::Record(neighbour, record) => {
-                    self.switch.take_record(self.switch.outlets.link_to(neighbour), record)?;
+                    let link = self.switch.outlets.link_to(neighbour);
+                    self.note_taken(link, &record);
+                    self.switch.take_record(link, record)?;
                 }
             }
             has_news = true;
         }
         Ok(has_news)
+    }
+
+    /// Lets the router that has handed a part over read its ranks again.
+    fn note_taken(&self, link: usize, record: &Record) {
+        if let Some(rail) = self.links[link].rail.filter(|_| record.head().is_parcel()) {
+            let before = self.common.desks[rail].handed_bytes.fetch_sub(record.front.len(), SeqCst);
+            if before > HANDED_BYTES && before - record.front.len() <= HANDED_BYTES {
+                fence(SeqCst);
+                self.common.wake(rail);
+            }
+        }
     }
 
     fn adopt(&mut self, neighbour: u32, socket: Arc<Socket>) -> io::Result<()> {
@@ -321,14 +336,16 @@ impl Router {
 
     /// Returns whether there was any news.
     fn read_ranks(&mut self) -> io::Result<bool> {
-        let mut has_read = false;
+        // Posts stay with their ranks while the machine's other routers are behind.
+        let (mut has_read, is_ahead) = (false, self.common.desks[self.rail].handed_bytes.load(SeqCst) > HANDED_BYTES);
         for (port, (ring, post)) in self.rings.iter_mut().zip(self.posts.clone()).enumerate() {
             let bell = self.common.bells.rank(post);
             let (has_left, mut is_read) = (bell.has_left(), false);
             has_read |= self.switch.resume(port)?;
             // What is there lies in two stretches at most.
             for _ in 0..2 {
-                let count = if ring.available() == 0 { 0 } else { self.switch.read_rank(port, ring.peek())? };
+                let count =
+                    if is_ahead || ring.available() == 0 { 0 } else { self.switch.read_rank(port, ring.peek())? };
                 if count == 0 {
                     break;
                 }
@@ -420,6 +437,9 @@ impl Router {
                     self.dispatch.add(&self.common.desks, (rail, next), record);
                     continue;
                 }
+                if record.head().is_parcel() {
+                    self.common.desks[self.rail].handed_bytes.fetch_add(record.front.len(), SeqCst);
+                }
                 // A router that has ended has said why.
                 let _ = self.common.desks[rail].tray.send(Handed::Record(outlets.router, record));
                 handed |= 1 << rail;
@@ -427,10 +447,7 @@ impl Router {
         }
         if handed != 0 {
             fence(SeqCst);
-            for rail in (0..self.common.desks.len()).filter(|rail| handed >> rail & 1 == 1) {
-                let place = self.common.places_of(rail).start;
-                self.common.bells.router(place).wake_router(Reasons::DATA, &self.common.doorbells[place]);
-            }
+            (0..self.common.desks.len()).filter(|rail| handed >> rail & 1 == 1).for_each(|rail| self.common.wake(rail));
         }
         handed != 0
     }

@@ -344,6 +344,16 @@ impl<'a> Segments<'a> {
     pub fn new(bytes: &'a [u8], ranks: u32) -> Self {
         Self { rest: bytes, next_rank: 0, ranks }
     }
+
+    /// Reads only what comes before the next segment's bytes: its rank and its length.
+    #[inline(always)]
+    pub(crate) fn start(&mut self) -> Option<(u32, usize)> {
+        let mut rest = self.rest;
+        let rank = self.next_rank.checked_add(take_number(&mut rest)?).filter(|&rank| rank < self.ranks as usize)?;
+        let length = take_number(&mut rest)?;
+        (self.rest, self.next_rank) = (rest, rank + 1);
+        Some((rank as u32, length))
+    }
 }
 
 impl<'a> Iterator for Segments<'a> {
@@ -351,11 +361,10 @@ impl<'a> Iterator for Segments<'a> {
 
     #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
-        let mut rest = self.rest;
-        let rank = self.next_rank.checked_add(take_number(&mut rest)?).filter(|&rank| rank < self.ranks as usize)?;
-        let length = take_number(&mut rest)?;
-        let bytes = rest.split_off(..length)?;
-        (self.rest, self.next_rank) = (rest, rank + 1);
-        Some((rank as u32, bytes))
+        let mut after = *self;
+        let (rank, length) = after.start()?;
+        let bytes = after.rest.split_off(..length)?;
+        *self = after;
+        Some((rank, bytes))
     }
 }

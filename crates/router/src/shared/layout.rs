@@ -14,7 +14,9 @@ use rustix::process::{Resource, getrlimit};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::{Bell, Ring, Tally};
-use crate::limits::{BOX_BYTES, BOXES, LEAST_PORT_BYTES, MAX_PAIRED_RANKS, MAX_ROUTERS, shared_bytes};
+use crate::limits::{
+    BOX_BYTES, BOXES, LEAST_PORT_BYTES, MAX_PAIRED_RANKS, MAX_ROUTERS, crowded_port_bytes, shared_bytes,
+};
 
 /// A cache line, so that the bells of all paired ranks share a page.
 const BELL_BYTES: usize = 64;
@@ -75,6 +77,11 @@ impl Layout {
         paired_ranks.iter_mut().zip(ranks).for_each(|(place, rank)| *place = *rank);
         let port_bytes = whole_pages(total_bytes - pair_bytes * posts.saturating_sub(1)).max(page_size());
         Self { posts, places: 1, boxes_offset: 0, port_bytes, pair_bytes, paired_ranks }
+    }
+
+    /// For ranks that queue for cores. Their agent maps all of their rings to it, and a round soon touches every page.
+    pub fn shrink_ports(&mut self) {
+        self.port_bytes = self.port_bytes.min(crowded_port_bytes(self.posts).next_multiple_of(page_size()));
     }
 
     /// Gives the ranks boxes, unless a limit counts the addresses or the length of file that they leave unused.

@@ -1,5 +1,6 @@
 //! What a router does, without sockets, rings or a clock: bytes go in, and bytes come out.
 
+mod bundle;
 mod choice;
 mod frames;
 mod incoming;

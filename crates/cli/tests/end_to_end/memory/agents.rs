@@ -29,6 +29,19 @@ fn the_largest_process_falls_at_each_doubling() {
     assert!(sizes.is_sorted_by(|size, next| 10 * size >= 11 * next), "in KiB: {sizes:?}");
 }
 
+/// Each rank sends 1 MiB in a pass, and pays for two copies in its agent. The 16 MiB that are set aside cover the rest.
+#[test]
+fn an_agent_takes_less_than_two_copies_of_what_its_ranks_send() {
+    let scratch = Scratch::new();
+    let mut job = scratch.run("example ising-200k").json();
+    (job["max_weight"], job["min_coefficient"], job["evaluate_at"]) =
+        (13.into(), 1e-4.into(), Value::Array(Vec::new()));
+    scratch.write("job.json", job.to_string());
+    let result = scratch.run("solve job.json --json -n 80 --machines 5 --memory 14MiB --no-commit").json();
+    let kib = result["agent_peak_rss_bytes"].as_u64().unwrap() >> 10;
+    assert!(kib <= 40 << 10, "the agent takes {kib} KiB");
+}
+
 #[test]
 fn agents_and_their_launcher_hardly_grow_with_the_machines() {
     let scratch = Scratch::new();

@@ -7,7 +7,7 @@ use zerocopy::IntoBytes;
 use super::rank::{Exchange, Habit};
 use super::{World, lenders};
 use crate::Placement;
-use crate::limits::{BOX_BYTES, BOXES};
+use crate::limits::{BOX_BYTES, BOXES, PARCEL_PART_BYTES};
 use crate::wire::{FRAME_HEADER_BYTES, Span};
 
 #[test]
@@ -96,6 +96,23 @@ fn a_relay_holds_little_when_its_row_sends_to_one_column() {
         let transposed = passes_at_the_fullest_router(radix, |from| from % 16 * 16 + from / 16);
         assert!(transposed < 8, "a relay holds its row's traffic: {transposed} passes at radix {radix}");
     }
+}
+
+#[test]
+fn a_router_whose_rank_is_late_passes_parts_on_and_gets_long_segments_in_slices() {
+    let placement = Placement::new((0..16).map(|rank| (rank / 4, rank % 4)));
+    let pairs = (0..16).flat_map(|from| (0..16).map(move |to| (from, to))).filter(|(from, to)| from / 4 != to / 4);
+    let messages = pairs.map(|(from, to)| (from, to, vec![9; 20_000])).collect();
+    let mut world = World::with(Rng::with_seed(1), Arc::new(placement), vec![Exchange { is_spread: true, messages }]);
+    world.ranks.iter_mut().for_each(|rank| rank.habit = Habit::Copies);
+    world.ranks[0].is_paused = true;
+    world.run().unwrap();
+    let held = |hop| world.switches[0].spread.held_parts(hop).collect::<Vec<_>>();
+    assert_eq!(held(0).len(), 3, "only the last part from each other rail is not passed on");
+    assert!(held(1).len() > 300 && held(1).iter().all(|&bytes| bytes <= PARCEL_PART_BYTES));
+    world.ranks[0].is_paused = false;
+    world.run().unwrap();
+    assert!((0..16).all(|rank| world.has_finished(rank)));
 }
 
 #[test]
