@@ -12,4 +12,6 @@ Waiting for the end of the count was weighed, but that is the end of such a job,
 
 The figure of the moment is not cut by the kernel's and the agent's parts, as that of the launch is. Both are in use by then, and would count twice.
 
+At first it went into every layout. A refused drain could then end a launch that had yet to commit, as too large for its hosts. `a_lack_of_memory_that_it_finds_*` has that.
+
 **Tests.** `a_drain_within_a_count_is_refused`, the two after it, and `a_drain_goes_by_the_memory_that_is_free_now`, in `crates/protocol/src/simulation/drains.rs`. `and_while_other_programs_have_taken_their_memory` in `crates/cli/tests/end_to_end/faults/placement.rs`.

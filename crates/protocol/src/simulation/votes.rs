@@ -668,6 +668,12 @@ fn with_a_lone_commit(is_adopted: bool) -> (World, u16) {
 
 /// Its ledger is that of a job beside a tried backup, which must be refused.
 #[test]
+#[should_panic = "did not note"]
+fn known_issue_a_folder_of_the_oldest_release_that_stored_a_commit_alone_catches_up() {
+    with_a_lone_commit(false).0.succeed(None);
+}
+
+#[test]
 fn that_folder_is_refused_and_the_job_goes_on_once_it_is_moved_away() {
     for is_adopted in [false, true] {
         let (mut world, lone) = with_a_lone_commit(is_adopted);
