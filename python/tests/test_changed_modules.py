@@ -925,6 +925,41 @@ def test_a_script_that_a_rank_writes_for_its_child_may_not_be_edited() -> None:
     expect_refusal("own.py has changed")
 
 
+def add_steps(*steps: str) -> None:
+    """Rank 0 does what comes before the bar, and then rank 1 the rest. Each is a step with a commit."""
+    lines = ["import hashferry, os", OWN_SCRIPT, "with hashferry.join('own') as world:"]
+    for first, second in (step.split("|") for step in steps):
+        both = f"world.rank or ({first}), world.barrier(), world.rank and ({second}), world.barrier()"
+        lines.append(f"    world.once(lambda: bool(({both}))); world.checkpoint()")
+    write({"solver.py": "\n".join(lines), "crash": ""})
+
+
+CRASH = "os.path.exists('crash') and (os.remove('crash'), os._exit(9))"
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_nor_may_one_that_only_another_rank_has_run(is_edited: bool) -> None:
+    add_steps("make(1) | run()", f"0 | {CRASH}, run()")
+    expect_status(1, launch("--max-restarts=0"))
+    if is_edited:
+        edit("own.py")
+    ended = launch()
+    assert (ended.returncode, "own.py has changed" in ended.stderr) == (2 * is_edited, is_edited), ended.stderr
+
+
+@pytest.mark.parametrize("later", [[f"make(2) | run(), {CRASH}"], ["make(2) | 0", f"0 | {CRASH}, run()"]])
+@pytest.mark.parametrize("options", ["", "--max-restarts=0"])
+def test_but_its_writer_may_write_it_again(later: list[str], options: str) -> None:
+    add_steps("make(1) | run()", *later)
+    expect_status(int(bool(options)), launch(options))
+    expect_status(0, launch())
+
+
+def test_another_ranks_run_excuses_no_edit() -> None:
+    add_steps("make(1), run(), os.system('echo >> own.py') | run()")
+    expect_status(2, launch())
+
+
 NO_EVENTS = "echo 0 > /proc/sys/user/max_inotify_instances"
 
 

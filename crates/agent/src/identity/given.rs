@@ -20,7 +20,7 @@ pub struct Given {
     pub decks: Vec<Deck>,
     /// The paths that the rank's Python has written from their start.
     pub made: BTreeSet<Mark>,
-    /// Those that it has run since it last wrote them, such as default settings, which the user may edit.
+    /// Those that it has run since a rank last wrote them, such as default settings, which the user may edit.
     pub scripts: BTreeMap<OsString, Digest>,
 }
 

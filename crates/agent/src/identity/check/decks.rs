@@ -3,7 +3,7 @@
 //! Such a file may have a new name at each start, so it goes by its bytes. One that nobody reads goes by its size,
 //! which a solver can take unseen. One that changes under the job is a log or a result.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -33,6 +33,8 @@ pub struct RankFiles {
     is_saved: bool,
     /// Its scripts that were not as the commit has them when it joined. It must write each again before it runs that.
     stale_scripts: Vec<PathBuf>,
+    /// Those that another rank has written. Each binds only while it has this stamp.
+    borrowed_scripts: BTreeMap<PathBuf, Option<Stamp>>,
     /// A script that it has run with two contents, and has not written in between.
     edited_script: Option<PathBuf>,
 }
@@ -73,6 +75,7 @@ impl Check {
             log: (!code.search_path.0.is_empty()).then(|| PythonLog::of(pid)),
             is_saved: false,
             stale_scripts: Vec::new(),
+            borrowed_scripts: BTreeMap::new(),
             edited_script: None,
         };
         if let Some(path) =
@@ -107,6 +110,24 @@ impl Check {
                 Some(_) => own.stale_scripts.push(path.into()),
                 None => {}
             }
+            if !own.given.made.contains(&mark(path)) {
+                // Its writer may have been at it already.
+                let stamp = self.stamp_of(path.as_ref())?.filter(|stamp| !may_be_newer(*stamp, self.began));
+                own.borrowed_scripts.insert(path.into(), stamp);
+            }
+        }
+        Ok(())
+    }
+
+    /// This rank is not told of their writer's work, so any change within the attempt counts as that.
+    fn forget_rewritten_scripts(&self, own: &mut RankFiles) -> Result<(), Error> {
+        for (path, stamp) in std::mem::take(&mut own.borrowed_scripts) {
+            if stamp.is_some() && self.stamp_of(&path)? == stamp {
+                own.borrowed_scripts.insert(path, stamp);
+            } else {
+                own.stale_scripts.retain(|stale| *stale != path);
+                own.is_saved &= own.given.scripts.remove(path.as_os_str()).is_none();
+            }
         }
         Ok(())
     }
@@ -115,16 +136,34 @@ impl Check {
     pub(super) fn check_inherited_scripts(&self, state: &mut State, code: &mut RankCode) -> Result<(), Error> {
         let Some(own) = code.number.and_then(|rank| state.rank_files.get_mut(&rank)) else { return Ok(()) };
         self.read_log(own);
-        let mut paths = code.inherited_scripts.drain(..).map(|path| self.plainest(&path));
-        paths.find(|path| own.stale_scripts.contains(path)).map_or(Ok(()), |path| Err(self.refuse().own_script(&path)))
+        for path in code.inherited_scripts.drain(..).map(|path| self.plainest(&path)) {
+            self.forget_rewritten_scripts(own)?;
+            if own.stale_scripts.contains(&path) {
+                return Err(self.refuse().own_script(&path));
+            }
+            if !own.given.made.contains(&mark(&path))
+                && own.given.scripts.len() < MOST_MADE
+                && let Some((digest, stamp)) = self.hash_anew(&path)?
+            {
+                own.is_saved &= own.given.scripts.insert(path.clone().into(), digest) == Some(digest);
+                own.borrowed_scripts.insert(path, Some(stamp));
+            }
+        }
+        Ok(())
     }
 
     /// Once no rank writes any more, each script must be as one of its writers last ran or wrote it.
     pub(super) fn check_final_scripts(&self, state: &mut State) -> Result<(), Error> {
         state.rank_files.values_mut().try_for_each(|own| self.check_reruns(own))?;
-        let all = || state.rank_files.values().map(|own| &own.given);
-        'paths: for path in BTreeSet::from_iter(all().flat_map(|given| given.scripts.keys())) {
-            for given in all() {
+        let writers = |path: &OsString| {
+            let all = state.rank_files.values().filter(|own| !own.borrowed_scripts.contains_key(Path::new(path)));
+            Vec::from_iter(all.map(|own| &own.given))
+        };
+        let paths = state.rank_files.values().flat_map(|own| {
+            own.given.scripts.keys().filter(|path| !own.borrowed_scripts.contains_key(Path::new(path)))
+        });
+        'paths: for path in BTreeSet::from_iter(paths) {
+            for given in writers(path) {
                 let is_explained = match given.scripts.get(path) {
                     Some(old) => self.other_digest_of_script(path.as_ref(), *old)?.is_none(),
                     None => given.made.contains(&mark(path)),
@@ -216,6 +255,7 @@ impl Check {
     pub(super) fn review_decks(&self, state: &mut State, rank: u32) -> Result<Option<Given>, Error> {
         let Some(own) = state.rank_files.get_mut(&rank) else { return Ok(None) };
         self.check_reruns(own)?;
+        self.forget_rewritten_scripts(own)?;
         for (mut deck, stamp) in std::mem::take(&mut own.decks) {
             let path = Path::new(&deck.path);
             let (stamp, reading) = match self.stamp_of(path)? {
@@ -257,6 +297,7 @@ impl Check {
             match note {
                 Note::Made(path) => {
                     let (path, Given { made, scripts, .. }) = (self.plainest(&path), &mut own.given);
+                    own.borrowed_scripts.remove(&path);
                     own.is_saved &= scripts.remove(path.as_os_str()).is_none();
                     own.is_saved &= made.len() >= MOST_MADE || !made.insert(mark(path));
                 }
