@@ -38,7 +38,4 @@ So it closed one form of three, and stopped a sound job. Sparing new programs wo
 
 ## What could still be narrowed
 
-Neither of these was built. Both need a new field in a commit.
-
-- A script that only other ranks than its writer have run could have its digest in the writer's cuts.
-- The time of the last commit of `396046d6` could outlast the upgrade's first commit.
+The time of the last commit of `396046d6` could outlast the upgrade's first commit. That needs a new field in a commit, and was not built.

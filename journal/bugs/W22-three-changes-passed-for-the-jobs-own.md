@@ -24,4 +24,6 @@ An edit to a script that only finished steps have run is refused at the job's en
 
 **Tests.** `test_no_unlisted_file_or_computed_variable_may_choose_other_code` and the four after it.
 
-**Still unseen.** An edit between a script's writing and its writer's next run of it. A run by its child counts as its own, as `test_a_script_that_a_rank_writes_for_its_child_*` shows. An unlisted file can still choose other code at a restart within a launch.
+**Still unseen.** An edit between a script's writing and its writer's next run of it. A run by its child counts as its own, as `test_a_script_that_a_rank_writes_for_its_child_*` shows.
+Another rank's first run binds only later attempts, and only if the file has not changed since within its own, for that rank is not told of the writer's work. See `test_nor_may_one_that_only_another_rank_has_run` and the two after it.
+An unlisted file can still choose other code at a restart within a launch.
