@@ -516,3 +516,13 @@ fn an_evaluation_gets_no_local_save_unless_it_is_long_beside_one() {
     };
     assert!(saves_within(28) == 0 && saves_within(280) > 0);
 }
+
+/// Its cache has taken the first cuts, so their prices say nothing of the next.
+#[test]
+#[should_panic = "over a tenth"]
+fn known_issue_a_disk_that_slows_down_late_costs_a_tenth_at_most() {
+    let slowed = Step { slow_tenths: 300, ..step(2, 100 * MB) };
+    let steps = [[step(2, 100 * MB); 200], [slowed; 200]].concat();
+    let run = undisturbed(&steps);
+    assert!(run.lost_tenths <= work_tenths(&steps) / 10 + 30, "saving takes over a tenth: {run:?}");
+}
