@@ -6,15 +6,23 @@
 
 **Cause.** Those commits count steps and do not name them, so that port [has a sound twin](../steps-are-functions.md#old-folders) with the same calls.
 
-**What was tried.** Both twins were refused, with the folder whole, where the mistake is possible: the solver arrives by skipping an unmarked single step, and another single step, a `write` or a checkpoint follows.
-So was a single step that changed state after a commit at a checkpoint, since a port may have moved it there. `HASHFERRY_TRUST_PORT=1` went on.
+**Fix.** Both twins are refused, with the folder whole, where the mistake is possible: the solver arrives by skipping an unmarked single step, and another single step, a `write` or a checkpoint follows. `HASHFERRY_TRUST_PORT=1` goes on.
+That is narrower than refusing every commit between sections.
 
-**Why that was undone.** It refused eight stored folders whose ports follow the manual, and which `396046d6` opens. In each, the steps do exactly what the wrong twin's do, so no narrower rule exists.
-The setting also asked for a word that `--accept-changes` had already given. To run the program again from its top and compare would tell the twins apart, but repeats all the work that the folder holds.
+**What failed.** At first only a `once` was checked. A model that tested the fix put a `write` in between, and got 400 for 200.
 
-**Now.** The folders open unaided, and the log says when a commit lies between two single steps. That brings the wrong answer back for a port that lacks a mark or moves a step, so the bug is open.
+**What it cost.** Six of the stored folders, all with sound programs, need that setting for one launch.
 
-**Two more twins.** A step that is moved to before that checkpoint is skipped, and an unmarked one there may return a later value. The first has the faithful port of `x *= 2; checkpoint` for its twin, and
+I looked for a narrower rule. In each of the six, both steps change state and have no result, which is exactly what the wrong twin does.
+
+**A step behind the checkpoint.** A port that moved a step behind the commit's checkpoint ran it twice. To refuse every commit at a checkpoint would refuse nearly every finished folder. But the steps that follow those
+only read. So the single steps after such a commit now run with no cut between them, and are refused if one has changed a part. One more stored folder needs the setting for that.
+
+**The refusal was dropped, and put back.** It stops eight stored folders whose ports follow the manual, and which `396046d6` opens. For a while they opened unaided, with a line in the log. The moved step then gave 8 for 4 again, with status 0, which is worse.
+No rule has both. The old `once(a); once(b)` and the old `a; once(b)` leave the same commit after one step, and the sound port of the first makes the same calls as the unmarked port of the second.
+To run the program again from its top would tell them apart, but repeats all the work that the folder holds.
+
+**What remains.** A step that is moved to before that checkpoint is skipped, and an unmarked one there may return a later value. The first has the faithful port of `x *= 2; checkpoint` for its twin, and
 the second that of `y = x; checkpoint`. The calls and the commit are the same, so no rule can take one and refuse the other.
 
-**Tests.** `stored_folders_go_on_before_a_single_step_that_changes_state` and the two after it, of which the last is an expected failure.
+**Tests.** `a_stored_folder_between_single_steps_goes_on_only_if_the_marks_are_vouched_for`, and those after it, of which two are expected failures.

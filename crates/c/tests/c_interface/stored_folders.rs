@@ -61,7 +61,14 @@ fn go_on_from(release: &str, program: &Path) {
         let (status, log) = fail(&mut job(&format!("--dir {name}")));
         assert!(status == 2 && log.contains("--accept-changes"), "{log}");
 
-        let report = json(&succeed(&mut job(&format!("--dir {name} --accept-changes --json"))));
+        let mut upgrade = job(&format!("--dir {name} --accept-changes --json"));
+        // These lie between two single steps.
+        if ["cpp-declared-journal", "cpp-declared-within-a-step"].contains(&name.as_str()) {
+            let (status, log) = fail(&mut upgrade);
+            assert!(status == 2 && log.contains("HASHFERRY_TRUST_PORT=1"), "{log}");
+            upgrade.env("HASHFERRY_TRUST_PORT", "1");
+        }
+        let report = json(&succeed(&mut upgrade));
         assert_eq!(report["resumed_from_round"], stored["round"]);
         let result = json(report["result"].as_str().unwrap());
         assert_eq!(result["steps"], stored["steps"], "a step that was done is not run again");
@@ -130,12 +137,14 @@ fn a_build_that_recorded_no_inputs_moves_only_on_the_users_word() {
     let job = upgraded_build();
     let (status, log) = fail(&mut job("-n 3 --resize --accept-changes"));
     assert!(status == 2 && log.contains("reads \"stride\"") && log.contains("HASHFERRY_TRUST_BUILDS=1"), "{log}");
-    assert_eq!(succeed(job("-n 3 --resize --accept-changes").env("HASHFERRY_TRUST_BUILDS", "1")), "3\n");
+    // The commit lies at a checkpoint, before a single step that changes state.
+    let port = [("HASHFERRY_TRUST_PORT", "1")];
+    assert_eq!(succeed(job("-n 3 --resize --accept-changes").envs(port).env("HASHFERRY_TRUST_BUILDS", "1")), "3\n");
     // The build has now recorded the variable, and a step has changed it.
     assert_eq!(fail(job("-n 4 --resize").env("HASHFERRY_TRUST_BUILDS", "1")).0, 2);
 
     let job = upgraded_build();
-    assert_eq!(succeed(&mut job("-n 2 --accept-changes")), "3\n");
+    assert_eq!(succeed(job("-n 2 --accept-changes").envs(port)), "3\n");
     assert_eq!(fail(&mut job("-n 3 --resize")).0, 2);
     assert_eq!(succeed(&mut job("-n 2")), "3\n");
 }

@@ -65,13 +65,21 @@ fn everything(world: &mut World) -> Result<()> {
                 .for_each(|(sum, pair)| *sum = sum.wrapping_mul(scale) ^ pair[1] ^ step);
             Ok(())
         })?;
+        let add_to_trail = |world: &mut World| {
+            let mut total = [sums.read().iter().fold(0, |all, sum| all ^ sum)];
+            world.all_reduce(&mut total, |a, b| a ^ b).map(|()| trail.update(|trail| trail.push(total[0])))
+        };
+        let is_moved = std::env::var("PORT").is_ok_and(|liberty| liberty == "moved");
+        if is_moved {
+            world.new_once(add_to_trail)?;
+        }
         if sweep == 1 {
             stop_if_asked(world)?;
         }
         world.new_once(|world| {
-            let mut total = [sums.read().iter().fold(0, |all, sum| all ^ sum)];
-            world.all_reduce(&mut total, |a, b| a ^ b)?;
-            trail.update(|trail| trail.push(total[0]));
+            if !is_moved {
+                add_to_trail(world)?;
+            }
             Ok(trail.get().len() < 3)
         })
     })?;

@@ -87,6 +87,8 @@ pub(crate) struct State {
     lacks_new_steps: bool,
     /// The solver has come to that commit by single steps alone, one of which could be new and lack its mark.
     may_have_arrived_early: bool,
+    /// That commit was made at a checkpoint, and only single steps have followed, which a port may have moved there.
+    may_repeat_moved_step: bool,
     /// That commit has layers that no build would bring back at another P, and they have not been moved.
     pub lacks_layers: bool,
     /// The table whose keys have split them.
@@ -128,4 +130,9 @@ impl State {
             self.gate.has_shown_too_few_layers.raise();
         }
     }
+}
+
+/// Whether the user has set this variable of the environment to 1.
+fn is_vouched_for(variable: &str) -> bool {
+    std::env::var_os(variable).is_some_and(|value| value == "1")
 }

@@ -5,7 +5,7 @@
 
 use super::part::AnyPart;
 use super::section::with_own_rounds;
-use super::{cannot_move, read_old_ranks};
+use super::{cannot_move, is_vouched_for, read_old_ranks};
 use crate::error::require;
 use crate::{Error, Result, Saved, World};
 
@@ -94,8 +94,7 @@ pub(super) fn read_back(world: &mut World, held: &AnyPart) -> Result<()> {
             let lengths = read_old_ranks(world, |old| old.len::<u64>(name))?;
             world.rounds.is_so_on_any_rank(lengths.iter().any(|(_, len)| *len > 0))
         };
-        let is_vouched_for = std::env::var_os(TRUST_TABLES).is_some_and(|value| value == "1");
-        if old_size == 1 && may_be_unrouted && has_keys(world)? && !is_vouched_for {
+        if old_size == 1 && may_be_unrouted && has_keys(world)? && !is_vouched_for(TRUST_TABLES) {
             let reason = format!(
                 "some of its keys are not known to have come by their hash, and on one rank nothing tells whether \
                  every rank needs those (if only their owners do, launch with {TRUST_TABLES}=1)"

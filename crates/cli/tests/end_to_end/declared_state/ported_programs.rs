@@ -32,6 +32,7 @@ impl Folder {
         let name = words.split(' ').next().unwrap();
         assert!(self.scratch.program("ln").args(["-sf", port, name]).status().unwrap().success());
         let mut command = self.scratch.command(&format!("run {size} --dir state --accept-changes -- ./{words}"));
+        command.envs((liberty == "vouched for").then_some(("HASHFERRY_TRUST_PORT", "1")));
         Running::start(command.env("PORT", liberty)).finish()
     }
 
@@ -134,25 +135,46 @@ fn stored_folders_of_396046d6_keep_their_bits() {
 }
 
 #[test]
-fn stored_folders_go_on_before_a_single_step_that_changes_state() {
-    for name in ["everything-before-a-change", "everything-at-a-checkpoint"] {
-        SIZES.iter().for_each(|size| Folder::copy(name).assert_gives_the_answer(size, &example("stepping"), ""));
-    }
-}
-
-#[test]
-fn the_log_says_where_a_missing_mark_would_run_a_step_twice() {
-    for liberty in ["", "write"] {
+fn a_stored_folder_between_single_steps_goes_on_only_if_the_marks_are_vouched_for() {
+    let port = example("stepping");
+    for size in SIZES {
         let folder = Folder::copy("everything-before-a-change");
-        folder.open("-n 2", &example("stepping"), liberty).expect(0, &["lies between two single steps"]);
+        for liberty in ["", "write"] {
+            folder.open(size, &port, liberty).expect(2, &["between two single steps", "HASHFERRY_TRUST_PORT=1"]);
+        }
+        folder.assert_gives_the_answer(size, &port, "vouched for");
     }
 }
 
-/// It makes the same calls as the sound port of a solver that changes its state after the checkpoint.
 #[test]
-#[should_panic = "the step has run twice"]
-fn known_issue_a_step_that_a_port_has_moved_behind_the_commits_checkpoint_does_not_run_twice() {
-    let folder = Folder::copy("change-finished");
-    let finished = folder.open("-n 2", &example("ported"), "moved");
-    assert!(finished.stdout.trim() != "8", "the step has run twice");
+fn a_step_that_a_port_has_moved_behind_the_commits_checkpoint_does_not_run_twice() {
+    let (folder, port) = (Folder::copy("change-finished"), example("ported"));
+    for size in SIZES {
+        folder.open(size, &port, "moved").expect(2, &["moved the step across the checkpoint"]);
+    }
+    folder.assert_gives_the_answer("-n 2", &port, "");
+}
+
+#[test]
+fn its_sound_twin_goes_on_if_it_is_vouched_for() {
+    for size in SIZES {
+        let (folder, port) = (Folder::copy("everything-at-a-checkpoint"), example("stepping"));
+        folder.open(size, &port, "").expect(2, &["HASHFERRY_TRUST_PORT=1"]);
+        folder.assert_gives_the_answer(size, &port, "vouched for");
+    }
+}
+
+#[test]
+#[should_panic = "HASHFERRY_TRUST_PORT=1"]
+fn known_issue_a_sound_port_needs_no_vouching() {
+    Folder::copy("everything-before-a-change").open("-n 2", &example("stepping"), "").expect(0, &[]);
+}
+
+/// It makes the same calls as the sound port of a solver that changes its state before the checkpoint.
+#[test]
+#[should_panic = "the step is left out"]
+fn known_issue_a_step_that_a_port_has_moved_before_the_commits_checkpoint_is_not_left_out() {
+    let folder = Folder::copy("everything-at-a-checkpoint");
+    let printed = folder.open("-n 2", &example("stepping"), "moved").stdout;
+    assert!(printed.is_empty() || printed.trim() == folder.listed["answer"], "the step is left out");
 }
