@@ -86,3 +86,11 @@ def test_an_edit_to_such_a_script_before_its_last_commit_is_seen(tmp_path, monke
     if ended.stdout == "1 5\n":
         pytest.fail("the answer mixes two versions")
     assert ended.returncode == 2, ended.stderr
+
+
+def test_a_file_within_a_word_may_be_the_jobs_own_though_a_change_is_accepted(tmp_path, monkeypatch):
+    unpack("list-committed", tmp_path, monkeypatch)
+    Path("more").write_text("a log")
+    Path("solver.py").write_text(Path("solver.py").read_text() + "        open('more', 'a').write('.')\n")
+    ended = launch(options=["--accept-changes"])
+    assert ended.stdout == "30030\n", ended.stderr

@@ -68,6 +68,15 @@ impl Refusals<'_> {
         self.changed(format_args!("rank {rank} no longer gets what {} held, or not in that place", path.display()))
     }
 
+    /// This kind makes the others wait for the host that is away.
+    pub fn files_of_other_host(&self, rank: u32) -> Error {
+        let output = self.0.name_list("output");
+        let message = format!(
+            "rank {rank} gets other files on another host (if they do not affect the answer, name them with {output})"
+        );
+        Error::new(ErrorKind::Limit, message)
+    }
+
     pub fn edited(&self, path: &Path) -> Error {
         self.here(format_args!(
             "{} has changed while the job ran, so nothing since then counts. If the job writes that file, name it with \

@@ -307,3 +307,29 @@ fn known_issue_a_launch_that_one_host_refuses_writes_no_ledger() {
     cluster.expect(EVERYONE, "", 2, "own.so has changed");
     assert!(ledger() == before, "the ledger was written");
 }
+
+fn cluster_with_a_file_for_each_host() -> Cluster {
+    let cluster = Cluster::new("exec SOLVER --file=../nodes/$HASHFERRY_MACHINE", "storing");
+    fs::create_dir(cluster.scratch.path("nodes")).unwrap();
+    EVERYONE.iter().for_each(|host| cluster.scratch.write(&format!("nodes/{host}"), [*host]));
+    cluster
+}
+
+#[test]
+fn the_others_wait_for_a_host_whose_wrapper_passes_its_own_file() {
+    for others in [[0, 1], [1, 2]] {
+        let cluster = cluster_with_a_file_for_each_host();
+        cluster.expect(EVERYONE, "", 0, "started");
+        cluster.expect(&others, "--take-over --max-restarts 1", 75, "gets other files on another host");
+        cluster.expect(EVERYONE, "", 0, RESUMED);
+        cluster.expect(&others, "--take-over --output ../nodes", 0, RESUMED);
+    }
+}
+
+#[test]
+#[should_panic = "the exit status is Some(75), not 0"]
+fn known_issue_a_file_for_each_host_that_nobody_reads_bars_no_take_over() {
+    let cluster = cluster_with_a_file_for_each_host();
+    cluster.expect(EVERYONE, "", 0, "started");
+    cluster.expect(&[0, 1], "--take-over --max-restarts 1", 0, RESUMED);
+}

@@ -95,7 +95,8 @@ impl Check {
             {
                 return Err(self.refuse().added(&Name::Passed(deck.path.clone())));
             } else if new.listed.0 == old.listed.0 && new.listed.1 != old.listed.1 {
-                return Err(self.refuse().changed(format_args!("rank {rank} gets other files, or in another order")));
+                let refusal = self.refuse().changed(format_args!("rank {rank} gets other files, or in another order"));
+                return Err(self.unless_moved(state, rank, refusal));
             }
         }
         state.rank_files.insert(rank, own);

@@ -100,6 +100,7 @@ impl Check {
             Role::HostInput => Name::HostInput { path, machine, machines },
         };
         let was_listed = self.was_listed(file.path.as_ref());
+        let is_off_record = self.is_resuming() || (state.accepted.is_some() && !was_listed);
         match (file.role, self.committed().get(&name), file.stamp) {
             (Role::Argument, Some(&ABSENT), _) => return Ok(None),
             // It named no file at the first launch either.
@@ -107,7 +108,7 @@ impl Check {
                 return Ok(None);
             }
             (Role::Part, ..) if self.committed().contains_key(&Name::Written(file.path.clone())) => return Ok(None),
-            (Role::Part, None, Some(stamp)) if self.is_resuming() && self.may_be_output(stamp) => {
+            (Role::Part, None, Some(stamp)) if is_off_record && self.may_be_output(stamp) => {
                 let digest = self.digest(file.path.as_ref(), stamp)?;
                 state.staged.push(file.clone());
                 return Ok(digest.map(|digest| Entry { name, digest }));

@@ -76,7 +76,7 @@ impl Check {
             {
                 self.list_passed(state, &path, stamp, rank)?;
             } else if no_outputs.contains(&path) && !self.is_staged(stamp) {
-                self.check_is_copy(&path, stamp)?;
+                self.check_is_copy(state, &path, stamp)?;
                 self.list_passed(state, &path, stamp, rank)?;
             }
         }
@@ -122,13 +122,19 @@ impl Check {
         may_be_newer(stamp, self.inputs.found_at.min(self.began))
     }
 
+    /// A wrapper may pass each host's own files, which may be shards. Its ranks must then stay there, and nothing is wrong.
+    pub(super) fn unless_moved(&self, state: &State, rank: u32, refusal: Error) -> Error {
+        let has_moved = state.committed_outsets.get(&rank).is_some_and(|old| old.machine != self.config.machine);
+        if self.is_takeover && has_moved { self.refuse().files_of_other_host(rank) } else { refusal }
+    }
+
     /// A file that is new to rank 0 must be one that it had under another name.
-    fn check_is_copy(&self, path: &Path, stamp: Stamp) -> Result<(), Error> {
+    fn check_is_copy(&self, state: &State, path: &Path, stamp: Stamp) -> Result<(), Error> {
         let digest = self.digest(path, stamp)?;
         match self.committed().iter().any(|(name, old)| matches!(name, Name::PassedToFirst(_)) && Some(*old) == digest)
         {
             true => Ok(()),
-            false => Err(self.refuse().added(&Name::Passed(path.into()))),
+            false => Err(self.unless_moved(state, 0, self.refuse().added(&Name::Passed(path.into())))),
         }
     }
 
@@ -210,7 +216,7 @@ impl Check {
             }
             let digests = files.iter().map(|(path, stamp)| self.digest(path, *stamp)).collect::<Result<Vec<_>, _>>()?;
             if !digests.contains(&Some(*digest)) {
-                return Err(self.refuse().left_out(name));
+                return Err(self.unless_moved(state, 0, self.refuse().left_out(name)));
             }
         }
         Ok(())
