@@ -260,6 +260,7 @@ so the code and tests that they name may be gone.
 - [A point went to a machine that had woken, and was never answered](H4-a-point-goes-to-a-woken-machine.md)
 - [The launcher read far less than 16 MiB of points ahead, or far more](H4-the-launcher-stops-reading-points.md)
 - [Points under `srun` stopped for good](H-points-under-srun-hung.md)
+- [A wrapper's file for each host ended the job](H-a-wrappers-file-for-each-host-ended-the-job.md)
 - [One failed read disowned a file of points](H-a-failed-read-disowned-a-file-of-points.md)
 - [A full disk stayed full of the job's own garbage](H5-a-full-disk-stayed-full-of-garbage.md)
 - [A full disk had no room for the bin through which it would be freed](H5-a-full-disk-had-no-room-for-a-bin.md)

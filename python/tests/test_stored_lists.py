@@ -2,9 +2,11 @@
 
 import os
 import shutil
+import socket
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy
@@ -17,11 +19,11 @@ STORED = ROOT / "tests/folders/396046d6"
 UNLISTED = [os.path.realpath(sys.executable), sys.base_prefix, Path(numpy.__file__).parents[1]]
 
 
-def launch(deck="13\n", python=sys.executable, command="./job", options=()):
-    words = [hashferry.executable(), "run", "-n2", "--machines=2", "--dir=state", "--input=mesh", "--env=RATE"]
+def launch(deck="13\n", python=sys.executable, command="./job", options=("--machines=2",), folder="."):
+    words = [hashferry.executable(), "run", "-n2", "--dir=state", "--input=mesh", "--env=RATE"]
     words += [*(f"--output={path}" for path in UNLISTED), *options, "--", command, "deck", "-imore", "result"]
     variables = os.environ | {"PYTHON": python, "RATE": "11"}
-    return subprocess.run(words, env=variables, input=deck, capture_output=True, text=True, check=False)
+    return subprocess.run(words, cwd=folder, env=variables, input=deck, capture_output=True, text=True, check=False)
 
 
 def unpack(name, tmp_path, monkeypatch, release="396046d6"):
@@ -72,7 +74,7 @@ def test_a_script_that_it_had_not_listed_must_be_older_than_its_commit(is_edited
         assert (ended.returncode, ended.stdout) == ((2, "") if is_edited else (0, "1 1\n")), ended.stderr
     if is_edited:
         assert "settings0.py is newer than the commit" in ended.stderr
-        assert launch(command="./settings_job", options=["--accept-changes"]).stdout == "1 5\n"
+        assert launch(command="./settings_job", options=["--machines=2", "--accept-changes"]).stdout == "1 5\n"
 
 
 @pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="a known issue: see tests/known_bugs")
@@ -92,5 +94,23 @@ def test_a_file_within_a_word_may_be_the_jobs_own_though_a_change_is_accepted(tm
     unpack("list-committed", tmp_path, monkeypatch)
     Path("more").write_text("a log")
     Path("solver.py").write_text(Path("solver.py").read_text() + "        open('more', 'a').write('.')\n")
-    ended = launch(options=["--accept-changes"])
+    ended = launch(options=["--machines=2", "--accept-changes"])
     assert ended.stdout == "30030\n", ended.stderr
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="a known issue: see tests/known_bugs")
+def test_such_a_log_may_differ_between_hosts(tmp_path, monkeypatch):
+    unpack("list-committed", tmp_path, monkeypatch)
+    monkeypatch.setenv("HASHFERRY_SECRET", "a secret of the tests")
+
+    def run_host(machine):
+        folder = shutil.copytree(".", f"../host-{machine}")
+        Path(folder, "more").write_text(f"the log of host {machine}")
+        return launch(options=[*place, f"--machine={machine}"], folder=folder)
+
+    with socket.create_server(("127.0.255.1", 0)) as claim, ThreadPoolExecutor(2) as pool:
+        place = ["--hosts=127.0.7.[1-2]", f"--port={claim.getsockname()[1]}"]
+        first, _ = pool.map(run_host, [0, 1])
+    if "more differs between" in first.stderr:
+        pytest.fail("it is refused")
+    assert first.stdout == "30030\n", first.stderr
