@@ -284,9 +284,9 @@ impl Site {
         // A budget that the user chose was meant for the machine's own ranks, not for those that it takes over.
         let most_bytes = if self.is_rearranged(layout) || launch.reckoning.is_some() { share_bytes } else { u64::MAX };
         let most_bytes = most_bytes.min(crate::mappable_bytes().unwrap_or(u64::MAX));
-        let own_ranks = || homes(&self.config()).iter().filter(|&&home| home == self.machine).count() as u64;
-        let is_cramped = layout.members.len() < self.hosts.len()
-            && launch.memory_bytes.is_some_and(|bytes| share_bytes < bytes && own_ranks() <= self.memory_bytes / bytes);
+        let own_ranks = || homes(&self.config()).iter().filter(|&&home| home == self.machine).count();
+        let is_cramped = layout.is_makeshift
+            && launch.memory_bytes.is_some_and(|bytes| share_bytes < bytes && local_ranks > own_ranks());
         Welcome {
             size: launch.processes,
             post: 0,

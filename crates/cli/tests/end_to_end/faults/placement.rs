@@ -352,6 +352,20 @@ fn and_while_other_programs_have_taken_their_memory() {
 /// Runs a ladder on three hosts that have room for one rank's `--memory` each, and loses one after so many rungs. It
 /// comes back once the others wait for it, if they are to. The answer must be that of an undisturbed ladder.
 fn lose_a_host_in_a_ladder(more: serde_json::Value, rungs: usize, is_needed: bool) {
+    harm_a_host_in_a_ladder(more, rungs, |first, third, start_again| {
+        third.crash();
+        is_needed.then(|| {
+            first.wait_for_log("the others have too little memory");
+            start_again(53_000)
+        })
+    });
+}
+
+fn harm_a_host_in_a_ladder(
+    more: serde_json::Value,
+    rungs: usize,
+    harm: impl FnOnce(&mut Running, &mut Running, &dyn Fn(u64) -> Running) -> Option<Running>,
+) {
     let scratch = crate::fit::quench(16, 9, more);
     let Some(mounts) = Namespace::new(&scratch) else { return };
     mounts.run("echo 'MemAvailable: 53000 kB' > meminfo && mount --bind meminfo /proc/meminfo");
@@ -364,12 +378,12 @@ fn lose_a_host_in_a_ladder(more: serde_json::Value, rungs: usize, is_needed: boo
     };
     let (mut first, _second, mut third) = (mounts.start(&on(0)), mounts.start(&on(1)), mounts.start_on_leash(&on(2)));
     third.wait_for("the rungs", |_| (first.stderr().matches("% of the memory").count() >= rungs).then_some(()));
-    third.crash();
-    let _third = is_needed.then(|| {
-        first.wait_for_log("the others have too little memory");
+    let start_again = |free_kib: u64| {
+        mounts.run(&format!("echo 'MemAvailable: {free_kib} kB' > meminfo"));
         mounts.start(&on(2))
-    });
-    assert_eq!(result_bits(&first.finish().json()), result_bits(&scratch.run(solve).json()));
+    };
+    let _third = harm(&mut first, &mut third, &start_again);
+    assert_eq!(result_bits(&first.finish().json()), result_bits(&scratch.run(solve).json()), "another answer");
 }
 
 #[test]
@@ -380,6 +394,31 @@ fn a_ladder_keeps_its_bits_through_a_host_that_is_lost_early() {
 #[test]
 fn a_ladder_keeps_its_bits_through_a_host_that_is_lost_late() {
     lose_a_host_in_a_ladder(serde_json::json!({"errors": false}), 7, true);
+}
+
+#[test]
+fn a_ladder_keeps_its_bits_through_a_host_whose_ranks_keep_dying() {
+    harm_a_host_in_a_ladder(serde_json::json!({"errors": false}), 1, |first, third, _| {
+        first.wait_for("that it is left out", |first| {
+            let is_left_out = first.stderr().contains("its ranks keep dying");
+            let ranks = third.family().into_iter().filter(|process| process.rank.is_some() && !is_left_out);
+            signal_all(&Vec::from_iter(ranks), Signal::KILL);
+            is_left_out.then_some(())
+        });
+        third.let_go();
+        None
+    });
+}
+
+#[test]
+#[should_panic = "another answer"]
+fn known_issue_a_ladder_keeps_its_bits_if_a_smaller_host_replaces_a_lost_one() {
+    assert!(Namespace::new(&super::scratch()).is_some(), "another answer cannot be shown here");
+    harm_a_host_in_a_ladder(serde_json::json!({"errors": false}), 1, |first, third, start_again| {
+        third.crash();
+        first.wait_for_log("the others have too little memory");
+        Some(start_again(38_000))
+    });
 }
 
 #[test]
