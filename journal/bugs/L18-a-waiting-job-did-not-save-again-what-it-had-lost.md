@@ -10,8 +10,11 @@
 | A file of an earlier attempt had no known length until its first look, so one that was emptied before that passed for whole | It must reach to the last block that the survey has verified. Its length at the survey would not do, since the sweep then trims it |
 | A resumed job with a gradient read its plan only at its first point | With one copy, it reads a plan that has room in memory before its first line |
 
+A model that wrote none of the code then found two gaps. A job with a gradient made no commit when its input ended, and so took no last look: with one copy, it now commits there. And a job that had just been resized
+declined the commit, to spare the old one that was damaged: it now replaces that.
+
 **Cost.** A stop of a waiting job takes one more exchange with the members. A resumed job with one copy prints its first line later by the read of its plan, and its first answer as much sooner. The wire protocol is version 15.
 
 **No fix exists** for bytes that only the disk had. That is so for most of a first build with a gradient, whose record goes to the disk as it is made. Giving its table of zeros a way to be saved again would therefore save nothing.
 
-**Tests.** `a_job_that_waits_saves_again_what_its_only_copy_has_lost` and the three after it, in `crates/cli/tests/end_to_end/faults/cleaners.rs`. In the simulation, `a_stop_of_waiting_ranks_waits_until_every_only_copy_is_whole`.
+**Tests.** `a_job_that_waits_saves_again_what_its_only_copy_has_lost` and the five after it, in `crates/cli/tests/end_to_end/faults/cleaners.rs`. In the simulation, `a_stop_of_waiting_ranks_waits_until_every_only_copy_is_whole`.

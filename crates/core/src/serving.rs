@@ -60,7 +60,10 @@ impl World {
     ) -> Result<Option<SharedRequests>> {
         loop {
             match self.share_waiting(most)? {
-                Some(shared) if shared.places.is_empty() => commit(self)?,
+                Some(shared) if shared.places.is_empty() => {
+                    self.commits.stop_sparing_old_commit();
+                    commit(self)?
+                }
                 shared => return Ok(shared),
             }
         }

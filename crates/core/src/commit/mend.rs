@@ -37,6 +37,11 @@ impl Commits {
     pub fn has_one_copy(&self) -> bool {
         self.checks.is_some()
     }
+
+    /// No cut can mend the commit of another P, so the next must replace it.
+    pub(crate) fn stop_sparing_old_commit(&mut self) {
+        self.has_old_commit &= self.needs_old_ranks;
+    }
 }
 
 enum Source<'a> {

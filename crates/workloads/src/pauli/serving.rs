@@ -127,6 +127,10 @@ pub fn serve(
             points => answer_replays(world, id, &mut propagator, points)?,
         }
     }
+    // An only copy may have lost a file since the last look, and a commit looks again.
+    if hashferry::engine::commits(world).has_one_copy() {
+        propagator.commit(world)?;
+    }
     Ok(answer)
 }
 

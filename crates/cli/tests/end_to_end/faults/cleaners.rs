@@ -255,6 +255,29 @@ fn so_does_a_resumed_job_with_a_gradient_before_its_first_point() {
 }
 
 #[test]
+fn so_does_one_whose_input_ends_just_then() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", scratch.run("example ising-200k").stdout);
+    let mut run = scratch.start(SERVE);
+    run.next_json();
+    cut_short(&scratch, "data-");
+    run.finish().expect(0, &[]);
+    scratch.run(SERVE).expect(0, &["resumed"]);
+}
+
+#[test]
+fn so_does_one_that_has_just_been_resized() {
+    let (scratch, resized) = (Scratch::new(), SERVE.replace("-n 3", "-n 2 --resize"));
+    serve(&scratch, "").crash();
+    let mut run = scratch.start(&resized);
+    run.next_json();
+    cut_short(&scratch, "data-");
+    run.wait_for_log("has been saved again");
+    run.crash();
+    assert_eq!(scratch.start(&resized).next_json()["grown_steps"], 1);
+}
+
+#[test]
 fn a_stop_of_a_job_that_waits_looks_at_the_files_of_every_machine() {
     for (options, machine) in [("", 0), ("--machines 2 --shared-storage", 1)] {
         let (scratch, command) = (Scratch::new(), format!("{SERVE} {options}"));
