@@ -67,7 +67,7 @@ def advice(case: Case) -> None:
         resize(int(plan["least_disk_bytes"] * case.random.uniform(0.3, 0.95)))
         with case.recorder.expecting(49, "too little disk", says=["too little disk"], never=[BEGUN.pattern]):
             case.finish([case.start(f"--dir disk/state {options}")], 3)
-        resize(plan["disk_bytes"] + 4096)
+        resize(plan["least_disk_bytes"] + 4096)
         case.finish([case.start(f"--dir disk/state {options}")])
     for figure in figures:
         if figure.isdigit():

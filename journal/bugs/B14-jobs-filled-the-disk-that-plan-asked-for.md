@@ -17,6 +17,19 @@ On a tight disk, ranks that await a commit also wait for its tidy-up.
 
 **What did not suffice.** With the first two fixes and the eighth, 2 seeds of 20 still failed. Both had no gradient. With the build left out, 4 jobs of 16 with a gradient failed.
 
-**Still open.** A job is refused only below the old figure, so one that is accepted in between can still fill its disk. Refusing those was built and dropped: it turned away jobs that finish today, such as a large build with a tiny plan.
+## Jobs that were accepted on less
 
-**Test.** `crates/cli/tests/end_to_end/memory/just_enough.rs`. It uses ext4 if it may mount that, and otherwise a tmpfs, on which jobs have no shelves.
+A job was still accepted down to the old figure, `least_disk_bytes`. With stops, 7 of 20 drawn jobs filled that disk.
+
+| cause | fix |
+| --- | --- |
+| A stop cut a build whatever the disk, and that cut stays until the plan is committed | If the disk is under `plan`'s figure, a build's cuts, even a stop's, may take only what it has beyond the least |
+| With no gradient, the least left out the shelves beside two cuts | It counts them, and is a fifth more |
+| Under a budget that forces shelves onto the disk, it left out their garbage | It is then an eighth more |
+
+**Cost.** On the least disk, a stop loses the build so far, and says so. A few jobs that might have finished are refused. The disk that `plan` asks for is the same.
+
+**What did not work.** Refusing below `plan`'s figure turned away jobs that finish, such as a large build with a tiny plan. Having a stop obey the rule of half the disk left 7 of 20 jobs with a gradient failing:
+half the disk is more than such a job can spare. Adding the eighth at any budget asked for more than two commits, which a test forbids.
+
+**Tests.** Both in `crates/cli/tests/end_to_end/memory/just_enough.rs`. It uses ext4 if it may mount that, and otherwise a tmpfs, on which jobs have no shelves.

@@ -1,6 +1,6 @@
 # A stop or a restart cuts a build whatever the disk
 
-**Open** on less disk than `plan` [now asks for](B14-jobs-filled-the-disk-that-plan-asked-for.md). The refusal now counts the blocks of the folder's files.
+**Fixed** with [the jobs that were accepted on less disk than `plan` asks for](B14-jobs-filled-the-disk-that-plan-asked-for.md#jobs-that-were-accepted-on-less). The refusal now counts the blocks of the folder's files.
 
 **Found by** a model that wrote none of the code, testing jobs on just the disk that `plan` asks for.
 
@@ -10,6 +10,4 @@
 **Cause, from reading.** `plan` leaves out a build's cuts, which the pace skips where they do not fit. But `Pacer::step` obeys a stop whatever `lacks_disk` says, and keeps an order that it placed before the ranks
 showed that they build. The refusal credited the folder with the lengths of its files, and not with their blocks.
 
-**What could be tried.** A stop that lacks the disk could go without its cut, which would give up the work that it promises to save. That was not built: it would lose a build for certain, where today more disk resumes it.
-
-**Test.** `tests/known_bugs/operating/stops_within_a_build_fill_the_disk.py` shows the stops and the refusal. It is a race.
+**Test.** `so_they_do_on_the_least_disk_that_is_accepted`, in `crates/cli/tests/end_to_end/memory/just_enough.rs`.

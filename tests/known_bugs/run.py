@@ -24,7 +24,6 @@ RACES = {
     "fewer_hosts_fill_a_tight_disk",
     "growth_after_a_take_over_fills_a_disk",
     "prediction_refuses_a_job_that_would_fit",
-    "stops_within_a_build_fill_the_disk",
     "the_leader_grows_with_the_machines",
 }
 # These take over half a minute, or a gigabyte of memory.
@@ -33,7 +32,6 @@ SLOW = {
     "a_job_that_is_hit_often_gives_up",
     "build_is_not_saved_on_a_small_disk",
     "minimize_doubts_a_true_minimum",
-    "stops_within_a_build_fill_the_disk",
     "the_leader_grows_with_the_machines",
 }
 

@@ -36,6 +36,8 @@ pub struct Launch {
     pub memory_bytes: Option<u64>,
     /// What the caller has worked out about memory. With it, no rank's budget is more than its share of the host.
     pub reckoning: Option<Reckoning>,
+    /// If the disk is known to be too small for the cuts of a whole build: how many thousandths of it the job can spare for them.
+    pub spare_disk_permille: Option<u64>,
     /// How long a rank or a machine may be unreachable before the attempt fails.
     pub timeout: Duration,
     /// How often to resume before giving up.
@@ -89,6 +91,7 @@ impl Launch {
             invocation: None,
             memory_bytes: None,
             reckoning: None,
+            spare_disk_permille: None,
             timeout: Self::TIMEOUT,
             max_restarts: 10,
             pace: Pace::Timed,

@@ -93,6 +93,12 @@ impl Size {
         Self { commit_bytes: self.commit_bytes.max(self.build_commit_bytes), ..self }
     }
 
+    /// The size of the same job with the cuts that it cannot do without. With no build, none of those shares the shelves.
+    pub fn with_needed_cuts(self) -> Self {
+        let shelved_bytes = if self.build_commit_bytes == 0 { self.shelved_bytes / 2 } else { 0 };
+        Self { commit_bytes: self.commit_bytes.saturating_add(shelved_bytes), ..self }
+    }
+
     /// The size of the same job if it may be stopped at any moment, or served.
     pub fn with_stops(self) -> Self {
         // With no build, a served job keeps its own terms beside those of a point, and no cut shares the shelves.

@@ -439,6 +439,8 @@ pub struct CrewView {
     pub is_disk_tight: bool,
     /// So it would, and the ranks are building, which can do without cuts.
     pub lacks_disk: bool,
+    /// A cut might leave the build no room to finish, so a stop or a move does without one.
+    pub bars_cuts: bool,
     pub is_building: bool,
     /// The memory of all its ranks, going by the last sample.
     pub private_bytes: u64,

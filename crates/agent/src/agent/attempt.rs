@@ -319,9 +319,7 @@ impl Attempt {
             view.stopped = view.stopped.take().or_else(|| self.stalled_rank(&fixtures.site, view, now));
         }
         // After a failure, cuts may come before the first beat.
-        view.is_disk_tight = !self.has_room_to_spare(fixtures, view);
-        view.is_building = self.crew.is_building();
-        view.lacks_disk = view.is_disk_tight && view.is_building;
+        self.judge_room(fixtures, view);
     }
 
     fn stalled_rank(&mut self, site: &Site, view: &CrewView, now: Duration) -> Option<(Culprit, Duration)> {
@@ -333,15 +331,22 @@ impl Attempt {
         Some((site.config().culprit(rank, site.machine, round, Fault::Stalled, detail), age))
     }
 
-    /// Whether the folder would take at most half of its share of the disk after an ordinary cut.
-    fn has_room_to_spare(&self, fixtures: &Fixtures, view: &CrewView) -> bool {
+    /// Holds an ordinary cut against the folder's share of the disk.
+    fn judge_room(&self, fixtures: &Fixtures, view: &mut CrewView) {
         let copies = 1 + u64::from(self.layout.buddy(fixtures.site.machine).is_some());
         let memory_bytes = view.private_bytes / self.crew.io_threads().max(1);
         let unforeseen_bytes = memory_bytes.clamp(LEAST_UNFORESEEN_CUT_BYTES, UNFORESEEN_CUT_BYTES);
         let thread_bytes = view.forecast.any_cut_bytes.unwrap_or(0) + unforeseen_bytes;
         let cut_bytes = copies * self.crew.io_threads() * thread_bytes;
-        let stored_bytes = self.store.as_ref().map_or(0, |store| store.live_bytes());
-        stored_bytes + 2 * cut_bytes <= share_of_disk(fixtures)
+        let (stored_bytes, free_bytes) =
+            (self.store.as_ref().map_or(0, |store| store.live_bytes()), share_of_disk(fixtures));
+        // A build's last cut stays until the plan is committed.
+        let passes =
+            |spare_permille| stored_bytes + cut_bytes > free_bytes.saturating_add(stored_bytes) / 1000 * spare_permille;
+        view.is_disk_tight = stored_bytes + 2 * cut_bytes > free_bytes;
+        view.is_building = self.crew.is_building();
+        view.bars_cuts = view.is_building && fixtures.site.launch.spare_disk_permille.is_some_and(passes);
+        view.lacks_disk = view.bars_cuts || (view.is_disk_tight && view.is_building);
     }
 
     /// Refuses unequal shares, before anything is fetched, if this machine's own disk cannot hold two commits of what it

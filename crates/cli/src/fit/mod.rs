@@ -80,7 +80,7 @@ impl Fit {
             budget_bytes,
             smallest_processes: smallest_within(&|_| budget_bytes),
             disk_bytes: setting.ample_disk_bytes(sizer, count),
-            least_disk_bytes: setting.disk_bytes(&prediction),
+            least_disk_bytes: setting.least_disk_bytes(sizer, count),
             agent_files: hashferry_agent::open_files_needed(setting.processes.div_ceil(setting.workers)),
             losses_survived: (certainty != Certainty::LowerBound)
                 .then(|| setting.losses_survived(prediction.peak_bytes())),
@@ -103,7 +103,7 @@ impl Fit {
             fit.shortages = Self::new(sizer, None, setting).shortages;
             return fit;
         }
-        fit.shortages.extend(setting.disk_shortage(&fit.prediction, fit.disk_bytes));
+        fit.shortages.extend(setting.disk_shortage(fit.least_disk_bytes, fit.disk_bytes));
         fit.shortages.extend(file_shortage(fit.agent_files));
         fit
     }

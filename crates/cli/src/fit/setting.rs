@@ -198,8 +198,23 @@ impl Setting {
         self.disk_bytes(&Prediction { disk_bytes: need.disk_bytes.saturating_add(garbage_bytes), ..need })
     }
 
-    /// The least that a job is started on.
-    pub(super) fn disk_bytes(&self, need: &Prediction) -> u64 {
+    /// The least that a job is started on. It finishes there, but may leave its build unsaved.
+    pub(super) fn least_disk_bytes(&self, sizer: &Sizer, count: Option<&Count>) -> u64 {
+        let need = self.need(sizer, count.map(|count| count.with_needed_cuts()).as_ref(), self.processes);
+        let bytes = self.disk_bytes(&need);
+        // Shelves with no room in memory cannot spare the disk, and what they drop stays in their files for a while.
+        let in_memory = Self { has_shelf_disk: false, ..self.clone() }.need(sizer, count, self.processes);
+        let must_shelve = need.shelves.is_some() && in_memory.with_libraries().peak_bytes() > self.budget_bytes();
+        let garbage_bytes = if must_shelve { bytes / limits::COMMIT_PER_GARBAGE } else { 0 };
+        bytes.saturating_add(garbage_bytes).min(self.ample_disk_bytes(sizer, count))
+    }
+
+    /// The folder and its room, if that is less than so much.
+    pub(super) fn disk_under(&self, bytes: u64) -> Option<&(PathBuf, u64)> {
+        self.disk.as_ref().filter(|(_, free_bytes)| bytes > *free_bytes)
+    }
+
+    fn disk_bytes(&self, need: &Prediction) -> u64 {
         let folders = if self.copies == 0 { 0 } else { u64::from(self.machines / self.disks) };
         let least_bytes =
             if self.has_journal { limits::LEAST_JOURNALLED_FOLDER_BYTES } else { limits::LEAST_FOLDER_BYTES };
@@ -222,8 +237,8 @@ impl Setting {
         (u128::from(all_bytes) * u128::from(ranks) / u128::from(self.processes)) as u64
     }
 
-    pub(super) fn disk_shortage(&self, need: &Prediction, ample_bytes: u64) -> Option<String> {
-        let (folder, free_bytes) = self.disk.as_ref().filter(|(_, free_bytes)| self.disk_bytes(need) > *free_bytes)?;
+    pub(super) fn disk_shortage(&self, least_bytes: u64, ample_bytes: u64) -> Option<String> {
+        let (folder, free_bytes) = self.disk_under(least_bytes)?;
         let (need, folder, free) =
             (format!("{} MiB", ample_bytes.div_ceil(1 << 20)), folder.display(), ByteSize(*free_bytes));
         let what = if self.copies > 0 { "commits" } else { "the stages" };

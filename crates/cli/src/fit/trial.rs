@@ -51,6 +51,11 @@ impl Admission {
             let least = Fit::new(sizer, count.as_ref().filter(|_| need_bytes.is_some()), &setting).prediction;
             setting.reckoning((!is_finished).then_some(&least))
         });
+        // `--commit-every` cuts a build anyway, and its least disk allows for that.
+        let may_skip_cuts = fits == Some(true) && matches!(launch.pace, Pace::Timed | Pace::Interval(_));
+        let short = setting.disk_under(fit.disk_bytes).filter(|_| may_skip_cuts);
+        launch.spare_disk_permille =
+            short.and_then(|(_, free)| (free.saturating_sub(fit.least_disk_bytes) * 1000).checked_div(*free));
         launch.memory_bytes = if is_pooled { setting.allowed_bytes() } else { Some(setting.budget_bytes()) };
         let sizer;
         (sizer, launch.payload) = job.into_sizer(mode);

@@ -627,7 +627,9 @@ impl Attempt {
         let is_awaited = !self.carries_the_job
             && now - self.began > self.config.lull()
             && membership.fresh(now, self.config.lull()).any(|it| it.wants_to_leave);
-        self.pacer.step(&mut directive.commits, &crews, is_urgent || is_awaited, now);
+        // A local save has its room already, and must still get its second copies.
+        let is_barred = crews.iter().any(|crew| crew.bars_cuts) && !self.has_local_save(directive);
+        self.pacer.step(&mut directive.commits, &crews, (is_urgent || is_awaited) && !is_barred, now);
         directive.experience.gain = self.pacer.gain();
         directive.experience.locally_saved_time = self.pacer.locally_saved_time();
         if is_beat {
@@ -636,7 +638,7 @@ impl Attempt {
             let bytes = RESTART_PASSES * fullest_bytes(&crews) as f64;
             self.restore_time = Duration::from_secs_f64(bytes / ASSUMED_BYTES_PER_SECOND);
         }
-        if directive.commits.is_waived {
+        if directive.commits.is_waived || (is_urgent && is_barred) {
             self.explain_waiver(works, &mut directive.notices, now);
         }
         if crews.iter().all(|crew| crew.stage >= CrewStage::Done) && have_whole_list(works, directive) {
@@ -644,7 +646,9 @@ impl Attempt {
         }
         let is_at_rest = self.is_at_rest(&crews, directive, now);
         directive.commits.mending.step(&crews, is_urgent && is_at_rest);
-        let is_safe = (is_at_rest && directive.commits.mending.is_whole(&crews)) || self.pacer.has_caught_up();
+        let is_safe = (is_at_rest && directive.commits.mending.is_whole(&crews))
+            || self.pacer.has_caught_up()
+            || (is_barred && !self.pacer.is_cutting());
         // Ranks that crash as they start may ask for a request first, so that alone is no progress.
         if self.idle_since.is_some_and(|(since, _)| now - since >= self.config.timeout) && directive.waiting.is_none() {
             directive.forgive();
@@ -656,6 +660,11 @@ impl Attempt {
             true if directive.commits.committed == committed_before => Turn::Regroup,
             _ => Turn::Stay,
         })
+    }
+
+    fn has_local_save(&self, directive: &Directive) -> bool {
+        let is_resumed_from_one = self.provisional.is_some() && self.has_fallback;
+        directive.commits.committed.map_or(is_resumed_from_one, |point| point.level == Level::LocalSave)
     }
 
     /// Whether the ranks wait for a request, and no commit would save more. They also wait between the orders of one line,
@@ -677,7 +686,9 @@ impl Attempt {
         if let Some((report, _)) = works.iter().find(|(_, work)| work.crew.lacks_disk) {
             if !notices.iter().any(|notice| notice.starts_with(FULL)) {
                 let folder = self.config.name_folder(report);
-                notices.push(format!("{FULL} in {folder}; a crash loses what was built since the last commit"));
+                notices.push(format!(
+                    "{FULL} in {folder}; a crash or a stop can lose what was built since the last commit"
+                ));
             }
             return;
         }

@@ -65,7 +65,12 @@ fn draw(kind: u8, random: &mut Random) -> (Value, bool) {
         job = synthetic(random.pick(&["uniform", "xor"]), random.between(200_000, 600_000), random.between(20, 60), 8);
         job["evaluations"] = json!(10);
     }
-    (job, matches!(kind, 2 | 3))
+    (job, is_served(kind))
+}
+
+/// No count says what the lines of such a job will take.
+fn is_served(kind: u8) -> bool {
+    matches!(kind, 2 | 3)
 }
 
 fn last_answer(finished: Finished) -> Option<String> {
@@ -74,7 +79,7 @@ fn last_answer(finished: Finished) -> Option<String> {
     line.get("evaluations").map(|_| result_bits(&line)).or_else(|| line.get("value").map(|_| of_point()))
 }
 
-fn play(seed: u8) {
+fn play(seed: u8, is_on_least_disk: bool) {
     let (scratch, mut random) = (Scratch::new(), Random::new(seed));
     let (mut job, is_served) = draw(seed % 5, &mut random);
     let Some(disk) = Disk::new(&scratch, random.pick(&[true, true, false])) else { return };
@@ -96,7 +101,10 @@ fn play(seed: u8) {
         log
     };
     refusal(memory_bytes - 1, disk_bytes + FOLDER_BYTES);
-    let advice = refusal(memory_bytes, plan["least_disk_bytes"].as_u64().unwrap() - FOLDER_BYTES);
+    disk.leave(disk_bytes + FOLDER_BYTES);
+    let tight_plan = disk.mounts.start(&format!("plan {options} --memory {memory_bytes}")).finish().json();
+    let least_bytes = tight_plan["least_disk_bytes"].as_u64().unwrap();
+    let advice = refusal(memory_bytes, least_bytes - FOLDER_BYTES);
     let named_mib: u64 = advice.split_once("commits need ").unwrap().1.split_once(" MiB").unwrap().0.parse().unwrap();
     assert!(named_mib << 20 >= disk_bytes, "{advice}");
     if is_served {
@@ -105,6 +113,7 @@ fn play(seed: u8) {
         scratch.write("job.json", job.to_string());
         options += " --points points";
     }
+    let disk_bytes = if is_on_least_disk { least_bytes } else { disk_bytes };
     let start = || start(&options, memory_bytes);
     disk.leave(disk_bytes + FOLDER_BYTES);
     let began = Instant::now();
@@ -146,8 +155,18 @@ fn seeds(usual: Range<u8>) -> Range<u8> {
     text.split_once("..").and_then(|(first, end)| Some(first.parse().ok()?..end.parse().ok()?)).expect("such as 0..200")
 }
 
+fn play_all(seeds: impl Iterator<Item = u8>, is_on_least_disk: bool) {
+    let failed =
+        Vec::from_iter(seeds.filter(|&seed| std::panic::catch_unwind(|| play(seed, is_on_least_disk)).is_err()));
+    assert!(failed.is_empty(), "the seeds {failed:?} have failed");
+}
+
 #[test]
 fn drawn_jobs_finish_through_ten_restarts() {
-    let failed = Vec::from_iter(seeds(0..10).filter(|&seed| std::panic::catch_unwind(|| play(seed)).is_err()));
-    assert!(failed.is_empty(), "the seeds {failed:?} have failed");
+    play_all(seeds(0..10), false);
+}
+
+#[test]
+fn so_they_do_on_the_least_disk_that_is_accepted() {
+    play_all(seeds(0..10).filter(|&seed| !is_served(seed % 5)), true);
 }
