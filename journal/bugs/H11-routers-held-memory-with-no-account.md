@@ -25,6 +25,22 @@ It passes them on whatever its own ranks are at. A relay that first waited for i
 
 **Not built.** Writing early frames to disk would let a hung disk silence links. Asking senders to stop comes too late, since small frames use up all credit within a round trip.
 
-**Still open.** Each sender keeps 32 KiB, or every frame would need a message of credit. On thousands of ranks and small hosts, that is more than is set aside.
+**Test.** `the_frames_for_a_late_rank_fit_its_agents_allowance`.
 
-**Tests.** `the_frames_for_a_late_rank_fit_its_agents_allowance`. `known_issue_the_frames_for_a_late_rank_fit_a_small_host_among_16384_ranks` is expected to fail.
+## Thousands of senders on a small host
+
+**How it showed.** Each sender kept 32 KiB of credit, or every frame would have needed a message. With 16,384 ranks, that is 512 MiB in a router, where a host of 2 GiB has set 40 aside.
+
+**Fix.** Where the allowance does not give each sender 32 KiB, all share half of it. A sender whose frame needs more asks. The first that ask get 32 KiB for good, out of the other half.
+Any other gets it for one frame, once the receiver wants that frame or it fits the sender's share. Ranks size their batches by that share, so a batch never waits for a wish.
+
+With 12 late ranks among 96, on a host of 500 MiB, the agent's heap fell from over 43 MiB to about 17, where 23.8 are set aside.
+
+**Cost.** None on larger hosts. On small ones, a sender's first large frame to a router takes one more round trip. So does each later one, once that router has many partners: over 650 in the case above.
+
+**Not built.** A smaller credit with no asking would take a round trip for each 2.5 KiB there.
+
+**Still open.** Credit does not count the 130 bytes or so that a router needs to keep a frame. So frames of 16 values can still pass the allowance, if every router has a late rank.
+On a large host a router can hold 64 MiB, which comes out of the kernel's 1/32 and has no charge of its own. A cap of 8 MiB would leave each of 32 routers 256 KiB, where one sender needs 2 MiB to fill a fast link.
+
+**Tests.** `the_frames_for_late_ranks_fit_a_host_that_has_no_32_kib_for_each_sender`, which fails without the fix, `the_frames_for_a_late_rank_fit_any_host_among_any_number_of_ranks`, and three in the routers' simulation, such as `early_frames_stay_with_their_senders_where_credit_is_scarce`.

@@ -54,13 +54,37 @@ pub fn credit_bytes(processes: u32) -> u32 {
     ((64 << 20) / processes).clamp(64 << 10, 2 << 20)
 }
 
-/// The same where each machine has so many routers, and the smallest has so much room for its ranks.
-///
-/// What waits in a machine's routers may take half of an agent's 16 MiB, and half of the 1/32 that is left for the kernel.
-/// With less than two sheaves, every frame would need a message of credit.
-pub(crate) fn fitted_credit_bytes(processes: u32, routers: u32, room_bytes: u64) -> u32 {
-    let each_bytes = ((8 << 20) + room_bytes / 64) / u64::from(processes * routers);
-    each_bytes.clamp(32 << 10, credit_bytes(processes).into()) as u32
+/// With less credit than two sheaves, every frame would need a message of credit.
+const LEAST_CREDIT_BYTES: u32 = 32 << 10;
+
+/// What ranks may send to a router before they are asked.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Credit {
+    /// What every rank has.
+    pub sure_bytes: u32,
+    /// What a rank has while its frame is wanted, and what the first few that ask for more have for good.
+    pub full_bytes: u32,
+    pub trusted_senders: usize,
+}
+
+impl Credit {
+    /// Where each machine has so many routers, and the smallest has so much room for its ranks.
+    ///
+    /// What waits in a machine's routers may take half of an agent's 16 MiB, and half of the 1/32 that is left for the
+    /// kernel. If that is too little to go round, all share one half, and the other goes to the routers' usual partners.
+    pub fn fitted(processes: u32, routers: u32, room_bytes: u64) -> Self {
+        let router_bytes = ((8 << 20) + room_bytes / 64) / u64::from(routers);
+        let each_bytes = (router_bytes / u64::from(processes)).min(credit_bytes(processes).into()) as u32;
+        if each_bytes >= LEAST_CREDIT_BYTES {
+            return Self::even(each_bytes);
+        }
+        let trusted_senders = (router_bytes / 2 / u64::from(LEAST_CREDIT_BYTES - each_bytes / 2)) as usize;
+        Self { sure_bytes: each_bytes / 2, full_bytes: LEAST_CREDIT_BYTES, trusted_senders }
+    }
+
+    pub fn even(bytes: u32) -> Self {
+        Self { sure_bytes: bytes, full_bytes: bytes, trusted_senders: 0 }
+    }
 }
 
 /// Once a router owes a rank one part in so many of that, it repays it with the next frame that goes its way.
@@ -202,11 +226,17 @@ pub const SILENT_BEATS: u32 = 2;
 
 #[cfg(test)]
 mod tests {
+    use super::Credit;
+
     #[test]
-    #[should_panic = "may wait"]
-    fn known_issue_the_frames_for_a_late_rank_fit_a_small_host_among_16384_ranks() {
-        let (processes, room_bytes) = (16_384, 2 << 30);
-        let bytes = u64::from(processes * super::fitted_credit_bytes(processes, 1, room_bytes));
-        assert!(bytes <= (8 << 20) + room_bytes / 64, "{bytes} bytes may wait");
+    fn the_frames_for_a_late_rank_fit_any_host_among_any_number_of_ranks() {
+        for processes in [2, 32, 300, 4096, 16_384, 1 << 20] {
+            for (routers, room_bytes) in [(1, 2 << 30), (4, 100 << 20), (32, 2 << 30), (32, 1 << 40)] {
+                let Credit { sure_bytes, full_bytes, trusted_senders } = Credit::fitted(processes, routers, room_bytes);
+                let more_bytes = trusted_senders as u64 * u64::from(full_bytes - sure_bytes);
+                let bytes = u64::from(routers) * (u64::from(processes) * u64::from(sure_bytes) + more_bytes);
+                assert!(bytes <= (8 << 20) + room_bytes / 64, "{bytes} bytes may wait");
+            }
+        }
     }
 }

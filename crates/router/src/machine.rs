@@ -17,7 +17,7 @@ use socket2::Socket;
 
 use crate::dispatch::Volleys;
 use crate::exit::Exit;
-use crate::limits::{MAX_ROUTER_LINKS, MAX_ROUTERS, RANKS_PER_ROUTER, fitted_credit_bytes};
+use crate::limits::{Credit, MAX_ROUTER_LINKS, MAX_ROUTERS, RANKS_PER_ROUTER};
 use crate::placement::rail_of;
 use crate::shared::{Bells, Layout, Lender, Owner, Reasons};
 use crate::switch::{Record, Switch};
@@ -273,8 +273,8 @@ impl Routers {
         let own = (0..).zip(&placement.routers).filter(|(_, seat)| seat.machine == machine);
         let unstarted = std::mem::take(&mut *self.unstarted.lock().expect("nobody panics with it locked"));
         self.common.bells.machine_starts().store(placement.machine_starts(), SeqCst);
-        let credit_bytes = fitted_credit_bytes(placement.ranks(), placement.rails, self.least_room_bytes);
-        self.common.bells.credit_bytes().store(credit_bytes, SeqCst);
+        let credit = Credit::fitted(placement.ranks(), placement.rails, self.least_room_bytes);
+        self.common.bells.credit_bytes().store(credit.sure_bytes, SeqCst);
         self.placement.get_or_init(|| placement.clone());
         self.common.rails.get_or_init(|| placement.rails as usize);
         for ((router, _), desk) in own.clone().zip(&self.common.desks) {
@@ -284,7 +284,7 @@ impl Routers {
         }
         for ((router, seat), tray) in own.zip(unstarted) {
             let lenders = self.common.posts_of(seat.rail.into()).map(|post| self.lender(post)).collect();
-            let mut switch = Switch::new(placement.clone(), router, credit_bytes, lenders);
+            let mut switch = Switch::new(placement.clone(), router, credit, lenders);
             switch.outlets.legs = legs.take();
             for &other_router in switch.outlets.neighbours.iter().filter(|&&other| other > router) {
                 let other = placement.routers[other_router as usize];

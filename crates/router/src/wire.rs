@@ -166,6 +166,10 @@ pub enum Kind {
     Turn,
     /// That part.
     PartInTurn,
+    /// Between routers: rank `from` lacks the credit for the `number` bytes that remain of its frame for rank `to`.
+    AskCredit,
+    /// The answer of router `from`: rank `to` has its full credit for that frame, or for good if `number` is 1.
+    Grant,
 }
 
 /// The start of a record.
@@ -215,6 +219,8 @@ impl Head {
             AskTurn,
             Turn,
             PartInTurn,
+            AskCredit,
+            Grant,
         ]
         .get(self.kind.wrapping_sub(1) as usize)
         .copied()

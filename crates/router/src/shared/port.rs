@@ -51,7 +51,7 @@ impl Port {
         self.bells.tally(self.post)
     }
 
-    /// Once the routers run: what this rank may have on its way to the ranks of one router, or waiting there.
+    /// Once the routers run: what this rank is sure that it may have on its way to the ranks of one router, or waiting there.
     pub fn credit_bytes(&self) -> u32 {
         self.bells.credit_bytes().load(SeqCst)
     }

@@ -2,18 +2,20 @@
 //!
 //! A frame that is early waits at its receiver's router, so a link is always read and a slow rank blocks nobody else's
 //! traffic. Credit bounds what waits: each rank has some with each router, and its ring is not read while it has none.
+//! On a small host, a rank may have to [ask](super::grants) for credit.
 //! That cannot deadlock, since ranks ask for an exchange's frames before they send, and all go through the same order.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use super::grants::{Ask, Grants};
 use super::landing::Offer;
 use super::mail::{Mail, Way, Wish};
 use super::sheaves::SmallFrame;
 use super::spare::Spare;
 use super::{Outlets, Record, defaults};
-use crate::limits::{ENCLOSED_CREDIT_PARTS, PIECE_BYTES, SHEAF_BYTES, USED_MAIL, USED_MAIL_PIECES};
+use crate::limits::{Credit, ENCLOSED_CREDIT_PARTS, PIECE_BYTES, SHEAF_BYTES, USED_MAIL, USED_MAIL_PIECES};
 use crate::shared::Stretch;
 use crate::wire::{Head, Kind, Sheaf, malformed, take};
 
@@ -25,7 +27,9 @@ struct Debt {
 }
 
 pub(super) struct Frames {
+    /// The full credit.
     credit_bytes: u32,
+    pub grants: Grants,
     /// By port and router.
     spent_bytes: Vec<Vec<u32>>,
     /// By sender.
@@ -44,9 +48,10 @@ pub(super) struct Frames {
 }
 
 impl Frames {
-    pub fn new(outlets: &Outlets, credit_bytes: u32) -> Self {
+    pub fn new(outlets: &Outlets, credit: Credit) -> Self {
         Self {
-            credit_bytes,
+            credit_bytes: credit.full_bytes,
+            grants: Grants::new(credit, outlets.ranks.len()),
             spent_bytes: vec![vec![0; outlets.placement.routers.len()]; outlets.ranks.len()],
             debts: defaults(outlets.placement.router_of.len()),
             repayable: BTreeSet::new(),
@@ -70,10 +75,16 @@ impl Frames {
         let router = outlets.router_of(to)?;
         outlets.lenders[port].tally().note_partner(to);
         let spent_bytes = &mut self.spent_bytes[port][router as usize];
+        if !self.grants.is_lasting(port, router) && !self.grants.permits(outlets, (port, to), *spent_bytes, missing) {
+            return Ok(0);
+        }
         let count = most.min(PIECE_BYTES).min((self.credit_bytes - *spent_bytes) as usize);
         if count > 0 {
             *spent_bytes += count as u32;
             let kind = if count == missing { Kind::LastPiece } else { Kind::Piece };
+            if count == missing {
+                self.grants.end_frame(port);
+            }
             outlets.forward(router, piece(Head::new(kind, outlets.ranks[port], to, 0, count)));
             self.enclose_credit(outlets, router);
         }
@@ -85,12 +96,21 @@ impl Frames {
         let (router, mut rest) = (outlets.router_of(sheaf.lanes[0].rank)?, *sheaf);
         outlets.lenders[port].tally().note_partner(sheaf.lanes[0].rank);
         let routers = sheaf.lanes.iter().map(|lane| outlets.placement.router_of.get(lane.rank as usize));
-        let part = rest.take(routers.take_while(|other| *other == Some(&router)).count());
+        let mut count = routers.take_while(|other| *other == Some(&router)).count();
         let spent_bytes = &mut self.spent_bytes[port][router as usize];
+        if !self.grants.is_lasting(port, router) {
+            let bytes = |lanes| { *sheaf }.take(lanes).credit_bytes();
+            if !self.grants.permits(outlets, (port, sheaf.lanes[0].rank), *spent_bytes, bytes(1)) {
+                return Ok(0);
+            }
+            count = if bytes(count) <= self.grants.sure_bytes(port, *spent_bytes) { count } else { 1 };
+        }
+        let part = rest.take(count);
         if part.credit_bytes() > (self.credit_bytes - *spent_bytes) as usize {
             return Ok(0);
         }
         (*spent_bytes, *sheaf) = (*spent_bytes + part.credit_bytes() as u32, rest);
+        self.grants.end_frame(port);
         outlets.forward(router, part.record(outlets.ranks[port]).into());
         self.enclose_credit(outlets, router);
         Ok(part.lanes.len())
@@ -100,6 +120,35 @@ impl Frames {
         let spent_bytes = self.spent_bytes[port].get_mut(credit.from as usize).ok_or_else(malformed)?;
         *spent_bytes = spent_bytes.checked_sub(credit.number).ok_or_else(malformed)?;
         Ok(())
+    }
+
+    pub fn note_ask(&mut self, outlets: &mut Outlets, port: usize, ask: Head) -> io::Result<()> {
+        outlets.router_of(ask.from)?;
+        if self.grants.asks.insert(ask.from, Ask { port, bytes: ask.number }).is_some() {
+            return Err(malformed());
+        }
+        self.answer(outlets, ask.from);
+        Ok(())
+    }
+
+    /// Grants what a sender has asked for, if that can now be done.
+    #[inline]
+    fn answer(&mut self, outlets: &mut Outlets, sender: u32) {
+        let Some(&Ask { port, bytes }) = self.grants.asks.get(&sender) else { return };
+        let is_trusted = self.grants.trust(sender);
+        let fits =
+            self.debts[sender as usize].waiting_bytes.saturating_add(bytes) <= self.grants.credit_bytes_of(sender);
+        let is_wanted = match self.mail[port].get(&sender) {
+            Some(mail) => !mail.wishes.is_empty(),
+            None => outlets.sheaves[port].slot_of(sender).is_some(),
+        };
+        if is_trusted || fits || is_wanted || self.has_left[port] {
+            self.grants.asks.remove(&sender);
+            self.send_credit(outlets, sender);
+            let grant = Head::new(Kind::Grant, outlets.router, sender, is_trusted.into(), 0);
+            outlets.forward(outlets.placement.router_of[sender as usize], grant.into());
+            outlets.is_urgent = true;
+        }
     }
 
     pub fn want(&mut self, outlets: &mut Outlets, port: usize, wish: Head, offer: Option<Offer>) -> io::Result<()> {
@@ -125,6 +174,7 @@ impl Frames {
             {
                 self.add_wish(outlets, port, from, Wish::of_sheaf())?;
             }
+            self.answer(outlets, from);
         }
         Ok(())
     }
@@ -270,12 +320,13 @@ impl Frames {
         let Debt { waiting_bytes, taken_bytes } = &mut self.debts[sender as usize];
         (*waiting_bytes, *taken_bytes) = (*waiting_bytes - bytes, *taken_bytes + bytes);
         let is_spent = *waiting_bytes + *taken_bytes + SHEAF_BYTES as u32 > self.credit_bytes;
-        if *taken_bytes >= self.credit_bytes / 2 || (is_spent && *taken_bytes > 0) {
+        if *taken_bytes >= (self.grants.credit_bytes_of(sender) / 2).max(1) || (is_spent && *taken_bytes > 0) {
             outlets.is_urgent |= is_spent;
             self.send_credit(outlets, sender);
         } else if (*taken_bytes - bytes..*taken_bytes).contains(&(self.credit_bytes / ENCLOSED_CREDIT_PARTS)) {
             self.repayable.insert((outlets.placement.router_of[sender as usize], sender));
         }
+        self.answer(outlets, sender);
     }
 
     /// Credit that travels with a frame costs no packet of its own.
@@ -292,6 +343,11 @@ impl Frames {
         outlets.forward(router, Head::new(Kind::Credit, outlets.router, sender, bytes, 0).into());
     }
 
+    #[cfg(test)]
+    pub fn waiting_bytes(&self) -> usize {
+        self.debts.iter().map(|debt| debt.waiting_bytes as usize).sum()
+    }
+
     /// Drops all that waits for a rank that has left.
     pub fn discard(&mut self, outlets: &mut Outlets, port: usize) {
         self.has_left[port] = true;
@@ -302,6 +358,7 @@ impl Frames {
         let mail = std::mem::take(&mut self.mail[port]).into_values().flat_map(|mail| mail.pieces);
         let queued: Vec<_> = std::iter::from_fn(|| outlets.to_ranks[port].pop()).collect();
         mail.chain(queued).for_each(|record| self.note_taken(outlets, &record));
+        Vec::from_iter(self.grants.asks.keys().copied()).into_iter().for_each(|sender| self.answer(outlets, sender));
     }
 
     /// All that a rank will ever send here has arrived.

@@ -3,6 +3,7 @@
 mod bundle;
 mod choice;
 mod frames;
+mod grants;
 mod incoming;
 mod intake;
 mod landing;
@@ -31,6 +32,7 @@ pub(crate) use self::queue::Queue;
 pub(crate) use self::record::Record;
 use self::sheaves::Sheaves;
 use self::spread::Spread;
+use crate::limits::Credit;
 use crate::shared::Lender;
 use crate::wire::{Head, Kind, Sheaf, malformed};
 use crate::{Legs, Placement};
@@ -145,7 +147,7 @@ pub(crate) struct Switch {
 
 impl Switch {
     /// `lenders` has one for each of the router's ranks.
-    pub fn new(placement: Arc<Placement>, router: u32, credit_bytes: u32, lenders: Vec<Lender>) -> Self {
+    pub fn new(placement: Arc<Placement>, router: u32, credit: Credit, lenders: Vec<Lender>) -> Self {
         let served = (0..).zip(&placement.router_of).filter(|(_, server)| **server == router);
         let (ranks, neighbours): (Vec<u32>, _) = (served.map(|(rank, _)| rank).collect(), placement.neighbours(router));
         let grids = placement.grids(router);
@@ -174,7 +176,7 @@ impl Switch {
             written: defaults(outlets.ranks.len()),
             from_links: defaults(outlets.neighbours.len()),
             arrivals: Vec::new(),
-            frames: Frames::new(&outlets, credit_bytes),
+            frames: Frames::new(&outlets, credit),
             spread: Spread::new(&outlets, grids),
             outlets,
         }
@@ -285,6 +287,8 @@ impl Switch {
                     Some(Kind::Piece | Kind::LastPiece) => self.frames.receive(outlets, port, record)?,
                     Some(Kind::Sheaf) => self.frames.receive_sheaf(outlets, head.from, Sheaf::read(&record.front)?)?,
                     Some(Kind::Credit) => self.frames.repay(port, head)?,
+                    Some(Kind::AskCredit) => self.frames.note_ask(outlets, port, head)?,
+                    Some(Kind::Grant) => self.frames.grants.take(port, head)?,
                     Some(Kind::Gone) => {
                         self.frames.mourn(outlets, head.from);
                         self.spread.mourn(outlets, head);

@@ -107,11 +107,44 @@ fn known_issue_the_frames_for_a_late_rank_fit_it_on_a_large_host() {
     send_to_a_late_rank("deadlocks::known_issue_the_frames_for_a_late_rank_fit_it_on_a_large_host", 64 << 20, 600);
 }
 
+/// A host's memory, and what it sets aside for its agent: 16 MiB, and 1/64 for frames.
+const SMALL_HOST_KIB: [u64; 2] = [500 << 10, (16 << 10) + (500 << 10) / 64];
+
+/// With 32 KiB from each sender in each router, the agent would hold over 40 MiB.
+#[test]
+fn the_frames_for_late_ranks_fit_a_host_that_has_no_32_kib_for_each_sender() {
+    let name = "deadlocks::the_frames_for_late_ranks_fit_a_host_that_has_no_32_kib_for_each_sender";
+    send_to_late_ranks(name, (96, 8, 200), SMALL_HOST_KIB, 50);
+}
+
+/// Credit counts a frame's bytes, and not the 130 or so that a router needs to keep it.
+#[test]
+#[should_panic = "the agent holds"]
+fn known_issue_tiny_frames_for_late_ranks_fit_it_too() {
+    send_to_late_ranks(
+        "deadlocks::known_issue_tiny_frames_for_late_ranks_fit_it_too",
+        (96, 4, 16),
+        SMALL_HOST_KIB,
+        600,
+    );
+}
+
 fn send_to_a_late_rank(test: &str, host_kib: u64, looks: u32) {
-    let program = solver(test, |world| {
-        let layer = layer_to(world, &[0; 200])?;
+    send_to_late_ranks(test, (32, 32, 200), [host_kib, 16 << 10], looks);
+}
+
+/// One in so many ranks is late, and each rank has so many values for each of those.
+fn send_to_late_ranks(
+    test: &str,
+    (processes, one_in, values): (u32, usize, usize),
+    [host_kib, most_kib]: [u64; 2],
+    looks: u32,
+) {
+    let program = solver(test, move |world| {
+        let late: Vec<_> = (0..processes).step_by(one_in).flat_map(|rank| vec![rank; values]).collect();
+        let layer = layer_to(world, &late)?;
         std::fs::write(format!("began-{}", world.rank()), "")?;
-        while world.rank() == 0 && !std::fs::exists("go")? {
+        while late.contains(&world.rank()) && !std::fs::exists("go")? {
             std::thread::sleep(Duration::from_millis(20));
         }
         (0..1000).try_for_each(|_| world.replay(layer, Direction::Forward, 1, |_, sent| sent.fill(1.0), |_, _| {}))
@@ -119,12 +152,14 @@ fn send_to_a_late_rank(test: &str, host_kib: u64, looks: u32) {
     let scratch = Scratch::new();
     let Some(namespace) = Namespace::new(&scratch) else { return };
     namespace.run(&format!("echo 'MemAvailable: {host_kib} kB' > meminfo && mount --bind meminfo /proc/meminfo"));
-    let mut run = namespace.start(&format!("run -n 32 --tcp {program}"));
-    run.wait_for("the ranks", |_| (0..32).all(|rank| scratch.path(&format!("began-{rank}")).exists()).then_some(()));
-    // The senders have 50 MB for it, and get rid of that in well under a second if they may.
+    let mut run = namespace.start(&format!("run -n {processes} --tcp {program}"));
+    run.wait_for("the ranks", |_| {
+        (0..processes).all(|rank| scratch.path(&format!("began-{rank}")).exists()).then_some(())
+    });
+    // The senders have 50 MB or more, and get rid of that in well under a second if they may.
     for _ in 0..looks {
         let kib = run.launcher().heap_kib().unwrap();
-        assert!(kib <= 16 << 10, "the agent holds {kib} KiB");
+        assert!(kib <= most_kib, "the agent holds {kib} KiB");
         std::thread::sleep(Duration::from_millis(100));
     }
     scratch.write("go", "");

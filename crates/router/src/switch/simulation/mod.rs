@@ -10,8 +10,9 @@ use std::sync::Arc;
 use fastrand::Rng;
 
 use self::rank::{Exchange, Rank};
-use super::{Outgoing, Queue, Switch};
+use super::{Frames, Outgoing, Queue, Switch};
 use crate::Placement;
+use crate::limits::Credit;
 use crate::shared::{Layout, Lender, Owner};
 
 /// Just enough for a sheaf, or for two.
@@ -66,7 +67,7 @@ impl World {
         let (lender, credit_bytes) = (lenders(placement.ranks()), CREDITS_BYTES[rng.usize(..2)]);
         let switch = |router| {
             let served = ranks.clone().filter(|&rank| placement.router_of[rank as usize] == router);
-            Switch::new(placement.clone(), router, credit_bytes, served.map(&lender).collect())
+            Switch::new(placement.clone(), router, Credit::even(credit_bytes), served.map(&lender).collect())
         };
         Self {
             exchanges,
@@ -83,6 +84,13 @@ impl World {
             placement,
             rng,
         }
+    }
+
+    /// As on a small host: only so much of the credit is sure, and so many senders get the rest for good.
+    fn with_scarce_credit(mut self, sure_bytes: u32, trusted_senders: usize) -> Self {
+        let credit = Credit { sure_bytes, full_bytes: self.credit_bytes, trusted_senders };
+        self.switches.iter_mut().for_each(|switch| switch.frames = Frames::new(&switch.outlets, credit));
+        self
     }
 
     /// Runs until nothing can move. In each sweep, a random share of the steps is put off.

@@ -44,6 +44,47 @@ fn a_paused_rank_holds_up_only_those_who_need_it_and_little_waits_for_it() {
     }
 }
 
+/// A world in which ranks are sure of no credit, or of a little.
+fn scarce_world(seed: u64, spread_one_in: u32) -> World {
+    World::new(seed, spread_one_in).with_scarce_credit([0, 50, 150][seed as usize % 3], seed as usize % 4)
+}
+
+#[test]
+fn every_frame_arrives_once_and_in_order_where_ranks_must_ask_for_credit() {
+    for seed in 0..800 {
+        let mut world = scarce_world(seed, 5);
+        let paused = world.rng.usize(..world.ranks.len());
+        for is_paused in [true, false] {
+            world.ranks[paused].is_paused = is_paused;
+            world.run().unwrap();
+        }
+        assert!((0..world.ranks.len()).all(|rank| world.has_finished(rank)));
+    }
+}
+
+#[test]
+fn nobody_waits_for_ever_for_the_credit_of_a_rank_that_has_left() {
+    (0..300).for_each(|seed| lose_a_rank(scarce_world(seed, 5), seed));
+}
+
+#[test]
+fn early_frames_stay_with_their_senders_where_credit_is_scarce() {
+    for seed in 0..20 {
+        let placement = Arc::new(Placement::new((0..100).map(|rank| (rank / 4, rank % 2))));
+        let gather =
+            |bytes| Exchange { is_spread: false, messages: (1..100).map(|from| (from, 0, vec![9; bytes])).collect() };
+        let exchanges = [5, 5, 1000, 30].map(gather).into();
+        let mut world = World::with(Rng::with_seed(seed), placement, exchanges).with_scarce_credit(50, 3);
+        world.ranks[0].is_paused = true;
+        world.run().unwrap();
+        let bytes = world.switches[0].frames.waiting_bytes();
+        assert!(bytes <= 96 * 50 + 3 * world.credit_bytes as usize, "{bytes} bytes wait");
+        world.ranks[0].is_paused = false;
+        world.run().unwrap();
+        assert!((0..100).all(|rank| world.has_finished(rank)));
+    }
+}
+
 #[test]
 fn the_waits_of_a_spread_lead_to_the_rank_that_has_not_posted() {
     for seed in 0..200 {
@@ -60,20 +101,21 @@ fn the_waits_of_a_spread_lead_to_the_rank_that_has_not_posted() {
 
 #[test]
 fn nobody_waits_for_ever_for_a_rank_that_has_left() {
-    for seed in 0..200 {
-        let mut world = World::new(seed, 4);
-        let first = world.rng.usize(..world.ranks.len());
-        // Half of them leave in the middle of an exchange.
-        for step in 0..(seed % 2 * seed) as usize {
-            world.step_rank(step % world.ranks.len()).unwrap();
-        }
-        world.ranks[first].has_left = true;
-        for _ in 0..world.ranks.len() {
-            world.run().unwrap();
-            world.ranks.iter_mut().for_each(|rank| rank.has_left |= rank.mourns.is_some());
-        }
-        assert!((0..world.ranks.len()).all(|rank| world.has_finished(rank) || world.ranks[rank].has_left));
+    (0..200).for_each(|seed| lose_a_rank(World::new(seed, 4), seed));
+}
+
+fn lose_a_rank(mut world: World, seed: u64) {
+    let first = world.rng.usize(..world.ranks.len());
+    // Half of them leave in the middle of an exchange.
+    for step in 0..(seed % 2 * seed) as usize {
+        world.step_rank(step % world.ranks.len()).unwrap();
     }
+    world.ranks[first].has_left = true;
+    for _ in 0..world.ranks.len() {
+        world.run().unwrap();
+        world.ranks.iter_mut().for_each(|rank| rank.has_left |= rank.mourns.is_some());
+    }
+    assert!((0..world.ranks.len()).all(|rank| world.has_finished(rank) || world.ranks[rank].has_left));
 }
 
 /// The most that one of 256 routers queues, in units of what each rank sends and gets.
@@ -157,6 +199,11 @@ fn damaged_streams_are_refused_without_a_panic() {
         world.run().is_err()
     };
     assert!((0..3000).filter(is_refused).count() > 1000);
+    for seed in 0..1000 {
+        let mut world = scarce_world(seed, 5);
+        world.damage_one_in = Some(20);
+        let _ = world.run();
+    }
 }
 
 /// Sound seals let the nonsense through to the decoders, amid wishes and frames that are under way.
@@ -170,7 +217,7 @@ fn nonsense_from_a_router_or_a_rank_is_refused_without_a_panic() {
         let is_from_rank = switch.outlets.neighbours.is_empty() || rng.bool();
         let outcome = (0..20).try_for_each(|_| {
             let bytes = [0, 16, 32, 72, rng.usize(..600)][rng.usize(..5)];
-            let names = [rng.u32(..21), rng.u32(..6).wrapping_sub(1), rng.u32(..6).wrapping_sub(1), rng.u32(..3)];
+            let names = [rng.u32(..23), rng.u32(..6).wrapping_sub(1), rng.u32(..6).wrapping_sub(1), rng.u32(..3)];
             let head = [names.as_bytes(), (bytes as u64).as_bytes()].concat();
             let body: Vec<u8> =
                 std::iter::repeat_with(|| edgy_number(rng).to_ne_bytes()).flatten().take(bytes).collect();
