@@ -45,7 +45,7 @@ Holding posts back until the sockets have room was not built: all ranks send to 
 
 **Tests.** `an_agent_takes_less_than_two_copies_of_what_its_ranks_send`, whose job takes 47 MiB and more on `df9c18b9`, and `a_router_whose_rank_is_late_passes_parts_on_and_gets_long_segments_in_slices`.
 
-**Still open.** A router must hold all of a pass to sort it by source, so it outweighs a rank. `agent_outweighs_sixteen_ranks.py` shows that. The leader keeps about 4 KiB for each machine.
+**Still open.** A router must hold all of a pass to sort it by source, so it outweighs a rank. It no longer takes 16 MiB more than a rank in a synthetic job of 5.5 million terms, so that script has made way for the first test above. The leader keeps about 4 KiB for each machine.
 
 **Earlier tests.** `crates/cli/tests/end_to_end/memory/agents.rs`, and `an_agent_gives_back_the_memory_that_its_ranks_no_longer_set_aside`.
 On `396046d6`, `agents_and_their_launcher_hardly_grow_with_the_machines` fails: the heap of the launcher grows from 3.4 to 6.7 MiB. `the_largest_process_falls_at_each_doubling` passes there too.
