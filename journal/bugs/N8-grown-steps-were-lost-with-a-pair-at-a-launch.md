@@ -21,3 +21,5 @@ A folder that lacks the stream, as after an upgrade or a resize, gets it from th
 **What is left.** The steps are still lost if all ten copies are. So they are if a pair is gone before this release has made a served commit in the folder: no whole copy exists then.
 
 **Tests.** `a_grown_job_keeps_its_steps_though_a_pair_is_gone_at_its_launch` and `so_it_does_after_a_resize`, in `crates/cli/tests/end_to_end/faults/rebuilds.rs`. In the simulation, `a_grown_job_builds_again_if_a_pair_is_gone_at_its_launch`, which was an expected failure, and a part of the random schedules.
+
+**The advice.** A model that tested this found that a launch with `--resize`, or without `--points`, still offered only `--accept-loss`, which drops the stored steps. It now names the launch that keeps them. See `a_launch_that_cannot_build_again_names_*`.

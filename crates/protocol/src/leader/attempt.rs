@@ -591,6 +591,14 @@ impl Attempt {
             Judgement::Wait(why) | Judgement::Lost(why) if can_rebuild => {
                 self.leave_commit((commit, why), Leave::Rebuild, works, directive)
             }
+            Judgement::Lost(what) if directive.has_stored_recap && !self.config.shared_storage => {
+                let way = format!(
+                    "The job's grown steps are still stored, and a launch with -n {} and --points, and no --accept-loss, \
+                     builds it again with them",
+                    commit.processes
+                );
+                Err(Turn::End(Err(recovery::loss(&format!("{what}. {way}")))))
+            }
             Judgement::Lost(what) => Err(Turn::End(Err(recovery::loss(&what)))),
             Judgement::Wait(why) => Err(Turn::TooFew(why)),
             Judgement::End(error) => Err(Turn::End(Err(error))),

@@ -175,6 +175,17 @@ fn with_stored_recap(world: &mut World) {
 }
 
 #[test]
+fn a_launch_that_cannot_build_again_names_the_one_that_keeps_the_steps() {
+    let mut world = stopped(6, with_stored_recap);
+    [1, 4].into_iter().for_each(|machine| world.destroy(machine));
+    world.config.rebuild = Rebuild::IfQuick;
+    world.boot_all();
+    world.fail(ErrorKind::Failed, &["cannot be recovered", "with -n 12 and --points"]);
+    world.config.rebuild = Rebuild::WithRecap;
+    world.succeed(None);
+}
+
+#[test]
 fn a_grown_job_builds_again_if_a_pair_is_gone_at_its_launch() {
     for (pair, are_replaced) in [([1, 4], true), ([0, 3], true), ([2, 5], false)] {
         let mut world = stopped(6, with_stored_recap);
