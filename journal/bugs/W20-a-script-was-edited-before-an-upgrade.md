@@ -16,4 +16,4 @@
 
 **Test.** `test_a_script_that_it_had_not_listed_must_be_older_than_its_commit`.
 
-**Still unseen.** An edit from before the last commit, of which that folder has no trace. And one after the upgrade's first commit, to a script that has not yet been run again, since a list has no field for the old time.
+**Still unseen.** An edit from before the last commit, of which that folder has no trace. One from before the folder was copied without its times, as by `cp -r`. And one after the upgrade's first commit, to a script that has not yet been run again, since a list has no field for the old time.

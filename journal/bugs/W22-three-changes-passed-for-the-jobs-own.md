@@ -24,6 +24,9 @@ An edit to a script that only finished steps have run is refused at the job's en
 
 **Tests.** `test_no_unlisted_file_or_computed_variable_may_choose_other_code` and the four after it.
 
+**A second look** by a model that wrote none of the code found three edits that this fix had let through. The resume ran the edited script and then removed it, or had a child run it and then wrote it again, or first opened it and wrote nothing.
+The listener now logs each such run at once, with the file's size and time, and a run of the very file that differed at the join is refused. See `test_nothing_that_comes_with_its_next_run_hides_an_edit`.
+
 **Still unseen.** An edit between a script's writing and its writer's next run of it. A run by its child counts as its own, as `test_a_script_that_a_rank_writes_for_its_child_*` shows.
 Another rank's first run binds only later attempts, and only if the file has not changed since within its own, for that rank is not told of the writer's work. See `test_nor_may_one_that_only_another_rank_has_run` and the two after it.
 An unlisted file can still choose other code at a restart within a launch.

@@ -44,6 +44,7 @@ _logged_runs: set[str] = set()
 _amended: set[str] = set()
 # The process that has made the memory file, its descriptor, and how much of it has been read.
 _owner, _children_log, _read_bytes = 0, -1, 0
+_has_joined = False
 failed_imports: list[str] = []
 
 
@@ -106,7 +107,8 @@ def _note(path: str, is_library: bool = False) -> None:
     elif path not in _seen and (stamp := _stamp(path)):
         _seen.add(path)
         _loads.append((is_library, path, stamp))
-        if _owner != getpid():
+        # The agent must hear of a rank's own run even if the file is gone by the next report.
+        if _owner != getpid() or (_has_joined and "-packages/" not in path):
             _log("library" if is_library else "script", stamp, path)
 
 
@@ -228,6 +230,8 @@ def hear_children(is_rank: bool) -> None:
 
 def note_edits() -> None:
     """Call at the join, from which on the agent watches the rank's files."""
+    global _has_joined
+    _has_joined = True
     for path, old in list(_opened.items()):
         if (new := _unless_refused(stat, path)) and (new.st_ino, new.st_mtime_ns) != (old.st_ino, old.st_mtime_ns):
             _log("edited", old.st_ctime_ns, path)

@@ -894,18 +894,21 @@ def test_a_copy_of_which_the_solver_takes_only_the_size_is_checked() -> None:
     expect_status(2, run_wrapper("cp deck copy", "copy"))
 
 
-def launch_into(redirection: str, options: str = "") -> subprocess.CompletedProcess[str]:
-    job = f"{hashferry.executable()} run -n2 --dir=state --input=case {options} -- {sys.executable} -Bum solver"
+def launch_into(redirection: str) -> subprocess.CompletedProcess[str]:
+    job = f"{hashferry.executable()} run -n2 --dir=state --input=case -- {sys.executable} -Bum solver"
     return subprocess.run(["sh", "-c", f"{job} {redirection}"], check=False, capture_output=True, text=True)
 
 
 @pytest.mark.parametrize("stream", "12")
-def test_an_input_folder_may_hold_the_logs_of_earlier_launches(stream: str) -> None:
+def test_an_input_folder_may_hold_the_launchs_log_but_no_data_in_its_place(stream: str) -> None:
     write({"case/deck": "1"})
     add_lines("print('began', flush=True)")
-    for number in range(3):
-        expect_status(0, launch_into(f"{stream}> case/{number}.log"))
-    expect_status(0, launch("--input=case"))
+    for _ in range(2):
+        expect_status(0, launch_into(f"{stream}> case/log"))
+    write({"case/log": "2"})
+    ended = launch("--input=case")
+    assert ended.returncode == 2 and "case/log is new to the job" in ended.stderr, ended.stderr
+    os.remove("case/log")
     expect_status(2, launch_into(f"{stream}>> case/deck"))
 
 
@@ -913,7 +916,6 @@ def test_a_file_that_was_listed_empty_may_take_the_output() -> None:
     write({"case/out": ""})
     expect_answer("--input=case")
     expect_status(0, launch_into("> case/out"))
-    expect_answer("--input=case")
 
 
 def test_a_script_that_a_rank_writes_for_its_child_may_not_be_edited() -> None:
@@ -953,6 +955,24 @@ def test_but_its_writer_may_write_it_again(later: list[str], options: str) -> No
     add_steps("make(1) | run()", *later)
     expect_status(int(bool(options)), launch(options))
     expect_status(0, launch())
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+@pytest.mark.parametrize(
+    "use",
+    [
+        f"os.system('{sys.executable} own.py'), make(2)",
+        "run(), os.remove('own.py')",
+        "open('own.py', 'a').close(), run()",
+    ],
+    ids=["child", "removed", "opened"],
+)
+def test_nothing_that_comes_with_its_next_run_hides_an_edit(use: str, is_edited: bool) -> None:
+    add_steps("make(1), run() | 0", f"{CRASH}, {use} | 0")
+    expect_status(1, launch("--max-restarts=0"))
+    if is_edited:
+        edit("own.py")
+    expect_status(2 * is_edited, launch())
 
 
 def test_another_ranks_run_excuses_no_edit() -> None:
@@ -1058,10 +1078,9 @@ def test_a_finished_job_keeps_an_accepted_change_on_more_machines() -> None:
 
 
 @known_issue
-def test_an_input_folder_may_hold_the_log_of_a_launch_that_was_refused() -> None:
+def test_an_input_folder_may_hold_the_log_of_an_earlier_launch() -> None:
     write({"case/deck": ""})
     expect_status(0, launch_into("2> case/first.log"))
-    expect_status(2, launch_into("2> case/second.log", "--env=MORE"))
     should_end_with(0, launch("--input=case"))
 
 
@@ -1136,3 +1155,13 @@ def test_an_edit_to_a_wrappers_deck_that_compiled_code_has_read_before_the_join_
     write({"deck": "1"})
     add_lines("import hashferry; time.sleep(0.05); os.system('cat deck >&2; echo 2 > deck')")
     should_end_with(2, run_wrapper(":", "deck"))
+
+
+@known_issue
+def test_an_edit_to_the_script_of_a_rank_that_a_resize_removes_is_seen() -> None:
+    start = "with hashferry.join('own') as world:\n"
+    step = "    world.once(lambda: bool(world.rank and (make(1), run())) and False); world.checkpoint(); run()"
+    write({"solver.py": f"import hashferry\n{OWN_SCRIPT}{start}{step}"})
+    expect_status(0, launch())
+    edit("own.py")
+    should_end_with(2, command("run", "-n1", "--dir=state", "--resize", "--", sys.executable, "-Bum", "solver"))

@@ -21,6 +21,8 @@ pub enum Note {
     Amended(PathBuf),
     /// The rank has run it since it last wrote it, with this result of [`digest_of`].
     Ran(PathBuf, Digest),
+    /// The rank or its child has run a file that it had not written, with this size and `mtime` in nanoseconds.
+    Used(PathBuf, (u64, u128)),
     /// It has run it once more, with other bytes.
     Differs(PathBuf),
     /// Another process has changed it between its reading and the join. It had this `ctime` before.
@@ -77,6 +79,10 @@ fn decode(record: &[u8]) -> Option<Note> {
         b"made" => Some(Note::Made(path)),
         b"amended" => Some(Note::Amended(path)),
         b"ran" => Some(Note::Ran(path, str::from_utf8(number).ok()?.parse::<u128>().ok()?.to_le_bytes())),
+        b"script" => {
+            let mut stamp = str::from_utf8(number).ok()?.split(' ').skip(1);
+            Some(Note::Used(path, (stamp.next()?.parse().ok()?, stamp.next()?.parse().ok()?)))
+        }
         b"differs" => Some(Note::Differs(path)),
         b"edited" => Some(Note::Edited(path, Duration::from_nanos(str::from_utf8(number).ok()?.parse().ok()?))),
         _ => None,
@@ -90,6 +96,7 @@ fn any_path_is_read_back_and_no_record_is_too_odd() {
         let noise: Vec<_> = (0..random.usize(..30)).filter_map(|_| random.choice(*b"\n\xff 9-a")).collect();
         let record = |start: &str| decode(&[start.as_bytes(), &noise].concat());
         assert_eq!(record("made\n\n"), Some(Note::Made(OsStr::from_bytes(&noise).into())));
+        assert!(!matches!(record("script\n"), Some(Note::Made(_))));
         assert!(!matches!(record("edited\n"), Some(Note::Made(_))) && record("").is_none());
     }
 }

@@ -33,6 +33,8 @@ pub struct RankFiles {
     is_saved: bool,
     /// Its scripts that were not as the commit has them when it joined. It must write each again before it runs that.
     stale_scripts: Vec<PathBuf>,
+    /// Their sizes and times, if they are from before this attempt. A run of that very file shows, whatever follows it.
+    stale_versions: BTreeMap<PathBuf, (u64, u128)>,
     /// Those that another rank has written. Each binds only while it has this stamp.
     borrowed_scripts: BTreeMap<PathBuf, Option<Stamp>>,
     /// A script that it has run with two contents, and has not written in between.
@@ -75,6 +77,7 @@ impl Check {
             log: (!code.search_path.0.is_empty()).then(|| PythonLog::of(pid)),
             is_saved: false,
             stale_scripts: Vec::new(),
+            stale_versions: BTreeMap::new(),
             borrowed_scripts: BTreeMap::new(),
             edited_script: None,
         };
@@ -108,7 +111,10 @@ impl Check {
         for (path, old) in &mut own.given.scripts {
             match self.other_digest_of_script(path.as_ref(), *old)? {
                 Some(digest) if state.accepted.is_some() => *old = digest,
-                Some(_) => own.stale_scripts.push(path.into()),
+                Some(_) => {
+                    own.stale_scripts.push(path.into());
+                    own.stale_versions.extend(self.earlier_version_of(path.as_ref()).map(|old| (path.into(), old)));
+                }
                 None => {}
             }
             if !own.given.made.contains(&mark(path)) {
@@ -118,6 +124,12 @@ impl Check {
             }
         }
         Ok(())
+    }
+
+    fn earlier_version_of(&self, path: &Path) -> Option<(u64, u128)> {
+        let file = self.folder.counted(|| path.metadata()).ok()?;
+        let version = (file.len(), file.modified().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos());
+        (!may_be_newer(file.into(), self.began)).then_some(version)
     }
 
     /// This rank is not told of their writer's work, so any change within the attempt counts as that.
@@ -299,6 +311,7 @@ impl Check {
                 Note::Made(path) => {
                     let (path, Given { made, scripts, .. }) = (self.plainest(&path), &mut own.given);
                     own.borrowed_scripts.remove(&path);
+                    own.stale_versions.remove(&path);
                     own.is_saved &= scripts.remove(path.as_os_str()).is_none();
                     own.is_saved &= made.len() >= MOST_MADE || !made.insert(mark(path));
                 }
@@ -310,6 +323,12 @@ impl Check {
                 Note::Ran(path, digest) if own.given.scripts.len() < MOST_MADE => {
                     own.given.scripts.insert(self.plainest(&path).into(), digest);
                     own.is_saved = false;
+                }
+                Note::Used(path, version)
+                    if !own.stale_versions.is_empty()
+                        && own.stale_versions.get(&self.plainest(&path)) == Some(&version) =>
+                {
+                    own.edited_script = Some(self.plainest(&path));
                 }
                 Note::Differs(path) if !self.inputs.is_output(&self.plainest(&path)) => {
                     own.edited_script = Some(self.plainest(&path));

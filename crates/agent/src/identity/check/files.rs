@@ -43,7 +43,9 @@ impl Check {
         }
         let mut entries = Vec::new();
         self.inputs.logs.iter().for_each(|log| state.mark(name_of_log(log)));
-        for file in self.inputs.files.iter().filter(|file| file.role != Role::Input || !self.is_log(&file.path)) {
+        // Any bytes in an earlier log may be data that the user has put there.
+        let is_empty = |file: &Input| file.role == Role::Input && file.stamp.is_some_and(|stamp| stamp.bytes == 0);
+        for file in self.inputs.files.iter().filter(|file| !(is_empty(file) && self.is_log(&file.path))) {
             entries.extend(self.hash_input(state, file)?);
         }
         state.watched.extend(self.inputs.folders.iter().cloned());
