@@ -440,6 +440,9 @@ impl NamedFile {
         let _writing = self.writing.read().unwrap_or_else(PoisonError::into_inner);
         self.calls.others().call(&self.path, || self.current().write_at(bytes, offset))?;
         self.shrinkage.note_write(offset + bytes.len() as u64);
+        if offset == 0 && bytes.first().is_some_and(|byte| *byte != 0) {
+            self.shrinkage.note_start();
+        }
         Ok(())
     }
 

@@ -29,6 +29,11 @@ impl Shrinkage {
         self.written_end.fetch_max(end, SeqCst);
     }
 
+    /// The file's first byte has been written, and is not 0.
+    pub fn note_start(&self) {
+        self.last_look.lock().unwrap_or_else(PoisonError::into_inner).witness.get_or_insert(0);
+    }
+
     pub fn check(&self, file: &NamedFile) -> io::Result<()> {
         let (written_end, bytes) = (self.written_end.load(SeqCst), file.bytes()?);
         let mut last = self.last_look.lock().unwrap_or_else(PoisonError::into_inner);

@@ -644,6 +644,29 @@ fn only_the_oldest_uncommitted_cut_brings_a_commit_nearer() {
     assert!(progress > 0 && attempt.store.commit_progress() == progress);
 }
 
+/// Whether the first look at a file notices that it was cut to this length between two writes.
+fn is_early_cut_noticed(bytes: u64) -> bool {
+    let dir = tempfile::tempdir().unwrap();
+    let mut attempt = Attempt::begin(&folder_in(dir.path()));
+    attempt.write("first", &[1; 1000]);
+    for segment in attempt.store.segments() {
+        segment.file.shorten(bytes).unwrap();
+        segment.write_at(b"more", segment.reserve(4, 1)).unwrap();
+    }
+    attempt.runner.check_files().is_err_and(|error| error.to_string().contains("cut short"))
+}
+
+#[test]
+fn a_file_that_is_emptied_before_its_first_look_is_noticed() {
+    assert!(is_early_cut_noticed(0));
+}
+
+#[test]
+#[should_panic = "the hole goes unseen"]
+fn known_issue_a_cut_within_the_bytes_since_the_last_look_is_noticed() {
+    assert!(is_early_cut_noticed(500), "the hole goes unseen");
+}
+
 #[test]
 fn a_file_that_was_cut_short_is_noticed_though_it_has_grown_again() {
     let dir = tempfile::tempdir().unwrap();

@@ -195,6 +195,12 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "hard links"]
+    fn known_issue_a_stopped_jobs_folder_stays_its_own_beside_a_backup_by_hard_links() {
+        assert_eq!(is_copy_after("true", "cp -al machine-0 backup"), Some(false), "hard links");
+    }
+
+    #[test]
     fn a_backup_of_a_running_job_by_hard_links_makes_only_itself_a_copy() {
         for (mutation, is_idle) in [(None, false), (Some(Mutation::HideBirths), false), (None, true)] {
             ACTIVE.set(mutation);

@@ -277,6 +277,21 @@ fn so_does_one_that_has_just_been_resized() {
     assert_eq!(scratch.start(&resized).next_json()["grown_steps"], 1);
 }
 
+/// The look that comes once a second may be in time, so it tries often.
+#[test]
+#[should_panic = "the last commit cannot be recovered"]
+fn known_issue_a_resized_job_whose_input_ends_just_then_saves_it_again() {
+    for _ in 0..30 {
+        let (scratch, resized) = (Scratch::new(), SERVE.replace("-n 3", "-n 2 --resize"));
+        serve(&scratch, "").crash();
+        let mut run = scratch.start(&resized);
+        run.next_json();
+        cut_short(&scratch, "data-");
+        run.finish().expect(0, &[]);
+        scratch.run(&resized).expect(0, &[]);
+    }
+}
+
 #[test]
 fn a_stop_of_a_job_that_waits_looks_at_the_files_of_every_machine() {
     for (options, machine) in [("", 0), ("--machines 2 --shared-storage", 1)] {
