@@ -40,12 +40,25 @@ Each row adds to those above it, in one run.
 | A segment of any length had a part of its own, and a buffer while it came through the ring. With 19 MiB in use, the heaps took 28, since small blocks in glibc's thread caches kept the holes apart. | Long segments travel in slices, so parts have one size. Results fill the holes in parts of 7 KiB. | 36.3 |
 | Up to P = 128, a ring had 544 KiB or more, and the agent maps all. | Where ranks queue for cores, those rings have 2 MiB together, or 128 KiB each. | 28.4 |
 
+On `ising-91m` the largest agent then took 24.2, 19.3 and 15.0 MiB from P = 512 to 2,048, in one run each.
+
+**Cost.** The wire changed. These are seconds on 32 shared cores, for `df9c18b9` and `4d50b077` in turn, with no commits.
+
+| | before | after |
+| --- | --- | --- |
+| `ising-10m`, 80 ranks on 5 machines | 3.16, 3.33, 3.33 | 3.14, 3.57, 3.02 |
+| `ising-10m`, 16 ranks on 2 machines | 2.23, 2.07, 1.91 | 2.11, 1.93, 1.95 |
+| `uniform`, 5.5 million terms, 80 ranks on 5 machines | 0.31, 0.33, 0.31 | 0.32, 0.32, 0.30 |
+
 **What failed.** Smaller parts for results gained nothing alone, and neither did giving received parts one size. One heap for all threads saved 2 MiB.
 Holding posts back until the sockets have room was not built: all ranks send to the lowest machine first, so its link would set the pace. So on a slow network a router can still hold two copies, for which ranks pay.
 
 **Tests.** `an_agent_takes_less_than_two_copies_of_what_its_ranks_send`, whose job takes 47 MiB and more on `df9c18b9`, and `a_router_whose_rank_is_late_passes_parts_on_and_gets_long_segments_in_slices`.
 
-**Still open.** A router must hold all of a pass to sort it by source, so it outweighs a rank. It no longer takes 16 MiB more than a rank in a synthetic job of 5.5 million terms, so that script has made way for the first test above. The leader keeps about 4 KiB for each machine.
+**Still open.** A router must hold all of a pass to sort it by source, so it outweighs a rank. It no longer takes 16 MiB more than a rank in a synthetic job of 5.5 million terms, so that script has made way for the first test above.
+
+The leader grows by 1.1 to 1.2 MiB from 32 to 256 machines. It keeps each machine's last report decoded, at 3.7 KiB, of which 2.3 are the report itself, 0.7 its folder's standing and 0.7 its lists.
+Boxing the fields for faults and sharing the empty lists saved 90 KiB in two runs, and left a growth of 0.97 and 1.05 MiB. That was not taken. Much more needs reports that are merged on their way up.
 
 **Earlier tests.** `crates/cli/tests/end_to_end/memory/agents.rs`, and `an_agent_gives_back_the_memory_that_its_ranks_no_longer_set_aside`.
 On `396046d6`, `agents_and_their_launcher_hardly_grow_with_the_machines` fails: the heap of the launcher grows from 3.4 to 6.7 MiB. `the_largest_process_falls_at_each_doubling` passes there too.
