@@ -15,6 +15,8 @@ declined the commit, to spare the old one that was damaged: it now replaces that
 
 **Cost.** A stop of a waiting job takes one more exchange with the members. A resumed job with one copy prints its first line later by the read of its plan, and its first answer as much sooner. The wire protocol is version 15.
 
+**Still open.** A resized job that has done no work still spares its old commit when its input ends, and so takes no last look. The leader would have to ask for one before the ranks hear of that end. That was not tried.
+
 **No fix exists** for bytes that only the disk had. That is so for most of a first build with a gradient, whose record goes to the disk as it is made. Giving its table of zeros a way to be saved again would therefore save nothing.
 
 **Tests.** `a_job_that_waits_saves_again_what_its_only_copy_has_lost` and the five after it, in `crates/cli/tests/end_to_end/faults/cleaners.rs`. In the simulation, `a_stop_of_waiting_ranks_waits_until_every_only_copy_is_whole`.

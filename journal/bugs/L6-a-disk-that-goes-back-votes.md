@@ -25,7 +25,8 @@ nothing, and nor does a job whose launchers keep running. After a power cut that
 
 ## What is left
 
-File times still err toward waiting: after `chmod`, or a power cut under `lazytime`, sound folders pass for copies. `--take-over` now lets them vote.
+After `chmod`, or a power cut under `lazytime`, sound folders pass for copies only where files have neither a time of birth nor a handle. `--take-over` lets them vote.
+The first reports of both launch two hosts of three, which now wait with or without the trigger. Four of five go on after either.
 
 Two folders that go back without a trace can still undo a commit, and no fix is possible. Let three of five hosts commit, and two of them go back. The four that are launched then hold, byte for byte and time for time,
 what they would had the fifth died before that commit, and there the job must go on. The same holds for one that goes back while another is lost. Waiting for every host at each launch would only move the limit, to all holders
