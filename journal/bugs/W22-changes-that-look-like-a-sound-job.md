@@ -5,7 +5,7 @@
 **Found by** models that wrote none of the code, trying to break the check of inputs, and by those that mended it.
 
 hashferry sees a file's bytes and times, a process's arguments, variables and mappings, and Python's audit events. It traces no system calls, since that would bar debuggers and miss the ranks that MPI starts.
-Within that, each case has a failed attempt, or a sound job that leaves the very same traces. A rule that refuses one of those two refuses both.
+Within that, each case but those at the end has a failed attempt, or a sound job that leaves the very same traces. A rule that refuses one of those two refuses both.
 
 ## Attempts that failed
 
@@ -39,3 +39,5 @@ So it closed one form of three, and stopped a sound job. Sparing new programs wo
 ## What could still be narrowed
 
 The time of the last commit of `396046d6` could outlast the upgrade's first commit. That needs a new field in a commit, and was not built.
+
+A resize could hand the scripts of a rank that it removes to that rank's heir. That needs no new field, and was not tried.

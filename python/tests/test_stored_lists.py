@@ -114,3 +114,15 @@ def test_such_a_log_may_differ_between_hosts(tmp_path, monkeypatch):
     if "more differs between" in first.stderr:
         pytest.fail("it is refused")
     assert first.stdout == "30030\n", first.stderr
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="a known issue: see tests/known_bugs")
+def test_a_copy_of_such_a_script_passes(tmp_path, monkeypatch):
+    unpack("list-settings", tmp_path, monkeypatch)
+    time.sleep(0.02)
+    for rank in "01":
+        Path(f"settings{rank}.py").write_text("FACTOR = 1\n")
+    ended = launch(command="./settings_job")
+    if "is newer than the commit" in ended.stderr:
+        pytest.fail("it is refused")
+    assert ended.stdout == "1 1\n", ended.stderr
