@@ -243,6 +243,7 @@ so the code and tests that they name may be gone.
 - [A small gate of a large scale lacked more than is stated](W26-a-small-gate-of-a-large-scale-lacked-more-than-stated.md)
 - [A stop changed the answer of a ladder](W27-a-stop-changed-the-answer-of-a-ladder.md)
 - [An old ladder with a large scale ended early](W27-an-old-ladder-with-a-large-scale-ended-early.md)
+- [A step that passed all gates again lost the series](W-a-step-that-passed-all-gates-again-lost-the-series.md)
 - [A lost host changed the answer of a ladder](W27-a-lost-host-changed-the-answer-of-a-ladder.md)
 - [Serving an old folder changed its counts](W-serving-an-old-folder-changed-its-counts.md)
 - [One wide turn hid the weak terms of another](W-one-wide-turn-hid-the-weak-terms-of-another.md)

@@ -261,7 +261,7 @@ impl<A: Algebra> Propagator<A> {
         let passed = engine::all_or_fail(world, "a propagation", |world| {
             self.take_up(world, point, stops)?;
             self.tell_own_stops(world, 0)?;
-            self.pass_gates(world, None, point, stops)
+            self.pass_gates(world, None, point, (0, stops))
         });
         if matches!(passed, Err(Error::Budget(_))) && world.is_on_trial() {
             let done = self.state.afresh.run.as_ref().map_or(0, |(_, build)| build.gates_done());
@@ -479,13 +479,14 @@ impl<A: Algebra> Propagator<A> {
         Ok(())
     }
 
-    /// Takes the terms to the end of a part, or else of the propagator's own circuit, and settles them.
+    /// Takes the terms to the end of a part, or else of the propagator's own circuit, and settles them. `stops` follow
+    /// so many of earlier parts.
     fn pass_gates(
         &mut self,
         world: &mut World,
         part: Option<&Circuit>,
         point: &Point<'_>,
-        stops: &[usize],
+        (earlier_stops, stops): (usize, &[usize]),
     ) -> Result<()> {
         let circuit = part.unwrap_or(&self.circuit);
         let (gates, threshold) = (circuit.gate_count(), self.fresh_threshold());
@@ -498,7 +499,7 @@ impl<A: Algebra> Propagator<A> {
         }
         loop {
             let (position, build) = self.state.afresh.run.as_mut().expect("it was started");
-            let stop = stops.get(position.values.len()).copied();
+            let stop = position.values.len().checked_sub(earlier_stops).and_then(|number| stops.get(number)).copied();
             let setting = Setting { fades_under, ..setting(circuit, point, threshold, stop.unwrap_or(gates)) };
             if build.gates_done() < setting.end {
                 engine::take_up_journal(world);

@@ -334,3 +334,33 @@ fn lines_that_were_refused_for_want_of_a_place_are_refused_again_when_the_file_i
     assert!(first[2]["error"].is_string() && first[4]["steps"] == 2, "{first:?}");
     assert_eq!(first[1..5], again[1..5]);
 }
+
+/// The job's own gates then come in parts, and there are enough of them for several.
+#[test]
+fn a_step_that_passes_all_gates_again_keeps_the_series() {
+    let turn = json!({"pauli": "Y0", "angle": 0.2});
+    let gates =
+        (0..9000).map(|at| json!({"pauli": (["X0 X1", "X0", "Z0 Z1", "Y1"][at % 4]), "angle": 0.1 + at as f64}));
+    let gates = Vec::from_iter(gates);
+    for (field, limit, step) in
+        [("max_weight", 2.0, json!({"block": [turn]})), ("min_coefficient", 1e-9, json!({"noise": "Z0", "rate": -4}))]
+    {
+        let scratch = Scratch::new();
+        let job = json!({
+            "kind": "pauli", "qubits": 2, "gradient": false, "preparation": [], "weights": true, field: limit,
+            "observable": [{"pauli": "Z0", "coefficient": 1}], "gates": gates, "values_of_last": [1, 2, 4000, 8999, 9000],
+        });
+        scratch.write("job.json", job.to_string());
+        let [first, second] = [step, turn.clone()].map(|gate| json!({"grow": [gate], "at": "start"}).to_string());
+        let answers = unharmed(&scratch, &["[]", &first, &second, "[]"]);
+        let series = |answer: &Value| {
+            let lists = [&answer["values"]].into_iter().chain(answer["weights_of_last"].as_array().expect("weights"));
+            Vec::from_iter(lists.flat_map(|list| list.as_array().expect("values")).map(|it| it.as_f64().unwrap()))
+        };
+        let before = series(&answers[0]);
+        for after in answers[1..].iter().map(series) {
+            assert_eq!((before.len(), after.len()), (20, 20));
+            assert!(before.iter().zip(&after).all(|(old, new)| (old - new).abs() < 1e-7), "{before:?} {after:?}");
+        }
+    }
+}

@@ -10,6 +10,7 @@ use super::{PART, Position, start};
 use crate::{Algebra, Circuit, Point, Propagator};
 
 type Rename<'a> = &'a dyn Fn(&[u64], &mut [u64]) -> bool;
+type Stops<'a> = (usize, &'a [usize]);
 
 impl<A: Algebra> Propagator<A> {
     /// Drops the terms that requests have left, if they fill a rank's budget. No request is left to refuse for them, so
@@ -42,7 +43,20 @@ impl<A: Algebra> Propagator<A> {
     /// Those must have the sizes of the propagator's. `name` must tell this part from all others, with the point and
     /// all that came before it: if it is that of the [latest part](Self::latest_part), that one goes on.
     pub fn pass_part(&mut self, world: &mut World, point: &Point<'_>, part: &Circuit, name: u64) -> Result<()> {
-        self.check_and_pass_part(world, point, (part, name), None)
+        self.pass_part_with_stops(world, point, part, name, (0, &[]))
+    }
+
+    /// The same, with values at rising numbers of the part's gates. They follow so many stops of earlier parts.
+    #[doc(hidden)]
+    pub fn pass_part_with_stops(
+        &mut self,
+        world: &mut World,
+        point: &Point<'_>,
+        part: &Circuit,
+        name: u64,
+        stops: Stops<'_>,
+    ) -> Result<()> {
+        self.check_and_pass_part(world, point, (part, name, stops), None)
     }
 
     /// Like [`pass_part`](Self::pass_part), but first gives each term another key. `rename` sets that, and returns whether the
@@ -55,14 +69,14 @@ impl<A: Algebra> Propagator<A> {
         name: u64,
         rename: Rename<'_>,
     ) -> Result<()> {
-        self.check_and_pass_part(world, point, (part, name), Some(rename))
+        self.check_and_pass_part(world, point, (part, name, (0, &[])), Some(rename))
     }
 
     fn check_and_pass_part(
         &mut self,
         world: &mut World,
         point: &Point<'_>,
-        part: (&Circuit, u64),
+        part: (&Circuit, u64, Stops<'_>),
         rename: Option<Rename<'_>>,
     ) -> Result<()> {
         self.check_shape(part.0)?;
@@ -74,7 +88,7 @@ impl<A: Algebra> Propagator<A> {
         &mut self,
         world: &mut World,
         point: &Point<'_>,
-        (part, name): (&Circuit, u64),
+        (part, name, stops): (&Circuit, u64, Stops<'_>),
         rename: Option<Rename<'_>>,
     ) -> Result<()> {
         let _held = world.budget().reserve(part.memory_bytes())?;
@@ -100,7 +114,7 @@ impl<A: Algebra> Propagator<A> {
             *position =
                 Position { request: PART, circuit: name, passed: None, seconds: 0.0, ..std::mem::take(position) };
         }
-        self.pass_gates(world, Some(part), point, &[])?;
+        self.pass_gates(world, Some(part), point, stops)?;
         self.state.afresh.run.iter_mut().for_each(|(position, _)| position.passed = Some(name));
         Ok(())
     }

@@ -54,6 +54,8 @@ pub struct Part {
     pub renaming: Option<Renaming>,
     pub circuit: Vec<u8>,
     pub whole: Whole,
+    /// How many of the series' values come before this part, and the numbers of its gates at which it has more.
+    pub stops: (usize, Vec<usize>),
 }
 
 /// What holds for all gates of a circuit, and so for each of its parts.

@@ -270,7 +270,10 @@ impl Grown {
             if renaming.is_some() {
                 writer = writer.renamed_sequel();
             }
-            let mut end_part = |writer: &mut CircuitWriter, left| {
+            let cuts = if number == 0 { &self.job.additions.cuts[..] } else { &[] };
+            let (mut stops, mut earlier_stops) = (Vec::new(), 0);
+            let mut end_part = |writer: &mut CircuitWriter, stops: &[usize], left| {
+                let first = std::mem::replace(&mut earlier_stops, stops.len());
                 let (name, sequel) = (name(number, left), writer.sequel());
                 let circuit = std::mem::replace(writer, sequel).into_bytes();
                 // The ranks have the job's own gates, unless a step has changed them.
@@ -280,20 +283,23 @@ impl Grown {
                     renaming: renaming.take(),
                     circuit,
                     whole,
+                    stops: (first, stops[first..].to_vec()),
                 }));
                 after = if left == 0 { after_step(number) } else { After::Part(name) };
             };
             let mut bits = 0;
             while let Some((place, gate)) = rotations.next_if(|(place, _)| *place >= start) {
                 if bits >= PART_BITS {
-                    end_part(&mut writer, place + 1 - start);
+                    end_part(&mut writer, &stops, place + 1 - start);
                     bits = 0;
                 }
+                stops.resize(cuts.partition_point(|cut| cut.rotations > place - start), writer.gate_count());
                 let block = layout.block_of(place);
                 writer.gate_of_block(&gate, &block).expect("a job's gates were checked");
                 bits += BITS_PER_GATE + gate.shift.len() + gate.test.len() + block.len();
             }
-            end_part(&mut writer, 0);
+            stops.resize(cuts.len(), writer.gate_count());
+            end_part(&mut writer, &stops, 0);
         }
         self.sequel = Some((last, writer));
         parts

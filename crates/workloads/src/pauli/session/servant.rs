@@ -166,7 +166,8 @@ impl<'a> Servant<'a> {
 
     fn pass(&mut self, world: &mut World, point: &Point<'_>, part: Option<Part>) -> Result<Report> {
         self.expect(part.as_ref().map_or(self.own, |part| part.whole));
-        let (propagator, Some(Part { name, after, renaming, circuit, .. })) = (&mut self.propagator, part) else {
+        let (propagator, Some(Part { name, after, renaming, circuit, stops, .. })) = (&mut self.propagator, part)
+        else {
             return self.reader.pass(world, &mut self.propagator, point).map(|()| Report::Done);
         };
         // The launcher has all gates, so no new answer need rest on terms of earlier rules.
@@ -182,7 +183,9 @@ impl<'a> Servant<'a> {
         }
         let part = Circuit::from_bytes(circuit)?;
         let Some(renaming) = renaming else {
-            return propagator.pass_part(world, point, &part, name).map(|()| Report::Done);
+            return propagator
+                .pass_part_with_stops(world, point, &part, name, (stops.0, &stops.1))
+                .map(|()| Report::Done);
         };
         let _held = world.budget().reserve(renaming.bytes())?;
         propagator
