@@ -76,6 +76,10 @@ fn everything(world: &mut World) -> Result<()> {
         if sweep == 1 {
             stop_if_asked(world)?;
         }
+        // After a loop, a single step may change state again.
+        if is_moved && sweep > 0 {
+            world.steps(1, |_, _| Ok(()))?;
+        }
         world.new_once(|world| {
             if !is_moved {
                 add_to_trail(world)?;
