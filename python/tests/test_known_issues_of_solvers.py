@@ -63,3 +63,22 @@ def test_a_cut_takes_at_most_one_copy_of_a_variable(launch_twice):
         world.checkpoint()
     """
     assert float(launch_twice(body, "-n 1", "-n 1").stdout) < 1.5
+
+
+@known_issue("a resized job skips a finished step whole, and so does not come to the build within it")
+def test_a_build_within_a_finished_step_runs_again(launch_twice):
+    body = """
+        def link():
+            route, _ = world.open_round(np.zeros(1, np.uint32), np.zeros(1))
+            return world.retain(route, np.arange(route.sent), np.arange(route.arrived))
+
+        def prepare():
+            world.build(link)
+
+        world.once(prepare)
+        world.checkpoint()
+    """
+    resized = launch_twice(body, "-n 1", "-n 2 --resize")
+    if resized.returncode and "outside a `build`" not in resized.stderr:
+        resized.check_returncode()
+    assert resized.returncode == 0

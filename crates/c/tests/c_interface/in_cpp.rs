@@ -84,6 +84,13 @@ fn equal_values_are_equal_whatever_their_unused_bytes() {
 }
 
 #[test]
+#[should_panic = "differ in the shared variable"]
+fn known_issue_so_are_those_with_a_private_optional() {
+    let (folder, program) = (tempfile::tempdir().unwrap(), compile_file("c++", "tests/programs/private_optional.cpp"));
+    succeed(&mut launch("run -n 2", folder.path(), &program));
+}
+
+#[test]
 fn records_that_differ_only_in_their_padding_are_combined() {
     assert_eq!(succeed(command(&*WRAPPED).arg("padding")), "1 records\n");
 }

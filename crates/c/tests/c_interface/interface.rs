@@ -22,6 +22,13 @@ fn so_may_a_large_open_round_unless_the_budget_has_no_room_for_a_copy() {
 }
 
 #[test]
+#[should_panic = "`receive` has changed the records"]
+fn known_issue_an_open_round_receives_in_place_where_one_copy_fits() {
+    let folder = tempfile::tempdir().unwrap();
+    succeed(launch("run -n 2 --memory 14MiB", folder.path(), &IN_PLACE).arg("open"));
+}
+
+#[test]
 fn stray_padding_stops_no_resume() {
     let program = compile("cc", "stray_padding");
     for way in ["records", "replies"] {
