@@ -3,7 +3,7 @@
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{Scratch, assert_close, result_bits};
+use crate::support::{Running, Scratch, assert_close, result_bits};
 
 /// A quench on a ring, at generic angles.
 pub fn quench(qubits: usize, steps: usize, more: Value) -> Scratch {
@@ -299,4 +299,23 @@ fn a_refusal_estimates_a_budget_a_p_and_a_cut_off() {
     };
     assert!((need / 2.0..need * 3.0).contains(&number("about --memory ")), "{need}: {refusal}");
     assert!(number("P that would do: about ") > 2.0 && number("min_coefficient that would do: about ") > 2e-4);
+}
+
+#[test]
+#[should_panic = "the ladder may have other bits"]
+fn known_issue_a_rung_that_is_interrupted_again_and_again_keeps_the_bits() {
+    let scratch = quench(16, 90, json!({"errors": false}));
+    let solve = "solve job.json -n 3 --fit --memory 16MiB --commit-every 1 --max-restarts 100";
+    let mut run = scratch.start_on_leash(solve);
+    let count = |run: &Running, text: &str| run.stderr().matches(text).count();
+    run.wait_for("two rungs", |run| (count(run, "% of the memory") >= 2).then_some(()));
+    for _ in 0..20 {
+        let (repeats, round) = (count(&run, "runs again in one piece"), run.committed_round());
+        run.hold_after_commit(round + 4).signal(Signal::KILL);
+        let has_given_up = |run: &Running| count(run, "no attempt has lasted") > 0;
+        run.wait_for("a repeat", |run| {
+            (count(run, "runs again in one piece") > repeats || has_given_up(run)).then_some(())
+        });
+        assert!(!has_given_up(&run), "the ladder may have other bits");
+    }
 }
