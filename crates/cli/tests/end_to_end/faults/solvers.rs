@@ -509,22 +509,22 @@ fn the_leader_compares_ranks_at_a_cut_so_that_they_need_not_meet() {
 
 /// In a chain, the heads are some of the tails, in their order.
 #[test]
-#[should_panic = "resized from 1 to 2"]
-fn known_issue_the_heads_of_a_chain_have_not_come_by_their_hash() {
+fn the_heads_of_a_chain_have_not_come_by_their_hash() {
     use hashferry::{Buffer, Combine, Keys, Records};
-    let program = solver("solvers::known_issue_the_heads_of_a_chain_have_not_come_by_their_hash", |world| {
-        let nodes = Keys::declare(world, "nodes", 1)?;
+    let program = solver("solvers::the_heads_of_a_chain_have_not_come_by_their_hash", |world| {
+        let (nodes, end) = (Keys::declare(world, "nodes", 1)?, usize::from(std::fs::read("way")? == b"heads"));
         world.once(|world| {
-            let (tails, mut slots) = (Vec::from_iter(0..20), Buffer::new(world.budget()));
+            let (tails, mut slots) = (Vec::from_iter(0..200_000), Buffer::new(world.budget()));
             let edges = Vec::from_iter(tails.iter().flat_map(|&tail| [tail, tail + 1]));
             let received =
                 world.open_round(Records::fixed(&nodes.hashes(&tails)?, &edges, 2), Combine::No, |arrived| {
-                    let mut inner = arrived.elements().chunks(2).filter(|edge| edge[1] < 20);
-                    inner.try_for_each(|edge| nodes.insert(&edge[1..], &mut slots))
+                    let mut inner = arrived.elements().chunks(2).filter(|edge| edge[1] < 200_000);
+                    inner.try_for_each(|edge| nodes.insert(&edge[end..=end], &mut slots))
                 });
             received.map(drop)
         })?;
         world.checkpoint()
     });
+    resize_a_lone_rank(&program, "tails", 0, "resized");
     resize_a_lone_rank(&program, "heads", 2, "cannot move");
 }
