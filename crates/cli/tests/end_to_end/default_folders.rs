@@ -21,6 +21,13 @@ fn committed(mut run: Running) -> Running {
     run
 }
 
+/// It is early in its 52 rounds and has a commit, however slow the disk is.
+fn under_way(scratch: &Scratch) -> Running {
+    let mut run = scratch.start_on_leash(SOLVE);
+    run.hold_within(&(1..20)).signal(Signal::CONT);
+    committed(run)
+}
+
 fn stop(mut run: Running) -> String {
     run.launcher().signal(Signal::INT);
     eventually("its end", || run.has_ended().then_some(()));
@@ -63,7 +70,7 @@ fn a_table_has_every_number_of_the_answer() {
 fn only_the_very_same_command_resumes_a_stopped_job() {
     let scratch = Scratch::new();
     // Equal commands run side by side.
-    [(); 2].map(|()| committed(scratch.start_on_leash(SOLVE))).into_iter().for_each(|run| drop(stop(run)));
+    [(); 2].map(|()| under_way(&scratch)).into_iter().for_each(|run| drop(stop(run)));
     assert!(!has_resumed(scratch.start(&format!("{SOLVE} --tcp"))) && ledgers(&scratch) == 2);
     for left in [1, 0] {
         assert!(has_resumed(scratch.start(SOLVE)) && ledgers(&scratch) == left);
@@ -166,7 +173,7 @@ fn known_issue_the_same_command_resumes_a_solver_that_had_no_dir() {
 #[test]
 fn a_default_folder_that_the_user_has_named_is_never_removed() {
     let scratch = Scratch::new();
-    let log = stop(committed(scratch.start_on_leash(SOLVE)));
+    let log = stop(under_way(&scratch));
     assert!(has_resumed(scratch.start(&format!("{SOLVE} --dir {}", log.split_whitespace().last().unwrap()))));
     assert!(!has_resumed(scratch.start(SOLVE)) && ledgers(&scratch) == 1);
 }
