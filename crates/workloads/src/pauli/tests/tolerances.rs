@@ -104,6 +104,15 @@ fn known_issue_so_do_small_gates_that_undo_each_other() {
     assert!(apart < 1e-12, "they lie apart by {apart:e}");
 }
 
+/// Floats of that size lie 1e-6 apart.
+#[test]
+#[should_panic = "they lie apart"]
+fn known_issue_a_slope_of_billions_keeps_its_tolerance() {
+    let turn = |number: usize| json!({"pauli": (["X0", "Y0"][number % 2]), "parameter": 0, "scale": 1e9});
+    let apart = spread(&two_qubits(0.7, (0..100).map(turn).collect(), 3e-10))[1];
+    assert!(apart < 1e-10, "they lie apart by {apart:e}");
+}
+
 #[test]
 fn the_errors_cover_the_rounding_of_many_small_gates() {
     let job = worst_waits(40_000, 101);
