@@ -547,3 +547,13 @@ All three faults were then mended. The product credits the count's block. The ch
 No limit, workload or timing changed.
 
 The whole check ran once more in the same way, so this seed was no longer fresh. All 182 trials passed in 846 s, with 3,105 faults, and 822 of 822 forgeries were caught.
+
+## Seed 63628, on the code of `34c4a874`
+
+180 of 182 trials passed in 855 s, and 813 of 813 forgeries were caught. The seed was drawn beforehand, and this was its first run. It had `--lanes 12` and a debug build, under a load of 100 to 160 on 32 cores.
+
+- **`blocks` broke statement 1,** since [`reference` counted other pairs](bugs/W14-the-reference-counted-other-pairs.md). That is mended.
+- **`edited` broke statement 2.** A leader that had been paused logged `committed round 20` between 60 and 61. No state went back. It is a known bug.
+
+A model that wrote none of the code also recorded 228 trials under load, with 1,277 kills, 132 pauses, 279 cuts and 511 power cuts. It checked 10,410 answers and 4,377 starts. No value was wrong, and no commit or answered step was lost.
+One launcher ended needlessly after a cleaner, which is a known bug too. [Some promises are weaker](weaker-promises.md) than they were.

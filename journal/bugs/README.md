@@ -244,6 +244,7 @@ so the code and tests that they name may be gone.
 - [A stop changed the answer of a ladder](W27-a-stop-changed-the-answer-of-a-ladder.md)
 - [An old ladder with a large scale ended early](W27-an-old-ladder-with-a-large-scale-ended-early.md)
 - [A step that passed all gates again lost the series](W-a-step-that-passed-all-gates-again-lost-the-series.md)
+- [The reference counted other pairs than the solver](W14-the-reference-counted-other-pairs.md)
 - [A lost host changed the answer of a ladder](W27-a-lost-host-changed-the-answer-of-a-ladder.md)
 - [Serving an old folder changed its counts](W-serving-an-old-folder-changed-its-counts.md)
 - [One wide turn hid the weak terms of another](W-one-wide-turn-hid-the-weak-terms-of-another.md)

@@ -8,6 +8,6 @@
 
 **Fix.** A part of the job's own gates carries the stops that fall in it.
 
-**Cost.** A few bytes in each part. Answers that were stored without their series stay so.
+**Cost.** A few bytes in each part. A folder that had met the bug keeps terms that have no series, so its later steps at that point lack it too. No release has written such a folder.
 
 **Test.** `a_step_that_passes_all_gates_again_keeps_the_series`, in `crates/cli/tests/end_to_end/grown.rs`, which fails without the fix.

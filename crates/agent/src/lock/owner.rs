@@ -82,3 +82,11 @@ fn fault(file: &Metadata, user: u32, folder: &Metadata) -> Option<&'static str> 
         (file.mode() & writers != 0 && !is_guarded).then_some("can be written by other users")
     }
 }
+
+#[test]
+#[should_panic = "is in the way"]
+fn known_issue_a_folder_that_has_kept_only_its_host_is_the_jobs() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("host"), "127.0.0.2").unwrap();
+    check(folder.path()).unwrap();
+}

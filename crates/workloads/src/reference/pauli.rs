@@ -311,6 +311,8 @@ impl<'a> Circuit<'a> {
             values.iter_mut().for_each(|value| *value = f64::from(job.min_coefficient.is_none() || *value != 0.0));
         }
         let mut precise = Vec::new();
+        // With no cut-off, a term asks and counts unless it is 0. So it must cancel just when it does in one float.
+        let mut plain = (!is_for_replays && circuit.bar() == 0.0 && circuit.cap.is_none()).then(|| values.clone());
         for (number, gate) in job.gates.iter().rev().enumerate() {
             let exact = gate.angle.quarter_turns().filter(|&(_, cos)| cos != 0.0 || !has_heavy_term || !is_for_replays);
             let (mut turn, raise) = match job.min_coefficient.is_some() || !is_for_replays {
@@ -355,10 +357,17 @@ impl<'a> Circuit<'a> {
             } else {
                 rotate_precisely((&mut values, &mut precise), &anticommuting, &pairs, turn);
             }
+            if let Some(plain) = &mut plain {
+                plain.resize(values.len(), 0.0);
+                rotate(plain, &anticommuting, &pairs, turn);
+                let cancelled = values.iter_mut().zip(plain).filter(|(value, own)| **value == 0.0 || **own == 0.0);
+                cancelled.for_each(|(value, own)| *value = *own);
+            }
             let snapshot_bytes = if number % circuit.stretch() == 0 { values.len() * size_of::<Precise>() } else { 0 };
             layer_bytes += (size_of_val(&pairs[..]) + snapshot_bytes) as u64;
             if !pairs.is_empty() {
-                fits(layer_bytes + size_of_val(&precise[..]) as u64 + circuit.strings.bytes())?;
+                let value_bytes = size_of_val(&precise[..]) + plain.as_deref().map_or(0, size_of_val);
+                fits(layer_bytes + value_bytes as u64 + circuit.strings.bytes())?;
             }
             circuit.layers.push(Layer { gate, terms: values.len(), pairs });
         }

@@ -184,6 +184,13 @@ proptest! {
     }
 }
 
+#[test]
+fn with_no_cut_off_the_reference_takes_the_same_terms_for_cancelled() {
+    let job = job(serde_json::from_str(include_str!("cancelling-blocks.json")).unwrap());
+    let counts = answers(&job).each_ref().map(counts);
+    assert_eq!(counts, [counts[0]; 3]);
+}
+
 /// The contribution is `sin 0.5 cos^40 0.3`, whose cosines the solver multiplies in another order than the reference.
 #[test]
 fn only_rounding_at_the_very_edge_can_decide_a_pair() {
