@@ -25,8 +25,10 @@ A lone rank hashes each such key once more, and keeps 4 bytes for each record th
 **Arrivals that were inserted twice** were then refused, since their hashes no longer followed those that were sent. A key that lies within the arrivals now counts once, in the order of its address.
 Copies have no such address, and count once if those of all records were inserted equally often. Both ways failed in `arrivals_that_are_inserted_twice_have_come_by_their_hash`. It costs a lone rank 16 bytes for each key of one call of `receive`.
 
-**The heads of a chain's edges** are some of its tails in their order, so they passed. Where a round combines nothing, a key within the arrivals is now held against the hash of its own record.
-`the_heads_of_a_chain_have_not_come_by_their_hash` failed before. Copies, and the keys of a round that combines, can still pass so, which `known_issue_nor_have_copies_of_them` shows.
+**What is open.** The heads of a chain's edges are some of its tails in their order, so they pass. `known_issue_the_heads_of_a_chain_have_not_come_by_their_hash` shows it.
+
+**An attempt that was undone** is `aaf68e90`. It held each key within the arrivals against the hash of its own record, and then forgot it. A model that wrote none of the code found that the copies, judged alone, then passed easily:
+a table with one constant key beside the arrivals was dealt out, where it had been refused. The next try should check those keys and keep them in the sequence.
 
 **What has no fix.** Each sound solver here makes the same calls, on one rank, as one whose table must not be dealt out:
 

@@ -3,12 +3,10 @@
 //! On one rank every key lies at its owner, also those of a table that each of many ranks would fill alike. So a
 //! resize may deal out only keys that are known to have come by their hash.
 
-use std::cell::LazyCell;
-use std::ops::Range;
 use std::sync::Weak;
 
 use super::State;
-use crate::{Arrivals, Combine, Result, RoundKind};
+use crate::{Arrivals, Result};
 
 /// Where a lone rank has got some keys from.
 #[doc(hidden)]
@@ -44,18 +42,6 @@ impl Received {
         self.latest.extend(keys.chunks(words).map(|key| key.as_ptr().addr()).zip(hashes));
     }
 
-    /// Holds each key that lies within the arrivals against the hash by which its own record came, and forgets it.
-    fn came_by_own_hashes(&mut self, records: &[Range<usize>], sent: &[u32]) -> bool {
-        let mut have_all = true;
-        self.latest.retain(|&(address, hash)| {
-            let index = records.partition_point(|record| record.end <= address);
-            let is_within = records.get(index).is_some_and(|record| record.contains(&address));
-            have_all &= !is_within || sent[index] == hash;
-            !is_within
-        });
-        have_all
-    }
-
     /// Counts each key once, in the order of the records. A key's address tells which record it is from. Nothing tells
     /// that of a copy, so copies count once only if those of all records were inserted equally often.
     fn end_call(&mut self, arrived: &[u8], records: usize) {
@@ -81,7 +67,6 @@ impl State {
     pub(crate) fn watch_insertions<T>(
         &self,
         size: u32,
-        kind: RoundKind,
         sent: &[u32],
         mut receive: impl FnMut(Arrivals<'_>) -> Result<()>,
         round: impl FnOnce(&mut dyn FnMut(Arrivals<'_>) -> Result<()>) -> T,
@@ -90,22 +75,11 @@ impl State {
             return round(&mut receive);
         }
         self.gate.is_receiving.raise();
-        // Unless some are merged, the records arrive as they were sent.
-        let mut to_arrive = (!matches!(kind, RoundKind::Open(Combine::Equal))).then_some(sent);
         let outcome = round(&mut |arrived| {
-            let (bytes, count, records) = (arrived.elements(), arrived.len(), arrived.iter());
-            let hashes = to_arrive.as_mut().and_then(|rest| rest.split_off(..count));
+            let (bytes, records) = (arrived.elements(), arrived.len());
             let outcome = receive(arrived);
-            let addresses = |record: &[u8]| record.as_ptr().addr()..record.as_ptr().addr() + record.len();
-            let records = LazyCell::new(|| Vec::from_iter(records.map(addresses)));
             for table in self.gate.tables().iter().filter_map(Weak::upgrade) {
-                let mut received = table.access.received();
-                if !received.latest.is_empty()
-                    && hashes.is_some_and(|sent| !received.came_by_own_hashes(&records, sent))
-                {
-                    table.access.has_unrouted_keys.raise();
-                }
-                received.end_call(bytes, count);
+                table.access.received().end_call(bytes, records);
             }
             outcome
         });

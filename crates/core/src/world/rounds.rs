@@ -14,13 +14,9 @@ impl World {
         combine: Combine,
         receive: impl FnMut(Arrivals<'_>) -> Result<()>,
     ) -> Result<Route> {
-        self.state.watch_insertions(
-            self.rounds.size(),
-            RoundKind::Open(combine),
-            records.hashes(),
-            receive,
-            |receive| self.rounds.open_round(records, combine, receive),
-        )
+        self.state.watch_insertions(self.rounds.size(), records.hashes(), receive, |receive| {
+            self.rounds.open_round(records, combine, receive)
+        })
     }
 
     /// Sends records whose hashes are hashes of this rank XOR `shift`. All ranks must call it, with the same shift.
@@ -32,7 +28,7 @@ impl World {
         records: Records<'_>,
         receive: impl FnMut(Arrivals<'_>) -> Result<()>,
     ) -> Result<Route> {
-        self.state.watch_insertions(self.rounds.size(), RoundKind::Shift(shift), records.hashes(), receive, |receive| {
+        self.state.watch_insertions(self.rounds.size(), records.hashes(), receive, |receive| {
             self.rounds.shift_round(shift, records, receive)
         })
     }
@@ -44,7 +40,7 @@ impl World {
         records: Records<'_>,
         receive: impl FnMut(Arrivals<'_>) -> Result<()>,
     ) -> Result<Route> {
-        self.state.watch_insertions(self.rounds.size(), kind, records.hashes(), receive, |receive| {
+        self.state.watch_insertions(self.rounds.size(), records.hashes(), receive, |receive| {
             self.rounds.round(kind, records, receive)
         })
     }

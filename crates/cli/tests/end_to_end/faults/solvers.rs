@@ -508,37 +508,25 @@ fn the_leader_compares_ranks_at_a_cut_so_that_they_need_not_meet() {
 }
 
 /// In a chain, the heads are some of the tails, in their order.
-fn insert_ends_of_a_chain(world: &mut World) -> hashferry::Result<()> {
-    use hashferry::{Buffer, Combine, Keys, Records};
-    let (nodes, way) = (Keys::declare(world, "nodes", 1)?, std::fs::read_to_string("way")?);
-    let end = usize::from(way.ends_with("heads"));
-    world.once(|world| {
-        let (tails, mut slots) = (Vec::from_iter(0..200_000), Buffer::new(world.budget()));
-        let edges = Vec::from_iter(tails.iter().flat_map(|&tail| [tail, tail + 1]));
-        let received = world.open_round(Records::fixed(&nodes.hashes(&tails)?, &edges, 2), Combine::No, |arrived| {
-            let mut inner = arrived.elements().chunks(2).filter(|edge| edge[1] < 200_000);
-            match way.starts_with("copied") {
-                true => nodes.insert(&Vec::from_iter(inner.map(|edge| edge[end])), &mut slots),
-                false => inner.try_for_each(|edge| nodes.insert(&edge[end..=end], &mut slots)),
-            }
-        });
-        received.map(drop)
-    })?;
-    world.checkpoint()
-}
-
-#[test]
-fn the_heads_of_a_chain_have_not_come_by_their_hash() {
-    let program = solver("solvers::the_heads_of_a_chain_have_not_come_by_their_hash", insert_ends_of_a_chain);
-    resize_a_lone_rank(&program, "tails", 0, "resized");
-    resize_a_lone_rank(&program, "heads", 2, "cannot move");
-}
-
 #[test]
 #[should_panic = "resized from 1 to 2"]
-fn known_issue_nor_have_copies_of_them() {
-    let program = solver("solvers::known_issue_nor_have_copies_of_them", insert_ends_of_a_chain);
-    resize_a_lone_rank(&program, "copied heads", 2, "cannot move");
+fn known_issue_the_heads_of_a_chain_have_not_come_by_their_hash() {
+    use hashferry::{Buffer, Combine, Keys, Records};
+    let program = solver("solvers::known_issue_the_heads_of_a_chain_have_not_come_by_their_hash", |world| {
+        let nodes = Keys::declare(world, "nodes", 1)?;
+        world.once(|world| {
+            let (tails, mut slots) = (Vec::from_iter(0..20), Buffer::new(world.budget()));
+            let edges = Vec::from_iter(tails.iter().flat_map(|&tail| [tail, tail + 1]));
+            let received =
+                world.open_round(Records::fixed(&nodes.hashes(&tails)?, &edges, 2), Combine::No, |arrived| {
+                    let mut inner = arrived.elements().chunks(2).filter(|edge| edge[1] < 20);
+                    inner.try_for_each(|edge| nodes.insert(&edge[1..], &mut slots))
+                });
+            received.map(drop)
+        })?;
+        world.checkpoint()
+    });
+    resize_a_lone_rank(&program, "heads", 2, "cannot move");
 }
 
 #[test]
