@@ -329,8 +329,10 @@ fn what_a_job_writes_under_such_names_blocks_no_resume() {
         let scratch = Scratch::new();
         scratch.write(
             "job",
-            line.replace("SOLVER", &example("storing"))
-                .replace("echo $$ >> early", "exec 5>> early; echo $$ >&5; echo $$ > own.1"),
+            line.replace("SOLVER", &example("storing")).replace(
+                "echo $$ >> early",
+                "exec 5>> early; echo $$ >&5; [ $HASHFERRY_RANK = 0 ] || printf %08d $$ > own.1",
+            ),
         );
         scratch.write("log", "of an earlier job");
         for options in ["", "", "--accept-changes", "--machines 2"] {
