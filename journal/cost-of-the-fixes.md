@@ -63,3 +63,25 @@ Only the second launch of `zipf-9m` is outside the earlier range, by 90 ms in th
 quiet run of each: that evaluation took 0.83 and 0.86 s, and that of `ising-10m` 0.18 and 0.25 s.
 
 Through eight kills of ranks, agents and the whole job, `ising-91m` at P = 512 on 32 machines gave the bits of an undisturbed run, within 2e-14 of the known answer.
+
+## Against 396046d6
+
+This holds `34c4a874` against that release with `benchmarks/release_cost.py`: release builds on 32 otherwise idle cores of a virtual AMD EPYC, three runs of each in turn. The job is `ising-91m`, served, with 16 ranks a machine.
+
+| | `396046d6` | `34c4a874` |
+| --- | --- | --- |
+| build at P = 512, s | 23.6, 20.5, 20.5 | 21.1, 24.2, 22.4 |
+| third gradient, s | 1.09, 2.43, 0.92 | 0.95, 0.98, 1.03 |
+| build at P = 4,096, s | 63.0, 54.8, 52.7 | 58.4, 57.2, 52.4 |
+| third gradient, s | 6.24, 2.86, 2.86 | 2.93, 6.61, 2.67 |
+| a killed rank's restart and one gradient at 512, s | 1.97, 1.97, 1.85 | 3.30, 1.74, 1.75 |
+| largest agent at 512, MiB | 30.8, 30.8, 30.7 | 23.4, 23.0, 22.8 |
+| at 4,096 | 19.0, 19.9, 17.9 | 12.5, 12.8, 12.4 |
+| worst rank at 512, MiB | 8.83, 8.82, 8.83 | 8.94, 8.93, 8.92 |
+| at 4,096 | 3.39, 3.14, 3.21 | 3.34, 3.21, 3.11 |
+| a step in Rust, ns | 209, 188, 188 | 209, 204, 203 |
+| in C | 207, 205, 221 | 260, 238, 256 |
+| in C++ | 210, 208, 214 | 239, 235, 237 |
+| in Python | 1,070, 1,060, 1,080 | 1,100, 1,140, 1,110 |
+
+The job's times overlap. A step costs 15 to 50 ns more, and the largest process is a quarter to a third smaller.
