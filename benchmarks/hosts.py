@@ -20,6 +20,7 @@ from typing import Any
 import shapes
 from contenders import Result, RunError, check, job_file, named_job, without_errors
 from shapes import Job
+from usage import Sampler
 
 ANSWERS: dict[str, Result] = json.loads((Path(__file__).parent / "answers.json").read_text())
 MIB = 2**20
@@ -42,6 +43,10 @@ def solve(args: argparse.Namespace, program: str, job: Job, processes: int, numb
 
     place = ["--dir", str(folder), *(["--hosts", args.hosts, "--port", str(args.port + number)] if args.hosts else [])]
     threading.Thread(target=watch, daemon=True).start()
+    if args.phases:
+        args.phases.mkdir(parents=True, exist_ok=True)
+        place += ["--trace", str(args.phases / f"trace-{args.port + number}.json")]
+        sampler = Sampler(done)
     try:
         with job_file(job if args.errors else without_errors(program, job)) as path:
             command = [program, "solve", str(path), "-n", str(processes), "--json", *place, *args.options]
@@ -50,6 +55,8 @@ def solve(args: argparse.Namespace, program: str, job: Job, processes: int, numb
         raise RunError(f"no answer within {args.limit} s") from error
     finally:
         done.set()
+        if args.phases:
+            sampler.write(args.phases / f"usage-{args.port + number}.json")
         shutil.rmtree(folder, ignore_errors=True)
     print(ended.stderr, file=sys.stderr, flush=True)
     if ended.returncode != 0:
@@ -112,6 +119,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=23, help="for the shapes")
     parser.add_argument("--port", type=int, default=7431, help="the first of as many as there are runs")
     parser.add_argument("--dir", type=Path, default=Path("/var/tmp"), help="on each host's own disk")
+    parser.add_argument("--phases", type=Path, metavar="FOLDER", help="for each run's trace and usage; see phases.py")
     parser.add_argument("--limit", type=float, default=900, help="seconds for one run")
     parser.add_argument("options", nargs="*", help="for `hashferry solve`, after --")
     args = parser.parse_args()

@@ -162,9 +162,9 @@ pub const REQUESTS_AT_ONCE: usize = 8;
 pub const WAITING_REQUEST_BYTES: u64 = 16 << 20;
 pub const WAITING_REQUEST_PARTS: u64 = 64;
 
-/// The newest exchanges that each machine's timeline keeps. A file then stays under about 60 MB.
+/// The newest exchanges that each machine's timeline keeps. A file then stays under about 120 MB.
 pub fn traced_exchanges(machines: usize) -> usize {
-    ((1 << 17) / machines).clamp(128, 1 << 14)
+    ((1 << 18) / machines).clamp(128, 1 << 14)
 }
 
 /// A spread of two hops has as many legs: each hop, and the sorting after it.

@@ -13,7 +13,7 @@ use rustix::param::page_size;
 use rustix::thread::{futex, gettid};
 use serde::{Deserialize, Serialize};
 
-use crate::{SharedMemory, Step, memory_file};
+use crate::{SharedMemory, Step, Task, memory_file};
 
 // The first page is the agent's.
 const HELD: usize = 0;
@@ -404,6 +404,12 @@ impl Post {
         for (word, bits) in step.map(Step::encode).unwrap_or_default().into_iter().enumerate() {
             self.show(PROPAGATOR_STEP + 8 * word, bits);
         }
+    }
+
+    /// The propagator's task that was last shown.
+    pub fn task(&self) -> Option<Task> {
+        let word = |word| self.page.word(self.offset + PROPAGATOR_STEP + 8 * word).load(Relaxed);
+        Step::decode(std::array::from_fn(word)).map(|step| step.task)
     }
 
     /// Shows what a cut would write here.

@@ -3,6 +3,8 @@
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
+use crate::Task;
+
 /// Microseconds on a clock that all processes of a machine share.
 pub fn now_micros() -> u64 {
     let time = clock_gettime(ClockId::Monotonic);
@@ -27,6 +29,8 @@ pub struct Exchange {
     pub id: ExchangeId,
     /// What it is for, in words.
     pub name: String,
+    /// What the progress display showed meanwhile, if the rank has a propagator.
+    pub task: Option<Task>,
     /// When the rank had its frames ready.
     pub begin_micros: u64,
     /// When it had written the last of them.

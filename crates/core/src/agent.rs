@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
 use hashferry_control::trace::Exchange;
-use hashferry_control::{Failure, Order, PROTOCOL_VERSION, Post, ToAgent, ToRank, Wait, Welcome, wire};
+use hashferry_control::{Failure, Order, PROTOCOL_VERSION, Post, Task, ToAgent, ToRank, Wait, Welcome, wire};
 use hashferry_router::Port;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
@@ -305,6 +305,10 @@ impl Supervisor for Agent {
 
     fn read_journal(&self, from: u64, into: &mut [u8]) -> Result<()> {
         self.read(None, JOURNAL_STREAM, from, into)
+    }
+
+    fn task(&self) -> Option<Task> {
+        self.post.task()
     }
 
     fn take_exchanges(&self, exchanges: Vec<Exchange>) -> Result<()> {

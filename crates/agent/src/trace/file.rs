@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::{self, BufWriter, Read, Write};
 use std::path::Path;
 
+use hashferry_control::Task;
 use hashferry_control::trace::{ExchangeId, LegKind};
 use serde_json::{Value, json};
 
@@ -19,6 +20,7 @@ const ROUTER_TRACK: u32 = 2;
 /// An exchange over all machines so far. Times are the file's.
 struct Whole {
     name: String,
+    task: Option<Task>,
     /// On the machine that showed it first. The others' clocks are set by these.
     first_end: i64,
     last_end: i64,
@@ -88,6 +90,8 @@ impl TraceFile {
         let (at, pid) = (|micros: u64| micros as i64 + offset, u32::from(machine) + 1);
         let (ranks, router) = ((pid, RANKS_TRACK), (pid, ROUTER_TRACK));
         self.event(name_event("process_name", (pid, 0), &format!("machine {machine} ({host})")));
+        // With this, whatever else was noted by the machine's monotonic clock can be laid beside the trace.
+        self.event(json!({"ph": "M", "pid": pid, "tid": 0, "name": "clock", "args": {"ts_less_monotonic": offset}}));
         self.event(name_event("thread_name", ranks, "ranks"));
         self.event(name_event("thread_name", router, "router"));
 
@@ -106,7 +110,8 @@ impl TraceFile {
             let args = json!({"round": round, "bytes": span.sent_bytes});
             self.slice(ranks, "posting", &mut cursor, at(span.last_posted_micros), args);
             self.slice(ranks, "waiting", &mut cursor, end, json!({"round": round, "for": span.name}));
-            let whole = Whole { name: span.name, first_end: end, last_end: end, last_begin, ranks: 0, sent_bytes: 0 };
+            let (name, task) = (span.name, span.task);
+            let whole = Whole { name, task, first_end: end, last_end: end, last_begin, ranks: 0, sent_bytes: 0 };
             let whole = self.exchanges.entry(id).or_insert(whole);
             (whole.last_end, whole.last_begin) = (whole.last_end.max(end), whole.last_begin.max(last_begin));
             (whole.ranks, whole.sent_bytes) = (whole.ranks + span.ranks, whole.sent_bytes + span.sent_bytes);
@@ -124,9 +129,11 @@ impl TraceFile {
     pub fn finish(mut self) -> io::Result<()> {
         let exchanges = std::mem::take(&mut self.exchanges);
         let mut cursor = exchanges.values().next().map_or(0, |whole| whole.last_begin.0.min(whole.last_end - 1));
-        for (id, Whole { name, last_end, last_begin: (begin, machine, rank), ranks, sent_bytes, .. }) in exchanges {
+        for (id, Whole { name, task, last_end, last_begin: (begin, machine, rank), ranks, sent_bytes, .. }) in exchanges
+        {
             let args = json!({
                 "round": id.round,
+                "task": task,
                 "ranks": ranks,
                 "bytes": sent_bytes,
                 "last_machine": machine,

@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use hashferry_control::trace::{Exchange, ExchangeId, Leg};
-use hashferry_control::wire;
+use hashferry_control::{Task, wire};
 use hashferry_router::Legs;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,7 @@ use crate::site::Site;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Span {
     name: String,
+    task: Option<Task>,
     ranks: u32,
     sent_bytes: u64,
     /// When the last rank had its frames ready, and which that was.
@@ -70,9 +71,10 @@ impl Trace {
 
     pub fn note(&mut self, rank: u32, exchanges: Vec<Exchange>) {
         let spans = &mut self.timeline.spans;
-        for Exchange { id, name, begin_micros, posted_micros, end_micros, sent_bytes } in exchanges {
+        for Exchange { id, name, task, begin_micros, posted_micros, end_micros, sent_bytes } in exchanges {
             let span = spans.entry(id).or_insert(Span {
                 name,
+                task,
                 ranks: 0,
                 sent_bytes: 0,
                 last_begin: (0, rank),

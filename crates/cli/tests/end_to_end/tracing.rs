@@ -30,6 +30,16 @@ fn a_trace_shows_every_round_on_every_machine_and_changes_no_bit() {
 }
 
 #[test]
+fn a_trace_names_the_propagators_tasks_in_their_order() {
+    let scratch = Scratch::new();
+    scratch.json("solve ising-ring.json -n 4 --machines 2 --no-commit --trace trace.json");
+    let trace = scratch.read_json("trace.json");
+    let mut tasks: Vec<&str> = slices(&trace, 0).filter_map(|event| event["args"]["task"].as_str()).collect();
+    tasks.dedup();
+    assert_eq!(tasks[..3], ["build", "pruning", "evaluation"]);
+}
+
+#[test]
 fn a_full_timeline_is_carried_within_the_planned_budget() {
     let (scratch, options) = (Scratch::new(), "job.json -n 2");
     let job =

@@ -1,7 +1,7 @@
 //! What links need of whoever watches over their rank.
 
-use hashferry_control::Wait;
 use hashferry_control::trace::Exchange;
+use hashferry_control::{Task, Wait};
 
 use crate::{Error, Result};
 
@@ -24,6 +24,9 @@ pub trait Supervisor: Send + Sync {
 
     /// Reads part of the journal that this attempt resumes from.
     fn read_journal(&self, from: u64, into: &mut [u8]) -> Result<()>;
+
+    /// What the rank's propagator is at, for a trace.
+    fn task(&self) -> Option<Task>;
 
     /// Takes a batch of a trace.
     fn take_exchanges(&self, exchanges: Vec<Exchange>) -> Result<()>;

@@ -66,8 +66,8 @@ impl Links {
             supervisor.take_exchanges(std::mem::take(&mut tracer.batch))?;
         }
         let (begin_micros, posted_micros) = (tracer.begin_micros, tracer.posted_micros.unwrap_or(end_micros));
-        let name = self.label.name().to_owned();
-        tracer.batch.push(Exchange { id, name, begin_micros, posted_micros, end_micros, sent_bytes });
+        let (name, task) = (self.label.name().to_owned(), supervisor.task());
+        tracer.batch.push(Exchange { id, name, task, begin_micros, posted_micros, end_micros, sent_bytes });
         Ok(())
     }
 }
