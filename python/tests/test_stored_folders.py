@@ -14,6 +14,7 @@ from support import ROOT, command
 STORED = ROOT / "tests/folders/30f970d"
 FOLDERS = {entry["folder"]: entry for entry in json.loads((STORED / "python-folders.json").read_text())}
 WITH_STEPS = json.loads((ROOT / "tests/folders/396046d6/solver-folders.json").read_text())
+OF_6FEEAFD2 = json.loads((ROOT / "tests/folders/6feeafd2/solver-folders.json").read_text())
 
 
 def copy_privately(stored: Path, state: Path) -> None:
@@ -88,3 +89,35 @@ def test_a_folder_of_396046d6_opens_even_if_that_could_not_open_it(name: str, op
     ended = command("run", *f"{options} --dir state --accept-changes -- {WITH_STEPS[name]['program']}".split())
     assert ended.stdout.strip() == WITH_STEPS[name]["answer"], ended.stderr
     assert "carrying on" in ended.stderr
+
+
+def open_of_6feeafd2(name: str, options: str) -> subprocess.CompletedProcess[str]:
+    words = OF_6FEEAFD2[name]["program"].split()
+    if not Path("state").exists():
+        copy_privately(ROOT / "tests/folders/6feeafd2" / name, Path("state"))
+        shutil.copy(ROOT / "python/tests/solvers" / words[1], ".")
+    return command("run", *options.split(), "--dir=state", "--accept-changes", "--json", "--", *words)
+
+
+@pytest.mark.parametrize("name", [name for name in OF_6FEEAFD2 if "python" in name])
+def test_a_folder_of_6feeafd2_goes_on_and_has_published_every_line_once(name: str) -> None:
+    stored = OF_6FEEAFD2[name]
+    ended = open_of_6feeafd2(name, stored["options"])
+    assert ended.returncode == 0, ended.stderr
+    report = json.loads(ended.stdout)
+    assert report["resumed_from_round"] == stored["round"]
+    if name.endswith("pairs"):
+        assert json.loads(report["result"]) == pytest.approx(json.loads(stored["answer"]), abs=1e-12, rel=0)
+    else:
+        assert report["result"] == stored["answer"]
+
+
+@pytest.mark.parametrize("place", ["stepping", "finished", "lone-sent", "lone-arrived", "lone-neighbours"])
+def test_its_table_moves_unless_a_lone_rank_holds_keys_that_were_not_sent_to_it(place: str) -> None:
+    name = f"solver-python-{place}"
+    ended = open_of_6feeafd2(name, "-n 3 --resize")
+    if place == "lone-neighbours":
+        assert (ended.returncode, "sites" in ended.stderr) == (2, True), ended.stderr
+        ended = open_of_6feeafd2(name, "-n 1")
+    assert ended.returncode == 0, ended.stderr
+    assert json.loads(ended.stdout)["result"] == OF_6FEEAFD2[name]["answer"]

@@ -1,4 +1,4 @@
-"""The lists of 396046d6 and 29a4b4a2 bind as they did, with no option."""
+"""The lists of earlier releases bind as they did, with no option."""
 
 import os
 import shutil
@@ -38,7 +38,7 @@ def unpack(name, tmp_path, monkeypatch, release="396046d6"):
 
 
 @pytest.mark.parametrize("name", ["list-committed", "list-accepted"])
-@pytest.mark.parametrize("release", ["396046d6", "29a4b4a2"])
+@pytest.mark.parametrize("release", ["396046d6", "29a4b4a2", "6feeafd2"])
 def test_a_folder_resumes_and_refuses_a_change(name, release, tmp_path, monkeypatch):
     unpack(name, tmp_path, monkeypatch, release)
     ended = launch()

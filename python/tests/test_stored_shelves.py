@@ -1,4 +1,4 @@
-"""Folders of 396046d6 that have shelves or a local save."""
+"""Folders of earlier releases that have shelves or a local save."""
 
 import json
 import os
@@ -34,13 +34,15 @@ def test_a_folder_with_shelves_resumes(name):
 
 
 @pytest.mark.parametrize(("step", "lost"), [("saved", "nothing"), ("committed", "machine-0")])
-def test_a_local_save_resumes_and_so_does_the_commit_beside_it(step, lost):
+@pytest.mark.parametrize("listed", ["396046d6/shelved-folders.json", "6feeafd2/saved-folders.json"])
+def test_a_local_save_resumes_and_so_does_the_commit_beside_it(step, lost, listed):
+    listed = STORED.parent / listed
     Path("state").mkdir(0o700)
-    unpack = ["tar", "xf", STORED / "locally-saved.tar.xz", "--no-same-owner", f"--exclude={lost}"]
+    unpack = ["tar", "xf", listed.with_name("locally-saved.tar.xz"), "--no-same-owner", f"--exclude={lost}"]
     subprocess.run(unpack, cwd="state", check=True)
     shutil.copy(STORED.with_name("rewriting_of_396046d6.py"), "solver.py")
     Path("enough").touch()
     # The interpreter and NumPy differ from one machine to the next.
     options = ["-n1", "--machines=2", "--spares=1", "--dir=state", "--accept-changes"]
     ended = command("run", *options, "--", "python", "solver.py")
-    assert ended.stdout == f"{FOLDERS['locally-saved'][step]}\n", ended.stderr
+    assert ended.stdout == f"{json.loads(listed.read_text())['locally-saved'][step]}\n", ended.stderr

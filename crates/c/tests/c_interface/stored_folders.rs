@@ -43,7 +43,7 @@ fn are_close(left: &Value, right: &Value) -> bool {
 #[test]
 fn declared_state_tapes_and_a_propagator_go_on_from_stored_folders() {
     let program = compile_file("c++", "tests/programs/stored_parts.cpp");
-    ["752b25e", "94b79f1", "30f970d"].into_iter().for_each(|release| go_on_from(release, &program));
+    ["752b25e", "94b79f1", "30f970d", "6feeafd2"].into_iter().for_each(|release| go_on_from(release, &program));
 }
 
 fn go_on_from(release: &str, program: &Path) {
@@ -175,6 +175,38 @@ fn solvers_with_steps_go_on_from_the_folders_of_396046d6() {
         let output = command("hashferry").current_dir(&scratch).args(words.split(' ')).output().unwrap();
         let [answer, log] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
         assert!(answer.trim() == list[name]["answer"] && log.contains("carrying on"), "{name}: {answer}{log}");
+    }
+}
+
+#[test]
+fn solvers_go_on_from_the_folders_of_6feeafd2_and_have_published_every_line_once() {
+    let store = format!("{CRATE}/../../tests/folders/6feeafd2");
+    let list = json(&std::fs::read_to_string(format!("{store}/solver-folders.json")).unwrap());
+    let programs = tempfile::tempdir().unwrap();
+    for (name, source) in
+        [("structs", "stored_structs.c"), ("stored", "stored.c"), ("stored_types", "stored_types.cpp")]
+    {
+        compile_into(
+            &programs.path().join(name),
+            if source.ends_with(".c") { "cc" } else { "c++" },
+            &format!("tests/programs/{source}"),
+        );
+    }
+    let folders: Vec<_> = list.as_object().unwrap().iter().filter(|(name, _)| name.starts_with("solver-c")).collect();
+    assert_eq!(folders.len(), 9);
+    for (name, stored) in folders {
+        let [words, options] = ["program", "options"].map(|field| stored[field].as_str().unwrap());
+        let open = |options: &str| {
+            succeed(command("rm").args(["-rf", "state"]).current_dir(&programs));
+            succeed(command("cp").args(["-R", &format!("{store}/{name}"), "state"]).current_dir(&programs));
+            let words = format!("run {options} --dir state --accept-changes --json -- {words}");
+            json(&succeed(command("hashferry").current_dir(&programs).args(words.split(' '))))
+        };
+        let report = open(options);
+        assert_eq!((&report["resumed_from_round"], &report["result"]), (&stored["round"], &stored["answer"]), "{name}");
+        if !name.contains("own") && !name.contains("journal") {
+            assert_eq!(open("-n 3 --resize")["result"], stored["answer"], "{name}");
+        }
     }
 }
 

@@ -70,12 +70,17 @@ pub fn compile(compiler: &str, name: &str) -> PathBuf {
 /// The same for a path within this crate.
 pub fn compile_file(compiler: &str, path: &str) -> PathBuf {
     let program = PREFIX.join("bin").join(Path::new(path).file_stem().unwrap());
+    compile_into(&program, compiler, path);
+    program
+}
+
+/// For a source that several tests compile at once.
+pub fn compile_into(program: &Path, compiler: &str, path: &str) {
     let line = r#"eval "\"\$@\" $(pkg-config --cflags --libs hashferry) -lm""#;
     let standard = if path.ends_with(".cpp") { "-std=c++20" } else { "-std=c99" };
     let strict = [standard, "-pedantic", "-O1", "-Wall", "-Wextra", "-Werror", "-o"];
     let source = format!("{CRATE}/{path}");
-    succeed(command("sh").args(["-c", line, "sh", compiler]).args(strict).arg(&program).arg(source));
-    program
+    succeed(command("sh").args(["-c", line, "sh", compiler]).args(strict).arg(program).arg(source));
 }
 
 /// A test's own folder, and its turn: MPI ranks spin, so several jobs at once would starve each other on two cores.

@@ -1,5 +1,6 @@
 //! State folders that earlier releases made with the bundled solvers. See `tests/folders/README.md`.
 
+mod solvers;
 mod wrong_slopes;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,9 @@ use crate::support::{Running, Scratch, assert_close};
 
 /// The first release that stored errors.
 const WITH_ERRORS: &str = "396046d6/bundled";
+
+/// The last release whose propagator kept a journal.
+const WITH_JOURNALS: &str = "6feeafd2";
 
 const COUNTS: [&str; 3] = ["terms", "pairs", "contributions"];
 
@@ -29,7 +33,8 @@ fn without_errors(answers: &Value) -> Value {
 /// Just the answers that were stored before today's rules must say so.
 #[track_caller]
 fn assert_marks(release: &str, result: &Value, kept: usize) {
-    let marked = if !["30f970d", WITH_ERRORS].contains(&release) && result["pairs"].is_u64() { kept } else { 0 };
+    let has_todays_rules = ["30f970d", WITH_ERRORS, WITH_JOURNALS].contains(&release);
+    let marked = if !has_todays_rules && result["pairs"].is_u64() { kept } else { 0 };
     for (number, answer) in result["evaluations"].as_array().unwrap().iter().enumerate() {
         assert_eq!(answer["earlier_rules"].as_bool(), (number < marked).then_some(true), "{result}");
     }
@@ -213,13 +218,38 @@ fn folders_with_errors_resume() {
 }
 
 #[test]
+fn folders_of_6feeafd2_resume_from_every_phase() {
+    let is_wanted = |name: &str| !name.contains("journal") && !name.starts_with("operator");
+    resume_each(WITH_JOURNALS, 21, is_wanted, matches_the_reference_and_the_release);
+}
+
+#[test]
+fn so_do_those_that_end_in_a_journal() {
+    resume_each(WITH_JOURNALS, 5, |name| name.contains("journal"), matches_the_reference_and_the_release);
+}
+
+#[test]
+fn a_provisional_commit_resumes_and_so_does_the_old_one_beside_it() {
+    for options in ["-n 4 --resize", "-n 3"] {
+        let (scratch, name) = (copy_of(WITH_JOURNALS), "spread-provisional");
+        let stored = &scratch.read_json("provisional-folders.json")[name];
+        let old = &scratch.read_json("bundled-folders.json")["spread-building"];
+        let result = scratch.json(&format!("solve spread.json {options} --dir {name}"));
+        assert_eq!(result["resumed_from_round"], if options == "-n 3" { old } else { stored }["round"]);
+        assert!(is_near(&result["evaluations"], &stored["evaluations"]), "{result} should be {stored}");
+    }
+}
+
+#[test]
 fn stored_ladders_end_at_the_same_rung() {
-    let scratch = copy_of(WITH_ERRORS);
-    for (name, stored) in scratch.read_json("ladder-folders.json").as_object().unwrap() {
-        let result = scratch.json(&solve(name, stored));
-        let values: Value = result["evaluations"].as_array().unwrap().iter().map(|one| one["value"].clone()).collect();
-        assert_eq!((&result["resumed_from_round"], &values), (&stored["round"], &stored["values"]));
-        assert_close(&scratch.read_json(&job_file(stored)), &reference(&scratch, stored), &result);
+    for scratch in [WITH_ERRORS, WITH_JOURNALS].map(copy_of) {
+        for (name, stored) in scratch.read_json("ladder-folders.json").as_object().unwrap() {
+            let result = scratch.json(&solve(name, stored));
+            let answers = result["evaluations"].as_array().unwrap();
+            let values: Value = answers.iter().map(|one| one["value"].clone()).collect();
+            assert_eq!((&result["resumed_from_round"], &values), (&stored["round"], &stored["values"]));
+            assert_close(&scratch.read_json(&job_file(stored)), &reference(&scratch, stored), &result);
+        }
     }
 }
 
@@ -273,6 +303,7 @@ fn folders_stay_whole_if_the_first_launches_after_an_upgrade_are_killed() {
         ("94b79f1", "gathered-machines-between"),
         ("94b79f1", "gathered-shared-between"),
         ("30f970d", "gathered-six-between"),
+        (WITH_JOURNALS, "spread-journal-evaluating"),
     ] {
         for delay_ms in [2, 5, 10, 20, 40] {
             eprintln!("killing {name} of {release} after {delay_ms} ms");
@@ -319,9 +350,8 @@ fn operator(scratch: &Scratch, folder: &str) -> BTreeMap<Vec<u8>, f64> {
 #[test]
 fn folders_of_a_job_with_an_operator_write_all_of_it() {
     let names = ["operator-propagating", "operator-finished"];
-    for (release, name) in
-        ["752b25e", "94b79f1", "30f970d"].into_iter().flat_map(|release| names.map(|name| (release, name)))
-    {
+    let earlier = ["752b25e", "94b79f1", "30f970d"].into_iter().flat_map(|release| names.map(|name| (release, name)));
+    for (release, name) in earlier.chain([(WITH_JOURNALS, names[0])]) {
         resume_each(
             release,
             1,
@@ -338,11 +368,12 @@ fn folders_of_a_job_with_an_operator_write_all_of_it() {
 
 #[test]
 fn folders_that_have_served_points_or_grown_answer_the_same_lines_again() {
-    let folders: [(_, &[_]); 4] = [
+    let folders: [(_, &[_]); 5] = [
         ("752b25e", &["served", "grown"]),
         ("94b79f1", &["served", "rebuilt", "grown", "grown-machines"]),
         ("30f970d", &["served", "rebuilt", "grown"]),
         (WITH_ERRORS, &["served", "rebuilt", "grown"]),
+        (WITH_JOURNALS, &["served", "rebuilt", "grown", "grown-machines"]),
     ];
     for (release, name) in
         folders.into_iter().flat_map(|(release, names)| names.iter().map(move |name| (release, *name)))
