@@ -1,9 +1,8 @@
 """Qiskit's circuits as named gates, Pauli rotations and noise. Phases are kept, since a control makes them count."""
 
 import itertools
-import math
 from collections.abc import Iterator, Sequence
-from typing import Any, NamedTuple, TypeAlias
+from typing import Any
 
 import numpy as np
 from qiskit.circuit import (
@@ -28,13 +27,13 @@ from qiskit.synthesis import LieTrotter
 
 from hashferry._native import InputError
 from hashferry._qiskit_definitions import definition, is_reversed
-from hashferry._qiskit_noise import Generator, Model, generators
+from hashferry._qiskit_frames import cliffords_last, gate_steps, subcircuit_steps
+from hashferry._qiskit_matrices import Matrix, placed, rotations_of, small_rotations
+from hashferry._qiskit_noise import Model, generators
+from hashferry._qiskit_parts import CLIFFORDS, Named, Noise, Rotation, Step, inverse
 from hashferry._qiskit_states import amplitudes, error_of, is_undoing, preparing_rotations
 from hashferry._qiskit_terms import paulis
 from hashferry._strings import first_clash, string
-
-CLIFFORDS = {"id", "x", "y", "z", "h", "s", "sdg", "sx", "sxdg", "cx", "cy", "cz", "swap"}
-INVERSES = {"s": "sdg", "sdg": "s", "sx": "sxdg", "sxdg": "sx"}
 
 # The rotations that make up a gate, in order: each one's string, the place of its angle, and a factor for that.
 ROTATIONS = {name: [(name[1:].upper(), 0, 1)] for name in ("rx", "ry", "rz", "rxx", "ryy", "rzz", "rzx")}
@@ -49,46 +48,16 @@ PRODUCT_ROTATION: Any = getattr(library, "PauliProductRotationGate", ())
 
 # Each control of an annotated rotation doubles the rotations that it takes.
 MOST_CONTROLS = 16
+# With more, Qiskit's circuit for a plain rotation is shorter.
+MOST_KEPT_CONTROLS = 6
 
 # Qiskit's circuit for a matrix may be off by about 1e-4. One that is off by more than this is wrong.
 MATRIX_ERROR = 1e-2
-MATRIX_ROUNDING = 1e-13
 
 # Qiskit's circuit for a state or a control is replaced if it is further off than the first. Others are refused beyond
 # the second, since Qiskit takes their numbers only to 1e-10.
 STATE_ERROR = 1e-12
 DEFINITION_ERROR = 1e-9
-
-
-class Named(NamedTuple):
-    """One of `CLIFFORDS`, a measurement or a reset."""
-
-    name: str
-    qubits: list[int]
-    place: str
-    """Where it is in the user's circuit, for messages."""
-
-
-class Rotation(NamedTuple):
-    """`exp(-i angle G / 2)`. With no letters it is a phase."""
-
-    letters: str
-    qubits: list[int]
-    angle: ParameterExpression | float
-    place: str
-    is_correction: bool = False
-    """Qiskit's own circuit lacks it."""
-
-
-class Noise(NamedTuple):
-    """A Pauli channel."""
-
-    generators: list[Generator]
-    qubits: list[int]
-    place: str
-
-
-Step: TypeAlias = Named | Rotation | Noise
 
 
 def steps(
@@ -125,7 +94,18 @@ def instruction_steps(instruction: CircuitInstruction, qubits: list[int], place:
             angle = instruction.params[number]
             yield Rotation(letters, qubits[: len(letters)], angle if factor == 1 else factor * angle, place)
     else:
-        yield from operation_steps(instruction.operation, qubits, place)
+        operation = instruction.operation
+        own = list(operation_steps(operation, qubits, place))
+        yield from (subcircuit_steps if is_subcircuit(operation) else gate_steps)(own, qubits, place)
+
+
+def is_subcircuit(operation: Operation) -> bool:
+    """Whether its definition is a part of the user's circuit, and not just one of Qiskit's ways to write a gate."""
+    if isinstance(operation, AnnotatedOperation):
+        modifiers = operation.modifiers
+        return is_subcircuit(operation.base_op) and not any(isinstance(own, ControlModifier) for own in modifiers)
+    kind = getattr(operation, "base_class", type(operation))
+    return not (isinstance(operation, ControlledGate) or kind.__module__.startswith("qiskit.circuit.library."))
 
 
 def operation_steps(operation: Operation, qubits: list[int], place: str) -> Iterator[Step]:
@@ -178,12 +158,24 @@ def corrected_control(gate: ControlledGate, qubits: list[int], place: str) -> li
     base, controls = gate.base_gate, gate.num_ctrl_qubits
     inner = list(instruction_steps(CircuitInstruction(base), qubits[controls : controls + base.num_qubits], place))
     turns = [step for step in inner if isinstance(step, Rotation)]
-    if not (is_closed(gate) and any(step.is_correction and not is_tiny(step.angle) for step in turns)):
-        return []
-    # Assigning a circuit's parameters does not reach those within a base gate.
-    if controls + base.num_qubits != len(qubits) or any(isinstance(step.angle, ParameterExpression) for step in turns):
-        raise InputError(f"Qiskit's circuit for {place} rounds a matrix or a state; give that a control of its own")
-    return [own for step in inner for own in controlled(step, qubits[:controls], gate.ctrl_state)]
+    if not is_controlled_rotation(gate):
+        if not (is_closed(gate) and any(step.is_correction and not is_tiny(step.angle) for step in turns)):
+            return []
+        # Assigning a circuit's parameters does not reach those within a base gate.
+        has_parameters = any(isinstance(step.angle, ParameterExpression) for step in turns)
+        if controls + base.num_qubits != len(qubits) or has_parameters:
+            raise InputError(f"Qiskit's circuit for {place} rounds a matrix or a state; give that a control of its own")
+    return [own for step in cliffords_last(inner) for own in controlled(step, qubits[:controls], gate.ctrl_state)]
+
+
+def is_controlled_rotation(gate: ControlledGate) -> bool:
+    """Qiskit's circuit for one has Toffoli gates that undo each other, and a limit on weight would cut between them."""
+    base, controls = gate.base_gate, gate.num_ctrl_qubits
+    if CircuitInstruction(gate).is_standard_gate() or not CircuitInstruction(base).is_standard_gate():
+        return False
+    # The base gate of `cu` lacks its phase.
+    has_angles = len(base.params) > 0 and base.name != "u"
+    return has_angles and controls <= MOST_KEPT_CONTROLS and controls + base.num_qubits == gate.num_qubits
 
 
 def is_tiny(angle: ParameterExpression | float) -> bool:
@@ -214,26 +206,30 @@ def is_matrix(gate: Operation) -> bool:
 
 
 def matrix_steps(gate: UnitaryGate | ControlledGate, qubits: list[int], place: str) -> Iterator[Step]:
-    """Qiskit rounds a matrix to a simpler one nearby, such as the identity. Small rotations make up for that."""
+    """Our own rotations, or else Qiskit's circuit. That may round the matrix, so small rotations make up for it."""
     if not qubits:
         yield Rotation("", [], -2 * float(np.angle(gate.to_matrix()[0, 0])), place)
         return
+    is_controlled = isinstance(gate, ControlledGate)
+    exact = AnnotatedOperation(gate.base_gate, ControlModifier(gate.num_ctrl_qubits)) if is_controlled else gate
+    matrix = Operator(exact).data
+    if (own := rotations_of(matrix)) is not None:
+        yield from placed(own, qubits, place, is_correction=not has_exact_circuit(gate, matrix))
+        return
     circuit = definition(gate, place)
-    yield from steps(circuit, qubits, place)
-    if isinstance(gate, ControlledGate):
-        gate = AnnotatedOperation(gate.base_gate, ControlModifier(gate.num_ctrl_qubits))
-    rest, identity = Operator(gate).data @ Operator(circuit).data.conj().T, np.eye(2 ** len(qubits))
-    if np.abs(rest - identity).max() > MATRIX_ERROR:
+    rest = matrix @ Operator(circuit).data.conj().T
+    if np.abs(rest - np.eye(len(rest))).max() > MATRIX_ERROR or (own := small_rotations(rest)) is None:
         raise InputError(f"Qiskit's circuit for {place} does not have its matrix")
-    # Each pass squares the error.
-    for _ in range(2):
-        generator = SparsePauliOp.from_operator(1j * (rest - rest.conj().T), atol=0, rtol=0)
-        for term in generator[np.abs(generator.coeffs) > MATRIX_ROUNDING]:
-            ((letters, own, angle),) = term.to_sparse_list()
-            yield Rotation(letters, [qubits[qubit] for qubit in own], angle.real, place, is_correction=True)
-            rest = rest @ (
-                math.cos(angle.real / 2) * identity + 1j * math.sin(angle.real / 2) * term.paulis[0].to_matrix()
-            )
+    yield from steps(circuit, qubits, place)
+    yield from placed(own, qubits, place, is_correction=True)
+
+
+def has_exact_circuit(gate: Operation, matrix: Matrix) -> bool:
+    """If not, Qiskit's circuit for a control of the gate is not exact either."""
+    try:
+        return bool(np.abs(Operator(definition(gate, "")).data - matrix).max() <= STATE_ERROR)
+    except InputError:
+        return False
 
 
 def annotated_steps(operation: AnnotatedOperation, qubits: list[int], place: str) -> Iterator[Step]:
@@ -247,7 +243,7 @@ def annotated_steps(operation: AnnotatedOperation, qubits: list[int], place: str
     if any(isinstance(step, Named) and step.name not in CLIFFORDS for step in inner):
         raise InputError(f"{place} modifies a measurement or a reset")
     if isinstance(modifier, ControlModifier):
-        for step in inner:
+        for step in cliffords_last(inner):
             yield from controlled(step, qubits[:controls], modifier.ctrl_state)
         return
     power = -1 if isinstance(modifier, InverseModifier) else modifier.power
@@ -259,14 +255,6 @@ def annotated_steps(operation: AnnotatedOperation, qubits: list[int], place: str
     except (QiskitError, TypeError, ValueError):
         raise InputError(f"{place} has the power {power}, which is not linear in its parameters") from None
     yield from matrix_steps(UnitaryGate(matrix), qubits, place)
-
-
-def inverse(step: Step) -> Step:
-    if isinstance(step, Noise):
-        raise InputError(f"{step.place} is noise, which has no inverse gate")
-    if isinstance(step, Named):
-        return step._replace(name=INVERSES.get(step.name, step.name))
-    return step._replace(angle=-step.angle)
 
 
 def controlled(step: Step, controls: list[int], state: int) -> Iterator[Step]:

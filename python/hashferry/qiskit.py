@@ -14,9 +14,10 @@ from hashferry._estimator import Estimator
 from hashferry._native import InputError
 from hashferry._qasm import load
 from hashferry._qiskit_noise import Model
+from hashferry._qiskit_parts import CLIFFORDS as CLIFFORDS
+from hashferry._qiskit_parts import Named, Noise, Rotation, Step, quarter_turns
 from hashferry._qiskit_series import ConvertedGates
-from hashferry._qiskit_steps import CLIFFORDS as CLIFFORDS
-from hashferry._qiskit_steps import Named, Noise, Rotation, Step, steps, steps_by_instruction
+from hashferry._qiskit_steps import steps, steps_by_instruction
 from hashferry._qiskit_terms import Observable, paulis, term_count, terms, unmerged_terms
 from hashferry._start import ConvertedNoise, GuardedQubits, check_fields
 from hashferry._strings import real, string
@@ -27,7 +28,6 @@ Entry = dict[str, Any]
 
 # Transpilers write Clifford gates as rotations of one qubit by π/2.
 QUARTER_TURNS = {"X": ["sx"], "Y": ["z", "h"], "Z": ["s"]}
-ROUNDING = 1e-14
 
 # Stands for 1 in a product.
 UNIT = Parameter("hashferry's unit")
@@ -315,11 +315,6 @@ def slope(angle: ParameterExpression, parameter: Parameter, place: str) -> float
 
 def not_linear(angle: ParameterExpression, place: str) -> InputError:
     return InputError(f"{place} has the angle {angle}, which is not linear in its parameters")
-
-
-def quarter_turns(angle: float) -> int | None:
-    turns = round(angle / (math.pi / 2))
-    return turns if abs(angle - turns * math.pi / 2) <= ROUNDING else None
 
 
 def is_quarter_turn(entry: Entry) -> bool:
