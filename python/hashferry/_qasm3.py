@@ -28,11 +28,12 @@ from qiskit_qasm3_import.expression import ValueResolver
 from qiskit_qasm3_import.state import GateScope, State
 
 from hashferry._native import InputError
+from hashferry._qiskit_steps import MOST_KEPT_CONTROLS
 
 Modifier: TypeAlias = ControlModifier | InverseModifier | PowerModifier
 
-# Each control doubles the converter's rotations. With more, Qiskit's circuit for a plain rotation is shorter.
-MOST_KEPT_CONTROLS = 6
+# The standard gates that are another with one control. Qiskit 2.0 does not find them for an annotated control.
+CONTROLLED = {"x", "y", "z", "h", "s", "sdg", "sx", "swap", "p", "rx", "ry", "rz", "cx", "cz"}
 
 
 def load_openqasm_3(text: str, name: str) -> QuantumCircuit:
@@ -165,9 +166,9 @@ def modified(gate: Operation, modifier: Modifier) -> Operation:
         plain = gate.inverse()
     elif isinstance(modifier, ControlModifier):
         is_wide = modifier.num_ctrl_qubits > MOST_KEPT_CONTROLS and gate.name in ("p", "rx", "ry", "rz")
-        plain = gate.control(
-            modifier.num_ctrl_qubits, ctrl_state=modifier.ctrl_state, annotated=not is_wide or has_input
-        )
+        is_standard = gate.name in CONTROLLED and modifier.num_ctrl_qubits == 1
+        is_annotated = not is_standard and (not is_wide or has_input)
+        plain = gate.control(modifier.num_ctrl_qubits, ctrl_state=modifier.ctrl_state, annotated=is_annotated)
         if is_wide:
             return plain
     else:
