@@ -249,6 +249,7 @@ so the code and tests that they name may be gone.
 - [Serving an old folder changed its counts](W-serving-an-old-folder-changed-its-counts.md)
 - [One wide turn hid the weak terms of another](W-one-wide-turn-hid-the-weak-terms-of-another.md)
 - [A noise factor and joined gates meant something else](W18-a-noise-factor-and-joined-gates-meant-something-else.md)
+- [Matrix gates under a limit on weight gave zero](matrix-gates-under-a-weight-limit-gave-zero.md)
 
 ## Hangs and crashes
 
@@ -465,6 +466,7 @@ so the code and tests that they name may be gone.
 - [Declaring a Python variable took four times its size](N13-declaring-a-python-variable-took-four-times-its-size.md)
 - [A copied executable was refused at the budget that `plan` gave](N13-a-copied-executable-was-refused-at-plans-budget.md)
 - [New code lay outside the order](B-new-code-lay-outside-the-order.md)
+- [Qiskit 2.0 refused `ctrl @ x` under a noise model](qiskit-2-0-refused-a-control-under-noise.md)
 
 ## Seen once, or only in the code
 
