@@ -29,7 +29,7 @@ impl Operation {
         has_wrapped: Option<&AtomicBool>,
     ) -> Result<()> {
         world.expect_alike(&[self as u8]);
-        world.all_reduce(values, |left, right| {
+        world.all_reduce_unchecked(values, |left, right| {
             let result = self.apply(left, right);
             if let (Some(has_wrapped), Self::Sum) = (has_wrapped, self)
                 && (result < left) != (right < V::new_zeroed())

@@ -31,15 +31,12 @@ pub unsafe extern "C" fn hf_all_reduce(
         require!((HF_SUM..=HF_MAX).contains(&operation), "{operation} is not an hf_operation");
         with_type!(r#type, V => {
             let values = array_mut(values.cast::<V>(), count, "values")?;
-            let combine = |mine: V, theirs: V| match operation {
+            let combine = |operation, mine: V, theirs: V| match operation {
                 HF_SUM => sum(mine, theirs),
                 HF_MIN => mine.min(theirs),
                 _ => mine.max(theirs),
             };
-            state.exchange(|world| {
-                world.expect_alike(&operation.to_le_bytes());
-                world.all_reduce(values, combine)
-            })
+            state.exchange(|world| world.all_reduce_with(values, operation, combine))
         })
     })
 }

@@ -130,6 +130,14 @@ fn different_closures_in_a_reduction() {
 }
 
 #[test]
+fn different_settings_of_a_reduction() {
+    assert_refused(3, "different operations", |world| {
+        let weight = u64::from(world.rank()) + 1;
+        world.all_reduce_with(&mut [1u64], weight, |weight, a, b| a + weight * b)
+    });
+}
+
+#[test]
 fn different_seeds_of_a_linear_hash() {
     assert_refused(2, "different types", |world| {
         let hash = LinearHash::random(64, world.rank().into());

@@ -3,7 +3,7 @@
 //! The arithmetic follows a binomial tree, which fixes its order. Small values cross several levels of that tree in one
 //! message, since latency is all that they cost. Large ones that all ranks need do so in [slices](super::slices).
 
-use std::any::type_name_of_val;
+use std::any::type_name;
 use std::panic::Location;
 
 use serde::Serialize;
@@ -24,7 +24,8 @@ impl Rounds {
     #[track_caller]
     pub fn reduce<T: Plain>(&mut self, values: &mut [T], combine: impl Fn(T, T) -> T) -> Result<()> {
         self.links.trace_collective(self.round);
-        self.expect_same_reduction(&combine);
+        self.expect_same_type::<T>();
+        self.expect_same_function(&combine);
         self.all_or_fail("a reduction", |rounds| rounds.reduce_within(rounds.size(), values, &each_element(combine)))
     }
 
@@ -51,18 +52,43 @@ impl Rounds {
     /// Combines all ranks' values, and gives each the same bits.
     #[track_caller]
     pub fn all_reduce<T: Plain>(&mut self, values: &mut [T], combine: impl Fn(T, T) -> T) -> Result<()> {
-        self.expect_same_reduction(&combine);
+        self.expect_same_function(&combine);
+        self.all_reduce_unchecked(values, combine)
+    }
+
+    /// The same for a function that needs a setting, which the ranks compare.
+    #[track_caller]
+    pub fn all_reduce_with<T: Plain, S: Plain>(
+        &mut self,
+        values: &mut [T],
+        setting: S,
+        combine: impl Fn(S, T, T) -> T,
+    ) -> Result<()> {
+        self.expect_same_function(&combine);
+        self.expect_alike(setting.as_bytes());
+        self.all_reduce_unchecked(values, |mine, theirs| combine(setting, mine, theirs))
+    }
+
+    /// The same for a caller that has itself had the ranks compare all that decides what `combine` returns.
+    pub fn all_reduce_unchecked<T: Plain>(&mut self, values: &mut [T], combine: impl Fn(T, T) -> T) -> Result<()> {
+        self.expect_same_type::<T>();
         self.all_or_fail("a reduction", |rounds| rounds.reduce_for_all(values, &each_element(combine)))
     }
 
-    /// A function such as `f64::max` is known by its name. Closures and pointers share theirs, so the call's place counts.
-    /// No journal holds that, so the program may be edited.
+    /// A function of no size is known by its type, such as `f64::max`. Closures share their names, so the call's place
+    /// counts too. No journal holds that, so the program may be edited.
     #[track_caller]
-    fn expect_same_reduction<T>(&mut self, combine: &impl Fn(T, T) -> T) {
-        self.expect_same_type::<T>();
-        let (name, place) = (type_name_of_val(combine), Location::caller());
+    fn expect_same_function<F>(&mut self, _: &F) {
+        const {
+            assert!(
+                size_of::<F>() == 0,
+                "the function of a reduction may capture nothing and be no pointer, since ranks could not compare that; \
+                 hand it what it needs through `all_reduce_with`"
+            );
+        }
+        let (name, place) = (type_name::<F>(), Location::caller());
         self.expect_alike(name.as_bytes());
-        if name.contains(['{', '(']) {
+        if name.contains('{') {
             self.links.note_choice(u64::from(place.line()) << 32 | u64::from(place.column()));
         }
     }

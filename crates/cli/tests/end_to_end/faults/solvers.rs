@@ -528,13 +528,3 @@ fn known_issue_the_heads_of_a_chain_have_not_come_by_their_hash() {
     });
     resize_a_lone_rank(&program, "heads", 2, "cannot move");
 }
-
-#[test]
-#[should_panic = "the ranks' functions pass for one"]
-fn known_issue_reductions_that_capture_different_values_are_refused() {
-    let program = solver("solvers::known_issue_reductions_that_capture_different_values_are_refused", |world| {
-        let weight = u64::from(world.rank()) + 1;
-        world.once(|world| world.all_reduce(&mut [1u64], |a, b| a + weight * b))
-    });
-    assert_ne!(scratch().run(&format!("run -n 2 {program}")).status, Some(0), "the ranks' functions pass for one");
-}
