@@ -23,7 +23,7 @@ def copy_privately(stored: Path, state: Path) -> None:
         path.chmod(0o700)
 
 
-def launch(name: str, scratch: Path, options: str = "", edit=("", "")) -> subprocess.CompletedProcess[str]:
+def launch(name: str, scratch: Path, options: str = "", edit=("", ""), trust: str = "1") -> subprocess.CompletedProcess[str]:
     program, *arguments = FOLDERS[name]["solver"].split()
     text = (ROOT / ("python/tests/solvers" if program == "ported.py" else "examples/python") / program).read_text()
     assert edit[0] in text
@@ -31,7 +31,9 @@ def launch(name: str, scratch: Path, options: str = "", edit=("", "")) -> subpro
     if not (state := scratch / "state").exists():
         copy_privately(STORED / name, state)
     words = f"{options or FOLDERS[name]['options']} --dir state --accept-changes -- python".split()
-    return command("run", *words, program, *arguments)
+    with pytest.MonkeyPatch.context() as changed:
+        changed.setenv("HASHFERRY_TRUST_PORT", trust)
+        return command("run", *words, program, *arguments)
 
 
 @pytest.fixture(autouse=True)
@@ -43,6 +45,8 @@ def work_in_scratch(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
 
 @pytest.mark.parametrize("name", FOLDERS)
 def test_a_folder_resumes(name: str, tmp_path: Path) -> None:
+    refused = launch(name, tmp_path, trust="")
+    assert (refused.returncode, "HASHFERRY_TRUST_PORT=1" in refused.stderr) == (2, True), refused.stderr
     ended = launch(name, tmp_path)
     assert (ended.stdout, "resumed from" in ended.stderr) == (FOLDERS[name]["answer"], True), ended.stderr
 

@@ -10,6 +10,9 @@ use crate::in_cpp::BUILT;
 use crate::support::*;
 use crate::tape::SPARSE_LAYERS;
 
+/// For the folders of solvers with steps, of `30f970d` and earlier.
+const TRUST_PORT: [(&str, &str); 1] = [("HASHFERRY_TRUST_PORT", "1")];
+
 #[test]
 fn the_layers_and_regions_in_stored_folders_replay() {
     let (program, store) = (compile("cc", "stored"), format!("{CRATE}/../../tests/folders/0.1.0"));
@@ -62,11 +65,11 @@ fn go_on_from(release: &str, program: &Path) {
         assert!(status == 2 && log.contains("--accept-changes"), "{log}");
 
         let mut upgrade = job(&format!("--dir {name} --accept-changes --json"));
-        // These lie between two single steps.
-        if ["cpp-declared-journal", "cpp-declared-within-a-step"].contains(&name.as_str()) {
+        // A propagator has no steps.
+        if !name.starts_with("cpp-propagator") {
             let (status, log) = fail(&mut upgrade);
             assert!(status == 2 && log.contains("HASHFERRY_TRUST_PORT=1"), "{log}");
-            upgrade.env("HASHFERRY_TRUST_PORT", "1");
+            upgrade.envs(TRUST_PORT);
         }
         let report = json(&succeed(&mut upgrade));
         assert_eq!(report["resumed_from_round"], stored["round"]);
@@ -84,7 +87,7 @@ fn go_on_from(release: &str, program: &Path) {
         assert_eq!(numbers(&result["seconds"])[..seconds.len()], seconds);
         assert_eq!(numbers(&result["results"])[..3 * finished], numbers(&stored["results"])[..3 * finished]);
 
-        let again = json(&succeed(&mut job(&format!("--dir {name}"))));
+        let again = json(&succeed(job(&format!("--dir {name}")).envs(TRUST_PORT)));
         assert_eq!((&again["results"], &again["seconds"]), (&result["results"], &result["seconds"]));
         assert_eq!(again["steps"], 0);
     }
@@ -106,7 +109,7 @@ fn the_ported_examples_go_on_from_the_folders_of_their_released_forms() {
         };
         let check = |options: &str| {
             let mut job = launch(&format!("run {options} --dir {name}"), scratch.path(), &program);
-            let output = job.args(arguments.split_whitespace()).output().unwrap();
+            let output = job.args(arguments.split_whitespace()).envs(TRUST_PORT).output().unwrap();
             let log = String::from_utf8(output.stderr).unwrap();
             assert!(output.status.success(), "{name}: {log}");
             assert_eq!(answer(&String::from_utf8(output.stdout).unwrap()), answer(right), "{name}");
@@ -127,7 +130,7 @@ fn upgraded_build() -> impl Fn(&str) -> Command {
     succeed(command("cp").args(["-R", &format!("{CRATE}/../../tests/folders/94b79f1-build")]).arg(scratch.path()));
     move |options| {
         let mut job = launch(&format!("run --dir 94b79f1-build {options}"), scratch.path(), &EARLIER_VALUES);
-        job.arg("upgraded");
+        job.arg("upgraded").envs(TRUST_PORT);
         job
     }
 }
@@ -137,14 +140,12 @@ fn a_build_that_recorded_no_inputs_moves_only_on_the_users_word() {
     let job = upgraded_build();
     let (status, log) = fail(&mut job("-n 3 --resize --accept-changes"));
     assert!(status == 2 && log.contains("reads \"stride\"") && log.contains("HASHFERRY_TRUST_BUILDS=1"), "{log}");
-    // The commit lies at a checkpoint, before a single step that changes state.
-    let port = [("HASHFERRY_TRUST_PORT", "1")];
-    assert_eq!(succeed(job("-n 3 --resize --accept-changes").envs(port).env("HASHFERRY_TRUST_BUILDS", "1")), "3\n");
+    assert_eq!(succeed(job("-n 3 --resize --accept-changes").env("HASHFERRY_TRUST_BUILDS", "1")), "3\n");
     // The build has now recorded the variable, and a step has changed it.
     assert_eq!(fail(job("-n 4 --resize").env("HASHFERRY_TRUST_BUILDS", "1")).0, 2);
 
     let job = upgraded_build();
-    assert_eq!(succeed(job("-n 2 --accept-changes").envs(port)), "3\n");
+    assert_eq!(succeed(&mut job("-n 2 --accept-changes")), "3\n");
     assert_eq!(fail(&mut job("-n 3 --resize")).0, 2);
     assert_eq!(succeed(&mut job("-n 2")), "3\n");
 }

@@ -85,10 +85,6 @@ pub(crate) struct State {
     only_read: Vec<(usize, PartDigests)>,
     /// That commit was made before the program was ported.
     lacks_new_steps: bool,
-    /// The solver has come to that commit by single steps alone, one of which could be new and lack its mark.
-    may_have_arrived_early: bool,
-    /// That commit was made at a checkpoint, and only single steps have followed, which a port may have moved there.
-    may_repeat_moved_step: bool,
     /// That commit has layers that no build would bring back at another P, and they have not been moved.
     pub lacks_layers: bool,
     /// The table whose keys have split them.

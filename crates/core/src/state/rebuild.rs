@@ -102,18 +102,14 @@ impl Parts {
 
     /// For a section that may only read. Another language can write through what it was lent for reading.
     pub(super) fn check_are_unchanged(&self, digests: &[(String, u64)]) -> Result<()> {
-        self.first_changed(digests)?.map_or(Ok(()), |part| Err(part.access.refuse_change()))
-    }
-
-    pub(super) fn first_changed(&self, digests: &[(String, u64)]) -> Result<Option<AnyPart>> {
         for (name, before) in digests {
             if let Some(part) = self.live().find(|part| part.access.name == *name)
                 && digest(&part)? != *before
             {
-                return Ok(Some(part));
+                return Err(part.access.refuse_change());
             }
         }
-        Ok(None)
+        Ok(())
     }
 }
 

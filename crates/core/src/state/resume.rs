@@ -5,10 +5,10 @@ use serde::{Deserialize, Serialize};
 use super::moving::{agreed, serialised};
 use super::place::{Bookmark, Section};
 use super::reading::{names_of_all_old_ranks, read_all_back};
-use super::rebuild::{INPUTS_REGION, PartDigests, RESIZE_REGION, UnfinishedResize, saved_inputs};
+use super::rebuild::{INPUTS_REGION, RESIZE_REGION, UnfinishedResize, saved_inputs};
 use super::steps::lacks_result;
 use super::types::{FIELDS_REGION, TYPES_REGION, Types};
-use super::{PLACE_REGION, PUBLISHED_REGION, Rebuilds, SEE_PORTING, STEPS_REGION, State, is_vouched_for};
+use super::{PLACE_REGION, PUBLISHED_REGION, Rebuilds, SEE_PORTING, STEPS_REGION, State};
 use crate::commit::{Commits, Fields};
 use crate::error::require;
 use crate::{Error, Layer, Result, Saved, World};
@@ -36,46 +36,22 @@ fn read_goal(saved: &mut Saved<'_>) -> Result<Goal> {
     })
 }
 
-/// A user sets it to 1 to vouch that a port has marked all its new steps.
+/// A user sets it to 1 to vouch that a port has marked all its new steps, and moved none.
 const TRUST_PORT: &str = "HASHFERRY_TRUST_PORT";
 
+/// Such a commit names no steps, and each wrong port makes the same calls as some sound one.
+fn check_port_is_vouched_for() -> Result<()> {
+    if std::env::var_os(TRUST_PORT).is_some_and(|value| value == "1") {
+        return Ok(());
+    }
+    Err(Error::Input(format!(
+        "the commit was made by 30f970d or an earlier release, and does not name its steps, so one that the port has \
+         moved or has not marked as new would run twice or not at all. The folder is unchanged. Check the port, and \
+         launch with {TRUST_PORT}=1 until the job has made a commit; {SEE_PORTING}"
+    )))
+}
+
 impl State {
-    /// If the last single step was new and lacked its mark, the next one is in the commit already. A `write` or a
-    /// checkpoint may have been added before that.
-    pub(super) fn check_has_not_arrived_early(&mut self, next: Section) -> Result<()> {
-        let is_in_doubt =
-            std::mem::take(&mut self.may_have_arrived_early) && matches!(next, Section::Once | Section::Commit);
-        if !is_in_doubt || is_vouched_for(TRUST_PORT) {
-            return Ok(());
-        }
-        Err(Error::Input(format!(
-            "the commit was made by an earlier release, and may lie between two single steps, so the second would run \
-             twice if the port has added an unmarked one before it. The folder is unchanged. Check that every added step \
-             is marked as new, and launch once with {TRUST_PORT}=1; {SEE_PORTING}"
-        )))
-    }
-
-    /// The parts that a section must leave as they are, if it may have stood before the commit's checkpoint.
-    pub(super) fn parts_before_moved_step(&mut self, section: Section) -> Result<PartDigests> {
-        self.may_repeat_moved_step = self.may_repeat_moved_step
-            && matches!(section, Section::Once | Section::Commit)
-            && !is_vouched_for(TRUST_PORT);
-        if self.may_repeat_moved_step { self.parts.digests(self.place.depth()) } else { Ok(Vec::new()) }
-    }
-
-    /// A step that holds a loop or a build was no code between steps.
-    pub(super) fn check_has_repeated_no_change(&self, before: &PartDigests) -> Result<()> {
-        let Some(part) = self.parts.first_changed(before)?.filter(|_| self.may_repeat_moved_step) else {
-            return Ok(());
-        };
-        Err(Error::Input(format!(
-            "the commit was made by an earlier release at a checkpoint, and a single step after that changes {:?}. That \
-             would happen twice if the port has moved the step across the checkpoint. Check that it has not, and launch \
-             once with {TRUST_PORT}=1; {SEE_PORTING}",
-            part.access.name
-        )))
-    }
-
     /// Whether the solver is skipping steps, and the commit holds the work of later ones.
     pub(crate) fn is_repeating_code_between_steps(&self, commits: &Commits) -> bool {
         match self.is_used {
@@ -131,6 +107,9 @@ fn head_for_commit(world: &mut World) -> Result<()> {
         return Ok(());
     }
     let Goal { mut bookmark, lacks_new_steps, steps_ended, published_before_build, types, result_fields } = goal;
+    if lacks_new_steps {
+        check_port_is_vouched_for()?;
+    }
     world.state.published_before_build = published_before_build;
     // Both came with one release.
     world.state.knows_origins_of_keys = result_fields.is_some();

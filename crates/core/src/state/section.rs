@@ -56,9 +56,7 @@ impl SectionRun<'_> {
             if only_reads {
                 only_read.push((place.depth(), parts.digests(place.depth())?));
             }
-            let before_moved_step = run.world.state.parts_before_moved_step(section)?;
             let result = run.run_steps(&mut step)?;
-            run.world.state.check_has_repeated_no_change(&before_moved_step)?;
             // Under earlier releases, a closure could take a part with it, so their commits lack that.
             drop(step);
             let (_, inputs) = run.world.state.only_read.pop_if(|_| only_reads).unwrap_or_default();
@@ -68,7 +66,6 @@ impl SectionRun<'_> {
     }
 
     fn begin(&mut self) -> Result<()> {
-        self.world.state.check_has_not_arrived_early(self.section)?;
         let World { state, rounds, layers, .. } = self.world;
         state.gate.is_open.set(false);
         state.check_is_between_steps(rounds, layers)?;
@@ -120,7 +117,7 @@ impl SectionRun<'_> {
     }
 
     fn end(self, result: Vec<u8>, result_type: impl Fn(&[u8]) -> ResultType, inputs: Inputs) -> Result<Vec<u8>> {
-        let Self { world, digest, section } = self;
+        let Self { world, digest, .. } = self;
         let World { state, rounds, layers, .. } = world;
         // The step's closure may have taken a part with it.
         state.parts.forget_freed(state.place.depth())?;
@@ -140,14 +137,11 @@ impl SectionRun<'_> {
         let (result, safe_point) = state.place.end(result, layers.next().0, built)?;
         state.place.take_result_as(result_type(&result))?;
         if was_catching_up && !state.place.is_catching_up() {
-            state.may_repeat_moved_step = state.lacks_new_steps && section == Section::Commit;
             arrive(world, None)?;
         }
         world.state.mark_between_steps(&world.rounds, &world.layers);
         match safe_point {
             Some(Section::Commit) if !world.state.place.is_catching_up() => pass_with_state(world, Occasion::Awaited)?,
-            // A cut would make the next launch forget the doubt.
-            Some(_) if world.state.may_repeat_moved_step => {}
             Some(_) => pass_with_state(world, Occasion::Ordinary)?,
             None => {}
         }

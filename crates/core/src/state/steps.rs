@@ -7,10 +7,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::SEE_PORTING;
 use super::place::Section;
 use super::resume::{allow_for_new_step, use_state};
 use super::section::SectionRun;
-use super::{SEE_PORTING, State};
 use crate::commit::{Fields, types_within};
 use crate::{Error, Result, World};
 
@@ -203,7 +203,6 @@ impl World {
         step: impl FnOnce(&mut Self) -> Result<Vec<u8>>,
     ) -> Result<Vec<u8>> {
         use_state(self)?;
-        let was_skipping = self.state.place.is_skipping();
         match single {
             Single::New { has_result } => allow_for_new_step(self, has_result)?,
             Single::Once | Single::OnceWithoutResult => {
@@ -215,16 +214,11 @@ impl World {
         let has_run = &Cell::new(false);
         let counts = || single != Single::OnceWithoutResult || has_run.get();
         let digest = |bytes: &[u8]| if bytes.is_empty() || !counts() { 0 } else { digest(bytes) };
-        let result = SectionRun { world: self, section, digest: &digest }.run(move |world, _| {
+        SectionRun { world: self, section, digest: &digest }.run(move |world, _| {
             has_run.set(true);
             world.state.gate.is_new_step.set(matches!(single, Single::New { .. }));
             step.take().expect("it has one step")(world).map(Some)
-        })?;
-        let State { place, lacks_new_steps, may_have_arrived_early, .. } = &mut self.state;
-        let is_unmarked = matches!(single, Single::Once | Single::OnceWithoutResult);
-        *may_have_arrived_early =
-            *lacks_new_steps && is_unmarked && was_skipping && !has_run.get() && !place.is_catching_up();
-        Ok(result)
+        })
     }
 }
 

@@ -13,6 +13,7 @@ const SIZES: [&str; 2] = ["-n 2", "-n 3 --resize"];
 struct Folder {
     scratch: Scratch,
     listed: Value,
+    needs_vouching: bool,
 }
 
 impl Folder {
@@ -23,16 +24,21 @@ impl Folder {
     fn copy_of(release: &str, list: &str, name: &str) -> Self {
         let (scratch, store, name) = (Scratch::new(), format!("{STORE}/{release}"), format!("{list}-{name}"));
         assert!(scratch.program("cp").args(["-R", &format!("{store}/{name}"), "state"]).status().unwrap().success());
-        Self { listed: scratch.read_json(&format!("{store}/{list}-folders.json"))[name].take(), scratch }
+        let listed = scratch.read_json(&format!("{store}/{list}-folders.json"))[name].take();
+        Self { listed, scratch, needs_vouching: release == "30f970d" }
     }
 
     fn open(&self, size: &str, port: &str, liberty: &str) -> Finished {
+        self.launch(size, port, liberty, self.needs_vouching)
+    }
+
+    fn launch(&self, size: &str, port: &str, liberty: &str, is_vouched_for: bool) -> Finished {
         // The program's name belongs to the job.
         let words = self.listed["program"].as_str().unwrap();
         let name = words.split(' ').next().unwrap();
         assert!(self.scratch.program("ln").args(["-sf", port, name]).status().unwrap().success());
         let mut command = self.scratch.command(&format!("run {size} --dir state --accept-changes -- ./{words}"));
-        command.envs((liberty == "vouched for").then_some(("HASHFERRY_TRUST_PORT", "1")));
+        command.envs(is_vouched_for.then_some(("HASHFERRY_TRUST_PORT", "1")));
         Running::start(command.env("PORT", liberty)).finish()
     }
 
@@ -134,47 +140,28 @@ fn stored_folders_of_396046d6_keep_their_bits() {
     }
 }
 
+/// Each wrong port makes the same calls as some sound one, so both are refused.
 #[test]
-fn a_stored_folder_between_single_steps_goes_on_only_if_the_marks_are_vouched_for() {
-    let port = example("stepping");
-    for size in SIZES {
-        let folder = Folder::copy("everything-before-a-change");
-        for liberty in ["", "write"] {
-            folder.open(size, &port, liberty).expect(2, &["between two single steps", "HASHFERRY_TRUST_PORT=1"]);
+fn a_stored_folder_that_names_no_steps_goes_on_only_if_its_port_is_vouched_for() {
+    for (name, solver, liberties) in [
+        ("everything-at-a-checkpoint", "stepping", &["moved", ""][..]),
+        ("everything-before-a-change", "stepping", &["write", ""]),
+        ("change-finished", "ported", &["moved", ""]),
+        ("loop-under-way", "ported", &[""]),
+    ] {
+        for size in SIZES {
+            let (folder, port) = (Folder::copy(name), example(solver));
+            for liberty in liberties {
+                folder.launch(size, &port, liberty, false).expect(2, &["name its steps", "HASHFERRY_TRUST_PORT=1"]);
+            }
+            folder.assert_gives_the_answer(size, &port, "");
         }
-        folder.assert_gives_the_answer(size, &port, "vouched for");
     }
 }
 
 #[test]
-fn a_step_that_a_port_has_moved_behind_the_commits_checkpoint_does_not_run_twice() {
-    let (folder, port) = (Folder::copy("change-finished"), example("ported"));
-    for size in SIZES {
-        folder.open(size, &port, "moved").expect(2, &["moved the step across the checkpoint"]);
-    }
-    folder.assert_gives_the_answer("-n 2", &port, "");
-}
-
-#[test]
-fn its_sound_twin_goes_on_if_it_is_vouched_for() {
-    for size in SIZES {
-        let (folder, port) = (Folder::copy("everything-at-a-checkpoint"), example("stepping"));
-        folder.open(size, &port, "").expect(2, &["HASHFERRY_TRUST_PORT=1"]);
-        folder.assert_gives_the_answer(size, &port, "vouched for");
-    }
-}
-
-#[test]
-#[should_panic = "HASHFERRY_TRUST_PORT=1"]
-fn known_issue_a_sound_port_needs_no_vouching() {
-    Folder::copy("everything-before-a-change").open("-n 2", &example("stepping"), "").expect(0, &[]);
-}
-
-/// It makes the same calls as the sound port of a solver that changes its state before the checkpoint.
-#[test]
-#[should_panic = "the step is left out"]
-fn known_issue_a_step_that_a_port_has_moved_before_the_commits_checkpoint_is_not_left_out() {
-    let folder = Folder::copy("everything-at-a-checkpoint");
-    let printed = folder.open("-n 2", &example("stepping"), "moved").stdout;
-    assert!(printed.is_empty() || printed.trim() == folder.listed["answer"], "the step is left out");
+fn a_port_needs_no_vouching_once_it_has_made_a_commit() {
+    let (folder, port) = (Folder::copy("loop-under-way"), example("ported"));
+    folder.open("-n 2", &port, "").expect(0, &["committed round"]);
+    assert_eq!(folder.launch("-n 2", &port, "", false).expect(0, &[]).stdout.trim(), folder.listed["answer"]);
 }
