@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Sequence
 from os import PathLike
 from pathlib import Path
 from types import GenericAlias, TracebackType
-from typing import Any, ClassVar, Generic, Literal, NoReturn, TypeAlias, TypeVar, final
+from typing import Any, ClassVar, Generic, Literal, TypeAlias, TypeVar, final
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
@@ -309,8 +309,6 @@ class Variable(Generic[_T]):
     """
 
     value: _T
-    def __new__(cls, *_arguments: NoReturn, **_keywords: NoReturn) -> Variable[_T]:
-        """Always raises. Use `shared`, `sum` or `own`."""
     @classmethod
     def shared(cls, world: World, name: str, initial: _T) -> Variable[_T]:
         """A value that is equal on all ranks, which is checked. After a resize, every rank has it."""

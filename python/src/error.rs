@@ -12,8 +12,6 @@ create_exception!(hashferry, InputError, Error, "The job or its options are bad.
 create_exception!(hashferry, UsageError, Error, "The solver broke a rule of the library.");
 create_exception!(hashferry, PartnerLostError, Error, "A link broke in a job that has no launcher.");
 
-pub const PORTING: &str = "See \"Porting a solver\" in CHANGELOG.md";
-
 pub fn raise(error: Native) -> PyErr {
     match error {
         // The launcher has told the user why. This passes `except Exception`, and prints nothing.

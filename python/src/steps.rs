@@ -11,7 +11,7 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyDict};
 
 use crate::compare::digest;
-use crate::error::{PORTING, UsageError, ensure, in_python};
+use crate::error::{UsageError, ensure, in_python};
 use crate::pickle::{dumps, loads};
 use crate::world::PyWorld;
 
@@ -112,14 +112,8 @@ impl PyWorld {
 
 #[pymethods]
 impl PyWorld {
-    #[pyo3(signature = (count=None, step=None), text_signature = "($self, count, step)")]
-    fn steps<'py>(&self, py: Python<'py>, count: Option<u64>, step: Option<Py<PyAny>>) -> PyResult<Bound<'py, PyAny>> {
-        let Some(step) = step else {
-            return Err(PyTypeError::new_err(format!(
-                "a step is a function: move the body of `for step in world.steps(n):` into `def body(step):`, and call \
-                 `world.steps(n, body)`. {PORTING}"
-            )));
-        };
+    #[pyo3(signature = (count, step))]
+    fn steps<'py>(&self, py: Python<'py>, count: Option<u64>, step: Py<PyAny>) -> PyResult<Bound<'py, PyAny>> {
         check_is_function(step.bind(py))?;
         let step = |world: &mut World, number| self.step(world, |py| stop_of(&step.bind(py).call1((number,))?));
         let end = self.section(py, |world| world.encoded_steps(count.unwrap_or(u64::MAX), digest_of_result, step))?;

@@ -5,15 +5,14 @@
 use std::sync::{Arc, Mutex};
 
 use hashferry::{Kind, Result, Variable};
-use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyBytes, PyDict, PyTuple, PyType};
+use pyo3::types::{PyBytes, PyType};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::compare::digest;
-use crate::error::{PORTING, UsageError, ensure, in_python, raise};
+use crate::error::{UsageError, ensure, in_python, raise};
 use crate::loans::{Loans, locked};
 use crate::parts::Lease;
 use crate::pickle::{VALUES, dumps, is_as_good_as_a_copy, loads};
@@ -198,15 +197,6 @@ impl PyVariable {
 
 #[pymethods]
 impl PyVariable {
-    #[new]
-    #[pyo3(signature = (*_arguments, **_keywords))]
-    fn new(_arguments: &Bound<'_, PyTuple>, _keywords: Option<&Bound<'_, PyDict>>) -> PyResult<Self> {
-        Err(PyTypeError::new_err(format!(
-            "a variable says what the ranks hold: `Variable.shared(world, name, initial)` if all hold the same, \
-             `Variable.sum(...)` if each holds a part of a sum, or else `Variable.own(...)`. {PORTING}"
-        )))
-    }
-
     #[classmethod]
     fn shared(_class: &Bound<'_, PyType>, world: &PyWorld, name: &str, initial: &Bound<'_, PyAny>) -> PyResult<Self> {
         Self::declare(world, name, initial, Kind::SharedSparsely { digest: Value::digest })

@@ -104,13 +104,8 @@ def test_a_round_between_steps_ends_the_job() -> None:
         world.checkpoint()
 
 
-def test_the_calls_of_earlier_releases_show_their_new_form() -> None:
-    with hashferry.join("old") as world:
-        for count in [(), (3,)]:
-            with pytest.raises(TypeError, match=r'world\.steps\(n, body\).*"Porting a solver" in CHANGELOG\.md'):
-                world.steps(*count)
-        with pytest.raises(TypeError, match=r'Variable\.shared\(.*"Porting a solver" in CHANGELOG\.md'):
-            hashferry.Variable[int](world, "count", initial=0)
+def test_a_step_that_is_no_function_is_refused_and_the_job_goes_on() -> None:
+    with hashferry.join("called") as world:
         with pytest.raises(TypeError, match="without calling it"):
             world.once(None)
         assert world.steps(None, lambda step: Stop(step) if step == 3 else None).value == 3

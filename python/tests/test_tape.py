@@ -100,7 +100,7 @@ MISTAKES: list[tuple[Callable[[hashferry.World], object], type[Exception], str]]
     (lambda world: added(world, resolve=lambda keys: keys[:0]), ValueError, "one for each key"),
     (lambda world: added(world, resolve=lambda _: 1 / 0), ZeroDivisionError, "division"),
     (lambda world: added(world, weights=np.ones(1)), ValueError, "has_weights"),
-    (lambda world: added(world)[1].replay(np.ones(1)), TypeError, "the column itself.*Porting a solver"),
+    (lambda world: added(world)[1].replay(np.ones(1)), TypeError, "the column itself"),
     (lambda world: replay(*added(world, name=None)), ValueError, "declared state"),
     (lambda world: replay(*added(world, dtype=np.int64)), TypeError, "must be float64"),
     (lambda world: replay(*added(world), factors=np.ones(0)), IndexError, "tag 0"),

@@ -21,17 +21,6 @@
 // The `change` of an hf_region whose elements have this hf_type.
 #define HF_ARRAY_OF(type) ((hf_change)(type) << HF_TYPE_SHIFT)
 
-// The names of earlier releases that let a resumed job go wrong.
-#define HF_GONE _Pragma("GCC error \"this is gone from hashferry: see 'Porting a solver' in its CHANGELOG.md\"")
-#define hf_begin_steps HF_GONE hf_begin_steps
-#define hf_next_step HF_GONE hf_next_step
-#define hf_end_steps HF_GONE hf_end_steps
-#define hf_begin_once HF_GONE hf_begin_once
-#define hf_begin_build HF_GONE hf_begin_build
-#define hf_end_once HF_GONE hf_end_once
-#define hf_variable_declare HF_GONE hf_variable_declare
-#define hf_terms HF_GONE hf_terms
-
 // What `hf_keys_find` gives for a key that is not there.
 #define HF_ABSENT 4294967295u
 

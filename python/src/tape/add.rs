@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 use super::given::Given;
 use super::{Values, indices, resolver};
 use crate::array::Array;
-use crate::error::{PORTING, abandon, ensure, in_python};
+use crate::error::{abandon, ensure, in_python};
 use crate::keys::PyColumn;
 use crate::loans::Loans;
 use crate::number::{Kind, Number, with_number};
@@ -171,9 +171,9 @@ impl PyAddTape {
     fn replay(&self, values: &Bound<'_, PyAny>, direction: &str, factors: Option<&Bound<'_, PyAny>>) -> PyResult<()> {
         let (py, direction) = (values.py(), parse_direction(direction)?);
         let Ok(PyColumn { column, dtype, row_shape, .. }) = values.cast::<PyColumn>().map(Bound::get) else {
-            return Err(PyTypeError::new_err(format!(
-                "a replay takes the column itself, as in `tape.replay(heat)`, and not its `.values`. {PORTING}"
-            )));
+            return Err(PyTypeError::new_err(
+                "a replay takes the column itself, as in `tape.replay(heat)`, and not its `.values`",
+            ));
         };
         let (dtype, needed) = (dtype.bind(py), &self.values.dtype);
         ensure!(Kind::of(dtype) == Some(self.values.kind), PyTypeError, "values must be {needed}, not {dtype}");

@@ -87,10 +87,6 @@ const char* type_name() {
     else return typeid(T).name();
 }
 
-// For the static_assert of a call that is gone.
-template <class>
-constexpr bool is_ported = false;
-
 template <auto Free>
 struct Freeing {
     void operator()(auto* handle) const noexcept { Free(handle); }

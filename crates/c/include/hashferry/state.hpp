@@ -198,11 +198,6 @@ public:
     Variable(World& world, const std::string& name, Own, const T& initial = {})
         : Variable(hf_variable_own, world, name, initial) {}
 
-    Variable(World&, const std::string&, const T& = {}) : Base(typename Base::Handle()) {
-        static_assert(detail::is_ported<T>,
-                      "a Variable is hf::shared, hf::sum or hf::own: see 'Porting a solver' in CHANGELOG.md");
-    }
-
     T& operator*() const { return *operator->(); }
 
     T* operator->() const {

@@ -82,8 +82,6 @@ private:
 template <class T, auto Free>
 class Declared {
 public:
-    Declared() = default;
-
     // `call` fills the handle in. State that is never saved may go anywhere.
     Declared(Steps& steps, auto&& call, bool is_saved = true)
         : steps_(&steps), depth_(is_saved ? steps.depth() : SIZE_MAX), handle_(make<Handle<T, Free>>(call)) {}

@@ -133,11 +133,6 @@ public:
             [&](hf_weigh callback, void* context) { return raw_replay(direction, values, callback, context); });
     }
 
-    void replay(Direction, std::span<T>, auto&&...) {
-        static_assert(detail::is_ported<T>,
-                      "a tape replays a Column or an Array itself: see 'Porting a solver' in CHANGELOG.md");
-    }
-
     // Forgets all layers, within a step.
     void clear() { check(hf_add_tape_clear(world_->get(), get())); }
 

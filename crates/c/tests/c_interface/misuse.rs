@@ -32,33 +32,24 @@ fn a_mistake_that_only_a_resume_would_show_is_refused_in_the_first_run() {
 fn complaint(name: &str, source: &str) -> String {
     let folder = tempfile::tempdir().unwrap();
     std::fs::write(folder.path().join(name), source).unwrap();
-    let standard = if name.ends_with(".cpp") { "-std=c++20" } else { "-std=c99" };
     let mut compile = command("cc");
-    compile.args([standard, "-fsyntax-only", "-I"]).arg(PREFIX.join("include")).arg(name).current_dir(&folder);
+    compile.args(["-std=c++20", "-fsyntax-only", "-I"]).arg(PREFIX.join("include")).arg(name).current_dir(&folder);
     fail(&mut compile).1.lines().filter(|line| line.contains("error")).collect()
 }
 
 #[test]
-fn an_old_call_does_not_compile_and_points_to_the_changelog() {
-    for call in ["hf_begin_steps(0, 1)", "hf_begin_once(0)", "hf_variable_declare(0, 0, 1, 1, 0, 0)", "hf_terms terms"]
-    {
-        let log = complaint("old.c", &format!("#include <hashferry.h>\nint main(void) {{ {call}; }}"));
-        assert!(log.contains("Porting a solver"), "{log}");
-    }
+fn a_result_or_a_sum_of_the_wrong_kind_does_not_compile() {
     let log = complaint(
-        "old.cpp",
+        "wrong.cpp",
         r#"#include <hashferry.hpp>
-        void solve(hf::World& world, hf::AddTape<double>& tape, hf::Array<double>& values) {
-            hf::Variable<int> total(world, "total", 0);
-            tape.replay(hf::Direction::forward, values.span());
+        void solve(hf::World& world, hf::Array<double>& values) {
             world.once([&] { return values.span(); });
             world.once([&] { return values.data(); });
             hf::Variable<bool> flag(world, "flag", hf::sum);
         }"#,
     );
-    let counts =
-        ["Porting a solver", "no pointer or span", "a sum is a number"].map(|words| log.matches(words).count());
-    assert_eq!(counts, [2, 2, 1], "{log}");
+    let counts = ["no pointer or span", "a sum is a number"].map(|words| log.matches(words).count());
+    assert_eq!(counts, [2, 1], "{log}");
 }
 
 #[test]

@@ -58,13 +58,6 @@ struct Serialised<T> {
 /// All ranks must declare it, with the value that it has in a new job.
 pub struct Variable<T>(Declared<Serialised<T>>);
 
-/// No type has it, so that a program for an earlier release is told what to do.
-#[diagnostic::on_unimplemented(
-    message = "`Variable::declare` is gone: use `Variable::shared`, `Variable::sum` or `Variable::own`",
-    note = "see \"Porting a solver\" in CHANGELOG.md"
-)]
-pub trait HasNoKind {}
-
 impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Variable<T> {
     /// Declares a value that is [the same on all ranks](Kind::Shared). It is compared as it is serialised, so take a
     /// `BTreeMap` for a `HashMap`.
@@ -102,19 +95,6 @@ impl<T: Serialize + DeserializeOwned + Send + Sync + 'static> Variable<T> {
     /// Declares a value that is compared or added in a way of its own.
     pub fn of_kind(world: &mut World, name: &str, initial: T, kind: Kind<T>) -> Result<Self> {
         Declared::new(world, name, Serialised { value: initial, kind }).map(Self)
-    }
-
-    /// It cannot be called.
-    ///
-    /// ```compile_fail,E0277
-    /// hashferry::run("old", |world| hashferry::Variable::declare(world, "total", 0u64).map(drop));
-    /// ```
-    #[doc(hidden)]
-    pub fn declare(_: &mut World, _: &str, _: T) -> Result<Self>
-    where
-        T: HasNoKind,
-    {
-        unreachable!("no type has that trait")
     }
 
     /// A copy of its value. It panics where [`Declared::read`] does.
