@@ -23,7 +23,9 @@ def copy_privately(stored: Path, state: Path) -> None:
         path.chmod(0o700)
 
 
-def launch(name: str, scratch: Path, options: str = "", edit=("", ""), trust: str = "1") -> subprocess.CompletedProcess[str]:
+def launch(
+    name: str, scratch: Path, options: str = "", edit=("", ""), trust: str = "1"
+) -> subprocess.CompletedProcess[str]:
     program, *arguments = FOLDERS[name]["solver"].split()
     text = (ROOT / ("python/tests/solvers" if program == "ported.py" else "examples/python") / program).read_text()
     assert edit[0] in text
