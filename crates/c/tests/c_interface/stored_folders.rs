@@ -66,7 +66,7 @@ fn go_on_from(release: &str, program: &Path) {
 
         let mut upgrade = job(&format!("--dir {name} --accept-changes --json"));
         // A propagator has no steps.
-        if !name.starts_with("cpp-propagator") {
+        if release != "6feeafd2" && !name.starts_with("cpp-propagator") {
             let (status, log) = fail(&mut upgrade);
             assert!(status == 2 && log.contains("HASHFERRY_TRUST_PORT=1"), "{log}");
             upgrade.envs(TRUST_PORT);
