@@ -88,7 +88,9 @@ def traced(case: Case) -> None:
 
 def hosts(case: Case) -> None:
     names = case.any_hosts()
-    launches = [case.start_host(names, machine, f"--dir host-{machine}") for machine in range(len(names))]
+    # One wiped folder of two is half of them.
+    more = " --take-over" * (len(names) == 2)
+    launches = [case.start_host(names, machine, f"--dir host-{machine}{more}") for machine in range(len(names))]
     victim = case.random.randrange(len(names))
     case.wait_for_commit(launches[victim])
     if case.outlasts_a_delay(launches[victim]):
@@ -98,12 +100,13 @@ def hosts(case: Case) -> None:
         # Of three or more, the rest can take over, and then they finish without it.
         if len(names) == 2 or case.random.random() < 0.6:
             time.sleep(case.random.uniform(0, TIMEOUT_S / 3))
-            returned = case.start_host(names, victim, f"--dir host-{victim}")
+            returned = case.start_host(names, victim, f"--dir host-{victim}{more}")
             case.finish(launches)
             launches = [returned]
             # If the kill came too late to stop the others, they finished without it. It waits until they are back.
             if not logged(case.recorder.events[seen:], RESUME):
-                launches += [case.start_host(names, k, f"--dir host-{k}") for k in range(len(names)) if k != victim]
+                others = [k for k in range(len(names)) if k != victim]
+                launches += [case.start_host(names, k, f"--dir host-{k}{more}") for k in others]
     case.finish(launches)
 
 

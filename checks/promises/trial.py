@@ -72,6 +72,8 @@ class Trial:
     def start(self, max_restarts: int = 1000, more: str = "") -> None:
         options = f"--dir disk/state --machines {self.machines} --timeout {self.timeout_s}s"
         options += f" --max-restarts {max_restarts} {more}"
+        # One damaged folder of two is half of them.
+        options += " --take-over" * (self.machines == 2)
         options += f" --commit-every {self.pace}" if self.pace else ""
         self.launch = Launch(self.command(options, "."), self.folder, self.recorder)
 

@@ -21,7 +21,7 @@ Folders that a shorter list cannot see count as away. Such a launch needs a majo
 
 The first fix asked for the quorum of a take-over at a launch. That refused two hosts of three after the third had been drained.
 
-Each half can still go on beside as many empty hosts, and no fix exists for that. Take two histories after one stop. In the first, host 0 loses its disk. In the second, host 0 goes on beside an empty host
+Each half could still go on beside as many empty hosts. That was [ended later](L13-both-halves-of-a-list-went-on.md), though no fix seemed to exist. Take two histories after one stop. In the first, host 0 loses its disk. In the second, host 0 goes on beside an empty host
 while host 1 is off. Host 1's folder has the same bytes in both, and an empty host knows nothing. So any rule treats the two launches alike, and the first must resume.
 The test `a_half_that_was_left_behind_equals_one_whose_other_half_is_lost` compares them. Asking for a majority would end the job of two hosts at its first wiped disk.
 

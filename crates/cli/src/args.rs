@@ -206,7 +206,7 @@ pub struct CommitOptions {
     /// If both copies of part of the last commit are lost, go further back, to the start if need be
     #[arg(long, requires = "dir")]
     pub accept_loss: bool,
-    /// Let a bare majority of hosts resume without the rest, on your word that no folder is older than it was
+    /// Let a bare majority resume, or half beside empty hosts, on your word that no folder here is out of date
     #[arg(long, requires = "dir")]
     pub take_over: bool,
     /// Carry on from a folder that was committed at another P

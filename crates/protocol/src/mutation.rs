@@ -15,6 +15,8 @@ pub enum Mutation {
     TrustCopy,
     /// Take it that no folder has gone back between launches.
     TrustCold,
+    /// Let half of the folders go on beside empty ones unasked.
+    TrustHalf,
     /// Count a folder that another has replaced.
     SkipFence,
     /// Compare the records of different runs.

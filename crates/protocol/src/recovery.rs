@@ -6,6 +6,7 @@ use super::census::{self, Census, Folder, Worth};
 use super::leader::Loans;
 use super::message::{Report, Work};
 use super::{Config, name_a_few, placement};
+use crate::mutation::Mutation;
 use crate::{Error, ErrorKind, Pace};
 
 /// What the disks of some machines allow.
@@ -38,8 +39,11 @@ pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
     if census.has_unlisted(config) && !config.accept_loss && !census.is_quorum_on_trust() {
         return Ruling::Lost(too_short(config, &census));
     }
-    // Every reported commit is on a majority, so half of the disks are enough to find it.
-    if 2 * sound >= machines || config.pace == Pace::Never {
+    // Half of the folders meet the majority of every commit. But the other half may have gone on beside empty hosts too,
+    // which leaves no trace here, so it takes the user's word.
+    let is_half_enough = config.take_over || config.accept_loss || Mutation::TrustHalf.is_active();
+    let are_enough = |folders: usize| 2 * folders > machines || (2 * folders == machines && is_half_enough);
+    if are_enough(sound) || config.pace == Pace::Never {
         return Ruling::Resume(record);
     }
     if census.has_lost_only_a_minority() {
@@ -47,15 +51,18 @@ pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
     }
     // A call that has failed proves nothing, and the first write would destroy what it did not read.
     if let Some(what) = name_unread(config, reports) {
-        let remedy = "Launch again once it can be read. If it is beyond repair, replace it with a copy by \
-                      `dd bs=4096 conv=noerror,sync`, which may undo the last commit";
-        return Ruling::Lost(Error::new(ErrorKind::Resumable, format!("{what}. {remedy}")));
+        let way = match 2 * sound == machines {
+            true => how_to_vouch(config),
+            false => "replace it with a copy by `dd bs=4096 conv=noerror,sync`, which may undo the last commit",
+        };
+        let message = format!("{what}. Launch again once it can be read. If it is beyond repair, {way}");
+        return Ruling::Lost(Error::new(ErrorKind::Resumable, message));
     }
     if config.accept_loss {
         return Ruling::Resume(record);
     }
     // Nobody is left to ask, and folders may have been moved in good faith. The user is told of the doubt.
-    if sound + copies >= machines || (sound == 0 && 2 * copies >= machines) {
+    if sound + copies >= machines || (sound == 0 && are_enough(copies)) {
         return Ruling::Resume(record);
     }
     // An attempt had settled that, and was cut short as it gave them their votes.
@@ -65,7 +72,27 @@ pub fn rule(config: &Config, reports: &[&Report]) -> Ruling {
     }
     let reasons = [name_lost_folders(config, &census), name_outdated(config, &census), name_copies(config, &census)];
     let what = reasons.into_iter().flatten().collect::<Vec<_>>().join(", and ");
+    if 2 * sound == machines || (sound == 0 && 2 * copies == machines) {
+        return Ruling::Lost(only_half(config, &what));
+    }
     Ruling::Lost(tried_backup(config, &census, &what).unwrap_or_else(|| loss(&what)))
+}
+
+fn only_half(config: &Config, what: &str) -> Error {
+    let message = format!(
+        "only half of the job's folders have a vote: {what}. If the other half has gone on without these, it holds \
+         newer commits, so launch with its folders. If it has not, {}",
+        how_to_vouch(config)
+    );
+    Error::new(ErrorKind::Failed, message)
+}
+
+/// Ranks that another launcher has started never take over, and have no setting for that.
+fn how_to_vouch(config: &Config) -> &'static str {
+    match config.placed {
+        Some(_) => "give the setting accept_loss, for one launch",
+        None => "give --take-over on every host, for one launch",
+    }
 }
 
 fn too_short(config: &Config, census: &Census<'_>) -> Error {

@@ -87,7 +87,9 @@ fn second_copies_survive_the_loss_of_either_disk() {
         let turn = turn();
         fail(&mut turn.launch("dir=state machines=2 victim=1 at=25 signal=9"));
         fs::remove_dir_all(turn.folder.path().join("state").join(lost)).unwrap();
-        assert_eq!(turn.finish("dir=state machines=2"), 20);
+        let (_, log) = fail(&mut turn.launch("dir=state machines=2"));
+        assert!(log.contains("only half") && log.contains("the setting accept_loss"), "{log}");
+        assert_eq!(turn.finish("dir=state machines=2 accept_loss=1"), 20);
     }
 }
 

@@ -103,6 +103,7 @@ int main(int argc, char** argv) {
         .timeout_ms = (uint64_t)number("timeout_ms", 0),
         .memory_bytes = (uint64_t)number("memory", 0),
         .tcp_only = is_victim && text("odd"),
+        .accept_loss = text("accept_loss") != NULL,
         .accept_changes = text("anyway") != NULL,
         .outputs = (const char*[]){text("output"), NULL},
     };

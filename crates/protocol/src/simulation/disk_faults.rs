@@ -81,7 +81,7 @@ fn unread_slots_stop_a_launch_unless_half_of_the_folders_are_sound() {
 /// The promise has replaced the ledger with the slot that was read, and the record of the other folder has yet to come.
 #[test]
 fn what_is_left_of_such_a_ledger_has_no_vote_until_it_has_caught_up() {
-    let mut world = stopped(2, |_| {});
+    let mut world = stopped(2, |world| world.config.take_over = true);
     let ledger = |world: &World| world.files.lock().unwrap().contents()[&folder_of(0).join("ledger")].clone();
     let before = ledger(&world);
     fail_reads(&world, "job/machine-0/ledger", 3);

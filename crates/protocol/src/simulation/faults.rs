@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::disk::{Backup, Restore};
 use super::world::{Checked, Due, World, folder_of, millis};
-use crate::{CrewView, Culprit, ErrorKind, Event, Fault, Verdict};
+use crate::{CrewView, Culprit, Error, ErrorKind, Event, Fault, Verdict};
 
 impl World {
     pub fn all(&self) -> std::ops::Range<u16> {
@@ -14,6 +14,26 @@ impl World {
 
     pub fn boot_all(&mut self) {
         self.all().for_each(|machine| self.boot(machine));
+    }
+
+    /// On a longer list than two, a folder that has only been away must never make the job ask.
+    fn asks_to_vouch(&self, verdict: &Verdict) -> bool {
+        let is_due = |message: &str| self.config.machines() == 2 || !message.contains("away or replaced");
+        verdict.as_ref().is_err_and(|error| error.message.starts_with("only half") && is_due(&error.message))
+    }
+
+    /// As a user would, who gives `--take-over` once the job has asked for it because half of the folders are lost.
+    pub fn boot_as_told(&mut self, machine: u16) {
+        let usual = self.config.take_over;
+        self.config.take_over |= self.endings.iter().any(|(_, ending)| self.asks_to_vouch(&ending.verdict));
+        self.boot(machine);
+        self.config.take_over = usual;
+    }
+
+    /// That user leaves the option out again.
+    pub fn stop_vouching(&mut self) {
+        let endings = std::mem::take(&mut self.endings);
+        self.endings = endings.into_iter().filter(|(_, ending)| !self.asks_to_vouch(&ending.verdict)).collect();
     }
 
     /// The page cache survives, and the others find the port closed.
@@ -116,10 +136,8 @@ impl World {
     pub fn finish_with(&mut self, lost: Option<u16>, step_in: impl Fn(&mut Self) -> Checked) -> Checked<Verdict> {
         for _ in 0..100 {
             let is_final = |verdict: &Verdict| {
-                verdict
-                    .as_ref()
-                    .err()
-                    .is_none_or(|error| !matches!(error.kind, ErrorKind::Resumable | ErrorKind::Drained))
+                let may_go_on = |error: &Error| matches!(error.kind, ErrorKind::Resumable | ErrorKind::Drained);
+                !verdict.as_ref().is_err_and(may_go_on) && !self.asks_to_vouch(verdict)
             };
             if let Some(verdict) =
                 self.endings.iter().map(|(_, ending)| &ending.verdict).find(|verdict| is_final(verdict))
@@ -127,7 +145,7 @@ impl World {
                 return Ok(verdict.clone());
             }
             step_in(self)?;
-            self.all().filter(|machine| Some(*machine) != lost).for_each(|machine| self.boot(machine));
+            self.all().filter(|machine| Some(*machine) != lost).for_each(|machine| self.boot_as_told(machine));
             let endings = self.endings.len();
             self.run_until(Duration::from_secs(2), |world| world.endings.len() > endings)?;
             self.wait(millis(20))?;

@@ -44,7 +44,7 @@ fn a_launch_that_can_do_without_it_takes_over() {
 #[test]
 fn a_job_that_has_committed_waits_for_a_better_spare() {
     for is_mended in [true, false] {
-        let mut world = running(2, |world| world.config.max_restarts = 5);
+        let mut world = running(2, |world| (world.config.max_restarts, world.config.take_over) = (5, true));
         world.destroy(1);
         world.wait(millis(1500)).unwrap();
         world.refuse_on(1, 0);

@@ -23,6 +23,8 @@ fn a_trial_survives_power_cuts_and_lost_disks_beside_the_old_commit() {
         let (old_processes, old_round, machines) = (world.config.processes, world.reported_safe_point(), world.all());
         let processes = if seed % 2 == 0 { old_processes + 3 } else { old_processes - 1 };
         (world.config.processes, world.config.resize) = (processes, true);
+        // One disk of two is half of them.
+        world.config.take_over = machines.len() == 2;
         let mut saved = 0;
         while saved < LAST_OF_A_TRIAL / 2 {
             world.events.clear();

@@ -175,7 +175,7 @@ fn a_blank_machine_does_not_count_toward_a_majority() {
 #[test]
 fn a_damaged_copy_is_named_and_repaired_from_the_other() {
     for file in ["data", "index", "ledger"] {
-        let mut world = stopped(2, |_| {});
+        let mut world = stopped(2, |world| world.config.take_over = file == "ledger");
         world.ruin(0, file);
         world.boot_all();
         world.commit_more(4);

@@ -45,6 +45,9 @@ pub fn run_adjusted(seed: u64, stretch: u32, adjust: fn(&mut World)) -> Checked 
         world.wait(stretch * millis(rng.u64(..most_millis)))?;
         let (machine, other) = (rng.u16(..machines), rng.u16(..machines));
         let is_repaired = world.whole_since > harmed && lost.is_none();
+        if is_repaired {
+            world.stop_vouching();
+        }
         let may_harm =
             has_copies && if is_reckless { machine != spared && world.whole_since.is_some() } else { is_repaired };
         backups.push((machine, world.back_up(machine)));
@@ -86,7 +89,10 @@ pub fn run_adjusted(seed: u64, stretch: u32, adjust: fn(&mut World)) -> Checked 
         }
         // A machine never reaches itself through the network.
         world.cuts.retain(|(one, other)| one != other);
-        world.all().filter(|machine| Some(*machine) != lost && rng.u8(..3) > 0).for_each(|machine| world.boot(machine));
+        world
+            .all()
+            .filter(|machine| Some(*machine) != lost && rng.u8(..3) > 0)
+            .for_each(|machine| world.boot_as_told(machine));
     }
     world.cuts.clear();
     world.loss_percent = world.loss_percent.min(1);

@@ -1064,6 +1064,9 @@ fn run_exchanges(seed: u64) -> Checked {
         let most_millis = [30, 300, 2000][rng.usize(..3)];
         world.wait(millis(rng.u64(..most_millis)))?;
         let (machine, may_harm) = (rng.u16(..machines), world.whole_since > harmed && stranger.is_none());
+        if may_harm {
+            world.stop_vouching();
+        }
         let old = rng.usize(..shelf.len().max(1));
         match rng.u8(..12) {
             0 | 1 => world.lose_power(machine),
@@ -1085,7 +1088,7 @@ fn run_exchanges(seed: u64) -> Checked {
             }
             _ => {}
         }
-        world.all().filter(|_| rng.u8(..5) < 2).for_each(|machine| world.boot(machine));
+        world.all().filter(|_| rng.u8(..5) < 2).for_each(|machine| world.boot_as_told(machine));
     }
     if let Some(machine) = stranger {
         world.black_out();
@@ -1118,32 +1121,64 @@ fn machines_that_are_left_off_the_list_count_as_away() {
     assert!(world.succeed(None).resumed_from_round >= 8 && world.was_told("which is not here"));
 }
 
-/// So no rule can stop the second half, and yet let a job survive that loss.
+/// The first half has gone on beside empty hosts, on the user's word. Returns the disks of the second half.
+fn first_half_goes_on(machines: u16) -> (World, Vec<Backup>) {
+    let mut world = stopped(machines, few_restarts);
+    let second = (machines / 2..machines).map(|machine| world.take_out(machine)).collect();
+    world.refuse(&Vec::from_iter(world.all()), ErrorKind::Failed, &["only half", "--take-over"]);
+    world.config.take_over = true;
+    world.boot_all();
+    world.commit_more(2);
+    world.black_out();
+    world.config.take_over = false;
+    (world, second)
+}
+
+/// That is why half of the folders need the user's word.
 #[test]
 fn a_half_that_was_left_behind_equals_one_whose_other_half_is_lost() {
-    let [mut left_behind, mut bereft] = [(); 2].map(|()| stopped(2, few_restarts));
-    let second = left_behind.take_out(1);
-    left_behind.boot_all();
-    left_behind.commit_more(2);
-    left_behind.black_out();
+    let ((mut left_behind, second), mut bereft) = (first_half_goes_on(2), stopped(2, few_restarts));
     left_behind.take_out(0);
-    left_behind.put_in(1, &second);
+    left_behind.put_in(1, &second[0]);
     bereft.destroy(0);
     assert!((0..2).all(|machine| left_behind.back_up(machine) == bereft.back_up(machine)));
     bereft.succeed(None);
 }
 
 #[test]
-#[should_panic = "reported"]
-fn known_issue_only_one_half_goes_on_beside_empty_hosts() {
-    let mut world = stopped(2, few_restarts);
-    let second = world.take_out(1);
-    world.boot_all();
-    world.commit_more(2);
-    world.black_out();
+fn the_second_half_does_not_go_on_beside_empty_hosts_in_any_order_or_as_copies() {
+    for machines in [2, 4, 6] {
+        for (place, how) in [(machines / 2, Restore::Snapshot), (0, Restore::Snapshot), (0, Restore::CopyAll)] {
+            let (mut world, second) = first_half_goes_on(machines);
+            let (all, reported) = (Vec::from_iter(world.all()), world.reported_safe_point());
+            let newer = Vec::from_iter(world.all().map(|machine| world.take_out(machine)));
+            for (machine, disk) in (place..).zip(&second) {
+                world.files.lock().unwrap().put_back(&folder_of(machine), disk, how);
+            }
+            world.refuse(&all, ErrorKind::Failed, &["only half", "launch with its folders"]);
+            (0..).zip(&newer).for_each(|(machine, disk)| world.put_in(machine, disk));
+            assert!(world.succeed(None).resumed_from_round >= reported);
+        }
+    }
+}
+
+#[test]
+fn trusting_half_of_the_folders_is_caught() {
+    let (mut world, second) = first_half_goes_on(2);
     world.take_out(0);
-    world.put_in(1, &second);
-    world.succeed(None);
+    world.put_in(1, &second[0]);
+    world.assert_loses_without(Mutation::TrustHalf, &[0, 1]);
+}
+
+/// The host that was replaced may only be paused, and later meet an empty one in the same way.
+#[test]
+fn a_half_that_has_kept_running_needs_the_users_word_too() {
+    let mut world = running(2, few_restarts);
+    world.destroy(1);
+    world.boot(1);
+    world.fail(ErrorKind::Failed, &["only half", "job/machine-1 on host1", "--take-over"]);
+    world.config.take_over = true;
+    assert!(world.succeed(None).resumed_from_round >= 8);
 }
 
 #[test]

@@ -111,7 +111,7 @@ fn a_second_copy_and_then_a_fetched_rank() {
     let scratch = Scratch::new();
     for (link, place) in [(Link::Copies, Place::Length), (Link::Fetch, Place::Body)] {
         proxy.flip(link, place, DATA_BYTES, 1);
-        let mut hosts = start(&scratch, TIMEOUT);
+        let mut hosts = start(&scratch, &format!("{TIMEOUT} --take-over"));
         assert_right_answer(&mut hosts);
         wait_for_reports(&mut hosts, 1);
         assert_right_answer(&mut hosts);

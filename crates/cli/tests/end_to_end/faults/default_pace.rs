@@ -132,7 +132,7 @@ fn hosts<'a>(
 #[test]
 fn a_host_is_lost_with_its_disk_and_a_spare_comes() {
     let (scratch, port) = (Scratch::new(), Port::claim());
-    let boot = hosts(&scratch, &port, 2, "");
+    let boot = hosts(&scratch, &port, 2, "--take-over");
     let [leader, witness] = [0, 1].map(boot).map(under_way);
     let reported = Log(&kill_everything(leader)).committed_round();
     fs::remove_dir_all(scratch.path("disk-0")).unwrap();

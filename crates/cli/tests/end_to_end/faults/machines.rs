@@ -91,7 +91,9 @@ impl Cluster {
 }
 
 fn is_replaced_by_a_spare(machine: usize, machines: usize) {
-    let mut cluster = Cluster::start(machines, "");
+    // One folder of two is half of them.
+    let options = if machines == 2 { "--take-over" } else { "" };
+    let mut cluster = Cluster::start(machines, options);
     cluster.destroy(machine);
     cluster.witness().wait_for_log("restart 1");
     cluster.boot(machine, "");
@@ -285,7 +287,7 @@ fn a_host_with_the_list_in_another_order_is_refused_and_nobody_is_called_dead() 
 
 #[test]
 fn the_loss_of_both_copies_is_told_and_going_back_takes_a_flag() {
-    let (scratch, options) = (scratch(), "--machines 4 --dir state");
+    let (scratch, options) = (scratch(), "--machines 4 --dir state --take-over");
     kill_everything(start_load(&scratch, options));
     for machine in [1, 3] {
         fs::remove_dir_all(scratch.path(&format!("state/machine-{machine}"))).unwrap();

@@ -65,7 +65,7 @@ fn a_folder_of_another_run_is_refused_and_both_stay_whole() {
     }
     assert!(before == [0, 1].map(|machine| cluster.ledger(machine)));
     cluster.rename("disk-1", "other");
-    (0..2).for_each(|machine| cluster.boot(machine, ""));
+    (0..2).for_each(|machine| cluster.boot(machine, "--take-over"));
     cluster.finish().into_iter().for_each(|finished| assert_resumed(finished, reported));
 }
 
@@ -79,6 +79,28 @@ fn a_running_job_turns_away_a_host_with_an_old_dir() {
     stranger.expect(2, &["two runs", "other/machine-1 on 127.0.1.2"]);
     cluster.runs[0].as_mut().unwrap().wait_for_log("two runs");
     cluster.boot(1, "");
+    cluster.finish().into_iter().for_each(|finished| assert_resumed(finished, reported));
+}
+
+#[test]
+fn half_of_the_hosts_go_on_beside_empty_ones_only_on_the_users_word() {
+    let mut cluster = Cluster::start(2, "");
+    let assert_is_refused = |cluster: &mut Cluster| {
+        (0..2).for_each(|machine| cluster.boot(machine, ""));
+        cluster.finish().into_iter().for_each(|finished| _ = finished.expect(1, &["only half", "--take-over"]));
+    };
+    cluster.kill_all();
+    cluster.rename("disk-1", "second");
+    assert_is_refused(&mut cluster);
+    let reported = cluster.commit_on(&[0, 1], "--take-over");
+    // The second half lacks that commit.
+    cluster.rename("disk-0", "first");
+    cluster.rename("disk-1", "spare");
+    cluster.rename("second", "disk-1");
+    assert_is_refused(&mut cluster);
+    cluster.rename("disk-0", "empty");
+    cluster.rename("first", "disk-0");
+    (0..2).for_each(|machine| cluster.boot(machine, "--take-over"));
     cluster.finish().into_iter().for_each(|finished| assert_resumed(finished, reported));
 }
 

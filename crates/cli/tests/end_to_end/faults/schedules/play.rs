@@ -35,7 +35,9 @@ pub fn play(schedule: &Schedule) -> Tally {
     let solve = format!("solve job.json -n {processes} --json");
     let undisturbed = scratch.run(&format!("{solve} --no-commit")).json();
     let pace = commit_every.map_or(String::new(), |rounds| format!("--commit-every {rounds}"));
-    let options = format!("--machines {machines} --dir state --timeout {TIMEOUT:?} --max-restarts 100 {pace}");
+    // One wiped folder of two is half of them.
+    let word = if *machines == 2 { "--take-over" } else { "" };
+    let options = format!("--machines {machines} --dir state --timeout {TIMEOUT:?} --max-restarts 100 {pace} {word}");
     let mut stage = Stage {
         network: Namespace::new(&scratch),
         scratch: &scratch,
