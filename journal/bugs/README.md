@@ -61,6 +61,7 @@ so the code and tests that they name may be gone.
 - [A resume judged parts that the commit did not hold](L12-a-resume-judged-parts-that-the-commit-did-not-hold.md)
 - [A solver's own safe points beside a propagator barred a resume](L12-own-safe-points-beside-a-propagator-barred-a-resume.md)
 - [Either half of a list of hosts could go on](L13-either-half-of-a-list-could-go-on.md)
+- [Both halves of a list went on, each beside empty hosts](L13-both-halves-of-a-list-went-on.md)
 - [The advice to `--resize` erased a solver's work](L13-the-advice-to-resize-erased-a-solvers-work.md)
 - [A host with two names kept both copies](L14-a-host-with-two-names-kept-both-copies.md)
 - [A take-over under Slurm left both copies in one rack](L14-a-take-over-under-slurm-left-both-copies-in-one-rack.md)
