@@ -41,7 +41,7 @@ def odd_draws(tag: int, keys: Words, b: int) -> Words:
 
 
 with hashferry.join(f"sparse layers {sys.argv[1:]}") as world:
-    table = hashferry.Keys(world, "keys")
+    table = hashferry.Keys(world, "keys", owned=True)
     values = table.column("values", 0, np.uint64)
     tape = hashferry.AddTape(world, "tape", np.uint64, has_weights=True, has_fixed_index=True)
     results = hashferry.Variable.shared(world, "results", dict[str, str]())

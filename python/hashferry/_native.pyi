@@ -141,9 +141,14 @@ class Keys:
 
     A key belongs to the owner of its `hash`, or else of its `mixing_hash`. Declaring is collective. Its keys and
     its length can be used only within a step.
+
+    `owned` says that each key belongs only at its owner. `insert` then refuses another rank's key, and a resize from
+    one rank may deal the keys out even after `insert`.
     """
 
-    def __new__(cls, world: World, name: str, words: int = 1, *, hash: LinearHash | None = None) -> Keys: ...
+    def __new__(
+        cls, world: World, name: str, words: int = 1, *, hash: LinearHash | None = None, owned: bool = False
+    ) -> Keys: ...
     @property
     def words(self) -> int: ...
     def __len__(self) -> int: ...

@@ -6,10 +6,9 @@
 use std::any::Any;
 use std::borrow::Cow;
 use std::ffi::c_int;
-use std::sync::OnceLock;
 use std::{ptr, slice};
 
-use hashferry::{Buffer, Origin, Plain};
+use hashferry::{Buffer, Plain};
 use numpy::npyffi::{
     self, NPY_ARRAY_OWNDATA, NPY_ARRAY_WRITEABLE, NpyTypes, PY_ARRAY_API, PyArrayObject_fields, npy_intp,
 };
@@ -212,28 +211,6 @@ pub fn long_axes(shape: &[usize]) -> Vec<usize> {
 #[pyclass(frozen, module = "hashferry._native")]
 struct Memory {
     _buffer: Box<dyn Any + Send + Sync>,
-    origin: OnceLock<Origin>,
-}
-
-/// The memory that an array lies in, if it is the library's.
-fn memory_of<'py>(array: &Bound<'py, PyAny>) -> Option<Bound<'py, Memory>> {
-    let base = array.cast::<PyUntypedArray>().ok()?.getattr("base").ok()?;
-    base.cast::<Memory>().ok().cloned().or_else(|| memory_of(&base))
-}
-
-/// Notes where the elements of a new array are from.
-pub fn with_origin(array: Bound<'_, PyAny>, origin: Option<Origin>) -> Bound<'_, PyAny> {
-    if let Some(origin) = origin
-        && let Some(memory) = memory_of(&array)
-    {
-        memory.get().origin.get_or_init(|| origin);
-    }
-    array
-}
-
-/// Lends that note, for such an array or a view of it.
-pub fn by_origin<T>(array: &Bound<'_, PyAny>, look: impl FnOnce(Option<&Origin>) -> T) -> T {
-    look(memory_of(array).as_ref().and_then(|memory| memory.get().origin.get()))
 }
 
 pub fn flat<T: Plain + Element>(py: Python<'_>, buffer: Buffer<T>) -> PyResult<Bound<'_, PyAny>> {
@@ -264,7 +241,7 @@ pub fn lend<'py>(
         "{} bytes are no array of dtype {dtype} and shape {shape:?}",
         bytes.len()
     );
-    let memory = Bound::new(py, Memory { _buffer: keeper, origin: OnceLock::new() })?;
+    let memory = Bound::new(py, Memory { _buffer: keeper })?;
     let mut axes: Vec<npy_intp> = shape.iter().map(|&length| length as npy_intp).collect();
     // SAFETY: the pages match the shape, hold no objects, and stay where they are until the array's base is dropped.
     // Both calls take over the reference that they are given.

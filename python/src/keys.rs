@@ -48,8 +48,14 @@ impl PyKeys {
 #[pymethods]
 impl PyKeys {
     #[new]
-    #[pyo3(signature = (world, name, words=1, *, hash=None))]
-    fn new(world: Bound<'_, PyWorld>, name: &str, words: u16, hash: Option<&PyLinearHash>) -> PyResult<Self> {
+    #[pyo3(signature = (world, name, words=1, *, hash=None, owned=false))]
+    fn new(
+        world: Bound<'_, PyWorld>,
+        name: &str,
+        words: u16,
+        hash: Option<&PyLinearHash>,
+        owned: bool,
+    ) -> PyResult<Self> {
         let words = usize::from(words);
         ensure!(words > 0, PyValueError, "a key has at least one word");
         ensure!(hash.is_none_or(|hash| hash.words == words), PyValueError, "the hash is for keys of other words");
@@ -58,7 +64,7 @@ impl PyKeys {
             Some(hash) => Keys::declare_with_hash(world, name, words, move |key| hash.hash(key)),
             None => Keys::declare(world, name, words),
         })?;
-        Ok(Self { world: world.unbind(), keys, _lease, words })
+        Ok(Self { world: world.unbind(), keys: if owned { keys.owned() } else { keys }, _lease, words })
     }
 
     #[pyo3(signature = (name, fill, dtype=None))]
@@ -97,9 +103,7 @@ impl PyKeys {
 
     #[pyo3(signature = (slots=None))]
     fn keys<'py>(&self, py: Python<'py>, slots: Option<Bound<'py, PyAny>>) -> PyResult<Bound<'py, PyAny>> {
-        let copy = copy_keys(py, &*self.keys.try_table().map_err(raise)?, &self.world.get().budget, slots)?;
-        let origin = self.keys.origin_of(Array::keys(&copy, self.words)?.elements());
-        Ok(array::with_origin(copy, origin))
+        copy_keys(py, &*self.keys.try_table().map_err(raise)?, &self.world.get().budget, slots)
     }
 
     fn hashes<'py>(&self, keys: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
@@ -107,10 +111,7 @@ impl PyKeys {
     }
 
     fn insert<'py>(&self, keys: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
-        array::by_origin(keys, |origin| match origin {
-            Some(origin) => self.slots(keys, |table, keys, slots| table.insert_from(origin, keys, slots)),
-            None => self.slots(keys, Keys::insert),
-        })
+        self.slots(keys, Keys::insert)
     }
 
     fn find<'py>(&self, keys: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {

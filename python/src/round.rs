@@ -1,6 +1,6 @@
 //! Rounds, and the values that follow their routes.
 
-use hashferry::{Arrivals, Buffer, Combine, Origin, Records, Result, Route, World};
+use hashferry::{Arrivals, Buffer, Combine, Records, Result, Route, World};
 use numpy::PyArrayDescr;
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
@@ -8,7 +8,7 @@ use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{PyBytes, PyList};
 use zerocopy::IntoBytes;
 
-use crate::array::{Array, with_origin};
+use crate::array::Array;
 use crate::error::{UsageError, ensure, raise};
 use crate::number::{Kind, with_number};
 use crate::world::PyWorld;
@@ -107,8 +107,7 @@ impl PyWorld {
         let route = self.call_with_dtype(&records.dtype(py), &records.axes(py, 1), |world| {
             round.run(world, sent, &mut |some| arrived.extend_from_slice(some.elements()))
         })?;
-        let origin = (self.size == 1).then(|| Origin::Round(hashes.elements().to_vec()));
-        Ok((PyRoute::new(self, route), with_origin(records.like(py, arrived)?, origin)))
+        Ok((PyRoute::new(self, route), records.like(py, arrived)?))
     }
 
     fn ragged_round<'py>(

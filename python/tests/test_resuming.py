@@ -112,15 +112,13 @@ def test_no_difference_between_ranks_is_committed(what: str, tmp_path: Path, mon
     assert "committed round" not in refused.stderr
 
 
-def test_a_lone_ranks_table_of_its_own_moves_only_on_the_users_word(tmp_path, monkeypatch):
+def test_a_table_that_every_rank_holds_does_not_leave_one_rank(tmp_path: Path) -> None:
     def launch(options):
         return run_ranks(f"{options} --dir {tmp_path}/state", CASES, "every_rank_holds_a_table")
 
     assert launch("-n 1 --commit-interval 1h").returncode == 0
     refused = launch("-n 2 --resize")
-    assert (refused.returncode, "HASHFERRY_TRUST_TABLES=1" in refused.stderr) == (2, True), refused.stderr
-    monkeypatch.setenv("HASHFERRY_TRUST_TABLES", "1")
-    assert json.loads(launch("-n 2 --resize").stdout) == {"every_rank_holds_a_table": 10}
+    assert (refused.returncode, "`owned`" in refused.stderr) == (2, True), refused.stderr
 
 
 FILLING = """
@@ -129,7 +127,8 @@ import hashferry
 import numpy as np
 
 with hashferry.join("filling") as world:
-    nodes, other, keys = hashferry.Keys(world, "nodes"), hashferry.Keys(world, "other"), np.arange(9)
+    nodes, keys = hashferry.Keys(world, "nodes"), np.arange(9)
+    other = hashferry.Keys(world, "other", owned="owned" in sys.argv)
 
     def fill():
         nodes.send(keys)
@@ -137,19 +136,27 @@ with hashferry.join("filling") as world:
         tails, heads = (world.open_round(nodes.hashes(edges[0]), ends)[1] for ends in edges)
         ways = {"all": keys, "heads": heads, "tails": tails, "nodes": nodes.keys(), "none": keys}
         other.insert(ways[sys.argv[1]])
-        other.retain(np.full(9, sys.argv[1] != "none"))
+        other.retain(np.full(len(other), sys.argv[1] != "none"))
 
     world.once(fill)
     world.checkpoint()
 """
 
 
-@pytest.mark.parametrize(("way", "status"), [("all", 2), ("heads", 2), ("tails", 0), ("nodes", 0), ("none", 0)])
-def test_a_lone_ranks_keys_are_dealt_out_only_if_they_came_by_their_hash(way: str, status: int, tmp_path: Path) -> None:
+@pytest.mark.parametrize("way", ["all", "heads", "tails", "nodes", "none", "tails owned", "nodes owned"])
+def test_inserted_keys_leave_one_rank_only_in_an_owned_table(way: str, tmp_path: Path) -> None:
     (program := tmp_path / "filling.py").write_text(FILLING)
-    run_ranks(f"-n 1 --dir {tmp_path}/state", program, way).check_returncode()
-    resized = run_ranks(f"-n 2 --resize --dir {tmp_path}/state", program, way)
-    assert (resized.returncode, "TRUST_TABLES" in resized.stderr) == (status, status == 2), resized.stderr
+    run_ranks(f"-n 1 --dir {tmp_path}/state", program, *way.split()).check_returncode()
+    resized = run_ranks(f"-n 2 --resize --dir {tmp_path}/state", program, *way.split())
+    status = 0 if way.endswith(("none", "owned")) else 2
+    assert (resized.returncode, "`owned`" in resized.stderr) == (status, status == 2), resized.stderr
+
+
+@pytest.mark.parametrize(("way", "status"), [("tails", 0), ("heads", 1)])
+def test_an_owned_table_refuses_another_ranks_key(way: str, status: int, tmp_path: Path) -> None:
+    (program := tmp_path / "filling.py").write_text(FILLING)
+    ended = run_ranks("-n 3", program, way, "owned")
+    assert (ended.returncode, "declared as owned" in ended.stderr) == (status, status == 1), ended.stderr
 
 
 FORGETFUL = """

@@ -54,12 +54,13 @@ def test_a_folder_resumes(name: str, tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("name", [name for name in FOLDERS if "tape" not in name])
-def test_a_folder_is_resized(name: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_folder_is_resized(name: str, tmp_path: Path) -> None:
+    edit = ("", "")
     if name == "python-declared-alone":
         refused = launch(name, tmp_path, "-n 3 --resize")
-        assert (refused.returncode, "HASHFERRY_TRUST_TABLES=1" in refused.stderr) == (2, True), refused.stderr
-        monkeypatch.setenv("HASHFERRY_TRUST_TABLES", "1")
-    ended = launch(name, tmp_path, "-n 2 --resize" if FOLDERS[name]["options"] == "-n 3" else "-n 3 --resize")
+        assert (refused.returncode, "`owned`" in refused.stderr) == (2, True), refused.stderr
+        edit = ("hash=hashferry.LinearHash(2))", "hash=hashferry.LinearHash(2), owned=True)")
+    ended = launch(name, tmp_path, "-n 2 --resize" if FOLDERS[name]["options"] == "-n 3" else "-n 3 --resize", edit)
     assert (ended.stdout, "kept the solver's place" in ended.stderr) == (FOLDERS[name]["answer"], True), ended.stderr
 
 

@@ -846,6 +846,14 @@ hf_status hf_keys_declare(struct hf_world *world,
                           const struct hf_linear_hash *hash,
                           struct hf_keys **keys);
 
+// The same for a table whose keys belong only at their owners. `hf_keys_insert` refuses another rank's key, and a
+// resize from one rank may deal the keys out even after that call.
+hf_status hf_keys_declare_owned(struct hf_world *world,
+                                const char *name,
+                                size_t words,
+                                const struct hf_linear_hash *hash,
+                                struct hf_keys **keys);
+
 // Gives all keys in slot order, and their number. It is refused outside a step. The pointer is dead once that step ends
 // or the keys change.
 hf_status hf_keys_open(const struct hf_keys *keys, const uint64_t **data, size_t *count);

@@ -44,6 +44,28 @@ pub unsafe extern "C" fn hf_keys_declare(
     hash: *const hf_linear_hash,
     keys: *mut *mut hf_keys,
 ) -> hf_status {
+    declare(world, (name, words, hash), keys, |keys| keys)
+}
+
+/// The same for a table whose keys belong only at their owners. `hf_keys_insert` refuses another rank's key, and a
+/// resize from one rank may deal the keys out even after that call.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_keys_declare_owned(
+    world: *mut hf_world,
+    name: *const c_char,
+    words: usize,
+    hash: *const hf_linear_hash,
+    keys: *mut *mut hf_keys,
+) -> hf_status {
+    declare(world, (name, words, hash), keys, Keys::owned)
+}
+
+unsafe fn declare(
+    world: *mut hf_world,
+    (name, words, hash): (*const c_char, usize, *const hf_linear_hash),
+    keys: *mut *mut hf_keys,
+    mark: fn(Keys) -> Keys,
+) -> hf_status {
     const { assert!(HF_ABSENT == Table::ABSENT) };
     enter(world, |state| {
         let (handle, name) = (out_handle(keys, "keys")?, text(name, "name")?);
@@ -55,7 +77,7 @@ pub unsafe extern "C" fn hf_keys_declare(
             None => Keys::declare(world, name, words),
         })?;
         *handle = Box::into_raw(Box::new(hf_keys {
-            keys,
+            keys: mark(keys),
             words,
             slots: Buffer::new(state.world.budget()),
             sent_slots: None,

@@ -37,8 +37,8 @@ pub use printing::print_line_by_line;
 pub use round::{Arrivals, Combine, Direction, Post, Records, RoundKind, Route, Summand, Value};
 pub use serving::{Letter, SharedRequests};
 pub use state::{
-    Cells, Column, Declared, Digest, Keys, Kind, Loan, LoopEnd, Origin, Outcome, Part, Replicated, Single, Source,
-    Variable, digest_of_bytes,
+    Cells, Column, Declared, Digest, Keys, Kind, Loan, LoopEnd, Outcome, Part, Replicated, Single, Source, Variable,
+    digest_of_bytes,
 };
 pub use vector::prefetch;
 pub use world::World;

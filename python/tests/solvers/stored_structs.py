@@ -46,7 +46,7 @@ def with_steps(source: str) -> Tally:
         sites.values["heat"] += tally.value.weight
         tally.value = advance(sites.values, tally.value)
 
-    table = hashferry.Keys(world, "sites")
+    table = hashferry.Keys(world, "sites", owned=source != "neighbours")
     sites = table.column("state", np.array((0, 0.5), SITE))
     tally = hashferry.Variable.shared(world, "tally", Tally())
     world.once(lambda: table.insert_own(np.arange(20)))

@@ -10,15 +10,21 @@
 
 namespace hf {
 
+// Marks a table whose keys belong only at their owners.
+inline constexpr struct Owned {
+} owned;
+
 // This rank's keys. Slots count from 0 in order of insertion. Only send() and insert_own() may not be called in a
 // lambda that a round or a tape is running.
 class Keys {
 public:
     // A key belongs to the owner of its `hash`, or else of its mixing_hash.
     Keys(World& world, const std::string& name, size_t words = 1, const LinearHash* hash = nullptr)
-        : world_(&world), words_(words), handle_(world.steps_under_way(), [&](auto keys) {
-              return hf_keys_declare(world.get(), name.c_str(), words, hash ? hash->get() : nullptr, keys);
-          }) {}
+        : Keys(hf_keys_declare, world, name, words, hash) {}
+
+    // insert() then refuses another rank's key, and a resize from one rank may deal the keys out even after that call.
+    Keys(World& world, const std::string& name, Owned, size_t words = 1, const LinearHash* hash = nullptr)
+        : Keys(hf_keys_declare_owned, world, name, words, hash) {}
 
     size_t size() const { return open().second; }
 
@@ -75,6 +81,12 @@ public:
 
 private:
     using Handle = detail::Declared<hf_keys, hf_keys_free>;
+
+    Keys(decltype(hf_keys_declare)* declare, World& world, const std::string& name, size_t words,
+         const LinearHash* hash)
+        : world_(&world), words_(words), handle_(world.steps_under_way(), [&](auto keys) {
+              return declare(world.get(), name.c_str(), words, hash ? hash->get() : nullptr, keys);
+          }) {}
 
     std::pair<const uint64_t*, size_t> open() const {
         std::pair<const uint64_t*, size_t> keys;

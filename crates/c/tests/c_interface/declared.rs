@@ -122,3 +122,16 @@ fn values_keep_their_types_and_come_back_as_no_other() {
     }
     succeed(launch().env("EDIT", "rename"));
 }
+
+#[test]
+fn a_table_that_is_filled_by_insert_moves_only_if_it_is_owned() {
+    let (program, folder) = (compile_file("c++", "tests/programs/owned.cpp"), tempfile::tempdir().unwrap());
+    let launch = |words: &str| launch(words, folder.path(), &program);
+    assert_eq!(succeed(&mut launch("run -n 1 --dir state")), "30\n");
+    let (status, log) = fail(&mut launch("run -n 3 --dir state --resize"));
+    assert!(status == 2 && log.contains("`owned`"), "{log}");
+    assert_eq!(succeed(launch("run -n 3 --dir state --resize --accept-changes").env("OWNED", "1")), "30\n");
+    assert_eq!(succeed(launch("run -n 3").env("OWNED", "1")), "30\n");
+    let (status, log) = fail(launch("run -n 3").arg("all").env("OWNED", "1"));
+    assert!(status == 1 && log.contains("declared as owned"), "{log}");
+}

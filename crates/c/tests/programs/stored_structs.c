@@ -55,7 +55,7 @@ static hf_status copy_tally(void* context, void* result) {
 }
 
 static void with_steps(bool is_named, struct tally* tally) {
-    OK(hf_keys_declare(world, "sites", 1, NULL, &keys));
+    OK(hf_keys_declare_owned(world, "sites", 1, NULL, &keys));
     if (is_named) OK(hf_name_type(world, "struct site"));
     OK(hf_column_declare(world, keys, "state", HF_U8, sizeof COLD, &COLD, &column));
     if (is_named) OK(hf_name_type(world, "struct tally"));

@@ -46,6 +46,7 @@ fn fill(world: &mut World, keys: &Keys, source: &str) -> Result<()> {
 
 fn with_steps(world: &mut World, source: &str) -> Result<()> {
     let keys = Keys::declare(world, "sites", 1)?;
+    let keys = if source == "neighbours" { keys } else { keys.owned() };
     let sites = keys.column(world, "state", COLD)?;
     let tally = Variable::shared(world, "tally", Tally { steps: 0, weight: 0.5 })?;
     publish(world, "a title")?;

@@ -8,9 +8,7 @@ use hashferry_control::env::TRUST_BUILDS;
 
 use super::column::Rows;
 use super::declared::Held;
-use super::keys::AnyTable;
 use super::loans::Loans;
-use super::routed::Received;
 use super::{Part, SEE_PORTING, cannot_move};
 use crate::error::require;
 use crate::{Alarm, Error, Result};
@@ -49,8 +47,6 @@ pub(super) struct Gate {
     pub was_passed: Flag,
     /// Earlier releases' commits lack that step, and would have its sections at another level.
     pub is_new_step: Flag,
-    /// A lone rank is in a round, at whose end the keys that it has inserted are judged.
-    pub is_receiving: Flag,
     pub has_shown_layers: Flag,
     /// A build that runs again has listed the layers, and may have found more the first time.
     pub has_shown_too_few_layers: Flag,
@@ -59,7 +55,6 @@ pub(super) struct Gate {
     /// The parts are those of a checkpoint that is still to come, so they may hold any change already.
     pub is_before_checkpoint: Flag,
     scratch: Mutex<Vec<Weak<Held<dyn Rows>>>>,
-    tables: Mutex<Vec<Weak<AnyTable>>>,
     pub loans: Loans,
     pub alarm: OnceLock<Alarm>,
 }
@@ -73,10 +68,6 @@ impl Gate {
     /// The columns that are never saved.
     pub fn scratch(&self) -> MutexGuard<'_, Vec<Weak<Held<dyn Rows>>>> {
         self.scratch.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    pub fn tables(&self) -> MutexGuard<'_, Vec<Weak<AnyTable>>> {
-        self.tables.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Ends the job with an error, whatever the solver makes of it.
@@ -101,15 +92,16 @@ pub(super) struct Access {
     pub was_written: Flag,
     /// A build is running again, and the part is not as that found it the first time.
     pub is_stale: Flag,
-    /// It is a table with keys that nothing has chosen for this rank.
+    /// It is a table that `insert` has been given keys for, so nothing has chosen those for this rank.
     pub has_unrouted_keys: Flag,
-    /// The keys that a lone rank has given it within the round under way.
-    pub received: Mutex<Received>,
+    /// It is a table that is [declared to hold](super::Keys::owned) only this rank's keys.
+    pub is_owned: Flag,
     /// It holds what the commit has.
     pub was_read_back: Flag,
 }
 
 pub(super) enum Role {
+    Table,
     Column { table: Weak<Held<dyn Part>> },
     Scratch { table: Weak<Held<dyn Part>> },
     Other,
@@ -117,7 +109,7 @@ pub(super) enum Role {
 
 impl Access {
     pub fn new(name: &str, form: u64, gate: Arc<Gate>, role: Role, depth: usize) -> Self {
-        let (type_name, was_written, is_stale, has_unrouted_keys, was_read_back) = Default::default();
+        let (type_name, was_written, is_stale, has_unrouted_keys, is_owned, was_read_back) = Default::default();
         Self {
             name: name.to_owned(),
             type_name,
@@ -128,7 +120,7 @@ impl Access {
             was_written,
             is_stale,
             has_unrouted_keys,
-            received: Mutex::default(),
+            is_owned,
             was_read_back,
         }
     }
@@ -136,12 +128,12 @@ impl Access {
     pub fn table(&self) -> Option<&Weak<Held<dyn Part>>> {
         match &self.role {
             Role::Column { table } | Role::Scratch { table } => Some(table),
-            Role::Other => None,
+            Role::Table | Role::Other => None,
         }
     }
 
-    pub fn received(&self) -> MutexGuard<'_, Received> {
-        self.received.lock().unwrap_or_else(PoisonError::into_inner)
+    pub fn is_table(&self) -> bool {
+        matches!(self.role, Role::Table)
     }
 
     pub fn is_scratch(&self) -> bool {

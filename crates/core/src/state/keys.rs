@@ -12,13 +12,14 @@ use super::declared::{Held, Lent};
 use super::gate::{Access, Role};
 use super::loans::{Loan, Loans, offset_in};
 use super::moving::{Shape, cannot_move};
-use super::routed::{Origin, are_among_sent};
 use super::section::with_own_rounds;
 use super::{Cells, Column, Declared, Part, Source, State};
 use crate::error::require;
 use crate::limits::BLOCK;
 use crate::memory::{Buffer, Plain};
-use crate::{Budget, Combine, Home, Layer, Records, Result, RoundKind, Route, Save, Saved, Table, World, mixing_hash};
+use crate::{
+    Budget, Combine, Home, Layer, Records, Result, RoundKind, Route, Save, Saved, Table, World, mixing_hash, owner,
+};
 
 /// This rank's keys, as declared state. Its [columns](Self::column) grow with it, and move with it when P changes.
 ///
@@ -28,13 +29,11 @@ pub struct Keys {
     part: Declared<KeysPart>,
     shape: Shape,
     budget: Budget,
-    /// The job has one rank.
-    is_alone: bool,
+    rank: u32,
+    size: u32,
 }
 
-pub(super) type AnyTable = Held<KeysPart>;
-
-pub(super) struct KeysPart {
+struct KeysPart {
     shape: Shape,
     budget: Budget,
     table: Table,
@@ -66,9 +65,18 @@ impl Keys {
         let (shape, budget) = (Shape { name: name.to_owned(), words, hash: Arc::new(hash) }, world.budget().clone());
         let table = Table::new(&budget, words);
         let part = KeysPart { shape: shape.clone(), budget: budget.clone(), table, columns: Vec::new(), samples };
-        let part = Declared::new(world, name, part)?;
-        add_to_live(&mut world.state.gate.tables(), Arc::downgrade(&part.0));
-        Ok(Self { part, shape, budget, is_alone: world.size() == 1 })
+        let part = Declared::with_role(world, name, part, Role::Table)?;
+        Ok(Self { part, shape, budget, rank: world.rank(), size: world.size() })
+    }
+
+    /// Says that each key belongs only at the owner of its hash. Call it on all ranks, beside the declaration.
+    ///
+    /// [`insert`](Self::insert) then refuses another rank's key, and a resize from one rank may deal the keys out. A table
+    /// that only [`send`](Self::send) and [`insert_own`](Self::insert_own) fill does not need it.
+    #[must_use]
+    pub fn owned(self) -> Self {
+        self.part.0.access.is_owned.raise();
+        self
     }
 
     /// Declares an array with a value for each key, which is `fill` for a new one. All ranks must call it.
@@ -133,6 +141,8 @@ impl Keys {
 
     /// Appends the slot of each key to `slots`. Missing keys are added, with a row in each column. If that fails,
     /// none is.
+    ///
+    /// After this, the table can leave a job of one rank only if it is [`owned`](Self::owned).
     pub fn insert(&self, keys: &[u64], slots: &mut Buffer<u32>) -> Result<()> {
         self.insert_and_follow(keys, slots, &mut 0)
     }
@@ -140,46 +150,43 @@ impl Keys {
     /// For C, whose room for the slots may lie in a column. If that moves, `address` moves with it.
     #[doc(hidden)]
     pub fn insert_and_follow(&self, keys: &[u64], slots: &mut Buffer<u32>, address: &mut usize) -> Result<()> {
-        let gate = &self.part.0.access.gate;
-        self.insert_chosen(keys, slots, address, &|part| {
-            if gate.is_receiving.get() {
-                self.part.0.access.received().note(keys, self.words(), part.hashes(keys));
-                return true;
-            }
-            let has_them = |other: Arc<AnyTable>| {
-                let holds = |other: &KeysPart| other.table.keys().as_ptr_range().contains(&keys.as_ptr());
-                !other.access.has_unrouted_keys.get()
-                    && other.read().is_ok_and(|other| holds(&other) && other.samples == part.samples)
-            };
-            gate.tables().iter().filter_map(Weak::upgrade).any(has_them)
-        })
+        let access = &self.part.0.access;
+        self.insert_checked(keys, slots, address, |new| match access.is_owned.get() {
+            true => self.check_are_own(new),
+            false => Ok(()),
+        })?;
+        // A key that a lone rank has already would be new to some ranks among many.
+        if !keys.is_empty() && !access.is_read_only() {
+            access.has_unrouted_keys.raise();
+        }
+        Ok(())
     }
 
-    /// For a binding whose arrays know where they are from.
-    #[doc(hidden)]
-    pub fn insert_from(&self, origin: &Origin, keys: &[u64], slots: &mut Buffer<u32>) -> Result<()> {
-        self.insert_chosen(keys, slots, &mut 0, &|part| match origin {
-            Origin::Round(sent) => are_among_sent(part.hashes(keys), sent),
-            Origin::Table { placement, digest } => {
-                (*placement, *digest) == (part.placement(), xxh3_64(keys.as_bytes()))
-            }
-        })
+    fn check_are_own(&self, keys: &[u64]) -> Result<()> {
+        let Self { shape: Shape { name, words, hash }, rank, size, .. } = self;
+        for key in keys.chunks(*words).filter(|_| *size > 1) {
+            let owner = owner(hash(key), *size);
+            require!(
+                owner == *rank,
+                "{name:?} is declared as owned, and rank {rank} has inserted the key {key:?} of rank {owner}; send keys by \
+                 the table's own hash, or keep other ranks' keys in a table that is not owned"
+            );
+        }
+        Ok(())
     }
 
-    /// That of a copy of some of its keys, if one is needed and they have come by their hash.
-    #[doc(hidden)]
-    pub fn origin_of(&self, copy: &[u64]) -> Option<Origin> {
-        let part = self.part.0.read().ok().filter(|_| self.is_alone && !self.part.0.access.has_unrouted_keys.get())?;
-        Some(Origin::Table { placement: part.placement(), digest: xxh3_64(copy.as_bytes()) })
+    /// For keys that are here for their hash.
+    fn insert_routed(&self, keys: &[u64], slots: &mut Buffer<u32>) -> Result<()> {
+        self.insert_checked(keys, slots, &mut 0, |_| Ok(()))
     }
 
-    /// `are_routed` says whether the keys are known to be here for their hash.
-    fn insert_chosen(
+    /// `check` gets the keys that are new, and may refuse them.
+    fn insert_checked(
         &self,
         keys: &[u64],
         slots: &mut Buffer<u32>,
         address: &mut usize,
-        are_routed: &dyn Fn(&KeysPart) -> bool,
+        check: impl FnOnce(&[u64]) -> Result<()>,
     ) -> Result<()> {
         let old_slots = slots.len();
         // A build may send to the keys that there are.
@@ -193,16 +200,11 @@ impl Keys {
         }
         let mut part = self.part.try_write()?;
         let old_words = part.table.keys().len();
-        part.insert(keys, slots, self.loans(), address).inspect_err(|_| {
+        let inserted = part.insert(keys, slots, self.loans(), address);
+        inserted.and_then(|()| check(&part.table.keys()[old_words..])).inspect_err(|_| {
             slots.truncate(old_slots);
             part.take_back(old_words);
-        })?;
-        let Access { has_unrouted_keys, gate, .. } = &self.part.0.access;
-        let is_judged = part.table.keys().len() > old_words || gate.is_receiving.get();
-        if self.is_alone && is_judged && !has_unrouted_keys.get() {
-            has_unrouted_keys.set(!are_routed(&part));
-        }
-        Ok(())
+        })
     }
 
     /// Appends the slot of each key to `slots`, or [`Table::ABSENT`]. Any number of threads may do so at once.
@@ -226,7 +228,7 @@ impl Keys {
             own.clear();
             own.extend(block.chunks(width).filter(|key| world.owner(hash(key)) == world.rank()).flatten());
             slots.clear();
-            self.insert_chosen(&own, &mut slots, &mut 0, &|_| true)?;
+            self.insert_routed(&own, &mut slots)?;
         }
         Ok(())
     }
@@ -238,9 +240,7 @@ impl Keys {
         self.check_width(keys)?;
         let hashes = world.all_or_fail("a round", |_| self.hashes(keys))?;
         let records = Records::fixed(&hashes, keys, words);
-        let route = world.rounds.open_round(records, combine, |arrived| {
-            self.insert_chosen(arrived.elements(), &mut slots, &mut 0, &|_| true)
-        })?;
+        let route = world.open_round(records, combine, |arrived| self.insert_routed(arrived.elements(), &mut slots))?;
         Ok((route, slots))
     }
 
@@ -378,10 +378,6 @@ impl Deref for TableGuard<'_> {
 type Columns<'a, 'b> = &'a mut [RwLockWriteGuard<'b, dyn Rows>];
 
 impl KeysPart {
-    fn hashes(&self, keys: &[u64]) -> impl Iterator<Item = u32> {
-        keys.chunks(self.shape.words).map(|key| (self.shape.hash)(key))
-    }
-
     fn insert(&mut self, keys: &[u64], slots: &mut Buffer<u32>, loans: &Loans, address: &mut usize) -> Result<()> {
         let (old_len, old_slots) = (self.table.len(), slots.len());
         // Nothing may move unless a key is new.
@@ -463,6 +459,6 @@ impl Part for KeysPart {
     }
 
     fn is_placed_rightly(&self, world: &World) -> bool {
-        self.hashes(self.table.keys()).all(|hash| world.owner(hash) == world.rank())
+        self.table.keys().chunks(self.shape.words).all(|key| world.owner((self.shape.hash)(key)) == world.rank())
     }
 }

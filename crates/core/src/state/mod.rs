@@ -17,7 +17,6 @@ mod place;
 mod reading;
 mod rebuild;
 mod resume;
-mod routed;
 mod section;
 mod steps;
 mod types;
@@ -37,7 +36,6 @@ pub use self::part::Part;
 use self::part::Parts;
 use self::place::Place;
 use self::rebuild::{PartDigests, Rebuilds, UnfinishedResize};
-pub use self::routed::Origin;
 pub(crate) use self::section::finish_steps;
 pub use self::steps::{Digest, LoopEnd, Outcome, Single, digest_of_bytes, steps_after_check};
 use self::types::PartType;
@@ -53,6 +51,10 @@ const STEPS_REGION: &str = "the solver's count of steps";
 
 /// The region that holds [`State::published_before_build`], within a build. Commits of `29a4b4a2` lack it too.
 const PUBLISHED_REGION: &str = "what the solver had published before its build";
+
+/// The region that names a lone rank's tables whose keys have all come by their hash. On one rank every key lies at its
+/// owner, also those of a table that each of many ranks would fill alike. Commits of `6feeafd2` and earlier lack it.
+const ROUTED_REGION: &str = "the solver's tables of routed keys";
 
 /// Runs a binding's garbage collector, and frees the unreachable parts whose names are chosen.
 pub(crate) type Collector = Box<dyn Fn(&(dyn Fn(&str) -> bool + Sync)) + Send + Sync>;
@@ -74,8 +76,8 @@ pub(crate) struct State {
     undeclared_parts: Vec<String>,
     /// What that commit says of their types.
     saved_types: Vec<PartType>,
-    /// Whether what it says of the origins of keys can be trusted.
-    knows_origins_of_keys: bool,
+    /// See [`ROUTED_REGION`].
+    routed_tables: Vec<String>,
     /// The type of the next part or result, if it has been named.
     next_type: String,
     /// What finds the fields of the next result, if Rust has encoded it.
@@ -126,9 +128,4 @@ impl State {
             self.gate.has_shown_too_few_layers.raise();
         }
     }
-}
-
-/// Whether the user has set this variable of the environment to 1.
-fn is_vouched_for(variable: &str) -> bool {
-    std::env::var_os(variable).is_some_and(|value| value == "1")
 }

@@ -5,12 +5,9 @@
 
 use super::part::AnyPart;
 use super::section::with_own_rounds;
-use super::{cannot_move, is_vouched_for, read_old_ranks};
+use super::{cannot_move, read_old_ranks};
 use crate::error::require;
 use crate::{Error, Result, Saved, World};
-
-/// A user sets it to 1 to vouch that the keys of a lone rank's tables belong only at their owners.
-const TRUST_TABLES: &str = "HASHFERRY_TRUST_TABLES";
 
 /// Those of rank 0's names for which `is_here` holds on all ranks. All ranks must call it.
 fn common_names(world: &mut World, names: Vec<String>, is_here: impl Fn(&String) -> bool) -> Result<Vec<String>> {
@@ -83,23 +80,17 @@ pub(super) fn read_back(world: &mut World, held: &AnyPart) -> Result<()> {
     // Before the C++ header named types, it saved signed bytes as unsigned.
     world.commits.has_bytes_without_sign =
         !held.access.type_name.is_empty() && saved.as_ref().is_none_or(|saved| saved.type_name.is_empty());
-    // Earlier releases did not look where keys came from, or not closely.
-    let may_be_unrouted = match &saved {
-        Some(saved) if world.state.knows_origins_of_keys => saved.has_unrouted_keys,
-        _ => world.state.gate.tables().iter().any(|table| std::ptr::addr_eq(table.as_ptr(), &**held)),
-    };
+    let may_be_unrouted = held.access.is_table() && !world.state.routed_tables.contains(name);
     held.access.has_unrouted_keys.set(may_be_unrouted && world.size() == 1 && world.saved_bytes(name) > 0);
     if let Some(old_size) = world.inherited_size() {
         let has_keys = |world: &mut World| {
             let lengths = read_old_ranks(world, |old| old.len::<u64>(name))?;
             world.rounds.is_so_on_any_rank(lengths.iter().any(|(_, len)| *len > 0))
         };
-        if old_size == 1 && may_be_unrouted && has_keys(world)? && !is_vouched_for(TRUST_TABLES) {
-            let reason = format!(
-                "some of its keys are not known to have come by their hash, and on one rank nothing tells whether \
-                 every rank needs those (if only their owners do, launch with {TRUST_TABLES}=1)"
-            );
-            return Err(cannot_move(&format!("{name:?}"), &reason));
+        if old_size == 1 && may_be_unrouted && has_keys(world)? && !held.access.is_owned.get() {
+            let reason = "`insert` or an earlier release has filled it, and on one rank nothing tells whether other ranks \
+                          than their owners need its keys (if none does, declare it as `owned`, and give --accept-changes)";
+            return Err(cannot_move(&format!("{name:?}"), reason));
         }
         return with_own_rounds(world, |world| part.inherit(name, world));
     }

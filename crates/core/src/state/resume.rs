@@ -8,7 +8,7 @@ use super::reading::{names_of_all_old_ranks, read_all_back};
 use super::rebuild::{INPUTS_REGION, RESIZE_REGION, UnfinishedResize, saved_inputs};
 use super::steps::lacks_result;
 use super::types::{FIELDS_REGION, TYPES_REGION, Types};
-use super::{PLACE_REGION, PUBLISHED_REGION, Rebuilds, SEE_PORTING, STEPS_REGION, State};
+use super::{PLACE_REGION, PUBLISHED_REGION, ROUTED_REGION, Rebuilds, SEE_PORTING, STEPS_REGION, State};
 use crate::commit::{Commits, Fields};
 use crate::error::require;
 use crate::{Error, Layer, Result, Saved, World};
@@ -21,7 +21,8 @@ struct Goal {
     steps_ended: u64,
     published_before_build: Option<u64>,
     types: Types,
-    result_fields: Option<Vec<Fields>>,
+    result_fields: Vec<Fields>,
+    routed_tables: Vec<String>,
 }
 
 fn read_goal(saved: &mut Saved<'_>) -> Result<Goal> {
@@ -32,7 +33,8 @@ fn read_goal(saved: &mut Saved<'_>) -> Result<Goal> {
         steps_ended: saved.optional_value(STEPS_REGION)?.unwrap_or(0),
         published_before_build: saved.optional_value(PUBLISHED_REGION)?,
         types: saved.optional_value(TYPES_REGION)?.unwrap_or_default(),
-        result_fields: saved.optional_value(FIELDS_REGION)?,
+        result_fields: saved.optional_value(FIELDS_REGION)?.unwrap_or_default(),
+        routed_tables: saved.optional_value(ROUTED_REGION)?.unwrap_or_default(),
     })
 }
 
@@ -106,15 +108,21 @@ fn head_for_commit(world: &mut World) -> Result<()> {
     } else {
         return Ok(());
     }
-    let Goal { mut bookmark, lacks_new_steps, steps_ended, published_before_build, types, result_fields } = goal;
+    let Goal {
+        mut bookmark,
+        lacks_new_steps,
+        steps_ended,
+        published_before_build,
+        types,
+        result_fields,
+        routed_tables,
+    } = goal;
     if lacks_new_steps {
         check_port_is_vouched_for()?;
     }
     world.state.published_before_build = published_before_build;
-    // Both came with one release.
-    world.state.knows_origins_of_keys = result_fields.is_some();
-    bookmark.set_result_types(types.results, result_fields.unwrap_or_default());
-    world.state.saved_types = types.parts;
+    bookmark.set_result_types(types.results, result_fields);
+    (world.state.saved_types, world.state.routed_tables) = (types.parts, routed_tables);
     (world.state.lacks_new_steps, world.state.steps_of_commit) = (lacks_new_steps, steps_ended);
     (world.state.expected_parts, world.state.undeclared_parts) = (bookmark.parts.clone(), bookmark.parts.clone());
     world.state.lacks_layers = is_resized && bookmark.has_layers_outside_builds;

@@ -7,7 +7,7 @@ use super::place::Section;
 use super::rebuild::{INPUTS_REGION, Inputs, RESIZE_REGION, prepare_rebuild};
 use super::resume::{arrive, arrive_before_checkpoints, use_state};
 use super::types::{FIELDS_REGION, PartType, ResultType, TYPES_REGION, Types};
-use super::{LoopEnd, PLACE_REGION, PUBLISHED_REGION, SEE_PORTING, STEPS_REGION, State, cannot_move};
+use super::{LoopEnd, PLACE_REGION, PUBLISHED_REGION, ROUTED_REGION, SEE_PORTING, STEPS_REGION, State, cannot_move};
 use crate::agent::Agent;
 use crate::commit::{Comparison, Fields, Occasion, meet_for_commit};
 use crate::error::require;
@@ -243,6 +243,7 @@ pub(super) fn pass_with_state(world: &mut World, occasion: Occasion) -> Result<(
     let parts: Vec<_> = world.state.parts.live().filter(|part| !part.access.is_stale.get()).collect();
     world.commits.needs_old_ranks = world.state.place.is_catching_up();
     let guards = parts.iter().map(|part| part.read()).collect::<Result<Vec<_>>>()?;
+    let is_alone = world.size() == 1;
     world.pass(occasion, |state, layers, save| {
         let (place, names) = (&state.place, parts.iter().map(|part| &part.access.name));
         let layers = layers.live().map(|layer| layer.0);
@@ -253,10 +254,15 @@ pub(super) fn pass_with_state(world: &mut World, occasion: Occasion) -> Result<(
             name: held.access.name.clone(),
             type_name: held.access.type_name.clone(),
             placement: part.placement(),
-            has_unrouted_keys: held.access.has_unrouted_keys.get(),
+            _unused: false,
         });
         save.value(TYPES_REGION, &Types { parts: types.collect(), results: place.result_types().collect() });
         save.value(FIELDS_REGION, &Vec::from_iter(place.result_types().map(|result| result.fields)));
+        let tables = parts.iter().map(|part| &part.access).filter(|access| is_alone && access.is_table());
+        let routed = Vec::from_iter(tables.filter(|table| !table.has_unrouted_keys.get()).map(|table| &table.name));
+        if !routed.is_empty() {
+            save.value(ROUTED_REGION, &routed);
+        }
         let published = state.published_before_build.filter(|_| place.build_depth() > 0);
         published.inspect(|bytes| _ = save.value(PUBLISHED_REGION, bytes));
         state.resize_under_way().inspect(|resize| _ = save.value(RESIZE_REGION, resize));

@@ -28,7 +28,8 @@ pub(super) struct PartType {
     pub type_name: String,
     /// See [`Part::placement`](crate::Part::placement).
     pub placement: u64,
-    pub has_unrouted_keys: bool,
+    /// Earlier releases kept a guess here of where the keys had come from.
+    pub _unused: bool,
 }
 
 impl PartType {

@@ -14,9 +14,7 @@ impl World {
         combine: Combine,
         receive: impl FnMut(Arrivals<'_>) -> Result<()>,
     ) -> Result<Route> {
-        self.state.watch_insertions(self.rounds.size(), records.hashes(), receive, |receive| {
-            self.rounds.open_round(records, combine, receive)
-        })
+        self.rounds.open_round(records, combine, receive)
     }
 
     /// Sends records whose hashes are hashes of this rank XOR `shift`. All ranks must call it, with the same shift.
@@ -28,9 +26,7 @@ impl World {
         records: Records<'_>,
         receive: impl FnMut(Arrivals<'_>) -> Result<()>,
     ) -> Result<Route> {
-        self.state.watch_insertions(self.rounds.size(), records.hashes(), receive, |receive| {
-            self.rounds.shift_round(shift, records, receive)
-        })
+        self.rounds.shift_round(shift, records, receive)
     }
 
     /// Runs a round of either kind.
@@ -40,9 +36,7 @@ impl World {
         records: Records<'_>,
         receive: impl FnMut(Arrivals<'_>) -> Result<()>,
     ) -> Result<Route> {
-        self.state.watch_insertions(self.rounds.size(), records.hashes(), receive, |receive| {
-            self.rounds.round(kind, records, receive)
-        })
+        self.rounds.round(kind, records, receive)
     }
 
     /// Sends `width` values for each record that this rank sent, and sets `arrived` to those of the records that

@@ -319,12 +319,6 @@ impl Rounds {
 }
 
 impl<'a> Records<'a> {
-    /// Their owner hashes.
-    #[doc(hidden)]
-    pub fn hashes(&self) -> &'a [u32] {
-        self.hashes
-    }
-
     /// Whether a shift round reads them all before it hands over any that arrive.
     #[doc(hidden)]
     pub fn fit_one_pass(&self) -> bool {

@@ -14,6 +14,7 @@ mod large_results;
 mod loans;
 mod local_saves;
 mod log;
+mod lone_tables;
 mod machines;
 mod names;
 pub mod namespace;

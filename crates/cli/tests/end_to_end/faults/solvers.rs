@@ -381,88 +381,6 @@ fn an_edited_struct_does_not_read_the_old_bytes_as_other_fields() {
 }
 
 #[test]
-fn a_lone_ranks_keys_are_dealt_out_only_if_they_came_by_their_hash() {
-    use hashferry::{Buffer, Combine, Keys, Records};
-    let program = solver("solvers::a_lone_ranks_keys_are_dealt_out_only_if_they_came_by_their_hash", |world| {
-        let (nodes, other) = (Keys::declare(world, "nodes", 1)?, Keys::declare(world, "other", 1)?);
-        let (way, keys, mut slots) = (std::fs::read_to_string("way")?, [1, 2, 3], Buffer::new(world.budget()));
-        world.once(|world| {
-            let hashes = nodes.hashes(&keys)?;
-            world.open_round(Records::fixed(&hashes, &keys, 1), Combine::No, |arrived| {
-                other.insert(if way == "neighbours" { &[4] } else { &[] }, &mut slots)?;
-                arrived.elements().iter().try_for_each(|key| nodes.insert(&[*key], &mut slots))
-            })?;
-            let table = nodes.table();
-            other.insert(if way == "all" { &keys } else { table.keys() }, &mut slots)
-        })?;
-        world.checkpoint()
-    });
-    for (way, status) in [("all", 2), ("neighbours", 2), ("nodes", 0)] {
-        let scratch = scratch();
-        scratch.write("way", way);
-        scratch.run(&format!("run -n 1 --dir state {program}")).expect(0, &[]);
-        let reason = if status == 0 { "resized" } else { "\"other\" cannot move" };
-        scratch.run(&format!("run -n 2 --resize --dir state {program}")).expect(status, &[reason]);
-    }
-}
-
-fn resize_a_lone_rank(program: &str, way: &str, status: i32, said: &str) {
-    let scratch = scratch();
-    scratch.write("way", way);
-    scratch.run(&format!("run -n 1 --dir state {program}")).expect(0, &[]);
-    scratch.run(&format!("run -n 2 --resize --dir state {program}")).expect(status, &[said]);
-}
-
-/// Sends three edges that lead to the node 1, each by the hash of its tail, and inserts one end of each twice.
-fn insert_ends_of_edges(world: &mut World) -> hashferry::Result<()> {
-    use hashferry::{Buffer, Combine, Keys, Records};
-    let (nodes, way) = (Keys::declare(world, "nodes", 1)?, std::fs::read_to_string("way")?);
-    world.once(|world| {
-        let (hashes, mut slots) = (nodes.hashes(&[1, 2, 3])?, Buffer::new(world.budget()));
-        let edges = Records::fixed(&hashes, &[1u64, 1, 2, 1, 3, 1], 2);
-        let received = world.open_round(edges, Combine::No, |arrived| {
-            let mut edges = Vec::from_iter(arrived.elements().chunks(2)).repeat(2);
-            if way.ends_with(" backwards") {
-                edges.reverse();
-            }
-            edges.into_iter().try_for_each(|edge| match way.trim_end_matches(" backwards") {
-                "tails" => nodes.insert(&edge[..1], &mut slots),
-                "heads" => nodes.insert(&edge[1..], &mut slots),
-                "copied tails" => nodes.insert(&[edge[0]], &mut slots),
-                _ => nodes.insert(&[edge[1]], &mut slots),
-            })
-        });
-        received.map(drop)
-    })?;
-    world.checkpoint()
-}
-
-#[test]
-fn neighbours_that_are_inserted_twice_have_not_come_by_their_hash() {
-    let program =
-        solver("solvers::neighbours_that_are_inserted_twice_have_not_come_by_their_hash", insert_ends_of_edges);
-    for way in ["heads", "copied heads", "heads backwards"] {
-        resize_a_lone_rank(&program, way, 2, "cannot move");
-    }
-}
-
-#[test]
-fn arrivals_that_are_inserted_twice_have_come_by_their_hash() {
-    let program = solver("solvers::arrivals_that_are_inserted_twice_have_come_by_their_hash", insert_ends_of_edges);
-    for way in ["tails", "copied tails", "tails backwards"] {
-        resize_a_lone_rank(&program, way, 0, "resized");
-    }
-}
-
-/// It makes the same calls as a solver that inserts the heads of the edges 1 to 3, 2 to 2 and 3 to 1.
-#[test]
-#[should_panic = "not known to have come by their hash"]
-fn known_issue_so_have_copies_of_them_in_another_order() {
-    let program = solver("solvers::known_issue_so_have_copies_of_them_in_another_order", insert_ends_of_edges);
-    resize_a_lone_rank(&program, "copied tails backwards", 0, "resized");
-}
-
-#[test]
 fn builds_and_the_code_before_a_checkpoint_publish_each_line_once() {
     let program = solver("solvers::builds_and_the_code_before_a_checkpoint_publish_each_line_once", |world| {
         let publish =
@@ -505,26 +423,4 @@ fn the_leader_compares_ranks_at_a_cut_so_that_they_need_not_meet() {
         let log = scratch().run(&launch).expect(1, &["the ranks differ in a shared variable, the result"]).stderr;
         assert!(!log.contains("committed round"), "{log}");
     }
-}
-
-/// In a chain, the heads are some of the tails, in their order.
-#[test]
-#[should_panic = "resized from 1 to 2"]
-fn known_issue_the_heads_of_a_chain_have_not_come_by_their_hash() {
-    use hashferry::{Buffer, Combine, Keys, Records};
-    let program = solver("solvers::known_issue_the_heads_of_a_chain_have_not_come_by_their_hash", |world| {
-        let nodes = Keys::declare(world, "nodes", 1)?;
-        world.once(|world| {
-            let (tails, mut slots) = (Vec::from_iter(0..20), Buffer::new(world.budget()));
-            let edges = Vec::from_iter(tails.iter().flat_map(|&tail| [tail, tail + 1]));
-            let received =
-                world.open_round(Records::fixed(&nodes.hashes(&tails)?, &edges, 2), Combine::No, |arrived| {
-                    let mut inner = arrived.elements().chunks(2).filter(|edge| edge[1] < 20);
-                    inner.try_for_each(|edge| nodes.insert(&edge[1..], &mut slots))
-                });
-            received.map(drop)
-        })?;
-        world.checkpoint()
-    });
-    resize_a_lone_rank(&program, "heads", 2, "cannot move");
 }
