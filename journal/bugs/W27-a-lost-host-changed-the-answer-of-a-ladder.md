@@ -31,6 +31,6 @@ it tells the next attempt so, and the ladder goes on with what there is.
 **Two gaps.** A model that tested the fix still got a coarser answer in two ways. A sick host that stayed a member, with no ranks, did not count as away. And a `--memory` over a host's share of free memory never counted as cramped.
 The leader now marks each layout that a fault has shaped. In such a one, a host is cramped if it has more than its own ranks, and under `--memory` for each. `a_ladder_keeps_its_bits_through_a_host_whose_ranks_keep_dying` has the first.
 
-A third way is open. If a host with less than `--memory` replaces the lost one, all hosts are there, just as in a job that was launched on them. To wait for a larger one would stop such jobs.
+A third way stayed open, until [one rule replaced all of this](a-ladder-ended-at-another-cut-off.md). If a host with less than `--memory` replaces the lost one, all hosts are there, just as in a job that was launched on them. To wait for a larger one would stop such jobs.
 
 **Tests.** `a_ladder_keeps_its_bits_through_a_host_that_is_lost_early` and `_late` replace an expected failure. `a_ladder_that_reaches_its_own_cut_off_goes_on_without_a_lost_host` guards against the needless wait. `a_fault_uses_one_of_a_rungs_repeats` failed without its fix.

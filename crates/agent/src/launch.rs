@@ -34,6 +34,8 @@ pub struct Launch {
     pub invocation: Option<[u8; 32]>,
     /// Each rank's budget. `None` shares out the host's [`Room`](crate::Room).
     pub memory_bytes: Option<u64>,
+    /// The user's `--memory`, from which the caller may have lowered that.
+    pub given_bytes: Option<u64>,
     /// What the caller has worked out about memory. With it, no rank's budget is more than its share of the host.
     pub reckoning: Option<Reckoning>,
     /// If the disk is known to be too small for the cuts of a whole build: how many thousandths of it the job can spare for them.
@@ -90,6 +92,7 @@ impl Launch {
             dir: None,
             invocation: None,
             memory_bytes: None,
+            given_bytes: None,
             reckoning: None,
             spare_disk_permille: None,
             timeout: Self::TIMEOUT,

@@ -18,7 +18,7 @@ use crate::system::{Cores, Cpus};
 use crate::{Launch, Pace, Placement};
 
 /// Of what agents and routers say to each other. Hosts that differ in it form no job.
-const GOSSIP_VERSION: u32 = 8;
+const GOSSIP_VERSION: u32 = 9;
 
 /// Containers on one host have the same.
 static HOST_NUMBER: LazyLock<u64> = LazyLock::new(|| {
@@ -284,16 +284,13 @@ impl Site {
         // A budget that the user chose was meant for the machine's own ranks, not for those that it takes over.
         let most_bytes = if self.is_rearranged(layout) || launch.reckoning.is_some() { share_bytes } else { u64::MAX };
         let most_bytes = most_bytes.min(crate::mappable_bytes().unwrap_or(u64::MAX));
-        let own_ranks = || homes(&self.config()).iter().filter(|&&home| home == self.machine).count();
-        let is_cramped = layout.is_makeshift
-            && launch.memory_bytes.is_some_and(|bytes| share_bytes < bytes && local_ranks > own_ranks());
         Welcome {
             size: launch.processes,
             post: 0,
             own_core: self.has_core_for_each_rank(layout),
             memory_bytes: launch.memory_bytes.unwrap_or(share_bytes).min(most_bytes),
             share_bytes,
-            is_cramped,
+            given_bytes: launch.given_bytes,
             disk_bytes: u64::MAX,
             shelf_folder: self.shelf_folder.as_ref().map(|folder| folder.as_os_str().as_encoded_bytes().into()),
             admitted_bytes: self.admitted_bytes,

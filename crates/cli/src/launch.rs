@@ -47,6 +47,7 @@ impl Launcher {
         let launch = Launch {
             dir: commits.dir.clone(),
             memory_bytes: options.memory,
+            given_bytes: options.memory,
             timeout: timeout(options),
             max_restarts: commits.max_restarts.unwrap_or(defaults.max_restarts),
             pace: if commits.no_commit {

@@ -222,8 +222,8 @@ pub struct Welcome {
     pub memory_bytes: u64,
     /// What its machine has for each of its ranks.
     pub share_bytes: u64,
-    /// A host is away, and that leaves this process less than the `--memory` which its machine's own ranks can have.
-    pub is_cramped: bool,
+    /// The user's `--memory`, whether or not this process can have that.
+    pub given_bytes: Option<u64>,
     /// What the disk had free for one copy of each rank's cuts when the attempt began.
     pub disk_bytes: u64,
     /// The bytes of the path of a folder on a disk, in which the rank may make files with no name.
@@ -323,8 +323,8 @@ pub enum Failure {
     Input(String),
     /// An error that a restart would only repeat: exit status 1.
     Fatal(String),
-    /// A file of the solver's own cannot be written: exit status 75.
-    Storage(String),
+    /// Another launch may get further, as when a file of the solver's own cannot be written: exit status 75.
+    Resumable(String),
     /// Bytes that the rank had put aside are damaged or lost. A restart from the last commit may help.
     Damaged(String),
 }

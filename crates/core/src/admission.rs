@@ -58,7 +58,7 @@ pub struct Admission {
     longest_request: Duration,
     /// What the machine has for each of its ranks, if an agent has said.
     share_bytes: Option<u64>,
-    is_cramped: bool,
+    given_bytes: Option<u64>,
     /// What the disk has for this rank's cuts, if they are stored.
     disk_bytes: Option<u64>,
     pub(crate) shelf_disk: Option<Disk>,
@@ -103,7 +103,7 @@ impl Admission {
             requests_began: None,
             longest_request: Duration::ZERO,
             share_bytes: welcome.map(|welcome| welcome.share_bytes),
-            is_cramped: welcome.is_some_and(|welcome| welcome.is_cramped),
+            given_bytes: welcome.and_then(|welcome| welcome.given_bytes),
             disk_bytes,
             shelf_disk,
             earlier_need_bytes: welcome.and_then(|welcome| welcome.admitted_bytes),
@@ -150,9 +150,9 @@ impl Admission {
         self.budget.room_bytes()
     }
 
-    /// Whether a host that is away has left this process less than its `--memory`.
-    pub fn is_cramped(&self) -> bool {
-        self.is_cramped
+    /// The user's `--memory`, which may be more than this process has room for.
+    pub fn given_bytes(&self) -> Option<u64> {
+        self.given_bytes
     }
 
     /// Whether this rank's [shelves](crate::engine::Shelf) have a disk.

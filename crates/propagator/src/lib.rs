@@ -54,7 +54,7 @@ pub use self::errors::{Accuracy, ErrorMode, Errors, LEAST_KEPT, Norms};
 use self::errors::{Estimator, Findings};
 use self::growth::Growth;
 pub use self::growth::expected_growth;
-pub use self::ladder::{Ladder, LadderBound, Rung};
+pub use self::ladder::{Ladder, LadderBound, NEEDS_GIVEN_MEMORY, Rung};
 pub use self::limits::{BLOCK_TERMS, MOST_POINTS, keeps_faint_terms};
 use self::limits::{BUILD_WORK, PRUNE_WORK};
 use self::pace::Pace;

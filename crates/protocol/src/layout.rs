@@ -19,8 +19,6 @@ pub struct Layout {
     pub members: Vec<u16>,
     /// The memory for ranks on the smallest machine that runs any. It bounds what may wait in routers.
     pub least_room_bytes: u64,
-    /// A fault has moved ranks: some machine is away, stands aside or is spared for being slow, or they follow a local save.
-    pub is_makeshift: bool,
     /// Empty if no copies are made.
     pub(super) buddies: BTreeMap<u16, u16>,
     /// Those by which the buddies were chosen.
@@ -30,7 +28,7 @@ pub struct Layout {
 /// Two are equal if they put everything in the same places.
 impl PartialEq for Layout {
     fn eq(&self, other: &Self) -> bool {
-        let Self { machine_of, members, buddies, whereabouts, least_room_bytes: _, is_makeshift: _ } = self;
+        let Self { machine_of, members, buddies, whereabouts, least_room_bytes: _ } = self;
         (machine_of, members, buddies, whereabouts)
             == (&other.machine_of, &other.members, &other.buddies, &other.whereabouts)
     }

@@ -131,8 +131,6 @@ pub fn with_copies(config: &Config, members: &BTreeMap<u16, Means>, machine_of: 
     Layout {
         machine_of,
         least_room_bytes,
-        is_makeshift: members.len() < config.hosts.len()
-            || (sharing == Sharing::ByCores && members.values().any(|means| means.is_slow)),
         members: loads.into_keys().collect(),
         buddies: buddies.unwrap_or_default(),
         whereabouts,

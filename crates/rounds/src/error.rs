@@ -44,6 +44,9 @@ pub enum Error {
     /// A file of the solver's own cannot be written, as on a full disk. The job stops, and can be resumed.
     #[error("{0}")]
     Storage(String),
+    /// This launch gets no further. The job stops, and can be resumed.
+    #[error("{0}")]
+    Resumable(String),
     /// Bytes that this rank had put aside came back damaged, or not at all. The job goes back to its last commit.
     #[error("{0}")]
     Damaged(String),
@@ -64,7 +67,7 @@ impl From<&Error> for Failure {
             Error::PartnerLost { partner, detail, .. } => Self::LinkLost { partner: *partner, detail: detail.clone() },
             Error::Budget(message) => Self::Budget(message.clone()),
             Error::Input(message) => Self::Input(message.clone()),
-            Error::Storage(message) => Self::Storage(message.clone()),
+            Error::Storage(message) | Error::Resumable(message) => Self::Resumable(message.clone()),
             Error::Damaged(message) => Self::Damaged(message.clone()),
             other => Self::Fatal(other.to_string()),
         }

@@ -89,6 +89,7 @@ fn launch(Adoption { settings, identity, hosts, machine_of, .. }: &Adoption) -> 
         interfaces: interfaces.flat_map(|list| list.split(',')).map(|name| name.trim().to_owned()).collect(),
         dir: settings.dir.clone(),
         memory_bytes: settings.memory_bytes,
+        given_bytes: settings.memory_bytes,
         timeout,
         max_restarts: 0,
         pace: if settings.no_commit {

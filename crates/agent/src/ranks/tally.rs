@@ -139,7 +139,7 @@ impl Tally {
             }
             News::Failed(Failure::Input(message)) => fail(ErrorKind::Usage, message),
             News::Failed(Failure::Fatal(message)) => fail(ErrorKind::Failed, message),
-            News::Failed(Failure::Storage(message)) => fail(ErrorKind::Resumable, message),
+            News::Failed(Failure::Resumable(message)) => fail(ErrorKind::Resumable, message),
             News::Failed(Failure::Damaged(message)) => {
                 view.dead.get_or_insert((self.culprit(crew, post, Fault::Dead, message), false));
             }

@@ -78,7 +78,7 @@ impl Admission {
 
     /// Puts a refusal by the ranks in the words that `plan` would use.
     pub fn explain(&self, error: Error) -> Error {
-        if error.kind != ErrorKind::Budget {
+        if error.kind != ErrorKind::Budget || error.message.contains(hashferry::NEEDS_GIVEN_MEMORY) {
             return error;
         }
         let mut fit = Fit::new(&self.sizer, self.count.as_ref().filter(|_| !self.is_on_trial), &self.setting);

@@ -302,20 +302,24 @@ fn a_refusal_estimates_a_budget_a_p_and_a_cut_off() {
 }
 
 #[test]
-#[should_panic = "the ladder may have other bits"]
-fn known_issue_a_rung_that_is_interrupted_again_and_again_keeps_the_bits() {
+fn a_rung_that_is_interrupted_again_and_again_stops_the_job_and_keeps_the_bits() {
     let scratch = quench(16, 90, json!({"errors": false}));
-    let solve = "solve job.json -n 3 --fit --memory 16MiB --commit-every 1 --max-restarts 100";
-    let mut run = scratch.start_on_leash(solve);
+    let solve = "solve job.json -n 3 --fit --memory 9MiB --json --max-restarts 100 --dir";
+    let mut run = scratch.start_on_leash(&format!("{solve} state --commit-every 1"));
     let count = |run: &Running, text: &str| run.stderr().matches(text).count();
     run.wait_for("two rungs", |run| (count(run, "% of the memory") >= 2).then_some(()));
-    for _ in 0..20 {
+    let has_given_up = |run: &Running| count(run, "no attempt has lasted") > 0;
+    while !has_given_up(&run) {
         let (repeats, round) = (count(&run, "runs again in one piece"), run.committed_round());
         run.hold_after_commit(round + 4).signal(Signal::KILL);
-        let has_given_up = |run: &Running| count(run, "no attempt has lasted") > 0;
         run.wait_for("a repeat", |run| {
             (count(run, "runs again in one piece") > repeats || has_given_up(run)).then_some(())
         });
-        assert!(!has_given_up(&run), "the ladder may have other bits");
     }
+    assert_eq!(count(&run, "runs again in one piece"), 5);
+    let log = run.finish().expect(75, &["whole rung at min_coefficient", "without --fit"]).stderr;
+    assert!(!log.split_once("runs again in one piece").unwrap().1.contains("% of the memory"), "{log}");
+    let [resumed, straight] = ["state", "clean"].map(|dir| scratch.run(&format!("{solve} {dir}")).json());
+    assert!(resumed["resumed_from_round"].as_u64() > Some(0));
+    assert_eq!((cut_offs(&resumed), result_bits(&resumed)), (cut_offs(&straight), result_bits(&straight)));
 }

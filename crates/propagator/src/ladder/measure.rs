@@ -10,7 +10,7 @@ use crate::state::common_value;
 
 const REGION: &str = "measure of the rung";
 
-/// A rung is begun anew so many times at most, since a job must get on even if no attempt lasts as long as a rung.
+/// A rung is begun anew so many times at most, and then the job stops, since perhaps no attempt lasts as long as a rung.
 const MOST_REPEATS: u8 = 5;
 
 /// This rank's part of a ladder. All ranks have the same, but for the bytes.

@@ -3,16 +3,16 @@
 //! A rung that runs out of memory ends the attempt. The next one is told so, and goes on from the rung before.
 
 mod choice;
-mod cramped;
 mod measure;
+mod parted;
 
 use std::time::Instant;
 
+use bytesize::ByteSize;
 use hashferry_core::{Budget, Error, Result, Save, World, engine};
 use serde::{Deserialize, Serialize};
 
 use self::choice::{Climb, Finished, Next};
-use self::cramped::Parting;
 use self::measure::Measure;
 use crate::state::common_value;
 use crate::{Algebra, Propagator, size};
@@ -25,7 +25,9 @@ const ROOM_NOISE: f64 = 1.1;
 /// A resumed rung that has taken no more than this share would have fitted in one piece too.
 const SURE_TO_FIT: f64 = 0.93;
 
-const NEVER_WHOLE: &str = "warning: no attempt has lasted for this whole rung, so the ladder may end at another cut-off than an undisturbed one";
+/// Begins a refusal that says nothing of the job's size.
+#[doc(hidden)]
+pub const NEEDS_GIVEN_MEMORY: &str = "a ladder's cut-offs follow from its --memory";
 
 /// Set in a rung's name if it has outgrown the disk, and not the memory.
 const FOR_DISK: u64 = 1;
@@ -33,6 +35,20 @@ const FOR_DISK: u64 = 1;
 /// How an attempt tells the next of a rung: the bits of a number just above its cut-off.
 fn name_of(cut_off: f64) -> u64 {
     (cut_off.to_bits() + 1) & !FOR_DISK
+}
+
+/// The cut-offs follow from the budget, so no rung runs on less than the user gave. Only the ranks that are short fail. The
+/// job then shares out its ranks by memory, waits for hosts that could give more, or is refused.
+fn insist_on_given_memory(world: &World) -> Result<()> {
+    let admission = engine::admission(world);
+    match admission.given_bytes().filter(|&bytes| admission.room_bytes() < bytes) {
+        Some(bytes) => Err(Error::Budget(format!(
+            "{NEEDS_GIVEN_MEMORY}, which is {}, and this host has {} for each process. Give a smaller --memory, or none",
+            ByteSize(bytes),
+            ByteSize(admission.room_bytes())
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// What one cut-off has given.
@@ -87,9 +103,9 @@ pub struct Climbing {
     /// It is from a release that had no such region.
     #[serde(skip)]
     is_unmeasured: bool,
-    /// It too has a region of its own.
+    /// The commit's build belongs to a rung that no longer counts.
     #[serde(skip)]
-    parting: Option<Parting>,
+    has_gone_back: bool,
 }
 
 impl Climbing {
@@ -100,13 +116,12 @@ impl Climbing {
             climbing.room_bytes = climbing.room_bytes.saturating_mul(old_size.into()) / u64::from(world.size());
         }
         let Some(climbing) = climbing else { return Ok(None) };
-        let (is_unmeasured, parting) = (!Measure::is_saved(world)?, Parting::restore(world)?);
-        Ok(Some(Self { is_unmeasured, parting, measure: Measure::restore(world)?, ..climbing }))
+        let (is_unmeasured, measure) = (!Measure::is_saved(world)?, Measure::restore(world)?);
+        Self { is_unmeasured, measure, ..climbing }.without_cramped_rungs(world).map(Some)
     }
 
     pub fn save(&self, save: &mut Save<'_>, budget: &Budget) {
         self.measure.save(save.value(REGION, self), budget);
-        self.parting.iter().for_each(|parting| parting.save(save));
     }
 
     /// Gives up a rung whose next cut might not fit on the disk, if there is an earlier one.
@@ -133,7 +148,8 @@ impl Climbing {
 
 impl<A: Algebra> Propagator<A> {
     /// Finds the finest `min_coefficient` that fits the budget, down to the propagator's own, and leaves the propagator
-    /// with that one. With `seconds`, it begins no rung that is expected to end later.
+    /// with that one. With `seconds`, it begins no rung that is expected to end later. Without, no rung runs on less than
+    /// `--memory`.
     ///
     /// `work` is called at each cut-off. It may [propagate once](Self::propagate_once) at any points, and
     /// [record](Self::record) one evaluation. It returns what it found; the cut-off and the time are filled in. `finish` is
@@ -154,14 +170,15 @@ impl<A: Algebra> Propagator<A> {
         self.set_cut_off(unit)?;
         let coarsest = unit * self.threshold.finer_for_slopes().map_or(1.0, |finer| unit / finer);
         // Earlier releases built far less at the same cut-offs, so their rungs say nothing of today's.
-        if self.state.climbing.take_if(|old| old.is_unmeasured && old.bound.is_none() && coarsest > unit).is_some() {
+        let is_outdated = |old: &mut Climbing| old.is_unmeasured && old.bound.is_none() && coarsest > unit;
+        if self.state.climbing.take_if(is_outdated).is_some() || std::mem::take(&mut self.climbing().has_gone_back) {
             self.state.progress.summary = None;
         }
         self.climbing().climb.coarsest = coarsest;
         let goes_on = |climb: &Climb| !matches!(climb.next(unit, finest, seconds), Next::End(_));
         // Under a limit in time, no answer is that of an undisturbed ladder.
-        if seconds.is_none() {
-            self.allow_for_absent_hosts(world, finest)?;
+        if seconds.is_none() && self.climbing().bound.is_none() {
+            insist_on_given_memory(world)?;
         }
         self.take_up_ladder(world, goes_on)?;
         let bound = loop {
@@ -172,7 +189,7 @@ impl<A: Algebra> Propagator<A> {
                 Next::Try(cut_off) => self.climb_to(world, cut_off, Some(name_of(cut_off)), work)?,
                 Next::Need(cut_off) => self.climb_to(world, cut_off, None, work)?,
                 Next::End(LadderBound::Memory) if self.climbing().is_stopped_by_disk() => break LadderBound::Disk,
-                Next::End(bound) => break self.climbing().confirm_end(world, bound)?,
+                Next::End(bound) => break bound,
             };
             // Under a limit in time, the clock steers too.
             if self.climbing().measure.is_cut && seconds.is_none() {
@@ -182,7 +199,7 @@ impl<A: Algebra> Propagator<A> {
                     if self.repeat_rung(world)? {
                         continue;
                     }
-                    engine::notify(world, NEVER_WHOLE)?;
+                    return self.stop_repeating(world, finished.rung.min_coefficient);
                 }
             }
             self.keep_rung(world, finished)?;
@@ -241,8 +258,7 @@ impl<A: Algebra> Propagator<A> {
             Some(_) => {}
         }
         let outgrown = engine::admission(world).outgrown_work();
-        let outgrown = world.broadcast_value(&outgrown.filter(|&name| name != cramped::WHOLE_MEMORY))?;
-        let Some(failed) = outgrown.map(f64::from_bits) else { return Ok(()) };
+        let Some(failed) = world.broadcast_value(&outgrown)?.map(f64::from_bits) else { return Ok(()) };
         self.climbing().climb.too_fine = Some(failed);
         self.climbing().climb.trying.take_if(|cut_off| *cut_off <= failed);
         self.climbing().measure.has_outgrown_disk = failed.to_bits() & FOR_DISK != 0;
@@ -294,6 +310,19 @@ impl<A: Algebra> Propagator<A> {
         engine::notify(world, "the interrupted rung runs again in one piece, since its memory decides the cut-off")?;
         self.state.progress.summary = None;
         self.begin_rung(world).map(|()| true)
+    }
+
+    /// The rung's peak is not known, so no later cut-off is. The next launch begins the rung anew, with all of its repeats.
+    fn stop_repeating(&mut self, world: &mut World, cut_off: f64) -> Result<Ladder> {
+        let measure = self.climbing().measure;
+        self.climbing().measure = measure.after(measure.kept_results);
+        self.state.progress.summary = None;
+        self.begin_rung(world)?;
+        Err(Error::Resumable(format!(
+            "no attempt has lasted for the whole rung at min_coefficient {cut_off:e}, whose memory decides the next \
+             cut-off. Give a launch the time for that rung, or run a job with that min_coefficient and without --fit, \
+             which goes on from its commits"
+        )))
     }
 
     fn climb_to(

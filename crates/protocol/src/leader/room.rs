@@ -191,7 +191,10 @@ impl Leader {
             return None;
         }
         // A machine that is away or left out may have the room, though no attempt has shown that yet.
-        let possible_bytes = less_noise(self.possible_budget_bytes(is_refusal && self.is_accepted()))
+        let possible_bytes = self.possible_budget_bytes(is_refusal && self.is_accepted());
+        // Free memory is rough, but `--memory` is not, and a ladder needs all of it.
+        let is_given = means.values().any(|means| means.allowed_bytes == Some(possible_bytes));
+        let possible_bytes = if is_given { possible_bytes } else { less_noise(possible_bytes) }
             .max(self.directive.experience.proven_budget_bytes);
         let could_have_more =
             |machine: u16| means[&machine].budget_bytes(layout.ranks_of(machine).len() as u32) < possible_bytes;

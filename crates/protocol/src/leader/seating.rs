@@ -35,7 +35,7 @@ pub struct Seating {
 impl Seating {
     pub fn place(&self, config: &Config, members: &BTreeMap<u16, Means>, sharing: Sharing) -> Layout {
         if let Some(machine_of) = &self.saved {
-            return Layout { is_makeshift: true, ..with_copies(config, members, machine_of.clone(), sharing) };
+            return with_copies(config, members, machine_of.clone(), sharing);
         }
         let mut able = members.clone();
         able.retain(|machine, _| !self.bystanders.contains_key(machine));

@@ -349,24 +349,24 @@ fn and_while_other_programs_have_taken_their_memory() {
     assert_eq!(ask(&mut hosts[0], POINT), answer);
 }
 
-/// Runs a ladder on three hosts that have room for one rank's `--memory` each, and loses one after so many rungs. It
-/// comes back once the others wait for it, if they are to. The answer must be that of an undisturbed ladder.
-fn lose_a_host_in_a_ladder(more: serde_json::Value, rungs: usize, is_needed: bool) {
-    harm_a_host_in_a_ladder(more, rungs, |first, third, start_again| {
+const TOO_LITTLE: &str = "the others have too little memory";
+
+/// The host comes back once the others wait for it.
+fn lose_a_host_in_a_ladder(rungs: usize) {
+    harm_a_host_in_a_ladder(rungs, |first, third, start_again| {
         third.crash();
-        is_needed.then(|| {
-            first.wait_for_log("the others have too little memory");
-            start_again(53_000)
-        })
+        first.wait_for_log(TOO_LITTLE);
+        Some(start_again(53_000))
     });
 }
 
+/// Runs a ladder on three hosts that have room for one rank's `--memory` each, and harms one after so many rungs. The
+/// answer must be that of an undisturbed ladder.
 fn harm_a_host_in_a_ladder(
-    more: serde_json::Value,
     rungs: usize,
     harm: impl FnOnce(&mut Running, &mut Running, &dyn Fn(u64) -> Running) -> Option<Running>,
 ) {
-    let scratch = crate::fit::quench(16, 9, more);
+    let scratch = crate::fit::quench(16, 9, serde_json::json!({"errors": false}));
     let Some(mounts) = Namespace::new(&scratch) else { return };
     mounts.run("echo 'MemAvailable: 53000 kB' > meminfo && mount --bind meminfo /proc/meminfo");
     let solve = "solve job.json -n 3 --fit --memory 28MiB --commit-every 4 --json";
@@ -388,17 +388,17 @@ fn harm_a_host_in_a_ladder(
 
 #[test]
 fn a_ladder_keeps_its_bits_through_a_host_that_is_lost_early() {
-    lose_a_host_in_a_ladder(serde_json::json!({"errors": false}), 1, true);
+    lose_a_host_in_a_ladder(1);
 }
 
 #[test]
 fn a_ladder_keeps_its_bits_through_a_host_that_is_lost_late() {
-    lose_a_host_in_a_ladder(serde_json::json!({"errors": false}), 7, true);
+    lose_a_host_in_a_ladder(7);
 }
 
 #[test]
 fn a_ladder_keeps_its_bits_through_a_host_whose_ranks_keep_dying() {
-    harm_a_host_in_a_ladder(serde_json::json!({"errors": false}), 1, |first, third, _| {
+    harm_a_host_in_a_ladder(1, |first, third, _| {
         first.wait_for("that it is left out", |first| {
             let is_left_out = first.stderr().contains("its ranks keep dying");
             let ranks = third.family().into_iter().filter(|process| process.rank.is_some() && !is_left_out);
@@ -411,19 +411,39 @@ fn a_ladder_keeps_its_bits_through_a_host_whose_ranks_keep_dying() {
 }
 
 #[test]
-#[should_panic = "another answer"]
-fn known_issue_a_ladder_keeps_its_bits_if_a_smaller_host_replaces_a_lost_one() {
-    assert!(Namespace::new(&super::scratch()).is_some(), "another answer cannot be shown here");
-    harm_a_host_in_a_ladder(serde_json::json!({"errors": false}), 1, |first, third, start_again| {
+fn a_ladder_keeps_its_bits_if_a_smaller_host_replaces_a_lost_one() {
+    harm_a_host_in_a_ladder(1, |first, third, start_again| {
         third.crash();
-        first.wait_for_log("the others have too little memory");
-        Some(start_again(38_000))
+        first.wait_for_log(TOO_LITTLE);
+        let (seen, mut smaller) = (first.stderr().len(), start_again(38_000));
+        first.wait_for("the smaller host's name", |first| {
+            let log = &first.stderr()[seen..];
+            assert!(!log.contains("% of the memory"), "a rung has run on less: {log}");
+            log.contains("127.0.0.3 has too little memory").then_some(())
+        });
+        smaller.crash();
+        Some(start_again(53_000))
     });
 }
 
 #[test]
-fn a_ladder_that_reaches_its_own_cut_off_goes_on_without_a_lost_host() {
-    lose_a_host_in_a_ladder(serde_json::json!({"errors": false, "min_coefficient": 3e-3}), 1, false);
+fn a_ladder_is_refused_a_budget_that_its_hosts_lack_unless_it_has_ended() {
+    let scratch = crate::fit::quench(8, 3, serde_json::json!({"min_coefficient": 1e-2}));
+    let Some(mounts) = Namespace::new(&scratch) else { return };
+    mounts.run("echo 'MemAvailable: 53000 kB' > meminfo && mount --bind meminfo /proc/meminfo");
+    let solve = |options: &str| mounts.start(&format!("solve job.json -n 1 --fit --json {options}")).finish();
+    let refusal = ["cut-offs follow from its --memory", "Give a smaller --memory"];
+    solve("--dir state --memory 1GiB").expect(3, &refusal);
+    solve("--memory 1GiB --within 1h").expect(0, &[]);
+    let fitted = result_bits(&solve("--dir state --memory 28MiB").json());
+    assert_eq!(result_bits(&solve("--dir state --memory 1GiB").json()), fitted);
+
+    let start = |machine| {
+        let place = format!("--hosts 127.0.0.[1-2] --port 7431 --machine {machine} --dir disk-{machine}");
+        let solve = format!("solve job.json -n 2 --fit --memory 1GiB {place}");
+        mounts.start_after("export HASHFERRY_SECRET='a secret of the tests'", &solve)
+    };
+    [0, 1].map(start).into_iter().for_each(|host| drop(host.finish().expect(3, &refusal)));
 }
 
 #[test]

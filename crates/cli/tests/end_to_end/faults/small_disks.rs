@@ -110,7 +110,8 @@ fn a_large_budget_of_memory_does_not_end_a_ladder_for_its_disk() {
     let Some(mounts) = Namespace::new(&scratch) else { return };
     scratch.write("job.json", scratch.run("example ising-200k").stdout);
     mount(&mounts, 100 << 20);
-    let fitted = mounts.start("solve job.json -n 2 --fit --memory 2GiB --json --dir state/job").finish().json();
+    let fitted =
+        mounts.start("solve job.json -n 2 --fit --memory 2GiB --within 1h --json --dir state/job").finish().json();
     assert_eq!(fitted["limited_by"], "cut_off");
 }
 
