@@ -254,6 +254,7 @@ so the code and tests that they name may be gone.
 - [One wide turn hid the weak terms of another](W-one-wide-turn-hid-the-weak-terms-of-another.md)
 - [A noise factor and joined gates meant something else](W18-a-noise-factor-and-joined-gates-meant-something-else.md)
 - [Matrix gates under a limit on weight gave zero](matrix-gates-under-a-weight-limit-gave-zero.md)
+- [A ladder ended at another cut-off](a-ladder-ended-at-another-cut-off.md)
 
 ## Hangs and crashes
 
