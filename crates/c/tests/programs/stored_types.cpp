@@ -9,7 +9,7 @@ struct Tally {
 
 int main() {
     return hf::run("stored types", [](hf::World& world) {
-        std::optional<hf::Keys> sites(std::in_place, world, "sites");
+        std::optional<hf::Keys> sites(std::in_place, world, "sites", hf::owned);
         hf::Column<int8_t> spins(*sites, "spins", -1);
         hf::Variable<Tally> tally(world, "tally", hf::shared, {0, 0.5});
         hf::Variable<std::array<char, 2>> letters(world, "letters", hf::shared, {'o', 'k'});
