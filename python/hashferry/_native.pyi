@@ -565,7 +565,12 @@ class World:
     def show_progress(self, keys: int, work_done: int, work_total: int) -> None:
         """Tells the progress display how many keys this rank holds, and how far the job has come."""
     def publish(self, result: str) -> None:
-        """Hands the result to the launcher, which prints it once. Call it on rank 0, after a commit that covers it."""
+        """Adds a line to the result, which the launcher prints once. Call it on rank 0.
+
+        A solver with safe points of its own may do so only after the last of them.
+        """
+    def publish_as(self, key: str, line: str) -> None:
+        """The same under a key, anywhere in a solver that has no steps. The same key replaces its line."""
     def stats(self) -> dict[str, int]:
         """This rank's `peak_rss_bytes`, `routing_bytes`, `local_bytes`, `traffic_bytes`, `messages` and `links`."""
 

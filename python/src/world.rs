@@ -240,6 +240,11 @@ impl PyWorld {
         self.call(py, |world| world.publish(result.as_bytes()))
     }
 
+    fn publish_as(&self, py: Python<'_>, key: &str, line: &str) -> PyResult<()> {
+        ensure!(self.rank == 0, UsageError, "only rank 0 publishes the result");
+        self.call(py, |world| world.publish_as(key, line.as_bytes()))
+    }
+
     fn stats(&self) -> PyResult<BTreeMap<&'static str, u64>> {
         let stats = self.look(World::stats)?;
         Ok(BTreeMap::from([

@@ -52,6 +52,30 @@ def test_state_that_cannot_be_read_back_is_not_committed(tmp_path):
     assert "committed round" not in refused.stderr
 
 
+KEYED = """
+import sys
+import hashferry
+
+with hashferry.join("keyed") as world:
+    if "without" in sys.argv:
+        world.publish("title")
+    step = world.restore("step", 0)
+    world.publish_as("title", f"started at step {step}")
+    world.publish_as(f"step {step}", "converged")
+    world.commit({"step": step + 1})
+    world.publish("the end")
+"""
+
+
+def test_a_key_replaces_its_line_and_a_safe_point_needs_one(tmp_path: Path) -> None:
+    (program := tmp_path / "keyed.py").write_text(KEYED)
+    for step in range(3):
+        ended = run_ranks(f"-n 1 --dir {tmp_path}/state", program)
+        assert ended.stdout.splitlines() == [f"started at step {step}", *["converged"] * (step + 1), "the end"]
+    refused = run_ranks("-n 1", program, "without")
+    assert (refused.returncode, "without a key" in refused.stderr) == (1, True), refused.stderr
+
+
 def test_an_array_is_not_copied_for_the_sake_of_its_view():
     grid = np.zeros(100_000)
     assert all(len(head) < 1000 for head, _ in heads({"grid": grid, "probe": grid[:9]}, ["grid", "probe"]).values())

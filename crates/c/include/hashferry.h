@@ -682,9 +682,16 @@ bool hf_is_resumed(const struct hf_world *world);
 // Tells the progress display how many keys this rank holds, and how far the job has come.
 hf_status hf_show_progress(struct hf_world *world, uint64_t keys, uint64_t work_done, uint64_t work_total);
 
-// Hands over the job's result, which is printed once, when the job has finished. Call it on rank 0, after an
-// `hf_checkpoint` or `hf_commit` that covers it.
+// Adds a line to the job's result, which is printed once, when the job has finished. Call it on rank 0. A solver with
+// safe points of its own may do so only after the last of them.
 hf_status hf_publish(struct hf_world *world, const void *result, size_t bytes);
+
+// The same under a key, anywhere in a solver that has no steps. The same key replaces its line. Later commits hold it, so
+// a resumed solver may publish it again or not.
+hf_status hf_publish_as(struct hf_world *world,
+                        const char *key,
+                        const void *line,
+                        size_t bytes);
 
 // Measures this rank. It reads every retained layer.
 hf_status hf_measure(const struct hf_world *world, struct hf_stats *stats);

@@ -271,14 +271,30 @@ pub unsafe extern "C" fn hf_show_progress(
     })
 }
 
-/// Hands over the job's result, which is printed once, when the job has finished. Call it on rank 0, after an
-/// `hf_checkpoint` or `hf_commit` that covers it.
+/// Adds a line to the job's result, which is printed once, when the job has finished. Call it on rank 0. A solver with
+/// safe points of its own may do so only after the last of them.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_publish(world: *mut hf_world, result: *const c_void, bytes: usize) -> hf_status {
     enter(world, |state| {
         require!(state.world.rank() == 0, "only rank 0 publishes the result");
         let result = array(result.cast(), bytes, "result")?;
         state.exchange(|world| world.publish(result))
+    })
+}
+
+/// The same under a key, anywhere in a solver that has no steps. The same key replaces its line. Later commits hold it, so
+/// a resumed solver may publish it again or not.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_publish_as(
+    world: *mut hf_world,
+    key: *const c_char,
+    line: *const c_void,
+    bytes: usize,
+) -> hf_status {
+    enter(world, |state| {
+        require!(state.world.rank() == 0, "only rank 0 publishes the result");
+        let (key, line) = (text(key, "key")?, array(line.cast(), bytes, "line")?);
+        state.exchange(|world| world.publish_as(key, line))
     })
 }
 

@@ -22,14 +22,16 @@ class Tally:
     weight: float = 0.5
 
 
-def publish(line: str) -> None:
-    if world.rank == 0:
+def publish(key: str, line: str) -> None:
+    if world.rank == 0 and sys.argv[1] == "own" and key:
+        world.publish_as(key, line)
+    elif world.rank == 0:
         world.publish(line)
 
 
 def advance(sites: np.ndarray, tally: Tally) -> Tally:
     total = world.all_reduce(sites["visits"].sum() + 1000 * sites["heat"].sum())
-    publish(f"step {tally.steps} has {total}")
+    publish(str(tally.steps), f"step {tally.steps} has {total}")
     return Tally(tally.steps + 1, tally.weight + 0.25)
 
 
@@ -73,6 +75,8 @@ def with_own_place() -> Tally:
 
 
 with hashferry.join("stored structs") as world:
-    publish("a title")
+    # A stored folder has the title already, without a key.
+    if not world.is_resumed:
+        publish("title", "a title")
     last = with_own_place() if sys.argv[1] == "own" else with_steps(sys.argv[1])
-    publish(f"{last.steps} steps weigh {last.weight}")
+    publish("", f"{last.steps} steps weigh {last.weight}")

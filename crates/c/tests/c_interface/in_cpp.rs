@@ -192,3 +192,13 @@ fn the_propagation_example_keeps_its_bits_through_a_kill() {
         kill_once(&mut propagation("run -n 3 --commit-every 1", folder.path()), folder.path(), "committed round");
     assert_eq!(numbers(&killed), numbers(&undisturbed));
 }
+
+#[test]
+fn a_key_replaces_its_line_and_a_safe_point_needs_one() {
+    let (program, folder) = (compile_file("c++", "tests/programs/keyed.cpp"), tempfile::tempdir().unwrap());
+    for right in ["new\n3 cells\n", "resumed\n3 cells\n"] {
+        assert_eq!(succeed(&mut launch("run -n 2 --dir state", folder.path(), &program)), right);
+    }
+    let (status, log) = fail(launch("run -n 2", folder.path(), &program).arg("without"));
+    assert!(status == 1 && log.contains("without a key"), "{log}");
+}

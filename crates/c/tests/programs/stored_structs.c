@@ -16,13 +16,15 @@ struct tally {
 
 static const struct site COLD = {0, 0.5};
 static hf_world* world;
+static bool needs_keys;
 static hf_keys* keys;
 static hf_array *column, *variable;
 
 static void publish(const char* format, uint64_t count, double number) {
-    char line[80];
-    if (hf_rank(world) == 0)
-        OK(hf_publish(world, line, (size_t)snprintf(line, sizeof line, format, (int)count, number)));
+    char key[20], line[80];
+    snprintf(key, sizeof key, "%d", (int)count);
+    const size_t bytes = (size_t)snprintf(line, sizeof line, format, (int)count, number);
+    if (hf_rank(world) == 0) OK(needs_keys ? hf_publish_as(world, key, line, bytes) : hf_publish(world, line, bytes));
 }
 
 static void advance(struct site* sites, size_t count, struct tally* tally) {
@@ -78,11 +80,13 @@ static void with_own_place(struct tally* tally) {
         OK(hf_restore(world, "sites", 0, sites, sizeof sites));
         OK(hf_restore(world, "tally", 0, tally, sizeof *tally));
     }
+    needs_keys = true;
     while (tally->steps < 6) {
         advance(sites, SITES, tally);
         OK(hf_safe_point(world, regions, 2, NULL, NULL));
     }
     OK(hf_commit(world, regions, 2, NULL, NULL));
+    needs_keys = false;
 }
 
 int main(int count, char** arguments) {

@@ -4,7 +4,7 @@
 fn main() -> std::process::ExitCode {
     hashferry::run("publishing", |world| {
         if !world.is_resumed() && world.inherited_size().is_none() && world.rank() == 0 {
-            world.publish(format!("the answer of {} ranks", world.size()).as_bytes())?;
+            world.publish_as("answer", format!("the answer of {} ranks", world.size()).as_bytes())?;
         }
         world.commit(|_| {})?;
         world.commit(|_| {})?;

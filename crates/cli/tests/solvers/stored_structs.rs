@@ -26,6 +26,10 @@ fn publish(world: &mut World, line: &str) -> Result<()> {
     if world.rank() == 0 { world.publish(line.as_bytes()) } else { Ok(()) }
 }
 
+fn publish_as(world: &mut World, key: &str, line: &str) -> Result<()> {
+    if world.rank() == 0 { world.publish_as(key, line.as_bytes()) } else { Ok(()) }
+}
+
 fn total(world: &mut World, sites: &[Site]) -> Result<f64> {
     let mut total = [sites.iter().map(|site| site.visits as f64 + 1000.0 * site.heat).sum()];
     world.all_reduce(&mut total, |a: f64, b| a + b).map(|()| total[0])
@@ -69,7 +73,10 @@ fn with_own_place(world: &mut World) -> Result<()> {
     let mut sites = world.restore::<Site>("sites")?.to_vec();
     let mut tally = world.restore_value("tally")?.unwrap_or(Tally { steps: 0, weight: 0.5 });
     sites.resize(500, COLD);
-    publish(world, "a title")?;
+    // A stored folder has the title already, without a key.
+    if !world.is_resumed() {
+        publish_as(world, "title", "a title")?;
+    }
     while tally.steps < 8 {
         let sent = [0, 1, 2].map(|number| 100 * u64::from(world.rank()) + 3 * tally.steps + number);
         let hashes = sent.map(|key| hashferry::mixing_hash(&key.to_le_bytes()));
@@ -81,7 +88,7 @@ fn with_own_place(world: &mut World) -> Result<()> {
         })?;
         tally = Tally { steps: tally.steps + 1, weight: tally.weight + 0.25 };
         let total = total(world, &sites)?;
-        publish(world, &format!("step {} has {total}", tally.steps))?;
+        publish_as(world, &tally.steps.to_string(), &format!("step {} has {total}", tally.steps))?;
         world.safe_point(|save| _ = save.rewrite("sites", &sites).value("tally", &tally))?;
         if std::env::var("DIE_AT") == Ok(tally.steps.to_string()) {
             std::thread::sleep(std::time::Duration::from_secs(1));

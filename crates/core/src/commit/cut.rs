@@ -82,11 +82,6 @@ impl SafePoint<'_> {
     ) -> Result<Onward> {
         self.commits.leave_out_lost_regions(&mut save);
         self.commits.note_kept(&save)?;
-        if !self.commits.standing.has_moved {
-            let has_moved = !self.commits.may_repeat_result()
-                || !self.commits.are_no_changes(&self.commits.compare(&save, self.occasion).1);
-            self.commits.note_whether_moved(has_moved);
-        }
         if self.admission.is_on_trial() {
             self.admission
                 .note_image((save.given_bytes() + self.layers.arena.image_bytes()) as u64 + save.shelved_bytes());
@@ -130,7 +125,6 @@ impl SafePoint<'_> {
         }
         let (is_due, commits) = (self.image_is_due()?, &self.commits);
         let is_watched = commits.rehearsal.is_some() || commits.regions.0.iter().any(|(_, stored)| stored.is_settled);
-        let is_watched = is_watched || !commits.standing.has_moved && commits.may_repeat_result();
         Ok((is_due || is_watched || self.admission.is_on_trial() || self.wants_forecast()).then_some(is_due))
     }
 
@@ -146,7 +140,6 @@ impl SafePoint<'_> {
         self.rounds.links.check_no_round_is_unfinished()?;
         let is_first = !self.commits.needs_old_ranks && !std::mem::replace(&mut self.commits.is_under_way, true);
         if is_first {
-            self.commits.standing.first_round.get_or_insert(self.rounds.round);
             self.commits.check_values_were_found()?;
             self.commits.check_old_state_was_read(self.rounds)?;
             self.commits.report_what_was_read()?;
@@ -213,7 +206,6 @@ impl SafePoint<'_> {
         let is_provisional = self.commits.announce_image(self.admission, self.occasion)?;
         let (result, peak) = (self.commits.take_unsaved_result(), self.commits.peak()?);
         let (regions, mut changes) = self.commits.compare(&save, self.occasion);
-        self.commits.note_standing(self.rounds.round, self.commits.are_no_changes(&changes));
         let shelved_bytes = save.unsaved_shelved_bytes();
         let (handles, kept_layers, new_layers) = self.layers.arena.image(save.omits_layers);
         let counters = Counters {
@@ -227,10 +219,10 @@ impl SafePoint<'_> {
             regions,
             incomplete_layers: self.layers.incomplete.to_save(),
             routing: Routing::Current,
-            restated_from: self.commits.standing.restated_from,
+            keyed_lines: std::mem::take(&mut self.commits.keyed_lines),
         };
         let world = image.encode();
-        self.commits.regions = image.regions;
+        (self.commits.regions, self.commits.keyed_lines) = (image.regions, image.keyed_lines);
         changes.extend([(WORLD_STREAM, vec![(0..0, &world[..])]), (LAYERS_STREAM, vec![(kept_layers, new_layers)])]);
         changes.push((RESULT_STREAM, vec![self.commits.result_piece(result.as_deref())]));
         changes.push((PEAK_STREAM, vec![(0..0, peak.as_bytes())]));
@@ -371,16 +363,6 @@ impl Commits {
             changes.push((stream.as_str(), pieces));
         }
         (regions, changes)
-    }
-
-    /// Whether what [`compare`](Self::compare) has found leaves the regions as they are.
-    fn are_no_changes(&self, changes: &[Change<'_>]) -> bool {
-        let is_kept_whole = |(stream, pieces): &Change<'_>| {
-            self.regions.get(stream).is_some()
-                && pieces.iter().all(|(_, new)| new.is_empty())
-                && pieces.iter().map(|(kept, _)| kept.end - kept.start).sum::<u64>() == self.streams.length(stream)
-        };
-        changes.len() == self.regions.0.len() && changes.iter().all(is_kept_whole)
     }
 
     fn send(

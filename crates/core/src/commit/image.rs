@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::Fields;
 use super::by_stream::ByStream;
 use super::contents::Contents;
+use super::result::KeyedLines;
 use crate::hops::Routing;
 use crate::layer::{Handles, Incomplete};
 use crate::memory::Seal;
@@ -56,14 +57,14 @@ pub(super) struct WorldImage {
     pub regions: ByStream<Stored>,
     pub incomplete_layers: Vec<Incomplete>,
     pub routing: Routing,
-    /// See [`Standing`](super::Standing).
-    pub restated_from: Option<u64>,
+    pub keyed_lines: KeyedLines,
 }
 
-/// The end of an image. Those of `29a4b4a2` and earlier lack it.
+/// The end of an image, but for its [`KeyedLines`]. Those of `29a4b4a2` and earlier lack both, and those of `6feeafd2` the lines.
 #[derive(Default, Serialize, Deserialize)]
 struct Tail {
-    restated_from: Option<u64>,
+    /// `6feeafd2` kept a guess here of which lines of the result a solver might repeat.
+    _unused: Option<u64>,
     /// For each region.
     fields: Vec<Fields>,
 }
@@ -71,8 +72,8 @@ struct Tail {
 impl WorldImage {
     pub fn encode(&self) -> Vec<u8> {
         let fields = self.regions.0.iter().map(|(_, stored)| stored.fields).collect();
-        let tail = Tail { restated_from: self.restated_from, fields };
-        let parts = (FORMAT_VERSION, &self.counters, &self.regions, &self.incomplete_layers, tail);
+        let tail = Tail { _unused: None, fields };
+        let parts = (FORMAT_VERSION, &self.counters, &self.regions, &self.incomplete_layers, tail, &self.keyed_lines);
         postcard::to_stdvec(&parts).expect("plain numbers serialise")
     }
 
@@ -96,11 +97,15 @@ impl WorldImage {
             5 => Routing::Format5,
             _ => Routing::Current,
         };
-        let Tail { restated_from, fields } =
-            if tail.is_empty() { Tail::default() } else { postcard::from_bytes(tail).map_err(malformed)? };
+        let (Tail { fields, .. }, rest) = take_if_there(tail).map_err(malformed)?;
+        let (keyed_lines, _) = take_if_there(rest).map_err(malformed)?;
         regions.0.iter_mut().zip(fields).for_each(|((_, stored), fields)| stored.fields = fields);
-        Ok(Self { counters, regions, incomplete_layers, routing, restated_from })
+        Ok(Self { counters, regions, incomplete_layers, routing, keyed_lines })
     }
+}
+
+fn take_if_there<'b, T: Default + Deserialize<'b>>(bytes: &'b [u8]) -> postcard::Result<(T, &'b [u8])> {
+    if bytes.is_empty() { Ok((T::default(), bytes)) } else { postcard::take_from_bytes(bytes) }
 }
 
 /// Without checksums, the region is written whole at the next cut.

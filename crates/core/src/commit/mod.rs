@@ -46,7 +46,7 @@ use self::peak::Peak;
 use self::readable::Reader;
 pub use self::rehearsal::REHEARSAL_FILES;
 use self::rehearsal::Rehearsal;
-use self::result::{Publication, Standing};
+use self::result::{KeyedLines, Publication};
 pub use self::save::Save;
 pub use self::saved::Saved;
 pub use self::spare::Spare;
@@ -143,7 +143,7 @@ pub struct Commits {
     /// Whether this attempt has passed a safe point.
     pub(crate) is_under_way: bool,
     publication: Publication,
-    standing: Standing,
+    keyed_lines: KeyedLines,
     image_time: Instant,
     /// What the last image cost, in bytes written, for each kind of safe point.
     image_bytes: [u64; 3],
@@ -216,7 +216,7 @@ impl Commits {
             restored_kinds: Vec::new(),
             is_under_way: false,
             publication: Publication::Earlier,
-            standing: Standing::default(),
+            keyed_lines: KeyedLines::new(),
             image_time: Instant::now(),
             image_bytes: [0; 3],
             checked_time: None,

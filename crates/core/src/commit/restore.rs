@@ -3,7 +3,7 @@
 use super::contents::Contents;
 use super::image::WorldImage;
 use super::saved::{Saved, Source};
-use super::{Commits, LAYERS_STREAM, ORIGIN_REGION, Spare, Standing, WORLD_STREAM, region_name, region_stream};
+use super::{Commits, LAYERS_STREAM, ORIGIN_REGION, Spare, WORLD_STREAM, region_name, region_stream};
 use crate::admission::Admission;
 use crate::agent::JOURNAL_STREAM;
 use crate::layer::{Arena, IncompleteLayers, Layers};
@@ -53,8 +53,8 @@ impl Commits {
         if !self.is_resumed() {
             return self.publish_inherited_result();
         }
-        let WorldImage { counters, regions, incomplete_layers, routing, restated_from } = self.saved().world_image()?;
-        self.standing = Standing::at_image(self.safe_point, counters.round, restated_from);
+        let WorldImage { counters, regions, incomplete_layers, routing, keyed_lines } = self.saved().world_image()?;
+        self.keyed_lines = keyed_lines;
         (rounds.round, rounds.direct_shifts) = (counters.round, counters.direct_shifts);
         (self.regions, layers.incomplete) = (regions, IncompleteLayers::restore(incomplete_layers));
         rounds.use_radix(counters.radix);

@@ -1,8 +1,13 @@
 //! The job's result. Later commits hold it, since the attempt that ends the job may start after its publication.
+//!
+//! With steps, the library knows which calls a commit holds, and an engine's program makes all of them again. Nothing tells
+//! that of a solver with its own safe points. So a commit holds only its lines with keys, which a repeated call replaces.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use hashferry_control::{ToAgent, wire};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::blocks::Piece;
 use super::{Commits, ORIGIN_REGION, RESULT_STREAM, region_stream};
@@ -11,6 +16,9 @@ use crate::error::require;
 
 /// It travels in one message, beside the figures of all ranks.
 const MAX_RESULT_BYTES: usize = wire::MAX_MESSAGE_BYTES - (24 << 20);
+
+/// Where in the result each line with a key lies, by the key's digest. Such a line ends with a newline.
+pub(super) type KeyedLines = BTreeMap<u128, Range<usize>>;
 
 /// Where the result is.
 pub(super) enum Publication {
@@ -23,109 +31,123 @@ pub(super) enum Publication {
 #[derive(Default)]
 pub(super) struct Published {
     bytes: Vec<u8>,
-    /// How many of them the last image has, and how many the agent has.
+    /// So many of the first are as the last image has them.
     saved_bytes: usize,
-    handed_bytes: Option<usize>,
-    /// Those of earlier attempts that this one has not yet published again.
-    repeatable: Range<usize>,
-    /// From here on they equal earlier pieces, and followed a round. They are repeats if the state has stayed the same.
-    doubted_from: Option<usize>,
+    /// Those that earlier attempts had published.
+    earlier_bytes: usize,
+    handed: Handed,
     /// In this attempt.
     has_had_call: bool,
+    has_had_call_without_key: bool,
 }
 
-/// What tells which calls a solver with its own safe points makes again.
-#[derive(Default)]
-pub(super) struct Standing {
-    /// The safe point and the round of the last image.
-    last_image: Option<(u64, u64)>,
-    /// The result from this byte on was published between two images of one state. A solver that resumes from the
-    /// second cannot tell it from the first, so it may publish them again.
-    pub restated_from: Option<u64>,
-    /// That of the commit that this attempt started from.
-    first_restated_from: Option<u64>,
-    /// The round at which a resumed or resized solver is at the place of its commit.
-    pub first_round: Option<u64>,
-    /// It has read regions of that commit. One that reads none starts from its top.
-    pub knows_its_place: bool,
-    /// A safe point has named other state than that commit's.
-    pub has_moved: bool,
-}
-
-impl Standing {
-    pub fn at_image(safe_point: u64, round: u64, restated_from: Option<u64>) -> Self {
-        let (last_image, first_round) = (Some((safe_point, round)), Some(round));
-        Self { last_image, restated_from, first_restated_from: restated_from, first_round, ..Self::default() }
-    }
-
-    /// The first byte of the commit's result that a call in this round could repeat.
-    fn first_repeatable(&self, round: u64) -> Option<u64> {
-        match self.knows_its_place {
-            true if self.first_round.is_some_and(|first| round > first) => None,
-            true if self.has_moved => self.first_restated_from,
-            _ => Some(0),
-        }
-    }
+/// What the agent has got of the result in this attempt.
+#[derive(Default, PartialEq)]
+enum Handed {
+    #[default]
+    Nothing,
+    Outdated,
+    All,
 }
 
 impl Published {
-    /// Passes over the piece, if an earlier attempt has published it at or after the byte `first`.
-    fn skip_repeated(&mut self, piece: &[u8], first: usize) -> bool {
-        let Self { bytes, repeatable, .. } = self;
-        let is_edge = |place: usize| place == 0 || place >= repeatable.end || bytes[place - 1] == b'\n';
-        let is_repeated = |start: &usize| {
-            let end = start + piece.len();
-            is_edge(*start) && bytes[*start..repeatable.end].starts_with(piece) && (is_edge(end) || bytes[end] == b'\n')
-        };
-        let start = (first.max(repeatable.start)..repeatable.end).find(is_repeated);
-        start.map(|start| repeatable.start = start + piece.len()).is_some()
+    fn earlier(bytes: Vec<u8>, saved_bytes: usize) -> Self {
+        Self { earlier_bytes: bytes.len(), bytes, saved_bytes, ..Self::default() }
     }
 
-    /// Drops the last pieces of earlier attempts, from this byte on, unless they have been repeated.
-    fn withdraw(&mut self, from: usize) {
-        if self.repeatable.end == self.bytes.len() {
-            self.bytes.truncate(from.max(self.repeatable.start));
-            (self.repeatable.end, self.saved_bytes) = (self.bytes.len(), self.saved_bytes.min(self.bytes.len()));
-            self.handed_bytes = None;
+    fn splice(&mut self, old: Range<usize>, new: &[u8]) -> Result<()> {
+        if self.bytes[old.clone()] == *new {
+            return Ok(());
         }
+        let bytes = self.bytes.len() - old.len() + new.len();
+        require!(
+            bytes <= MAX_RESULT_BYTES,
+            "a result of {bytes} bytes is over the limit of {} MiB; put it in a file with `write`",
+            MAX_RESULT_BYTES >> 20
+        );
+        self.saved_bytes = self.saved_bytes.min(old.start);
+        self.bytes.splice(old, new.iter().copied());
+        if self.handed == Handed::All {
+            self.handed = Handed::Outdated;
+        }
+        Ok(())
     }
 
-    fn add(&mut self, piece: &[u8]) {
+    /// Returns where the piece lies.
+    fn add(&mut self, piece: &[u8]) -> Result<Range<usize>> {
+        let end = self.bytes.len();
         if self.bytes.last().is_some_and(|last| *last != b'\n') {
-            self.bytes.push(b'\n');
+            self.splice(end..end, b"\n")?;
         }
-        self.bytes.extend(piece);
+        let start = self.bytes.len();
+        self.splice(start..start, piece).map(|()| start..self.bytes.len())
+    }
+
+    /// Replaces the line of this key, or adds one.
+    fn put(&mut self, lines: &mut KeyedLines, key: &str, piece: &[u8]) -> Result<()> {
+        let (key, line) = (xxh3_128(key.as_bytes()), [piece.strip_suffix(b"\n").unwrap_or(piece), b"\n"].concat());
+        let Some(old) = lines.get(&key).cloned() else {
+            return self.add(&line).map(|place| _ = lines.insert(key, place));
+        };
+        self.splice(old.clone(), &line)?;
+        if line.len() != old.len() {
+            let moved = |place: usize| if place >= old.end { place - old.len() + line.len() } else { place };
+            lines.values_mut().for_each(|place| *place = moved(place.start)..moved(place.end));
+        }
+        Ok(())
     }
 }
 
 impl Commits {
-    /// Adds to the result. With `may_repeat`, the commit may hold this very call, and then nothing is added.
-    pub(crate) fn publish(&mut self, piece: &[u8], round: u64, may_repeat: bool) -> Result<()> {
-        let first_repeatable = self.standing.first_repeatable(round).filter(|_| may_repeat);
-        let may_be_unmoved = may_repeat && !self.standing.has_moved;
+    /// Adds to the result. With `may_be_stored`, a release that kept only one piece may have stored this very one.
+    pub(crate) fn publish(&mut self, piece: &[u8], may_be_stored: bool) -> Result<()> {
+        self.change_result(|published, _| {
+            published.has_had_call_without_key = true;
+            let is_stored = may_be_stored && !published.has_had_call && published.bytes == piece;
+            if is_stored { Ok(()) } else { published.add(piece).map(drop) }
+        })
+    }
+
+    pub(crate) fn publish_as(&mut self, key: &str, piece: &[u8]) -> Result<()> {
+        self.change_result(|published, lines| published.put(lines, key, piece))
+    }
+
+    fn change_result(&mut self, change: impl FnOnce(&mut Published, &mut KeyedLines) -> Result<()>) -> Result<()> {
+        if !self.published()?.0.has_had_call {
+            self.judge_earlier_result()?;
+        }
+        let (published, lines) = self.published()?;
+        change(published, lines)?;
+        published.has_had_call = true;
+        // The rest goes at the end, or each piece would cost as much as all before it.
+        if published.handed == Handed::Nothing { self.tell_result() } else { Ok(()) }
+    }
+
+    /// Call before this attempt first publishes.
+    fn judge_earlier_result(&mut self) -> Result<()> {
         let origin = region_stream(ORIGIN_REGION);
         let mut old_streams =
             self.inherited.iter().flat_map(|(_, shares)| shares).flat_map(|(_, share)| &share.streams);
-        let resumes_from_top = self.streams.length(&origin) > 0 || old_streams.any(|(name, _)| *name == origin);
-        let published = self.published()?;
         // Such a program makes all of its calls again.
-        if resumes_from_top && !published.has_had_call {
-            *published = Published::default();
+        if self.owner.is_some() || self.streams.length(&origin) > 0 || old_streams.any(|(name, _)| *name == origin) {
+            (self.publication, self.keyed_lines) = (Publication::Held(Published::default()), KeyedLines::new());
+        } else if !self.has_steps && self.keyed_lines.is_empty() && self.has_earlier_result() {
+            self.notify(
+                "the result has lines that an earlier release stored without keys. They stay, so any that the solver \
+                 publishes again is printed twice",
+            )?;
         }
-        published.has_had_call = true;
-        if !first_repeatable.is_some_and(|first| published.skip_repeated(piece, first as usize)) {
-            let is_in_doubt = may_be_unmoved && published.skip_repeated(piece, 0);
-            published.doubted_from = is_in_doubt.then(|| published.doubted_from.unwrap_or(published.bytes.len()));
-            let bytes = published.bytes.len() + piece.len();
-            require!(
-                bytes <= MAX_RESULT_BYTES,
-                "a result of {bytes} bytes is over the limit of {} MiB; put it in a file with `write`",
-                MAX_RESULT_BYTES >> 20
-            );
-            published.add(piece);
-        }
-        // The rest goes at the end, or each piece would cost as much as all before it.
-        if published.handed_bytes.is_none() { self.tell_result() } else { Ok(()) }
+        Ok(())
+    }
+
+    /// Call at each of the solver's own safe points.
+    pub(crate) fn check_all_lines_have_keys(&self) -> Result<()> {
+        require!(
+            !matches!(&self.publication, Publication::Held(published) if published.has_had_call_without_key),
+            "a safe point of the solver's own follows a `publish` without a key, so nothing would tell whether a resumed \
+             job makes that call again; publish under a key with `publish_as`, or after the last safe point"
+        );
+        Ok(())
     }
 
     pub(crate) fn result_bytes(&self) -> u64 {
@@ -139,7 +161,7 @@ impl Commits {
     pub(crate) fn has_earlier_result(&self) -> bool {
         match &self.publication {
             Publication::Earlier => self.result_bytes() > 0,
-            Publication::Held(published) => published.repeatable.end > 0,
+            Publication::Held(published) => published.earlier_bytes > 0,
         }
     }
 
@@ -148,20 +170,25 @@ impl Commits {
         if self.result_bytes() <= from {
             return Ok(());
         }
-        self.published()?.withdraw(from as usize);
+        let (published, _) = self.published()?;
+        if published.earlier_bytes == published.bytes.len() {
+            published.splice(from as usize..published.earlier_bytes, &[])?;
+            published.earlier_bytes = from as usize;
+        }
         self.tell_result()
     }
 
     /// Replaces the result.
     pub(crate) fn hand_over(&mut self, bytes: Vec<u8>) -> Result<()> {
-        self.publication = Publication::Held(Published { repeatable: 0..bytes.len(), bytes, ..Published::default() });
+        (self.publication, self.keyed_lines) = (Publication::Held(Published::earlier(bytes, 0)), KeyedLines::new());
         self.tell_result()
     }
 
     /// Call at the end. The agent may be another than the one that was given the result.
     pub(crate) fn publish_earlier_result(&mut self) -> Result<()> {
-        let Published { bytes, handed_bytes, .. } = self.published()?;
-        if handed_bytes.unwrap_or(0) < bytes.len() { self.tell_result() } else { Ok(()) }
+        let (Published { bytes, handed, .. }, _) = self.published()?;
+        let is_due = *handed == Handed::Outdated || *handed == Handed::Nothing && !bytes.is_empty();
+        if is_due { self.tell_result() } else { Ok(()) }
     }
 
     /// Call at the start, since the old ranks' state goes with the first cut.
@@ -172,18 +199,19 @@ impl Commits {
         if result.is_empty() {
             return Ok(());
         }
-        self.standing.first_restated_from = self.inherited(0)?.world_image()?.restated_from;
-        self.hand_over(result)
+        self.hand_over(result)?;
+        self.keyed_lines = self.inherited(0)?.world_image()?.keyed_lines;
+        Ok(())
     }
 
-    fn published(&mut self) -> Result<&mut Published> {
+    fn published(&mut self) -> Result<(&mut Published, &mut KeyedLines)> {
         if let Publication::Earlier = self.publication {
-            let bytes = self.read_result(None, self.streams.length(RESULT_STREAM))?;
-            let (saved_bytes, repeatable) = (bytes.len(), 0..bytes.len());
-            self.publication = Publication::Held(Published { bytes, saved_bytes, repeatable, ..Published::default() });
+            let saved_bytes = self.streams.length(RESULT_STREAM);
+            let bytes = self.read_result(None, saved_bytes)?;
+            self.publication = Publication::Held(Published::earlier(bytes, saved_bytes as usize));
         }
         let Publication::Held(published) = &mut self.publication else { unreachable!("it has just been read") };
-        Ok(published)
+        Ok((published, &mut self.keyed_lines))
     }
 
     fn read_result(&self, old_rank: Option<u32>, bytes: u64) -> Result<Vec<u8>> {
@@ -193,37 +221,13 @@ impl Commits {
 
     fn tell_result(&mut self) -> Result<()> {
         let (Some(agent), Publication::Held(published)) = (&self.agent, &mut self.publication) else { return Ok(()) };
-        published.handed_bytes = Some(published.bytes.len());
+        published.handed = Handed::All;
         let message = ToAgent::Publish(std::mem::take(&mut published.bytes));
         let told = agent.tell(&message, &[]);
         if let ToAgent::Publish(bytes) = message {
             published.bytes = bytes;
         }
         told
-    }
-
-    /// Whether a solver with its own safe points may still be at the place of a commit that has a result.
-    pub(super) fn may_repeat_result(&self) -> bool {
-        self.standing.knows_its_place && self.owner.is_none() && self.has_earlier_result()
-    }
-
-    /// Call at each safe point, until the solver has moved.
-    pub(super) fn note_whether_moved(&mut self, has_moved: bool) {
-        self.standing.has_moved = has_moved;
-        if let Publication::Held(published) = &mut self.publication
-            && let Some(from) = published.doubted_from.take().filter(|_| !has_moved)
-        {
-            published.bytes.truncate(from);
-            published.handed_bytes = None;
-        }
-    }
-
-    /// Call before each image. `is_unchanged` says that it has the regions of the last.
-    pub(super) fn note_standing(&mut self, round: u64, is_unchanged: bool) {
-        let Standing { last_image, restated_from, .. } = &mut self.standing;
-        let follows_at_once = last_image.replace((self.safe_point, round)) == Some((self.safe_point - 1, round));
-        let from = restated_from.unwrap_or(self.streams.length(RESULT_STREAM));
-        *restated_from = (follows_at_once && is_unchanged).then_some(from);
     }
 
     /// What the image under way must add to the result.
@@ -247,15 +251,32 @@ impl Commits {
     }
 }
 
-#[test]
-fn only_whole_pieces_of_an_earlier_attempt_count_as_repeated() {
-    let mut published = Published { bytes: b"10\n20\n30".into(), repeatable: 0..8, ..Published::default() };
-    for (piece, may_repeat) in
-        [("1", true), ("0", true), ("20", true), ("30", false), ("30", true), ("30\n", true), ("20", true)]
-    {
-        if !may_repeat || !published.skip_repeated(piece.as_bytes(), 0) {
-            published.add(piece.as_bytes());
+#[cfg(test)]
+proptest::proptest! {
+    #![proptest_config(proptest::prelude::ProptestConfig {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(8),
+        ..Default::default()
+    })]
+
+    #[test]
+    fn each_key_has_its_last_line_at_the_place_of_its_first(
+        calls in proptest::collection::vec(("[a-d]", "[xy\n]{0,3}", proptest::bool::ANY), 0..20),
+    ) {
+        let (mut published, mut lines) = (Published::earlier(b"old".into(), 0), KeyedLines::new());
+        let (mut model, mut stored) = (Vec::<(String, String)>::new(), Vec::new());
+        for (key, piece, is_cut) in calls {
+            published.put(&mut lines, &key, piece.as_bytes()).unwrap();
+            let line = format!("{}\n", piece.strip_suffix('\n').unwrap_or(&piece));
+            match model.iter_mut().find(|(other, _)| *other == key) {
+                Some((_, old)) => *old = line,
+                None => model.push((key, line)),
+            }
+            let right = model.iter().fold("old\n".to_owned(), |all, (_, line)| all + line);
+            assert_eq!(published.bytes, right.as_bytes());
+            assert_eq!(published.bytes[..published.saved_bytes], stored[..published.saved_bytes]);
+            if is_cut {
+                (stored, published.saved_bytes) = (published.bytes.clone(), published.bytes.len());
+            }
         }
     }
-    assert_eq!(published.bytes, b"10\n20\n30\n1\n0\n30\n30\n20");
 }

@@ -134,7 +134,7 @@ impl Saved<'_> {
         let gains_sign = || (&stored.contents, wanted) == (&Contents::array_of::<u8>(), &Contents::array_of::<i8>());
         let fits = stored.contents.can_be_read_as(wanted) || (commits.has_bytes_without_sign && gains_sign());
         require!(fits, "the region {name:?} is {}, not {wanted}", stored.contents);
-        (stored.was_read, commits.standing.knows_its_place) = (true, !commits.has_steps);
+        stored.was_read = true;
         Ok(Some(streams.length(&stream)))
     }
 

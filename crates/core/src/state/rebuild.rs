@@ -152,11 +152,9 @@ impl State {
         })
     }
 
-    /// Whether the code that is running may have run before the commit too.
+    /// Whether the code that is running may have run before a commit that does not say so, as an earlier release's.
     pub(crate) fn may_repeat_code(&self) -> bool {
-        !self.is_used
-            || self.place.is_catching_up()
-            || (self.place.build_depth() > 0 && self.published_before_build.is_none())
+        self.place.is_catching_up() || (self.place.build_depth() > 0 && self.published_before_build.is_none())
     }
 
     /// Leaves the layers, the next handle and the radix of the commit. A build that was cut short starts again at

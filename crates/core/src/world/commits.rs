@@ -50,6 +50,10 @@ impl World {
                  point names; leave them out, and let a resumed job run from its top"
             )));
         }
+        if !self.state.is_used {
+            // Only one rank finds this out, so it cannot go on without the others.
+            self.all_or_fail("a safe point", |world| world.commits.check_all_lines_have_keys())?;
+        }
         self.pass_with_regions(occasion, save)
     }
 
@@ -119,15 +123,28 @@ impl World {
         self.rounds.discard_journal();
     }
 
-    /// Adds to the job's result, on a new line. Call it on rank 0, after a [`commit`](Self::commit) that covers it.
+    /// Adds to the job's result, on a new line. Call it on rank 0.
     ///
-    /// Later commits hold it, so a solver that resumes from one need not publish it again. If one with safe points of
-    /// its own does so before its first round, the same bytes are not added twice. Other bytes are always added, and
-    /// replace nothing.
+    /// With steps or a propagator, the result has each call once, wherever the job was resumed. A solver with safe points
+    /// of its own may call it only after the last of them, and takes [`publish_as`](Self::publish_as) before that.
     pub fn publish(&mut self, result: &[u8]) -> Result<()> {
         if self.state.has_published_here(&mut self.commits)? {
             return Ok(());
         }
-        self.commits.publish(result, self.rounds.round, self.state.may_repeat_code())
+        self.commits.publish(result, self.state.may_repeat_code())
+    }
+
+    /// Gives the result a line under a key, in a solver that has no steps. Call it on rank 0.
+    ///
+    /// The same key replaces that line where it stands. Later commits hold it, so a resumed solver may publish it again or not.
+    pub fn publish_as(&mut self, key: &str, line: &[u8]) -> Result<()> {
+        require!(
+            !self.state.is_used,
+            "a solver with steps publishes without keys, since each of its calls counts once"
+        );
+        if self.state.has_published_here(&mut self.commits)? {
+            return Ok(());
+        }
+        self.commits.publish_as(key, line)
     }
 }

@@ -10,6 +10,7 @@ mod default_pace;
 mod disks;
 mod dropped_frames;
 mod interfaces;
+mod keyed_lines;
 mod large_results;
 mod loans;
 mod local_saves;
