@@ -6,7 +6,7 @@ use std::time::Duration;
 use hashferry_control::Order;
 use hashferry_store::{Epoch, Job, Recap};
 
-use crate::{Ending, Event, Farewell, Gossip, Layout, Surveyed};
+use crate::{Ending, Event, Farewell, Gossip, Layout, Surveyed, Wants};
 
 /// What a [`Node`](crate::Node) wants done.
 pub enum Action {
@@ -21,6 +21,12 @@ pub enum Action {
     Lend(Epoch, Surveyed),
     /// They will fetch no more.
     EndLoan,
+    /// Bring the stock up to date with these ranks of a running attempt. Answer with [`Node::passed`](crate::Node::passed).
+    BeginPass { number: u64, epoch: Epoch, wants: Wants },
+    /// Break that off, and keep what has come.
+    EndPass,
+    /// Free the stock's room.
+    DropStock,
     /// These machines have joined since the last attempt, perhaps at other addresses.
     LookUp(Vec<u16>),
     /// Show the effect in [`Node::crew`](crate::Node::crew).

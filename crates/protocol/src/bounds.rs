@@ -192,6 +192,13 @@ pub const LAPSE_MARGIN: u32 = 2;
 /// How soon such a silence is half forgotten.
 pub const LAPSE_HALF_LIFE: Duration = Duration::from_secs(120);
 
+/// A machine has caught up once a pass over its ranks takes no longer than this. What is left for the restart is about as much.
+pub const QUICK_PASS: Duration = Duration::from_secs(1);
+
+/// A machine that copies at this speed has a sound link, so the job may wait for what it cannot copy ahead. It is under half
+/// of what 100 Mbit/s carry.
+pub const LEAST_COPY_BYTES_PER_SECOND: f64 = 5e6;
+
 /// A restart checks a machine's state, copies it and reads it back.
 pub const RESTART_PASSES: f64 = 3.0;
 

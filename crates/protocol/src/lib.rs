@@ -26,6 +26,7 @@ mod blame;
 #[cfg(test)]
 mod blame_tests;
 mod bounds;
+mod catch_up;
 mod census;
 mod config;
 mod copies;
@@ -69,6 +70,7 @@ pub use action::{Action, CrewOrder};
 pub use agreement::{ListCopy, ListTail, Offer};
 pub use blame::JOINING_ADVICE;
 pub use bounds::{PROBATION_TIMEOUTS, STRAIN_SPAN, SYMPTOM_GRACE, stop_patience};
+pub use catch_up::{PassEnd, Wants};
 pub use config::{Arrangement, Config, Pace, Rebuild};
 use config::{NO_MAJORITY, name_a_few};
 pub use entry::{Digest, Entry, Name};

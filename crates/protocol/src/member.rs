@@ -7,6 +7,7 @@ use std::time::Duration;
 use hashferry_control::Level;
 use hashferry_store::{Commit, Done, Epoch, Job, LocalSave, Point, Provisional, Record, Standing};
 
+use super::catch_up::CatchUp;
 use super::layout::Layout;
 use super::message::{
     Commits, CrewStage, CrewView, Directive, Ending, Ident, Loan, Phase, Report, Setback, Stage, Work,
@@ -160,6 +161,9 @@ impl Member {
         if let Some((attempt, work)) = self.current(epoch) {
             attempt.recover(&config, work, directive, actions);
             attempt.commit(&config, work, directive, actions);
+            if work.stage >= Stage::Started {
+                self.report.last_run = epoch.counter;
+            }
         }
     }
 
@@ -363,7 +367,7 @@ impl Attempt {
             (Phase::Enrol, Stage::Prepared) => Job::Enrol { machines: config.machines() },
             (Phase::Prepare(sources), Stage::Adopted) => {
                 (work.found, work.findings) = Default::default();
-                self.prepare(config, sources)
+                self.prepare(config, sources, directive.catch_up.as_deref())
             }
             (Phase::Welcome { .. }, Stage::Prepared | Stage::Enrolled) if self.must_shed => {
                 Job::Shed { is_room_short: self.is_room_short(config) }
@@ -402,7 +406,9 @@ impl Attempt {
     }
 
     /// Plans the fetches, and returns the job that opens the store.
-    fn prepare(&mut self, config: &Config, sources: &[u16]) -> Job {
+    fn prepare(&mut self, config: &Config, sources: &[u16], catch_up: Option<&CatchUp>) -> Job {
+        // A late copy would send those again.
+        let stocked = catch_up.map(CatchUp::sources).unwrap_or_default();
         let recorded = self.surveying.map_or(0, |commit| commit.processes);
         let beside = self.provisional.filter(|_| sources.len() > recorded as usize);
         let (local_save, provisional) = if recorded == config.processes { (beside, None) } else { (None, beside) };
@@ -411,7 +417,7 @@ impl Attempt {
             if rank >= recorded && local_save.is_some() && source != config.machine {
                 continue;
             }
-            if rank < recorded && self.may_copy_late(config, rank, source) {
+            if rank < recorded && !stocked.contains_key(&rank) && self.may_copy_late(config, rank, source) {
                 stands_in |= source == config.machine;
                 if self.layout.machine_of[rank as usize] != config.machine {
                     continue;

@@ -13,6 +13,7 @@ use super::price::{Price, Prices};
 use super::{Config, Layout, Means};
 use crate::agreement::{ListTail, Offer};
 use crate::alike::CutDigests;
+use crate::catch_up::{CatchUp, Lag};
 use crate::{Culprit, Error, Mending, OnlyCopy, Outcome, Progress, RollCall, Strain};
 
 /// One life of one machine's agent.
@@ -157,6 +158,11 @@ pub struct Directive {
     pub slow: Vec<Culprit>,
     /// The leader is one of those, and another is to take its place.
     pub has_resigned: bool,
+    pub catch_up: Option<Arc<CatchUp>>,
+    /// The agents that have yet to catch up, and are members only if the job needs them.
+    pub behind: BTreeSet<Ident>,
+    /// How often each has held up an attempt by its fetching.
+    pub hold_ups: BTreeMap<Ident, u32>,
     /// Why the latest attempt does without machines that are there.
     pub excuses: BTreeMap<u16, String>,
     /// Of this attempt.
@@ -281,6 +287,11 @@ pub struct Report {
     pub failures_before_reply: u32,
     /// The counter of the last epoch that it entered.
     pub last_epoch: u64,
+    /// The same for the last in which it got as far as starting its ranks.
+    pub last_run: u64,
+    pub lag: Option<Lag>,
+    /// As the last leader has judged, so that this outlives it.
+    pub is_behind: bool,
     /// A signal has asked for a commit and a stop.
     pub wants_stop: bool,
     /// The user has asked that the job go on without this machine.

@@ -23,6 +23,8 @@ pub enum Mutation {
     TrustStranger,
     /// Keep second copies on the next machine, as releases up to `30f970d` did.
     PairNeighbours,
+    /// Take in a machine that returns before it has caught up.
+    ReturnEarly,
     /// Make no cut only because it costs next to nothing.
     SkipTrifles,
     /// One of the store's.

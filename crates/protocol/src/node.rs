@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use hashferry_store::{Done, Epoch, Inventory, Recap, Standing};
 
+use super::catch_up::{PassEnd, Stocker};
 use super::health::Sickness;
 use super::layout::{Layout, neighbours};
 use super::leader::Leader;
@@ -21,6 +22,7 @@ pub struct Node {
     config: Arc<Config>,
     me: Ident,
     member: Member,
+    stocker: Stocker,
     news: News,
     /// While no better leader is heard.
     leader: Option<Leader>,
@@ -60,6 +62,7 @@ impl Node {
         let me = Ident { machine: config.machine, life };
         Self {
             member: Member::new(config.clone(), me, standing, setback),
+            stocker: Stocker::default(),
             news: News::new(now),
             leader: Some(Leader::new(config.clone(), me, now)),
             defers_until: now,
@@ -158,6 +161,11 @@ impl Node {
     pub fn lent(&mut self, epoch: Epoch, commits: Surveyed, inventory: &Inventory) -> bool {
         let loan = self.member.report.loan.as_mut().filter(|loan| loan.survey == (epoch, commits));
         loan.map(|loan| loan.ranks = Some(Arc::new(inventory.parts.keys().copied().collect()))).is_some()
+    }
+
+    /// The pass of an [`Action::BeginPass`] has ended.
+    pub fn passed(&mut self, number: u64, end: PassEnd, now: Duration) {
+        self.stocker.note_pass(&self.config, number, end, &mut self.member.report, now);
     }
 
     /// The store has more to vote for.
@@ -438,6 +446,7 @@ impl Node {
         // A leader's own member answers at once, which may let the leader move on again.
         loop {
             self.member.obey(&self.directive, &mut self.actions);
+            self.stocker.follow(&self.config, &self.directive, &mut self.member.report, now, &mut self.actions);
             self.send_report(is_beat, now);
             let Some(leader) = self.leader.as_mut().filter(|_| now >= self.defers_until) else { break };
             leader.step(now, is_beat, self.serial + 1);

@@ -46,6 +46,11 @@ pub const STRIPE_BYTES: u64 = 256 << 10;
 /// before smaller ones would be too large a share of the file.
 pub const ALIGNED_EDIT_BYTES: u64 = 4 << 20;
 
+/// A file of a stock takes blocks until it has one part in so many of all, and this much at least. So 5 GB take 30 files, and what
+/// a job keeps rewriting soon fills files of its own.
+pub const STOCK_FILE_PARTS: u64 = 4;
+pub const LEAST_STOCK_FILE_BYTES: u64 = 1 << 20;
+
 /// How many other machines' folders a machine looks into as it starts. On shared storage, all would be quadratic.
 pub const SIBLINGS_READ: usize = 4;
 

@@ -12,6 +12,7 @@ use super::lineage::LINEAGE;
 use super::provisional::{LOCAL_SAVE, PROVISIONAL};
 use super::recap::RECAP;
 use super::segment::{SegmentId, Streams};
+use super::stock::is_stock_file;
 use super::write_count;
 use crate::bounds::TIDY_SLACK_BYTES;
 use crate::write_speed::SCRATCH;
@@ -54,6 +55,7 @@ pub fn is_store_file(name: &str) -> bool {
     name == LEDGER
         || OTHER_FILES.contains(&name)
         || SegmentId::from_name(name).is_some()
+        || is_stock_file(name)
         || write_count::count_in(name).is_some()
 }
 

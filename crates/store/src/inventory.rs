@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use super::disk::Folder;
 use super::error::{is_limit, proves_damage};
 use super::history::{History, Moment};
-use super::parcel::Parcel;
 use super::provisional::{has_dropped, number_beside};
 use super::recap::Recap;
 use super::record::Commit;
@@ -160,11 +159,6 @@ impl Inventory {
         let ranks = self.parts.range(..self.processes).map(|(_, streams)| streams);
         let (count, extents) = (ranks.clone().count() as u64, ranks.flat_map(Streams::values));
         (count, extents.map(|extents| segment::length(extents)).sum::<u64>().checked_div(count).unwrap_or(0))
-    }
-
-    /// A rank's whole state, to send.
-    pub fn parcel(&self, rank: u32) -> Option<Parcel> {
-        self.parts.get(&rank).map(|streams| Parcel::whole(rank, streams))
     }
 
     /// The ranks with a bad block. This also brings the commit into the page cache, from which ranks then read it.

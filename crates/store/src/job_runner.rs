@@ -26,6 +26,7 @@ use super::recap::{self, FoundRecap, RECAP};
 use super::record::{Commit, Epoch, Record};
 use super::segment::SegmentId;
 use super::stake::Stake;
+use super::stock::Stock;
 use super::tenure::{Adoption, Seat, Tenure};
 use crate::bounds::{EARLY_FLUSH_BYTES, ROOMY_DISK_STATES, SIBLINGS_READ, TIDY_SLACK_BYTES, TIGHT_SLACK_PARTS};
 use crate::mutation::Mutation;
@@ -143,6 +144,7 @@ pub struct JobRunner {
     named_segments: Vec<SegmentId>,
     store: Option<(Arc<Store>, Option<IndexWriter>)>,
     held: Held,
+    pub stock: Arc<Stock>,
     /// For the job's log.
     notices: Vec<String>,
     written_bytes: Arc<AtomicU64>,
@@ -192,6 +194,7 @@ impl JobRunner {
                 provisional: Provisional::read(&folder, PROVISIONAL).map_err(|error| Unread::from(&error)),
                 inherited_provisionals: names.collect::<io::Result<_>>().map_err(|error| Unread::from(&error)),
                 local_save: Provisional::read(&folder, LOCAL_SAVE).unwrap_or_default(),
+                stock: Stock::new(folder.clone(), written_bytes.clone()),
                 folder,
                 machine,
                 machines,
@@ -489,6 +492,7 @@ impl JobRunner {
         let starts = [commit, provisional, local_save.map(|save| save.at)];
         let (folder, written_bytes) = (self.folder.clone(), self.written_bytes.clone());
         let store = Store::new(folder, epoch, processes, starts, origin, written_bytes);
+        store.take_in(&self.stock);
         self.held.segments.clear();
         store.state().once_named = std::mem::take(&mut self.named_segments);
         Ok(self.store.insert((Arc::new(store), None)).0.clone())

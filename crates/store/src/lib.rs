@@ -7,6 +7,7 @@
 //! | [`JobRunner`], [`Job`], [`Done`] | the work that the protocol asks of a disk, in order |
 //! | [`Store`], [`CutWriter`], [`Plot`], [`Parcel`], [`Extent`] | one attempt's streams: cuts and deposits go in, and copies and reads come out |
 //! | [`Inventory`], [`Findings`] | what a machine has of a commit, and whether it is whole |
+//! | [`Stock`], [`Pass`], [`Request`] | blocks that are copied from a running job, so that the next attempt need not fetch them |
 //! | [`Ledger`], [`Record`], [`Commit`], [`Epoch`] | a machine's promises, and the last commit that it knows |
 //! | [`Folder`], [`Disk`], [`RealDisk`] | the files, behind a trait so that a simulation can lose writes |
 //! | [`at`], [`is_disk_error`], [`is_full`], [`is_limit`] | errors that name their file |
@@ -20,6 +21,7 @@ mod cut_writer;
 mod deposits;
 mod disk;
 mod error;
+mod fetch;
 mod file_handle;
 mod format;
 mod garbage;
@@ -50,6 +52,7 @@ mod shares;
 mod shrinkage;
 mod stake;
 mod stall_detector;
+mod stock;
 mod tenure;
 #[cfg(test)]
 mod tests;
@@ -81,6 +84,7 @@ pub use remote::{RemoteFiles, is_local};
 pub use segment::{Extent, places};
 pub use stake::{Results, Stake};
 pub use stall_detector::StallDetector;
+pub use stock::{Pass, Request, Stock};
 pub use tenure::{Adoption, Seat};
 pub use write_speed::measure_write_speed;
 

@@ -26,6 +26,7 @@ use crate::bounds::{HEAVY_FILE_WORK_BYTES, MAX_IO_THREADS};
 use crate::deposits::Deposited;
 use crate::mutation::Mutation;
 use crate::shares::in_shares;
+use crate::stock::Held;
 
 /// Where the ranks cut.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -61,6 +62,8 @@ pub(super) struct State {
     /// The same for the ranks of the provisional commit that it goes on from, if other machines are to keep them. Until
     /// the attempt's first commit, those may not have stored them.
     pub leaving: BTreeMap<u32, Streams>,
+    /// The blocks of the stock, by the machine that they came from, until all ranks are fetched.
+    pub stocked: BTreeMap<u16, Held<Extent>>,
     pub parts: BTreeMap<u32, Part>,
     /// The commit that the parts' bases are at.
     pub settled: Option<Commit>,
@@ -176,15 +179,11 @@ impl Store {
         self.state.lock().expect("no thread panics with the store locked")
     }
 
-    /// Adds a rank's state at the starting commit, fetched from another machine.
-    pub fn add_origin(&self, parcel: Parcel) {
-        self.state().origin.insert(parcel.rank, parcel.into_streams());
-    }
-
     /// Starts to take the cuts of these ranks.
     pub(super) fn admit(&self, ranks: &[u32]) {
         let state = &mut *self.state();
         (state.settled, state.saved) = (self.continued_commit(), self.local_save);
+        state.stocked.clear();
         let first_beside = self.started_from.map_or(0, |old| number_beside(old, 0));
         let mut beside = state.origin.split_off(&first_beside);
         for &rank in ranks {

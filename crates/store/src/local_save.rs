@@ -41,7 +41,7 @@ impl Fallback {
 
 /// The edits that turn one state of a rank into another, and what they append. Bytes are known by where they lie, so those that
 /// a tidy-up has moved are appended again.
-fn difference(old: &Streams, new: &Streams) -> (Vec<Edit>, Vec<Extent>) {
+pub(super) fn difference(old: &Streams, new: &Streams) -> (Vec<Edit>, Vec<Extent>) {
     let empty = |stream: &String| Edit { stream: stream.clone(), keep: 0..0, append_bytes: 0 };
     let mut edits: Vec<_> = old.keys().filter(|stream| !new.contains_key(*stream)).map(empty).collect();
     let mut appended = Vec::new();

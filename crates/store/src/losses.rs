@@ -36,7 +36,7 @@ fn loss_in(streams: &Streams) -> Option<io::Error> {
 
 impl Part {
     /// Its state after so many of the pending cuts.
-    fn after(&self, cuts: usize) -> Streams {
+    pub fn after(&self, cuts: usize) -> Streams {
         let mut streams = self.base.clone();
         for parcel in self.pending.iter().take(cuts) {
             segment::apply(&mut streams, parcel.cut.clone(), parcel.appended.clone());

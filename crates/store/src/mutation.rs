@@ -11,6 +11,8 @@ pub enum Mutation {
     SkipEpochCheck,
     /// Leave their votes to the folders that a launch on fewer machines inherits.
     SpareOrphans,
+    /// Take a block of the stock for any other of the same length.
+    TrustStock,
     /// Take it that the file system keeps no times of birth.
     HideBirths,
     /// Take it that it has no lasting handles either.

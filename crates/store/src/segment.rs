@@ -143,6 +143,15 @@ impl Extent {
         self.segment.file.advise(offset..offset + u64::from(bytes), Advice::DontNeed);
     }
 
+    /// Reads its whole block, and leaves it in the page cache only if its rank has the room.
+    pub(super) fn read_in_passing(&self, buffer: &mut Vec<u8>) -> io::Result<()> {
+        self.read(buffer)?;
+        if self.segment.caching == Caching::Avoided {
+            self.uncache();
+        }
+        Ok(())
+    }
+
     /// The extent's bytes, once the checksum of its whole block is verified.
     pub fn read<'a>(&self, buffer: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
         let Block { offset, bytes, checksum, ref used } = self.block;

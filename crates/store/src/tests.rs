@@ -188,7 +188,7 @@ fn a_file_that_the_old_commit_shares_with_a_provisional_one_outlives_that() {
     let (folder, other_folder) = (folder_in(dir.path()), folder_in(other_dir.path()));
     let mut other = Attempt::begin(&other_folder);
     other.write("old", b"the old commit");
-    let fetched = Inventory::survey(&other_folder, other.commit_cuts()).parcel(0).unwrap();
+    let fetched = Inventory::survey(&other_folder, other.commit_cuts());
     let old = Commit { epoch: Epoch::default(), safe_point: 1, round: 0, processes: 1 };
     let mut provisional = None;
     for counter in 1..=3 {
@@ -225,9 +225,9 @@ fn a_file_that_the_old_commit_shares_with_a_provisional_one_outlives_that() {
             unreachable!()
         };
         if counter == 1 {
-            let mut bytes = Vec::new();
-            fetched.send(&mut bytes, &mut Vec::new()).unwrap();
-            store.add_origin(Parcel::receive(&mut &bytes[..], &store, &mut Vec::new()).unwrap());
+            let (request, mut bytes) = (store.request(1, vec![0]), Vec::new());
+            fetched.send(0, &request, &mut bytes).unwrap();
+            store.fetch(1, &request, &mut &bytes[..]).unwrap();
         }
         runner.execute(epoch, Job::Seal { ranks: (0..RANKS).collect() }).unwrap();
         let mut attempt = Attempt { runner, store, record, safe_point: counter };
@@ -459,7 +459,7 @@ fn a_parcel_that_is_cut_short_is_refused() {
     let mut attempt = Attempt::begin(&folder);
     let commit = attempt.commit(&mut vec![Content::new(); RANKS as usize], 3, 40, &mut rng);
     let mut good = Vec::new();
-    Inventory::survey(&folder, commit).parcel(1).unwrap().send(&mut good, &mut Vec::new()).unwrap();
+    Parcel::whole(1, &Inventory::survey(&folder, commit).parts[&1]).send(&mut good, &mut Vec::new()).unwrap();
     let is_taken = |bytes: &[u8]| Parcel::receive(&mut &*bytes, &attempt.store, &mut Vec::new()).is_ok();
     assert!(is_taken(&good));
     assert!((0..good.len()).all(|bytes| !is_taken(&good[..bytes])));
@@ -677,4 +677,67 @@ fn a_file_that_was_cut_short_is_noticed_though_it_has_grown_again() {
     segment.file.shorten(500).unwrap();
     segment.write_at(b"more", segment.reserve(4, 1)).unwrap();
     assert!(attempt.runner.check_files().unwrap_err().to_string().contains("cut short"));
+}
+
+/// Brings a stock up to date with all ranks, over a connection that breaks after so many bytes.
+fn stock_up(stock: &Arc<Stock>, (source, life): (&Attempt, u64), most_bytes: usize) -> std::io::Result<u64> {
+    let (pass, mut bytes) = (stock.begin_pass(source.record.epoch), Vec::new());
+    pass.make_room(|_| true)?;
+    source.store.offer(life, &pass.request(1, (0..RANKS).collect())?, &mut bytes)?;
+    pass.receive(1, &mut &bytes[..most_bytes.min(bytes.len())], u64::MAX)
+}
+
+fn bytes_in(folder: &Folder) -> u64 {
+    folder.list().unwrap().iter().map(|name| folder.open(name, false).unwrap().bytes().unwrap()).sum()
+}
+
+#[test]
+fn a_stock_follows_a_running_store_in_bounded_room_and_spares_the_fetch_its_bytes() {
+    for (seed, life_at_the_fetch) in [(1, 5), (2, 5), (3, 6)] {
+        let (dir, other_dir, mut rng) =
+            (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap(), Rng::with_seed(seed));
+        let (folder, other_folder) = (folder_in(dir.path()), folder_in(other_dir.path()));
+        let (mut source, mut contents) = (Attempt::begin(&other_folder), vec![Content::new(); RANKS as usize]);
+        folder.create("stock-1").unwrap().write_at(b"of a process that was killed", 0).unwrap();
+        let (mut runner, _) = JobRunner::open(folder.clone(), 0, 1, Arc::default()).unwrap();
+        for _ in 0..40 {
+            source.commit(&mut contents, 1, 2 * BLOCK_BYTES, &mut rng);
+            source.runner.look_after().unwrap();
+            let _ = stock_up(&runner.stock, (&source, 5), rng.usize(..8 * BLOCK_BYTES));
+            stock_up(&runner.stock, (&source, 5), usize::MAX).unwrap();
+            assert!(bytes_in(&folder) < 3 * source.store.live_bytes() + (4 << 20), "{}", bytes_in(&folder));
+        }
+        let commit = source.commit(&mut contents, 1, 100, &mut rng);
+        let open = Job::Open { processes: RANKS, provisional: None, local_save: None };
+        let Done::Opened(store) = runner.execute(Epoch { counter: 2, id: 9 }, open).unwrap() else { unreachable!() };
+        let (request, mut bytes) = (store.request(1, (0..RANKS).collect()), Vec::new());
+        Inventory::survey(&other_folder, commit).send(life_at_the_fetch, &request, &mut bytes).unwrap();
+        store.fetch(1, &request, &mut &bytes[..]).unwrap();
+        // Another agent may have other bytes in the same places.
+        assert_eq!(bytes.len() < BLOCK_BYTES, life_at_the_fetch == 5, "{} bytes", bytes.len());
+        for (rank, content) in (0..).zip(&contents) {
+            let streams = store.state().origin[&rank].clone();
+            assert!(streams.into_iter().map(|(name, it)| (name, segment::read_all(&it).unwrap())).eq(content.clone()));
+        }
+        assert!(folder.list().unwrap().iter().all(|name| !name.starts_with("stock-")));
+    }
+}
+
+#[test]
+fn a_stock_takes_no_block_that_has_changed_on_its_way_and_no_more_than_its_room() {
+    let (dir, other_dir, mut rng) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap(), Rng::with_seed(1));
+    let (folder, mut source) = (folder_in(dir.path()), Attempt::begin(&folder_in(other_dir.path())));
+    source.commit(&mut vec![Content::new(); RANKS as usize], 2, 30, &mut rng);
+    let (stock, mut good) = (Stock::new(folder.clone(), Arc::default()), Vec::new());
+    let pass = stock.begin_pass(source.record.epoch);
+    source.store.offer(5, &pass.request(1, vec![0]).unwrap(), &mut good).unwrap();
+    assert!(is_full(&pass.receive(1, &mut &good[..], 1).unwrap_err()) && bytes_in(&folder) == 0);
+    for place in 0..good.len() {
+        let mut bad = good.clone();
+        bad[place] ^= 1 << rng.u8(..8);
+        let _ = pass.receive(1, &mut &bad[..], u64::MAX);
+    }
+    let (_, held) = stock.hand_over(Epoch::default());
+    assert!(!held[&1].blocks.is_empty() && held[&1].blocks.values().all(|it| it.read(&mut Vec::new()).is_ok()));
+    assert!(pass.receive(1, &mut &good[..], u64::MAX).is_err(), "a pass must end at the hand-over");
 }

@@ -19,7 +19,7 @@ use super::input::Input;
 use crate::bounds::{LEAST_UNFORESEEN_CUT_BYTES, UNFORESEEN_CUT_BYTES, open_files_needed};
 use crate::identity::Check;
 use crate::launcher_messages::ToLauncher;
-use crate::net::{Copier, Endpoint, Line, Routes};
+use crate::net::{Copier, Endpoint, Line, Routes, Stocking};
 use crate::ranks::{Crew, DiskWaits, News, RankListener, Tally, Teardown, Terms};
 use crate::recap::Recapping;
 use crate::site::Site;
@@ -36,6 +36,8 @@ pub struct Attempt {
     pub gauge: Gauge,
     disk_waits: DiskWaits,
     pub copier: Arc<Copier>,
+    /// Of the machines that catch up from this one.
+    pub offers: Stocking,
     /// What other machines may fetch, until all have.
     pub inventory: Arc<Inventory>,
     pub store: Option<Arc<Store>>,
@@ -124,6 +126,7 @@ impl Attempt {
             tally,
             disk_waits,
             copier,
+            offers: Stocking::new(endpoint.clone(), config.beat(), config.timeout),
             inventory,
             store: None,
             routes,

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use hashferry_protocol::{CrewView, Surveyed, stop_patience};
 use hashferry_store::{
     BLOCK_BYTES, Disk, Done, Epoch, Folder, Inventory, Job, JobRunner, NoDisk, RealDisk, Seat, StallDetector, Standing,
-    is_full, measure_write_speed,
+    Stock, is_full, measure_write_speed,
 };
 
 use super::fixtures::Fixtures;
@@ -33,6 +33,7 @@ enum Task {
     MeasureWriteSpeed,
     LookAtFiles(Epoch, u64),
     Lend(Epoch, Surveyed),
+    DropStock,
 }
 
 /// What the thread leaves to the next, if its agent starts afresh.
@@ -71,6 +72,7 @@ pub struct DiskThread {
     presence: Receiver<()>,
     pub stall_detector: StallDetector,
     pub folder: Folder,
+    pub stock: Arc<Stock>,
     /// What the folder's files took at the last survey.
     pub folder_bytes: Arc<AtomicU64>,
     pub write_speed: Option<u64>,
@@ -116,7 +118,8 @@ impl DiskThread {
             only_lend(&queue, &lent, &inbox);
         })?;
         let stall_detector = StallDetector::new(folder.calls.clone());
-        Ok(Self { jobs, presence, stall_detector, folder, folder_bytes: Arc::default(), write_speed: None })
+        let stock = Stock::new(folder.clone(), Arc::default());
+        Ok(Self { jobs, presence, stall_detector, folder, stock, folder_bytes: Arc::default(), write_speed: None })
     }
 
     fn start_with(fixtures: &Fixtures, life: u64, left: &mut Legacy) -> io::Result<(Self, Standing)> {
@@ -171,7 +174,7 @@ impl DiskThread {
         };
         renumbered.into_iter().chain(refilled).chain(damage).for_each(&worker.tell);
         folder.calls.spare_this_thread();
-        let folder_bytes = worker.folder_bytes.clone();
+        let (folder_bytes, stock) = (worker.folder_bytes.clone(), worker.runner.stock.clone());
         let ((jobs, queue), (present, presence)) = (channel(), channel());
         let legacy = fixtures.legacy.clone();
         Builder::new().name("disk".into()).spawn(move || {
@@ -179,7 +182,7 @@ impl DiskThread {
             let left = worker.run(&queue);
             let _ = legacy.lock().map(|mut legacy| *legacy = left);
         })?;
-        Ok((Self { jobs, presence, stall_detector, folder, folder_bytes, write_speed: None }, standing))
+        Ok((Self { jobs, presence, stall_detector, folder, stock, folder_bytes, write_speed: None }, standing))
     }
 
     /// After a failure, which has been reported, jobs are dropped.
@@ -198,6 +201,10 @@ impl DiskThread {
     /// This only reads, so it is done even after a failure.
     pub fn lend(&self, epoch: Epoch, commits: Surveyed) {
         let _ = self.jobs.send(Task::Lend(epoch, commits));
+    }
+
+    pub fn drop_stock(&self) {
+        let _ = self.jobs.send(Task::DropStock);
     }
 
     /// Shows the disk's speed in the view, and has it measured when that is first needed.
@@ -260,6 +267,7 @@ impl Worker {
         }
         // The folder stays locked until the agent has written its status.
         only_lend(queue, &self.folder, &self.inbox);
+        self.runner.stock.clear();
         // This is the last chance for files that a purger has taken.
         let checked = self.check_files();
         // After a full disk, the next launch might have no room even for its claim.
@@ -316,6 +324,7 @@ impl Worker {
                     self.inbox.send(Input::LookedAtFiles(epoch, look));
                 }
                 Ok(Task::Lend(epoch, commits)) => lend(&self.folder, &self.inbox, epoch, commits),
+                Ok(Task::DropStock) => self.runner.stock.clear(),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
             }

@@ -1,5 +1,7 @@
 //! The agent's loop.
 
+mod catch_up;
+
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -26,7 +28,7 @@ use crate::bounds::{FAREWELL, MAX_EXPLAINED_MACHINES, NAPS_PER_BEAT, disk_patien
 use crate::drain::DrainListener;
 use crate::launcher_messages::{FromLauncher, ToLauncher};
 use crate::mailbox::EventQueue;
-use crate::net::{Arrival, Endpoint, Mesh, Probe, Purpose};
+use crate::net::{Arrival, Endpoint, Mesh, Probe, Purpose, Stocking};
 use crate::ranks::{News, Teardown};
 use crate::{Culprit, Error, ErrorKind, Event, Fault, system};
 
@@ -51,6 +53,8 @@ pub struct Agent<'a> {
     relay: Relay,
     failed_disk: Option<FailedDisk>,
     loan: Option<Loan>,
+    /// The pass over its stock that is under way.
+    pass: Option<Stocking>,
     attempt: Option<Attempt>,
     last_crew: Option<Teardown>,
     /// A machine with other terms, and when it was met.
@@ -100,6 +104,7 @@ impl<'a> Agent<'a> {
             last_crew: None,
             failed_disk: None,
             loan: None,
+            pass: None,
             mismatch: None,
             spawned: None,
             born: Instant::now(),
@@ -438,6 +443,9 @@ impl<'a> Agent<'a> {
             }
             Action::Lend(epoch, commits) => self.disk_thread.lend(epoch, commits),
             Action::EndLoan => self.loan = None,
+            Action::BeginPass { number, epoch, wants } => self.begin_pass(number, epoch, wants),
+            Action::EndPass => self.pass = None,
+            Action::DropStock => self.disk_thread.drop_stock(),
             Action::Crew(CrewOrder::Spawn(epoch, layout)) => {
                 self.spawned = self.config.placed.is_none().then(|| self.born.elapsed());
                 if self.fixtures.site.lacks_requests() && layout.machine_of[0] == self.config.machine {
@@ -545,6 +553,11 @@ impl<'a> Agent<'a> {
                 {
                     copier.take_shipment(greeting.from.machine, epoch, stream, store.clone());
                 }
+                (Purpose::Stock(epoch), Some(Attempt { epoch: ours, offers, store: Some(store), .. }))
+                    if epoch == *ours =>
+                {
+                    offers.serve(stream, store.clone());
+                }
                 (Purpose::Route { epoch, from_router, to_place }, Some(attempt)) if epoch == attempt.epoch => {
                     attempt.routes.answer(to_place, from_router, greeting.from.machine, stream);
                 }
@@ -633,6 +646,8 @@ impl<'a> Agent<'a> {
                     self.loan = Some(Loan::new(self.endpoint.clone(), epoch, inventory, self.config.beat()));
                 }
             }
+            Input::Passed { life, .. } if life != self.endpoint.me.life => {}
+            Input::Passed { number, result, .. } => self.end_pass(number, result, now),
             Input::Listed(epoch, entries) => {
                 if let Some(attempt) = self.attempt_of(epoch) {
                     attempt.list.add(entries);
@@ -723,6 +738,7 @@ impl<'a> Agent<'a> {
     }
 
     fn finish(mut self, exit: Exit) -> Exit {
+        self.pass = None;
         self.dismiss(match &exit {
             Exit::End(Ending { verdict: Err(error), .. }) => error.to_string(),
             _ => "the attempt is over".into(),

@@ -42,6 +42,12 @@ pub enum Input {
     LookedAtFiles(Epoch, u64),
     /// It has surveyed the folder for an attempt of other machines.
     Lent(Epoch, Surveyed, Arc<Inventory>),
+    /// A pass over the stock has ended, with the bytes that it has brought.
+    Passed {
+        life: u64,
+        number: u64,
+        result: io::Result<u64>,
+    },
     Relayed(Epoch, Relayed),
     CutsAreReady(Epoch),
     Fetched(Epoch, u16),

@@ -6,9 +6,8 @@ use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use hashferry_control::seal::Chain;
 use hashferry_control::wire;
-use hashferry_store::{Epoch, Inventory, Parcel, Store, misuse};
+use hashferry_store::{Epoch, Inventory, Parcel, Store};
 
 use super::flow::{Heartbeat, Inflow, Outflow, Timed};
 use super::handshake::{Endpoint, Purpose};
@@ -112,14 +111,19 @@ impl Copier {
     pub fn fetch(self: &Arc<Self>, from: u16, ranks: Vec<u32>, store: Arc<Store>, own_inventory: Arc<Inventory>) {
         let server = self.clone();
         self.spawn("fetch", from, move |copier| {
-            if from == copier.endpoint.me.machine {
-                let ((near, far), wanted) = (UnixStream::pair()?, ranks.clone());
-                server.spawn("serve", from, move |_| send_ranks(BufWriter::new(far), &wanted, &own_inventory));
-                take_ranks(BufReader::new(near), &ranks, &store)?;
+            let (me, request) = (copier.endpoint.me, Arc::new(store.request(from, ranks)));
+            if from == me.machine {
+                let ((near, far), wanted) = (UnixStream::pair()?, request.clone());
+                server.spawn("serve", from, move |_| own_inventory.send(me.life, &wanted, &mut BufWriter::new(far)));
+                store.fetch(from, &request, &mut BufReader::new(near))?;
             } else {
-                let mut stream = copier.call(from, Purpose::Fetch(copier.epoch))?;
-                stream.write_all(&Chain::default().chunk(&wire::encode(&ranks)))?;
-                take_ranks(Inflow::new(copier.timed(stream, from, "the ranks that it fetches")), &ranks, &store)?;
+                let stream = copier.call(from, Purpose::Fetch(copier.epoch))?;
+                Outflow::new(stream.try_clone()?).0.write_all(&wire::encode(&*request))?;
+                store.fetch(
+                    from,
+                    &request,
+                    &mut Inflow::new(copier.timed(stream, from, "the ranks that it fetches")),
+                )?;
             }
             (copier.tell)(CopyNews::Fetched(copier.epoch, from));
             Ok(())
@@ -129,26 +133,8 @@ impl Copier {
     pub fn serve_fetch(self: &Arc<Self>, to: u16, stream: TcpStream, inventory: Arc<Inventory>) {
         self.spawn("serve", to, move |copier| {
             let stream = copier.keep_track(stream)?;
-            let ranks: Vec<u32> = wire::receive(Inflow::new(copier.timed(&stream, to, "a list of ranks to fetch")))?;
-            send_ranks(copier.outflow(stream), &ranks, &inventory)
+            let request = wire::receive(Inflow::new(copier.timed(&stream, to, "a list of ranks to fetch")))?;
+            inventory.send(copier.endpoint.me.life, &request, &mut copier.outflow(stream))
         });
     }
-}
-
-fn take_ranks(mut stream: impl io::Read, ranks: &[u32], store: &Arc<Store>) -> io::Result<()> {
-    let mut buffer = Vec::new();
-    ranks
-        .iter()
-        .try_for_each(|_| Parcel::receive(&mut stream, store, &mut buffer).map(|parcel| store.add_origin(parcel)))
-}
-
-fn send_ranks(mut stream: impl Write, ranks: &[u32], inventory: &Inventory) -> io::Result<()> {
-    let mut buffer = Vec::new();
-    for &rank in ranks {
-        inventory
-            .parcel(rank)
-            .ok_or_else(|| misuse(format!("rank {rank} is not in this inventory")))?
-            .send(&mut stream, &mut buffer)?;
-    }
-    stream.flush()
 }

@@ -71,6 +71,8 @@ pub enum Purpose {
     Relay(Epoch),
     /// To see whether a way works, or to time it.
     Probe,
+    /// To ask a running attempt for the blocks that a stock lacks.
+    Stock(Epoch),
 }
 
 impl Purpose {
@@ -78,7 +80,7 @@ impl Purpose {
     fn turn(self, machine: u16) -> Option<usize> {
         match self {
             Self::Route { to_place, .. } => Some(to_place.into()),
-            Self::Ship(_) | Self::Fetch(_) => Some(machine.into()),
+            Self::Ship(_) | Self::Fetch(_) | Self::Stock(_) => Some(machine.into()),
             _ => None,
         }
     }

@@ -15,6 +15,7 @@ mod own_addresses;
 mod probe;
 mod routes;
 mod shipper;
+mod stocking;
 mod trial;
 mod waits;
 
@@ -29,3 +30,4 @@ pub use own_addresses::{is_own, own_ips};
 pub use probe::{Probe, RoundTrip};
 pub use routes::Routes;
 pub use shipper::Shipper;
+pub use stocking::Stocking;

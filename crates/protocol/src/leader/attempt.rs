@@ -8,6 +8,7 @@ use hashferry_store::{Adoption, Commit, Epoch, Point, Record, uneven_safe_points
 
 use super::Loans;
 use super::going_back::{Leave, RecapFrom};
+use super::returns::{self, Returns};
 use super::slow::Relief;
 use super::stop::{self, Stop};
 use super::survey::{self, Beside, Judgement};
@@ -82,7 +83,7 @@ pub struct Attempt {
     /// Enough is known of the memory to try an attempt without the members that ask to leave.
     pub may_let_go: bool,
     /// Since when rank 0 has waited for a request, and after which safe point.
-    idle_since: Option<(Duration, u64)>,
+    pub idle_since: Option<(Duration, u64)>,
     pub began: Duration,
     fingerprint: [u8; 32],
     /// Where each rank of the adopted commit can be had.
@@ -114,8 +115,7 @@ pub struct Attempt {
     pacer: Pacer,
     /// The most that a notice has said that a crash may lose.
     announced_loss: Option<Duration>,
-    /// Since when a machine that is not a member has been back.
-    pub returned: Option<Duration>,
+    pub returns: Returns,
     stop: Stop,
     pub relief: Relief,
     /// It has committed or has waited for a request, so its members have the room.
@@ -161,7 +161,7 @@ impl Attempt {
             start_time: None,
             restore_time: Duration::ZERO,
             has_newcomers: false,
-            returned: None,
+            returns: Returns::default(),
             stop: Stop::default(),
             relief: Relief::default(),
             carries_the_job: false,
@@ -422,7 +422,10 @@ impl Attempt {
                 self.start_from(adoption.record.commit, directive);
                 Phase::Prepare(self.sources.clone())
             }
-            Phase::Prepare(_) if have(Stage::Prepared) && self.has_newcomers => Phase::Enrol,
+            Phase::Prepare(_) if !have(Stage::Prepared) => {
+                return Err(if self.is_held_up_by_joiners(works, directive, now) { Turn::Regroup } else { Turn::Stay });
+            }
+            Phase::Prepare(_) if self.has_newcomers => Phase::Enrol,
             Phase::Prepare(_) | Phase::Enrol
                 if have(if self.has_newcomers { Stage::Enrolled } else { Stage::Prepared }) =>
             {
@@ -559,6 +562,7 @@ impl Attempt {
         let can_rebuild = commit.processes == self.config.processes && self.config.can_rebuild(directive);
         match survey::judge(&self.config, &self.layout, commit, works, loans) {
             Judgement::Whole { mut sources, notices } => {
+                returns::prefer_stocked_sources(&mut sources, works, directive);
                 let beside = || {
                     provisional.map(|new| survey::judge_beside(&self.config, &self.layout, commit, new, works, loans))
                 };
@@ -621,7 +625,10 @@ impl Attempt {
         self.count_votes(works, directive).map_err(|error| Turn::End(Err(error)))?;
         let crews: Vec<_> = works.iter().map(|(_, work)| &work.crew).collect();
         directive.commits.roll_call = crate::RollCall::of_all(crews.iter().map(|crew| crew.roll_call));
-        let change = self.why_regroup(membership, works, directive, now).filter(|_| !wants_stop);
+        let committed = directive.commits.committed.filter(|point| Some(*point) != committed_before);
+        let is_answer = committed.is_some_and(|point| point.is_awaited);
+        let has_help = self.is_time_to_take_in((membership, works), directive, is_answer, now);
+        let change = self.why_regroup(membership, works, directive, has_help, now).filter(|_| !wants_stop);
         let is_urgent = wants_stop || change.is_some();
         if let Some(notice) = change.filter(|notice| !directive.notices.contains(notice)) {
             directive.notices.push(notice);
@@ -656,6 +663,7 @@ impl Attempt {
         directive.commits.mending.step(&crews, is_urgent && is_at_rest);
         let is_safe = (is_at_rest && directive.commits.mending.is_whole(&crews))
             || self.pacer.has_caught_up()
+            || (has_help && self.returns.ends_at_answer && !wants_stop)
             || (is_barred && !self.pacer.is_cutting());
         // Ranks that crash as they start may ask for a request first, so that alone is no progress.
         if self.idle_since.is_some_and(|(since, _)| now - since >= self.config.timeout) && directive.waiting.is_none() {
@@ -782,6 +790,7 @@ impl Attempt {
         membership: &Membership,
         works: &Works<'_>,
         directive: &Directive,
+        has_help: bool,
         now: Duration,
     ) -> Option<String> {
         let is_asking = |report: &Report| report.wants_to_leave && !directive.farewells.contains_key(&report.from);
@@ -792,7 +801,7 @@ impl Attempt {
             ));
         }
         let is_mended = membership.fresh(now, self.config.lull()).any(|report| report.wants_fresh_start);
-        (is_mended || self.has_help_returned(membership, now) || self.has_sick_member_recovered(membership, now))
+        (is_mended || has_help || self.has_sick_member_recovered(membership, now))
             .then(|| "a machine has returned; committing, to give it its ranks again".into())
             .or_else(|| self.is_stopgap.then(|| "committing the local save, to share out the ranks anew".into()))
             .or_else(|| self.relief.why_regroup(&self.config, membership, now))

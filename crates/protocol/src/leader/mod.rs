@@ -117,7 +117,7 @@ impl Leader {
     pub fn succeed(&mut self, last: &Directive, heard: Duration, away: Vec<u16>) {
         (self.directive.progress, self.directive.stake) = (last.progress, last.stake);
         self.membership.predecessor = Some((last.leader, heard));
-        self.missed = away;
+        (self.missed, self.directive.catch_up) = (away, last.catch_up.clone());
         if last.has_resigned {
             self.directive.slow.clone_from(&last.slow);
             last.probations.iter().for_each(|(case, sentence)| self.membership.health.inherit(*case, *sentence, heard));
@@ -143,6 +143,7 @@ impl Leader {
             self.look_for_slowness(now);
         }
         self.learn(now, is_beat);
+        self.follow_returns(now, is_beat);
         self.answer_leavers(now);
         let reports = || self.membership.entries.values().map(|entry| &*entry.report);
         if let Some(error) = reports().find_map(|report| report.fatal.clone()) {
@@ -392,7 +393,7 @@ impl Leader {
         self.refuse_leavers_among(&attempt.members, now);
         (self.restarts_before, self.unmet_request) = (self.restarts(), None);
         self.note_slow_members(&mut attempt, now);
-        self.note_newcomers(&attempt.members, now);
+        self.note_newcomers(&mut attempt, now);
         attempt.lenders = self.lenders_to(&attempt.members, now);
         let directive = &mut self.directive;
         directive.excuses.extend(self.seating.bystanders.clone().into_iter().filter(|(_, why)| !why.is_empty()));
@@ -432,7 +433,7 @@ impl Leader {
             };
         }
         let suspect = self.directive.setback.as_ref().map(|setback| setback.culprit.machine);
-        let (excused, cut_off) = self.choose_sound_members(&mut here, suspect, now);
+        let (excused, cut_off) = self.choose_ready_members(&mut here, suspect, now);
         let teller = census::line_teller(&here);
         self.directive.line_teller = teller.map(|report| report.from.machine);
         if teller.is_some_and(|report| report.whole_line.is_none()) {

@@ -1,17 +1,62 @@
-//! When a machine whose ranks were taken over gets them back.
+//! When a machine that is no member of the running attempt becomes one. It [catches up](crate::catch_up) first.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
+use super::attempt::Works;
 use super::{Attempt, Leader};
-use crate::bounds::PROBATION_TIMEOUTS;
+use crate::bounds::{LEAST_PATIENCE, PROBATION_TIMEOUTS};
+use crate::catch_up::{CatchUp, Wants, is_crawling};
 use crate::census::Census;
 use crate::membership::Membership;
-use crate::message::{Ident, Report};
-use crate::{Config, Pace, blame};
+use crate::message::{Directive, Ident, Report, Stage};
+use crate::mutation::Mutation;
+use crate::recovery::{self, Ruling};
+use crate::{Config, Layout, Pace, blame};
+
+/// What an attempt knows of the machines that join it, or are to join the next.
+#[derive(Default)]
+pub struct Returns {
+    /// Since when a machine that is not a member has been back.
+    since: Option<Duration>,
+    /// Since when one of those has waited for others to catch up.
+    first_ready: Option<Duration>,
+    /// Those others, once it has waited enough.
+    put_off: Vec<Ident>,
+    orders: u32,
+    /// Since when all of them have been ready to join.
+    due_since: Option<Duration>,
+    /// An answer has been committed since, and the attempt ends there.
+    pub ends_at_answer: bool,
+    /// The members that had no part in the last attempt which ran, unless the job is known to need them.
+    joiners: Vec<Ident>,
+    /// What each had written before it began to fetch.
+    written_before: BTreeMap<Ident, u64>,
+    /// Since when only they have been fetching.
+    awaited_since: Option<Duration>,
+}
 
 fn newcomers(config: &Config, reports: &[&Report]) -> Vec<u16> {
     Census::take(config, reports).map_or_else(Vec::new, |census| census.newcomers())
+}
+
+/// Whether an agent would have little left to fetch. A member's link is needed anyway, so it only has to have tried.
+fn has_caught_up(order: &CatchUp, agent: &Ident, membership: &Membership) -> bool {
+    let lag = membership.entries.get(&agent.machine).and_then(|entry| entry.report.lag);
+    let lag = lag.filter(|lag| lag.order == order.id);
+    !order.wants.contains_key(agent)
+        || lag.is_some_and(|lag| lag.is_small || (lag.has_repeated && !order.joiners.contains(agent)))
+        || Mutation::ReturnEarly.is_active()
+}
+
+/// What a machine keeps in the next layout and not in this one. A rank's runner has its newest bytes.
+fn wants_of(machine: u16, layout: &Layout, next: &Layout) -> Wants {
+    let (kept, mut wants) = (layout.kept_by(machine), Wants::new());
+    for rank in next.kept_by(machine).into_iter().filter(|rank| kept.binary_search(rank).is_err()) {
+        wants.entry(layout.machine_of[rank as usize]).or_default().push(rank);
+    }
+    wants
 }
 
 impl Leader {
@@ -22,18 +67,92 @@ impl Leader {
     }
 
     /// Call it as an attempt begins.
-    pub(super) fn note_newcomers(&mut self, members: &[Ident], now: Duration) {
-        let reports: Vec<_> = members.iter().map(|member| &*self.membership.entries[&member.machine].report).collect();
-        let newcomers = newcomers(&self.config, &reports);
+    pub(super) fn note_newcomers(&mut self, attempt: &mut Attempt, now: Duration) {
+        let entries = &self.membership.entries;
+        let reports: Vec<_> = attempt.members.iter().map(|member| &*entries[&member.machine].report).collect();
+        let (newcomers, last_run) = (newcomers(&self.config, &reports), reports.iter().map(|it| it.last_run).max());
+        let joiners = reports.iter().filter(|report| Some(report.last_run) < last_run).map(|report| report.from);
+        attempt.returns.joiners = joiners.filter(|agent| !self.directive.behind.contains(agent)).collect();
         self.membership.enrolled.extend(newcomers.into_iter().map(|machine| (machine, now)));
+        self.directive.catch_up.take_if(|order| !order.joiners.iter().any(|agent| attempt.members.contains(agent)));
+    }
+
+    /// Has the machines that are back catch up, and notes which of them have.
+    pub(super) fn follow_returns(&mut self, now: Duration, is_beat: bool) {
+        if self.last_counter == 0 {
+            let reports = self.membership.entries.values().map(|entry| &entry.report);
+            self.directive.behind.extend(reports.filter(|report| report.is_behind).map(|report| report.from));
+        }
+        let Some(attempt) = self.attempt.as_mut().filter(|_| is_beat && self.directive.is_running()) else { return };
+        let (epoch, members, layout) = (attempt.epoch, attempt.members.clone(), attempt.layout.clone());
+        let joiners = attempt.choose_joiners(&self.membership, &self.directive, now);
+        self.directive.catch_up.take_if(|order| order.id.0 != epoch || order.joiners != joiners);
+        if self.directive.catch_up.is_none() && !joiners.is_empty() {
+            attempt.returns.orders += 1;
+            let id = (epoch, attempt.returns.orders);
+            let mut all = [members.clone(), joiners.clone()].concat();
+            all.sort_unstable();
+            let next = self.foresee_layout(&all, now);
+            let wants = next.iter().flat_map(|next| all.iter().map(|it| (*it, wants_of(it.machine, &layout, next))));
+            let wants = wants.filter(|(_, wants)| !wants.is_empty()).collect();
+            self.directive.catch_up = Some(Arc::new(CatchUp { id, joiners, wants }));
+        }
+        let Directive { catch_up, behind, hold_ups, notices, .. } = &mut self.directive;
+        let is_there =
+            |agent: &Ident| self.membership.entries.get(&agent.machine).is_none_or(|it| it.report.from == *agent);
+        behind.retain(|agent| is_there(agent) && !members.contains(agent));
+        hold_ups.retain(|agent, _| is_there(agent) && !members.contains(agent));
+        let Some(order) = catch_up else { return };
+        for agent in &order.joiners {
+            if has_caught_up(order, agent, &self.membership) {
+                behind.remove(agent);
+                continue;
+            }
+            behind.insert(*agent);
+            let notice = format!("{} is catching up, while the job runs on", self.config.host(agent.machine));
+            if !notices.contains(&notice) {
+                notices.push(notice);
+            }
+        }
+    }
+
+    /// That of an attempt of these members. If it turns out to be another, more is fetched then.
+    fn foresee_layout(&mut self, members: &[Ident], now: Duration) -> Option<Layout> {
+        let present = std::mem::take(&mut self.seating);
+        self.seat(members, now);
+        let layout = self.lay_out(members, now).ok();
+        self.seating = present;
+        layout
+    }
+
+    /// Like [`Self::choose_sound_members`], but also leaves out those that are still catching up, if that changes nothing else.
+    pub(super) fn choose_ready_members(
+        &self,
+        here: &mut Vec<&Report>,
+        suspect: Option<u16>,
+        now: Duration,
+    ) -> (BTreeMap<u16, String>, Vec<u16>) {
+        let (mut excused, cut_off) = self.choose_sound_members(here, suspect, now);
+        let (behind, rest): (Vec<&Report>, Vec<_>) =
+            here.iter().partition(|report| self.directive.behind.contains(&report.from));
+        if !behind.is_empty()
+            && !self.directive.lacks_ranks
+            && matches!(recovery::rule(&self.config, &rest), Ruling::Resume(_))
+            && self.why_too_few(&rest).is_none()
+            && !self.are_too_small(&rest)
+        {
+            excused.extend(behind.iter().map(|report| (report.from.machine, "it is still catching up".into())));
+            *here = rest;
+        }
+        (excused, cut_off)
     }
 }
 
 impl Attempt {
-    /// Whether such a machine has been back for long enough to be worth a new attempt.
-    pub(super) fn has_help_returned(&mut self, membership: &Membership, now: Duration) -> bool {
+    /// The members, and the machines that are back and could help them.
+    fn with_helpers<'a>(&self, membership: &'a Membership, now: Duration) -> (Vec<&'a Report>, Vec<Ident>) {
         if !self.is_takeover() || self.config.pace == Pace::Never {
-            return false;
+            return Default::default();
         }
         let mut here: Vec<_> = membership.fresh(now, self.config.lull()).collect();
         here.retain(|report| {
@@ -41,19 +160,120 @@ impl Attempt {
                 || (membership.excuse(report, now).is_none() && !self.relief.puts_off_return(report.from, now))
         });
         let cut: BTreeSet<_> = blame::cuts(&here).into_iter().flat_map(|(one, other, _)| [one, other]).collect();
-        let can_help = |machine: u16| self.layout.members.binary_search(&machine).is_err() && !cut.contains(&machine);
-        let is_back = here.len() > self.members.len() && here.iter().any(|report| can_help(report.from.machine));
-        self.returned = is_back.then(|| self.returned.unwrap_or(now));
-        let Some(stay) = self.returned.map(|since| now - since) else { return false };
+        let can_help = |agent: &Ident| {
+            self.layout.members.binary_search(&agent.machine).is_err()
+                && !cut.contains(&agent.machine)
+                && !self.returns.put_off.contains(agent)
+        };
+        let helpers = here.iter().map(|report| report.from).filter(can_help).collect();
+        (here, helpers)
+    }
+
+    /// Those that are back join together, unless one has waited a timeout for the others to catch up.
+    fn choose_joiners(&mut self, membership: &Membership, directive: &Directive, now: Duration) -> Vec<Ident> {
+        let (_, helpers) = self.with_helpers(membership, now);
+        let (slow, ready): (Vec<_>, Vec<_>) = helpers.iter().partition(|agent| directive.behind.contains(agent));
+        let returns = &mut self.returns;
+        returns.first_ready = (!slow.is_empty() && !ready.is_empty()).then(|| returns.first_ready.unwrap_or(now));
+        if helpers.is_empty() {
+            returns.put_off.clear();
+        }
+        if returns.first_ready.is_none_or(|since| now - since < self.config.timeout) {
+            return helpers;
+        }
+        returns.put_off.extend(slow);
+        ready
+    }
+
+    /// Whether to commit, and go on with the machines that are back. `is_answer` says that the ranks have awaited a commit
+    /// which was made just now.
+    ///
+    /// Between two requests, a job has little besides what those machines have copied. So that is waited for.
+    pub(super) fn is_time_to_take_in(
+        &mut self,
+        (membership, works): (&Membership, &Works<'_>),
+        directive: &Directive,
+        is_answer: bool,
+        now: Duration,
+    ) -> bool {
+        let is_due = self.has_help_returned(membership, directive, now);
+        let (returns, crews) = (&mut self.returns, || works.iter().map(|(_, work)| &work.crew));
+        returns.due_since = is_due.then(|| returns.due_since.unwrap_or(now));
+        returns.ends_at_answer &= is_due;
+        let Some(wait) = returns.due_since.map(|since| now - since) else { return false };
+        let Some(longest) = crews().filter_map(|crew| crew.longest_request).max() else { return true };
+        returns.ends_at_answer |= is_answer;
+        returns.ends_at_answer
+            || wait >= self.config.timeout.max(2 * longest)
+            || (wait >= self.config.beat()
+                && self.idle_since.is_some_and(|(since, _)| now - since >= self.config.beat()))
+    }
+
+    /// Whether such a machine has caught up, and has been back for long enough to be worth a new attempt.
+    fn has_help_returned(&mut self, membership: &Membership, directive: &Directive, now: Duration) -> bool {
+        let (here, helpers) = self.with_helpers(membership, now);
+        let is_back = here.len() > self.members.len() && !helpers.is_empty();
+        self.returns.since = is_back.then(|| self.returns.since.unwrap_or(now));
+        let Some(stay) = self.returns.since.map(|since| now - since) else { return false };
+        let is_ready = directive.catch_up.as_ref().is_some_and(|order| {
+            (order.id.0, &order.joiners) == (self.epoch, &helpers)
+                && !helpers.iter().any(|agent| directive.behind.contains(agent))
+                && order.wants.keys().all(|agent| has_caught_up(order, agent, membership))
+        });
         // One that keeps losing its folder would cost two attempts each time.
         let probation = self.config.timeout.saturating_mul(PROBATION_TIMEOUTS);
         let is_steady = |machine: &u16| membership.enrolled.get(machine).is_none_or(|then| now - *then >= probation);
+        let can_help = |machine: u16| helpers.iter().any(|agent| agent.machine == machine);
         let brings_a_vote = || newcomers(&self.config, &here).into_iter().filter(is_steady).any(can_help);
-        stay >= self.config.timeout || (stay >= self.config.lull() && self.is_short_of_votes() && brings_a_vote())
+        // So does one that seems to have caught up, and then holds up the start.
+        let hold_ups = helpers.iter().filter_map(|agent| directive.hold_ups.get(agent)).min();
+        let least_stay =
+            hold_ups.map_or(self.config.timeout, |count| probation.saturating_mul(1 << (count - 1).min(16)));
+        is_ready
+            && (stay >= least_stay
+                || (stay >= self.config.lull() && hold_ups.is_none() && self.is_short_of_votes() && brings_a_vote()))
     }
 
     /// Whether the members would be no majority after the loss of one rack of three.
     fn is_short_of_votes(&self) -> bool {
         !self.config.is_majority(self.members.len().saturating_sub(self.config.hosts.len().div_ceil(3)))
+    }
+
+    /// Call it while the members fetch. A joiner that alone holds them up, and barely moves, gets as long as a silent machine
+    /// would. Then this returns true, and it is to catch up behind an attempt of the others.
+    pub(super) fn is_held_up_by_joiners(
+        &mut self,
+        works: &Works<'_>,
+        directive: &mut Directive,
+        now: Duration,
+    ) -> bool {
+        let returns = &mut self.returns;
+        let fetching = works.iter().filter(|(_, work)| work.stage < Stage::Prepared).map(|(report, work)| {
+            let before = *returns.written_before.entry(report.from).or_insert(work.crew.disk_bytes);
+            (report.from, work.crew.disk_bytes.saturating_sub(before))
+        });
+        let fetching: Vec<_> = fetching.collect();
+        if !fetching.iter().all(|(agent, _)| returns.joiners.contains(agent)) {
+            return false;
+        }
+        let wait = now - *returns.awaited_since.get_or_insert(now);
+        let slow = fetching.into_iter().filter(|(_, bytes)| wait >= LEAST_PATIENCE && is_crawling(*bytes, wait));
+        let slow: Vec<_> = slow.map(|(agent, _)| agent).collect();
+        directive.behind.extend(&slow);
+        slow.iter().for_each(|agent| *directive.hold_ups.entry(*agent).or_default() += 1);
+        !slow.is_empty()
+    }
+}
+
+/// Has each stocked rank fetched from where its stock came from, if it is whole there.
+pub fn prefer_stocked_sources(sources: &mut [u16], works: &Works<'_>, directive: &Directive) {
+    let found: BTreeMap<_, _> =
+        works.iter().filter_map(|(report, work)| Some((report.from.machine, &work.found.as_ref()?.1))).collect();
+    for (rank, source) in directive.catch_up.iter().flat_map(|order| order.sources()) {
+        if let Some(chosen) = sources.get_mut(rank as usize)
+            && found.get(&source).is_some_and(|ranks| ranks.binary_search(&rank).is_ok())
+        {
+            *chosen = source;
+        }
     }
 }

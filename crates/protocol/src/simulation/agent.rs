@@ -55,6 +55,8 @@ impl World {
             }
             Due::Rank(epoch, post) => self.step_rank(machine, epoch, post)?,
             Due::Fetch(epoch, from, ranks) => self.fetch(machine, epoch, from, ranks)?,
+            Due::Fetched(epoch, from) => agent.node.fetched(epoch, from),
+            Due::Pass(number) => self.go_on_with_pass(machine, number)?,
             Due::Lend(epoch, commits) => {
                 let inventory = Inventory::to_lend(&agent.folder, commits);
                 if agent.node.lent(epoch, commits, &inventory) {
@@ -161,16 +163,17 @@ impl World {
             self.after(millis(100), machine, Due::Fetch(epoch, from, ranks));
             return Ok(());
         };
-        for rank in ranks {
-            let mut bytes = Vec::new();
-            if let Err(error) =
-                inventory.parcel(rank).expect("the source has said that it has it").send(&mut bytes, &mut Vec::new())
-            {
-                return self.suffer(from, &error).map_err(io::Error::other);
-            }
-            store.add_origin(Parcel::receive(&mut &bytes[..], &store, &mut Vec::new())?);
+        let (life, request, mut bytes) =
+            (self.agent(from).expect("it lives").ident.life, store.request(from, ranks), Vec::new());
+        if let Err(error) = inventory.send(life, &request, &mut bytes) {
+            return self.suffer(from, &error).map_err(io::Error::other);
         }
-        self.agent(machine).expect("it lives").node.fetched(epoch, from);
+        store.fetch(from, &request, &mut &bytes[..])?;
+        self.copying.fetched_bytes += bytes.len();
+        match self.copying.time_for(machine, bytes.len()) {
+            Duration::ZERO => self.agent(machine).expect("it lives").node.fetched(epoch, from),
+            time => self.after(time, machine, Due::Fetched(epoch, from)),
+        }
         Ok(())
     }
 
@@ -191,6 +194,9 @@ impl World {
             Action::Fetch { epoch, from, ranks } => self.soon(machine, Due::Fetch(epoch, from, ranks)),
             Action::Lend(epoch, commits) => self.soon(machine, Due::Lend(epoch, commits)),
             Action::EndLoan => agent.loan = None,
+            Action::BeginPass { number, epoch, wants } => self.begin_pass(machine, number, epoch, wants),
+            Action::EndPass => _ = self.copying.passes.remove(&machine),
+            Action::DropStock => agent.runner.stock.clear(),
             Action::LookUp(machines) => agent.looked_up = machines,
             Action::Crew(order) => self.order(machine, order)?,
             Action::Tell(event) => {
@@ -232,10 +238,14 @@ impl World {
     }
 
     fn order(&mut self, machine: u16, order: CrewOrder) -> Checked {
-        let agent = self.agent(machine).expect("it lives");
+        let (plan_bytes, agent) = (self.copying.plan_bytes, self.agent(machine).expect("it lives"));
         let epoch = match order {
             CrewOrder::Spawn(epoch, layout) => {
-                let ranks = layout.ranks_of(machine).into_iter().map(|rank| Rank { rank, ..Rank::default() }).collect();
+                let ranks = layout
+                    .ranks_of(machine)
+                    .into_iter()
+                    .map(|rank| Rank { rank, plan_bytes, ..Rank::default() })
+                    .collect();
                 agent.crew = Some(Crew {
                     epoch,
                     layout,

@@ -5,6 +5,8 @@
 mod absences;
 mod agent;
 mod backups;
+mod catching_up;
+mod copying;
 mod cuts;
 mod disk;
 mod disk_faults;

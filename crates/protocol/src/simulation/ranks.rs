@@ -17,6 +17,8 @@ pub const LAST_SAFE_POINT: u64 = 24;
 /// After a resize, the cuts up to this one are provisional.
 pub const LAST_OF_A_TRIAL: u64 = 12;
 
+pub const SAFE_POINTS_PER_ANSWER: u64 = 5;
+
 #[derive(Default)]
 pub struct Rank {
     pub rank: u32,
@@ -24,6 +26,7 @@ pub struct Rank {
     pub shelves: Shelves,
     /// The stream of it, if this rank keeps the recap.
     pub recap: Option<Vec<u8>>,
+    pub plan_bytes: usize,
     /// A late copy, which is to travel with its next cut.
     pub unsent: Vec<u8>,
     /// The last safe point that it has passed, and the last that it has shown on the board.
@@ -90,12 +93,18 @@ impl Rank {
         self.exposure.note_cut(self.passed);
         let mut rng = Rng::with_seed(store.epoch.id ^ self.passed << 32 ^ u64::from(self.rank));
         let (mut edits, mut bytes) = self.shelves.cut(&mut self.content, &mut rng, 60);
-        if let Some(recap) = self.recap.as_ref().filter(|_| !self.content.contains_key(RECAP_STREAM)) {
-            edits.push(Edit { stream: RECAP_STREAM.into(), keep: 0..0, append_bytes: recap.len() as u64 });
-            bytes.extend(recap);
-            self.content.insert(RECAP_STREAM.into(), recap.clone());
+        let plan = (self.plan_bytes > 0).then(|| vec![rng.u8(..); self.plan_bytes]);
+        for (stream, once) in [(RECAP_STREAM, self.recap.clone()), ("plan", plan)] {
+            if let Some(once) = once.filter(|_| !self.content.contains_key(stream)) {
+                edits.push(Edit { stream: stream.into(), keep: 0..0, append_bytes: once.len() as u64 });
+                bytes.extend(&once);
+                self.content.insert(stream.into(), once);
+            }
         }
-        let cut = Cut { safe_point: self.passed, round: self.passed, edits, awaited: false, obeyed: self.obeyed };
+        // A job with a plan answers requests.
+        let awaited =
+            self.plan_bytes > 0 && level == Level::Commit && self.passed.is_multiple_of(SAFE_POINTS_PER_ANSWER);
+        let cut = Cut { safe_point: self.passed, round: self.passed, edits, awaited, obeyed: self.obeyed };
         let new_writer = if level == Level::Commit { CutWriter::new } else { CutWriter::of_local_save };
         let mut writer = new_writer(store.clone(), self.rank, cut);
         bytes.chunks(rng.usize(30..200)).try_for_each(|piece| writer.write(piece))?;

@@ -11,6 +11,7 @@ use fastrand::Rng;
 use hashferry_store::{Epoch, Folder, Inventory, Job, JobRunner, Recap, is_disk_error};
 
 use super::absences::Absences;
+use super::copying::Copying;
 use super::disk::{Files, MemoryDisk};
 use super::oracle::Oracle;
 use super::ranks::Crew;
@@ -62,6 +63,9 @@ pub enum Due {
     Crew(Epoch, CrewStage),
     Rank(Epoch, usize),
     Fetch(Epoch, u16, Vec<u32>),
+    Fetched(Epoch, u16),
+    /// The next step of a pass over the stock.
+    Pass(u64),
     Lend(Epoch, Surveyed),
     /// The next parcel of a shipment.
     Shipment(u16, Epoch),
@@ -128,6 +132,7 @@ pub struct World {
     pub own_racks: Vec<u16>,
     pub oracle: Oracle,
     pub absences: Absences,
+    pub copying: Copying,
     pub events: Vec<(Duration, u16, Event)>,
     pub endings: Vec<(u16, Ending)>,
     pub farewells: Vec<(u16, Farewell)>,
@@ -169,6 +174,7 @@ impl World {
             own_racks: Vec::new(),
             oracle: Oracle::default(),
             absences: Absences::default(),
+            copying: Copying::default(),
             events: Vec::new(),
             endings: Vec::new(),
             farewells: Vec::new(),

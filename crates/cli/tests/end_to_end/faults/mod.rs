@@ -2,6 +2,7 @@
 //! undisturbed run, and no attempt may start behind a commit that was reported.
 
 mod batch;
+mod catching_up;
 mod cleaners;
 mod cuts;
 mod damaged_bytes;

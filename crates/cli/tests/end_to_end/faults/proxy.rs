@@ -1,11 +1,13 @@
-//! Stands between the hosts of a job, in a namespace, and flips bits in what they send each other.
+//! Stands between the hosts of a job, in a namespace, and flips bits in what they send each other, or holds it up.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::thread;
+use std::time::Duration;
 
 use hashferry_control::seal::SEAL_BYTES;
 
@@ -29,6 +31,7 @@ pub enum Link {
     Copies = 1,
     Fetch = 2,
     Routers = 3,
+    Stock = 8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -56,7 +59,14 @@ struct Connection {
 }
 
 #[derive(Clone, Default)]
-pub struct Proxy(Arc<Mutex<Option<Order>>>);
+pub struct Proxy(Arc<Mutex<Option<Order>>>, Arc<Mutex<Traffic>>);
+
+#[derive(Default)]
+struct Traffic {
+    held: Option<Link>,
+    /// By the number of the link.
+    bytes: BTreeMap<u8, usize>,
+}
 
 impl Proxy {
     /// Runs the calling test again in a namespace, and returns a proxy only there.
@@ -99,6 +109,23 @@ impl Proxy {
         *self.0.lock().unwrap() = None;
     }
 
+    /// Lets nothing pass on such links after their handshake, until the next call.
+    pub fn hold(&self, link: Option<Link>) {
+        self.1.lock().unwrap().held = link;
+    }
+
+    pub fn bytes(&self, link: Link) -> usize {
+        self.1.lock().unwrap().bytes.get(&(link as u8)).copied().unwrap_or(0)
+    }
+
+    fn let_pass(&self, chunk: Vec<u8>, link: u8) -> Vec<u8> {
+        while self.1.lock().unwrap().held.is_some_and(|held| held as u8 == link) {
+            thread::sleep(Duration::from_millis(10));
+        }
+        *self.1.lock().unwrap().bytes.entry(link).or_default() += chunk.len();
+        chunk
+    }
+
     pub fn has_flipped(&self) -> bool {
         self.0.lock().unwrap().is_some_and(|order| order.times == 0)
     }
@@ -115,7 +142,8 @@ impl Proxy {
         thread::scope(|scope| {
             for (from, mut to) in [(caller, agent), (agent, caller)] {
                 scope.spawn(move || {
-                    let damage = |chunk| self.damage(chunk, connection, &[Place::Length, Place::Body]);
+                    let damage =
+                        |chunk| self.damage(self.let_pass(chunk, link), connection, &[Place::Length, Place::Body]);
                     while read_chunk(from).and_then(|chunk| to.write_all(&damage(chunk))).is_ok() {}
                     to.shutdown(Shutdown::Write)
                 });

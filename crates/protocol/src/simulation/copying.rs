@@ -1,0 +1,92 @@
+//! Stands in for the threads with which a machine catches up, and for links that take time.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use hashferry_store::{Epoch, Pass, is_disk_error};
+
+use super::world::{Due, World};
+use crate::{PassEnd, Wants};
+
+#[derive(Default)]
+pub struct Copying {
+    /// Each rank stores so many bytes once, besides those that it keeps changing.
+    pub plan_bytes: usize,
+    /// What each byte takes that one of these machines fetches or stocks.
+    pub byte_times: BTreeMap<u16, Duration>,
+    /// All that has been sent while the job stood still.
+    pub fetched_bytes: usize,
+    pub passes: BTreeMap<u16, PassUnderWay>,
+}
+
+pub struct PassUnderWay {
+    number: u64,
+    pass: Pass,
+    epoch: Epoch,
+    /// From the sources that it has yet to ask.
+    wants: Wants,
+    /// What the last has sent.
+    arriving: Option<(u16, Vec<u8>)>,
+    bytes: u64,
+}
+
+impl Copying {
+    pub fn time_for(&self, machine: u16, bytes: usize) -> Duration {
+        self.byte_times.get(&machine).map_or(Duration::ZERO, |time| *time * bytes as u32)
+    }
+}
+
+impl World {
+    pub fn begin_pass(&mut self, machine: u16, number: u64, epoch: Epoch, wants: Wants) {
+        let pass = self.agent(machine).expect("it lives").runner.stock.begin_pass(epoch);
+        self.copying.passes.insert(machine, PassUnderWay { number, pass, epoch, wants, arriving: None, bytes: 0 });
+        self.soon(machine, Due::Pass(number));
+    }
+
+    pub fn go_on_with_pass(&mut self, machine: u16, number: u64) -> io::Result<()> {
+        let hang = self.agent(machine).expect("it lives").disk_hang.clone();
+        if hang.contains(&self.now) {
+            self.after(hang.end - self.now, machine, Due::Pass(number));
+            return Ok(());
+        }
+        let Some(mut own) = self.copying.passes.remove(&machine) else { return Ok(()) };
+        let result = if own.number == number { self.step_pass(machine, &mut own) } else { Ok(false) };
+        let end = match &result {
+            Ok(false) => {
+                self.copying.passes.insert(machine, own);
+                return Ok(());
+            }
+            Ok(true) => PassEnd::Whole(own.bytes),
+            Err(error) if is_disk_error(error) => PassEnd::Unstored,
+            Err(_) => PassEnd::Broken,
+        };
+        let (now, agent) = (self.now, self.agent(machine).expect("it lives"));
+        agent.node.passed(number, end, now);
+        let is_fatal = agent.crew.is_none() || (agent.fuse_cuts_power && *agent.fuse.lock().unwrap() == 0);
+        if end == PassEnd::Unstored && is_fatal { result.map(drop) } else { Ok(()) }
+    }
+
+    /// Stores what has arrived, and asks the next source. Returns whether there is none.
+    fn step_pass(&mut self, machine: u16, own: &mut PassUnderWay) -> io::Result<bool> {
+        match own.arriving.take() {
+            Some((source, bytes)) => {
+                let arrived =
+                    if self.are_joined(machine, source) { bytes.len() } else { self.rng.usize(..bytes.len()) };
+                own.bytes += own.pass.receive(source, &mut &bytes[..arrived], u64::MAX)?;
+            }
+            None => own.pass.make_room(|source| own.wants.contains_key(&source))?,
+        }
+        let Some((source, ranks)) = own.wants.pop_first() else { return Ok(true) };
+        let (request, mut bytes) = (own.pass.request(source, ranks)?, Vec::new());
+        let agent = self.agent(source).ok_or(io::ErrorKind::ConnectionRefused)?;
+        let store = agent.crew.as_ref().filter(|crew| crew.epoch == own.epoch).and_then(|crew| crew.store.as_ref());
+        store.ok_or(io::ErrorKind::UnexpectedEof)?.offer(agent.ident.life, &request, &mut bytes)?;
+        match self.copying.time_for(machine, bytes.len()) {
+            Duration::ZERO => self.soon(machine, Due::Pass(own.number)),
+            time => self.after(time, machine, Due::Pass(own.number)),
+        }
+        own.arriving = Some((source, bytes));
+        Ok(false)
+    }
+}
