@@ -32,7 +32,7 @@ pub struct Admission {
     size: u32,
     budget: Budget,
     agent: Option<Arc<Agent>>,
-    has_journal: bool,
+    commits_by_rounds: bool,
     floor: Reservation,
     /// The solver has spoken of its size, or the user has been told that it has not.
     is_addressed: Arc<AtomicBool>,
@@ -89,7 +89,7 @@ impl Admission {
             budget: budget.clone(),
             floor: budget.empty("the process itself"),
             agent,
-            has_journal: welcome.is_some_and(|welcome| welcome.commit_every.is_some()),
+            commits_by_rounds: welcome.is_some_and(|welcome| welcome.commit_every.is_some()),
             is_addressed: Arc::default(),
             is_known_to_fit: false.into(),
             is_on_trial: false,
@@ -278,7 +278,7 @@ impl Admission {
     }
 
     pub(crate) fn as_launched(&self, need: Prediction) -> Prediction {
-        if self.has_journal { need.with_journal() } else { need }
+        if self.commits_by_rounds { need.with_journal() } else { need }
     }
 
     pub(crate) fn declare(&self, sizes: &Sizes) -> Result<Prediction> {
@@ -309,7 +309,7 @@ impl Admission {
         }
         self.is_known_to_fit.store(true, Relaxed);
         self.need_bytes.store(prediction.peak_bytes(), Relaxed);
-        self.declared_journal_bytes.store(sizes.predict(self.size).journal_bytes, Relaxed);
+        self.declared_journal_bytes.store(sizes.predict(self.size).journal_bytes.unwrap_or(0), Relaxed);
         self.tell_need(prediction.peak_bytes()).map(|()| prediction)
     }
 
@@ -427,7 +427,7 @@ impl Admission {
     }
 
     /// Tells the launcher, once in an attempt, what memory its requests have. All ranks must call it.
-    pub(crate) fn tell_budgets(&mut self, rounds: &mut Rounds) -> Result<()> {
+    pub(crate) fn tell_budgets(&mut self, rounds: &mut Rounds, has_journal: bool) -> Result<()> {
         if std::mem::replace(&mut self.has_told_budgets, true) {
             return Ok(());
         }
@@ -435,7 +435,7 @@ impl Admission {
         let own_sure_bytes = own_bytes.min(share_bytes - share_bytes / ROUGH_SHARE_PARTS);
         let mut all = [[own_bytes; 2], [own_sure_bytes; 2]];
         rounds.all_reduce(&mut all, |a, b| [a[0].min(b[0]), a[1].saturating_add(b[1])])?;
-        let ([bytes, sure_bytes], has_journal) = (all, self.has_journal);
+        let [bytes, sure_bytes] = all;
         self.tell_sizing(Sizing::Serving(Budgets { bytes, sure_bytes, has_journal }))
     }
 }

@@ -14,7 +14,6 @@
 //! | keep its bulk on disk when memory is short | [`Shelf`], [`Charges`], [`pack_layer`], [`replay_packed_layer`] |
 //! | save less | [`Seal`] for arrays that no longer change, [`Spare`] for work that a restart can do without |
 //! | resume sooner | [`LazyArray`] |
-//! | steer the journal of `--commit-every` | [`take_up_journal`], [`abandon_journal`], [`discard_journal`] |
 //! | go to another P | [`read_old_ranks`], [`cannot_move`], [`spares_old_commit`], [`report_old_commit_stays`] |
 //! | tell the user | [`notify`], [`show_step`] |
 
@@ -64,11 +63,6 @@ pub fn commits_mut(world: &mut World) -> &mut Commits {
     &mut world.commits
 }
 
-/// Makes the next cut an image, since the rounds since the last one could not be repeated from a journal.
-pub fn abandon_journal(world: &mut World) {
-    world.rounds.links.journal.abandon();
-}
-
 /// Whether the last round came from a journal of `396046d6` or earlier, which fits only that release's rounds.
 pub fn follows_old_journal(world: &World) -> bool {
     world.rounds.follows_old_journal()
@@ -107,11 +101,6 @@ pub fn all_have_margin(world: &mut World) -> Result<bool> {
 /// Runs `work`, which must succeed for the world to go on. Check arguments before it.
 pub fn all_or_fail<T>(world: &mut World, what: &'static str, work: impl FnOnce(&mut World) -> Result<T>) -> Result<T> {
     world.all_or_fail(what, work)
-}
-
-/// Goes on from the image in another way than the journal recorded. All ranks must call it.
-pub fn discard_journal(world: &mut World) {
-    world.rounds.discard_journal();
 }
 
 /// Like [`World::release_scratch`], and also frees what is kept for the replays of retained layers. There must be none.
@@ -155,8 +144,11 @@ pub fn report_old_commit_stays(world: &mut World) -> Result<()> {
 }
 
 /// From now on the solver's own safe points are refused, since a cut at one would drop the engine's regions. `engine` is
-/// for the message, such as "a propagator".
+/// for the message, such as "a propagator". All ranks must call it.
+///
+/// Every cut of such a job is an image. So the engine need not repeat its rounds, and a later version may send other bytes.
 pub fn own_safe_points(world: &mut World, engine: &'static str) {
+    world.rounds.discard_journal();
     world.commits.owner = Some(engine);
 }
 
@@ -203,11 +195,6 @@ pub fn show_building(world: &World, is_building: bool) {
 /// answer.
 pub fn spares_old_commit(world: &World) -> bool {
     world.commits.has_old_commit && world.admission.may_not_fit()
-}
-
-/// Says that the engine is back at the work that the journal goes on from. See [`ORIGIN_REGION`].
-pub fn take_up_journal(world: &mut World) {
-    world.rounds.journal_awaits_engine = false;
 }
 
 /// Like [`World::retain`], with lists for whoever replays the layer. If any has an entry, only [`prepare_replay`] opens it.

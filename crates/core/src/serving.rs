@@ -72,7 +72,7 @@ impl World {
     fn share_waiting(&mut self, most: usize) -> Result<Option<SharedRequests>> {
         let Some(agent) = self.agent.clone() else { return Ok(None) };
         let own = &agent.requests;
-        self.admission.tell_budgets(&mut self.rounds)?;
+        self.admission.tell_budgets(&mut self.rounds, self.commits.keep_journal())?;
         // This also waits for a slow rank that is still reading the last ones.
         let mut most_of_all = [u64::from(own.is_own_to_write), self.admission.new_peak_bytes()];
         self.all_reduce(&mut most_of_all, u64::max)?;

@@ -190,16 +190,14 @@ impl Afresh {
     }
 
     /// All ranks must call it.
-    pub fn drop_terms(&mut self, world: &mut World) {
-        if self.run.take().is_some() {
-            engine::discard_journal(world);
-        }
+    pub fn drop_terms(&mut self) {
+        self.run = None;
     }
 
     /// Leaves only terms that are still on their way, as in a resumed program. All ranks must call it.
-    pub fn drop_finished_terms(&mut self, world: &mut World) {
+    pub fn drop_finished_terms(&mut self) {
         if self.has_finished_terms() {
-            self.drop_terms(world);
+            self.drop_terms();
         }
     }
 
@@ -224,9 +222,9 @@ impl Afresh {
 
     /// For a call whose result is recalled. The call itself dropped the terms that earlier ones had left, so the next
     /// propagation must not go on from them either.
-    pub fn drop_own_terms(&mut self, world: &mut World) {
+    pub fn drop_own_terms(&mut self) {
         if self.has_own_terms {
-            self.drop_terms(world);
+            self.drop_terms();
         }
     }
 }
@@ -301,7 +299,6 @@ impl<A: Algebra> Propagator<A> {
         engine::admission_mut(world).end_unsized_work();
         let losses = if earlier_rules { position.squares - squares } else { squares }.max(0.0);
         let gauge = Gauge::new(&self.circuit, &self.algebra)?.with_gain(position.ledger.gain);
-        // Its reductions are made in every mode, since a journal that holds them may be read in another.
         let gauge = engine::all_or_fail(world, "a propagation", |world| {
             gauge.weighing(world, build, setting, &mut self.algebra)
         })?;
@@ -347,7 +344,7 @@ impl<A: Algebra> Propagator<A> {
         let point = &point.into();
         let digest = self.request(point, stops) ^ self.circuit.digest();
         if let Some(known) = self.recall_propagation(world, point, digest)? {
-            self.state.afresh.drop_own_terms(world);
+            self.state.afresh.drop_own_terms();
             self.tell_known_stops(world, &known)?;
             return self.warn_of_propagation(world, &known).map(|()| known);
         }
@@ -379,7 +376,6 @@ impl<A: Algebra> Propagator<A> {
             return self.warn_of_propagation(world, &known).map(|()| known);
         }
         let found = self.propagate(world, point, stops, read)?;
-        engine::discard_journal(world);
         let kept = &mut self.state.afresh.of_request;
         engine::all_or_fail(world, "a propagation", |_| kept.clear().and_then(|_| kept.push(digest, &found)))?;
         Ok(found)
@@ -467,7 +463,6 @@ impl<A: Algebra> Propagator<A> {
                 (at.circuit, at.passed, at.ledger.turning) = (circuit.digest(), None, circuit.turning(point)?);
                 at.ledger.gain = None;
                 at.ledger.add_gain(circuit.gain(point)?);
-                engine::discard_journal(world);
             }
             _ => {
                 *run = None;
@@ -502,7 +497,6 @@ impl<A: Algebra> Propagator<A> {
             let stop = position.values.len().checked_sub(earlier_stops).and_then(|number| stops.get(number)).copied();
             let setting = Setting { fades_under, ..setting(circuit, point, threshold, stop.unwrap_or(gates)) };
             if build.gates_done() < setting.end {
-                engine::take_up_journal(world);
                 build.step(world, setting, &mut self.algebra)?;
                 if build.stages().is_multiple_of(STAGES_PER_GAUGING) {
                     gauge.truncation(world, build)?;
@@ -530,7 +524,6 @@ impl<A: Algebra> Propagator<A> {
                 let number = position.values.len() - 1;
                 self.tell_own_stops(world, number)?;
                 engine::cheap_safe_point(world, |save| self.state.save(save))?;
-                self.keep_journal_out_of_rung(world);
             } else {
                 return build.settle(setting, &mut self.algebra).map(drop);
             }
@@ -547,8 +540,6 @@ fn start(
     errors: ErrorMode,
     algebra: &mut dyn Algebra,
 ) -> Result<(Position, Box<Build>)> {
-    // Another launch may ask for another point, so no journal may reach back past here.
-    engine::discard_journal(world);
     let setting = setting(circuit, point, threshold, circuit.gate_count());
     let mut build = Box::new(Build::start(world, setting, algebra)?);
     let mut sum = [squares(circuit, build.settle(setting, algebra)?)?];

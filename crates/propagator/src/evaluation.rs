@@ -50,7 +50,7 @@ impl<A: Algebra> Propagator<A> {
         }
         self.use_build(world);
         points.iter().take(MOST_POINTS).for_each(|point| world.expect_alike(&log::digest(0, point).to_le_bytes()));
-        self.state.afresh.drop_terms(world);
+        self.state.afresh.drop_terms();
         self.build_now(world)?;
         engine::all_or_fail(world, "an evaluation", |world| self.run_built_pass(world, points))?;
         if self.state.is_serving && self.state.climbing.is_none() {
@@ -80,7 +80,7 @@ impl<A: Algebra> Propagator<A> {
             if pass.replay.goes_on_at(world, circuit, &taken)? {
                 return self.replay(world, &taken, points.len());
             }
-            drop_cut_pass(world, &mut self.state.progress);
+            self.state.progress.seconds = 0.0;
         }
         // Two or three points would gain too little for their memory.
         let is_worthwhile = |&lanes: &usize| points.len() > (lanes / 2).max(3) && self.pace.allows(lanes);
@@ -94,8 +94,6 @@ impl<A: Algebra> Propagator<A> {
         if std::mem::replace(&mut self.last_lanes, lanes) > lanes && choices.first() > Some(&lanes) {
             world.budget().shed_finished_code();
         }
-        // Another launch may have other points or another budget, so no journal may reach back past here.
-        engine::abandon_journal(world);
         let (taken, (circuit, plan, pass)) = (fill_lanes(points, lanes), self.ready_mut());
         pass.start(circuit, plan, &taken)?;
         self.replay(world, &taken, points.len())
@@ -125,7 +123,7 @@ impl<A: Algebra> Propagator<A> {
         {
             self.count_evaluations(1);
             self.use_build(world);
-            self.state.afresh.drop_own_terms(world);
+            self.state.afresh.drop_own_terms();
             self.state.log.entries.name_point(world, entry, &self.circuit, point)?;
             let errors = self.state.log.entries.error_head(world, entry)?;
             self.warn_of(world, errors)?;
@@ -184,7 +182,6 @@ impl<A: Algebra> Propagator<A> {
     fn replay(&mut self, world: &mut World, points: &[Point<'_>], wanted: usize) -> Result<()> {
         let kept = points.len().min(wanted);
         self.clock = Instant::now();
-        engine::take_up_journal(world);
         loop {
             let (circuit, plan, pass) = self.ready_mut();
             if !pass.replay.step(world, circuit, plan, points, &mut pass.results.rows)? {
@@ -238,12 +235,6 @@ fn most_lanes(
     Ok(lanes[0])
 }
 
-/// Gives up the evaluation that the last commit cut, of which a journal may hold more.
-pub(super) fn drop_cut_pass(world: &mut World, progress: &mut Progress) {
-    engine::discard_journal(world);
-    progress.seconds = 0.0;
-}
-
 /// Takes up the evaluation that the last commit cut, if it cut one.
 pub(super) fn restore(world: &mut World, circuit: &Circuit, plan: &Plan, progress: &mut Progress) -> Result<Pass> {
     let replay = Replay::of_saved_plan(world, circuit, plan)?;
@@ -254,7 +245,7 @@ pub(super) fn restore(world: &mut World, circuit: &Circuit, plan: &Plan, progres
     };
     let Some(lanes) = saved_lanes(world)? else { return pass.restore_unanswered(world, has_room).map(|()| pass) };
     if !(has_room(world, &pass.replay, lanes)? && pass.replay.restore(world, plan, &mut pass.results.rows)?) {
-        drop_cut_pass(world, progress);
+        progress.seconds = 0.0;
     }
     Ok(pass)
 }

@@ -251,7 +251,7 @@ impl<A: Algebra> Propagator<A> {
             self.used_builds.push(build);
             // Parts may never be given again.
             if self.latest_part().is_none() {
-                self.state.afresh.drop_own_terms(world);
+                self.state.afresh.drop_own_terms();
             }
         }
     }
@@ -282,10 +282,8 @@ impl<A: Algebra> Propagator<A> {
         }
         let mut done = 0.0;
         while !self.is_built() {
-            if keeps_terms {
-                engine::discard_journal(world)
-            } else {
-                self.state.afresh.drop_terms(world)
+            if !keeps_terms {
+                self.state.afresh.drop_terms();
             }
             let work = engine::all_or_fail(world, "a build", |world| self.step(world));
             done = match work.and_then(|work| self.pass_in_build(world, work).map(|()| work)) {
@@ -394,12 +392,10 @@ impl<A: Algebra> Propagator<A> {
             return;
         }
         engine::show_packed_layers(world, engine::LayerSizes::default());
-        engine::discard_journal(world);
     }
 
     /// Takes the build or the pruning one stage further. Returns how far both have come, in passes over all gates.
     fn step(&mut self, world: &mut World) -> Result<f64> {
-        engine::take_up_journal(world);
         let (circuit, algebra, progress) = (&self.circuit, &mut self.algebra, &mut self.state.progress);
         let earlier_summary = progress.summary;
         let gates = circuit.gate_count();
@@ -480,7 +476,7 @@ impl<A: Algebra> Propagator<A> {
 
     fn safe_point(&self, world: &mut World) -> Result<()> {
         self.state.climbing.iter().try_for_each(|climbing| climbing.check_disk(world))?;
-        engine::safe_point(world, |save| self.state.save(save)).map(|()| self.keep_journal_out_of_rung(world))
+        engine::safe_point(world, |save| self.state.save(save))
     }
 }
 

@@ -50,7 +50,7 @@ pub fn pass_bytes(terms: u64, processes: u32) -> usize {
 }
 
 /// Up to so many ranks, a pass has room for 128 KiB. Beyond, that falls with P, since an agent holds its ranks' passes.
-pub const MAX_FULL_PASS_PROCESSES: u32 = 2048;
+const MAX_FULL_PASS_PROCESSES: u32 = 2048;
 
 fn least_pass_bytes(processes: u32) -> u64 {
     ((128 << 10) * MAX_FULL_PASS_PROCESSES / processes.max(MAX_FULL_PASS_PROCESSES)).max(32 << 10).into()

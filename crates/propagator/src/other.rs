@@ -11,11 +11,11 @@ impl<A: Algebra> Propagator<A> {
     pub fn propagate_other(&mut self, world: &mut World, circuit: Circuit, point: &Point<'_>) -> Result<Propagation> {
         require!(circuit.words() == self.circuit.words(), "the other circuit's keys must have the same words");
         let _held = world.budget().reserve(circuit.memory_bytes() + limits::table_bytes(&circuit, world.size()))?;
-        self.state.afresh.drop_finished_terms(world);
+        self.state.afresh.drop_finished_terms();
         let own = (std::mem::replace(&mut self.circuit, circuit), self.state.afresh.readout.take());
         let found = self.propagate(world, point.clone(), &[], |_, _| Ok(Vec::new()));
         (self.circuit, self.state.afresh.readout) = own;
-        self.state.afresh.drop_finished_terms(world);
+        self.state.afresh.drop_finished_terms();
         found
     }
 }

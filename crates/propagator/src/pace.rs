@@ -17,7 +17,7 @@ pub struct Pace(Option<f64>);
 impl Pace {
     /// The first guess, unless it has been made.
     pub fn start(&mut self, world: &mut World, build_seconds: f64) -> Result<()> {
-        if self.0.is_none() && world.commits() && !engine::commits(world).keeps_journal() {
+        if self.0.is_none() && world.commits() && !engine::commits(world).go_by_rounds() {
             self.0 = Some(world.broadcast_value(&(build_seconds / (BUILD_WORK + PRUNE_WORK)))?);
         }
         Ok(())

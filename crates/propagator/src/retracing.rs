@@ -30,7 +30,7 @@ impl<A: Algebra> Propagator<A> {
             None if self.is_at_latest_build() => None,
             None => self.find_by_name(|name| self.state.summaries.recall_restored(world, name))?,
         };
-        Ok(summary.inspect(|_| self.skip_build(world)))
+        Ok(summary.inspect(|_| self.skip_build()))
     }
 
     /// What an earlier attempt at this P has measured of a build that is no longer the latest.
@@ -38,7 +38,7 @@ impl<A: Algebra> Propagator<A> {
         if self.retracing.is_off || self.is_at_latest_build() {
             return Ok(None);
         }
-        Ok(self.find_by_name(|name| self.state.summaries.recall_size(world, name))?.inspect(|_| self.skip_build(world)))
+        Ok(self.find_by_name(|name| self.state.summaries.recall_size(world, name))?.inspect(|_| self.skip_build()))
     }
 
     pub(super) fn store_size(&mut self, world: &mut World, size: Size) -> Result<()> {
@@ -50,10 +50,10 @@ impl<A: Algebra> Propagator<A> {
     }
 
     /// Making it dropped the terms of earlier propagations, so the next must not go on from them.
-    fn skip_build(&mut self, world: &mut World) {
+    fn skip_build(&mut self) {
         let build = Some(self.digest());
         if std::mem::replace(&mut self.retracing.skipped, build) != build && self.state.log.latest_build != build {
-            self.state.afresh.drop_own_terms(world);
+            self.state.afresh.drop_own_terms();
         }
     }
 }

@@ -85,7 +85,7 @@ impl Size {
             disk_bytes: self.shelved_bytes,
             more_memory_bytes: with_margin(self.resident_evaluation).saturating_sub(bytes),
         });
-        Prediction { disk_bytes: self.commit_bytes, shelves, ..need }
+        Prediction { disk_bytes: self.commit_bytes, shelves, journal_bytes: None, ..need }
     }
 
     /// The size of the same job under `--commit-every`, whose disk must hold the commits of the build too.

@@ -11,7 +11,6 @@ use super::build::Build;
 use super::earlier::{self, Heritage};
 use super::errors::{Estimating, Findings};
 use super::ladder::Climbing;
-use super::limits::MAX_FULL_PASS_PROCESSES;
 use super::log::Log;
 use super::pass::Pass;
 use super::plan::Plan;
@@ -22,12 +21,9 @@ pub const PROGRESS: &str = "propagator";
 const FINDINGS: &str = "accuracy of the build";
 const LAYOUT_REGION: &str = "layout of the propagator's work";
 
-/// Names how a commit holds unfinished work: builds, plans, evaluations, terms afresh, and the rounds that a journal has of them.
+/// Names how a commit holds unfinished work: builds, plans, evaluations and terms afresh.
 /// A release that changes any of those raises it, and has [`earlier`] find the layers and the terms of the layout before.
 const LAYOUT: u32 = 4;
-
-/// It differs only in a journal's rounds, on over [`MAX_FULL_PASS_PROCESSES`].
-const LAYOUT_OF_FULL_PASSES: u32 = 3;
 
 pub enum Phase {
     Unbuilt,
@@ -143,15 +139,9 @@ impl State {
             engine::commits_mut(world).forget_saved_regions();
         }
         let heritage = Heritage::restore(world)?;
-        let is_readable = world.saved().has(LAYOUT_REGION)? && layout >= Some(LAYOUT_OF_FULL_PASSES);
-        if layout == Some(LAYOUT_OF_FULL_PASSES) && world.size() > MAX_FULL_PASS_PROCESSES {
-            engine::discard_journal(world);
-        }
-        let run = if is_readable {
-            afresh::restore_terms(world, origin.words)?
-        } else if world.saved().has(LAYOUT_REGION)? {
-            // Layouts 1 and 2 had today's terms, and no layers.
-            engine::discard_journal(world);
+        let is_readable = world.saved().has(LAYOUT_REGION)? && layout >= Some(earlier::OLDEST_READABLE_LAYOUT);
+        // Layouts 1 and 2 had today's terms too, and no layers.
+        let run = if world.saved().has(LAYOUT_REGION)? {
             afresh::restore_terms(world, origin.words)?
         } else {
             drop_work(world)?;
@@ -183,12 +173,7 @@ impl State {
     fn restore_work(&mut self, world: &mut World, circuit: &Circuit, origin: Origin) -> Result<()> {
         (self.origin, self.findings) = (origin, world.restore_value(FINDINGS)?.unwrap_or_default());
         self.phase = restore_phase(world, origin.words, self.afresh.has_terms())?;
-        self.claim_plan(world, circuit)?;
-        // The ranks of a program with another circuit send each other different things.
-        if origin != Origin::of(circuit) {
-            engine::discard_journal(world);
-        }
-        Ok(())
+        self.claim_plan(world, circuit)
     }
 
     /// After a resize or an upgrade, the sizes of the old build still hold, though its stages are gone.
@@ -210,7 +195,7 @@ impl State {
         let is_doubted = self.drop_doubtful_slopes(world, circuit)?;
         self.phase = match std::mem::replace(&mut self.phase, Phase::Unbuilt) {
             Phase::Unclaimed(plan) if self.origin == Origin::of(circuit) && is_doubted => {
-                evaluation::drop_cut_pass(world, &mut self.progress);
+                self.progress.seconds = 0.0;
                 let pass = Pass::new(world, circuit, &plan)?;
                 Phase::Ready(plan, Box::new(pass))
             }
@@ -252,7 +237,6 @@ fn forget_spare_work(world: &mut World, spare: Spare) -> Result<()> {
             .for_each(|region| engine::commits_mut(world).forget_saved_region(region));
         world.discard_saved_work();
     }
-    engine::discard_journal(world);
     Ok(())
 }
 

@@ -185,6 +185,9 @@ impl SafePoint<'_> {
         if is_ordered || commits.every_rounds.is_none_or(|every| self.rounds.round - commits.last_cut_round < every) {
             return Ok(is_ordered);
         }
+        if !commits.keep_journal() {
+            return Ok(true);
+        }
         // Only the solver knows the size of an image, so the last one at such a safe point stands for it.
         let recorded = self.rounds.links.journal.recorded().filter(|_| commits.image_time.elapsed() < JOURNAL_TIME);
         let journal_bytes = commits.streams.length(JOURNAL_STREAM) + recorded.map_or(0, <[u8]>::len) as u64;
@@ -261,9 +264,8 @@ impl SafePoint<'_> {
         Ok(())
     }
 
-    /// At the default pace, commits are seconds apart and always images, so nothing is recorded.
     fn restart_journal(&mut self) {
-        if self.commits.every_rounds.is_some() {
+        if self.commits.keep_journal() {
             let image_bytes = self.commits.image_bytes[Occasion::Ordinary as usize] as usize;
             let most_bytes = self.admission.most_journal_bytes() as usize;
             self.rounds.links.journal.record_up_to(JOURNAL_CHUNK_BYTES.max(most_bytes.min(image_bytes / 2)));

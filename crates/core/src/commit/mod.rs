@@ -63,8 +63,7 @@ const REGION_PREFIX: &str = "region ";
 
 /// The region in which an engine that owns the job's safe points says what its work started from.
 ///
-/// A program with such an engine resumes from its top. So if a commit has this region, its journal waits until the engine
-/// [takes it up](crate::engine::take_up_journal), and a round before that discards it. The name is part of the commit format.
+/// A commit with this region is of a program that resumes from its top. The name is part of the commit format.
 pub const ORIGIN_REGION: &str = "propagator's circuit";
 
 /// Where this rank stands with its commits.
@@ -238,9 +237,14 @@ impl Commits {
         self.has_old_commit
     }
 
-    /// Whether the job runs under `--commit-every`, whose cuts may be journals.
-    pub fn keeps_journal(&self) -> bool {
+    /// Whether the job runs under `--commit-every`.
+    pub fn go_by_rounds(&self) -> bool {
         self.every_rounds.is_some()
+    }
+
+    /// At the default pace, commits are seconds apart, and an image is the cheaper way.
+    pub(crate) fn keep_journal(&self) -> bool {
+        self.go_by_rounds() && self.owner.is_none()
     }
 
     /// The spare work of the commit that this attempt started from, and whether there is room to read it back.

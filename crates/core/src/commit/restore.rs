@@ -66,6 +66,11 @@ impl Commits {
         layers.arena = Arena::restore(counters.handles, records)?;
         self.end_of_restored_layers = layers.next().0;
         self.restore_peak()?;
+        // Earlier releases kept a journal of an engine's work too. That work runs again from the image.
+        if self.saved_bytes(ORIGIN_REGION) > 0 {
+            rounds.round = self.last_cut_round;
+            return Ok(());
+        }
         if self.must_run_journal_afresh(rounds)? {
             let (first, last) = (rounds.round + 1, std::mem::replace(&mut self.last_cut_round, rounds.round));
             return self.notify(&format!(
@@ -73,7 +78,6 @@ impl Commits {
             ));
         }
         rounds.replay_journal(self.streams.length(JOURNAL_STREAM), routing, self.last_cut_round);
-        rounds.journal_awaits_engine = rounds.round < self.last_cut_round && self.saved_bytes(ORIGIN_REGION) > 0;
         Ok(())
     }
 

@@ -52,10 +52,7 @@ impl<A: Algebra> Propagator<A> {
         self.state.afresh.notes.were_written = true;
         let notes = &mut self.state.afresh.notes.bytes;
         require!(start <= notes.len(), "the notes have only {} bytes", notes.len());
-        // A journal would bring back the notes of its image.
-        engine::discard_journal(world);
-        notes.resize(start)?;
-        notes.extend(bytes)
+        engine::all_or_fail(world, "writing notes", |_| notes.resize(start).and_then(|()| notes.extend(bytes)))
     }
 
     /// For notes that were carried over from a folder which [had earlier rules](Self::has_earlier_rules).

@@ -17,7 +17,7 @@ impl<A: Algebra> Propagator<A> {
     /// they would stop the job in its last commit. All ranks must call it.
     pub fn end_serving(&mut self, world: &mut World) -> Result<()> {
         if !engine::all_have_margin(world)? {
-            self.state.afresh.drop_terms(world);
+            self.state.afresh.drop_terms();
             world.release_scratch();
         }
         Ok(())
@@ -108,7 +108,6 @@ impl<A: Algebra> Propagator<A> {
                 ledger.add_gain(part.gain(point)?);
             }
             let (position, build) = run.as_mut().expect("it was checked");
-            engine::discard_journal(world);
             rename.map_or(Ok(()), |rename| build.rename(rename))?;
             build.count_gates_anew();
             *position =

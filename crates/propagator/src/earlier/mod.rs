@@ -4,7 +4,8 @@
 //! | --- | --- |
 //! | finished evaluations, propagations, summaries and notes | They stay, and are marked if they follow earlier rules of truncation. `names` finds them. |
 //! | evaluations whose slopes may be wrong | `slopes` drops them, and they are made again. |
-//! | a build, a pruning, a plan, a cut evaluation, a journal | They follow from the circuit, so `work` drops them and they are made again. |
+//! | a build, a pruning, a plan, a cut evaluation | They follow from the circuit, so `work` drops them and they are made again. |
+//! | a journal | The core drops it, and the work goes on from the image. No journal reached past a finished result. |
 //! | terms that were propagated afresh | Their gates may never be given again, so `terms` carries them over. |
 
 mod names;
@@ -23,6 +24,9 @@ pub use self::terms::{circuit_of_terms, restore_terms};
 pub use self::work::drop_work;
 use super::state::{PROGRESS, Progress, common_value};
 use super::{Algebra, Propagator, Summary};
+
+/// It differs from the next only in the rounds that a journal held.
+pub const OLDEST_READABLE_LAYOUT: u32 = 3;
 
 const REGION: &str = "results of earlier rules";
 
@@ -101,15 +105,15 @@ impl<A: Algebra> Propagator<A> {
     /// For a solver that holds one propagation against each evaluation, in the same order. It drops the propagations under
     /// earlier rules whose evaluations are yet to be made, so that both follow today's. All ranks must call it.
     pub fn distrust_earlier_build(&mut self, world: &mut World) -> Result<()> {
-        self.drop_earlier_terms(world);
+        self.drop_earlier_terms();
         self.state.afresh.drop_earlier_results(world, self.state.log.entries.len() as u64)
     }
 
     /// Drops the latest propagation's terms if they follow earlier rules. A solver that can give all of their
     /// [parts](Self::pass_part) again thereby gets results under today's. All ranks must call it.
-    pub fn drop_earlier_terms(&mut self, world: &mut World) {
+    pub fn drop_earlier_terms(&mut self) {
         if self.state.afresh.has_earlier_terms() {
-            self.state.afresh.drop_terms(world);
+            self.state.afresh.drop_terms();
         }
     }
 

@@ -29,7 +29,6 @@ pub fn drop_work(world: &mut World) -> Result<()> {
     exits.retain(|exit| ![0, u64::MAX].contains(exit));
     exits.sort_unstable();
     engine::drop_layers(world, exits.chunk_by(|a, b| a + 1 == *b).map(|run| run[0]..run[0] + run.len() as u64));
-    engine::discard_journal(world);
     Ok(())
 }
 

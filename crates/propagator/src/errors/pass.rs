@@ -50,7 +50,6 @@ impl Estimating {
         let mut fits = [u8::from(used_bytes + rows_bytes + probe_bytes <= world.budget().limit_bytes())];
         world.all_reduce(&mut fits, u8::min)?;
         let (Some(allowance), [1]) = (position.allowance, fits) else {
-            engine::discard_journal(world);
             return Ok(None);
         };
         pass.restore_finished(world, position.points, true)?;
@@ -113,18 +112,14 @@ impl<A: Algebra> Propagator<A> {
         let is_wanted = self.estimator.mode == ErrorMode::On && position.allowance == self.allowance(world);
         if !is_wanted || points.get(..position.points).map(|first| digest(0, first)) != Some(position.digest) {
             (self.state.estimating, self.state.progress.seconds) = (None, 0.0);
-            engine::discard_journal(world);
             return Ok(None);
         }
         self.find_directions(world)?;
-        engine::take_up_journal(world);
         self.finish_errors(world, points).map(|()| Some(position.points))
     }
 
     /// Call when the pass of these points has ended.
     pub(crate) fn add_errors(&mut self, world: &mut World, points: &[Point<'_>]) -> Result<()> {
-        // Another launch may ask for other errors, so no journal may reach past here.
-        engine::discard_journal(world);
         if self.estimator.mode != ErrorMode::On {
             return Ok(());
         }

@@ -280,9 +280,8 @@ impl<A: Algebra> Propagator<A> {
     /// The rung before is saved without its build, which is of no more use.
     fn begin_rung(&mut self, world: &mut World) -> Result<()> {
         let has_rung = !self.climbing().climb.finished.is_empty();
-        engine::discard_journal(world);
         self.forget_build(world)?;
-        self.state.afresh.drop_terms(world);
+        self.state.afresh.drop_terms();
         self.state.log.ask_from(has_rung.into());
         self.state.log.drop_rest()?;
         if let Some(kept) = if has_rung { self.climbing().measure.kept_results } else { Some(0) } {
@@ -292,14 +291,7 @@ impl<A: Algebra> Propagator<A> {
         engine::release_all_scratch(world);
         let results_bytes = self.state.afresh.results_bytes();
         self.climbing().measure.note_leftover(world, results_bytes);
-        self.commit(world).map(|()| self.keep_journal_out_of_rung(world))
-    }
-
-    /// Call after a cut may have begun one. Its memory depends on where the cuts fall, and a rung's peak must not.
-    pub(super) fn keep_journal_out_of_rung(&self, world: &mut World) {
-        if self.state.climbing.is_some() {
-            engine::abandon_journal(world);
-        }
+        self.commit(world)
     }
 
     /// Begins a rung anew that a fault has cut, unless that was tried too often. Returns whether it has.
@@ -368,7 +360,6 @@ impl<A: Algebra> Propagator<A> {
         engine::admission(world).name_optional_work(None);
         let kept_results = Some(self.state.afresh.result_count());
         self.climbing().measure = self.climbing().measure.after(kept_results);
-        engine::discard_journal(world);
         world.admit_for_now(0)?;
         self.climbing().climb.push(Finished { rung, shares });
         engine::notify(world, &format!("{rung}, {:.0}% of the memory", 100.0 * shares[0]))

@@ -110,8 +110,8 @@ pub struct Prediction {
     pub disk_bytes: u64,
     /// The most rings that lead from a process.
     pub links: u64,
-    /// What the journal may take as well, when commits come every few rounds. See [`Self::with_journal`].
-    pub journal_bytes: u64,
+    /// What the journal may take as well, if the job keeps one. See [`Self::with_journal`].
+    pub journal_bytes: Option<u64>,
     /// There is none unless the peak leaves out shelves that lie on a disk.
     pub shelves: Option<ShelfNeed>,
 }
@@ -169,14 +169,15 @@ impl Prediction {
         self.shelves.map_or(need_bytes, |shelves| room_to_borrow(need_bytes, shelves.more_memory_bytes))
     }
 
-    /// The need of the same job under `--commit-every`, which buffers what arrives between two cuts.
+    /// The need of the same job under `--commit-every`, which may buffer what arrives between two cuts.
     ///
     /// Its cuts do not wait for each other, so a disk holds four at once in place of two: one that is being deleted,
     /// the last commit, one that is being synced and one that is being written.
     pub fn with_journal(mut self) -> Self {
         self.disk_bytes = self.disk_bytes.saturating_mul(2);
-        let bytes = std::mem::take(&mut self.journal_bytes).max(JOURNAL_CHUNK_BYTES as u64);
-        self.parts.push(("journal".to_owned(), Self::grown(bytes)));
+        if let Some(bytes) = self.journal_bytes.take() {
+            self.parts.push(("journal".to_owned(), Self::grown(bytes.max(JOURNAL_CHUNK_BYTES as u64))));
+        }
         self
     }
 
@@ -243,7 +244,7 @@ impl Sizes {
                 .saturating_mul(u64::from(processes)),
             links: links(processes),
             // Past half of what an image rewrites, the journal gives way to one.
-            journal_bytes: state / 2,
+            journal_bytes: Some(state / 2),
         }
     }
 

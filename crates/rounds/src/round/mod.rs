@@ -62,8 +62,6 @@ pub struct Rounds {
     build: BuildScratch,
     /// The last round of the journal that this attempt resumed from.
     journal_end: u64,
-    /// That journal goes on from within an engine's work, which the program has yet to take up.
-    pub journal_awaits_engine: bool,
     /// It runs as this attempt's first round begins.
     at_first: Option<Box<dyn FnOnce() + Send + Sync>>,
 }
@@ -80,7 +78,6 @@ impl Rounds {
             direct_shifts: DirectShifts::default(),
             build: BuildScratch::new(budget),
             journal_end: 0,
-            journal_awaits_engine: false,
             at_first: Some(Box::new(at_first)),
         }
     }
@@ -99,10 +96,6 @@ impl Rounds {
 
     /// Counts a round, which is unfinished until the links leave it.
     pub fn next_round(&mut self) -> Result<u64> {
-        // A program whose engine owns the safe points runs from its top, so a round of its own need not be the journal's next.
-        if std::mem::take(&mut self.journal_awaits_engine) {
-            self.discard_journal();
-        }
         self.links.enter_round(self.round + 1)?;
         if let Some(at_first) = self.at_first.take() {
             at_first();

@@ -60,7 +60,7 @@ pub fn plan(job: &SyntheticJob) -> impl Fn(u32) -> Prediction + use<> {
         let with_journal = phases[3].peak_bytes().saturating_add(4 * Prediction::fullest_share(job.terms, processes));
         let mut worst = phases.into_iter().max_by_key(Prediction::peak_bytes).expect("there are four");
         worst.parts.retain(|&(_, bytes)| bytes > 0);
-        Prediction { disk_bytes, links, journal_bytes: with_journal.saturating_sub(worst.peak_bytes()), ..worst }
+        Prediction { disk_bytes, links, journal_bytes: Some(with_journal.saturating_sub(worst.peak_bytes())), ..worst }
     }
 }
 

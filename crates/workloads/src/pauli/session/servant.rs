@@ -172,7 +172,7 @@ impl<'a> Servant<'a> {
         };
         // The launcher has all gates, so no new answer need rest on terms of earlier rules.
         if propagator.latest_part() != Some((name, true)) {
-            propagator.drop_earlier_terms(world);
+            propagator.drop_earlier_terms();
         }
         match (after, propagator.latest_part()) {
             (_, Some((latest, _))) if latest == name => {}
