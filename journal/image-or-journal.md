@@ -1,5 +1,7 @@
 # An image or a journal
 
+These figures are from before stages. Today [the propagator keeps no journal](the-propagator-keeps-no-journal.md), and other solvers do.
+
 ## The problem
 
 `--commit-every 1` must be practical, and write bytes in proportion to the traffic. An image writes the state. A journal

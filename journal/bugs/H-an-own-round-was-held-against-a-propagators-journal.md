@@ -10,7 +10,9 @@
 
 **Cost.** In such a program, the rounds that the journal held run again over the network, as they do at the default pace.
 
-**Test.** `rounds_of_the_programs_own_are_not_held_against_a_propagators_journal`, in `crates/cli/tests/end_to_end/faults/resumed_builds.rs`.
+**Since then** [the propagator keeps no journal](../the-propagator-keeps-no-journal.md).
+
+**Test.** `a_resumed_program_may_run_rounds_of_its_own_around_its_propagator`, in `crates/cli/tests/end_to_end/faults/resumed_builds.rs`.
 
 ## Its own layers
 
