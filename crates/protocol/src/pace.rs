@@ -1,9 +1,13 @@
 //! Decides when the ranks cut, so that they seldom have to wait for a commit. The bound itself is theirs to keep.
 
+mod at_risk;
+
 use std::time::Duration;
 
 use hashferry_control::{Forecast, Level, MAX_EXPOSURE, Order, deposit_allowance};
 
+pub use self::at_risk::LossWarnings;
+use self::at_risk::Unsaved;
 use super::credit::Credit;
 use super::message::{Commits, CrewView, Experience};
 use super::price::{Price, Prices};
@@ -25,6 +29,7 @@ pub struct Pacer {
     safe_since: Duration,
     /// The same, but later by the time that the ranks have had to wait since.
     running_since: Duration,
+    unsaved: Unsaved,
     /// When the oldest cut that is not yet committed began.
     cutting_since: Option<Duration>,
     /// What the last commit took from its cut to its record, and how long it held the ranks up.
@@ -71,6 +76,7 @@ pub struct Pacer {
     ordering: Stopwatch,
     /// A rank or a machine has been at fault since then, or the leader suspended, so the next one says nothing of prices.
     was_at_fault: bool,
+    is_at_fault: bool,
     /// The part of the ranks' waiting that was for a rank or a machine, and says nothing of what commits cost.
     excused: Stopwatch,
     began: Duration,
@@ -118,6 +124,7 @@ impl Pacer {
             pace,
             safe_since: now,
             running_since: now,
+            unsaved: Unsaved::default(),
             cutting_since: None,
             latency,
             stall,
@@ -147,6 +154,7 @@ impl Pacer {
             idle: Stopwatch::default(),
             ordering: Stopwatch::default(),
             was_at_fault: false,
+            is_at_fault: false,
             excused: Stopwatch::default(),
             began: now,
             restored: None,
@@ -230,7 +238,7 @@ impl Pacer {
 
     /// Tells it whether the job waits for a rank or a machine that is at fault.
     pub fn note_fault(&mut self, is_at_fault: bool, now: Duration) {
-        self.was_at_fault |= is_at_fault;
+        (self.is_at_fault, self.was_at_fault) = (is_at_fault, self.was_at_fault || is_at_fault);
         self.excused.look((is_at_fault || self.is_awaiting) && self.held.since.is_some(), now);
     }
 
@@ -501,6 +509,7 @@ impl Pacer {
         let gap = now - std::mem::replace(&mut self.last_look, now);
         let running = gap.saturating_sub(held + idle);
         self.was_at_fault |= gap > LOSS_TARGET;
+        self.unsaved.run(if self.is_at_fault || gap > LOSS_TARGET { Duration::ZERO } else { running });
         // A crash loses nothing of a wait for requests.
         self.safe_since = now.min(self.safe_since + idle);
         self.running_since = now.min(self.running_since + idle);
@@ -558,6 +567,7 @@ impl Pacer {
         }
         self.credit.pay_for_cut(self.level, if is_telling { price.cost } else { Duration::ZERO });
         (self.was_put_off, self.has_foreseen_waiver) = (false, false);
+        self.unsaved.note_commit(self.stall);
         self.steps.note_commit(self.stall);
         self.waiver.note_commit(self.latency, self.stall);
     }
@@ -597,6 +607,7 @@ impl Pacer {
         }
         if crews.iter().any(|crew| crew.last_cut > committed) {
             self.cutting_since.get_or_insert(now);
+            self.unsaved.note_cut();
         }
         self.stranded_since =
             (self.held.since.is_some() && !self.is_cutting()).then(|| self.stranded_since.unwrap_or(now));

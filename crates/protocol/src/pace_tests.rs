@@ -7,7 +7,7 @@ use hashferry_control::{Exposure, Forecast, Level, MAX_EXPOSURE};
 use hashferry_store::Point;
 
 use super::message::{Commits, CrewView, Experience, HeldBack};
-use super::pace::Pacer;
+use super::pace::{LossWarnings, Pacer};
 use crate::mutation::{Mutation, plant};
 use crate::{Pace, Price};
 
@@ -60,6 +60,9 @@ struct Run {
     /// The most work that no commit covered while the bound was not waived.
     most_at_risk: u64,
     was_waived: bool,
+    /// The most work that was at risk beyond the last figure of a warning, or beyond 10 s before any.
+    most_unstated: u64,
+    warnings: Vec<String>,
     /// The steps at whose ends it cut.
     cuts: Vec<usize>,
     /// Those of them that were commits with second copies.
@@ -84,7 +87,7 @@ fn run(mut pacer: Pacer, steps: &[Step], is_near_budget: bool) -> Run {
     let (mut run, mut exposure, mut obeyed) = (Run::default(), Exposure::default(), 0);
     let (mut passed, mut step_tenths, mut work, mut safe_work, mut busy_until) = (0, 0, 0, 0, 0);
     let mut cut: Option<(u64, Point, u64)> = None;
-    let (mut now, mut suspended_tenths) = (0, 0);
+    let (mut now, mut suspended_tenths, mut warnings) = (0, 0, LossWarnings::default());
     pacer.may_save_locally = true;
     loop {
         now += 1 + std::mem::take(&mut suspended_tenths);
@@ -144,6 +147,9 @@ fn run(mut pacer: Pacer, steps: &[Step], is_near_budget: bool) -> Run {
             pacer.step(&mut commits, &[&crew], false, time(now));
         }
         run.was_waived |= commits.is_waived;
+        run.warnings.extend(warnings.next(&pacer, commits.is_waived, time(now)));
+        let stated_tenths = warnings.stated.map_or(100, |stated| 10 * stated.as_secs());
+        run.most_unstated = run.most_unstated.max((work - safe_work).saturating_sub(stated_tenths));
         run.most_at_risk = run.most_at_risk.max(if commits.is_waived { 0 } else { work - safe_work });
     }
     run
@@ -334,12 +340,23 @@ fn steps_that_suddenly_take_nine_seconds_lose_about_ten() {
     }
 }
 
+/// No pace can keep 10 s here: until its long step begins, the job looks like one whose steps stay short.
 #[test]
-#[should_panic = "at risk"]
-fn known_issue_a_large_state_loses_about_ten_seconds_when_steps_suddenly_grow() {
-    for short_steps in 20..100 {
-        let run = undisturbed(&[vec![step(1, 40 * MB); short_steps], vec![step(90, 40 * MB); 3]].concat());
-        assert!(run.most_at_risk <= 110, "{} tenths were at risk", run.most_at_risk);
+fn steps_that_suddenly_grow_keep_the_exact_bound_and_bring_a_warning_as_they_pass_ten_seconds() {
+    let mut warned = 0;
+    for (short_steps, long_tenths) in (20..100).flat_map(|short_steps| [90, 350].map(|tenths| (short_steps, tenths))) {
+        let run = undisturbed(&[vec![step(1, 40 * MB); short_steps], vec![step(long_tenths, 40 * MB); 3]].concat());
+        assert!(run.most_at_risk <= 95 + 4 * long_tenths && run.most_unstated <= 1, "{short_steps}: {run:?}");
+        warned += usize::from(long_tenths == 90 && run.most_at_risk > 110);
+    }
+    assert!(warned > 0, "no step of 9 s passed the bound");
+}
+
+#[test]
+fn a_job_that_keeps_the_bound_gets_no_warning() {
+    for (tenths, bytes, late_tenths) in [(1, MB, 0), (5, 40 * MB, 0), (30, MB, 0), (2, MB, 15)] {
+        let run = undisturbed(&[Step { late_tenths, ..step(tenths, bytes) }; 300]);
+        assert!(run.most_at_risk <= 100 && run.warnings.is_empty(), "{tenths}: {run:?}");
     }
 }
 

@@ -38,6 +38,14 @@ fn a_commit_that_never_comes_is_waited_for_only_while_that_is_cheap() {
 }
 
 #[test]
+fn a_step_that_outlasts_the_bound_brings_a_warning_while_it_runs() {
+    let scratch = Scratch::new();
+    let mut run = scratch.start(&format!("run -n 2 -- {} stuck", example("plodding")));
+    let warning = "and these have become long, so a crash may lose 20 s of work or more";
+    run.wait_for("the warning", |run| run.stderr().contains(warning).then_some(()));
+}
+
+#[test]
 fn a_wait_for_a_commit_that_can_never_come_is_named() {
     // The timeout ends before the wait has become dear.
     let scratch = Scratch::new();

@@ -2,6 +2,7 @@
 //!
 //! Rank 0 keeps the file `round` up to date. With the argument `lopsided`, it alone has safe points. A number
 //! stands for fewer rounds. With `swelling` after that, its last round is long and leaves a large state.
+//! With `stuck`, it never reaches a safe point.
 
 use std::time::Duration;
 
@@ -15,6 +16,10 @@ fn main() -> std::process::ExitCode {
     let swelling = vec![1u8; if std::env::args().any(|argument| argument == "swelling") { 64 << 20 } else { 0 }];
     hashferry::run("plodding", |world| {
         let (done, mut sum) = world.restore_value("state")?.unwrap_or((0, 0u64));
+        while std::env::args().any(|argument| argument == "stuck") {
+            std::thread::sleep(Duration::from_millis(10));
+            world.barrier()?;
+        }
         for round in done + 1..=rounds {
             std::thread::sleep(Duration::from_millis(10));
             world.open_round(

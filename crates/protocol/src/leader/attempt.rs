@@ -15,11 +15,11 @@ use super::survey::{self, Beside, Judgement};
 use super::{stake, summary};
 use crate::agreement::Agreement;
 use crate::blame::{self, Diagnosis, Finding, Scene};
-use crate::bounds::{ASSUMED_BYTES_PER_SECOND, REPEATED_SAFE_POINTS, RESTART_PASSES, beat, stop_patience};
+use crate::bounds::{ASSUMED_BYTES_PER_SECOND, REPEATED_SAFE_POINTS, RESTART_PASSES, stop_patience};
 use crate::layout::Layout;
 use crate::membership::Membership;
 use crate::message::{CrewStage, CrewView, Directive, Ident, Phase, Report, Setback, Stage, Surveyed, Verdict, Work};
-use crate::pace::{Pacer, fullest_bytes};
+use crate::pace::{LossWarnings, Pacer, fullest_bytes};
 use crate::recovery::{self, Ruling};
 use crate::{Config, Error, ErrorKind, Fault, Pace, strangers};
 
@@ -113,8 +113,7 @@ pub struct Attempt {
     agreement: Agreement,
     diagnosis: Diagnosis,
     pacer: Pacer,
-    /// The most that a notice has said that a crash may lose.
-    announced_loss: Option<Duration>,
+    loss_warnings: LossWarnings,
     pub returns: Returns,
     stop: Stop,
     pub relief: Relief,
@@ -134,7 +133,7 @@ impl Attempt {
         Self {
             layout: Arc::new(layout),
             pacer: Pacer::new(config.pace, now),
-            announced_loss: None,
+            loss_warnings: LossWarnings::default(),
             agreement: Agreement::default(),
             diagnosis: Diagnosis::new(now),
             lenders: Vec::new(),
@@ -653,9 +652,7 @@ impl Attempt {
             let bytes = RESTART_PASSES * fullest_bytes(&crews) as f64;
             self.restore_time = Duration::from_secs_f64(bytes / ASSUMED_BYTES_PER_SECOND);
         }
-        if directive.commits.is_waived || (is_urgent && is_barred) {
-            self.explain_waiver(works, &mut directive.notices, now);
-        }
+        self.warn_of_loss(works, directive, is_urgent && is_barred, now);
         if crews.iter().all(|crew| crew.stage >= CrewStage::Done) && have_whole_list(works, directive) {
             return Ok(Phase::Finish);
         }
@@ -695,33 +692,22 @@ impl Attempt {
             && self.idle_since.is_some_and(|(since, at)| at <= saved || now - since > self.config.lull())
     }
 
-    /// Says each reason once, and gives a new figure before the work at risk passes the last.
-    fn explain_waiver(&mut self, works: &Works<'_>, notices: &mut Vec<String>, now: Duration) {
-        const SLOW: &str = "commits are slow, and keeping up with them would cost over a tenth of the run";
+    /// `is_put_off` if a commit that is wanted now has no room.
+    fn warn_of_loss(&mut self, works: &Works<'_>, directive: &mut Directive, is_put_off: bool, now: Duration) {
         const FULL: &str = "there is too little disk to save the build as it goes";
-        if let Some((report, _)) = works.iter().find(|(_, work)| work.crew.lacks_disk) {
-            if !notices.iter().any(|notice| notice.starts_with(FULL)) {
+        let (is_waived, notices) = (directive.commits.is_waived || is_put_off, &mut directive.notices);
+        match works.iter().find(|(_, work)| work.crew.lacks_disk) {
+            Some((report, _)) if is_waived && !notices.iter().any(|notice| notice.starts_with(FULL)) => {
                 let folder = self.config.name_folder(report);
                 notices.push(format!(
                     "{FULL} in {folder}; a crash or a stop can lose what was built since the last commit"
                 ));
             }
-            return;
-        }
-        if self.config.pace != Pace::Timed {
-            return;
-        }
-        let (loss, soon_at_risk) = (self.pacer.unbounded_loss(now), self.pacer.at_risk(now) + 2 * beat(Duration::MAX));
-        let (loss, why) = match self.announced_loss {
-            None => (loss.max(soon_at_risk), format!("{SLOW}; while that lasts,")),
-            Some(announced) if soon_at_risk > announced => {
-                (loss.max(2 * announced), "the next commit is later still, so".into())
+            None if self.config.pace == Pace::Timed => {
+                notices.extend(self.loss_warnings.next(&self.pacer, is_waived, now));
             }
-            Some(_) => return,
-        };
-        let seconds = loss.as_secs_f64().ceil();
-        self.announced_loss = Some(Duration::from_secs_f64(seconds));
-        notices.push(format!("{why} a crash may lose {seconds} s of work or more"));
+            _ => {}
+        }
     }
 
     /// Takes note of a commit or a local save, as often as it is shown one.
