@@ -190,7 +190,10 @@ fn resume_spoilt(machines: u16, check: impl Fn(Finished, u64, &str)) {
             println!("change {number} to {file}");
             copy_folder(&scratch, "whole", "state");
             damage(&scratch, "state/machine-0", file, change);
-            let finished = scratch.run(&format!("solve load.json -n 8 --json --machines {machines} --dir state"));
+            // A folder with no ledger has no vote, and one of two is half of them.
+            let word = if file == "ledger" { "--take-over" } else { "" };
+            let finished =
+                scratch.run(&format!("solve load.json -n 8 --json --machines {machines} --dir state {word}"));
             check(finished, Log(&log).committed_round(), file);
         }
     }
