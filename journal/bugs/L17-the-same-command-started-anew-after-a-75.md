@@ -36,6 +36,8 @@ what a solver has read, and a wrong answer is worse than a new start, so that pa
 So was the part for several hosts, each of which decided alone whether it had found a folder. One that had been lost, or had kept its
 part, made the next job fail with 1 or print the old result. To resume after any other stop, they would have to agree before they open their folders.
 
+Those launches are [now refused](L17-a-stopped-job-that-had-grown-started-anew.md), and several hosts need `--dir`.
+
 ## What it cost
 
 A listing of the temporary folder at each launch.

@@ -229,10 +229,11 @@ def test_the_example_finds_a_minimum() -> None:
     assert "the least value is -" in subprocess.run(example, capture_output=True, text=True, check=True).stdout
 
 
-def test_a_driver_whose_host_is_paused_gets_its_answer(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_a_driver_whose_host_is_paused_gets_its_answer(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
     monkeypatch.setenv("HASHFERRY_SECRET", "a secret of the tests")
     with socket.create_server(("127.0.255.1", 0)) as claim, contextlib.ExitStack() as stack:
         cluster = ["--hosts=127.0.0.[31-33]", f"--port={claim.getsockname()[1]}", "--timeout=1s", "--max-restarts=100"]
+        cluster.append(f"--dir={tmp_path / 'state'}")
         solve = [str(hashferry.executable()), "solve", str(RING_JOB), "-n3", "--points=-", *cluster]
         others = [subprocess.Popen([*solve, f"--machine={k}"], stderr=subprocess.PIPE, text=True) for k in (1, 2)]
         for other in others:

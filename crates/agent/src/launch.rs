@@ -27,11 +27,13 @@ pub struct Launch {
     pub accept_changes: bool,
     /// Bytes that every rank gets as a memory file.
     pub payload: Vec<u8>,
-    /// Where commits go. `None` makes a new folder, which is removed on success.
+    /// Where commits go. `None` makes a new folder, which is removed on success. Several hosts need one.
     #[serde(with = "crate::any_path")]
     pub dir: Option<PathBuf>,
-    /// Stands for the whole command. With no `dir`, a launch on one host goes on in the folder in which an equal one was stopped.
+    /// Stands for the whole command. With no `dir`, a launch goes on in the folder in which an equal one was stopped.
     pub invocation: Option<[u8; 32]>,
+    /// Failing that, it is refused if a stopped job has left a [`Barrier`](crate::Barrier) with this key.
+    pub barred_by: Option<[u8; 32]>,
     /// Each rank's budget. `None` shares out the host's [`Room`](crate::Room).
     pub memory_bytes: Option<u64>,
     /// The user's `--memory`, from which the caller may have lowered that.
@@ -91,6 +93,7 @@ impl Launch {
             payload: Vec::new(),
             dir: None,
             invocation: None,
+            barred_by: None,
             memory_bytes: None,
             given_bytes: None,
             reckoning: None,
@@ -112,6 +115,11 @@ impl Launch {
             recap: RecapSource::default(),
             trace: None,
         }
+    }
+
+    /// Whether it commits, and names no folder for that.
+    pub fn needs_default_folder(&self) -> bool {
+        self.dir.is_none() && self.pace != Pace::Never
     }
 }
 
@@ -155,8 +163,6 @@ pub struct Hosts {
     pub port: u16,
     /// What every link must prove that it knows.
     pub secret: Secret,
-    /// If one command has started all hosts: what tells this launch from others, as far as its starter says.
-    pub launch_name: Option<String>,
     /// A number for this host's rack, if the hosts each know only their own.
     pub rack: Option<u16>,
 }

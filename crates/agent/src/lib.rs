@@ -44,7 +44,9 @@ pub use hashferry_protocol::{
 };
 pub use identity::Inputs;
 pub use launch::{Hosts, Launch, Placement, Reckoning};
-pub use launcher::{DefaultFolder, exit_on_early_signals, make_room_for_files, run, serve_child, tell_refusal};
+pub use launcher::{
+    Barrier, DefaultFolder, exit_on_early_signals, make_room_for_files, run, serve_child, tell_refusal,
+};
 pub use net::{is_own, resolve_all};
 pub use recap::RecapSource;
 pub use room::{Room, has_room_for, read_ahead_bytes, shelf_folder};

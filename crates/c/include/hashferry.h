@@ -84,7 +84,7 @@ typedef struct hf_peers {
 
 // The options of `hashferry run`, for a job that it does not start. Zero or NULL is the default of each.
 typedef struct hf_settings {
-    // Where commits go, so that launching again resumes. Default: a new folder, removed on success.
+    // Where commits go, so that launching again resumes. Default on one host: a new folder, removed on success.
     const char *dir;
     // Each process's budget. Default: its share of the machine's free memory.
     uint64_t memory_bytes;

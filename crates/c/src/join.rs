@@ -43,7 +43,7 @@ pub struct hf_peers {
 /// The options of `hashferry run`, for a job that it does not start. Zero or NULL is the default of each.
 #[repr(C)]
 pub struct hf_settings {
-    /// Where commits go, so that launching again resumes. Default: a new folder, removed on success.
+    /// Where commits go, so that launching again resumes. Default on one host: a new folder, removed on success.
     pub dir: *const c_char,
     /// Each process's budget. Default: its share of the machine's free memory.
     pub memory_bytes: u64,

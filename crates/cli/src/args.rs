@@ -185,7 +185,7 @@ pub struct Options {
 #[derive(Args)]
 #[command(next_help_heading = "Commits and recovery")]
 pub struct CommitOptions {
-    /// Where commits go; the same command then resumes [default: a new folder, removed on success]
+    /// Where commits go; the same command then resumes [default on one host: a new folder, removed on success]
     #[arg(long)]
     pub dir: Option<PathBuf>,
     /// Commit at the first safe point after every N rounds [default: every few seconds]

@@ -1,6 +1,4 @@
 //! What makes two launches of `solve` the very same command.
-//!
-//! `run` has no such thing. Its solver may read any file or variable, so only the user can say that a launch goes on from another.
 
 use std::env;
 use std::fs::Metadata;
@@ -10,16 +8,15 @@ use std::time::Duration;
 
 use crate::input;
 
-/// A digest of the arguments and the working folder, and of the size and time of any file of points. There is none if a stream can
-/// grow the job with no word to this host, since another launch's stream may mean to start from the job file.
-pub fn digest(points: Option<&Path>, can_grow_unseen: bool, timeout: Duration) -> Option<[u8; 32]> {
+/// A digest of the arguments and the working folder, and of the size and time of any file of points.
+pub fn digest(points: Option<&Path>, timeout: Duration) -> Option<[u8; 32]> {
     let mut hasher = blake3::Hasher::new();
     if let Some(path) = points {
         let _watch = input::watch(path, timeout);
         let path = if input::is_standard(path) { Path::new("/dev/stdin") } else { path };
         let file = path.metadata().ok().filter(Metadata::is_file);
-        let stamp = file.map(|file| [file.size() as i64, file.mtime(), file.mtime_nsec()]);
-        hasher.update(stamp.or((!can_grow_unseen).then_some([-1; 3]))?.map(i64::to_le_bytes).as_flattened());
+        let stamp = file.map_or([-1; 3], |file| [file.size() as i64, file.mtime(), file.mtime_nsec()]);
+        hasher.update(stamp.map(i64::to_le_bytes).as_flattened());
     }
     for word in env::args_os().skip(1).chain([env::current_dir().ok()?.into()]) {
         hasher.update(word.as_encoded_bytes()).update(&[0]);

@@ -1,7 +1,6 @@
 //! From the options to a running job.
 
 use std::ffi::OsString;
-use std::fs::File;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
@@ -101,13 +100,8 @@ impl Launcher {
         });
         let mut error = match (ended, loss) {
             (Ok((outcome, folder)), None) => {
-                if !self.shares_log || self.machine == outcome.first_machine {
-                    return Ok(Finished { outcome: Some(outcome), folder });
-                }
-                folder
-                    .map_or(Ok(()), |folder| folder.release_after(outcome.first_machine))
-                    .unwrap_or_else(display::say);
-                return Ok(Finished { outcome: None, folder: None });
+                let is_printer = !self.shares_log || self.machine == outcome.first_machine;
+                return Ok(Finished { outcome: is_printer.then_some(outcome), folder });
             }
             (Ok((_, folder)), Some(loss)) => Error { dir: folder.map(DefaultFolder::keep), ..loss },
             (Err(error), Some(loss)) => Error { dir: error.dir, ..loss },
@@ -136,26 +130,8 @@ pub struct Finished {
 impl Finished {
     /// The default folder is removed only if `print` succeeds, and all that was printed has arrived.
     pub fn deliver(self, print: impl FnOnce(Option<Outcome>) -> Result<()>) -> Result<()> {
-        // It would take all hosts to give the result again.
-        let copy = self
-            .outcome
-            .as_ref()
-            .and(self.folder.as_ref())
-            .and_then(DefaultFolder::part)
-            .map(|part| part.join("result"));
-        copy.iter().flat_map(File::create).for_each(display::keep_copy_in);
-        let Err(error) = print(self.outcome).and_then(|()| display::finish_printing()) else {
-            self.folder.into_iter().for_each(DefaultFolder::release);
-            return Ok(());
-        };
-        let dir = self.folder.map(DefaultFolder::keep);
-        match copy.filter(|_| display::has_copy()) {
-            Some(copy) => {
-                display::say(format_args!("the result is saved in {}", copy.display()));
-                Err(error)
-            }
-            None => Err(Error { dir, ..error }),
-        }
+        let printed = print(self.outcome).and_then(|()| display::finish_printing());
+        printed.map_err(|error| Error { dir: self.folder.map(DefaultFolder::keep), ..error })
     }
 }
 

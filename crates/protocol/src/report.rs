@@ -220,11 +220,6 @@ impl Error {
         format!("to resume, run the same command with --dir {}", dir.display())
     }
 
-    /// Whether the leader has stopped the whole job on a signal, while it waited for no host.
-    pub fn is_common_stop(&self) -> bool {
-        self.message.starts_with("stopped on a signal") && !self.message.contains(';')
-    }
-
     /// The exit status that stands for this error.
     pub fn exit_status(&self) -> u8 {
         match self.kind {

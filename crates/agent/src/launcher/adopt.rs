@@ -12,8 +12,8 @@ use hashferry_control::{Adoption, AgentAddress, PROTOCOL_VERSION, wire};
 use rustix::process::{Signal, getpid, kill_process};
 use rustix::thread::{CpuSet, sched_setaffinity};
 
-use super::DefaultFolder;
 use super::run_site::run_site;
+use super::{Barrier, DefaultFolder};
 use crate::agent::Listeners;
 use crate::bounds::{LOCK_PATIENCE, open_files_needed};
 use crate::net::{choose_interfaces, listen, own_ips, resolve};
@@ -51,6 +51,12 @@ fn open(socket: &UnixStream) -> io::Result<(Site, Listeners, AgentAddress)> {
     let ranks = adoption.machine_of.iter().filter(|machine| **machine == adoption.machine).count();
     system::make_room_for_files(open_files_needed(ranks as u32));
     let launch = launch(&adoption).map_err(|error| io::Error::other(error.message))?;
+    if launch.needs_default_folder() {
+        if adoption.hosts.len() > 1 {
+            return Err(io::Error::other("a job on several machines needs the setting dir, or else no_commit"));
+        }
+        DefaultFolder::check_is_not_barred(&launch).map_err(io::Error::other)?;
+    }
     choose_interfaces(&launch.interfaces)?;
     let dir = launch.dir.as_deref().filter(|_| launch.pace != Pace::Never);
     let _watch = DiskWatch::over(dir, launch.timeout);
@@ -88,6 +94,7 @@ fn launch(Adoption { settings, identity, hosts, machine_of, .. }: &Adoption) -> 
     Ok(Launch {
         interfaces: interfaces.flat_map(|list| list.split(',')).map(|name| name.trim().to_owned()).collect(),
         dir: settings.dir.clone(),
+        barred_by: Some(Barrier::key(identity)),
         memory_bytes: settings.memory_bytes,
         given_bytes: settings.memory_bytes,
         timeout,
@@ -147,20 +154,13 @@ fn run(site: Site, listeners: Listeners) -> u8 {
     };
     site.network().map(Event::Notice).into_iter().for_each(&mut events);
     match run_site(site, vec![listeners], None, &mut events) {
-        Ok((outcome, Some(folder))) if !tells_news => {
-            folder.release_after(outcome.first_machine).unwrap_or_else(|kept| say(format_args!("{kept}")));
-            0
-        }
         Ok((outcome, folder)) => {
             let mut result = outcome.result.filter(|_| tells_news).unwrap_or_default();
             if std::str::from_utf8(&result).is_ok_and(|text| !text.is_empty() && !text.ends_with('\n')) {
                 result.push(b'\n');
             }
             let printed = write_whole(io::stdout(), &result).and_then(|()| crate::make_durable(io::stdout()));
-            let Err(error) = printed else {
-                folder.into_iter().for_each(DefaultFolder::release);
-                return 0;
-            };
+            let Err(error) = printed else { return 0 };
             let error = Error::new(ErrorKind::Failed, format!("cannot write the result to standard output: {error}"));
             say_error(machine, &error, folder.map(DefaultFolder::keep).as_deref());
             error.exit_status()

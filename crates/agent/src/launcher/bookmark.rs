@@ -4,15 +4,11 @@
 //! side by side.
 
 use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use hashferry_control::wire;
 use hashferry_store::DiskFile;
 
-use crate::Placement;
-use crate::site::Site;
+use crate::Launch;
 
 const PREFIX: &str = "resumed-by-";
 
@@ -25,13 +21,8 @@ pub(super) struct Bookmark {
 
 impl Bookmark {
     /// `None` for a launch that always starts anew.
-    pub fn name(site: &Site) -> Option<String> {
-        let mut hasher = blake3::Hasher::new_keyed(&site.launch.invocation?);
-        hasher.update(&site.launch.identity);
-        if matches!(site.launch.placement, Placement::Hosts(_)) {
-            hasher.update(&wire::encode(&(&site.hosts, site.machine)));
-        }
-        let digest = hasher.finalize();
+    pub fn name(launch: &Launch) -> Option<String> {
+        let digest = blake3::keyed_hash(&launch.invocation?, &launch.identity);
         Some(format!("{PREFIX}{}", &digest.to_hex()[..32]))
     }
 
@@ -48,12 +39,8 @@ impl Bookmark {
         Some(Self { _locked: draft.persist(&path).ok()?, path })
     }
 
-    /// Takes that of a launch which has ended, if the folder has one and is this user's.
+    /// Takes that of a launch which has ended, if the folder has one.
     pub fn find_in(folder: &Path, name: &str) -> Option<Self> {
-        folder
-            .symlink_metadata()
-            .ok()
-            .filter(|found| found.is_dir() && found.uid() == rustix::process::geteuid().as_raw())?;
         let path = folder.join(name);
         let file = File::options().write(true).open(&path).ok()?;
         (file.try_lock().is_ok() && file.is_at(&path).ok()?).then_some(Self { path, _locked: file })
@@ -63,15 +50,7 @@ impl Bookmark {
         let _ = fs::remove_file(self.path);
     }
 
-    /// Then no launch finds the folder, or removes it.
-    pub fn remove_all_in(folder: &Path) -> io::Result<()> {
-        for entry in fs::read_dir(folder)? {
-            let entry = entry?;
-            if entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes()) {
-                fs::remove_file(entry.path())?;
-                File::open(folder)?.sync_all()?;
-            }
-        }
-        Ok(())
+    pub fn is_name(name: &[u8]) -> bool {
+        name.starts_with(PREFIX.as_bytes())
     }
 }

@@ -2,10 +2,10 @@
 
 mod adopt;
 mod agent_process;
+mod barrier;
 mod bookmark;
 mod child;
 mod default_folder;
-mod delivery;
 mod hosts;
 mod inbox;
 mod last_resort;
@@ -19,6 +19,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::mpsc::Receiver;
 
 pub use agent_process::serve_child;
+pub use barrier::Barrier;
 pub use default_folder::DefaultFolder;
 use hashferry_control::MAX_PROCESSES;
 pub use last_resort::exit_on_early_signals;
@@ -49,6 +50,11 @@ pub fn run(
             ErrorKind::Usage,
             format!("a launch needs a program, a timeout, and 1 to {MAX_PROCESSES} processes"),
         ));
+    }
+    if matches!(launch.placement, Placement::Hosts(_)) && launch.needs_default_folder() {
+        let why = "a job on several hosts needs --dir, since no host could tell alone whether it resumes. If each \
+                   host has a job of its own, say --machines 1";
+        return Err(Error::new(ErrorKind::Usage, why));
     }
     make_room_for_files(&launch);
     last_resort::arm(launch.timeout).map_err(|error| system::blame("cannot start", &error, ErrorKind::Failed))?;

@@ -3,9 +3,8 @@
 use std::io;
 use std::sync::mpsc::Receiver;
 
-use super::bookmark::Bookmark;
 use super::supervisor::Supervisor;
-use super::{DefaultFolder, last_resort};
+use super::{Barrier, DefaultFolder, last_resort};
 use crate::agent::Listeners;
 use crate::folder::folder_error;
 use crate::site::Site;
@@ -19,10 +18,8 @@ pub fn run_site(
     requests: Option<Receiver<Vec<u8>>>,
     events: &mut dyn FnMut(Event),
 ) -> Result<(Outcome, Option<DefaultFolder>), Error> {
-    let temporary = match (site.launch.pace, &site.launch.dir) {
-        (Pace::Never, _) | (_, Some(_)) => None,
-        (_, None) => Some(DefaultFolder::find_or_make(&site, &listeners).map_err(|error| folder_error(&error))?),
-    };
+    let temporary =
+        site.launch.needs_default_folder().then(|| DefaultFolder::find_or_make(&site.launch)).transpose()?;
     if let Some(folder) = temporary.as_ref().filter(|folder| is_in_memory(folder.path())) {
         events(Event::Notice(format!(
             "no disk was found, so commits are held in memory, in {}, and will not outlast a reboot; give --dir on a disk",
@@ -45,14 +42,21 @@ pub fn run_site(
     let watch = DiskWatch::over(dir.as_deref(), site.launch.timeout);
     let lock = dir.as_deref().filter(|_| is_ours_alone).map(crate::lock::whole).transpose();
     let _lock = lock.map_err(|error| folder_error(&error))?;
-    // A folder that the user has named is theirs from then on.
-    dir.iter().filter(|_| temporary.is_none()).for_each(|dir| drop(Bookmark::remove_all_in(dir)));
+    dir.iter().filter(|_| temporary.is_none()).for_each(|dir| DefaultFolder::hand_over(dir));
     site.shelf_folder = crate::shelf_folder(dir.as_deref().or(site.launch.dir.as_deref()));
     drop(watch);
     dir.iter().for_each(|dir| events(Event::Folder(dir.clone())));
 
     let (mut has_committed, mut unnamed) = (false, dir.clone().filter(|_| temporary.is_some()));
+    // A solver may have read anything, so all that it has committed bars a new start.
+    let (key, timeout) = (site.launch.barred_by.filter(|_| site.launch.inputs.is_some()), site.launch.timeout);
+    let (to_bar, mut barrier) = (unnamed.clone().zip(key), None);
     let mut events = |event: Event| {
+        if let (Event::Committed { .. }, Some((dir, key)), None) = (&event, &to_bar, &barrier) {
+            let _watch = DiskWatch::over(Some(dir), timeout);
+            // If the disk is full for a moment, the next commit tries again.
+            barrier = Barrier::put_in(dir, key).ok();
+        }
         has_committed |= matches!(event, Event::Committed { .. } | Event::Started { round: 1.. });
         // At the end, this process or its log may be gone.
         if let Some(dir) = unnamed.take_if(|_| has_committed) {
@@ -60,19 +64,18 @@ pub fn run_site(
         }
         events(event);
     };
-    let error = match Supervisor::run(site, listeners, requests, &mut events) {
+    let verdict = Supervisor::run(site, listeners, requests, &mut events);
+    // A solver that has finished, or has failed and will be mended, may start anew.
+    if !verdict.as_ref().is_err_and(|error| error.kind == ErrorKind::Resumable) {
+        barrier.into_iter().for_each(Barrier::remove);
+    }
+    let error = match verdict {
         Ok(outcome) => return Ok((*outcome, temporary)),
         Err(error) => error,
     };
     let is_refusal = matches!(error.kind, ErrorKind::Usage | ErrorKind::Budget | ErrorKind::Limit) && !has_committed;
     if let Some(folder) = temporary.filter(|folder| !is_refusal || folder.was_found) {
-        // If it has not even started, the job has been waiting for a host, which still has its bookmark.
-        let all_keep_theirs = error.is_common_stop() || (folder.was_found && !has_committed);
-        _ = if error.kind == ErrorKind::Resumable {
-            folder.keep_for_next_launch(all_keep_theirs)
-        } else {
-            folder.keep()
-        };
+        _ = if error.kind == ErrorKind::Resumable { folder.keep_for_next_launch() } else { folder.keep() };
     }
     Err(Error { dir: dir.filter(|_| !is_refusal || found.is_some()), ..error })
 }

@@ -40,8 +40,10 @@ impl Turn {
 fn collectives_mix_with_pending_sends_and_commits_and_nothing_is_left_behind() {
     let turn = turn();
     assert_eq!(turn.finish("every=1"), 0);
-    assert_eq!(turn.finish("machines=4"), 0);
+    let (_, log) = fail(&mut turn.launch("machines=4"));
+    assert!(log.contains("needs the setting dir"), "{log}");
     assert_eq!(fs::read_dir(&turn.folder).unwrap().count(), 0);
+    assert_eq!(turn.finish("dir=state machines=4"), 0);
 }
 
 #[test]
@@ -71,6 +73,15 @@ fn a_rank_that_dies_while_joining_leaves_no_agent_behind() {
         fail(&mut turn.launch(&format!("dir=state machines=2 victim={victim} gather={gather}")));
         assert_eq!(turn.finish("dir=state machines=2"), 0);
     }
+}
+
+#[test]
+fn a_job_that_was_stopped_with_no_dir_does_not_start_anew() {
+    let turn = turn();
+    fail(&mut turn.launch("victim=1 at=25 signal=9"));
+    let (_, log) = fail(&mut turn.launch(""));
+    let folder = log.split_once("give --dir ").unwrap().1.split_once(". To start anew").unwrap().0;
+    assert_eq!(turn.finish(&format!("dir={folder}")), 20);
 }
 
 #[test]
@@ -140,8 +151,9 @@ fn commits_come_at_the_interval_of_the_settings() {
 #[test]
 fn each_host_takes_the_interface_of_its_settings() {
     let turn = turn();
-    assert_eq!(turn.finish("hosts=2 interface=absent0,lo"), 0);
-    let (_, log) = fail(&mut turn.launch("hosts=2 timeout_ms=2000 interface=lo victim=1 own_interface=absent0"));
+    assert_eq!(turn.finish("dir=state hosts=2 interface=absent0,lo"), 0);
+    let (_, log) =
+        fail(&mut turn.launch("dir=other hosts=2 timeout_ms=2000 interface=lo victim=1 own_interface=absent0"));
     assert!(log.contains("rank 1 cannot join: no interface named absent0"), "{log}");
 }
 

@@ -141,7 +141,6 @@ impl<'a> Cluster<'a> {
                 machine: self.machine()? as u16,
                 port: self.options.cluster.port.unwrap_or_else(starter::default_port),
                 names: self.names.clone(),
-                launch_name: self.task.as_ref().map(Task::launch_name),
                 rack: self.task.as_ref().filter(|_| self.arrangement.racks.is_empty()).and_then(Task::rack),
             }),
         })

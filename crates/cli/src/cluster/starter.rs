@@ -70,16 +70,6 @@ impl Task {
         self.starter == Starter::Slurm
     }
 
-    /// The same for all tasks. It is empty under a starter that names no launch.
-    pub fn launch_name(&self) -> String {
-        let variables: &[_] = match self.starter {
-            Starter::Slurm | Starter::Hydra => &["SLURM_JOB_ID", "SLURM_RESTART_COUNT", "SLURM_STEP_ID"],
-            Starter::Pals => &["PALS_APID"],
-            Starter::OpenMpi => &["PMIX_NAMESPACE"],
-        };
-        variables.iter().filter_map(|variable| read::<String>(variable)).collect::<Vec<_>>().join(".")
-    }
-
     /// A number for the switch or block in which Slurm's topology has this host.
     pub fn rack(&self) -> Option<u16> {
         let address = read::<String>("SLURM_TOPOLOGY_ADDR").filter(|_| self.starter == Starter::Slurm)?;
@@ -103,14 +93,16 @@ impl Task {
 pub fn default_port() -> u16 {
     let Some(job) = read::<u32>("SLURM_JOB_ID") else { return DEFAULT_PORT };
     // Only a number that all hosts see will do. Under Open MPI, the first host's task is in no step.
-    let launch = match Task::find() {
-        Some(Task { starter: Starter::Slurm | Starter::Hydra, .. }) => read::<u32>("SLURM_STEP_ID").map(u64::from),
-        Some(task) => Some(task.launch_name()).filter(|name| !name.is_empty()).map(|name| {
-            blake3::hash(name.as_bytes()).as_bytes().first_chunk().map_or(0, |bytes| u32::from_le_bytes(*bytes).into())
-        }),
-        None => None,
+    let hash_of = |variable| {
+        let name = read::<String>(variable).filter(|name| !name.is_empty())?;
+        blake3::hash(name.as_bytes()).as_bytes().first_chunk().copied().map(u32::from_le_bytes)
     };
-    let offset = u64::from(job) + launch.unwrap_or(0) * PORTS_BETWEEN_STEPS;
+    let launch = Task::find().and_then(|task| match task.starter {
+        Starter::Slurm | Starter::Hydra => read("SLURM_STEP_ID"),
+        Starter::Pals => hash_of("PALS_APID"),
+        Starter::OpenMpi => hash_of("PMIX_NAMESPACE"),
+    });
+    let offset = u64::from(job) + launch.map_or(0, u64::from) * PORTS_BETWEEN_STEPS;
     SLURM_PORTS.start + (offset % SLURM_PORTS.len() as u64) as u16
 }
 

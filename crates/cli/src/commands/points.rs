@@ -12,7 +12,7 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread;
 
-use hashferry_agent::{Event, Launch, Pace, Placement, RecapSource};
+use hashferry_agent::{Event, Launch, Pace, RecapSource};
 use hashferry_workloads::answer::{self, Outcome};
 use hashferry_workloads::job::{Method, PauliJob};
 use hashferry_workloads::pauli::{Asker, Dialogue};
@@ -64,8 +64,8 @@ impl Server {
         let watch = input::watch(&path, launch.timeout);
         let (file, server, (answer_sender, answers)) = (input::open(&path)?, Self::default(), mpsc::channel());
         let error_seconds = job.additions.errors.are_wanted.then_some(0.0);
-        let is_findable = launch.dir.is_none() && !matches!(launch.placement, Placement::Hosts(_));
-        let mut replies = Replies { is_reading: true, is_findable, error_seconds, ..Replies::default() };
+        let barrier_key = launch.barred_by.filter(|_| launch.needs_default_folder());
+        let mut replies = Replies { is_reading: true, barrier_key, error_seconds, ..Replies::default() };
         match job.additions.method {
             Method::Afresh => replies.dialogue = Some(answer_sender),
             _ => replies.unannounced = Some(job.parameters.clone()),
@@ -201,10 +201,10 @@ impl Server {
             },
             Event::Committed { is_count: false, .. } => replies.has_committed = true,
             Event::Serving(budgets) => replies.kept.iter_mut().for_each(|kept| kept.use_budgets(*budgets)),
-            Event::Folder(dir) => match &mut replies.kept {
-                Some(kept) => kept.use_folder(dir),
-                None => replies.findable_dir = replies.is_findable.then(|| dir.clone()),
-            },
+            Event::Folder(dir) => {
+                replies.kept.iter_mut().for_each(|kept| kept.use_folder(dir));
+                replies.dir = Some(dir.clone());
+            }
             _ => {}
         }
         replies.print_settled();

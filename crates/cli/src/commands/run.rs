@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::Instant;
 
-use hashferry_agent::{DiskWatch, ErrorKind, Inputs, Outcome, blame};
+use hashferry_agent::{Barrier, DiskWatch, ErrorKind, Inputs, Outcome, blame};
 use hashferry_control::Listing;
 use serde::Serialize;
 
@@ -57,6 +57,7 @@ pub fn run(Run { command, accept_changes, files, options }: &Run) -> Result<()> 
         _ => cluster.discard_input().map_err(|error| blame("cannot read standard input", &error, ErrorKind::Failed))?,
     }
     (launcher.launch.inputs, launcher.launch.accept_changes) = (Some(inputs.into()), *accept_changes);
+    launcher.launch.barred_by = Some(Barrier::key(&launcher.launch.identity));
     let finished = launcher.run(None, |_| Ok(()))?;
     finished.deliver(|outcome| outcome.map_or(Ok(()), |outcome| show(&outcome, options, &cluster, launched)))
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Instant;
 
-use hashferry_agent::{DefaultFolder, DiskWatch, Event, Placement, Rebuild};
+use hashferry_agent::{Barrier, DefaultFolder, DiskWatch, Event, Rebuild};
 use hashferry_workloads::job::{Fit, Method};
 use hashferry_workloads::{Answer, Job, Mode};
 use serde::Serialize;
@@ -48,13 +48,14 @@ pub fn solve(arguments: &Solve) -> Result<()> {
     let watch = DiskWatch::over_folder(&launcher.launch);
     let saved = SavedCount::new(&job, arguments.count.as_deref(), options);
     drop(watch);
+    if launcher.launch.rebuild == Rebuild::WithRecap {
+        launcher.launch.barred_by = Some(Barrier::key(&launcher.launch.identity));
+    }
     let (server, requests) = Server::start(arguments, &job, &cluster, &launcher)?.unzip();
-    let (timeout, has_hosts) = (launcher.launch.timeout, matches!(launcher.launch.placement, Placement::Hosts(_)));
-    // Only the first host would see the line that grows it.
-    let can_grow_unseen = launcher.launch.rebuild == Rebuild::WithRecap && has_hosts;
-    launcher.launch.invocation = invocation::digest(arguments.points.as_deref(), can_grow_unseen, timeout);
+    let timeout = launcher.launch.timeout;
+    launcher.launch.invocation = invocation::digest(arguments.points.as_deref(), timeout);
     // All that such a job saves leads to its result.
-    let work = (!mode.serve && !has_hosts).then(|| blake3::keyed_hash(&job.fingerprint(), &job.settings()).into());
+    let work = (!mode.serve).then(|| blake3::keyed_hash(&job.fingerprint(), &job.settings()).into());
     let mut series = Series::new(&job, arguments);
     let mut job = PackedJob::new(job);
     job.is_served = mode.serve;
@@ -123,11 +124,14 @@ fn read_job(arguments: &Solve) -> Result<Job> {
 }
 
 /// A driver that has died has taken the log with it, so nobody can learn the default folder's name. One that catches
-/// a refusal tries another job, and would leave a folder each time.
+/// a refusal tries another job, and would leave a folder each time. But grown steps stay, and the next launch names them.
 fn clear_up_after_driver(arguments: &Solve, mut error: Error) -> Error {
     let has_driver = arguments.tidy || arguments.points.as_deref() == Some(Path::new("-"));
     let is_driven = has_driver && arguments.options.commits.dir.is_none();
-    let is_unwanted = is_unread() || (arguments.tidy && error.kind != ErrorKind::Resumable);
+    let is_unwanted = match error.kind {
+        ErrorKind::Resumable | ErrorKind::Failed if error.dir.as_deref().is_some_and(Barrier::is_any_in) => false,
+        kind => is_unread() || (arguments.tidy && kind != ErrorKind::Resumable),
+    };
     let _ = error.dir.take_if(|_| is_driven && is_unwanted).map(std::fs::remove_dir_all);
     error
 }

@@ -21,7 +21,7 @@ pub use indicatif::HumanCount as Count;
 pub use monitor::Monitor;
 pub use series::Series;
 pub use step::step_text;
-pub use streams::{finish_printing, has_copy, is_unread, keep_copy_in, print, print_bytes, print_json, say};
+pub use streams::{finish_printing, is_unread, print, print_bytes, print_json, say};
 pub use usage::Usage;
 
 pub fn json(report: &impl Serialize) -> String {

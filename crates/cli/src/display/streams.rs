@@ -2,12 +2,11 @@
 //! always the start of what was due.
 
 use std::fmt::Display;
-use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::os::fd::AsFd;
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use hashferry_agent::{make_durable, write_whole};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -82,7 +81,6 @@ fn output() -> io::StdoutLock<'static> {
 
 /// Writes to standard output at once.
 pub fn print_bytes(bytes: &[u8]) -> Result<()> {
-    copy(|mut file| file.write_all(bytes));
     OUTPUT.write(output(), bytes)
 }
 
@@ -102,32 +100,11 @@ pub fn print_json(report: &impl Serialize) -> Result<()> {
             Ok(())
         }
     }
-    let write = |to: &mut dyn Write| {
-        let mut to = BufWriter::with_capacity(64 << 10, to);
+    OUTPUT.attempt(|| {
+        let mut to = BufWriter::with_capacity(64 << 10, Output(output()));
         serde_json::to_writer(&mut to, report)?;
         writeln!(to).and_then(|()| to.flush())
-    };
-    copy(|mut file| write(&mut file));
-    OUTPUT.attempt(|| write(&mut Output(output())))
-}
-
-/// From now on, what is printed is first saved in this file.
-pub fn keep_copy_in(file: File) {
-    *locked_copy() = Some(file);
-}
-
-/// Whether all that was printed since then is in that file.
-pub fn has_copy() -> bool {
-    locked_copy().as_ref().is_some_and(|file| file.metadata().is_ok_and(|file| file.len() > 0))
-}
-
-fn copy(write: impl FnOnce(&File) -> io::Result<()>) {
-    locked_copy().take_if(|file| write(file).and_then(|()| file.sync_data()).is_err());
-}
-
-fn locked_copy() -> MutexGuard<'static, Option<File>> {
-    static COPY: Mutex<Option<File>> = Mutex::new(None);
-    COPY.lock().unwrap_or_else(PoisonError::into_inner)
+    })
 }
 
 /// Writes a line of a solver's own.

@@ -38,7 +38,7 @@ fn a_host_with_no_slots_is_not_waited_for_and_runs_nothing() {
     scratch.write("hosts", "127.0.0.1 slots=0\n127.0.0.2 slots=4\n127.0.0.3 slots=4\n");
     let host = |number| {
         let mpirun = format!("export OMPI_COMM_WORLD_SIZE=2 OMPI_COMM_WORLD_RANK={number} HASHFERRY_SECRET='{SECRET}'");
-        scratch.command_after(&mpirun, &format!("{SOLVE} --hostfile hosts --port {port}"))
+        scratch.command_after(&mpirun, &format!("{SOLVE} --hostfile hosts --port {port} --dir disk-{number}"))
     };
     assert_eq!(together((0..2).map(host)).remove(0).json()["machines"], 2);
 
@@ -63,7 +63,7 @@ fn under_srun_the_hosts_that_need_no_points_hold_none_up() {
     let task = |number| {
         let srun = "export SLURM_STEP_NODELIST='127.0.0.[4-5]' SLURM_STEP_NUM_TASKS=2 SLURM_PROCID=$K SLURM_NODEID=$K";
         let shell = format!("K={number}; {srun} HASHFERRY_SECRET='{SECRET}'; exec < input-$K");
-        scratch.command_after(&shell, &format!("solve job.json -n 2 --port {port} --points -"))
+        scratch.command_after(&shell, &format!("solve job.json -n 2 --port {port} --points - --dir disk-{number}"))
     };
     let first = together((0..2).map(task)).remove(0).expect(0, &[]);
     assert_eq!(first.stdout.matches("\"value\"").count(), 64);
@@ -81,10 +81,10 @@ fn srun_and_mpirun_number_the_hosts_and_one_of_them_speaks() {
     let (cray, hosts) = ("export PALS_RANKID=$K PALS_APID=launch", "--hosts 127.0.0.[4-6]");
     let srun_on_cray = &*format!("{srun} PMI_SIZE=3 PMI_RANK=$K PALS_RANKID=$K");
     for (variables, options) in
-        [(srun, "--dir shared --shared-storage"), (mpirun, hosts), (mpich, hosts), (cray, hosts), (srun_on_cray, "")]
+        [(srun, "--shared-storage"), (mpirun, hosts), (mpich, hosts), (cray, hosts), (srun_on_cray, "")]
     {
         let port = Port::claim();
-        let arguments = format!("{SOLVE} --port {port} {options}");
+        let (scratch, arguments) = (Scratch::new(), format!("{SOLVE} --port {port} --dir state {options}"));
         let task = |number| {
             let shell = format!("K={number}; {variables} HASHFERRY_SECRET='{SECRET}'");
             scratch.command_after(&shell, &arguments)
@@ -107,7 +107,7 @@ fn two_launches_in_one_slurm_job_do_not_share_a_port() {
         let task = |launch, number| {
             let job = format!("SLURM_JOB_ID={} HASHFERRY_SECRET='{SECRET}'", std::process::id());
             let shell = format!("L={launch} K={number}; export {variables} {job}");
-            Running::start(&mut scratch.command_after(&shell, &format!("{SOLVE} {options}")))
+            Running::start(&mut scratch.command_after(&shell, &format!("{SOLVE} --no-commit {options}")))
         };
         let mut first_tasks = [0, 1].map(|launch| task(launch, 0));
         first_tasks.iter_mut().for_each(|task| task.wait_for_log("waiting: "));

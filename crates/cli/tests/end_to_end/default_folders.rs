@@ -1,7 +1,6 @@
-//! Without `--dir`, status 0 means that the whole result was delivered, and 75 that the same command resumes a job file.
+//! Without `--dir`, status 0 means that the whole result was delivered, and after 75 the same command resumes or is refused.
 
 use std::fs;
-use std::io::Read;
 use std::process::Command;
 
 use rustix::process::Signal;
@@ -78,55 +77,88 @@ fn only_the_very_same_command_resumes_a_stopped_job() {
 }
 
 #[test]
-fn so_it_does_on_several_hosts_that_a_stream_drives() {
-    for starter in ["unset SLURM_STEP_NUM_TASKS; set -- \"$@\" --machine $SLURM_PROCID", "SLURM_STEP_ID=STEP"] {
-        let (scratch, port) = (Scratch::new(), Port::claim());
-        let command = format!("{SOLVE} --points - --hosts 127.0.0.[21-22] --port {port}");
-        for (step, status) in [("=0", 75), ("=1", 75), ("=2", 0)] {
-            let mut runs = tasks(&scratch, &starter.replace("=STEP", step), &command).each_mut().map(Running::start);
-            runs[0].next_json();
-            if status == 75 {
-                runs[1].launcher().signal(Signal::TERM);
-                eventually("its end", || runs[0].has_ended().then_some(()));
-            }
-            let [first, _] = runs.map(|run| run.finish().expect(status, &[]));
-            assert_eq!(first.stderr.contains("resumed from round"), step != "=0", "{}", first.stderr);
-        }
-        assert_eq!(ledgers(&scratch), 0);
-    }
-}
-
-#[test]
-fn a_host_that_was_killed_brings_no_folder_into_the_next_job() {
+fn several_hosts_need_a_dir_unless_they_commit_nothing() {
     let (scratch, port) = (Scratch::new(), Port::claim());
-    let command = format!("{SOLVE} --points - --hosts 127.0.0.[21-22] --port {port}");
-    let start = |shell| tasks(&scratch, shell, &command).each_mut().map(Running::start);
-    let [mut first, second] = start(":");
-    first.next_json();
-    second.kill_all();
-    stop(first);
-    for run in start("SLURM_STEP_ID=1") {
-        assert!(!run.finish().expect(0, &[]).stderr.contains("goes on there"));
+    let launch = |command: &str| tasks(&scratch, ":", command).each_mut().map(Running::start).map(Running::finish);
+    let hosts = format!("-n 2 --hosts 127.0.0.[21-22] --port {port}");
+    for command in [format!("solve ising-ring.json {hosts}"), format!("run {hosts} -- {} 0", example("talking"))] {
+        launch(&command).into_iter().for_each(|task| _ = task.expect(2, &["needs --dir", "--machines 1"]));
     }
+    launch(&format!("solve ising-ring.json {hosts} --no-commit")).into_iter().for_each(|task| _ = task.expect(0, &[]));
+    assert_eq!(ledgers(&scratch), 0);
 }
 
-#[test]
-fn a_job_with_no_gradient_resumes_unless_its_stream_has_grown_it() {
+const STEP: &str = r#"{"grow": [{"pauli": "X0", "angle": 0.3}], "at": "start"}"#;
+const SERVE: &str = "solve job.json -n 2 --commit-every 1 --points -";
+const IS_BARRED: &str = "a new start would lack";
+
+fn with_a_job_that_can_grow() -> Scratch {
     let scratch = Scratch::new();
     scratch.vary("ising-ring.json", "job.json", json!({"gradient": false, "evaluate_at": []}));
-    let start = |is_resumed: bool| {
-        let mut run = scratch.start("solve job.json -n 2 --commit-every 1 --points -");
-        assert_eq!(run.next_json()["grown_steps"], 0);
-        run.wait_for_log(if is_resumed { "resumed from round" } else { "started" });
-        run
-    };
-    stop(committed(start(false)));
-    let mut run = start(true);
-    run.send_line(r#"{"grow": [{"pauli": "X0", "angle": 0.3}], "at": "start"}"#);
-    assert_eq!(run.next_json()["steps"], 1);
+    scratch
+}
+
+/// It has made one step more than it found.
+fn grown(scratch: &Scratch, command: &str, found_steps: u64) -> Running {
+    let mut run = scratch.start(command);
+    assert_eq!(run.next_json()["grown_steps"], found_steps);
+    run.send_line(&json!({"steps": found_steps}).to_string());
+    run.next_json();
+    run.send_line(STEP);
+    assert_eq!(run.next_json()["steps"], found_steps + 1);
+    run
+}
+
+/// The folder that bars this command.
+fn barring_folder(scratch: &Scratch, command: &str) -> String {
+    let refusal = scratch.run(command).expect(2, &[IS_BARRED]);
+    assert_eq!(refusal.stdout, "");
+    refusal.stderr.split_once("give --dir ").unwrap().1.split_once(". To start anew").unwrap().0.into()
+}
+
+#[test]
+fn a_job_with_no_gradient_resumes_until_its_stream_has_grown_it() {
+    let scratch = with_a_job_that_can_grow();
+    let mut run = scratch.start(SERVE);
+    run.next_json();
+    stop(committed(run));
+    let mut run = grown(&scratch, SERVE, 0);
+    run.wait_for_log("resumed from round");
+    // A job that is still running bars nothing.
+    grown(&scratch, SERVE, 0).finish().expect(0, &[]);
     stop(run);
-    start(false).finish().expect(0, &[]);
+    let folder = barring_folder(&scratch, SERVE);
+    assert_eq!(barring_folder(&scratch, "solve job.json -n 3 --timeout 9s --points -"), folder);
+    scratch.run("solve job.json -n 2").expect(0, &[]);
     assert_eq!(ledgers(&scratch), 1);
+    grown(&scratch, &format!("{SERVE} --dir {folder}"), 1).finish().expect(0, &[]);
+    grown(&scratch, SERVE, 0).finish().expect(0, &[]);
+}
+
+#[test]
+fn so_it_is_barred_after_a_kill_until_its_folder_is_removed() {
+    let scratch = with_a_job_that_can_grow();
+    grown(&scratch, SERVE, 0).kill_all();
+    fs::remove_dir_all(barring_folder(&scratch, SERVE)).unwrap();
+    grown(&scratch, SERVE, 0).finish().expect(0, &[]);
+}
+
+#[test]
+fn a_job_that_a_file_has_grown_goes_on_only_with_that_file() {
+    let (scratch, command) = (with_a_job_that_can_grow(), "solve job.json -n 2 --points points");
+    // Its answers fill the pipe, so it cannot end before it is stopped.
+    let points = format!("{}\n", scratch.read_json("job.json")["parameters"]).repeat(5000);
+    scratch.write("points", format!("{STEP}\n{points}"));
+    let stop_after_step = || {
+        let mut run = scratch.start(command);
+        while run.next_json()["steps"] != 1 {}
+        run.launcher().signal(Signal::TERM);
+        run.finish().expect(75, &[]).stderr
+    };
+    stop_after_step();
+    assert!(stop_after_step().contains("goes on there"));
+    scratch.write("points", format!("{STEP}\n"));
+    barring_folder(&scratch, command);
 }
 
 #[test]
@@ -144,30 +176,21 @@ fn the_folders_of_a_jobs_refusals_go_once_it_has_finished() {
     assert_eq!(ledgers(&scratch), 1);
 }
 
+/// It might now read other files or variables, so it is not resumed either.
 #[test]
-#[should_panic = "it has started anew"]
-fn known_issue_the_same_command_resumes_hosts_of_which_one_was_killed() {
-    let (scratch, port) = (Scratch::new(), Port::claim());
-    let command = format!("{SOLVE} --points - --timeout 2s --hosts 127.0.0.[21-22] --port {port}");
-    let start = |shell| tasks(&scratch, shell, &command).each_mut().map(Running::start);
-    let [mut first, second] = start(":");
-    first.next_json();
-    second.kill_all();
-    stop(committed(first));
-    let [first, _] = start("SLURM_STEP_ID=1").map(|run| run.finish().expect(0, &[]));
-    assert!(first.stderr.contains("resumed from round"), "it has started anew");
-}
-
-/// A fix must not resume a solver that would now read other files or variables.
-#[test]
-#[should_panic = "it has started anew"]
-fn known_issue_the_same_command_resumes_a_solver_that_had_no_dir() {
-    let (scratch, command) = (Scratch::new(), format!("run -n 2 -- {} 1", example("talking")));
+fn a_solver_that_was_stopped_after_a_commit_does_not_start_anew() {
+    let (scratch, solver) = (Scratch::new(), example("talking"));
+    let start = |options: &str| {
+        let command = format!("run -n 2 {options} -- {solver} 1");
+        Running::start(&mut scratch.command_after("unset HASHFERRY_TEST_RUN", &command))
+    };
     scratch.write("stay", "");
-    let start = || Running::start(&mut scratch.command_after("unset HASHFERRY_TEST_RUN", &command));
-    assert!(stop(committed(start())).contains("with --dir"));
+    let log = stop(committed(start("")));
+    let folder = log.split_whitespace().last().unwrap();
     fs::remove_file(scratch.path("stay")).unwrap();
-    assert!(!start().finish().expect(0, &[]).stdout.contains("step"), "it has started anew");
+    assert_eq!(start("").finish().expect(2, &[IS_BARRED, folder]).stdout, "");
+    assert!(!start(&format!("--dir {folder}")).finish().expect(0, &[]).stdout.contains("step"));
+    assert!(start("").finish().expect(0, &[]).stdout.contains("step"));
 }
 
 #[test]
@@ -176,29 +199,6 @@ fn a_default_folder_that_the_user_has_named_is_never_removed() {
     let log = stop(under_way(&scratch));
     assert!(has_resumed(scratch.start(&format!("{SOLVE} --dir {}", log.split_whitespace().last().unwrap()))));
     assert!(!has_resumed(scratch.start(SOLVE)) && ledgers(&scratch) == 1);
-}
-
-#[test]
-fn the_hosts_of_a_starter_leave_nothing_once_the_result_is_printed() {
-    let (scratch, port) = (Scratch::new(), Port::claim());
-    let runs =
-        tasks(&scratch, ":", &format!("{SOLVE} --hosts 127.0.0.[21-22] --port {port}")).each_mut().map(Running::start);
-    runs.into_iter().for_each(|run| drop(run.finish().expect(0, &[])));
-    assert_eq!(ledgers(&scratch), 0);
-}
-
-#[test]
-fn the_others_keep_their_parts_if_the_first_host_is_lost_as_it_prints() {
-    let (scratch, port) = (Scratch::new(), Port::claim());
-    scratch.write("result", "r".repeat(1 << 20));
-    assert!(scratch.program("mkfifo").arg("output-0").status().unwrap().success());
-    let command = format!("run -n 2 --hosts 127.0.0.[21-22] --port {port} -- {} 0", example("talking"));
-    let [first, second] = tasks(&scratch, "exec > output-$SLURM_PROCID", &command).each_mut().map(Running::start);
-    let mut output = fs::File::open(scratch.path("output-0")).unwrap();
-    output.read_exact(&mut [0]).unwrap();
-    first.launcher().signal(Signal::KILL);
-    second.finish().expect(0, &["keeps its part"]);
-    assert_eq!(ledgers(&scratch), 2);
 }
 
 #[test]
@@ -220,31 +220,4 @@ fn known_issue_the_folder_of_a_refusal_goes_once_a_file_of_points_is_answered() 
     scratch.run(&format!("solve job.json -n 2 --points points --memory {}", need_bytes * 9 / 10)).expect(3, &["kept"]);
     scratch.run("solve job.json -n 2 --points points").expect(0, &[]);
     assert_eq!(ledgers(&scratch), 0, "the refusal's folder is left");
-}
-
-#[test]
-#[should_panic = "it has brought its old folder"]
-fn known_issue_a_host_that_missed_the_end_of_a_job_brings_no_folder_into_the_next() {
-    let (scratch, port) = (Scratch::new(), Port::claim());
-    let command = format!("solve ising-ring.json -n 3 --points - --timeout 3s --hosts 127.0.0.[21-23] --port {port}");
-    let start = |machine: usize, options: &str| {
-        let shell =
-            format!("mkdir -p {machine}; export TMPDIR=$PWD/{machine} HASHFERRY_SECRET='a secret of the tests'");
-        Running::start(&mut scratch.command_after(&shell, &format!("{command} --machine {machine} {options}")))
-    };
-    let mut runs = [0, 1, 2].map(|machine| start(machine, ""));
-    runs[0].next_json();
-    runs[2].wait_for_log("commits go to");
-    runs[0].launcher().signal(Signal::TERM);
-    eventually("its end", || runs[0].has_ended().then_some(()));
-    let logs = runs.map(|run| run.finish().expect(75, &[]).stderr);
-    let take_over = |machine: usize| format!("--take-over --dir {}", logs[machine].split_whitespace().last().unwrap());
-    let finish = |run: Running| drop(run.finish().expect(0, &[]));
-    [0, 1].map(|machine| start(machine, &take_over(machine))).into_iter().for_each(finish);
-    let ends = [0, 1, 2].map(|machine| start(machine, "")).map(Running::finish);
-    assert!(
-        ends.iter().all(|end| !end.stderr.contains("goes on there")),
-        "it has brought its old folder: {}",
-        ends[0].stderr
-    );
 }

@@ -12,7 +12,7 @@ const POINT: &str = "[0.1, 0.2]";
 /// Three hosts that take their points from the first one's standard input.
 fn serving_hosts(scratch: &Scratch, port: &Port, options: &str) -> [Running; 3] {
     [0, 1, 2].map(|machine| {
-        let place = format!("--hosts 127.0.0.[21-23] --port {port} --machine {machine}");
+        let place = format!("--hosts 127.0.0.[21-23] --port {port} --machine {machine} --dir disk-{machine}");
         let arguments = format!("solve ising-ring.json -n 3 --points - --timeout 1s {place} {options}");
         Running::start(&mut scratch.command_after(SECRET, &arguments))
     })
@@ -79,7 +79,7 @@ fn the_job_stops_if_the_host_that_reads_the_points_stays_away() {
 fn hosts_that_disagree_on_taking_points_are_refused() {
     let (scratch, port) = (Scratch::new(), Port::claim());
     let hosts = [(0, "--points -"), (1, "")].map(|(machine, points)| {
-        let place = format!("--hosts 127.0.0.[21-22] --port {port} --machine {machine}");
+        let place = format!("--hosts 127.0.0.[21-22] --port {port} --machine {machine} --dir disk-{machine}");
         Running::start(&mut scratch.command_after(SECRET, &format!("solve ising-ring.json -n 2 {place} {points}")))
     });
     for host in hosts {

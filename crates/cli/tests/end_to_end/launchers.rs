@@ -10,7 +10,7 @@ use std::os::unix::net::UnixStream;
 use rustix::process::Signal;
 
 use crate::faults::namespace::Namespace;
-use crate::support::{BINARY, Cgroup, Port, Running, Scratch, is_linux_from};
+use crate::support::{BINARY, Cgroup, Running, Scratch, is_linux_from};
 
 const SERVE: &str = "solve three-qubits.json -n 2 --points -";
 
@@ -128,43 +128,6 @@ fn a_disk_that_resets_its_connection_is_not_taken_for_a_rank_that_has_hung_up() 
     let shell = format!("set -- {trace} \"$@\"");
     let run = Running::start(&mut scratch.command_after(&shell, "solve shifts.json -n 1 --dir state")).finish();
     assert!(!run.expect(75, &["data-1-1"]).stderr.contains("is dead"));
-}
-
-#[test]
-fn the_default_folders_of_one_mpirun_have_one_name_and_resume_with_it() {
-    let (scratch, port) = (Scratch::new(), Port::claim());
-    let start = |options: &str| {
-        [0, 1, 2].map(|task| {
-            let shell = format!(
-                "export HASHFERRY_SECRET='a secret of the tests' OMPI_COMM_WORLD_SIZE=3 OMPI_COMM_WORLD_RANK={task}"
-            );
-            let place = format!("--hosts 127.0.0.[21-23] --port {port} {options}");
-            Running::start(
-                &mut scratch.command_after(&shell, &format!("solve ising-ring.json -n 3 --points - {place}")),
-            )
-        })
-    };
-    let start_and_stop = || {
-        let mut tasks = start("");
-        tasks[0].next_json();
-        tasks[0].launcher().signal(Signal::TERM);
-        tasks[1].wait_for_log("to resume");
-        let [log, ..] = tasks.map(|task| task.finish().expect(75, &[]).stderr);
-        log
-    };
-    let log = start_and_stop();
-    let folder = log.split_whitespace().last().unwrap();
-    let again = start_and_stop();
-    assert!(again.contains(&format!("stopped in {folder}")) && again.contains("resumed from"), "{again}");
-    // This starter names no launch, so another command for this job comes to the same name.
-    start("--max-restarts 9")
-        .into_iter()
-        .for_each(|task| _ = task.finish().expect(2, &[folder, "holds an earlier launch"]));
-    let [log, ..] = start(&format!("--dir {folder}")).map(|task| task.finish().expect(0, &[]).stderr);
-    assert!(log.contains("resumed from"), "{log}");
-    fs::remove_dir_all(folder).unwrap();
-    start("").into_iter().for_each(|task| _ = task.finish().expect(0, &[]));
-    assert!(!fs::exists(folder).unwrap());
 }
 
 #[test]

@@ -123,21 +123,23 @@ fn a_folder_outlasts_the_pipeline_that_read_its_log_and_is_named_there() {
 }
 
 #[test]
-fn a_result_that_only_one_host_was_to_print_is_saved_if_that_fails() {
+fn a_result_that_only_one_host_was_to_print_comes_again_if_that_fails() {
     let (scratch, solver, port) = (Scratch::new(), example("publishing"), Port::claim());
-    let tasks = [0, 1].map(|task| {
-        let shell = format!(
-            "export HASHFERRY_SECRET='a secret of the tests' OMPI_COMM_WORLD_SIZE=2 OMPI_COMM_WORLD_RANK={task}; \
-             exec > /dev/full"
-        );
-        let arguments = format!("run -n 2 --hosts 127.0.0.[21-22] --port {port} -- {solver}");
-        Running::start(&mut scratch.command_after(&shell, &arguments))
-    });
-    let [first, second] = tasks.map(Running::finish);
-    second.expect(0, &[]);
-    let log = first.expect(1, &["the result is saved in "]).stderr;
-    let file = log.lines().find_map(|line| line.strip_prefix("hashferry: the result is saved in ")).unwrap();
-    assert_eq!(fs::read_to_string(file).unwrap(), "the answer of 2 ranks\n");
+    let launch = |redirection: &str| {
+        let tasks = [0, 1].map(|task| {
+            let shell = format!(
+                "export HASHFERRY_SECRET='a secret of the tests' OMPI_COMM_WORLD_SIZE=2 OMPI_COMM_WORLD_RANK={task}; \
+                 {redirection}"
+            );
+            let arguments = format!("run -n 2 --hosts 127.0.0.[21-22] --port {port} --dir state -- {solver}");
+            Running::start(&mut scratch.command_after(&shell, &arguments))
+        });
+        let [first, second] = tasks.map(Running::finish);
+        second.expect(0, &[]);
+        first
+    };
+    launch("exec > /dev/full").expect(1, &["cannot write to standard output"]);
+    assert_eq!(launch(":").expect(0, &["resumed"]).stdout, "the answer of 2 ranks\n");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use hashferry_agent::{DefaultFolder, RecapSource, has_room_for};
+use hashferry_agent::{Barrier, DefaultFolder, RecapSource, has_room_for};
 use hashferry_workloads::answer::{Fresh, Outcome};
 use hashferry_workloads::job::PauliJob;
 use hashferry_workloads::pauli::{self, Broken, Dialogue, Found, Input, Standing};
@@ -124,7 +124,7 @@ impl Server {
                 held.drain(..).for_each(|(line, reply)| self.deliver(reply, line.ticket));
             }
             let Some(line) = line else { break };
-            self.forget_command_if_step(&line.text)?;
+            self.bar_new_start_if_step(&line.text)?;
             match recalled {
                 Some(reply @ pauli::Reply::Found(_, Found { operator: Some(_), .. })) => held.push((line, reply)),
                 Some(reply) if !held.is_empty() || unannounced.is_some() => {
@@ -153,10 +153,17 @@ impl Server {
         Ok(())
     }
 
-    /// Another launch's stream may mean to start from the job file, so it must not find a job that has grown.
-    fn forget_command_if_step(&self, line: &[u8]) -> io::Result<()> {
-        let dir = self.replies().findable_dir.take_if(|_| PauliJob::is_step(line));
-        dir.map_or(Ok(()), |dir| DefaultFolder::forget_command(&dir))
+    /// Another launch's lines may follow these steps, or repeat them. Only the same file is known to repeat them.
+    fn bar_new_start_if_step(&self, line: &[u8]) -> io::Result<()> {
+        let mut replies = self.replies();
+        let Some((key, dir)) = replies.barrier_key.take_if(|_| PauliJob::is_step(line)).zip(replies.dir.clone()) else {
+            return Ok(());
+        };
+        let is_file = replies.is_file;
+        drop(replies);
+        let barrier = Barrier::put_in(&dir, &key)?;
+        self.replies().barrier = Some(barrier);
+        if is_file { Ok(()) } else { DefaultFolder::forget_command(&dir) }
     }
 
     /// Takes a line whose reply needs no work of the ranks. One that gets no answer may need an operator written

@@ -109,10 +109,12 @@ pub struct Replies {
     pub is_reading: bool,
     /// It is a regular file, which the same command would read again.
     pub is_file: bool,
-    /// The launch has one host and names no folder.
-    pub is_findable: bool,
-    /// Its folder, while the same command would find that and send other lines.
-    pub findable_dir: Option<PathBuf>,
+    /// The state folder.
+    pub dir: Option<PathBuf>,
+    /// Until the first step, if that is a default folder.
+    pub barrier_key: Option<[u8; 32]>,
+    /// From then on.
+    pub barrier: Option<hashferry_agent::Barrier>,
     /// The lines read, but for blank ones, and those of them that got an error.
     pub lines: u64,
     pub bad_lines: u64,

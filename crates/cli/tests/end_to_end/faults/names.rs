@@ -114,7 +114,10 @@ fn a_host_may_come_back_at_another_address() {
 /// A job that cannot begin, on a host that is told neither its number nor a name that it has.
 fn alone(network: &Namespace<'_>, shell: &str, hosts: &str) -> Running {
     let shell = format!("{shell}; export HASHFERRY_SECRET='a secret of the tests'; mount --bind a.hosts /etc/hosts");
-    network.start_after(&shell, &format!("solve shifts.json -n 4 --timeout 2s --max-restarts 0 --hosts {hosts}"))
+    network.start_after(
+        &shell,
+        &format!("solve shifts.json -n 4 --timeout 2s --max-restarts 0 --no-commit --hosts {hosts}"),
+    )
 }
 
 #[test]
