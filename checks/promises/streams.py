@@ -27,7 +27,9 @@ class Stream:
 
     def start(self, machine: int) -> Launch:
         asked = self.case.random.choices(range(len(self.pool)), k=POINTS)
-        (self.case.folder / f"points-{machine}").write_text("".join(json.dumps(self.pool[k]) + "\n" for k in asked))
+        # Another host must have the first one's points, or none.
+        lines = [json.dumps(self.pool[k]) + "\n" for k in asked if machine == 0]
+        (self.case.folder / f"points-{machine}").write_text("".join(lines))
         options = f"--dir host-{machine} --points points-{machine} --max-restarts 3"
         launch = self.case.start_host(HOSTS, machine, options)
         self.case.recorder.add("stream", launch=launch.number, asked=asked if machine == 0 else None)

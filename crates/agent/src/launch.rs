@@ -3,13 +3,13 @@
 use std::ffi::OsString;
 use std::num::NonZero;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hashferry_control::Secret;
 use serde::{Deserialize, Serialize};
 
-use crate::{Arrangement, Inputs, Pace, Rebuild, RecapSource};
+use crate::{Arrangement, Inputs, Intake, Pace, Rebuild, RecapSource};
 
 /// One launch of a job. With [`Placement::Hosts`], every host must give the same, but for `machine` and paths.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,6 +73,9 @@ pub struct Launch {
     /// Kept up to date by whoever makes the requests.
     #[serde(skip)]
     pub recap: RecapSource,
+    /// Set by them once they have read their input to its end.
+    #[serde(skip)]
+    pub intake: Arc<OnceLock<Intake>>,
     /// Where the machine of rank 0 writes a timeline of the exchanges, once the job has finished.
     #[serde(with = "crate::any_path")]
     pub trace: Option<PathBuf>,
@@ -113,6 +116,7 @@ impl Launch {
             resize: false,
             rebuild: Rebuild::Never,
             recap: RecapSource::default(),
+            intake: Arc::default(),
             trace: None,
         }
     }

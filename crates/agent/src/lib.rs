@@ -40,7 +40,7 @@ pub use drain::drain;
 pub use folder::{committed_size, glance, status};
 pub use hashferry_control::{Blocking, make_durable, write_whole};
 pub use hashferry_protocol::{
-    Arrangement, Culprit, Error, ErrorKind, Event, Fault, Outcome, Pace, Progress, Rebuild, State, Status,
+    Arrangement, Culprit, Error, ErrorKind, Event, Fault, Intake, Outcome, Pace, Progress, Rebuild, State, Status,
 };
 pub use identity::Inputs;
 pub use launch::{Hosts, Launch, Placement, Reckoning};

@@ -8,7 +8,7 @@ use hashferry_agent::{DefaultFolder, Event, Launch, OWN_PROGRAM, Outcome, Pace, 
 use rustix::process::{Signal, getpid, kill_process};
 
 use crate::args::Options;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, OtherInput};
 use crate::display::{self, Monitor};
 use crate::error::{Error, ErrorKind, Result, failed, usage};
 use crate::input;
@@ -36,6 +36,8 @@ pub struct Launcher {
     pub launch: Launch,
     /// This host's number.
     pub machine: u16,
+    /// Unless this is the first host.
+    pub other_input: Option<OtherInput>,
     shares_log: bool,
     json: bool,
 }
@@ -76,7 +78,7 @@ impl Launcher {
         }
         hashferry_agent::prepare_for_limits();
         hashferry_agent::make_room_for_files(&launch);
-        Ok(Self { launch, machine, shares_log: cluster.shares_log(), json: options.json })
+        Ok(Self { launch, machine, other_input: None, shares_log: cluster.shares_log(), json: options.json })
     }
 
     /// Runs the job and shows its progress. It stops at once if `observe` fails, or a rank's line cannot be printed,
@@ -100,6 +102,7 @@ impl Launcher {
         });
         let mut error = match (ended, loss) {
             (Ok((outcome, folder)), None) => {
+                self.other_input.map_or(Ok(()), |input| input.check(outcome.intake))?;
                 let is_printer = !self.shares_log || self.machine == outcome.first_machine;
                 return Ok(Finished { outcome: is_printer.then_some(outcome), folder });
             }

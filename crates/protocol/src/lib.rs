@@ -82,6 +82,6 @@ pub use message::{
 pub use node::Node;
 pub use placement::{Means, homes};
 pub use price::Price;
-pub use report::{Culprit, Error, ErrorKind, Event, Fault, Outcome, Progress, State, Status};
+pub use report::{Culprit, Error, ErrorKind, Event, Fault, Intake, Outcome, Progress, State, Status};
 pub use roll_call::RollCall;
 pub use strain::Strain;

@@ -504,6 +504,7 @@ pub struct CrewView {
     pub result: Option<Arc<Vec<u8>>>,
     pub disk_bytes: u64,
     pub agent_peak_rss_bytes: u64,
+    pub intake: Option<crate::Intake>,
     pub strain: Strain,
     pub roll_call: RollCall,
     pub only_copy: Option<OnlyCopy>,

@@ -178,6 +178,19 @@ pub struct Outcome {
     pub disk_bytes: u64,
     /// The largest `VmHWM` of an agent's process.
     pub agent_peak_rss_bytes: u64,
+    /// What the job has read of the first host's points, or of its standard input.
+    pub intake: Option<Intake>,
+}
+
+/// The start of an input, or all of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Intake {
+    /// Its length.
+    pub bytes: u64,
+    /// Whether the input ends there.
+    pub has_ended: bool,
+    /// The start of its BLAKE3 hash.
+    pub digest: [u8; 16],
 }
 
 /// Why a job did not run to its end.

@@ -190,6 +190,8 @@ impl Attempt {
                 crew.conclude(self.list.agreed());
                 crew.say(&ToRank::Release);
                 view.result = fixtures.result.clone().filter(|_| crew.ranks().first() == Some(&0));
+                let stdin = || self.check.as_ref()?.final_stdin().map(Into::into);
+                view.intake = fixtures.site.launch.intake.get().copied().or_else(stdin);
                 (view.disk_bytes, view.agent_peak_rss_bytes) =
                     (fixtures.written_bytes.load(Relaxed), system::peak_rss_bytes(std::process::id()));
                 self.tally.release(crew, view);

@@ -35,6 +35,12 @@ pub struct Taken {
     digest: Digest,
 }
 
+impl From<Taken> for crate::Intake {
+    fn from(Taken { bytes, has_ended, digest }: Taken) -> Self {
+        Self { bytes, has_ended, digest }
+    }
+}
+
 #[derive(Default)]
 struct Given {
     hasher: blake3::Hasher,

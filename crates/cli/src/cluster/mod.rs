@@ -2,25 +2,24 @@
 
 mod host_file;
 mod names;
+mod other_input;
 mod starter;
 
 use std::collections::HashSet;
-use std::fs::File;
-use std::io;
 use std::net::IpAddr;
-use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::Instant;
 
-use hashferry_agent::{Arrangement, Blocking, Hosts, Launch, Placement, is_own, resolve_all};
+use hashferry_agent::{Arrangement, ErrorKind, Hosts, Launch, Placement, blame, is_own, resolve_all};
 use hashferry_control::Secret;
 use hashferry_control::env::SECRET as SECRET_VARIABLE;
-use rustix::fs::{FileType, fstat};
 
 use crate::args::Options;
 use crate::error::{Result, usage};
 use crate::{AGENT_ROLE, input, launch, limits};
+pub use other_input::{OtherInput, whole_intake};
 use starter::Task;
 
 /// The machines that the options and the environment name.
@@ -120,15 +119,11 @@ impl<'a> Cluster<'a> {
         })
     }
 
-    /// For the other hosts. Each may get its own copy of the input, which stops for all if one does not read. A file or a
-    /// terminal holds nobody up, and may be the first host's too.
-    pub fn discard_input(&self) -> io::Result<()> {
+    /// For the other hosts: their `points`, or with none their standard input.
+    pub fn other_input(&self, points: Option<&Path>) -> Result<OtherInput> {
         let is_copy = self.task.as_ref().is_some_and(Task::has_copy_of_input);
-        if is_copy && FileType::from_raw_mode(fstat(io::stdin())?.st_mode) == FileType::Fifo {
-            let mut input = Blocking(File::from(io::stdin().as_fd().try_clone_to_owned()?));
-            std::thread::Builder::new().name("discard".into()).spawn(move || io::copy(&mut input, &mut io::sink()))?;
-        }
-        Ok(())
+        OtherInput::open(points, is_copy, launch::timeout(self.options))
+            .map_err(|error| blame("cannot read this host's input", &error, ErrorKind::Failed))
     }
 
     pub fn placement(&self) -> Result<Placement> {

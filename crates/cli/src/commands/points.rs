@@ -53,9 +53,6 @@ impl Server {
         let (sender, receiver) = mpsc::sync_channel(0);
         let cannot_start = |error| hashferry_agent::blame("cannot read the points", &error, ErrorKind::Failed);
         if machine > 0 {
-            if input::is_standard(&path) {
-                cluster.discard_input().map_err(cannot_start)?;
-            }
             return Ok(Some((Self::default(), receiver)));
         }
         if let Some(why) = cluster.why_no_input().filter(|_| input::is_standard(&path)) {
@@ -84,7 +81,7 @@ impl Server {
             // Points are checked against the gates alone.
             job.observable = Vec::new();
         }
-        let source = Source { file, path: path.clone(), timeout: launch.timeout, first };
+        let source = Source { file, path: path.clone(), timeout: launch.timeout, first, intake: launch.intake.clone() };
         let has_commits = launch.pace != Pace::Never;
         let read = move || {
             if let Err(error) = reader.serve(source, job, &sender, &answers, &recap) {

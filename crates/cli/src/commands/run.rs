@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::Instant;
 
-use hashferry_agent::{Barrier, DiskWatch, ErrorKind, Inputs, Outcome, blame};
+use hashferry_agent::{Barrier, DiskWatch, Inputs, Outcome};
 use hashferry_control::Listing;
 use serde::Serialize;
 
@@ -54,7 +54,7 @@ pub fn run(Run { command, accept_changes, files, options }: &Run) -> Result<()> 
     drop(watch);
     match launcher.machine {
         0 => inputs.withheld_stdin = cluster.why_no_input(),
-        _ => cluster.discard_input().map_err(|error| blame("cannot read standard input", &error, ErrorKind::Failed))?,
+        _ => launcher.other_input = Some(cluster.other_input(None)?),
     }
     (launcher.launch.inputs, launcher.launch.accept_changes) = (Some(inputs.into()), *accept_changes);
     launcher.launch.barred_by = Some(Barrier::key(&launcher.launch.identity));

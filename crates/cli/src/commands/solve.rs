@@ -52,6 +52,10 @@ pub fn solve(arguments: &Solve) -> Result<()> {
         launcher.launch.barred_by = Some(Barrier::key(&launcher.launch.identity));
     }
     let (server, requests) = Server::start(arguments, &job, &cluster, &launcher)?.unzip();
+    if launcher.machine > 0 {
+        check_has_no_driver(arguments, &cluster, &launcher)?;
+        launcher.other_input = arguments.points.as_deref().map(|path| cluster.other_input(Some(path))).transpose()?;
+    }
     let timeout = launcher.launch.timeout;
     launcher.launch.invocation = invocation::digest(arguments.points.as_deref(), timeout);
     // All that such a job saves leads to its result.
@@ -106,6 +110,22 @@ pub fn solve(arguments: &Solve) -> Result<()> {
         say(format_args!("removed {}, which a refusal of this job had left", dir.display()));
     }
     Ok(())
+}
+
+/// For a host other than the first. Python would wait there for answers that never come.
+fn check_has_no_driver(arguments: &Solve, cluster: &Cluster<'_>, launcher: &Launcher) -> Result<()> {
+    let is_served = arguments.points.is_some();
+    if !arguments.tidy || !(is_served || cluster.shares_log()) {
+        return Ok(());
+    }
+    let error = usage(format!(
+        "this is host {} of a job on {} hosts, and only host 0 answers Python. If each task is a job of its own, give \
+         machines=1. If not, run `hashferry solve` on the other hosts",
+        launcher.machine,
+        cluster.hosts()
+    ));
+    hashferry_agent::tell_refusal(&launcher.launch, is_served, &error);
+    Err(error)
 }
 
 fn read_job(arguments: &Solve) -> Result<Job> {

@@ -31,6 +31,7 @@ mod noise;
 mod non_blocking;
 mod one_answer;
 mod operator_files;
+mod other_inputs;
 mod output;
 mod own_propagator;
 mod own_solvers;

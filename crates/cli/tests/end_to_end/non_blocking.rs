@@ -71,6 +71,7 @@ fn a_host_with_no_use_for_its_copy_of_the_points_reads_it_all() {
     let copying = std::thread::spawn(move || copy.write_all(&vec![b'\n'; 1 << 20]));
     first.wait_for("the copy to be read", |_| copying.is_finished().then_some(()));
     copying.join().unwrap().unwrap();
+    first.send_line(&"\n".repeat((1 << 20) - 1));
     first.finish().expect(0, &[]);
     assert!(second.0.wait().unwrap().success());
 }

@@ -190,6 +190,23 @@ fn the_copies_that_srun_gives_to_other_hosts_hold_nothing_up() {
 }
 
 #[test]
+fn a_task_with_a_deck_of_its_own_fails_only_if_decks_are_read() {
+    let cases = [(READS_ALL, "seq 4", 2), (READS_ALL, "seq 3", 0), (READS_ALL, "true", 0), ("", "seq 4", 0)];
+    for (starter, (first_line, deck, status)) in ["SLURM_STEP_NUM_TASKS=2 SLURM_PROCID", "NUMBER"]
+        .into_iter()
+        .flat_map(|starter| cases.map(|case| (starter, case)))
+    {
+        for way in ["| JOB", "> deck; JOB < deck"] {
+            let (scratch, port) = (scratch_with(first_line), Port::claim());
+            let lines = [&*format!("export {starter}=0; seq 3 | JOB"), &format!("export {starter}=1; {deck} {way}")];
+            let [first, second] = start_tasks(&scratch, &port, lines).map(Running::finish);
+            first.expect(0, &[]);
+            second.expect(status, if status == 0 { &[] } else { &["standard input differs here"] });
+        }
+    }
+}
+
+#[test]
 fn an_end_that_comes_with_a_stop_bars_no_commit_unless_it_is_read() {
     let scratch = Scratch::new();
     scratch.write("solver.sh", format!("read first; exec {}", example("plodding")));

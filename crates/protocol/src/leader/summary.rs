@@ -69,6 +69,7 @@ pub fn outcome(works: &[(&Report, &Work)], restarts: u32, resumed_from_round: u6
     };
     Box::new(Outcome {
         result: crews().find_map(|crew| crew.result.as_deref().cloned()),
+        intake: crews().find_map(|crew| crew.intake),
         first_machine: works.iter().map(|(report, _)| report.from.machine).min().unwrap_or(0),
         max: combine(|sorted| sorted[sorted.len() - 1]),
         median: combine(|sorted| sorted[sorted.len() / 2]),

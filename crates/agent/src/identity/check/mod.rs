@@ -215,6 +215,11 @@ impl Check {
         self.feed.as_ref().map(|feed| feed.file.as_fd())
     }
 
+    /// What rank 0 had read of it when it was done, if that rank runs here.
+    pub fn final_stdin(&self) -> Option<Taken> {
+        self.state().final_stdin
+    }
+
     /// Whether rank 0 may need this host's standard input again.
     pub fn has_stdin(&self) -> bool {
         self.feed.as_ref().is_some_and(|feed| feed.may_be_needed())

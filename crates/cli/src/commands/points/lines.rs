@@ -4,13 +4,15 @@ use std::fs::{File, Metadata};
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use hashferry_agent::DiskWatch;
+use hashferry_agent::{DiskWatch, Intake};
 use hashferry_workloads::job::limits::FILE_BYTES;
 use hashferry_workloads::pauli::Input;
 
 use super::feed::{Feed, Share};
+use crate::cluster::whole_intake;
 use crate::limits::POINTS_AHEAD;
 
 /// One that is not blank.
@@ -40,6 +42,8 @@ pub struct Source {
     pub timeout: Duration,
     /// As it was opened.
     pub first: Metadata,
+    /// Set at the end of the lines.
+    pub intake: Arc<OnceLock<Intake>>,
 }
 
 impl Source {
@@ -70,19 +74,20 @@ pub struct Lines {
     /// Unless they come from a regular file.
     feed: Option<Feed>,
     count: usize,
+    hasher: blake3::Hasher,
+    intake: Arc<OnceLock<Intake>>,
 }
 
 impl Lines {
     pub fn new(source: Source) -> io::Result<Self> {
-        if source.file.metadata()?.is_file() {
-            return Ok(Self {
-                input: BufReader::with_capacity(WATCHED_READ_BYTES, Box::new(source)),
-                feed: None,
-                count: 0,
-            });
-        }
-        let feed = Feed::start(source.file)?;
-        Ok(Self { input: BufReader::new(Box::new(feed.clone())), feed: Some(feed), count: 0 })
+        let intake = source.intake.clone();
+        let (input, feed): (BufReader<Box<dyn Read + Send>>, _) = if source.file.metadata()?.is_file() {
+            (BufReader::with_capacity(WATCHED_READ_BYTES, Box::new(source)), None)
+        } else {
+            let feed = Feed::start(source.file)?;
+            (BufReader::new(Box::new(feed.clone())), Some(feed))
+        };
+        Ok(Self { input, feed, count: 0, hasher: blake3::Hasher::new(), intake })
     }
 
     /// Reads a regular file through, and goes back. A line that is too long is met again in its turn. A read that
@@ -93,8 +98,13 @@ impl Lines {
             return Ok(Input::default());
         }
         let start = file.stream_position()?;
-        let copy =
-            Source { file: file.try_clone()?, path: source.path.clone(), first: source.first.clone(), ..*source };
+        let copy = Source {
+            file: file.try_clone()?,
+            path: source.path.clone(),
+            first: source.first.clone(),
+            intake: Arc::default(),
+            ..*source
+        };
         let mut failure = None;
         let lines = Self::new(copy)?.map_while(|line| line.map_err(|error| failure = Some(error)).ok());
         let input = Input::of_file(lines.map(|line| line.text));
@@ -118,8 +128,12 @@ impl Lines {
             let bytes = self.input.by_ref().take(FILE_BYTES + 1).read_until(b'\n', &mut text)?;
             let ticket =
                 Ticket { number: self.count, request: None, _share: self.feed.as_ref().map(|feed| feed.share(bytes)) };
+            self.hasher.update(&text);
             match bytes as u64 {
-                0 => return Ok(None),
+                0 => {
+                    self.intake.get_or_init(|| whole_intake(&self.hasher));
+                    return Ok(None);
+                }
                 1..=FILE_BYTES => text.truncate(text.trim_ascii_end().len()),
                 _ => return Err(io::Error::other(format!("line {} is longer than a job file may be", self.count))),
             }
