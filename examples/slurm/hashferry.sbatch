@@ -11,6 +11,7 @@
 #SBATCH --ntasks-per-node=1
 #SBATCH --exclusive
 #SBATCH --mem=0
+#SBATCH --no-kill
 #SBATCH --signal=USR1@120
 #SBATCH --requeue
 #SBATCH --open-mode=append
@@ -19,6 +20,12 @@ set -euo pipefail
 
 dir=${HASHFERRY_DIR:-$SLURM_SUBMIT_DIR/hashferry-$SLURM_JOB_ID}
 most_requeues=${HASHFERRY_REQUEUES:-100}
+
+# One task of an array has the array's own number, which to scontrol means all of its tasks.
+job=$SLURM_JOB_ID
+if [[ ${SLURM_ARRAY_JOB_ID:-} ]]; then
+    job=${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID
+fi
 
 # srun hands the environment to every node. The secret guards only the links, so each allocation can have its own.
 HASHFERRY_SECRET=$(head -c 32 /dev/urandom | base64)
@@ -42,14 +49,14 @@ was_getting_on() { [[ $(saved) != "$saved_before" ]]; }
 # A signal long before the time limit, as for maintenance, says nothing of whether the job would have committed.
 was_cut_short() {
     local end
-    end=$(scontrol show job "$SLURM_JOB_ID" | sed -n 's/.*EndTime=\([0-9][^ ]*\).*/\1/p')
+    end=$(scontrol show job "$job" | sed -n 's/.*EndTime=\([0-9][^ ]*\).*/\1/p')
     [[ $end && $(seen) == *'stopped on a signal'* ]] && (($(date -d "$end" +%s) - $(date +%s) > 300))
 }
 
 # Where answers cannot be kept, each launch begins a file of points anew. If two have run out of time, so will the next.
 is_stuck_in_points() {
     local log
-    log=$(scontrol show job "$SLURM_JOB_ID" | sed -n 's/^ *StdErr=//p')
+    log=$(scontrol show job "$job" | sed -n 's/^ *StdErr=//p')
     [[ -f $log ]] && (($(grep -c 'error: .* would be evaluated again' "$log") >= 2))
 }
 
@@ -64,9 +71,10 @@ saved_before=$(saved)
 seen_before=$(seen)
 
 # Each node's one task starts that node's ranks, so it needs all of the cores. No task may be killed because another
-# has ended: they all have to finish the last commit.
+# has ended or its node has failed: they take over, or finish the last commit. Without --export=ALL, srun would pass
+# on only the variables that sbatch was told to export.
 status=0
-srun --ntasks-per-node=1 --whole --cpu-bind=none --kill-on-bad-exit=0 --wait=0 \
+srun --ntasks-per-node=1 --whole --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 --export=ALL \
     "$hashferry" "${1:?give a command: solve or run}" --dir "$dir" --shared-storage "${@:2}" || status=$?
 
 # srun gives the highest status of its tasks, so one that left early hides what became of those that took over. If they
@@ -87,6 +95,6 @@ elif is_stuck_in_points; then
     echo "not requeueing: the points take over one allocation; put them in evaluate_at, or split their file" >&2
 else
     echo "requeueing, to resume from $dir" >&2
-    scontrol requeue "$SLURM_JOB_ID"
+    scontrol requeue "$job"
 fi
 exit "$status"

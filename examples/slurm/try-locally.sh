@@ -6,7 +6,7 @@
 #   sudo examples/slurm/try-locally.sh target/release
 #
 # It runs in namespaces of its own, so the daemons see only loopback, change no file outside a scratch folder, and end
-# with the script. It takes about a minute.
+# with the script. It takes about three minutes.
 
 set -euo pipefail
 
@@ -97,7 +97,7 @@ echo "srun on one node, and on three with no host list"
 alone=$("$HASHFERRY" run -n 6 -- "$built/examples/collatz" 2> alone.log)
 for nodes in 1 3; do
     result=$(HASHFERRY_SECRET=$(base64 munge.key) srun --nodes=$nodes \
-        "$HASHFERRY" run -n 6 -- "$built/examples/collatz" 2> srun.log) || fail "srun on $nodes nodes"
+        "$HASHFERRY" run -n 6 --dir "srun-$nodes" -- "$built/examples/collatz" 2> srun.log) || fail "srun on $nodes nodes"
     [[ -n $result && $result == "$alone" ]] || fail "the answer on $nodes nodes"
     grep -q "6 on $nodes machine" srun.log || fail "the number of machines"
 done
@@ -106,7 +106,7 @@ if command -v mpiexec.hydra > /dev/null; then
     echo "MPICH within an allocation, with one task a node and with two"
     mpich() {
         HASHFERRY_SECRET=$(base64 munge.key) salloc --nodes=2 mpiexec.hydra -ppn "$1" -n $((2 * $1)) \
-            "$HASHFERRY" run -n 6 -- "$built/examples/collatz" 2> mpich.log
+            "$HASHFERRY" run -n 6 --dir mpich -- "$built/examples/collatz" 2> mpich.log
     }
     [[ $(mpich 1) == "$alone" ]] || fail "the answer under MPICH"
     if mpich 2 > /dev/null || ! grep -q 'mpirun started 4 tasks' mpich.log; then fail "two tasks a node"; fi
@@ -143,5 +143,46 @@ rm points
 echo '[0.7, 1.4]' > points
 resume_on "$job" 'node[1-2]'
 grep -q '"value":0.359857863796' "slurm-$job.out" || fail "the answer after the time limit"
+
+echo "the secret reaches the tasks of a job that exports only a few variables"
+job=$(sbatch --parsable --nodes=2 --export="HASHFERRY=$HASHFERRY,SLURM_CONF,PATH" "$here/hashferry.sbatch" \
+    solve ising.json -n 2)
+await in_state "$job" COMPLETED
+
+echo "a signal requeues one task of an array, and leaves the others alone"
+mkfifo idle
+exec 3<> idle
+job=$(sbatch --parsable --nodes=1 --array=0-2 "$here/hashferry.sbatch" solve ising.json -n 1 --points idle 3>&-)
+for task in 0 1 2; do await grep -q '"ready"' "slurm-${job}_$task.out"; done
+scancel --signal=USR1 "${job}_2"
+await in_state "${job}_2" PENDING
+for task in 0 1; do in_state "${job}_$task" RUNNING || fail "task $task was requeued too"; done
+scancel "$job"
+await all_idle
+
+# Slurm marks node3 as down, and kills its task. A spare must take over and answer.
+survive_node3() {
+    await grep -q '"ready"' "$1"
+    scontrol update NodeName=node3 State=DOWN Reason=trial
+    await grep -q 'take over the ranks of node3' "$1"
+    echo '[0.7, 1.4]' >&3
+    exec 3>&-
+    await grep -q 'hashferry: finished' "$1"
+    grep -q '"value":0.359857863796' "$1" || fail "the answer after a failed node"
+}
+served=(solve ising.json -n 3 --spares 1 --timeout 3s --points idle)
+
+echo "a job outlives a failed node, and ends with no requeue: under the batch script"
+job=$(sbatch --parsable --nodes=4 "$here/hashferry.sbatch" "${served[@]}" 3>&-)
+survive_node3 "slurm-$job.out"
+await grep -q 'not requeueing: the job has finished' "slurm-$job.out"
+scontrol update NodeName=node3 State=RESUME
+await all_idle
+
+echo "and under the manual's line"
+exec 3<> idle
+HASHFERRY_SECRET=$(base64 munge.key) ${line/nodes=32/nodes=4} "$HASHFERRY" "${served[@]}" --dir served \
+    &> served.out 3>&- &
+survive_node3 served.out
 
 echo "all passed"

@@ -179,6 +179,18 @@ fn the_slurm_script_requeues_only_a_job_that_another_allocation_can_help() {
 }
 
 #[test]
+fn the_slurm_script_requeues_one_task_of_an_array_and_outlives_a_node() {
+    let stand_ins = "srun() { echo \"$@\"; return 75; }; scontrol() { [ $1 = show ] || echo \"$@\"; }; . \"$0\" solve";
+    let scratch = Scratch::new();
+    let mut command = scratch.program("bash");
+    command.args(["-c", stand_ins, SLURM_SCRIPT]).envs(SLURM_VARIABLES);
+    command.envs([("SLURM_ARRAY_JOB_ID", "7"), ("SLURM_ARRAY_TASK_ID", "2")]);
+    let calls = Running::start(&mut command).finish().expect(75, &[]).stdout;
+    assert!([" --no-kill ", " --export=ALL ", "\nrequeue 7_2\n"].iter().all(|words| calls.contains(words)), "{calls}");
+    assert!(fs::read_to_string(SLURM_SCRIPT).unwrap().contains("\n#SBATCH --no-kill\n"));
+}
+
+#[test]
 fn the_slurm_script_takes_only_a_new_commit_or_answer_for_progress() {
     let scratch = Scratch::new();
     scratch.write("points", "[0.1, 0.2]\n".repeat(100_000));
