@@ -26,13 +26,14 @@ The earlier proof still stands: a half that was left behind equals one whose oth
 | A bit in one ledger breaks the tie. | Not built. It changes the ledger, and the other half would still need the option. |
 | A half goes on if its own agents have kept running. | Not built. A host that was replaced may only be paused or cut off, and later meet an empty host in the same way. |
 | It goes on if all agents have stayed together, and one has only lost its folder. | Built and removed. It is sound, but an agent that loses its folder starts a new life, so the rule never applied. |
+| A folder whose ledger is ruined vouches by its index. | Not built. The index would show whether that folder has gone on, so this could spare the option where only a ledger is damaged. |
 
 ## What it cost
 
 A job of two hosts stops with 1 when one comes back wiped, or with its ledger beyond repair. So does one of two equal racks. In the simulation that is 49 of 600 random schedules, none of which lost a commit before.
 Three hosts, or two and a spare, still survive the loss of any one unasked. An option that stays in a script brings the bug back.
 
-Twenty tests of the simulation, and about ten of whole jobs, lost half of their folders and expected the job to go on. They now give the option. The simulation's user does so only once the job has asked for it,
+Twenty tests of the simulation, and about fifteen of whole jobs, lost half of their folders and expected the job to go on. They now give the option. The simulation's user does so only once the job has asked for it,
 and never for a folder that has only been away from a list of more than two.
 
 ## Tests

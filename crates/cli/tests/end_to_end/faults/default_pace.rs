@@ -223,7 +223,9 @@ fn files_are_torn_or_flipped() {
         for change in changes {
             copy_folder(&scratch, "whole", "state");
             damage(&scratch, "state/machine-0", file, change);
-            assert_resumed(&scratch, &log, scratch.start(&command));
+            // A folder with no ledger has no vote, and one of two is half of them.
+            let word = if file == "ledger" { "--take-over" } else { "" };
+            assert_resumed(&scratch, &log, scratch.start(&job(&format!("--machines 2 --dir state {word}"))));
         }
     }
 }
