@@ -78,6 +78,8 @@ so the code and tests that they name may be gone.
 - [Hosts removed their parts before the result was printed](L17-hosts-removed-their-parts-before-the-result-was-printed.md)
 - [`--json` dropped a result that was no text](L17-json-dropped-a-result-that-was-no-text.md)
 - [Without `--dir`, the same command started anew after status 75](L17-the-same-command-started-anew-after-a-75.md)
+- [Without `--dir`, a stopped job that had grown started anew](L17-a-stopped-job-that-had-grown-started-anew.md)
+- [A second task under `srun` lost its points](L-a-second-task-lost-its-points.md)
 - [Refusals left their default folders](L17-refusals-left-their-default-folders.md)
 - [A deleted file cost a running host its vote](L18-a-deleted-file-cost-a-running-host-its-vote.md)
 - [A waiting job did not save again what its only copy had lost](L18-a-waiting-job-did-not-save-again-what-it-had-lost.md)
@@ -351,6 +353,7 @@ so the code and tests that they name may be gone.
 
 ## Broken bounds and promises
 
+- [Three wrong assumptions about Slurm](N-three-assumptions-about-slurm.md)
 - [A resize saved a count that left out its finished points](B1-a-resize-saved-too-small-a-count.md)
 - [The formula dealt entries out one by one](B1-the-formula-dealt-entries-one-by-one.md)
 - [A hot key's writes swelled a wave's table](B1-a-hot-keys-writes-swelled-a-waves-table.md)
