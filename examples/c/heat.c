@@ -67,8 +67,10 @@ int main(void) {
     hf_layer edges;
     double hottest;
     check(hf_once(world, insert_nodes, NULL, NULL, 0));
+    check(hf_name_type(world, "hf_layer"));
     check(hf_build(world, retain_edges, NULL, &edges, sizeof edges));
     check(hf_steps(world, STEPS, spread, &edges, NULL, 0));
+    check(hf_name_type(world, "double"));
     check(hf_once(world, find_hottest, NULL, &hottest, sizeof hottest));
     check(hf_checkpoint(world));
 

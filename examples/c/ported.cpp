@@ -20,15 +20,16 @@ static void check(hf_world* world, hf_status status) {
     std::exit(1);
 }
 
+// A commit keeps this text, and so refuses a program in which it was edited.
+HF_TYPE(Progress, struct { uint64_t layers, sweeps, walks; });
+
 // All that the solver needs to carry on. The library keeps the layers.
 struct State {
     KeyIndex index;
-    struct {
-        uint64_t layers = 0, sweeps = 0, walks = 0;
-    } done;
+    Progress done{};
 
     std::array<hf_region, 2> regions() const {
-        return {{{"keys", index.keys.data(), index.keys.size() * sizeof(uint64_t), HF_APPENDED},
+        return {{{"keys", index.keys.data(), index.keys.size() * sizeof(uint64_t), HF_ARRAY_OF(HF_U64)},
                  {"done", &done, sizeof done, HF_REWRITTEN}}};
     }
 
@@ -36,7 +37,7 @@ struct State {
         uint64_t bytes;
         check(world, hf_saved_bytes(world, "keys", &bytes));
         index.keys.resize(bytes / sizeof(uint64_t));
-        check(world, hf_restore(world, "keys", 0, index.keys.data(), bytes));
+        check(world, hf_restore_array(world, "keys", HF_U64, 0, index.keys.data(), index.keys.size()));
         check(world, hf_restore(world, "done", 0, &done, sizeof done));
     }
 };
@@ -92,6 +93,8 @@ static void declare(hf_world* world, const Problem& problem) {
 
 static void solve(hf_world* world, const Problem& problem) {
     declare(world, problem);
+    check(world, HF_DESCRIBE(world, Progress));
+    check(world, hf_name_region(world, "done", "Progress"));
     State state;
     auto& [index, done] = state;
     if (hf_is_resumed(world)) state.restore(world);

@@ -123,6 +123,7 @@ static hf_status add_up(void* context, void* result) {
 static hf_status run_pass(void* pass, void* sum) {
     check(hf_new_once(world, draw_values, pass, NULL, 0));
     check(hf_add_tape_replay(world, tape, ((struct pass*)pass)->direction, column, weigh, table));
+    check(hf_name_type(world, "uint64_t"));
     return hf_new_once(world, add_up, pass, sum, sizeof(uint64_t));
 }
 
@@ -147,7 +148,10 @@ static hf_status evaluate(void* context, uint64_t evaluation, void* result) {
     const double start = now();
     struct pass passes[] = {{HF_FORWARD, INITIAL, READOUT, evaluation}, {HF_BACKWARD, READOUT, ADJOINT, evaluation}};
     uint64_t results[2];
-    for (int at = 0; at < 2; at++) check(hf_once(world, run_pass, &passes[at], &results[at], sizeof *results));
+    for (int at = 0; at < 2; at++) {
+        check(hf_name_type(world, "uint64_t"));
+        check(hf_once(world, run_pass, &passes[at], &results[at], sizeof *results));
+    }
     if (hf_rank(world) == 0) fprintf(stderr, "evaluation %" PRIu64 " took %.3f s\n", evaluation, now() - start);
     return hf_new_once(world, store_results, results, NULL, 0);
 }
@@ -173,6 +177,7 @@ int main(int count, char** arguments) {
 
     uint64_t results[2];
     check(hf_steps(world, evaluations, evaluate, NULL, NULL, 0));
+    check(hf_name_type(world, "uint64_t[2]"));
     check(hf_once(world, read_results, NULL, results, sizeof results));
     check(hf_checkpoint(world));
     char line[96];

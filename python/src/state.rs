@@ -6,7 +6,7 @@
 use std::cell::OnceCell;
 use std::sync::Arc;
 
-use hashferry::{Buffer, Plain, Result, Save, Table, Untyped, World};
+use hashferry::{Buffer, Element, Result, Save, Table, Untyped, World};
 use numpy::{PyArrayDescr, PyUntypedArray};
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
@@ -34,7 +34,7 @@ fn body_region(name: &str) -> String {
     format!("body of {name}")
 }
 
-fn read<T: Plain>(world: &mut World, old_rank: Option<u32>, region: &str) -> Result<Buffer<T>> {
+fn read<T: Element>(world: &mut World, old_rank: Option<u32>, region: &str) -> Result<Buffer<T>> {
     match old_rank {
         Some(old_rank) => world.inherited(old_rank)?.array_or_empty(region),
         None => world.saved().array_or_empty(region),

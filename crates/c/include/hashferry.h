@@ -21,6 +21,13 @@
 // The `change` of an hf_region whose elements have this hf_type.
 #define HF_ARRAY_OF(type) ((hf_change)(type) << HF_TYPE_SHIFT)
 
+// A typedef whose text is kept, as in HF_TYPE(walker, struct { double place, weight; }). Macros in it are expanded.
+#define HF_TYPE(name, ...) typedef __VA_ARGS__ name; static const char name##_hf_definition[] = HF_QUOTE(__VA_ARGS__)
+#define HF_QUOTE(...) #__VA_ARGS__
+
+// Hands that text to the library, so that hf_name_type and hf_name_region know the name. It gives an hf_status.
+#define HF_DESCRIBE(world, name) hf_describe_type(world, #name, name##_hf_definition)
+
 // What `hf_keys_find` gives for a key that is not there.
 #define HF_ABSENT 4294967295u
 
@@ -549,7 +556,7 @@ typedef struct hf_bytes {
 // `int32_t`.
 #define HF_I32 6
 
-// `uint8_t`, which also carries any struct that is never added.
+// `uint8_t`, which also carries any struct that is never added. To save one, name it with `hf_name_type`.
 #define HF_U8 7
 
 // `int8_t`.
@@ -609,7 +616,7 @@ typedef struct hf_bytes {
 // Each to its own key XOR the layer's generator, under an `hf_linear_hash`.
 #define HF_SHIFTED 2
 
-// Bytes of no stated type.
+// Bytes whose type `hf_name_region` has given.
 #define HF_REWRITTEN 0
 
 // The same as `HF_REWRITTEN`.
@@ -662,9 +669,11 @@ hf_status hf_fail(struct hf_world *world, hf_status status, const char *message)
 // Names the type of what the next `hf_broadcast`, `hf_forward` or `hf_backward` sends as mere bytes. Ranks that differ
 // in that name, or in whether they give one, get an error.
 //
-// Before a column, variable or array is declared, or a step is run, it names the type of that or of its result. A
-// resumed job that gives another name is refused.
-hf_status hf_name_type(struct hf_world *world, const char *name);
+// Before a column, variable or array is declared, or a step is run, it names the type of that or of its result. A result
+// needs it, and so does state of more than one `HF_U8`. The name is then one that `HF_DESCRIBE` has described, or a number
+// such as `"double"` or `"uint64_t[2]"`. A resumed job that has another name or other fields is refused.
+hf_status hf_name_type(struct hf_world *world,
+                       const char *name);
 
 // Makes the next commit hold the state, and no journal. Call it before sending bytes that may differ when the round
 // is run again. The library does so itself for the padding of structs. It matters only under `--commit-every`.
@@ -782,6 +791,14 @@ hf_status hf_route_append(struct hf_route *route, const struct hf_route *other);
 // Makes open rounds cross a grid of ranks, with at most so many ways out of a hop, from 2 to 32. Collective. Without
 // it the library chooses, which is faster beyond 64 processes. It changes the order of arrival, so a commit keeps it.
 hf_status hf_set_radix(struct hf_world *world, uint32_t radix);
+
+// Says how a type is defined, for `hf_name_type` and `hf_name_region`. `HF_DESCRIBE` calls it. The types within it must
+// be numbers, or have been described. A definition in double quotes is taken as it stands.
+hf_status hf_describe_type(struct hf_world *world, const char *name, const char *definition);
+
+// Gives the type of a region that is no `HF_ARRAY_OF`, or of its elements. That is a described one, or a number such as
+// `"double"`. Call it once, before the region is restored or saved. It cannot come back with other fields.
+hf_status hf_name_region(struct hf_world *world, const char *region, const char *type);
 
 // Keeps a route, with the slots at its two ends. Collective, but it sends nothing. The route may then be freed.
 hf_status hf_retain(struct hf_world *world,
@@ -966,7 +983,7 @@ hf_status hf_array_resize(struct hf_array *array, size_t count);
 void hf_array_free(struct hf_array *array);
 
 // Calls `step` for each number below `count`, or until it returns `HF_STOP`. Collective. Only a stop fills in the
-// `bytes` of `result`, which must be the same on all ranks.
+// `bytes` of `result`, which must be the same on all ranks. Name their type with `hf_name_type` just before.
 //
 // A safe point follows each step, and saves all declared state, the layers and the solver's place. A resumed program
 // runs from its top, skips what is done, and gets the saved results. A step either opens declared state and runs
@@ -974,7 +991,7 @@ void hf_array_free(struct hf_array *array);
 hf_status hf_steps(struct hf_world *world, uint64_t count, hf_step step, void *context, void *result, size_t bytes);
 
 // A single step. Collective. The `bytes` of its result must be the same on all ranks. They are saved, so `result` gets
-// them also when the step is skipped.
+// them also when the step is skipped. Name their type with `hf_name_type` just before.
 hf_status hf_once(struct hf_world *world, hf_single_step step, void *context, void *result, size_t bytes);
 
 // An `hf_once` that a port has added, and that the folders of earlier releases therefore lack.
@@ -1182,7 +1199,7 @@ hf_status hf_is_saved(struct hf_world *world, const char *name, bool *is_saved);
 // The size of a region as it was saved. It is 0 if there is none, as in a new job.
 hf_status hf_saved_bytes(const struct hf_world *world, const char *name, uint64_t *bytes);
 
-// Reads `bytes` bytes of a region of no stated type, from `offset` on. Call it before the first safe point, or later for a region
+// Reads `bytes` bytes of a region that `hf_name_region` has named, from `offset` on. Call it before the first safe point, or later for a region
 // that has only been kept since an `hf_commit`.
 hf_status hf_restore(struct hf_world *world,
                      const char *name,

@@ -10,7 +10,7 @@ use hashferry::{Budget, Buffer, Declared, Error, Plain, Replicated, Result, Worl
 use crate::foreign::{free, one, optional_array, out, out_handle, text};
 use crate::keys::hf_keys;
 use crate::status::{guard, hf_status, or_exit};
-use crate::value::{elements, hf_type, with_type};
+use crate::value::{HF_U8, elements, hf_type, with_type};
 use crate::world::{State, enter, hf_world};
 
 /// A column, a variable or a rank's own array. It is charged to the budget, and saved until it is freed.
@@ -46,8 +46,14 @@ impl<V: Plain + Send, P: Deref<Target = [V]> + 'static> AnyArray for Declared<P>
 }
 
 /// The collective part of a declaration. Arguments are read before it, since they may be refused without harm.
-fn declare<A: AnyArray>(state: &mut State, declare: impl FnOnce(&mut World) -> Result<A>) -> Result<*mut hf_array> {
-    state.hand_type_on()?;
+/// `may_be_struct` is the name of a part that is saved as several bytes.
+fn declare<A: AnyArray>(
+    state: &mut State,
+    may_be_struct: Option<&str>,
+    declare: impl FnOnce(&mut World) -> Result<A>,
+) -> Result<*mut hf_array> {
+    let what = may_be_struct.map(|name| format!("{name:?}"));
+    state.hand_type_on(what.as_ref().map(|what| what as _))?;
     let array = state.exchange(declare)?;
     // A scratch column has not used it up.
     state.world.name_next_type("");
@@ -73,7 +79,9 @@ pub unsafe extern "C" fn hf_column_declare(
         *handle = with_type!(r#type, V => {
             let fill = optional_array(fill.cast::<V>(), elements::<V>(1, width)?, "fill")?;
             let fill = fill.map_or_else(|| vec![V::default(); width], <[V]>::to_vec);
-            declare(state, |world| name.map_or_else(|| keys.scratch(&fill), |name| keys.wide_column(world, name, &fill)))
+            declare(state, name.filter(|_| r#type == HF_U8 && width > 1), |world| {
+                name.map_or_else(|| keys.scratch(&fill), |name| keys.wide_column(world, name, &fill))
+            })
         })?;
         Ok(())
     })
@@ -102,7 +110,7 @@ unsafe fn declare_variable(
                 Kind::Sum => Replicated::sum,
                 Kind::Own => Replicated::own,
             };
-            declare(state, |world| {
+            declare(state, (element == HF_U8 && count > 1).then_some(name), |world| {
                 let mut values = zeroed(world.budget(), count)?;
                 initial.into_iter().for_each(|initial| values.copy_from_slice(initial));
                 Declared::new(world, name, values)
@@ -163,7 +171,9 @@ pub unsafe extern "C" fn hf_array_declare(
     enter(world, |state| {
         let handle = out_handle(array, "array")?;
         let name = text(name, "name")?;
-        *handle = with_type!(r#type, V => declare(state, |world| Declared::new(world, name, Buffer::<V>::new(world.budget()))))?;
+        *handle = with_type!(r#type, V => declare(state, (r#type == HF_U8).then_some(name), |world| {
+            Declared::new(world, name, Buffer::<V>::new(world.budget()))
+        }))?;
         Ok(())
     })
 }

@@ -2,10 +2,11 @@
 
 use std::ffi::{c_char, c_int, c_void};
 
-use hashferry::{Plain, Result, Save, Untyped, World};
+use hashferry::{Element, Result, Save, Untyped, World};
 
 use crate::foreign::{array, array_mut, out, text};
 use crate::status::{escape_on_error, hf_status, require, returned};
+use crate::types::Types;
 use crate::value::{hf_type, with_type};
 use crate::world::{enter, hf_world};
 
@@ -13,7 +14,7 @@ use crate::world::{enter, hf_world};
 ///
 /// Whatever it is, a cut finds its changes by the checksums of blocks of 64 KiB, and writes only those that differ.
 pub type hf_change = u32;
-/// Bytes of no stated type.
+/// Bytes whose type `hf_name_region` has given.
 pub const HF_REWRITTEN: hf_change = 0;
 /// The same as `HF_REWRITTEN`.
 pub const HF_APPENDED: hf_change = 1;
@@ -43,10 +44,14 @@ pub type hf_prepare = Option<unsafe extern "C" fn(context: *mut c_void) -> c_int
 
 impl hf_region {
     /// Checks the region, adds it to `save` if there is one, and returns its name.
-    unsafe fn add_to<'a>(&self, save: Option<&mut Save<'static>>) -> Result<&'a str> {
+    unsafe fn add_to<'a>(&self, types: &Types, mut save: Option<&mut Save<'static>>) -> Result<&'a str> {
         let (name, element) = (text(self.name, "name")?, self.change >> HF_TYPE_SHIFT);
         match self.change {
-            HF_REWRITTEN | HF_APPENDED => self.add_array::<Untyped>(name, save)?,
+            HF_REWRITTEN | HF_APPENDED => {
+                self.add_array::<Untyped>(name, save.as_deref_mut())?;
+                let fields = types.of_region(name)?;
+                _ = save.map(|save| save.note_fields(name, fields));
+            }
             HF_KEPT => _ = save.map(|save| save.keep(name)),
             other => {
                 require!(other == element << HF_TYPE_SHIFT, "{other} is not an hf_change");
@@ -56,7 +61,7 @@ impl hf_region {
         Ok(name)
     }
 
-    unsafe fn add_array<V: Plain>(&self, name: &str, save: Option<&mut Save<'static>>) -> Result<()> {
+    unsafe fn add_array<V: Element>(&self, name: &str, save: Option<&mut Save<'static>>) -> Result<()> {
         let bytes = self.bytes;
         require!(
             bytes.is_multiple_of(size_of::<V>()),
@@ -76,15 +81,15 @@ unsafe fn reach(
     (prepare, context): (hf_prepare, *mut c_void),
     point: fn(&mut World, Saver<'_>) -> Result<()>,
 ) -> hf_status {
-    let save = |save: &mut Save<'static>| {
+    let save = |types: &Types, save: &mut Save<'static>| {
         prepare.map_or(Ok(()), |prepare| returned(prepare(context), "prepare"))?;
-        array(regions, count, "regions")?.iter().try_for_each(|region| region.add_to(Some(save)).map(drop))
+        array(regions, count, "regions")?.iter().try_for_each(|region| region.add_to(types, Some(save)).map(drop))
     };
     enter(world, |state| {
         // A bad region shows at once, not at whichever safe point the clock picks for a commit.
         let given = array(regions, count, "regions")?;
         for (index, region) in given.iter().enumerate().filter(|_| prepare.is_none()) {
-            let name = region.add_to(None)?;
+            let name = region.add_to(&state.types, None)?;
             let is_repeat = given[..index].iter().any(|earlier| text(earlier.name, "name").is_ok_and(|it| it == name));
             require!(!is_repeat, "the region {name:?} is saved twice");
             require!(
@@ -92,7 +97,10 @@ unsafe fn reach(
                 "the region {name:?} can be kept only if a commit wrote it and every safe point since has kept it"
             );
         }
-        state.exchange(|world| point(world, &|into| escape_on_error(save(into))))
+        let types = std::mem::take(&mut state.types);
+        let outcome = state.exchange(|world| point(world, &|into| escape_on_error(save(&types, into))));
+        state.types = types;
+        outcome
     })
 }
 
@@ -158,7 +166,7 @@ pub unsafe extern "C" fn hf_saved_bytes(world: *const hf_world, name: *const c_c
     })
 }
 
-/// Reads `bytes` bytes of a region of no stated type, from `offset` on. Call it before the first safe point, or later for a region
+/// Reads `bytes` bytes of a region that `hf_name_region` has named, from `offset` on. Call it before the first safe point, or later for a region
 /// that has only been kept since an `hf_commit`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_restore(
@@ -170,7 +178,9 @@ pub unsafe extern "C" fn hf_restore(
 ) -> hf_status {
     enter(world, |state| {
         let (name, into) = (text(name, "name")?, array_mut(into.cast::<u8>(), bytes, "into")?);
-        state.idle()?.restore_into(name, offset, into)
+        let fields = state.types.of_region(name).unwrap_or_default();
+        state.idle()?.saved().check_fields(name, fields)?;
+        state.world.restore_into(name, offset, into)
     })
 }
 

@@ -17,6 +17,7 @@ mod world;
 
 mod owner;
 mod round;
+mod types;
 mod value;
 
 mod layer;

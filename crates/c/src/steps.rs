@@ -83,7 +83,7 @@ impl Room {
 }
 
 /// Calls `step` for each number below `count`, or until it returns `HF_STOP`. Collective. Only a stop fills in the
-/// `bytes` of `result`, which must be the same on all ranks.
+/// `bytes` of `result`, which must be the same on all ranks. Name their type with `hf_name_type` just before.
 ///
 /// A safe point follows each step, and saves all declared state, the layers and the solver's place. A resumed program
 /// runs from its top, skips what is done, and gets the saved results. A step either opens declared state and runs
@@ -99,7 +99,7 @@ pub unsafe extern "C" fn hf_steps(
 ) -> hf_status {
     enter(world, |call| {
         let (step, mut room) = (present(step, "step")?, Room::new(result, bytes)?);
-        call.section(|world, call| {
+        call.section(bytes > 0, |world, call| {
             let end = world.encoded_steps(count, digest_of_bytes, |world, number| {
                 let mut status = HF_OK;
                 call.lend(world, || {
@@ -127,7 +127,7 @@ unsafe fn run_single(
     }
     enter(world, |call| {
         let (step, mut room) = (present(step, "step")?, Room::new(result, bytes)?);
-        call.section(|world, call| {
+        call.section(bytes > 0, |world, call| {
             let saved = world.encoded_once(single, digest_of_bytes, |world| {
                 call.lend(world, || outcome_of(|| step(context, room.zeroed()))).map(|()| room.to_bytes())
             })?;
@@ -144,7 +144,7 @@ unsafe fn run_single_of_any_size(
 ) -> hf_status {
     enter(world, |call| {
         let (step, _) = (present(step, "step")?, out(result, "result")?);
-        let saved = call.section(|world, call| {
+        let saved = call.section(true, |world, call| {
             world.encoded_once(single, digest_of_bytes, |world| {
                 let mut given = hf_bytes { data: std::ptr::null(), bytes: 0 };
                 call.lend(world, || outcome_of(|| step(context, (&raw mut given).cast())))?;
@@ -158,7 +158,7 @@ unsafe fn run_single_of_any_size(
 }
 
 /// A single step. Collective. The `bytes` of its result must be the same on all ranks. They are saved, so `result` gets
-/// them also when the step is skipped.
+/// them also when the step is skipped. Name their type with `hf_name_type` just before.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_once(
     world: *mut hf_world,
@@ -215,7 +215,7 @@ pub unsafe extern "C" fn hf_write(
 ) -> hf_status {
     enter(world, |call| {
         let (path, step) = (present(optional_text(path), "path")?, present(step, "step")?);
-        call.section(|world, call| {
+        call.section(false, |world, call| {
             world.write(OsStr::from_bytes(path.to_bytes()), |world, draft| {
                 let draft = CString::new(draft.as_os_str().as_bytes()).expect("a path has no NUL");
                 call.lend(world, || outcome_of(|| step(context, draft.as_ptr())))

@@ -21,7 +21,7 @@ pub const HF_I64: hf_type = 4;
 pub const HF_U32: hf_type = 5;
 /// `int32_t`.
 pub const HF_I32: hf_type = 6;
-/// `uint8_t`, which also carries any struct that is never added.
+/// `uint8_t`, which also carries any struct that is never added. To save one, name it with `hf_name_type`.
 pub const HF_U8: hf_type = 7;
 /// `int8_t`.
 pub const HF_I8: hf_type = 8;

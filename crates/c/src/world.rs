@@ -1,16 +1,18 @@
 //! The handle of a world, which refuses what Rust's borrows would have ruled out.
 
 use std::ffi::{c_char, c_void};
+use std::fmt::Display;
 use std::ops::{Deref, DerefMut};
 use std::ptr::NonNull;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, Once};
 
-use hashferry::{Budget, Error, Reservation, Result, World};
+use hashferry::{Budget, Error, Fields, Reservation, Result, World};
 
 use crate::foreign::{array, one, out, text};
 use crate::replay::Pending;
 use crate::status::{Failure, HF_OK, catch, guard, hf_status, require};
+use crate::types::Types;
 
 /// The forks that lie between this process and the first that joined a job. Asking for its id would take a system call.
 static FORKS: AtomicU32 = AtomicU32::new(0);
@@ -51,6 +53,7 @@ pub(crate) struct State {
     pub failure: Option<Failure>,
     /// What `hf_name_type` has said of the next call.
     type_name: Option<String>,
+    pub types: Types,
 }
 
 /// The world as the innermost step has borrowed it. Outside all steps, it is the box that the handle owns.
@@ -89,6 +92,7 @@ impl hf_world {
                 is_out_of_step: false,
                 failure: None,
                 type_name: None,
+                types: Types::default(),
             }),
         })))
     }
@@ -140,10 +144,20 @@ impl State {
         Ok(result)
     }
 
-    /// For a call that declares a part or runs a section.
-    pub fn hand_type_on(&mut self) -> Result<()> {
-        let name = self.type_name.take();
-        self.idle().map(|world| world.name_next_type(name.as_deref().unwrap_or_default()))
+    /// For a call that declares a part or runs a section. `as_bytes` names what that saves, if only the solver knows its type.
+    pub fn hand_type_on(&mut self, as_bytes: Option<&dyn Display>) -> Result<()> {
+        let (name, mut fields) = (self.type_name.take().unwrap_or_default(), Fields::default());
+        self.idle()?;
+        if let Some(what) = as_bytes {
+            require!(
+                !name.is_empty(),
+                "{what} is saved as bytes, so a commit could not tell when its type is edited; call hf_name_type just \
+                 before, with a number such as \"double\" or a type of HF_TYPE"
+            );
+            fields = self.types.fields(&name)?;
+        }
+        self.world.define_next_type(&name, fields);
+        Ok(())
     }
 
     /// Like [`exchange`](Self::exchange), for a call whose arguments only the library can check.
@@ -160,8 +174,8 @@ pub(crate) struct Call<'a> {
 
 impl Call<'_> {
     /// Like [`State::exchange`], for a body that will [`lend`](Self::lend) the world to steps.
-    pub fn section<T>(&mut self, body: impl FnOnce(&mut World, &mut Self) -> Result<T>) -> Result<T> {
-        self.hand_type_on()?;
+    pub fn section<T>(&mut self, has_result: bool, body: impl FnOnce(&mut World, &mut Self) -> Result<T>) -> Result<T> {
+        self.hand_type_on(has_result.then_some(&"the result of a step"))?;
         self.is_out_of_step = true;
         // SAFETY: the body uses `self` only to lend this very borrow.
         let result = body(unsafe { self.world.0.as_mut() }, self)?;
@@ -225,8 +239,9 @@ pub(crate) unsafe fn enter(world: *const hf_world, body: impl FnOnce(&mut Call<'
 /// Names the type of what the next `hf_broadcast`, `hf_forward` or `hf_backward` sends as mere bytes. Ranks that differ
 /// in that name, or in whether they give one, get an error.
 ///
-/// Before a column, variable or array is declared, or a step is run, it names the type of that or of its result. A
-/// resumed job that gives another name is refused.
+/// Before a column, variable or array is declared, or a step is run, it names the type of that or of its result. A result
+/// needs it, and so does state of more than one `HF_U8`. The name is then one that `HF_DESCRIBE` has described, or a number
+/// such as `"double"` or `"uint64_t[2]"`. A resumed job that has another name or other fields is refused.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_name_type(world: *mut hf_world, name: *const c_char) -> hf_status {
     enter(world, |state| text(name, "name").map(|name| state.type_name = Some(name.to_owned())))

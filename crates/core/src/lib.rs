@@ -22,16 +22,18 @@ mod world;
 
 #[doc(hidden)]
 pub use agent::Alarm;
+#[doc(hidden)]
+pub use commit::Fields;
 pub use commit::{Save, Saved, Untyped};
 pub use drafts::Drafts;
 pub use error::{Error, Result};
 pub use hashferry_control::{Listing, Settings, Stats};
 pub use hashferry_rounds::Table;
-pub use hashferry_rounds::{LinearHash, first_hash, mixing_hash, owner};
+pub use hashferry_rounds::{LinearHash, element, first_hash, mixing_hash, owner};
 use hashferry_rounds::{error, hops, layer, limits, link, memory, round, vector};
 pub use join::{Invitation, run};
 pub use layer::{Ends, Entries, Home, Layer, OpenLayer, Replay, Suspended};
-pub use memory::{Budget, Buffer, Plain, Prediction, Reservation, ShelfNeed, Sizes, Traffic};
+pub use memory::{Budget, Buffer, Element, Plain, Prediction, Reservation, ShelfNeed, Sizes, Traffic};
 #[doc(hidden)]
 pub use printing::print_line_by_line;
 pub use round::{Arrivals, Combine, Direction, Post, Records, RoundKind, Route, Summand, Value};

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use hashferry_core::{Buffer, Plain, Prediction, Result, Saved, World, engine};
+use hashferry_core::{Buffer, Element, Prediction, Result, Saved, World, engine};
 
 /// The numbers of a point or of the results that are read, held or sent together: 16 KiB.
 pub const DEALT_NUMBERS: usize = 2048;
@@ -43,7 +43,7 @@ pub struct Dealt<T> {
     ranks: u32,
 }
 
-impl<T: Plain> Dealt<T> {
+impl<T: Element> Dealt<T> {
     /// An empty one.
     pub fn new(world: &World) -> Self {
         Self { own: Buffer::new(world.budget()), len: 0, rank: world.rank(), ranks: world.size() }

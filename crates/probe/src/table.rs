@@ -18,6 +18,7 @@ pub struct Row {
     /// The coefficient's derivative in each direction. They only steer the probe, so few digits do.
     pub tangents: [f32; DIRECTIONS],
 }
+hashferry_core::engine::versioned_elements!(Row);
 
 impl Row {
     /// Squared.

@@ -37,6 +37,7 @@ pub struct Stage {
     first_string: u32,
     end_string: u32,
 }
+hashferry_core::engine::versioned_elements!(Stage);
 
 impl Stage {
     pub fn gates(&self) -> std::ops::Range<usize> {

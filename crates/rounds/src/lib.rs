@@ -29,3 +29,4 @@ pub trait Rank {
     #[doc(hidden)]
     fn as_parts(&mut self) -> (&mut round::Rounds, &mut layer::Layers);
 }
+pub use memory::Element;

@@ -13,6 +13,26 @@
 
 #include "padding.hpp"
 
+// Declares the members of a struct and keeps their text, as in `struct Bounds { HF_MEMBERS(double low, high;) };`.
+// A commit then refuses to be read with other ones.
+#define HF_MEMBERS(...) \
+    __VA_ARGS__ \
+    static constexpr const char* hf_members() { return HF_QUOTE(__VA_ARGS__); } \
+    void hf_has_members() {}
+
+namespace hf {
+
+// That text. Specialize it for a class that cannot have HF_MEMBERS among its public parts, or to keep an old name.
+template <class T>
+inline constexpr const char* members = [] {
+    // The text of a base does not count.
+    if constexpr (requires { requires std::is_same_v<decltype(&T::hf_has_members), void (T::*)()>; })
+        return T::hf_members();
+    else return "";
+}();
+
+}  // namespace hf
+
 namespace hf::detail {
 
 template <class T>
@@ -22,16 +42,24 @@ template <class T>
 const std::string& saved_type();
 
 template <class T>
+const std::string& saved_members();
+
+template <class T>
 void tidy(T& value);
 
 template <class T>
 struct Saving;
 
-// A type's name without the namespace, function or lambda around it, which an edit may change.
-inline std::string last_name(const std::type_info& type) {
+inline std::string full_name(const std::type_info& type) {
     char* const demangled = abi::__cxa_demangle(type.name(), nullptr, nullptr, nullptr);
     const std::string name = demangled ? demangled : type.name();
     std::free(demangled);
+    return name;
+}
+
+// A type's name without the namespace, function or lambda around it, which an edit may change.
+inline std::string last_name(const std::type_info& type) {
+    const std::string name = full_name(type);
     size_t start = 0, depth = 0;
     for (size_t at = 0; at < name.size(); at++) {
         if (std::strchr("<({", name[at])) depth++;
@@ -175,22 +203,32 @@ struct Saving {
         // Either may be anonymous, and g++ 12 crashes on the typeid of such a type.
         if constexpr (std::is_union_v<T> || (has_members && std::is_class_v<T>)) {
             std::string members;
-            size_t count = 0;
-            const auto note = [&]<class M>(std::type_identity<M>) {
-                members += saved_type<M>() + "; ";
-                // The initializers of further members must not run.
-                if (++count == FirstMembers::size()) throw FirstMembers();
-                return Bytes<M>{};
-            };
-            try {
-                from_members<T>(note, std::conditional_t<has_members, FirstMembers, std::index_sequence<>>());
-            } catch (const FirstMembers&) {
-                // All that count have been noted.
-            }
+            visit_members([&]<class M>(std::type_identity<M>) { members += saved_type<M>() + "; "; });
             return (std::is_union_v<T> ? "union { " : "struct { ") + members + "}" + size;
         } else {
             return last_name(typeid(T)) + size;
         }
+    }
+
+    // The text of its members and of theirs. It needs one unless the name shows every change of their order.
+    static std::string members() {
+        std::string text = hf::members<T>;
+        const bool has_text = !text.empty();
+        bool needs_text = false;
+        if constexpr (has_members && std::is_class_v<T>) {
+            std::vector<std::string> types;
+            visit_members([&]<class M>(std::type_identity<M>) {
+                needs_text |= std::ranges::count(types, saved_type<M>()) > 0;
+                types.push_back(saved_type<M>());
+                text += saved_members<M>();
+            });
+        } else if constexpr (std::is_class_v<T>) {
+            needs_text = !std::is_empty_v<T> && !full_name(typeid(T)).starts_with("std::");
+        }
+        if (needs_text && !has_text)
+            throw Error(HF_ERROR_USAGE, "a commit could not tell when the members of " + name() +
+                                            " change places; declare them within HF_MEMBERS(...)");
+        return text;
     }
 
     static void zero_unused(T& value) {
@@ -200,6 +238,21 @@ struct Saving {
     }
 
 private:
+    static void visit_members(auto&& visit) {
+        size_t count = 0;
+        const auto note = [&]<class M>(std::type_identity<M> member) {
+            visit(member);
+            // The initializers of further members must not run.
+            if (++count == FirstMembers::size()) throw FirstMembers();
+            return Bytes<M>{};
+        };
+        try {
+            from_members<T>(note, std::conditional_t<has_members, FirstMembers, std::index_sequence<>>());
+        } catch (const FirstMembers&) {
+            // All that count have been visited.
+        }
+    }
+
     static std::span<const Choice> choices() {
         if constexpr (has_members && std::is_class_v<T> && !std::is_trivially_default_constructible_v<T> &&
                       HasKnownPadding<T>) {
@@ -234,6 +287,7 @@ template <class T>
 struct Saving<std::optional<T>> {
     static bool has_choices() { return true; }
     static std::string name() { return "optional " + saved_type<T>(); }
+    static std::string members() { return saved_members<T>(); }
     static void zero_unused(std::optional<T>& value) { zero_other_choices<T>(value, value ? tidy_choice(*value) : 0); }
 };
 
@@ -241,6 +295,7 @@ template <class... Choices>
 struct Saving<std::variant<Choices...>> {
     static bool has_choices() { return true; }
     static std::string name() { return "variant { " + ((saved_type<Choices>() + "; ") + ...) + "}"; }
+    static std::string members() { return (saved_members<Choices>() + ...); }
 
     static void zero_unused(std::variant<Choices...>& value) {
         zero_other_choices<Choices...>(value, std::visit([](auto& choice) { return tidy_choice(choice); }, value));
@@ -251,6 +306,7 @@ template <class T, size_t N>
 struct Saving<std::array<T, N>> {
     static bool has_choices() { return Saving<std::remove_cv_t<T>>::has_choices(); }
     static std::string name() { return std::to_string(N) + " of " + saved_type<T>(); }
+    static std::string members() { return saved_members<T>(); }
 
     static void zero_unused(std::array<T, N>& values) {
         for (T& value : values) tidy(value);
@@ -266,6 +322,16 @@ const std::string& saved_type() {
         else return (L::width == 1 ? "" : std::to_string(L::width) + " of ") + type_name<std::remove_cv_t<T>>();
     }();
     return name;
+}
+
+// What HF_MEMBERS says of the type and of those within it.
+template <class T>
+const std::string& saved_members() {
+    static const std::string text = []() -> std::string {
+        if constexpr (Layout<std::remove_cv_t<T>>::is_number) return {};
+        else return Saving<std::remove_cv_t<T>>::members();
+    }();
+    return text;
 }
 
 // Gives equal values equal bytes, since ranks compare those.

@@ -153,7 +153,7 @@ private:
     static auto declare(Keys& keys, const char* name, const T& fill) {
         using L = detail::Layout<T>;
         const auto call = [&](auto array) {
-            keys.world().name_type<T>();
+            if (name) keys.world().name_type<T>();
             return hf_column_declare(keys.world().get(), keys.get(), name, L::type, L::width, &fill, array);
         };
         return typename Base::Handle(keys.world().steps_under_way(), call, name != nullptr);

@@ -276,7 +276,11 @@ public:
 
     template <class T>
     void name_type() {
-        if constexpr (Plain<T>) check(hf_name_type(get(), detail::saved_type<T>().c_str()));
+        if constexpr (Plain<T>) {
+            static const std::string definition = '"' + detail::saved_members<T>() + '"';
+            check(hf_describe_type(get(), detail::saved_type<T>().c_str(), definition.c_str()));
+            check(hf_name_type(get(), detail::saved_type<T>().c_str()));
+        }
     }
 
 private:

@@ -3,7 +3,7 @@
 use std::ffi::{c_char, c_int, c_void};
 
 use hashferry::{
-    AddOptions, AddTape, Buffer, Cells, Direction, Entries, Error, Plain, Replicated, Result, Sends, Targets, Value,
+    AddOptions, AddTape, Buffer, Cells, Direction, Element, Entries, Error, Replicated, Result, Sends, Targets, Value,
     World,
 };
 
@@ -84,14 +84,14 @@ struct Pass<'a> {
 
 /// A tape's value, and the elements of the arrays that can hold it.
 trait Elements: Value + Send + Sync {
-    type Plain: Plain + Send + Sync;
-    type Signed: Plain + Send + Sync;
+    type Element: Element + Send + Sync;
+    type Signed: Element + Send + Sync;
 }
 
 macro_rules! elements {
     ($($value:ty: $signed:ty),+) => {
         $(impl Elements for $value {
-            type Plain = Self;
+            type Element = Self;
             type Signed = $signed;
         })+
     };
@@ -102,12 +102,12 @@ impl<E: Elements, const N: usize> Elements for [E; N]
 where
     Self: Value,
 {
-    type Plain = E::Plain;
+    type Element = E::Element;
     type Signed = E::Signed;
 }
 
 /// `None` if the array does not have elements of type `E`.
-fn replay_over<E: Plain + Send + Sync, V: Elements>(
+fn replay_over<E: Element + Send + Sync, V: Elements>(
     tape: &AddTape<V>,
     world: &mut World,
     &Pass { direction, values, .. }: &Pass<'_>,
@@ -150,7 +150,7 @@ impl<V: Elements> AnyTape for AddTape<V> {
             }
             None => to.copy_from_slice(from),
         };
-        replay_over::<V::Plain, V>(self, world, &pass, weigh)
+        replay_over::<V::Element, V>(self, world, &pass, weigh)
             .or_else(|| replay_over::<V::Signed, V>(self, world, &pass, weigh))
             .unwrap_or_else(|| Err(Error::Usage("`values` has another hf_type than the tape".into())))
     }

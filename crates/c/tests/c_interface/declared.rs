@@ -112,6 +112,10 @@ fn values_keep_their_types_and_come_back_as_no_other() {
     for (edit, refusal) in [
         ("member", "saved as struct { u64; u32; u32; } of 16 bytes, not as struct { f64;"),
         ("later", "\"mixed\" was saved as"),
+        ("swapped", "\"search\" was saved with other fields"),
+        ("swapped result", "is skipped was saved with other fields"),
+        ("bare", "struct { f64; f64; } of 16 bytes change places; declare them within HF_MEMBERS"),
+        ("derived", "declare them within HF_MEMBERS"),
         ("sign", "saved as u8, not as i8"),
         ("width", "saved as f64, not as 2 of f64"),
         ("seed", "another owner hash"),
@@ -134,4 +138,27 @@ fn a_table_that_is_filled_by_insert_moves_only_if_it_is_owned() {
     assert_eq!(succeed(launch("run -n 3").env("OWNED", "1")), "30\n");
     let (status, log) = fail(launch("run -n 3").arg("all").env("OWNED", "1"));
     assert!(status == 1 && log.contains("declared as owned"), "{log}");
+}
+
+#[test]
+fn an_edited_struct_does_not_read_its_old_bytes() {
+    let [old, edited] = ["edited", "edited_again"].map(|name| compile("cc", name));
+    for way in ["own", "column", "variable", "array", "once", "loop"] {
+        let folder = tempfile::tempdir().unwrap();
+        let launch = |program: &PathBuf, options: &str| {
+            // The program's name belongs to the job.
+            succeed(command("ln").arg("-sf").arg(program).arg(folder.path().join("solver")));
+            let mut launch = launch(&format!("run {options} --accept-changes"), folder.path(), "./solver".as_ref());
+            launch.arg(way);
+            launch
+        };
+        succeed(&mut launch(&old, "-n 2 --dir state"));
+        for options in ["-n 2 --dir state", "-n 3 --dir state --resize"] {
+            let (status, log) = fail(&mut launch(&edited, options));
+            assert!(status == 1 && log.contains("was saved with other fields"), "{way}: {log}");
+        }
+        succeed(&mut launch(&old, "-n 2 --dir state"));
+        let (status, log) = fail(launch(&old, "-n 1 --no-commit").arg("unnamed"));
+        assert!(status == 1 && log.contains("is saved as bytes"), "{way}: {log}");
+    }
 }

@@ -113,3 +113,14 @@ fn the_program_in_the_manual_links_statically_and_runs() {
         succeed(command("hashferry").args(["run", "-n", "8", "--"]).arg(program).env_remove("LD_LIBRARY_PATH"));
     assert!(output.ends_with("the sum is 28\n"), "{output}");
 }
+
+#[test]
+fn the_manuals_program_with_a_described_struct_runs() {
+    let page = std::fs::read_to_string(format!("{CRATE}/../../docs/c.md")).unwrap();
+    let (source, program) = (PREFIX.join("walker.c"), PREFIX.join("bin/walker"));
+    std::fs::write(&source, page.split("// walker.c\n").nth(1).unwrap().split("```").next().unwrap()).unwrap();
+    let mut compile = command("cc");
+    compile.args(["-std=c99", "-pedantic", "-Wall", "-Wextra", "-Werror", "-I"]).arg(PREFIX.join("include"));
+    succeed(compile.arg("-o").arg(&program).arg(source).arg("-L").arg(PREFIX.join("lib")).arg("-lhashferry"));
+    assert!(succeed(command("hashferry").args(["run", "-n", "2", "--"]).arg(program)).ends_with("it weighs 0.5\n"));
+}

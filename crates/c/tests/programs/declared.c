@@ -50,8 +50,10 @@ static hf_status half_a_sweep(void* before, uint64_t half, void* result) {
 
 static hf_status sweep(void* context, uint64_t number, void* before) {
     (void)context;
+    OK(hf_name_type(world, "uint64_t"));
     OK(hf_once(world, read_total, NULL, before, sizeof(uint64_t)));
     uint64_t unstopped = 77;
+    OK(hf_name_type(world, "uint64_t"));
     OK(hf_steps(world, 2, half_a_sweep, before, &unstopped, sizeof unstopped));
     EXPECT(unstopped == 77);
     OK(hf_checkpoint(world));
@@ -89,8 +91,10 @@ int main(void) {
 
     uint64_t at_the_stop = 0, answer;
     OK(hf_once(world, insert_first, NULL, NULL, 0));
+    OK(hf_name_type(world, "uint64_t"));
     OK(hf_steps(world, 100, sweep, NULL, &at_the_stop, sizeof at_the_stop));
     EXPECT(at_the_stop != 0);
+    OK(hf_name_type(world, "uint64_t"));
     OK(hf_once(world, add_up, NULL, &answer, sizeof answer));
     OK(hf_checkpoint(world));
     answer += at_the_stop;

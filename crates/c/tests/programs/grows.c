@@ -64,6 +64,7 @@ int main(void) {
     static uint64_t values[KEYS];
     uint64_t sum = 0;
     OK(hf_join("grows", 5, &world));
+    OK(hf_name_region(world, "keys", "uint32_t"));
     for (uint32_t slot = 0; slot < KEYS; slot++) slots[slot] = slot;
     (hf_inherited_size(world) > 0 ? inherit : build)();
     OK(hf_commit(world, &(hf_region){"keys", own.keys, own.count * 4, HF_APPENDED}, 1, NULL, NULL));

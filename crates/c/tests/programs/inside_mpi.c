@@ -110,6 +110,8 @@ int main(int argc, char** argv) {
     const char* job = text("job") ? text("job") : "";
     check(hf_join_among(&(hf_peers){(uint32_t)rank, (uint32_t)size, all_gather, &communicator}, &settings, job,
                         strlen(job), &world));
+    check(hf_name_region(world, "step and trail", "uint64_t"));
+    check(hf_name_region(world, "values", "uint64_t"));
 
     if (hf_is_resumed(world)) {
         check(hf_restore(world, "step and trail", 0, saved, sizeof saved));

@@ -11,6 +11,9 @@ private:
     std::optional<double> most_;
 };
 
+template <>
+inline constexpr const char* hf::members<Limit> = "std::optional<double> most_;";
+
 int main() {
     return hf::run("private optional", [](hf::World& world) {
         hf::Variable<Limit> limit(world, "limit", hf::shared);

@@ -24,6 +24,9 @@ static void a_null_world_is_refused(void) {
         hf_fail(NULL, 1, NULL),
         hf_show_progress(NULL, 0, 0, 0),
         hf_publish(NULL, NULL, 0),
+        hf_publish_as(NULL, "a", NULL, 0),
+        hf_describe_type(NULL, "a", "int"),
+        hf_name_region(NULL, "a", "int"),
         hf_measure(NULL, &(hf_stats){0}),
         hf_open_round(NULL, &records, false, collect, NULL, NULL),
         hf_shift_round(NULL, &records, 0, collect, NULL, NULL),
@@ -147,6 +150,9 @@ static void bad_replays_are_refused(void) {
 static void bad_regions_and_sizes_are_refused(void) {
     const hf_region twice[] = {{"a", values, 8, HF_REWRITTEN}, {"a", NULL, 0, HF_KEPT}};
     REFUSED(hf_safe_point(world, NULL, 1, NULL, NULL), "`regions` is NULL");
+    REFUSED(hf_safe_point(world, twice, 1, NULL, NULL), "name that with hf_name_region");
+    REFUSED(hf_name_region(world, "a", "struct walker"), "HF_DESCRIBE(world, walker)");
+    OK(hf_name_region(world, "a", "double"));
     REFUSED(hf_safe_point(world, twice, 2, NULL, NULL), "saved twice");
     REFUSED(hf_safe_point(world, &(hf_region){NULL, values, 8, HF_REWRITTEN}, 1, NULL, NULL), "`name` is NULL");
     REFUSED(hf_safe_point(world, &(hf_region){"\xff", values, 8, HF_REWRITTEN}, 1, NULL, NULL), "not UTF-8");

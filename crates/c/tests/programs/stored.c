@@ -16,9 +16,8 @@ static hf_linear_hash* linear;
 static struct arrivals own, arrived;
 static uint32_t slot_of[KEYS];
 static uint64_t values[KEYS];
-static struct {
-    uint64_t step, sum;
-} place;
+HF_TYPE(progress, struct { uint64_t step, sum; });
+static progress place;
 
 static uint32_t hash(uint64_t key) {
     uint32_t result;
@@ -78,6 +77,10 @@ static bool is_named(const char* variable) {
 
 int main(void) {
     OK(hf_join("stored", 6, &world));
+    OK(HF_DESCRIBE(world, progress));
+    OK(hf_name_region(world, "keys", "uint32_t"));
+    OK(hf_name_region(world, "values", "uint64_t"));
+    OK(hf_name_region(world, "place", "progress"));
     OK(hf_linear_hash_new(1, 7, NULL, 0, &linear));
     if (hf_is_resumed(world)) {
         uint64_t bytes;

@@ -19,6 +19,7 @@ int main(void) {
     const hf_region region = {"state", state, sizeof state, HF_REWRITTEN};
     hf_world* world;
     OK(hf_join("shifts", 6, &world));
+    OK(hf_name_region(world, "state", "uint64_t"));
     if (hf_is_resumed(world)) OK(hf_restore(world, "state", 0, state, sizeof state));
     const int rounds_of_the_image = (int)state[0];
     for (size_t at = 0; at < RECORDS; at++) hashes[at] = hf_hash_for_rank(1 - hf_rank(world), 2);

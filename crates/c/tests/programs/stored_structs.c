@@ -1,18 +1,20 @@
 // The C solvers of tests/folders/6feeafd2, which save structs and publish as they go. Change nothing that they save.
-// The argument `own` has its own safe points. `named` and `unnamed` have steps, and differ in `hf_name_type`.
+// The argument `own` has its own safe points. The others have steps. `unnamed` made its folder with no `hf_name_type`.
 #include "expect.h"
 
 enum { SITES = 40 };
 
-struct site {
-    uint64_t visits;
-    double heat;
-};
+HF_TYPE(
+    site, struct site {
+        uint64_t visits;
+        double heat;
+    });
 
-struct tally {
-    uint64_t steps;
-    double weight;
-};
+HF_TYPE(
+    tally, struct tally {
+        uint64_t steps;
+        double weight;
+    });
 
 static const struct site COLD = {0, 0.5};
 static hf_world* world;
@@ -56,18 +58,18 @@ static hf_status copy_tally(void* context, void* result) {
     return HF_OK;
 }
 
-static void with_steps(bool is_named, struct tally* tally) {
+static void with_steps(struct tally* tally) {
     OK(hf_keys_declare_owned(world, "sites", 1, NULL, &keys));
-    if (is_named) OK(hf_name_type(world, "struct site"));
+    OK(hf_name_type(world, "struct site"));
     OK(hf_column_declare(world, keys, "state", HF_U8, sizeof COLD, &COLD, &column));
-    if (is_named) OK(hf_name_type(world, "struct tally"));
+    OK(hf_name_type(world, "struct tally"));
     OK(hf_variable_shared(world, "tally", HF_U8, sizeof *tally, tally, &variable));
     OK(hf_once(world, insert, NULL, NULL, 0));
-    if (is_named) OK(hf_name_type(world, "struct tally"));
+    OK(hf_name_type(world, "struct tally"));
     OK(hf_once(world, copy_tally, NULL, tally, sizeof *tally));
     publish("%d steps weigh %.2f", tally->steps, tally->weight);
     OK(hf_steps(world, 6, step, NULL, NULL, 0));
-    if (is_named) OK(hf_name_type(world, "struct tally"));
+    OK(hf_name_type(world, "struct tally"));
     OK(hf_once(world, copy_tally, NULL, tally, sizeof *tally));
     OK(hf_checkpoint(world));
 }
@@ -76,6 +78,8 @@ static void with_own_place(struct tally* tally) {
     static struct site sites[SITES];
     const hf_region regions[] = {{"sites", sites, sizeof sites, HF_REWRITTEN},
                                  {"tally", tally, sizeof *tally, HF_REWRITTEN}};
+    OK(hf_name_region(world, "sites", "site"));
+    OK(hf_name_region(world, "tally", "tally"));
     if (hf_is_resumed(world)) {
         OK(hf_restore(world, "sites", 0, sites, sizeof sites));
         OK(hf_restore(world, "tally", 0, tally, sizeof *tally));
@@ -93,8 +97,10 @@ int main(int count, char** arguments) {
     struct tally tally = {0, 0.5};
     EXPECT(count == 2);
     OK(hf_join("stored structs", 14, &world));
+    OK(HF_DESCRIBE(world, site));
+    OK(HF_DESCRIBE(world, tally));
     if (strcmp(arguments[1], "own") == 0) with_own_place(&tally);
-    else with_steps(strcmp(arguments[1], "named") == 0, &tally);
+    else with_steps(&tally);
     publish("%d steps weigh %.2f", tally.steps, tally.weight);
     hf_array_free(column), hf_array_free(variable), hf_keys_free(keys);
     OK(hf_finish(world));

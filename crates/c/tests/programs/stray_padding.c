@@ -10,10 +10,12 @@ struct payment {
 };
 
 // It is large, so that a journal is the cheaper way to commit.
-static struct {
-    uint64_t step;
-    double totals[20000];
-} state;
+HF_TYPE(
+    progress, struct {
+        uint64_t step;
+        double totals[20000];
+    });
+static progress state;
 
 static int ignore(void* context, size_t count, const void* data, const uint32_t* marks) {
     (void)context, (void)count, (void)data, (void)marks;
@@ -24,6 +26,8 @@ int main(int words, char** word) {
     const bool replies = words > 1 && strcmp(word[1], "replies") == 0;
     hf_world* world;
     OK(hf_join("stray padding", 13, &world));
+    OK(HF_DESCRIBE(world, progress));
+    OK(hf_name_region(world, "state", "progress"));
     if (hf_is_resumed(world)) OK(hf_restore(world, "state", 0, &state, sizeof state));
     while (state.step < 6) {
         struct payment payment, answer;

@@ -7,6 +7,7 @@ static double values[COUNT];
 int main(void) {
     hf_world* world;
     OK(hf_join("typed", 5, &world));
+    OK(hf_name_region(world, "appended", "double"));
     if (!hf_is_resumed(world)) {
         const hf_region regions[] = {{"typed", values, sizeof values, HF_ARRAY_OF(HF_F64)},
                                      {"appended", values, sizeof values, HF_APPENDED}};

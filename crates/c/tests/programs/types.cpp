@@ -20,7 +20,7 @@ static T stained(hf::World& world, const T& first, auto&& change) {
 
 template <size_t COUNT>
 struct alignas(128) Wide {
-    double values[COUNT] = {};
+    HF_MEMBERS(double values[COUNT] = {};)
 
     Wide() {
         const volatile auto address = reinterpret_cast<uintptr_t>(this);
@@ -64,23 +64,47 @@ static void move_handles(hf::World& world) {
 
 template <class T>
 struct Tally {
-    T hits;
-    uint32_t misses[2];
+    HF_MEMBERS(T hits; uint32_t misses[2];)
 };
 
 template <class T>
 struct Mixed {
-    std::optional<double> best;
-    union {
+    HF_MEMBERS(std::optional<double> best; union {
         int count;
         float weight;
     };
-    T hits;
+               T hits;)
 };
 
 struct Renamed {
     uint64_t found;
     uint32_t lost[2];
+};
+
+template <>
+inline constexpr const char* hf::members<Renamed> = "T hits; uint32_t misses[2];";
+
+struct Bounds {
+    HF_MEMBERS(double low, high;)
+};
+
+struct Swapped {
+    HF_MEMBERS(double high, low;)
+};
+
+struct Bare {
+    double low, high;
+};
+
+struct Derived : Bounds {
+    int first, last;
+};
+
+// No two of its members have one type.
+template <class T>
+struct Search {
+    uint64_t step;
+    std::optional<T> range;
 };
 
 int main() {
@@ -97,6 +121,12 @@ int main() {
                            : edit == "rename" ? variable("tally", Renamed())
                                               : variable("tally", Tally<uint64_t>());
         const auto mixed = edit == "later" ? variable("mixed", Mixed<double>()) : variable("mixed", Mixed<int64_t>());
+        const auto search = edit == "swapped"   ? variable("search", Search<Swapped>())
+                            : edit == "bare"    ? variable("search", Search<Bare>())
+                            : edit == "derived" ? variable("search", Derived())
+                                                : variable("search", Search<Bounds>());
+        if (edit == "swapped result") world.once([] { return Swapped(); });
+        else world.once([] { return Bounds(); });
         const auto byte = edit == "sign" ? variable("byte", int8_t()) : variable("byte", uint8_t());
         const auto array = edit == "width"
                                ? declare(std::type_identity<hf::Array<std::complex<double>>>(), world, "array")

@@ -12,10 +12,7 @@ struct Payment {
 
 // By itself, the built-in of g++ 12 clears the fields that follow such an array.
 struct Ledger {
-    char kind;
-    Payment payments[9];
-    char flag;
-    double total;
+    HF_MEMBERS(char kind; Payment payments[9]; char flag; double total;)
 };
 
 struct Limit {
@@ -27,8 +24,7 @@ struct Limit {
 static char searches = 0;
 
 struct Long {
-    char letters[40];
-    char stage = ++searches;
+    HF_MEMBERS(char letters[40]; char stage = ++searches;)
 };
 
 // Its first member lies in the padding of its base.

@@ -212,6 +212,7 @@ static void make_mistake(hf::World& world, std::string_view mistake) {
     }
     if (mistake == "padding") send_padding(world);
     for (int step = 0; mistake == "keep" && step < 10; step++) {
+        hf::check(hf_name_region(world.get(), "table", "int"));
         const hf_region region{"table", &step, sizeof step, hf_change(step == 5 ? HF_KEPT : HF_REWRITTEN)};
         hf::check(hf_safe_point(world.get(), &region, 1, nullptr, nullptr));
     }

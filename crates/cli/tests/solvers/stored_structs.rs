@@ -13,6 +13,7 @@ struct Site {
     visits: u64,
     heat: f64,
 }
+hashferry::element!(Site { visits, heat });
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Tally {

@@ -12,6 +12,7 @@ use crate::memory::Plain;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
 #[repr(transparent)]
 pub struct Untyped(pub u8);
+crate::engine::versioned_elements!(Untyped);
 
 const SCALARS: [&str; 15] =
     ["u8", "u16", "u32", "u64", "u128", "i8", "i16", "i32", "i64", "i128", "f32", "f64", "bool", "char", "str"];
@@ -95,18 +96,4 @@ fn types_agree_exactly_when_their_bytes_mean_the_same() {
     assert_eq!(Contents::value_of::<(&str, &[usize])>(), Contents::value_of::<(String, Vec<u64>)>());
     assert_ne!(Contents::value_of::<(Layer, i32)>(), Contents::value_of::<(Layer, u32)>());
     assert_ne!(Contents::value_of::<u64>(), Contents::array_of::<u64>());
-}
-
-#[test]
-#[should_panic = "one type"]
-fn known_issue_the_elements_of_an_array_do_not_come_back_with_other_fields() {
-    macro_rules! array_of_walkers {
-        ($field:ty) => {{
-            #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
-            #[repr(C)]
-            struct Walker($field);
-            Contents::array_of::<Walker>()
-        }};
-    }
-    assert!(!array_of_walkers!(u64).can_be_read_as(&array_of_walkers!(f64)), "they are one type");
 }

@@ -7,6 +7,7 @@ use serde::de::{self, DeserializeOwned, DeserializeSeed, Deserializer, IntoDeser
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::Element;
 use crate::error::require;
 
 /// A digest of the fields, variants and kinds of number that a type has asked for, as it read one value. The same type
@@ -16,6 +17,16 @@ pub struct Fields(u64);
 
 impl Fields {
     pub(crate) const UNKNOWN: Self = Self(0);
+
+    /// Those that [`element!`](crate::element) has listed.
+    pub(crate) fn of_element<T: Element>() -> Self {
+        Self(T::fields())
+    }
+
+    /// For a binding, which has a digest of the definition of a type.
+    pub fn of_definition(digest: u64) -> Self {
+        Self(digest)
+    }
 
     /// Reads a value that takes all the bytes.
     pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<(T, Self)> {
@@ -35,8 +46,8 @@ impl Fields {
     pub(crate) fn check_are(self, wanted: Self, what: &dyn Display) -> crate::Result<()> {
         require!(
             self == wanted || self == Self::UNKNOWN || wanted == Self::UNKNOWN,
-            "{what} was saved with other fields or variants than its type has now; give it the old ones again. If you \
-             have only renamed one, give its old name with `#[serde(rename)]`"
+            "{what} was saved with other fields or variants than its type has now; give it the old ones again. To \
+             rename one, see \"Editing a saved struct\" in docs/state.md"
         );
         Ok(())
     }

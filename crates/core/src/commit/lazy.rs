@@ -8,7 +8,7 @@ use super::blocks::BLOCK_BYTES;
 use super::{Commits, Save, region_stream};
 use crate::Result;
 use crate::error::require;
-use crate::memory::{Budget, Buffer, Plain, Seal};
+use crate::memory::{Budget, Buffer, Element, Seal};
 
 /// A saved array that hands out only elements which it has read back. Cuts leave the others as the store has them.
 ///
@@ -21,7 +21,7 @@ pub struct LazyArray<T> {
     restored: Option<(Seal, Range<usize>)>,
 }
 
-impl<T: Plain> LazyArray<T> {
+impl<T: Element> LazyArray<T> {
     /// Commits know it by its `name`.
     pub fn zeroed(budget: &Budget, name: &'static str, len: usize) -> Result<Self> {
         const { assert!(BLOCK_BYTES.is_multiple_of(size_of::<T>()), "no element may straddle two blocks") };

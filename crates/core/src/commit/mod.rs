@@ -36,7 +36,7 @@ use self::by_stream::ByStream;
 pub use self::contents::Untyped;
 pub(crate) use self::contents::types_within;
 pub(crate) use self::cut::{Comparison, Occasion, Onward, SafePoint, meet_for_commit};
-pub(crate) use self::fields::Fields;
+pub use self::fields::Fields;
 use self::forecast::Forecasts;
 use self::image::Stored;
 pub use self::lazy::LazyArray;

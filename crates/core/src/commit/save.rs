@@ -12,7 +12,7 @@ use super::readable::Reader;
 use super::{Commits, Fields};
 use crate::Result;
 use crate::agent::Writer;
-use crate::memory::{Plain, Seal};
+use crate::memory::{Element, Seal};
 use crate::shelf::Shelf;
 
 /// The solver's state, as named regions. A region that a cut does not name is dropped.
@@ -27,7 +27,7 @@ pub struct Save<'a> {
     /// The name of each value's type, by stream.
     pub(super) value_types: Vec<(String, &'static str)>,
     pub(super) readers: Vec<Reader>,
-    /// What those have found, by stream.
+    /// What those have found, and those of the elements of arrays, by stream.
     pub(super) fields: Vec<(String, Fields)>,
     pub(super) omits_layers: bool,
     pub(super) error: Option<postcard::Error>,
@@ -46,12 +46,19 @@ pub(super) type Producer<'a> = Box<dyn Fn(Writer<'_>) -> Result<()> + Send + Syn
 impl<'a> Save<'a> {
     /// An array, with the type of its elements. It may have changed anywhere, grown or shrunk: a cut compares the
     /// checksums of its blocks of 64 KiB with those of the last cut, and writes only the blocks that differ.
-    pub fn rewrite<T: Plain>(&mut self, name: &str, values: &'a [T]) -> &mut Self {
+    pub fn rewrite<T: Element>(&mut self, name: &str, values: &'a [T]) -> &mut Self {
+        self.note_fields(name, Fields::of_element::<T>());
         self.add(name, Region::Given(Contents::array_of::<T>(), values.as_bytes().into()))
     }
 
+    /// For a binding, whose structs are saved as bytes. See [`Saved::check_fields`](crate::Saved::check_fields).
+    #[doc(hidden)]
+    pub fn note_fields(&mut self, name: &str, fields: Fields) {
+        self.fields.extend((fields != Fields::UNKNOWN).then(|| (super::region_stream(name), fields)));
+    }
+
     /// The same as [`rewrite`](Self::rewrite), which writes only the new part of an array that has only grown.
-    pub fn append<T: Plain>(&mut self, name: &str, values: &'a [T]) -> &mut Self {
+    pub fn append<T: Element>(&mut self, name: &str, values: &'a [T]) -> &mut Self {
         self.rewrite(name, values)
     }
 
@@ -94,7 +101,7 @@ impl<'a> Save<'a> {
 
     /// Like [`rewrite`](Self::rewrite). If the last cut stored the array under the same seal, only `touched` is read again.
     /// That must cover all elements that have changed since the seal was made.
-    pub fn sealed<T: Plain>(
+    pub fn sealed<T: Element>(
         &mut self,
         name: &str,
         values: &'a [T],

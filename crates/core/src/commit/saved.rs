@@ -7,9 +7,9 @@ use super::by_stream::ByStream;
 use super::contents::Contents;
 use super::image::Stored;
 use super::readable::{Reader, decode_value};
-use super::{Commits, region_name, region_stream};
+use super::{Commits, Fields, region_name, region_stream};
 use crate::error::require;
-use crate::memory::{Buffer, Plain};
+use crate::memory::{Buffer, Element};
 use crate::{Error, Result};
 
 /// The regions of a commit: [this rank's](crate::World::saved), or [an old rank's](crate::World::inherited) after a resize.
@@ -39,22 +39,22 @@ impl Saved<'_> {
     }
 
     /// An array. It is empty in a new job, and an error if the commit has no such region.
-    pub fn array<T: Plain>(&mut self, name: &str) -> Result<Buffer<T>> {
+    pub fn array<T: Element>(&mut self, name: &str) -> Result<Buffer<T>> {
         self.len::<T>(name)?;
         self.array_or_empty(name)
     }
 
     /// An array that the commit may lack.
-    pub fn array_or_empty<T: Plain>(&mut self, name: &str) -> Result<Buffer<T>> {
-        let bytes = self.find(name, &Contents::array_of::<T>())?.unwrap_or(0);
+    pub fn array_or_empty<T: Element>(&mut self, name: &str) -> Result<Buffer<T>> {
+        let bytes = self.find_array::<T>(name)?.unwrap_or(0);
         let mut values = Buffer::zeroed(&self.commits.budget, elements::<T>(name, bytes)? as usize)?;
         self.read_stream(&region_stream(name), 0, values.as_mut_bytes())?;
         Ok(values)
     }
 
     /// The elements that [`array`](Self::array) would give.
-    pub fn len<T: Plain>(&mut self, name: &str) -> Result<u64> {
-        match self.find(name, &Contents::array_of::<T>())? {
+    pub fn len<T: Element>(&mut self, name: &str) -> Result<u64> {
+        match self.find_array::<T>(name)? {
             Some(bytes) => elements::<T>(name, bytes),
             None if matches!(self.source, Source::Own) && !self.commits.is_resumed() => Ok(0),
             None => {
@@ -65,7 +65,7 @@ impl Saved<'_> {
     }
 
     /// Fills `into` from an array, starting at its element `first`.
-    pub fn read_into<T: Plain>(&mut self, name: &str, first: u64, into: &mut [T]) -> Result<()> {
+    pub fn read_into<T: Element>(&mut self, name: &str, first: u64, into: &mut [T]) -> Result<()> {
         let (len, element_bytes) = (self.len::<T>(name)?, size_of::<T>() as u64);
         let is_within = first.saturating_add(into.len() as u64) <= len;
         require!(is_within, "the region {name:?} has only {} bytes", len * element_bytes);
@@ -80,15 +80,25 @@ impl Saved<'_> {
         if is_new { Reader::of::<T>(name) } else { Reader::only_of::<T>(name) }.add_to(&mut self.commits.readers);
         let Some(bytes) = self.value_bytes(name, &Contents::value_of::<T>())? else { return Ok(None) };
         let misfit = |_| Error::Usage(format!("the region {name:?} holds another kind of value"));
-        let ((value, fields), stream) = (decode_value(&bytes).map_err(misfit)?, region_stream(name));
-        let mut stored = self.regions().iter().filter(|(other, _)| *other == stream);
-        stored.try_for_each(|(_, stored)| stored.fields.check_are(fields, &format_args!("{name:?}")))?;
-        Ok(Some(value))
+        let (value, fields) = decode_value(&bytes).map_err(misfit)?;
+        self.check_fields(name, fields).map(|()| Some(value))
+    }
+
+    /// Refuses a region that was saved with other fields.
+    #[doc(hidden)]
+    pub fn check_fields(&self, name: &str, fields: Fields) -> Result<()> {
+        let mut stored = self.regions().iter().filter(|(stream, _)| region_name(stream) == name);
+        stored.try_for_each(|(_, stored)| stored.fields.check_are(fields, &format_args!("{name:?}")))
     }
 
     /// A value that is often missing, which is no sign of a misspelt name.
     pub fn optional_value<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>> {
         if self.has(name)? { self.value(name) } else { Ok(None) }
+    }
+
+    fn find_array<T: Element>(&mut self, name: &str) -> Result<Option<u64>> {
+        let bytes = self.find(name, &Contents::array_of::<T>())?;
+        self.check_fields(name, Fields::of_element::<T>()).map(|()| bytes)
     }
 
     fn value_bytes(&mut self, name: &str, wanted: &Contents) -> Result<Option<Buffer<u8>>> {

@@ -11,7 +11,7 @@ use super::moving::{Shape, Share, read_old_ranks};
 use super::{Declared, Part};
 use crate::bounds::MOVED_ONE_IN;
 use crate::error::require;
-use crate::memory::{Buffer, Plain};
+use crate::memory::{Buffer, Element};
 use crate::{Budget, Combine, Records, Result, Route, Save, Saved, World};
 
 /// The rows that a resize may move in one round, if that is more than their share of the column.
@@ -33,7 +33,7 @@ pub struct Cells<T> {
     form: u64,
 }
 
-impl<T: Plain + Send + Sync> Cells<T> {
+impl<T: Element + Send + Sync> Cells<T> {
     pub(super) fn new(budget: &Budget, name: &str, table: Shape, fill: &[T]) -> Result<Self> {
         require!(size_of_val(fill) > 0, "a row of {name:?} needs at least one byte");
         let values = Buffer::named(budget, "a table's column");
@@ -140,7 +140,7 @@ pub(super) trait Rows: Part {
     fn retain(&mut self, is_kept: &[bool]);
 }
 
-impl<T: Plain + Send + Sync> Rows for Cells<T> {
+impl<T: Element + Send + Sync> Rows for Cells<T> {
     fn bytes(&self) -> &[u8] {
         self.values.as_bytes()
     }
@@ -184,7 +184,7 @@ impl<T: Plain + Send + Sync> Rows for Cells<T> {
 }
 
 /// Closes the gaps in place, so that it takes no memory and cannot fail.
-pub(super) fn retain_rows<T: Plain>(values: &mut Buffer<T>, width: usize, is_kept: &[bool]) {
+pub(super) fn retain_rows<T: Element>(values: &mut Buffer<T>, width: usize, is_kept: &[bool]) {
     let (mut from, mut to) = (0, 0);
     for run in is_kept.chunk_by(bool::eq) {
         let len = run.len() * width;
@@ -197,7 +197,7 @@ pub(super) fn retain_rows<T: Plain>(values: &mut Buffer<T>, width: usize, is_kep
     values.truncate(to);
 }
 
-impl<T: Plain + Send + Sync> Column<T> {
+impl<T: Element + Send + Sync> Column<T> {
     /// The elements in a row. It may be asked between steps too.
     ///
     /// # Panics
@@ -208,7 +208,7 @@ impl<T: Plain + Send + Sync> Column<T> {
     }
 }
 
-impl<T: Plain + Send + Sync> Part for Cells<T> {
+impl<T: Element + Send + Sync> Part for Cells<T> {
     fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
         save.rewrite(name, &self.values);
     }
@@ -235,7 +235,7 @@ impl<T: Plain + Send + Sync> Part for Cells<T> {
     }
 }
 
-impl<T: Plain> Deref for Cells<T> {
+impl<T: Element> Deref for Cells<T> {
     type Target = [T];
 
     #[inline]
@@ -244,7 +244,7 @@ impl<T: Plain> Deref for Cells<T> {
     }
 }
 
-impl<T: Plain> DerefMut for Cells<T> {
+impl<T: Element> DerefMut for Cells<T> {
     #[inline]
     fn deref_mut(&mut self) -> &mut [T] {
         &mut self.values

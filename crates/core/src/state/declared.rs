@@ -1,5 +1,6 @@
 //! The handle through which a step opens a part.
 
+use std::mem::take;
 use std::ops::Deref;
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard, TryLockError, TryLockResult};
 
@@ -30,7 +31,8 @@ impl<P: Part> Declared<P> {
 
     pub(super) fn with_role(world: &mut World, name: &str, part: P, role: Role) -> Result<Self> {
         let access = Access::new(name, part.form(), world.state.gate.clone(), role, world.state.place.depth());
-        let held = Held::new(Access { type_name: std::mem::take(&mut world.state.next_type), ..access }, part);
+        let (type_name, fields) = (take(&mut world.state.next_type), take(&mut world.state.next_definition));
+        let held = Held::new(Access { type_name, fields, ..access }, part);
         add_part(world, held.clone()).map(|()| Self(held))
     }
 }

@@ -11,7 +11,7 @@ use super::declared::Held;
 use super::loans::Loans;
 use super::{Part, SEE_PORTING, cannot_move};
 use crate::error::require;
-use crate::{Alarm, Error, Result};
+use crate::{Alarm, Error, Fields, Result};
 
 #[derive(Default)]
 pub(super) struct Flag(AtomicBool);
@@ -82,6 +82,8 @@ pub(super) struct Access {
     pub name: String,
     /// It is empty if none was given.
     pub type_name: String,
+    /// Those of its elements, if only a binding knows them.
+    pub fields: Fields,
     /// Its [`Part::form`] as it was declared.
     pub form: u64,
     pub gate: Arc<Gate>,
@@ -113,6 +115,7 @@ impl Access {
         Self {
             name: name.to_owned(),
             type_name,
+            fields: Fields::UNKNOWN,
             form,
             gate,
             role,

@@ -16,7 +16,7 @@ use super::section::with_own_rounds;
 use super::{Cells, Column, Declared, Part, Source, State};
 use crate::error::require;
 use crate::limits::BLOCK;
-use crate::memory::{Buffer, Plain};
+use crate::memory::{Buffer, Element};
 use crate::{
     Budget, Combine, Home, Layer, Records, Result, RoundKind, Route, Save, Saved, Table, World, mixing_hash, owner,
 };
@@ -80,18 +80,23 @@ impl Keys {
     }
 
     /// Declares an array with a value for each key, which is `fill` for a new one. All ranks must call it.
-    pub fn column<T: Plain + Send + Sync>(&self, world: &mut World, name: &str, fill: T) -> Result<Column<T>> {
+    pub fn column<T: Element + Send + Sync>(&self, world: &mut World, name: &str, fill: T) -> Result<Column<T>> {
         self.wide_column(world, name, &[fill])
     }
 
     /// Like [`column`](Self::column), with a row of values for each key.
-    pub fn wide_column<T: Plain + Send + Sync>(&self, world: &mut World, name: &str, fill: &[T]) -> Result<Column<T>> {
+    pub fn wide_column<T: Element + Send + Sync>(
+        &self,
+        world: &mut World,
+        name: &str,
+        fill: &[T],
+    ) -> Result<Column<T>> {
         let role = Role::Column { table: Arc::downgrade(&self.part.0) as _ };
         self.attach(Declared::with_role(world, name, self.cells(name, fill)?, role)?)
     }
 
     /// A column that is never saved. Each step finds it filled with `fill`, as a resumed run would.
-    pub fn scratch<T: Plain + Send + Sync>(&self, fill: &[T]) -> Result<Column<T>> {
+    pub fn scratch<T: Element + Send + Sync>(&self, fill: &[T]) -> Result<Column<T>> {
         let (gate, role) = (&self.part.0.access.gate, Role::Scratch { table: Arc::downgrade(&self.part.0) as _ });
         let cells = self.cells("scratch", fill)?;
         let held = Held::new(Access::new("scratch", cells.form(), gate.clone(), role, 0), cells);
@@ -324,11 +329,11 @@ impl Keys {
         &self.part.0.access.gate.loans
     }
 
-    fn cells<T: Plain + Send + Sync>(&self, name: &str, fill: &[T]) -> Result<Cells<T>> {
+    fn cells<T: Element + Send + Sync>(&self, name: &str, fill: &[T]) -> Result<Cells<T>> {
         Cells::new(&self.budget, name, self.shape.clone(), fill)
     }
 
-    fn attach<T: Plain + Send + Sync>(&self, column: Column<T>) -> Result<Column<T>> {
+    fn attach<T: Element + Send + Sync>(&self, column: Column<T>) -> Result<Column<T>> {
         let mut part = self.part.0.write()?;
         column.0.write()?.set_rows(part.table.len())?;
         add_to_live(&mut part.columns, Arc::downgrade(&column.0) as _);

@@ -80,6 +80,8 @@ pub(crate) struct State {
     routed_tables: Vec<String>,
     /// The type of the next part or result, if it has been named.
     next_type: String,
+    /// Its fields, if a binding has its definition.
+    next_definition: Fields,
     /// What finds the fields of the next result, if Rust has encoded it.
     next_fields: Option<fn(&[u8]) -> Fields>,
     pub collector: Option<Collector>,

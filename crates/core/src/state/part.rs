@@ -11,7 +11,7 @@ use super::resume::use_state;
 use super::{PLACE_REGION, SEE_PORTING, State};
 use crate::error::require;
 use crate::layer::Arena;
-use crate::memory::{Buffer, Plain};
+use crate::memory::{Buffer, Element};
 use crate::round::Rounds;
 use crate::{Error, Result, Save, Saved, World};
 
@@ -62,7 +62,7 @@ pub trait Part: Send + Sync + 'static {
 }
 
 /// A rank's own array. Nothing says where its elements belong at another P, so only an empty one allows a resize.
-impl<T: Plain + Send + Sync> Part for Buffer<T> {
+impl<T: Element + Send + Sync> Part for Buffer<T> {
     fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
         save.rewrite(name, self);
     }

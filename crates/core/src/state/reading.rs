@@ -7,7 +7,7 @@ use super::part::AnyPart;
 use super::section::with_own_rounds;
 use super::{cannot_move, read_old_ranks};
 use crate::error::require;
-use crate::{Error, Result, Saved, World};
+use crate::{Error, Fields, Result, Saved, World};
 
 /// Those of rank 0's names for which `is_here` holds on all ranks. All ranks must call it.
 fn common_names(world: &mut World, names: Vec<String>, is_here: impl Fn(&String) -> bool) -> Result<Vec<String>> {
@@ -92,8 +92,12 @@ pub(super) fn read_back(world: &mut World, held: &AnyPart) -> Result<()> {
                           than their owners need its keys (if none does, declare it as `owned`, and give --accept-changes)";
             return Err(cannot_move(&format!("{name:?}"), reason));
         }
+        if held.access.fields != Fields::UNKNOWN {
+            read_old_ranks(world, |old| old.check_fields(name, held.access.fields))?;
+        }
         return with_own_rounds(world, |world| part.inherit(name, world));
     }
+    world.saved().check_fields(name, held.access.fields)?;
     part.restore(name, &mut world.saved())?;
     require!(
         saved.is_none_or(|saved| saved.placement == part.placement()) || part.is_placed_rightly(world),

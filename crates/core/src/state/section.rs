@@ -9,7 +9,7 @@ use super::resume::{arrive, arrive_before_checkpoints, use_state};
 use super::types::{FIELDS_REGION, PartType, ResultType, TYPES_REGION, Types};
 use super::{LoopEnd, PLACE_REGION, PUBLISHED_REGION, ROUTED_REGION, SEE_PORTING, STEPS_REGION, State, cannot_move};
 use crate::agent::Agent;
-use crate::commit::{Comparison, Fields, Occasion, meet_for_commit};
+use crate::commit::{Comparison, Occasion, meet_for_commit};
 use crate::error::require;
 use crate::layer::Layers;
 use crate::limits::AUTOMATIC_RADIX;
@@ -44,8 +44,8 @@ impl SectionRun<'_> {
         let Self { world, section, digest } = self;
         let result_type = ResultType::named(&world.state.next_type);
         world.state.next_type.clear();
-        let fields_of = world.state.next_fields.take().unwrap_or(|_| Fields::UNKNOWN);
-        let result_type = |result: &[u8]| result_type.with_fields(fields_of(result));
+        let (fields_of, defined) = (world.state.next_fields.take(), std::mem::take(&mut world.state.next_definition));
+        let result_type = |result: &[u8]| result_type.with_fields(fields_of.map_or(defined, |of| of(result)));
         use_state(world)?;
         world.all_or_fail("a step", |world| {
             let mut run = SectionRun { world, section, digest };
@@ -267,6 +267,7 @@ pub(super) fn pass_with_state(world: &mut World, occasion: Occasion) -> Result<(
         published.inspect(|bytes| _ = save.value(PUBLISHED_REGION, bytes));
         state.resize_under_way().inspect(|resize| _ = save.value(RESIZE_REGION, resize));
         names.zip(&guards).for_each(|(name, part)| part.save(name, save));
+        parts.iter().for_each(|part| save.note_fields(&part.access.name, part.access.fields));
     })
 }
 

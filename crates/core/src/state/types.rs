@@ -77,6 +77,13 @@ impl World {
     /// come back under another name.
     #[doc(hidden)]
     pub fn name_next_type(&mut self, name: &str) {
+        self.define_next_type(name, Fields::UNKNOWN);
+    }
+
+    /// The same for a type whose bytes do not show its fields. It cannot come back with other ones either.
+    #[doc(hidden)]
+    pub fn define_next_type(&mut self, name: &str, fields: Fields) {
         name.clone_into(&mut self.state.next_type);
+        self.state.next_definition = fields;
     }
 }

@@ -12,7 +12,7 @@ use super::declared::Lent;
 use super::moving::{agreed, serialised};
 use super::{Declared, Part, cannot_move, read_old_ranks};
 use crate::error::require;
-use crate::memory::{Buffer, Plain};
+use crate::memory::{Buffer, Element};
 use crate::{Budget, Error, Result, Save, Saved, Summand, Value, World};
 
 /// What a variable means across the ranks, and so what a resize does with it.
@@ -196,7 +196,7 @@ pub struct Replicated<T> {
     kind: Kind<Buffer<T>>,
 }
 
-impl<T: Plain> Replicated<T> {
+impl<T: Element> Replicated<T> {
     /// Elements that are [the same on all ranks](Kind::Shared).
     pub fn shared(budget: &Budget, len: usize) -> Result<Self> {
         Self::of_kind(budget, len, Kind::Shared { digest: |values| xxh3_64(values.as_bytes()) })
@@ -229,7 +229,7 @@ impl<T: Plain> Replicated<T> {
     }
 }
 
-impl<T: Plain + Send + Sync> Part for Replicated<T> {
+impl<T: Element + Send + Sync> Part for Replicated<T> {
     fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
         save.rewrite(name, self);
     }
@@ -270,7 +270,7 @@ impl<T: Plain + Send + Sync> Part for Replicated<T> {
     }
 }
 
-impl<T: Plain> Deref for Replicated<T> {
+impl<T: Element> Deref for Replicated<T> {
     type Target = [T];
 
     fn deref(&self) -> &[T] {
@@ -278,7 +278,7 @@ impl<T: Plain> Deref for Replicated<T> {
     }
 }
 
-impl<T: Plain> DerefMut for Replicated<T> {
+impl<T: Element> DerefMut for Replicated<T> {
     fn deref_mut(&mut self) -> &mut [T] {
         &mut self.values
     }
@@ -296,7 +296,7 @@ fn read<T: DeserializeOwned>(name: &str, saved: &mut Saved<'_>) -> Result<T> {
     saved.value(name)?.ok_or_else(|| Error::Usage(format!("{name:?} was never saved")))
 }
 
-fn read_whole<T: Plain>(name: &str, saved: &mut Saved<'_>, into: &mut [T]) -> Result<()> {
+fn read_whole<T: Element>(name: &str, saved: &mut Saved<'_>, into: &mut [T]) -> Result<()> {
     require!(saved.len::<T>(name)? == into.len() as u64, "the saved {name:?} does not have {} elements", into.len());
     saved.read_into(name, 0, into)
 }

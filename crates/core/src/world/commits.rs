@@ -8,7 +8,7 @@ use crate::commit::{Occasion, Onward, SafePoint};
 use crate::error::require;
 use crate::layer::Layers;
 use crate::state::State;
-use crate::{Buffer, Error, Plain, Result, Save, Saved, World};
+use crate::{Buffer, Element, Error, Result, Save, Saved, World};
 
 impl World {
     /// Marks a place from which the solver can resume, in a solver that keeps its place itself and has no
@@ -92,12 +92,12 @@ impl World {
     }
 
     /// Short for [`Saved::array`].
-    pub fn restore<T: Plain>(&mut self, name: &str) -> Result<Buffer<T>> {
+    pub fn restore<T: Element>(&mut self, name: &str) -> Result<Buffer<T>> {
         self.saved().array(name)
     }
 
     /// Short for [`Saved::read_into`].
-    pub fn restore_into<T: Plain>(&mut self, name: &str, first: u64, into: &mut [T]) -> Result<()> {
+    pub fn restore_into<T: Element>(&mut self, name: &str, first: u64, into: &mut [T]) -> Result<()> {
         self.saved().read_into(name, first, into)
     }
 

@@ -2,7 +2,7 @@
 
 use crate::error::require;
 use crate::layer::OldLayers;
-use crate::{Buffer, Home, Layer, Plain, Result, RoundKind, Saved, World};
+use crate::{Buffer, Element, Home, Layer, Result, RoundKind, Saved, World};
 
 impl World {
     /// Retains the old ranks' layers anew, under the same handles, after `--resize` to more processes. All ranks
@@ -45,7 +45,7 @@ impl World {
     }
 
     /// Short for [`Saved::array`] of an [old rank](Self::inherited).
-    pub fn restore_inherited<T: Plain>(&mut self, old_rank: u32, name: &str) -> Result<Buffer<T>> {
+    pub fn restore_inherited<T: Element>(&mut self, old_rank: u32, name: &str) -> Result<Buffer<T>> {
         self.inherited(old_rank)?.array(name)
     }
 

@@ -18,6 +18,7 @@ pub struct Notice {
     /// A [`Filing`], above a bit for whether the sender wants the one before.
     errand: Six,
 }
+hashferry_core::engine::versioned_elements!(Notice);
 
 /// A notice at its owner.
 #[derive(Clone, Copy, Debug, Default, PartialEq, FromBytes, IntoBytes, Immutable)]

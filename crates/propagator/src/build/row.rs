@@ -30,6 +30,7 @@ pub const SETTLED_TAG: u8 = 1;
 #[derive(Clone, Copy, PartialEq, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 pub struct Form(u16);
+hashferry_core::engine::versioned_elements!(Form);
 
 impl Form {
     pub const BARE: Self = Self(0);

@@ -27,6 +27,7 @@ pub struct Label {
     pub rows: u16,
     pub form: Form,
 }
+hashferry_core::engine::versioned_elements!(Label);
 
 /// The end of a chain of sheets that rows are being added to.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]

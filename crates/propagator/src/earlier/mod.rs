@@ -13,7 +13,7 @@ mod slopes;
 mod terms;
 mod work;
 
-use hashferry_core::{Plain, Result, Save, World, engine};
+use hashferry_core::{Element, Result, Save, World, engine};
 use serde::{Deserialize, Serialize};
 
 use crate::dealt::Dealt;
@@ -80,7 +80,7 @@ pub fn stored_progress(world: &mut World) -> Result<Option<Progress>> {
 }
 
 /// Reads back a list that is dealt out to the ranks, from a commit of any release.
-pub fn restore_dealt<T: Plain>(world: &mut World, name: &str) -> Result<Dealt<T>> {
+pub fn restore_dealt<T: Element>(world: &mut World, name: &str) -> Result<Dealt<T>> {
     Dealt::restore(world, name, gathered_region(name))
 }
 

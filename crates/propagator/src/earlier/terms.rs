@@ -26,6 +26,7 @@ struct Stage {
     end_gate: u32,
     _places: [u64; 5],
 }
+hashferry_core::engine::versioned_elements!(Stage);
 
 /// The position of a build of release 752b25e.
 #[derive(Deserialize)]

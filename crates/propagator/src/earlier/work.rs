@@ -16,6 +16,7 @@ struct PlannedStage {
     /// Its layer, unless this is 0 or all ones.
     exit: u64,
 }
+hashferry_core::engine::versioned_elements!(PlannedStage);
 
 #[derive(serde::Deserialize)]
 struct Origin {

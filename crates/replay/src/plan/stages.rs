@@ -24,6 +24,7 @@ pub struct PlannedStage {
     /// 1 if some of its outputs may leave their ranks, and else 0.
     rounds: u32,
 }
+hashferry_core::engine::versioned_elements!(PlannedStage);
 
 impl PlannedStage {
     pub fn gates(&self) -> Range<usize> {

@@ -26,6 +26,7 @@ struct Entry {
     visit: u16,
     user: User,
 }
+hashferry_core::engine::versioned_elements!(Entry);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Shape {

@@ -1,6 +1,6 @@
 //! What a commit holds of an evaluation that it cuts.
 
-use hashferry_core::{Buffer, Plain, Result, Save, World};
+use hashferry_core::{Buffer, Element, Result, Save, World};
 
 use super::inputs::INPUTS;
 use super::{Position, Replay, Scaling};
@@ -18,7 +18,7 @@ pub fn saved_lanes(world: &mut World) -> Result<Option<usize>> {
 }
 
 /// Reads a region into the room that a buffer has.
-pub fn refill<T: Plain>(world: &mut World, name: &str, buffer: &mut Buffer<T>) -> Result<()> {
+pub fn refill<T: Element>(world: &mut World, name: &str, buffer: &mut Buffer<T>) -> Result<()> {
     buffer.set_len(world.saved().len::<T>(name)? as usize)?;
     world.restore_into(name, 0, buffer)
 }

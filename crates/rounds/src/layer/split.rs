@@ -21,6 +21,7 @@ pub struct Home {
     /// Its slot there.
     pub slot: u32,
 }
+crate::element!(Home { hash, slot });
 
 /// The new home's hash and slot, and the tag.
 type End = [u32; 3];

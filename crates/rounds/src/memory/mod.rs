@@ -3,6 +3,7 @@
 mod budget;
 mod buffer;
 mod code;
+mod element;
 mod pages;
 mod peak;
 mod predict;
@@ -12,6 +13,7 @@ mod shelved;
 
 pub use budget::{Budget, Reservation};
 pub use buffer::{Buffer, Plain};
+pub use element::{Element, field, join_fields};
 pub use predict::{Prediction, ShelfNeed, Sizes, Traffic};
 pub use predict::{address_bytes, process_bytes};
 pub use process::library_bytes;

@@ -2,10 +2,10 @@
 
 use zerocopy::FromBytes;
 
-use crate::memory::Plain;
+use crate::memory::Element;
 
 /// A plain type whose values can be added when their entries were combined.
-pub trait Value: Plain {
+pub trait Value: Element {
     /// Adds `other` to this. It is called only in rounds that were built with [`Combine::Equal`](crate::Combine).
     fn combine(&mut self, other: Self);
 

@@ -31,6 +31,8 @@ pub struct Use {
     pub layer: u32,
 }
 
+hashferry_core::engine::versioned_elements!(End, Use);
+
 impl Use {
     pub const NEVER: Self = Self { hash: 0, place: u32::MAX, layer: 0 };
 

@@ -43,6 +43,8 @@ pub struct Link {
     pub tag: u16,
 }
 
+hashferry_core::engine::versioned_elements!(Stage, BlockSize, Link);
+
 arrays! {
     pub struct Plan {
         stages: Stage,

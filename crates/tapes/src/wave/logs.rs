@@ -3,7 +3,7 @@
 //! The chunk that was freed last is used first, since it is still in the cache.
 
 use hashferry_core::engine::HUGE_FROM_START_BYTES;
-use hashferry_core::{Budget, Buffer, Plain, Result, Save, Saved, prefetch};
+use hashferry_core::{Budget, Buffer, Element, Result, Save, Saved, prefetch};
 use zerocopy::IntoBytes;
 
 use super::limits::LOG_CHUNK;
@@ -18,7 +18,7 @@ pub(super) struct Logs<T> {
     free: Buffer<u32>,
 }
 
-impl<T: Plain> Logs<T> {
+impl<T: Element> Logs<T> {
     /// The places that a chunk's link takes, and those that are left for values.
     const LINK: usize = size_of::<u32>().div_ceil(size_of::<T>());
     const ROOM: usize = LOG_CHUNK - Self::LINK;
@@ -162,12 +162,12 @@ impl<T: Plain> Logs<T> {
 }
 
 #[inline]
-fn link<T: Plain>(chunk: &[T]) -> u32 {
+fn link<T: Element>(chunk: &[T]) -> u32 {
     u32::from_ne_bytes(*chunk.as_bytes().first_chunk().expect("a chunk has a link"))
 }
 
 #[inline]
-fn set_link<T: Plain>(chunk: &mut [T], top: u32) {
+fn set_link<T: Element>(chunk: &mut [T], top: u32) {
     chunk.as_mut_bytes()[..size_of::<u32>()].copy_from_slice(top.as_bytes());
 }
 

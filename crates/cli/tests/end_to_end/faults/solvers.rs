@@ -237,6 +237,47 @@ fn an_edited_struct_does_not_read_the_old_bytes_as_other_fields() {
 }
 
 #[test]
+fn nor_do_the_elements_of_an_array() {
+    use hashferry::{Buffer, Declared, Keys};
+    macro_rules! hold_bounds {
+        ($world:ident, $way:ident, $first:ident, $second:ident) => {{
+            #[derive(Clone, Copy, Default, zerocopy::FromBytes, zerocopy::IntoBytes, zerocopy::Immutable)]
+            #[repr(C)]
+            struct Bounds {
+                $first: f64,
+                $second: f64,
+            }
+            hashferry::element!(Bounds { low, high });
+            if $way == "own" {
+                $world.restore::<Bounds>("bounds")?;
+                return $world.commit(|save| _ = save.rewrite("bounds", &[Bounds { low: 0.0, high: 1.0 }]));
+            }
+            let (keys, array) = (Keys::declare($world, "keys", 1)?, Buffer::<Bounds>::new($world.budget()));
+            let _column = ($way == "column").then(|| keys.column($world, "bounds", Bounds::default()));
+            let _array = ($way == "array").then(|| Declared::new($world, "bounds", array));
+            $world.once(|world| keys.insert_own(world, 0..9))?;
+            $world.checkpoint()
+        }};
+    }
+    let program = solver("solvers::nor_do_the_elements_of_an_array", |world| {
+        let way = std::fs::read_to_string("way")?;
+        if std::fs::exists("edited")? {
+            hold_bounds!(world, way, high, low)
+        } else {
+            hold_bounds!(world, way, low, high)
+        }
+    });
+    for (way, options) in [("own", "-n 1"), ("array", "-n 1"), ("column", "-n 1"), ("column", "-n 2 --resize")] {
+        let scratch = scratch();
+        let launch = |options| scratch.run(&format!("run {options} --accept-changes --dir state {program}"));
+        scratch.write("way", way);
+        (0..2).for_each(|_| _ = launch("-n 1").expect(0, &[]));
+        scratch.write("edited", "");
+        launch(options).expect(1, &["\"bounds\" was saved with other fields"]);
+    }
+}
+
+#[test]
 fn builds_and_the_code_before_a_checkpoint_publish_each_line_once() {
     let program = solver("solvers::builds_and_the_code_before_a_checkpoint_publish_each_line_once", |world| {
         let publish =

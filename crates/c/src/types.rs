@@ -1,0 +1,184 @@
+//! The definitions of the types that a solver saves as bytes, so that an edited struct cannot read its old ones.
+
+use std::collections::HashMap;
+use std::ffi::c_char;
+
+use hashferry::{Error, Fields, Result, digest_of_bytes};
+
+use crate::foreign::text;
+use crate::status::{hf_status, require};
+use crate::world::{enter, hf_world};
+
+/// A declaration that starts with one of these has a type that no edit can change.
+const NUMBERS: [&str; 24] = [
+    "bool",
+    "char",
+    "short",
+    "int",
+    "long",
+    "signed",
+    "unsigned",
+    "float",
+    "double",
+    "_Complex",
+    "_Bool",
+    "__int128",
+    "int8_t",
+    "int16_t",
+    "int32_t",
+    "int64_t",
+    "uint8_t",
+    "uint16_t",
+    "uint32_t",
+    "uint64_t",
+    "size_t",
+    "ptrdiff_t",
+    "intptr_t",
+    "uintptr_t",
+];
+
+/// These may stand before the type.
+const PREFIXES: [&str; 6] = ["const", "volatile", "struct", "union", "enum", "_Atomic"];
+
+#[derive(Default)]
+pub(crate) struct Types {
+    /// By the type's name.
+    digests: HashMap<String, u64>,
+    /// By the region's name.
+    regions: HashMap<String, Fields>,
+}
+
+impl Types {
+    /// Those of a type that has been described, or that consists of numbers, such as `double[3]`.
+    pub fn fields(&self, name: &str) -> Result<Fields> {
+        self.digests.get(name).map_or_else(|| self.digest(name), |digest| Ok(*digest)).map(Fields::of_definition)
+    }
+
+    pub fn of_region(&self, name: &str) -> Result<Fields> {
+        self.regions.get(name).copied().ok_or_else(|| {
+            Error::Usage(format!(
+                "the region {name:?} is saved as bytes, so a commit could not tell when its type is edited; name that \
+                 with hf_name_region, or mark numbers with HF_ARRAY_OF"
+            ))
+        })
+    }
+
+    /// Spaces do not count, and the definitions of the types within it do.
+    fn digest(&self, definition: &str) -> Result<u64> {
+        let mut words = words(definition);
+        let is_quoted = words.first() == Some(&"\"");
+        words.push(";");
+        let mut digests = Vec::from_iter(words.iter().map(|word| digest_of_bytes(word.as_bytes())));
+        // What ends with a brace is the head of a struct, or the constants of an enum.
+        let mut follows_body = false;
+        for piece in words.split_inclusive(|word| matches!(*word, ";" | "{" | "}")) {
+            if piece.ends_with(&[";"]) && !follows_body && !is_quoted {
+                digests.extend(type_word(piece).map(|word| self.digest_of_word(word)).transpose()?);
+            }
+            follows_body = piece.ends_with(&["}"]);
+        }
+        Ok(digest_of_bytes(&Vec::from_iter(digests.into_iter().flat_map(u64::to_le_bytes))) | 1)
+    }
+
+    fn digest_of_word(&self, word: &str) -> Result<u64> {
+        let is_fixed = NUMBERS.contains(&word) || word.starts_with("hf_");
+        self.digests.get(word).copied().or(is_fixed.then_some(0)).ok_or_else(|| {
+            Error::Usage(format!(
+                "a commit could not tell when the type `{word}` is edited; define it with HF_TYPE, and call \
+                 HF_DESCRIBE(world, {word}) first"
+            ))
+        })
+    }
+}
+
+/// Names, numbers and single marks.
+fn words(mut text: &str) -> Vec<&str> {
+    let mut words = Vec::new();
+    while let Some(first) = text.chars().next() {
+        let name_bytes = text.find(|letter: char| !letter.is_alphanumeric() && letter != '_').unwrap_or(text.len());
+        let word;
+        (word, text) = text.split_at(name_bytes.max(first.len_utf8()));
+        // Before C23, `bool` is a macro.
+        words.extend((!first.is_whitespace()).then_some(if word == "_Bool" { "bool" } else { word }));
+    }
+    words
+}
+
+/// The word that gives a declaration's type, if it is not empty.
+fn type_word<'w>(declaration: &[&'w str]) -> Option<&'w str> {
+    match declaration {
+        [] | [";"] => None,
+        ["_Alignas" | "alignas", rest @ ..] => type_word(rest.splitn(2, |word| *word == ")").nth(1)?),
+        [first, rest @ ..] if PREFIXES.contains(first) => type_word(rest),
+        [first, ..] => Some(first),
+    }
+}
+
+/// Says how a type is defined, for `hf_name_type` and `hf_name_region`. `HF_DESCRIBE` calls it. The types within it must
+/// be numbers, or have been described. A definition in double quotes is taken as it stands.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_describe_type(
+    world: *mut hf_world,
+    name: *const c_char,
+    definition: *const c_char,
+) -> hf_status {
+    enter(world, |state| {
+        let (name, definition) = (text(name, "name")?, text(definition, "definition")?);
+        let digest = state.types.digest(definition)?;
+        state.types.digests.insert(name.to_owned(), digest);
+        Ok(())
+    })
+}
+
+/// Gives the type of a region that is no `HF_ARRAY_OF`, or of its elements. That is a described one, or a number such as
+/// `"double"`. Call it once, before the region is restored or saved. It cannot come back with other fields.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_name_region(
+    world: *mut hf_world,
+    region: *const c_char,
+    r#type: *const c_char,
+) -> hf_status {
+    enter(world, |state| {
+        let (region, name) = (text(region, "region")?, text(r#type, "type")?);
+        require!(!name.is_empty(), "`type` is empty");
+        let fields = state.types.fields(name)?;
+        state.types.regions.insert(region.to_owned(), fields);
+        Ok(())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn digest(inner: &str, outer: &str) -> Result<u64> {
+        let mut types = Types::default();
+        types.digests.insert("vec".into(), types.digest(inner)?);
+        types.digest(outer)
+    }
+
+    #[test]
+    fn a_definition_counts_by_its_words_and_by_the_types_within_it() {
+        let (inner, outer) = ("struct { double x, y; }", "struct { const vec at; _Bool is_hot; }");
+        let old = digest(inner, outer).unwrap();
+        assert_eq!(old, digest("struct{double x,y;}", "struct { const vec at ; bool is_hot; }").unwrap());
+        assert_ne!(old, digest("struct { double y, x; }", outer).unwrap());
+        assert_ne!(old, digest(inner, "struct { const vec to; bool is_hot; }").unwrap());
+    }
+
+    #[test]
+    fn a_type_within_a_definition_must_be_known() {
+        for sound in [
+            "unsigned long[3]",
+            "\"std::optional<real> x;\"",
+            "enum { WARM, COLD = 2 }",
+            "struct walker { struct { vec at; } now, before; union { hf_layer layer; int n : 3; }; enum { A } a; }",
+            "struct { _Alignas(16) vec at; }",
+        ] {
+            digest("double", sound).unwrap();
+        }
+        for unknown in ["real", "real[2]", "struct { int n; struct { real x; } at; }", "struct { struct real x; }"] {
+            assert!(digest("double", unknown).unwrap_err().to_string().contains("`real`"), "{unknown}");
+        }
+    }
+}

@@ -1,0 +1,68 @@
+// Saves a struct in the way that its argument names. EDITED swaps the fields of the struct within that.
+// With a second argument, it leaves the type unnamed.
+#include "expect.h"
+
+#ifdef EDITED
+HF_TYPE(bounds, struct { double high, low; });
+#else
+HF_TYPE(bounds, struct { double low, high; });
+#endif
+
+HF_TYPE(
+    search, struct {
+        uint64_t step;
+        bounds range;
+    });
+
+static hf_world* world;
+static bool is_named;
+
+static void check(hf_status status) {
+    if (status != HF_OK) hf_fail(world, status, NULL), exit(1);
+}
+
+static void name_type(void) {
+    if (is_named) check(hf_name_type(world, "search"));
+}
+
+static hf_status leave_zeros(void* context, void* result) { return (void)context, (void)result, HF_OK; }
+
+static hf_status stop(void* context, uint64_t step, void* result) {
+    return (void)context, (void)step, (void)result, HF_STOP;
+}
+
+static int ignore(void* context, const void* data, size_t bytes) { return (void)context, (void)data, (void)bytes, 0; }
+
+static void with_own_place(search* state) {
+    if (is_named) check(hf_name_region(world, "search", "search"));
+    if (hf_is_resumed(world)) check(hf_restore(world, "search", 0, state, sizeof *state));
+    if (hf_rank(world) < hf_inherited_size(world))
+        check(hf_restore_inherited(world, hf_rank(world), "search", ignore, NULL));
+    check(hf_commit(world, &(hf_region){"search", state, sizeof *state, HF_REWRITTEN}, 1, NULL, NULL));
+}
+
+static void with_steps(const char* way, search* state) {
+    hf_keys* keys;
+    hf_array* array = NULL;
+    check(hf_keys_declare(world, "keys", 1, NULL, &keys));
+    name_type();
+    if (!strcmp(way, "column")) check(hf_column_declare(world, keys, "search", HF_U8, sizeof *state, NULL, &array));
+    if (!strcmp(way, "variable")) check(hf_variable_shared(world, "search", HF_U8, sizeof *state, NULL, &array));
+    if (!strcmp(way, "array")) check(hf_array_declare(world, "search", HF_U8, &array));
+    if (!strcmp(way, "once")) check(hf_once(world, leave_zeros, NULL, state, sizeof *state));
+    if (!strcmp(way, "loop")) check(hf_steps(world, 2, stop, NULL, state, sizeof *state));
+    check(hf_checkpoint(world));
+    hf_array_free(array), hf_keys_free(keys);
+}
+
+int main(int count, char** arguments) {
+    search state = {0, {0, 0}};
+    is_named = count == 2;
+    OK(hf_join("edited", 6, &world));
+    REFUSED(HF_DESCRIBE(world, search), "HF_DESCRIBE(world, bounds)");
+    OK(HF_DESCRIBE(world, bounds));
+    OK(HF_DESCRIBE(world, search));
+    if (!strcmp(arguments[1], "own")) with_own_place(&state);
+    else with_steps(arguments[1], &state);
+    return hf_finish(world) != HF_OK;
+}
