@@ -106,6 +106,15 @@ pub fn pause_between_steps(machines: u16) -> Duration {
 /// How often an agent looks whether its ranks wait and its disk works. It is out of step with a CPU quota's 100 ms.
 pub const GAUGE_INTERVAL: Duration = Duration::from_millis(87);
 
+/// A glimpse that is later than this, though the agent neither ran nor queued, has found it suspended.
+pub const LEAST_GAUGED_PAUSE: Duration = Duration::from_millis(10);
+
+/// A pause of three beats is a silence, but only one of five is sure to be seen as that at a beat.
+pub const LONGEST_GAUGED_PAUSE_BEATS: u32 = 5;
+
+/// The sum that times a core at each beat takes some 15 µs, which is long beside reading the clock.
+pub const TIMED_SUM_STEPS: u64 = 8192;
+
 /// How many ranks' time on a core is read at a beat, at some 5 µs each.
 pub const MAX_GAUGED_RANKS: usize = 64;
 

@@ -55,6 +55,11 @@ impl Config {
         self.culprit(layout.first_rank(machine), machine, round, fault, detail)
     }
 
+    /// Completes a [`Culprit`] at the other end of a broken link.
+    pub(super) fn describe_cut(&self, partner: u16) -> String {
+        format!("its machine and {} cannot reach each other, though both reach the rest", self.host(partner))
+    }
+
     /// A leader in a minority is more likely to be the one that is cut off.
     pub(super) fn isolated(&self, layout: &Layout, heard: usize, round: u64) -> Culprit {
         let detail = format!("its machine reaches {} of the {} others", heard.saturating_sub(1), self.machines() - 1);
@@ -260,7 +265,7 @@ impl Scene<'_> {
     }
 
     fn hung_disk(&self) -> Option<Culprit> {
-        let (report, _) = self.works.iter().find(|(report, _)| report.is_disk_hung)?;
+        let (report, _) = self.works.iter().find(|(report, _)| report.disk_silence >= self.config.timeout)?;
         let detail =
             format!("its machine's disk has not answered for {:?}, in {}", self.config.timeout, report.folder());
         Some(Culprit { detail, ..self.lost(report.from.machine, Fault::Stalled) })
@@ -280,8 +285,7 @@ impl Scene<'_> {
         let machine = most_cut(&cuts, |machine, partners| (partners, Some(machine) == last_silent, resent(machine)))?;
         let &(one, other, silence) =
             cuts.iter().filter(|cut| cut.0 == machine || cut.1 == machine).max_by_key(|cut| cut.2)?;
-        let partner = self.config.host(if one == machine { other } else { one });
-        let detail = format!("its machine and {partner} cannot reach each other, though both reach the rest");
+        let detail = self.config.describe_cut(if one == machine { other } else { one });
         Some((Culprit { detail, ..self.lost(machine, Fault::CutOff) }, silence))
     }
 

@@ -52,6 +52,11 @@ pub const MOST_BUSY_PER_THREAD: f32 = 3.0;
 pub const HARMLESS_ROUND_TRIP: Duration = Duration::from_micros(300);
 pub const HARMLESS_LOSS: f32 = 0.01;
 pub const HARMLESS_DISK_SHARE: f32 = 0.03;
+pub const HARMLESS_PAUSED_SHARE: f32 = 0.1;
+
+/// A machine's cores are slow if one fixed sum takes them so many times as long as the typical one's. Sound cores differ
+/// by up to half, since a busy machine has a lower clock than an idle one.
+pub const SLOW_CLOCK_RATIO: f32 = 2.0;
 
 /// A hypervisor holds up the kernel's stamps too. With a smaller share of the time, it does not reach the quarter of the
 /// round trips by which a link is judged.
@@ -189,7 +194,26 @@ pub const LEAST_PATIENCE: Duration = Duration::from_secs(4);
 /// After a silence that has ended by itself, one must be this many times as long to end an attempt.
 pub const LAPSE_MARGIN: u32 = 2;
 
-/// How soon such a silence is half forgotten.
+/// The silences of one machine alone lengthen the wait to this at most. It leaves a restart 3 of the 10 s.
+pub const MOST_LONE_PATIENCE: Duration = Duration::from_secs(7);
+
+/// A machine that is out of reach in spells, or for some others only, may cost this much more than a silent one. So a
+/// silence that was just short enough does not count against it once its links have healed.
+pub const REACH_MARGIN: Duration = Duration::from_secs(1);
+
+/// No more is counted of one silence, or of one suspension of a rank. Those that go on have deadlines of their own.
+pub const LONGEST_SPELL: Duration = MOST_LONE_PATIENCE;
+
+/// Each second in which a machine is well makes up for so many in which it was not.
+pub const PAYBACK: f32 = 0.5;
+
+/// Over about so long, a machine's holdups are compared with the typical one's.
+pub const HABIT_MEMORY: Duration = Duration::from_secs(30);
+
+/// A sound disk syncs at least so fast, as one spinning disk does beside other work.
+pub const LEAST_SYNC_BYTES_PER_SECOND: f64 = 30e6;
+
+/// How soon a silence that has ended by itself is half forgotten.
 pub const LAPSE_HALF_LIFE: Duration = Duration::from_secs(120);
 
 /// A machine has caught up once a pass over its ranks takes no longer than this. What is left for the restart is about as much.

@@ -33,6 +33,7 @@ mod copies;
 mod credit;
 mod entry;
 mod health;
+mod holdups;
 mod layout;
 mod leader;
 mod member;
@@ -57,6 +58,7 @@ mod runs;
 #[cfg(test)]
 mod simulation;
 mod slowness;
+mod standstills;
 mod steps;
 mod strain;
 mod strangers;

@@ -138,6 +138,12 @@ impl Member {
             self.leave("the attempt is over".into(), actions);
         }
         self.lend(directive, actions);
+        // Only a leader that has heard this agent knows of its earlier probations.
+        let is_known = self.attempt.is_some() || directive.audience.agents.contains(&self.report.from);
+        if is_known || directive.is_slow(self.config.machine) {
+            let own = directive.probations.iter().filter(|((agent, _), _)| *agent == self.report.from);
+            self.report.probations = own.map(|((_, sickness), sentence)| (*sickness, *sentence)).collect();
+        }
         let Some(epoch) = directive.epoch else { return };
         self.report.drained.clone_from(&directive.drained);
         if let Phase::Muster(members, layout) = &directive.phase
@@ -145,11 +151,6 @@ impl Member {
             && members.contains(&self.report.from)
         {
             self.enter(epoch, members, layout.clone(), actions);
-        }
-        // Only a leader that has heard this agent knows of its earlier probations.
-        if self.attempt.is_some() || directive.audience.agents.contains(&self.report.from) {
-            let own = directive.probations.iter().filter(|((agent, _), _)| *agent == self.report.from);
-            self.report.probations = own.map(|((_, sickness), sentence)| (*sickness, *sentence)).collect();
         }
         if self.attempt.is_some() {
             self.report.experience = directive.experience;

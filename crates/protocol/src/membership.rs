@@ -9,6 +9,7 @@ use hashferry_store::Epoch;
 use super::health::{Health, Sickness};
 use super::layout::Layout;
 use super::message::{Ident, Report, Work};
+use super::patience::is_notable;
 
 pub struct Entry {
     pub report: Arc<Report>,
@@ -33,9 +34,13 @@ pub struct Membership {
     majority_since: Option<Duration>,
     /// Before that, it had lost the majority with which the job ran.
     has_had_outage: bool,
-    /// The longest silence that has ended since this was last cleared.
-    pub lapse: Duration,
+    /// The silences that have ended since this was last cleared, with their machines.
+    pub lapses: Vec<(u16, Duration)>,
+    /// A machine has missed this leader, which may have only a moment to act on that.
+    pub was_missed: bool,
     pub health: Health,
+    /// The agents outside the last attempt that keep falling silent.
+    pub unsteady: Vec<Ident>,
     /// When each machine last entered an attempt with a folder that had no vote.
     pub enrolled: BTreeMap<u16, Duration>,
     /// The leader has found the job idle and well, and nothing has changed since.
@@ -53,8 +58,10 @@ impl Membership {
             last_arrival: now,
             majority_since: None,
             has_had_outage: false,
-            lapse: Duration::ZERO,
+            lapses: Vec::new(),
+            was_missed: false,
             health: Health::default(),
+            unsteady: Vec::new(),
             enrolled: BTreeMap::new(),
             is_quiet: false,
         }
@@ -62,6 +69,7 @@ impl Membership {
 
     pub fn hear(&mut self, report: Arc<Report>, now: Duration) {
         let agent = report.from;
+        self.was_missed |= !report.leader_silence.is_zero();
         let last = self.entries.get_mut(&agent.machine).filter(|_| self.is_quiet);
         self.is_quiet = last.is_some_and(|last| has_only_drifted(Arc::make_mut(&mut last.report), &report));
         if self.entries.get(&agent.machine).is_none_or(|entry| entry.report.from != agent) {
@@ -74,8 +82,8 @@ impl Membership {
             self.last_arrival = now;
         }
         let before = before.map(|entry| (entry.report.from, entry.heard)).or(self.predecessor);
-        if let Some((_, heard)) = before.filter(|(earlier, _)| *earlier == agent) {
-            self.lapse = self.lapse.max(now - heard);
+        if let Some((_, heard)) = before.filter(|(earlier, heard)| *earlier == agent && is_notable(now - *heard)) {
+            self.lapses.push((agent.machine, now - heard));
         }
     }
 
@@ -135,6 +143,10 @@ impl Membership {
     pub fn excuse(&self, report: &Report, now: Duration) -> Option<String> {
         let sickness = report.disk_failure.as_ref().map(ToString::to_string);
         let sickness = sickness.or_else(|| self.health.excuse(report.from, now));
+        let sickness =
+            sickness.or_else(|| self.unsteady.contains(&report.from).then(|| "it keeps falling silent".into()));
+        let is_still_hung = report.probations.contains_key(&Sickness::Slow) && !report.disk_silence.is_zero();
+        let sickness = sickness.or_else(|| is_still_hung.then(|| "its disk still does not answer".into()));
         sickness.or_else(|| report.wants_to_leave.then(|| "it is being drained".into()))
     }
 
@@ -145,6 +157,11 @@ impl Membership {
 
     pub fn cannot_run_ranks(&self, report: &Report, now: Duration) -> bool {
         report.disk_failure.is_some() || self.health.probation((report.from, Sickness::Deaths), now).is_some()
+    }
+
+    /// Whether it would keep the others waiting.
+    pub fn is_slow(&self, report: &Report, now: Duration) -> bool {
+        self.slowness_of(report.from.machine, now).is_some() || self.unsteady.contains(&report.from)
     }
 
     /// The kind of slowness for which a machine is on probation, if it is.

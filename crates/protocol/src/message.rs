@@ -312,8 +312,12 @@ pub struct Report {
     pub unreachable: Vec<(u16, Duration)>,
     /// Machines whose last word to it was a refusal.
     pub refusals: BTreeMap<u16, Error>,
-    /// Its disk has left a call unanswered for a timeout.
-    pub is_disk_hung: bool,
+    /// For how long its disk has left a call unanswered, once that is over a lull.
+    pub disk_silence: Duration,
+    /// For how long it has missed its leader while it heard other machines. It stays for about a beat after that.
+    pub leader_silence: Duration,
+    /// How often its agent has been paused for long enough to seem silent.
+    pub pauses: u32,
     /// Its launcher's, while the job lacks ranks.
     pub recap: Option<Recap>,
     /// While the leader asks for it.

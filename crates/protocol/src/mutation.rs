@@ -27,6 +27,8 @@ pub enum Mutation {
     ReturnEarly,
     /// Make no cut only because it costs next to nothing.
     SkipTrifles,
+    /// Clear a machine's account whenever its cut heals.
+    ForgetHealedCuts,
     /// One of the store's.
     #[cfg(test)]
     Store(StoreMutation),

@@ -49,6 +49,8 @@ pub struct Node {
     awaited_leader: Option<Culprit>,
     /// When it last missed the leader, and half of its other neighbours too.
     last_isolated: Duration,
+    /// When it last missed the leader alone.
+    last_without_leader: Duration,
     /// Since when no attempt has been under way, once it wants to start afresh.
     gathering_since: Option<Duration>,
     last_step: Duration,
@@ -80,6 +82,7 @@ impl Node {
             is_leader_late: false,
             awaited_leader: None,
             last_isolated: now,
+            last_without_leader: now,
             gathering_since: None,
             last_step: now,
             next_beat: now,
@@ -144,7 +147,7 @@ impl Node {
 
     /// For how long no call on the disk has returned, though one is under way.
     pub fn note_disk_silence(&mut self, silence: Duration) {
-        self.member.report.is_disk_hung = silence >= self.config.timeout;
+        self.member.report.disk_silence = if silence > self.config.lull() { silence } else { Duration::ZERO };
     }
 
     /// For how long other connections have waited for machines whose heartbeats pass.
@@ -375,6 +378,7 @@ impl Node {
                     .map_or(claim(self.directive.authority, old), |leader| claim(leader.directive.authority, self.me));
                 let gives_way = self.leader.is_some() && now < self.defers_until && self.is_slow();
                 if (new == old && self.leader.is_none()) || gives_way || claim(directive.authority, new) > ours {
+                    self.end_leaders_silence(new, now);
                     (self.leader, self.parent) = (None, (from, now));
                     self.follow(directive, Some(from));
                     if self.directive.has_leader_left() {
@@ -435,6 +439,7 @@ impl Node {
         if is_beat {
             self.next_beat = now + self.config.beat();
             self.member.look_for_silence(now);
+            self.time_leaders_silence(now);
             if self.relays_late() {
                 self.links.clone().into_iter().for_each(|machine| self.send_directive(machine, self.directive.clone()));
             }
@@ -537,6 +542,28 @@ impl Node {
         self.is_leader_late = is_late;
     }
 
+    /// The leader is judged like any member, by what the others tell it of its silences.
+    fn time_leaders_silence(&mut self, now: Duration) {
+        let silence = now - self.parent.1.max(self.last_isolated);
+        if self.leader.is_none() && silence > self.config.lull() {
+            (self.member.report.leader_silence, self.last_without_leader) = (silence, now);
+        } else if now - self.last_without_leader > self.config.beat() / 2 {
+            self.member.report.leader_silence = Duration::ZERO;
+        }
+    }
+
+    /// Call it before following a directive. Its leader may have been given up just before.
+    fn end_leaders_silence(&mut self, heard: Ident, now: Duration) {
+        let predecessor = self.leader.as_ref().and_then(|leader| leader.membership.predecessor);
+        if let Some((_, since)) = predecessor.filter(|(agent, _)| *agent == heard) {
+            (self.member.report.leader_silence, self.last_without_leader) = (now - since.max(self.last_isolated), now);
+        } else if heard == self.directive.leader {
+            self.time_leaders_silence(now);
+        } else {
+            self.member.report.leader_silence = Duration::ZERO;
+        }
+    }
+
     /// The linked machines that have been heard lately.
     fn audible(&self, now: Duration) -> impl Iterator<Item = u16> {
         self.heard.iter().filter(move |(_, heard)| now - **heard <= self.config.lull()).map(|(machine, _)| *machine)
@@ -552,7 +579,10 @@ impl Node {
             now - self.last_isolated > config.lull()
                 && self.member.layout().is_none_or(|layout| config.can_do_without(layout, &lost))
         };
-        let is_past_patience = self.directive.experience.patience.is_some_and(|limit| silence >= limit && can_act());
+        // One that is about to resign may fall silent before it can.
+        let is_resigning = self.directive.epoch.is_none() && self.directive.is_slow(self.directive.leader.machine);
+        let patience = self.directive.experience.patience.map(|limit| if is_resigning { config.lull() } else { limit });
+        let is_past_patience = patience.is_some_and(|limit| silence >= limit && can_act());
         self.leader.is_none() && (silence >= config.timeout || is_past_patience)
     }
 
@@ -579,8 +609,10 @@ impl Node {
     /// Time that this agent slept through says nothing about the others.
     fn notice_pause(&mut self, now: Duration) {
         let pause = now - std::mem::replace(&mut self.last_step, now);
-        self.leader.iter_mut().for_each(|leader| leader.membership.lapse = leader.membership.lapse.max(pause));
+        // With the wait for its next beat, that can be a silence.
+        self.member.report.pauses += u32::from(pause > self.config.lull() - self.config.beat());
         if pause > self.config.lull() {
+            self.leader.iter_mut().for_each(|leader| leader.membership.lapses.push((self.me.machine, pause)));
             self.links_from_before_sleep = Some(self.links.clone());
         }
         if pause > self.directive.patience(&self.config) / 2 {

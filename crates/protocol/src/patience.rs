@@ -2,25 +2,65 @@
 //!
 //! A take-over loses no commit, so the wait is short. It is longer only after silences that have ended by themselves,
 //! which show what is normal for this job, and while ending the attempt would throw away more than a crash may lose.
+//! Silences of one machine alone may be its sickness, so they lengthen the wait only a little.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Config, Layout};
 use crate::Pace;
-use crate::bounds::{LAPSE_HALF_LIFE, LAPSE_MARGIN, LEAST_PATIENCE};
+use crate::bounds::{LAPSE_HALF_LIFE, LAPSE_MARGIN, LEAST_PATIENCE, MOST_LONE_PATIENCE, REACH_MARGIN};
+
+/// Whether a silence that has ended can lengthen the wait.
+pub fn is_notable(silence: Duration) -> bool {
+    LAPSE_MARGIN * silence > LEAST_PATIENCE
+}
+
+/// The wait that past silences call for, as of some time.
+#[derive(Clone, Copy, Default)]
+struct Lesson {
+    wait: Duration,
+    since: Duration,
+}
+
+impl Lesson {
+    fn at(self, now: Duration) -> Duration {
+        self.wait.mul_f64(0.5_f64.powf((now - self.since).div_duration_f64(LAPSE_HALF_LIFE)))
+    }
+
+    fn raise(&mut self, wait: Duration, now: Duration) {
+        *self = Self { wait: self.at(now).max(wait), since: now };
+    }
+}
 
 #[derive(Default)]
 pub struct Patience {
     /// What a restart should take, if that counts. Until an attempt runs, hosts may still be starting.
     restart_cost: Option<Duration>,
-    /// The wait that past silences call for, as of this time.
-    learnt: (Duration, Duration),
+    /// Of the machines with the longest silences.
+    lessons: BTreeMap<u16, Lesson>,
+    /// The limit of an earlier leader.
+    inherited: Lesson,
 }
 
 impl Patience {
     /// `None` stands for the whole timeout.
     pub fn limit(&self, now: Duration) -> Option<Duration> {
-        self.restart_cost.map(|cost| cost.max(self.learnt(now)).max(LEAST_PATIENCE))
+        let [longest, next] = self.longest_waits(now);
+        let learnt = if next > LEAST_PATIENCE { longest } else { longest.min(MOST_LONE_PATIENCE) };
+        Some(self.restart_cost?.max(learnt).max(self.inherited.at(now)).max(LEAST_PATIENCE))
+    }
+
+    /// How long a machine may be out of reach in all. The silences of one alone do not add to that.
+    pub fn allowance(&self, now: Duration) -> Option<Duration> {
+        let [_, next] = self.longest_waits(now);
+        let inherited = Some(self.inherited.at(now)).filter(|limit| *limit > MOST_LONE_PATIENCE).unwrap_or_default();
+        Some(self.restart_cost?.max(next).max(inherited).max(LEAST_PATIENCE) + REACH_MARGIN)
+    }
+
+    fn longest_waits(&self, now: Duration) -> [Duration; 2] {
+        let waits = self.lessons.values().map(|lesson| lesson.at(now));
+        waits.fold(Default::default(), |[longest, next], wait| [longest.max(wait), next.max(longest.min(wait))])
     }
 
     /// Under a waiver or after local saves, a take-over loses much. Waiting as long as acting would take is then at most
@@ -30,22 +70,28 @@ impl Patience {
     }
 
     /// A machine is heard again after a silence. One of twice the limit was an outage, and worth a take-over.
-    pub fn note_lapse(&mut self, silence: Duration, now: Duration) {
+    pub fn note_lapse(&mut self, machine: u16, silence: Duration, now: Duration) {
         if self.limit(now).is_none_or(|limit| silence < 2 * limit) {
-            self.learnt = (self.learnt(now).max(LAPSE_MARGIN * silence), now);
+            self.lessons.entry(machine).or_default().raise(LAPSE_MARGIN * silence, now);
         }
+    }
+
+    /// The machines whose silences lengthen the wait.
+    pub fn teachers(&self) -> impl Iterator<Item = u16> {
+        self.lessons.keys().copied()
+    }
+
+    /// Drops the silences of these machines, and those that no longer matter.
+    pub fn forget(&mut self, machines: &[u16], now: Duration) {
+        self.lessons.retain(|machine, lesson| !machines.contains(machine) && lesson.at(now) > LEAST_PATIENCE);
     }
 
     /// Carries on with the limit of an earlier leader.
     pub fn inherit(&mut self, limit: Duration, now: Duration) {
         if self.restart_cost.is_none() {
-            (self.restart_cost, self.learnt) = (Some(Duration::ZERO), (self.learnt(now).max(limit), now));
+            self.restart_cost = Some(Duration::ZERO);
+            self.inherited.raise(limit, now);
         }
-    }
-
-    fn learnt(&self, now: Duration) -> Duration {
-        let (wait, since) = self.learnt;
-        wait.mul_f64(0.5_f64.powf((now - since).div_duration_f64(LAPSE_HALF_LIFE)))
     }
 }
 

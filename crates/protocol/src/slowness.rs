@@ -1,4 +1,5 @@
-//! Adds up what each slow machine has cost, to say when it is worth naming and when it is worth a move.
+//! Adds up what each machine has cost the job, to say when it is worth naming and when it is worth a move. It may cost
+//! time by being slow, or by bringing the job to a standstill.
 //!
 //! Nobody knows how long a slowness will last. To move once waiting has cost what moving would is never much dearer than
 //! the better of the two.
@@ -8,8 +9,11 @@ use std::time::Duration;
 
 use crate::bounds::{
     DISK_ALLOWANCE_LIFE, GRAVE_DELAY, LEAST_MOVE_COST, MOST_PRICES_TO_WAIT, MOST_UNPAID_MOVES, MOVE_TRIAL,
-    NEGLIGIBLE_DELAY, NOTABLE_DELAY, SPELL_MEMORY, SPELLS_TO_OUTLAST, STRAIN_SPAN,
+    NEGLIGIBLE_DELAY, NOTABLE_DELAY, PAYBACK, SLOW_DEVICE_RATIO, SPELL_MEMORY, SPELLS_TO_OUTLAST, STRAIN_SPAN,
 };
+use crate::holdups::{Hitch, Holdup};
+use crate::message::{Ident, Report};
+use crate::standstills::{Look, Standstills};
 use crate::strain::{Cause, Delay, Gauged, Typical};
 
 /// Times are in seconds.
@@ -29,11 +33,24 @@ pub struct Account {
     disk_allowance: f32,
     /// Moves that were begun and could not be made. Each doubles the wait for the next.
     pub futile_moves: u8,
+    pub standstills: Standstills,
+    /// The agent that all this is about.
+    life: u64,
 }
 
 impl Account {
     pub fn is_notable(&self) -> bool {
         self.lost >= NOTABLE_DELAY.as_secs_f32()
+    }
+
+    /// What is wrong, unless it is one silence or one suspended rank. The job says of those that it waits for them.
+    pub fn complaint(&self) -> Option<Delay> {
+        let is_awaited = matches!(self.delay?.cause, Cause::Standstill(hitch) if hitch != Hitch::Disk);
+        self.delay.filter(|_| self.is_notable() && (!is_awaited || self.standstills.has_relapsed))
+    }
+
+    fn add_loss(&mut self, seconds: f32) {
+        self.lost = (self.lost + seconds).clamp(0.0, NOTABLE_DELAY.as_secs_f32());
     }
 
     pub fn is_clear(&self) -> bool {
@@ -126,6 +143,10 @@ pub struct Slowness {
     pub payoff: Payoff,
     /// What the fullest machine held when ranks last moved, for any reason, and how long that took.
     pub last_move: Option<(u64, Duration)>,
+    /// That of a move, as last reckoned while the ranks ran.
+    pub price: Duration,
+    /// The sum of the members' habits, and their number.
+    habits: (f32, usize),
     /// The most regret of a spell that has lately ended by itself.
     worst_spell: f32,
     /// The share of the last few seconds in which the job had nothing to do.
@@ -147,8 +168,71 @@ impl Slowness {
         Duration::from_secs_f32(SPELLS_TO_OUTLAST * self.worst_spell).clamp(price, MOST_PRICES_TO_WAIT * price)
     }
 
-    /// Accounts for a span, in `idle_time` of which the job had nothing to do.
-    pub fn note(&mut self, members: &[Gauged], span: Duration, idle_time: Duration) {
+    /// Charges the members for their holdups, and returns those. It comes first at each look. A move would have saved that
+    /// time only if the job `can_do_without` all of them. The other machines cost nothing, and are only watched.
+    pub fn note_holdups<'a>(
+        &mut self,
+        reports: impl Iterator<Item = &'a Report>,
+        mut holdups: BTreeMap<u16, Holdup>,
+        can_do_without: impl Fn(&[u16]) -> bool,
+        look: &Look<'_>,
+    ) -> BTreeMap<u16, Holdup> {
+        let mut charges = Vec::new();
+        for report in reports {
+            let Ident { machine, life } = report.from;
+            let account = self.accounts.entry(machine).or_default();
+            let is_member = look.members.binary_search(&machine).is_ok();
+            if std::mem::replace(&mut account.life, life) != life {
+                *account = Account { life, ..Account::default() };
+            } else if !is_member {
+                *account =
+                    Account { life, standstills: std::mem::take(&mut account.standstills), ..Account::default() };
+            }
+            let holdup = account.standstills.excuse(report, holdups.remove(&machine), look.now);
+            let seconds = account.standstills.measure(machine, holdup, look);
+            charges.extend(holdup.filter(|_| is_member).map(|holdup| (machine, holdup, seconds)));
+            account.delay = None;
+        }
+        let would_help = can_do_without(&Vec::from_iter(charges.iter().map(|(machine, ..)| *machine)));
+        let habits = look.members.iter().filter_map(|machine| Some(self.accounts.get(machine)?.standstills.habit));
+        self.habits = (habits.sum(), look.members.len());
+        for (machine, holdup, seconds) in charges {
+            let fault = self.own_fault(machine, true);
+            let Some(account) = self.accounts.get_mut(&machine).filter(|_| fault > 0.0) else { continue };
+            account.delay = Some(Delay::standstill(holdup.hitch));
+            account.add_loss(fault * seconds);
+            if would_help {
+                account.standstills.charge(holdup, seconds, look);
+                account.add_regret(fault * seconds, fault * seconds);
+                holdups.insert(machine, holdup);
+            }
+        }
+        holdups
+    }
+
+    /// The share of a machine's holdups that is far beyond the other members'. Where all hold the job up by turns, as on a
+    /// busy cluster, none is to blame.
+    fn own_fault(&self, machine: u16, is_member: bool) -> f32 {
+        let (own, (sum, members)) = (self.accounts[&machine].standstills.habit, self.habits);
+        let (sum, others) = if is_member { (sum - own, members - 1) } else { (sum, members) };
+        1.0 - SLOW_DEVICE_RATIO * sum.max(0.0) / others.max(1) as f32 / own.max(f32::MIN_POSITIVE)
+    }
+
+    /// A new leader knows only this of its predecessor.
+    pub fn note_silent_leader(&mut self, Ident { machine, life }: Ident, silence: Duration, now: Duration) {
+        let standstills = Standstills::after_silence(silence, now);
+        self.accounts.insert(machine, Account { life, standstills, ..Account::default() });
+    }
+
+    /// Whether a machine outside the attempt has lately been silent more than once, and far more than the members.
+    pub fn is_unsteady(&self, machine: u16) -> bool {
+        self.accounts
+            .get(&machine)
+            .is_some_and(|it| it.standstills.has_relapsed && self.own_fault(machine, false) > 0.0)
+    }
+
+    /// Accounts for a span in which the ranks ran, in `idle_time` of which the job had nothing to do.
+    pub fn note(&mut self, members: &[Gauged], span: Duration, idle_time: Duration, now: Duration) {
         let seconds = span.as_secs_f32();
         let idle = (idle_time.as_secs_f32() / seconds).min(1.0);
         self.idle += (idle - self.idle) * (2.0 * span.div_duration_f32(STRAIN_SPAN)).min(1.0);
@@ -157,7 +241,6 @@ impl Slowness {
         // A job that is held up seldom commits, so a slow disk costs little beside a slow core or link.
         let others = delays.iter().flatten().filter(|delay| delay.cause != Cause::Disk);
         let time_left = 1.0 - others.map(|delay| delay.share).fold(0.0, f32::max);
-        self.accounts.values_mut().for_each(|account| account.delay = None);
         for (member, delay) in members.iter().zip(delays) {
             let mut delay =
                 delay.map(|delay| if delay.cause == Cause::Disk { delay.uncovered(time_left) } else { delay });
@@ -169,10 +252,13 @@ impl Slowness {
             {
                 account.disk_allowance -= seconds * excused.share;
             }
-            account.delay = delay.filter(|delay| delay.share > NEGLIGIBLE_DELAY);
-            // Time in which it was seen to be well makes up for half as much in which it was not.
-            let share = account.delay.map_or((idle - time_left).min(0.0) / 2.0, |delay| delay.share);
-            account.lost = (account.lost + share * seconds).clamp(0.0, NOTABLE_DELAY.as_secs_f32());
+            let delay = delay.filter(|delay| delay.share > NEGLIGIBLE_DELAY);
+            if account.delay.is_some() || (delay.is_none() && account.standstills.is_recent(now)) {
+                continue;
+            }
+            account.delay = delay;
+            let share = delay.map_or(PAYBACK * (idle - time_left).min(0.0), |delay| delay.share);
+            account.add_loss(share * seconds);
             if account.delay.is_none() {
                 account.add_regret(share * seconds, share * seconds);
             }

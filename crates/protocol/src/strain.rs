@@ -6,10 +6,12 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Config;
 use crate::bounds::{
-    HARMLESS_DISK_SHARE, HARMLESS_LOSS, HARMLESS_ROUND_TRIP, HARMLESS_STOLEN_SHARE, MOST_BUSY_PER_THREAD,
-    OUTSTANDING_BUSY_RATIO, SLOW_CPU_RATIO, SLOW_DEVICE_RATIO,
+    HARMLESS_DISK_SHARE, HARMLESS_LOSS, HARMLESS_PAUSED_SHARE, HARMLESS_ROUND_TRIP, HARMLESS_STOLEN_SHARE,
+    MOST_BUSY_PER_THREAD, OUTSTANDING_BUSY_RATIO, SLOW_CLOCK_RATIO, SLOW_CPU_RATIO, SLOW_DEVICE_RATIO,
 };
+use crate::holdups::Hitch;
 
 /// One machine's last few seconds. Times are shares of that span, unless they name a unit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -31,6 +33,10 @@ pub struct Strain {
     pub stolen: f32,
     /// The share of its packets that it had to send again, likewise.
     pub resent: f32,
+    /// Its agent was suspended, in pauses that are too short to show as silences.
+    pub paused: f32,
+    /// The least that one fixed sum took on its cores, or 0 if that is unknown.
+    pub sum_seconds: f32,
 }
 
 /// A member of an attempt.
@@ -44,9 +50,13 @@ pub struct Gauged {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Cause {
     Cpu,
+    Clock,
+    Pauses,
     Loss,
     Link,
     Disk,
+    /// The job stands still for it.
+    Standstill(Hitch),
 }
 
 /// What is wrong with a machine.
@@ -66,7 +76,8 @@ impl Delay {
     /// The most that a figure could cost, if it matters for the share `in_use` of the time.
     fn of(cause: Cause, own: f32, typical: f32, in_use: f32) -> Option<Self> {
         let (harmless, least_ratio) = match cause {
-            Cause::Cpu => (0.0, SLOW_CPU_RATIO),
+            Cause::Cpu | Cause::Clock | Cause::Standstill(_) => (0.0, SLOW_CPU_RATIO),
+            Cause::Pauses => (HARMLESS_PAUSED_SHARE, SLOW_DEVICE_RATIO),
             Cause::Disk => (HARMLESS_DISK_SHARE, SLOW_DEVICE_RATIO),
             Cause::Loss => (HARMLESS_LOSS, SLOW_DEVICE_RATIO),
             Cause::Link => (HARMLESS_ROUND_TRIP.as_secs_f32(), SLOW_DEVICE_RATIO),
@@ -74,6 +85,11 @@ impl Delay {
         let ratio = (own + harmless) / (typical + harmless);
         let most_share = 1.0 - 1.0 / ratio;
         (ratio >= least_ratio).then(|| Self { cause, own, typical, share: in_use.min(1.0) * most_share, most_share })
+    }
+
+    /// For as long as it lasts, it costs all of the job's time.
+    pub fn standstill(hitch: Hitch) -> Self {
+        Self { cause: Cause::Standstill(hitch), own: 1.0, typical: 0.0, share: 1.0, most_share: 1.0 }
     }
 
     fn at_most(self, share: f32) -> Self {
@@ -86,9 +102,19 @@ impl Delay {
     }
 
     /// Completes "its machine".
-    pub fn describe(&self) -> String {
+    pub fn describe(&self, config: &Config) -> String {
         let Self { own, typical, .. } = *self;
-        match self.cause {
+        let cause = match self.cause {
+            Cause::Standstill(Hitch::Silent) => return "keeps falling silent".into(),
+            Cause::Standstill(Hitch::CutFrom(other)) => {
+                return format!("keeps losing touch with {}", config.host(other));
+            }
+            Cause::Standstill(Hitch::Stopped) => return "has ranks that keep being suspended".into(),
+            Cause::Standstill(Hitch::Disk) => return "has a disk that does not answer".into(),
+            Cause::Clock => {
+                format!("has slow cores, and takes {:.1} times as long as others for the same work", own / typical)
+            }
+            Cause::Pauses => format!("is suspended {:.0}% of the time", 100.0 * own),
             Cause::Cpu => {
                 format!("is short of CPU, and takes {:.1} times as long as others for the same work", own / typical)
             }
@@ -101,7 +127,8 @@ impl Delay {
                 100.0 * own,
                 100.0 * typical
             ),
-        }
+        };
+        format!("{cause}. That costs the job about {:.0}% of its time", 100.0 * self.share)
     }
 }
 
@@ -113,6 +140,8 @@ pub struct Typical {
     pub written_bytes: f32,
     round_trip_seconds: f32,
     resent: f32,
+    paused: f32,
+    sum_seconds: f32,
 }
 
 /// Of two, the lower.
@@ -139,6 +168,8 @@ impl Typical {
             written_bytes: of(|member| member.written_bytes as f32),
             round_trip_seconds: of(|member| member.strain.round_trip_seconds),
             resent: of(|member| member.strain.resent),
+            paused: of(|member| member.strain.paused),
+            sum_seconds: median(members.iter().map(|member| member.strain.sum_seconds).filter(|time| *time > 0.0)),
         }
     }
 
@@ -147,7 +178,10 @@ impl Typical {
     fn cpu_delays(&self, members: &[Gauged]) -> Vec<Option<Delay>> {
         let suspect = |member: &Gauged| {
             let in_use = member.strain.total_runnable.min(MOST_BUSY_PER_THREAD * member.strain.longest_runnable);
-            Delay::of(Cause::Cpu, cpu_price(member, self.cores)?, self.cpu_price, in_use)
+            // Slow cores make no thread queue. They only make it run for longer, as more work would.
+            let clock = Some(member.strain.sum_seconds / self.sum_seconds).filter(|ratio| *ratio >= SLOW_CLOCK_RATIO);
+            let (cause, price) = (clock.map_or(Cause::Cpu, |_| Cause::Clock), cpu_price(member, self.cores)?);
+            Delay::of(cause, price * clock.unwrap_or(1.0), self.cpu_price, in_use)
         };
         let busiest = |delays: &[_]| sound(members, delays).map(|strain| strain.longest_runnable).fold(0.0, f32::max);
         let mut delays: Vec<_> = members.iter().map(suspect).collect();
@@ -166,6 +200,8 @@ impl Typical {
     fn suspect(&self, strain: Strain, cpu: Option<Delay>) -> Option<Delay> {
         let delays = [
             cpu,
+            // A hypervisor that keeps it from its cores delays its timers too, and that is priced as a lack of CPU.
+            Delay::of(Cause::Pauses, (strain.paused - strain.stolen).max(0.0), self.paused, strain.paused),
             Delay::of(Cause::Disk, strain.disk_busy, self.disk_busy, strain.disk_busy),
             Delay::of(Cause::Loss, strain.resent, self.resent, strain.waiting),
             Delay::of(Cause::Link, strain.round_trip_seconds, self.round_trip_seconds, strain.waiting)

@@ -1,12 +1,15 @@
 //! Measures this machine's [`Strain`], by which the leader finds a slow one.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hint::black_box;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hashferry_protocol::{Config, Layout, STRAIN_SPAN, Strain, neighbours};
 
-use crate::bounds::{GAUGE_INTERVAL, MAX_GAUGED_RANKS, PROBED_PARTNERS};
+use crate::bounds::{
+    GAUGE_INTERVAL, LEAST_GAUGED_PAUSE, LONGEST_GAUGED_PAUSE_BEATS, MAX_GAUGED_RANKS, PROBED_PARTNERS, TIMED_SUM_STEPS,
+};
 use crate::net::{Endpoint, Mesh, Probe, RoundTrip};
 use crate::ranks::Crew;
 use crate::system::{self, CpuTime};
@@ -21,6 +24,7 @@ struct Counts {
     worked_and_stolen_ticks: [u64; 2],
     /// On each network, to each partner.
     sent_and_resent: Vec<Vec<[u32; 2]>>,
+    sum_time: Duration,
 }
 
 /// What was going on at one moment.
@@ -28,6 +32,9 @@ struct Glimpse {
     time: Duration,
     is_waiting: bool,
     is_disk_busy: bool,
+    /// The glimpses that have fallen due since the last one, and those of them that found the agent suspended.
+    due: u32,
+    missed: u32,
 }
 
 /// The one that the hosts' names are on, or that of a chosen interface.
@@ -69,6 +76,10 @@ pub struct Gauge {
     networks: Vec<Network>,
     /// The attempt's idle time, when it last grew, and whether it then grew by all of the time that had passed.
     idle: (Duration, Duration, bool),
+    /// For how long the agent's loop had run or queued for a core, at the last glimpse.
+    runnable: Option<Duration>,
+    /// Longer pauses are silences, which the leader times itself.
+    longest_pause: Duration,
     /// `None` while the ranks have nothing to do.
     pub next_glimpse: Option<Duration>,
 }
@@ -80,8 +91,9 @@ impl Gauge {
         // Those that follow it come first, or all would probe the same few.
         let earlier = partners.partition_point(|machine| *machine < config.machine);
         partners.rotate_left(earlier);
-        let (pings, counts, glimpses, idle, next_glimpse) = Default::default();
-        Self { partners, pings, counts, glimpses, networks: vec![Network::default()], idle, next_glimpse }
+        let (pings, counts, glimpses, idle, runnable, next_glimpse) = Default::default();
+        let (networks, longest_pause) = (vec![Network::default()], LONGEST_GAUGED_PAUSE_BEATS * config.beat());
+        Self { partners, pings, counts, glimpses, networks, idle, runnable, longest_pause, next_glimpse }
     }
 
     /// Call it before each reading.
@@ -95,9 +107,16 @@ impl Gauge {
 
     /// Call it at `next_glimpse`.
     pub fn glimpse(&mut self, crew: &Crew, mesh: &mut Mesh, is_disk_busy: bool, now: Duration) {
-        self.next_glimpse = Some(now + GAUGE_INTERVAL);
+        let (was_due, runnable) = (self.next_glimpse.unwrap_or(now), system::own_runnable_time());
+        let (lateness, before) = (now - was_due, std::mem::replace(&mut self.runnable, runnable));
+        let pause = runnable.zip(before).map(|(after, before)| lateness.saturating_sub(after.saturating_sub(before)));
+        let pause = pause.filter(|pause| (LEAST_GAUGED_PAUSE..self.longest_pause).contains(pause));
+        // Glimpses keep to a grid, so that as many of them fall into pauses as those take of the time, whatever their period.
+        let falling_within = |time: Duration| 1 + time.div_duration_f64(GAUGE_INTERVAL) as u32;
+        let (due, missed) = (falling_within(lateness), pause.map_or(0, falling_within));
+        self.next_glimpse = Some(was_due + due * GAUGE_INTERVAL);
         let is_waiting = !crew.is_computing();
-        self.glimpses.push_back(Glimpse { time: now, is_waiting, is_disk_busy });
+        self.glimpses.push_back(Glimpse { time: now, is_waiting, is_disk_busy, due, missed });
         // It queues behind whatever the ranks are waiting for.
         if is_waiting {
             self.pings += 1;
@@ -132,6 +151,7 @@ impl Gauge {
             threads: system::own_cpu_times().collect(),
             worked_and_stolen_ticks: system::worked_and_stolen_ticks(),
             sent_and_resent: [by_name].into_iter().chain(probed).collect(),
+            sum_time: time_a_sum(),
         });
         let (first, last) = (&self.counts[0], &self.counts[self.counts.len() - 1]);
         let share = |holds: fn(&&Glimpse) -> bool| {
@@ -139,7 +159,10 @@ impl Gauge {
         };
         let round_trip = self.networks.iter_mut().map(|network| network.round_trip(now)).max().unwrap_or_default();
         let packets = first.sent_and_resent.iter().zip(&last.sent_and_resent);
+        let count = |of: fn(&Glimpse) -> u32| self.glimpses.iter().map(of).sum::<u32>() as f32;
         Strain {
+            paused: count(|glimpse| glimpse.missed) / count(|glimpse| glimpse.due).max(1.0),
+            sum_seconds: self.counts.iter().map(|counts| counts.sum_time).min().unwrap_or_default().as_secs_f32(),
             waiting: share(|glimpse| glimpse.is_waiting),
             disk_busy: share(|glimpse| glimpse.is_disk_busy),
             round_trip_seconds: round_trip.as_secs_f32(),
@@ -155,6 +178,13 @@ impl Gauge {
         }
         self.idle.2 && now - self.idle.1 < 2 * beat
     }
+}
+
+/// Each step needs the last one's result, so the time goes with the core's clock, and not with what shares the core.
+fn time_a_sum() -> Duration {
+    let began = Instant::now();
+    black_box((0..TIMED_SUM_STEPS).fold(black_box(1), |sum: u64, step| (sum ^ (sum >> 29)).wrapping_mul(step | 1)));
+    began.elapsed()
 }
 
 fn in_turn<T>(things: &[T], turn: usize) -> Option<&T> {

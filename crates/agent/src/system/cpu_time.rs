@@ -26,6 +26,11 @@ pub fn cpu_time(pid: u32, thread: u32) -> Option<CpuTime> {
     Some(CpuTime { run, queued })
 }
 
+/// For how long this thread has run or queued.
+pub fn own_runnable_time() -> Option<Duration> {
+    first_numbers("/proc/thread-self/schedstat").map(|[run, queued]| Duration::from_nanos(run + queued))
+}
+
 /// That of each thread of this process, by its id.
 pub fn own_cpu_times() -> impl Iterator<Item = (u32, CpuTime)> {
     let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();

@@ -24,7 +24,7 @@ use std::process::ExitStatus;
 pub use arrival::{read_stamped, stamp_arrivals, wall_time};
 pub use cgroup::is_frozen;
 pub use cores::{Cores, Cpus, while_bound};
-pub use cpu_time::{CpuTime, cpu_time, own_cpu_times, worked_and_stolen_ticks};
+pub use cpu_time::{CpuTime, cpu_time, own_cpu_times, own_runnable_time, worked_and_stolen_ticks};
 pub use file_call::{FileCall, file_call};
 pub use file_times::{clean_pages, is_layered, notes_reads};
 pub use hashferry_control::mapping::return_freed_memory;

@@ -62,8 +62,7 @@ impl Leader {
         };
         // A slow machine's answer is not waited for.
         let reports = self.membership.entries.values().map(|entry| &*entry.report);
-        let slow: Vec<_> =
-            reports.filter(|report| self.membership.slowness_of(report.from.machine, now).is_some()).collect();
+        let slow: Vec<_> = reports.filter(|report| self.membership.is_slow(report, now)).collect();
         let mut excused: BTreeMap<_, _> = here.iter().chain(&slow).filter_map(excuse).collect();
         while !excused.is_empty() {
             let mut rest = here.iter().copied().filter(|report| !excused.contains_key(&report.from.machine)).collect();

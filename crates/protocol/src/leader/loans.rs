@@ -47,7 +47,7 @@ impl Attempt {
         let loan = |lender: &Ident| {
             let report = &membership.entries.get(&lender.machine)?.report;
             let ranks = report.loan.as_ref().filter(|loan| loan.survey == (self.epoch, commits))?.ranks.clone();
-            Some((lender.machine, ranks.or_else(|| report.is_disk_hung.then(Arc::default))?))
+            Some((lender.machine, ranks.or_else(|| (report.disk_silence >= self.config.timeout).then(Arc::default))?))
         };
         asked.iter().map(loan).collect()
     }

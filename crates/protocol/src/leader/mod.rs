@@ -2,6 +2,7 @@
 
 mod attempt;
 mod going_back;
+mod holdups;
 mod leaving;
 mod loans;
 mod racks;
@@ -60,11 +61,18 @@ pub struct Leader {
     cut_since: BTreeMap<u16, Duration>,
     /// The most members that have had to share out the ranks by room. More may do with equal shares.
     most_crowded: usize,
+    /// That of the last attempt which has begun.
+    last_layout: Option<Arc<Layout>>,
     /// That of the last attempt which has carried the job.
     proven_layout: Option<Arc<Layout>>,
     seating: Seating,
     patience: Patience,
     slowness: Slowness,
+    /// When it last judged the members, and since when it has been awake and in a majority.
+    last_look: Duration,
+    sees_since: Duration,
+    /// The round that the job was in at that look.
+    last_round: u64,
     /// No attempt begins before then.
     backs_off_until: Duration,
     /// Since when it has heard each agent ask to leave.
@@ -99,10 +107,14 @@ impl Leader {
             missed: Vec::new(),
             cut_since: BTreeMap::new(),
             most_crowded: 0,
+            last_layout: None,
             proven_layout: None,
             seating: Seating::default(),
             patience: Patience::default(),
             slowness: Slowness::default(),
+            last_look: now,
+            sees_since: now,
+            last_round: 0,
             leavers_since: BTreeMap::new(),
             stop_asked: None,
             backs_off_until: now,
@@ -118,7 +130,10 @@ impl Leader {
         (self.directive.progress, self.directive.stake) = (last.progress, last.stake);
         self.membership.predecessor = Some((last.leader, heard));
         (self.missed, self.directive.catch_up) = (away, last.catch_up.clone());
-        if last.has_resigned {
+        if self.since - heard > self.config.lull() {
+            self.slowness.note_silent_leader(last.leader, self.since - heard, self.since);
+        }
+        if last.has_resigned || last.is_slow(last.leader.machine) {
             self.directive.slow.clone_from(&last.slow);
             last.probations.iter().for_each(|(case, sentence)| self.membership.health.inherit(*case, *sentence, heard));
         }
@@ -139,9 +154,8 @@ impl Leader {
             return;
         }
         self.count_heads(now);
-        if is_beat {
-            self.look_for_slowness(now);
-        }
+        let must_look = std::mem::take(&mut self.membership.was_missed) || is_beat;
+        let sentence = must_look.then(|| self.judge_members(now)).flatten();
         self.learn(now, is_beat);
         self.follow_returns(now, is_beat);
         self.answer_leavers(now);
@@ -159,7 +173,8 @@ impl Leader {
         let carried_the_job = self.carries_the_job();
         let turn = match &mut self.attempt {
             Some(_) if has_unfit_member => Turn::Regroup,
-            Some(attempt) => attempt.step(&self.membership, &mut self.directive, wants_stop, now, is_beat),
+            Some(attempt) => sentence
+                .unwrap_or_else(|| attempt.step(&self.membership, &mut self.directive, wants_stop, now, is_beat)),
             None if wants_stop && !may_start_for_stop => {
                 Turn::End(Err(self.disk_failure(now).unwrap_or_else(|| self.stopped())))
             }
@@ -330,7 +345,16 @@ impl Leader {
             self.patience
                 .note_restart_cost(cost + saved_time, self.directive.commits.is_waived || !saved_time.is_zero());
         }
-        self.patience.note_lapse(std::mem::take(&mut self.membership.lapse), now);
+        for (machine, silence) in std::mem::take(&mut self.membership.lapses) {
+            // If it has missed most machines at once, the silence was its own.
+            let is_own = self.membership.majority_time(now) < silence;
+            self.patience.note_lapse(if is_own { self.config.machine } else { machine }, silence, now);
+        }
+        let is_sick = |machine: &u16| {
+            self.membership.entries.get(machine).is_some_and(|it| self.has_sick_silences(&it.report, now))
+        };
+        let sick = Vec::from_iter(self.patience.teachers().filter(is_sick));
+        self.patience.forget(&sick, now);
         // With no restart left, ending an attempt ends the job.
         let may_act = self.attempt.is_none() || self.restarts_left() > 0;
         let limit = self.patience.limit(now).filter(|limit| may_act && *limit < self.config.timeout);
@@ -392,6 +416,7 @@ impl Leader {
     fn begin(&mut self, mut attempt: Attempt, serial: u64, now: Duration) {
         self.refuse_leavers_among(&attempt.members, now);
         (self.restarts_before, self.unmet_request) = (self.restarts(), None);
+        self.last_layout = Some(attempt.layout.clone());
         self.note_slow_members(&mut attempt, now);
         self.note_newcomers(&mut attempt, now);
         attempt.lenders = self.lenders_to(&attempt.members, now);
@@ -419,6 +444,8 @@ impl Leader {
             .membership
             .fresh(now, config.lull())
             .filter(|report| report.heard.1 >= self.directive.first_serial)
+            // One that has been let go is heard once more, and then no longer asks to leave.
+            .filter(|report| !self.directive.drained.contains(&report.from))
             .collect();
         // When a leader is lost, the others notice within a beat of each other. Only then is it clear who is left.
         let has_settled = now - self.since > config.lull();
@@ -442,12 +469,13 @@ impl Leader {
         let machines: Vec<_> = here.iter().map(|report| report.from.machine).collect();
         let away: Vec<_> = (0..config.machines()).filter(|machine| machines.binary_search(machine).is_err()).collect();
         // The links of a machine that comes back need a moment too.
-        let first_seen = if has_settled { now } else { self.since };
+        let first_seen = |machine: u16| if has_settled { now } else { self.since.min(self.cut_off_at(machine, now)) };
+        let first_seen = Vec::from_iter(cut_off.iter().map(|&machine| (machine, first_seen(machine))));
         // An outage heals pair by pair, so a wait counts only while the rest are a majority.
         self.cut_since.retain(|machine, _| config.is_majority(here.len()) && away.binary_search(machine).is_ok());
-        cut_off.iter().for_each(|machine| _ = self.cut_since.entry(*machine).or_insert(first_seen));
+        first_seen.into_iter().for_each(|(machine, since)| _ = self.cut_since.entry(machine).or_insert(since));
         let has_waited = away.iter().all(|machine| match cut_off.contains(machine) {
-            true => now - self.cut_since[machine] >= config.timeout,
+            true => now - self.cut_since[machine] >= self.allowance(now) || self.is_overdrawn(*machine, now),
             false => excused.contains_key(machine) || self.is_given_up(*machine, suspect, has_settled, now),
         });
         let recap = self.recap_to_rebuild(&here, now);
@@ -545,7 +573,8 @@ impl Leader {
         let outage_end = self.membership.outage_end().filter(|_| !was_missed && entry.is_none_or(|it| !it.is_gone));
         let silence = self.membership.silence(machine, now).min(outage_end.map_or(Duration::MAX, |end| now - end));
         let may_judge = has_settled || was_missed || Some(machine) == suspect;
-        (was_missed && entry.is_none()) || (may_judge && silence >= self.directive.patience(&self.config))
+        let has_cost_enough = silence >= self.directive.patience(&self.config) || self.has_flapped_enough(machine, now);
+        (was_missed && entry.is_none()) || self.are_drained(&[machine]) || (may_judge && has_cost_enough)
     }
 
     /// With every machine here, waiting mends neither another job nor a lost commit that the job has not built again.

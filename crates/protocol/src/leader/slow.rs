@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Attempt, Leader};
+use super::{Attempt, Leader, Turn};
 use crate::bounds::{MAX_SLOW_MACHINES, MOVE_COMMIT_PATIENCE, PROBATION_TIMEOUTS};
 use crate::health::Sickness;
 use crate::membership::Membership;
-use crate::message::{Ident, Phase, Report, Work};
+use crate::message::{Ident, Report, Work};
 use crate::placement::{most_ranks_a_core, place};
 use crate::strain::{Cause, Delay, Gauged};
 use crate::{Config, Culprit, Fault, Layout, Pace};
@@ -15,8 +15,8 @@ use crate::{Config, Culprit, Fault, Layout, Pace};
 /// What is known of slow machines within one attempt.
 #[derive(Default)]
 pub struct Relief {
-    /// When the accounts were last brought up to date, and the attempt's idle time then.
-    last_look: Option<(Duration, Duration)>,
+    /// The attempt's, when the accounts were last brought up to date.
+    idle_time: Option<Duration>,
     remedies: BTreeMap<u16, Option<Remedy>>,
     /// The best that second copies have reached. The latest may have waited for the machine that a move leaves out.
     copy_speed: Option<u64>,
@@ -55,26 +55,40 @@ impl Remedy {
 }
 
 impl Leader {
-    /// Call it at each beat.
-    pub(super) fn look_for_slowness(&mut self, now: Duration) {
-        let Some(mut attempt) = self.attempt.take_if(|_| self.directive.phase == Phase::Run) else { return };
-        let idle_time = self.directive.commits.idle_time;
-        // A leader that has slept knows nothing of that time.
-        if let Some((then, idle_before)) = attempt.relief.last_look.replace((now, idle_time))
-            && then < now
-            && now - then <= self.config.lull()
-        {
-            let (members, span, idle_time) =
-                (self.gauged(&attempt, now), now - then, idle_time.saturating_sub(idle_before));
-            self.slowness.note(&members, span, idle_time);
-            if attempt.relief.moving.is_none() {
-                self.slowness.payoff.note(&members, span.saturating_sub(idle_time));
-            }
-            self.name_the_slow(&attempt, now);
-            self.note_savings(&mut attempt, &members, span, now);
-            self.weigh_moves(&mut attempt, span, now);
-        }
+    /// Call it at least once a beat. Returns what is to end the attempt at once, if anything.
+    pub(super) fn judge_members(&mut self, now: Duration) -> Option<Turn> {
+        let span = now - std::mem::replace(&mut self.last_look, now);
+        let holdups = self.note_holdups(span, now);
+        let Some(mut attempt) = self.attempt.take() else {
+            self.give_up_awaited(&holdups, span, now);
+            return None;
+        };
+        let members = if self.directive.is_running() { self.note_strains(&mut attempt, span, now) } else { Vec::new() };
+        self.name_the_slow(&attempt, now);
+        self.note_savings(&mut attempt, &members, span, now);
+        // No commit is to be waited for before the ranks run.
+        let must_regroup = self.weigh_moves(&mut attempt, span, now) && !self.directive.is_running();
+        let setback = self.give_up_unreachable(&attempt, &holdups, now);
         self.attempt = Some(attempt);
+        setback.map(Turn::Fail).or(must_regroup.then_some(Turn::Regroup))
+    }
+
+    /// Returns the members that have been compared.
+    fn note_strains(&mut self, attempt: &mut Attempt, span: Duration, now: Duration) -> Vec<Gauged> {
+        let idle_time = self.directive.commits.idle_time;
+        let idle_before = attempt.relief.idle_time.replace(idle_time);
+        // The figures of a leader that has slept for longer say nothing of that time.
+        let Some(idle_before) = idle_before.filter(|_| !span.is_zero() && span <= 2 * self.config.lull()) else {
+            return Vec::new();
+        };
+        let (members, idle_time) = (self.gauged(attempt, now), idle_time.saturating_sub(idle_before));
+        self.slowness.note(&members, span, idle_time, now);
+        if attempt.relief.moving.is_none() {
+            self.slowness.payoff.note(&members, span.saturating_sub(idle_time));
+        }
+        self.slowness.price = self.price_of_a_move(attempt);
+        attempt.relief.price = self.slowness.price;
+        members
     }
 
     /// A silent member's figures are of a time when the others still had work, so they cannot be compared.
@@ -92,25 +106,23 @@ impl Leader {
     /// A machine keeps its first description, or every beat would bring news. It stays named during its probation,
     /// unless a member needs its place.
     fn name_the_slow(&mut self, attempt: &Attempt, now: Duration) {
-        let (accounts, named) = (&mut self.slowness.accounts, &mut self.directive.slow);
-        accounts.retain(|machine, _| attempt.layout.members.binary_search(machine).is_ok());
+        let (accounts, named) = (&self.slowness.accounts, &mut self.directive.slow);
         named.retain(|culprit| {
             accounts.get(&culprit.machine).is_some_and(|account| !account.is_clear())
                 || self.membership.slowness_of(culprit.machine, now).is_some()
         });
-        for (&machine, account) in accounts.iter().filter(|(_, account)| account.is_notable()) {
-            let Some(delay) = account.delay.filter(|_| named.iter().all(|it| it.machine != machine)) else { continue };
+        for (&machine, account) in accounts.iter() {
+            let Some(delay) = account.complaint().filter(|_| named.iter().all(|it| it.machine != machine)) else {
+                continue;
+            };
             if named.len() == MAX_SLOW_MACHINES
-                && let Some(oldest) = named.iter().position(|it| !accounts.contains_key(&it.machine))
+                && let Some(oldest) =
+                    named.iter().position(|it| attempt.layout.members.binary_search(&it.machine).is_err())
             {
                 named.remove(oldest);
             }
             if named.len() < MAX_SLOW_MACHINES {
-                let detail = format!(
-                    "its machine {}. That costs the job about {:.0}% of its time",
-                    delay.describe(),
-                    100.0 * delay.share
-                );
+                let detail = format!("its machine {}", delay.describe(&self.config));
                 let (rank, round) = (attempt.layout.first_rank(machine), self.directive.progress.round);
                 named.push(self.config.culprit(rank, machine, round, Fault::Slow, detail));
             }
@@ -130,15 +142,16 @@ impl Leader {
             }
             let remedy = &attempt.relief.remedies[&machine];
             let (Some(remedy), Some(account)) = (remedy, self.slowness.accounts.get_mut(&machine)) else { continue };
-            account.note_saving(remedy.saving(delay, &staying), span, &self.slowness.payoff);
+            // A standstill has been charged in full.
+            if !matches!(delay.cause, Cause::Standstill(_)) {
+                account.note_saving(remedy.saving(delay, &staying), span, &self.slowness.payoff);
+            }
         }
     }
 
-    fn weigh_moves(&mut self, attempt: &mut Attempt, span: Duration, now: Duration) {
-        let price = self.price_of_a_move(attempt);
-        attempt.relief.price = price;
-        let hurdle = self.slowness.hurdle(price, span);
-        let whole_seconds = Duration::from_secs(price.as_secs());
+    /// Returns whether a machine is to move that was not before.
+    fn weigh_moves(&mut self, attempt: &mut Attempt, span: Duration, now: Duration) -> bool {
+        let (hurdle, mut has_begun) = (self.slowness.hurdle(self.slowness.price, span), false);
         let at_risk = attempt.at_risk(now) + self.directive.experience.locally_saved_time;
         let remedies = attempt.relief.remedies.iter();
         let cases: Vec<_> = remedies.filter_map(|(machine, it)| Some((*machine, it.as_ref()?.sickness))).collect();
@@ -151,12 +164,24 @@ impl Leader {
                 let patience = at_risk.saturating_sub(account.begin_move()).max(MOVE_COMMIT_PATIENCE);
                 attempt.relief.moving.get_or_insert((Vec::new(), now + patience)).0.push(machine);
                 attempt.relief.remedies.insert(machine, None);
-                let case = (self.membership.entries[&machine].report.from, sickness);
                 self.slowness.payoff.begin_move();
-                // Its return is another move, which must take only a small share of the time until then.
-                self.membership.health.put_on_probation(case, self.config.timeout.max(whole_seconds), now);
+                self.put_on_probation(machine, sickness, now);
+                has_begun = true;
             }
         }
+        has_begun
+    }
+
+    pub(super) fn put_on_probation(&mut self, machine: u16, sickness: Sickness, now: Duration) {
+        let case = (self.membership.entries[&machine].report.from, sickness);
+        // Its return is another move, which must take only a small share of the time until then.
+        let whole_seconds = Duration::from_secs(self.slowness.price.as_secs());
+        self.membership.health.put_on_probation(case, self.config.timeout.max(whole_seconds), now);
+    }
+
+    /// Whether an attempt without this member could be laid out.
+    pub(super) fn may_leave_out(&self, attempt: &Attempt, machine: u16, now: Duration) -> bool {
+        self.remedy(attempt, machine, now).is_some_and(|remedy| remedy.sickness == Sickness::Slow)
     }
 
     /// For how long a move would stop the job. The buddy of a machine that leaves sends that one's ranks to the heirs, and
@@ -180,7 +205,7 @@ impl Leader {
     /// A machine is left out if the others can do without it. Otherwise it keeps its vote and its copies.
     fn remedy(&self, attempt: &Attempt, machine: u16, now: Duration) -> Option<Remedy> {
         let (config, layout) = (&*self.config, &*attempt.layout);
-        if config.pace == Pace::Never || config.placed.is_some() || config.anchored_ranks >= config.processes {
+        if !config.may_move_ranks() {
             return None;
         }
         let all = self.means_of(&attempt.members);
@@ -240,6 +265,12 @@ impl Leader {
                 None => {}
             }
         }
+    }
+}
+
+impl Config {
+    pub(super) fn may_move_ranks(&self) -> bool {
+        self.pace != Pace::Never && self.placed.is_none() && self.anchored_ranks < self.processes
     }
 }
 

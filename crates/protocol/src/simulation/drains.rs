@@ -250,6 +250,24 @@ fn machines_leave_only_while_the_rest_are_a_majority() {
     assert!(world.verdict().unwrap().is_ok());
 }
 
+#[test]
+fn one_that_has_been_let_go_is_in_no_later_attempt() {
+    for seed in 0..10 {
+        let mut world = running(5, |world| world.rng.seed(seed));
+        world.hears_last_words = true;
+        [4, 3].into_iter().for_each(|machine| world.agent(machine).unwrap().node.ask_to_leave());
+        assert!(world.run_until(3 * TIMEOUT, |world| world.members(1) == Some(vec![0, 1, 2])).unwrap());
+        world.agent(1).unwrap().node.ask_to_leave();
+        // The two hear at once that they may go, and that the attempt has ended for the third.
+        world.cuts.extend(world.all().flat_map(|machine| [(machine, 3), (machine, 4)]));
+        let directive = |world: &World| world.agents[0].as_ref().unwrap().node.directive().clone();
+        let has_ended = |world: &World| directive(world).drained.len() == 2 && !directive(world).is_running();
+        world.run_until(TIMEOUT, has_ended).unwrap();
+        world.cuts.clear();
+        assert_eq!(world.verdict().unwrap().unwrap().restarts, 0, "{seed}");
+    }
+}
+
 /// Machines ask to leave amid faults. Each that may is destroyed at once, and a blank one takes its place later.
 fn run_drains(seed: u64) -> Checked {
     let mut rng = Rng::with_seed(seed);

@@ -107,17 +107,19 @@ fn two_deadly_machines_of_four_and_a_cut_stop_no_job() {
     }
 }
 
-/// Only 1, 2 and 4 reach each other and have the room.
+/// Only 1, 2 and 4 reach each other and have the room. Which of them are tried goes by their numbers, so those are shifted.
 #[test]
 #[should_panic = "giving up waiting"]
 fn known_issue_three_cuts_stop_no_job_whose_uncut_majority_has_the_room() {
     for seed in 0..10 {
+        let shift = |machine: u16| (machine + seed as u16) % 5;
         let mut world = running(5, |world| {
             (world.config.max_restarts, _) = (10, world.rng.seed(seed));
-            world.rooms = (0..).zip([2, 4, 4, 2, 2]).collect();
+            world.rooms = (0..).map(shift).zip([2, 4, 4, 2, 2]).collect();
         });
         world.work_time = millis(500);
-        world.cuts.extend([(0, 1), (1, 3), (2, 3)].into_iter().flat_map(|(one, other)| [(one, other), (other, one)]));
+        let cuts = [(0, 1), (1, 3), (2, 3)].map(|(one, other)| (shift(one), shift(other)));
+        world.cuts.extend(cuts.into_iter().flat_map(|(one, other)| [(one, other), (other, one)]));
         world.verdict().unwrap().unwrap();
     }
 }

@@ -12,6 +12,7 @@ mod disk;
 mod disk_faults;
 mod drains;
 mod faults;
+mod gaps;
 mod glitches;
 mod heirs;
 mod known_stops;

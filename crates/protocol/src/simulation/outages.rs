@@ -165,15 +165,27 @@ fn a_brief_silence_is_waited_out() {
     }
 }
 
+/// The restarts that follow from such pauses, each of these machines in turn.
+fn restarts_after_pauses(machines: &[u16], pauses: &[u64]) -> u32 {
+    let mut world = with_defaults(1, 4, |world| world.work_time = seconds(1));
+    for (pause, machine) in pauses.iter().flat_map(|pause| machines.iter().map(|it| (millis(*pause), *it))) {
+        world.pause(machine, pause);
+        world.wait(pause + millis(1000)).unwrap();
+    }
+    world.succeed(None).restarts
+}
+
 #[test]
-fn a_machine_that_grows_slower_is_given_longer() {
+fn a_machine_that_grows_slower_is_given_longer_while_that_keeps_the_gap_short() {
     for victim in [0, 2] {
-        let mut world = with_defaults(1, 4, |_| {});
-        for silence in [2500, 4500, 8000].map(millis) {
-            world.pause(victim, silence);
-            world.wait(silence + millis(1000)).unwrap();
-        }
-        assert_eq!(world.succeed(None).restarts, 0);
+        assert_eq!([6400, 8000].map(|last| restarts_after_pauses(&[victim], &[2500, 4500, last])), [0, 1]);
+    }
+}
+
+#[test]
+fn several_that_grow_slower_are_given_longer_still() {
+    for victims in [[0, 2], [1, 3]] {
+        assert_eq!(restarts_after_pauses(&victims, &[2500, 4500, 8000]), 0);
     }
 }
 

@@ -302,10 +302,10 @@ fn a_hung_disk_is_named_and_waited_for() {
     }
 }
 
-/// A job at the default pace, one of whose disks hangs from its first second on.
+/// A job at the default pace, one of whose disks hangs from its first second on. Its ranks cannot leave their machines.
 fn with_a_hung_disk(seed: u64, time: Duration, timeout: Duration) -> World {
     let mut world = World::new(seed, 3, 6, Pace::Timed);
-    world.config.timeout = timeout;
+    (world.config.timeout, world.config.anchored_ranks) = (timeout, 6);
     world.boot_all();
     world.wait(millis(1000)).unwrap();
     world.hang_disk(seed as u16 % 3, time);
@@ -353,7 +353,7 @@ fn ranks_do_not_wait_for_a_disk_that_would_cost_a_tenth_of_the_run() {
         assert_eq!(world.succeed(None).restarts, 0);
         let notices: Vec<_> = (world.events.iter())
             .filter_map(|(now, listener, event)| match event {
-                Event::Notice(notice) if *listener == 1 => Some((*now, notice)),
+                Event::Notice(notice) if *listener == 1 && !notice.contains("is slow") => Some((*now, notice)),
                 _ => None,
             })
             .collect();

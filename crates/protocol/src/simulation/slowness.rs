@@ -20,6 +20,8 @@ const WELL: Strain = Strain {
     round_trip_seconds: 2e-4,
     stolen: 0.0,
     resent: 0.0,
+    paused: 0.0,
+    sum_seconds: 2e-5,
 };
 
 /// A sound machine beside one that takes ten times as long.
@@ -37,6 +39,7 @@ const CPU: Strain = Strain { longest_run: 0.04, total_run: 0.09, disk_busy: 0.3,
 const LINK: Strain = Strain { round_trip_seconds: 0.02, ..WAITING };
 const LOSS: Strain = Strain { resent: 0.3, ..LINK };
 const DISK: Strain = Strain { disk_busy: 0.95, ..WAITING };
+const PAUSES: Strain = Strain { paused: 0.9, ..WAITING };
 const CAUSES: [(Strain, &str); 4] =
     [(CPU, "short of CPU"), (LINK, "slow link"), (LOSS, "packet loss"), (DISK, "slow disk")];
 
@@ -89,7 +92,7 @@ impl World {
 #[test]
 fn a_slow_machine_is_named_with_its_cause_and_then_left_out() {
     for (machines, slow) in [(3, 2), (6, 0), (6, 5), (20, 0), (20, 7)] {
-        for (strain, cause) in CAUSES {
+        for (strain, cause) in CAUSES.into_iter().chain([(PAUSES, "suspended 90% of the time")]) {
             let mut world = long_job(machines, seconds(3), |world| world.config.reader = Some(0));
             world.strain(seconds(10), &[(slow, strain)]).unwrap();
             let named = &world.agent(1).unwrap().node.directive().slow;
@@ -203,8 +206,10 @@ fn a_link_that_falls_silent_is_put_down_to_the_end_that_loses_packets() {
     for (lossy, partner) in [(2, 5), (5, 2)] {
         let mut world = long_job(7, seconds(5), |_| {});
         world.cuts.extend([(lossy, partner), (partner, lossy)]);
-        world.strain(seconds(6), &[(lossy, LOSS)]).unwrap();
+        world.strain(seconds(4), &[(lossy, LOSS)]).unwrap();
         assert_eq!(world.agent(0).unwrap().node.directive().waiting.as_ref().unwrap().machine, lossy);
+        world.strain(seconds(3), &[(lossy, LOSS)]).unwrap();
+        assert_eq!(world.layout(0).unwrap().away(7), [lossy]);
     }
 }
 
@@ -359,13 +364,15 @@ fn random_slow_machines_lose_no_commit() {
     assert_all_pass(run_slowness);
 }
 
+/// Only the fixed sum tells it from the owner of a hot key.
 #[test]
-#[should_panic = "unnamed"]
-fn known_issue_a_machine_with_a_low_clock_is_named() {
-    let mut world = long_job(4, seconds(30), |_| {});
-    let strain = Strain { longest_runnable: 0.9, longest_run: 0.9, total_runnable: 0.9, total_run: 0.9, ..WELL };
-    world.strain(seconds(25), &[(2, strain)]).unwrap();
-    assert!(world.times_told(1, "is slow") > 0, "a machine that takes ten times as long goes unnamed");
+fn a_machine_with_a_low_clock_is_named_and_left_out() {
+    for (sum_seconds, is_slow) in [(10.0 * WELL.sum_seconds, true), (1.8 * WELL.sum_seconds, false)] {
+        let mut world = long_job(4, seconds(3), |_| {});
+        let busy = Strain { longest_runnable: 0.9, longest_run: 0.9, total_runnable: 0.9, total_run: 0.9, ..WELL };
+        world.strain(seconds(25), &[(2, Strain { sum_seconds, ..busy })]).unwrap();
+        assert_eq!(["has slow cores", "host2 is left out"].map(|words| world.was_told(words)), [is_slow; 2]);
+    }
 }
 
 /// All queue three times as long as they run, and one takes 1.4 times as long as that.

@@ -114,6 +114,8 @@ pub struct World {
     pub cuts: BTreeSet<(u16, u16)>,
     /// Of a hundred messages, how many are lost, and how many come twice or late.
     pub loss_percent: u8,
+    /// What an agent sends as it ends still arrives.
+    pub hears_last_words: bool,
     /// How long an agent is busy with each message.
     pub message_cost: Duration,
     pub messages: u64,
@@ -163,6 +165,7 @@ impl World {
             agents: (0..machines).map(|_| None).collect(),
             cuts: BTreeSet::new(),
             loss_percent: 0,
+            hears_last_words: false,
             message_cost: Duration::ZERO,
             messages: 0,
             joining_time: Duration::ZERO,
@@ -297,8 +300,10 @@ impl World {
         while let Some(actions) = self.agent(machine).map(|agent| agent.node.step(now)) {
             let has_more = actions.iter().any(|action| matches!(action, Action::Crew(_)));
             for action in actions {
-                if self.agent(machine).is_some() {
-                    self.act(machine, action)?;
+                match action {
+                    action if self.agent(machine).is_some() => self.act(machine, action)?,
+                    Action::Send(to, gossip) if self.hears_last_words => self.deliver(to, Due::Gossip(machine, gossip)),
+                    _ => {}
                 }
             }
             if !has_more {
