@@ -55,7 +55,8 @@ impl hf_region {
             HF_KEPT => _ = save.map(|save| save.keep(name)),
             other => {
                 require!(other == element << HF_TYPE_SHIFT, "{other} is not an hf_change");
-                with_type!(element, V => self.add_array::<V>(name, save))?;
+                with_type!(element, V => self.add_array::<V>(name, save.as_deref_mut()))?;
+                _ = save.map(|save| save.note_fields(name, types.of_region_if_named(name)));
             }
         }
         Ok(name)
@@ -178,7 +179,7 @@ pub unsafe extern "C" fn hf_restore(
 ) -> hf_status {
     enter(world, |state| {
         let (name, into) = (text(name, "name")?, array_mut(into.cast::<u8>(), bytes, "into")?);
-        let fields = state.types.of_region(name).unwrap_or_default();
+        let fields = state.types.of_region_if_named(name);
         state.idle()?.saved().check_fields(name, fields)?;
         state.world.restore_into(name, offset, into)
     })
@@ -196,6 +197,8 @@ pub unsafe extern "C" fn hf_restore_array(
 ) -> hf_status {
     enter(world, |state| {
         let name = text(name, "name")?;
-        with_type!(r#type, V => state.idle()?.restore_into(name, first, array_mut(into.cast::<V>(), count, "into")?))
+        let fields = state.types.of_region_if_named(name);
+        state.idle()?.saved().check_fields(name, fields)?;
+        with_type!(r#type, V => state.world.restore_into(name, first, array_mut(into.cast::<V>(), count, "into")?))
     })
 }

@@ -54,6 +54,16 @@ impl Types {
         self.digests.get(name).map_or_else(|| self.digest(name), |digest| Ok(*digest)).map(Fields::of_definition)
     }
 
+    /// For numbers, which need no description but may be the fields of a struct.
+    pub fn fields_if_described(&self, name: &str) -> Fields {
+        self.digests.get(name).copied().map(Fields::of_definition).unwrap_or_default()
+    }
+
+    /// Likewise for a region.
+    pub fn of_region_if_named(&self, name: &str) -> Fields {
+        self.regions.get(name).copied().unwrap_or_default()
+    }
+
     pub fn of_region(&self, name: &str) -> Result<Fields> {
         self.regions.get(name).copied().ok_or_else(|| {
             Error::Usage(format!(

@@ -7,7 +7,7 @@ use std::ptr::NonNull;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, Once};
 
-use hashferry::{Budget, Error, Fields, Reservation, Result, World};
+use hashferry::{Budget, Error, Reservation, Result, World};
 
 use crate::foreign::{array, one, out, text};
 use crate::replay::Pending;
@@ -146,7 +146,8 @@ impl State {
 
     /// For a call that declares a part or runs a section. `as_bytes` names what that saves, if only the solver knows its type.
     pub fn hand_type_on(&mut self, as_bytes: Option<&dyn Display>) -> Result<()> {
-        let (name, mut fields) = (self.type_name.take().unwrap_or_default(), Fields::default());
+        let name = self.type_name.take().unwrap_or_default();
+        let mut fields = self.types.fields_if_described(&name);
         self.idle()?;
         if let Some(what) = as_bytes {
             require!(

@@ -143,7 +143,7 @@ fn a_table_that_is_filled_by_insert_moves_only_if_it_is_owned() {
 #[test]
 fn an_edited_struct_does_not_read_its_old_bytes() {
     let [old, edited] = ["edited", "edited_again"].map(|name| compile("cc", name));
-    for way in ["own", "column", "variable", "array", "once", "loop"] {
+    for way in ["own", "column", "variable", "array", "once", "loop", "numbers", "own numbers"] {
         let folder = tempfile::tempdir().unwrap();
         let launch = |program: &PathBuf, options: &str| {
             // The program's name belongs to the job.
@@ -158,7 +158,9 @@ fn an_edited_struct_does_not_read_its_old_bytes() {
             assert!(status == 1 && log.contains("was saved with other fields"), "{way}: {log}");
         }
         succeed(&mut launch(&old, "-n 2 --dir state"));
-        let (status, log) = fail(launch(&old, "-n 1 --no-commit").arg("unnamed"));
-        assert!(status == 1 && log.contains("is saved as bytes"), "{way}: {log}");
+        if !way.ends_with("numbers") {
+            let (status, log) = fail(launch(&old, "-n 1 --no-commit").arg("unnamed"));
+            assert!(status == 1 && log.contains("is saved as bytes"), "{way}: {log}");
+        }
     }
 }

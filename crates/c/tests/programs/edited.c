@@ -41,6 +41,14 @@ static void with_own_place(search* state) {
     check(hf_commit(world, &(hf_region){"search", state, sizeof *state, HF_REWRITTEN}, 1, NULL, NULL));
 }
 
+static void with_own_numbers(search* state) {
+    check(hf_name_region(world, "search", "search"));
+    if (hf_is_resumed(world)) check(hf_restore_array(world, "search", HF_U64, 0, state, 3));
+    if (hf_rank(world) < hf_inherited_size(world))
+        check(hf_restore_inherited(world, hf_rank(world), "search", ignore, NULL));
+    check(hf_commit(world, &(hf_region){"search", state, sizeof *state, HF_ARRAY_OF(HF_U64)}, 1, NULL, NULL));
+}
+
 static void with_steps(const char* way, search* state) {
     hf_keys* keys;
     hf_array* array = NULL;
@@ -48,6 +56,7 @@ static void with_steps(const char* way, search* state) {
     name_type();
     if (!strcmp(way, "column")) check(hf_column_declare(world, keys, "search", HF_U8, sizeof *state, NULL, &array));
     if (!strcmp(way, "variable")) check(hf_variable_shared(world, "search", HF_U8, sizeof *state, NULL, &array));
+    if (!strcmp(way, "numbers")) check(hf_variable_shared(world, "search", HF_U64, 3, NULL, &array));
     if (!strcmp(way, "array")) check(hf_array_declare(world, "search", HF_U8, &array));
     if (!strcmp(way, "once")) check(hf_once(world, leave_zeros, NULL, state, sizeof *state));
     if (!strcmp(way, "loop")) check(hf_steps(world, 2, stop, NULL, state, sizeof *state));
@@ -63,6 +72,7 @@ int main(int count, char** arguments) {
     OK(HF_DESCRIBE(world, bounds));
     OK(HF_DESCRIBE(world, search));
     if (!strcmp(arguments[1], "own")) with_own_place(&state);
+    else if (!strcmp(arguments[1], "own numbers")) with_own_numbers(&state);
     else with_steps(arguments[1], &state);
     return hf_finish(world) != HF_OK;
 }
