@@ -21,6 +21,8 @@ pub enum Action {
     Lend(Epoch, Surveyed),
     /// They will fetch no more.
     EndLoan,
+    /// [Check](hashferry_store::Store::check) the open store, beside all other work. Answer with [`Node::checked`](crate::Node::checked).
+    Check(Epoch),
     /// Bring the stock up to date with these ranks of a running attempt. Answer with [`Node::passed`](crate::Node::passed).
     BeginPass { number: u64, epoch: Epoch, wants: Wants },
     /// Break that off, and keep what has come.

@@ -13,6 +13,7 @@ use super::message::{
     Commits, CrewStage, CrewView, Directive, Ending, Ident, Loan, Phase, Report, Setback, Stage, Work,
 };
 use super::{Action, Config, CrewOrder};
+use crate::mutation::Mutation;
 use crate::{Error, ErrorKind, Fault};
 
 pub struct Member {
@@ -248,7 +249,11 @@ impl Member {
                 work.recaps.clone_from(recaps);
             }
             Done::Adopted => reach(Stage::Adopted),
-            Done::Sealed => reach(Stage::Prepared),
+            Done::Sealed { is_checked } => {
+                reach(Stage::Prepared);
+                work.is_unchecked = !is_checked;
+                actions.extend(work.is_unchecked.then_some(Action::Check(epoch)));
+            }
             Done::Enrolled => reach(Stage::Enrolled),
             Done::Shed => (attempt.must_shed, attempt.is_busy) = (false, false),
             Done::Surveyed(inventory) => {
@@ -261,7 +266,7 @@ impl Member {
                     .collect();
                 let ranks = Arc::new(inventory.parts.keys().copied().collect());
                 work.found = attempt.surveying.map(|commit| ((commit, attempt.provisional), ranks));
-                work.findings.clone_from(&inventory.findings);
+                (work.findings, work.is_unchecked) = (inventory.findings.clone(), inventory.is_unchecked);
             }
             Done::Opened(_) => {
                 actions.extend(attempt.fetches.iter().map(|(&from, ranks)| Action::Fetch {
@@ -282,6 +287,14 @@ impl Member {
             && attempt.fetches.remove(&from).is_some()
         {
             attempt.seal_if_whole(epoch, actions);
+        }
+    }
+
+    pub fn checked(&mut self, epoch: Epoch, is_whole: bool, actions: &mut Vec<Action>) {
+        match self.current(epoch) {
+            Some((_, work)) if is_whole => work.is_unchecked = false,
+            Some(_) => self.leave("a copy of the last commit is damaged".into(), actions),
+            None => {}
         }
     }
 
@@ -339,6 +352,13 @@ impl Attempt {
             return;
         }
         if matches!((phase, work.stage), (Phase::Welcome { .. }, Stage::Prepared | Stage::Enrolled)) {
+            // Its copies may yet prove to be the only whole ones. With room to spare, it keeps them until the next commit.
+            if self.must_shed && !directive.commits.is_checked && !Mutation::ShedUnchecked.is_active() {
+                if !work.crew.is_disk_roomy || self.is_room_short(config) {
+                    return;
+                }
+                self.must_shed = false;
+            }
             actions.push(Action::Crew(CrewOrder::EndFetches));
         }
         let job = match (phase, work.stage) {
@@ -519,7 +539,7 @@ impl Attempt {
             };
             actions.push(Action::Disk(epoch, job));
         }
-        if self.has_unsynced_cuts && !self.is_syncing {
+        if self.has_unsynced_cuts && !self.is_syncing && (!work.is_unchecked || Mutation::VoteUnchecked.is_active()) {
             (self.has_unsynced_cuts, self.is_syncing) = (false, true);
             actions.push(Action::Disk(epoch, Job::Sync));
         }

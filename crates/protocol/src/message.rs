@@ -255,6 +255,8 @@ pub struct Commits {
     /// Where the ranks have gone on from.
     pub resumed_round: u64,
     pub is_resumed: bool,
+    /// Every member has sealed its store, and has read all that it took on trust.
+    pub is_checked: bool,
     /// The last commit was cut in a trial.
     pub is_count: bool,
     /// The cuts up to this safe point get no record, and leave the commit of the old P in place.
@@ -353,6 +355,8 @@ pub struct Work {
     /// What it last surveyed, and the ranks that it found whole.
     pub found: Option<(Surveyed, Arc<Vec<u32>>)>,
     pub findings: Findings,
+    /// It has taken some of its copies on trust, and has yet to read them. Until then it does not vote.
+    pub is_unchecked: bool,
     /// Those of its folders, from the promise until the adoption, each with the attempt that built again.
     pub recaps: Vec<(u64, FoundRecap)>,
     /// The uncommitted cuts that are durable for every rank that it runs or copies. `None` if it has no such ranks.
@@ -452,6 +456,8 @@ pub struct CrewView {
     pub is_measuring_write_speed: bool,
     /// One more cut would take the room on the disk that later commits need.
     pub is_disk_tight: bool,
+    /// The disk could hold the store several times more.
+    pub is_disk_roomy: bool,
     /// So it would, and the ranks are building, which can do without cuts.
     pub lacks_disk: bool,
     /// A cut might leave the build no room to finish, so a stop or a move does without one.

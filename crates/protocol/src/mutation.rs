@@ -25,6 +25,10 @@ pub enum Mutation {
     PairNeighbours,
     /// Take in a machine that returns before it has caught up.
     ReturnEarly,
+    /// Vote before the copies that were taken on trust have been read.
+    VoteUnchecked,
+    /// Give up copies before the others have read theirs.
+    ShedUnchecked,
     /// Make no cut only because it costs next to nothing.
     SkipTrifles,
     /// Clear a machine's account whenever its cut heals.

@@ -166,6 +166,16 @@ impl Node {
         loan.map(|loan| loan.ranks = Some(Arc::new(inventory.parts.keys().copied().collect()))).is_some()
     }
 
+    /// An [`Action::Check`] is complete, or a read has met damage before that.
+    pub fn checked(&mut self, epoch: Epoch, is_whole: bool) {
+        self.member.checked(epoch, is_whole, &mut self.actions);
+    }
+
+    /// The attempt that it is in, while that has copies which it has taken on trust.
+    pub fn unchecked_attempt(&self) -> Option<Epoch> {
+        self.member.report.work.as_ref().filter(|work| work.is_unchecked).map(|work| work.epoch)
+    }
+
     /// The pass of an [`Action::BeginPass`] has ended.
     pub fn passed(&mut self, number: u64, end: PassEnd, now: Duration) {
         self.stocker.note_pass(&self.config, number, end, &mut self.member.report, now);

@@ -54,6 +54,7 @@ impl Store {
         state.has_unsynced_names |= !segments.is_empty();
         // Until a rank proves to use them.
         state.dead_bytes += segments.iter().map(|segment| segment.bytes()).sum::<u64>();
+        state.take_on_trust(segments.iter().map(|segment| segment.id));
         state.segments.extend(segments.into_iter().map(|segment| (segment.id, segment)));
         state.stocked = stocked;
     }

@@ -26,6 +26,8 @@ pub struct Inventory {
     /// Those of them that lie in another machine's folder, in order.
     pub borrowed: Vec<u32>,
     pub findings: Findings,
+    /// Those of its own folder are as the index gives them, and are yet to be [checked](crate::Store::check).
+    pub is_unchecked: bool,
 }
 
 /// What a survey has to say of the ranks that it did not find whole.
@@ -77,13 +79,19 @@ impl Findings {
 impl Inventory {
     /// Whatever cannot be read is left out, since another machine may have it.
     pub fn survey(folder: &Folder, commit: Commit) -> Self {
+        Self::find(folder, commit, false)
+    }
+
+    /// With `trusts_index`, it reads no block, unless the index or the files that it names already show a fault.
+    pub(super) fn find(folder: &Folder, commit: Commit, trusts_index: bool) -> Self {
         let mut inventory = Self { processes: commit.processes, ..Self::default() };
         History::toward(folder, commit, |moment| match moment {
             Ok(Moment { rank, at, streams }) if at == commit => drop(inventory.parts.insert(rank, streams.clone())),
             Ok(_) => {}
             Err(error) => inventory.findings.note(&error),
         });
-        for (rank, error) in inventory.verify() {
+        inventory.is_unchecked = trusts_index && inventory.findings == Findings::default();
+        for (rank, error) in if inventory.is_unchecked { Vec::new() } else { inventory.verify() } {
             inventory.parts.remove(&rank);
             inventory.findings.note(&error);
         }
@@ -92,7 +100,7 @@ impl Inventory {
 
     /// Adds the ranks that are whole at a provisional commit. Damage costs only the resize's work, and is not named.
     pub fn look_beside(&mut self, folder: &Folder, old: Commit, provisional: Commit) {
-        let Self { mut parts, findings, .. } = Self::survey(folder, provisional);
+        let Self { mut parts, findings, .. } = Self::find(folder, provisional, self.is_unchecked);
         self.findings.unread_provisional = findings.unread;
         self.findings.has_dropped_provisional = has_dropped(folder, provisional).unwrap_or(false);
         // A store counts the references to each file, so there must be only one segment for it.

@@ -79,7 +79,10 @@ pub enum Done {
     Surveyed(Arc<Inventory>),
     Adopted,
     Opened(Arc<Store>),
-    Sealed,
+    /// Unless it is checked, [`Store::check`] is due.
+    Sealed {
+        is_checked: bool,
+    },
     Enrolled,
     Shed,
     Synced(Vec<Point>),
@@ -141,6 +144,8 @@ pub struct JobRunner {
     was_watched: bool,
     /// What the survey found in this machine's own folder.
     surveyed: Inventory,
+    /// The commit that its last store has had whole, until a survey has relied on that.
+    trusted: Option<Commit>,
     named_segments: Vec<SegmentId>,
     store: Option<(Arc<Store>, Option<IndexWriter>)>,
     held: Held,
@@ -207,6 +212,7 @@ impl JobRunner {
                 adoption: None,
                 was_watched: false,
                 surveyed,
+                trusted: None,
                 named_segments: Vec::new(),
                 store: None,
                 held: Held::default(),
@@ -314,7 +320,7 @@ impl JobRunner {
             Job::Open { processes, provisional, local_save } => {
                 Done::Opened(self.open_store(epoch, processes, provisional, local_save)?)
             }
-            Job::Seal { ranks } => self.seal(&ranks).map(|()| Done::Sealed)?,
+            Job::Seal { ranks } => self.seal(&ranks).map(|is_checked| Done::Sealed { is_checked })?,
             Job::Enrol { machines } => self.enrol(machines).map(|()| Done::Enrolled)?,
             Job::Shed { is_room_short } => {
                 if let Some((store, Some(index))) = &mut self.store {
@@ -434,8 +440,11 @@ impl JobRunner {
         absent: &[u16],
         [looks_back, wants_recap]: [bool; 2],
     ) -> Inventory {
-        let survey = |folder: &Folder| {
-            let mut inventory = Inventory::survey(folder, commit);
+        // Whatever gives up work for what a survey finds must rest on a full one.
+        let is_resize = provisional.is_some_and(|new| new.processes != commit.processes);
+        let trusts_index = self.trusted.take() == Some(commit) && !(looks_back || wants_recap || is_resize);
+        let survey = |folder: &Folder, trusts_index| {
+            let mut inventory = Inventory::find(folder, commit, trusts_index);
             inventory.look_for_recap(wants_recap);
             if looks_back {
                 inventory.look_back(folder, commit);
@@ -445,9 +454,9 @@ impl JobRunner {
         };
         // The survey finds out whatever could not be put back.
         let _ = self.put_back_data();
-        self.surveyed = survey(&self.folder);
+        self.surveyed = survey(&self.folder, trusts_index);
         while self.put_back_data().unwrap_or(false) {
-            self.surveyed = survey(&self.folder);
+            self.surveyed = survey(&self.folder, false);
         }
         let mut all = self.surveyed.clone();
         let is_inherited_by_absent =
@@ -459,7 +468,7 @@ impl JobRunner {
             .iter()
             .chain(absent)
             .chain(&theirs)
-            .for_each(|machine| all.borrow(survey(&self.folder.sibling(*machine))));
+            .for_each(|machine| all.borrow(survey(&self.folder.sibling(*machine), false)));
         all
     }
 
@@ -492,17 +501,23 @@ impl JobRunner {
         let starts = [commit, provisional, local_save.map(|save| save.at)];
         let (folder, written_bytes) = (self.folder.clone(), self.written_bytes.clone());
         let store = Store::new(folder, epoch, processes, starts, origin, written_bytes);
+        if self.surveyed.is_unchecked {
+            let files = store.segments();
+            store.state().take_on_trust(files.iter().map(|segment| segment.id));
+        }
         store.take_in(&self.stock);
         self.held.segments.clear();
         store.state().once_named = std::mem::take(&mut self.named_segments);
         Ok(self.store.insert((Arc::new(store), None)).0.clone())
     }
 
-    fn seal(&mut self, ranks: &[u32]) -> io::Result<()> {
-        self.store.as_ref().expect("a store is opened before it is sealed").0.admit(ranks);
+    /// Returns whether the store has nothing to check.
+    fn seal(&mut self, ranks: &[u32]) -> io::Result<bool> {
+        let store = self.store.as_ref().expect("a store is opened before it is sealed").0.clone();
+        store.admit(ranks);
         self.checkpoint()?;
         self.lost_history = None;
-        Ok(())
+        Ok(store.is_checked())
     }
 
     fn adopt(&mut self, adoption: Arc<Adoption>) {

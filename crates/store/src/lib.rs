@@ -17,6 +17,7 @@
 
 mod annex;
 mod bounds;
+mod check;
 mod cut_writer;
 mod deposits;
 mod disk;
@@ -62,7 +63,7 @@ mod write_count;
 mod write_speed;
 
 pub use annex::{ANNEX, Annex, extend_annex};
-pub use bounds::{BLOCK_BYTES, MAX_IO_THREADS, SIBLINGS_READ};
+pub use bounds::{BLOCK_BYTES, MAX_IO_THREADS, ROOMY_DISK_STATES, SIBLINGS_READ};
 pub use cut_writer::CutWriter;
 pub use disk::{Disk, DiskFile, FileTimes, Folder, LEDGER, retry_unless};
 pub use error::{at, is_disk_error, is_full, is_limit};

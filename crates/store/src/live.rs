@@ -23,6 +23,7 @@ use super::provisional::number_beside;
 use super::record::{Commit, Epoch};
 use super::segment::{self, Block, Extent, Segment, SegmentId, Streams};
 use crate::bounds::{HEAVY_FILE_WORK_BYTES, MAX_IO_THREADS};
+use crate::check::Trust;
 use crate::deposits::Deposited;
 use crate::mutation::Mutation;
 use crate::shares::in_shares;
@@ -65,6 +66,7 @@ pub(super) struct State {
     /// The blocks of the stock, by the machine that they came from, until all ranks are fetched.
     pub stocked: BTreeMap<u16, Held<Extent>>,
     pub parts: BTreeMap<u32, Part>,
+    pub trust: Trust,
     /// The commit that the parts' bases are at.
     pub settled: Option<Commit>,
     /// The local save that they are at instead, if they have a fallback.
@@ -103,6 +105,10 @@ impl State {
         self.logged = self.logged.saturating_sub(count);
         count
     }
+}
+
+fn attempt_is_over() -> io::Error {
+    io::Error::new(io::ErrorKind::ConnectionAborted, "the attempt is over")
 }
 
 fn not_kept(rank: u32) -> io::Error {
@@ -200,6 +206,7 @@ impl Store {
             state.live_bytes += lengths.values().sum::<u64>();
             state.parts.insert(rank, Part { base, fallback, lengths, late_copy, ..Part::default() });
         }
+        state.list_unchecked();
         if self.provisional.is_some() {
             state.leaving = beside.into_iter().map(|(number, streams)| (number - first_beside, streams)).collect();
         }
@@ -360,6 +367,13 @@ impl Store {
             u64::from(state.schedule.front().is_none_or(|(oldest, _)| safe_point <= oldest.safe_point));
     }
 
+    /// The first commit waits for the check. Fails once that is of no more use.
+    pub(super) fn note_checked_block(&self) -> io::Result<()> {
+        let state = &mut *self.state();
+        state.commit_progress += 1;
+        if state.is_closed { Err(attempt_is_over()) } else { Ok(()) }
+    }
+
     fn note_sync(&self) {
         let state = &mut *self.state();
         state.commit_progress += u64::from(
@@ -427,7 +441,7 @@ impl Store {
     fn segment_of(&self, lane: Lane) -> io::Result<Option<Arc<Segment>>> {
         let state = self.state();
         if state.is_closed {
-            return Err(io::Error::new(io::ErrorKind::ConnectionAborted, "the attempt is over"));
+            return Err(attempt_is_over());
         }
         Ok(state.lanes.get(&lane).filter(|segment| !segment.file.is_lost()).cloned())
     }

@@ -46,7 +46,7 @@ impl Part {
 }
 
 impl State {
-    fn any_loss(&self) -> Option<io::Error> {
+    pub fn any_loss(&self) -> Option<io::Error> {
         self.segments.values().find_map(|segment| segment.file.loss())
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use hashferry_control::{Secret, ToRank, Welcome};
 use hashferry_protocol::{Config, CrewOrder, CrewStage, CrewView, Layout, ListCopy, Mending, OnlyCopy, Price};
 use hashferry_router::Routers;
-use hashferry_store::{Epoch, Folder, Inventory, Job, Store};
+use hashferry_store::{Epoch, Folder, Inventory, Job, ROOMY_DISK_STATES, Store};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
@@ -349,6 +349,7 @@ impl Attempt {
         let passes =
             |spare_permille| stored_bytes + cut_bytes > free_bytes.saturating_add(stored_bytes) / 1000 * spare_permille;
         view.is_disk_tight = stored_bytes + 2 * cut_bytes > free_bytes;
+        view.is_disk_roomy = self.store.is_some() && free_bytes / ROOMY_DISK_STATES > stored_bytes + cut_bytes;
         view.is_building = self.crew.is_building();
         view.bars_cuts = view.is_building && fixtures.site.launch.spare_disk_permille.is_some_and(passes);
         view.lacks_disk = view.bars_cuts || (view.is_disk_tight && view.is_building);

@@ -1,6 +1,7 @@
 //! The agent's loop.
 
 mod catch_up;
+mod check;
 
 use std::io;
 use std::net::TcpListener;
@@ -443,6 +444,7 @@ impl<'a> Agent<'a> {
             }
             Action::Lend(epoch, commits) => self.disk_thread.lend(epoch, commits),
             Action::EndLoan => self.loan = None,
+            Action::Check(epoch) => self.begin_check(epoch),
             Action::BeginPass { number, epoch, wants } => self.begin_pass(number, epoch, wants),
             Action::EndPass => self.pass = None,
             Action::DropStock => self.disk_thread.drop_stock(),
@@ -646,6 +648,7 @@ impl<'a> Agent<'a> {
                     self.loan = Some(Loan::new(self.endpoint.clone(), epoch, inventory, self.config.beat()));
                 }
             }
+            Input::Checked(epoch, result) => self.end_check(epoch, result.as_ref().copied()),
             Input::Passed { life, .. } if life != self.endpoint.me.life => {}
             Input::Passed { number, result, .. } => self.end_pass(number, result, now),
             Input::Listed(epoch, entries) => {
@@ -680,7 +683,9 @@ impl<'a> Agent<'a> {
                             self.disk_thread.send(epoch, job, None);
                         }
                     }
-                    (_, Some(News::Broke(error))) if is_disk_error(&error) => self.suffer(&error, self.config.machine),
+                    (_, Some(News::Broke(error))) if is_disk_error(&error) => {
+                        self.suffer_in_attempt(&error, self.config.machine)
+                    }
                     (_, Some(News::Broke(error))) => self.fail(ErrorKind::Failed, &error),
                     _ => {}
                 }
@@ -696,7 +701,7 @@ impl<'a> Agent<'a> {
             Input::CutsAreReady(epoch) => self.node.cuts_are_ready(epoch),
             Input::Fetched(epoch, from) => self.node.fetched(epoch, from),
             Input::CopyFailed(epoch, machine, error) if self.attempt_of(epoch).is_some() => {
-                self.suffer(&error, machine)
+                self.suffer_in_attempt(&error, machine)
             }
             Input::CopyFailed(..) => {}
         }

@@ -42,6 +42,7 @@ pub enum Input {
     LookedAtFiles(Epoch, u64),
     /// It has surveyed the folder for an attempt of other machines.
     Lent(Epoch, Surveyed, Arc<Inventory>),
+    Checked(Epoch, io::Result<()>),
     /// A pass over the stock has ended, with the bytes that it has brought.
     Passed {
         life: u64,

@@ -63,6 +63,15 @@ fn have_whole_list(works: &Works<'_>, directive: &Directive) -> bool {
     do_lists_agree(works) && works.iter().all(|(_, work)| work.crew.offer.has_heard(&directive.list))
 }
 
+/// A rank may have failed on damaged bytes, which the next attempt would fetch from the other copy. Its machine's check will tell.
+fn sure_failure(work: &Work) -> Option<&Error> {
+    let may_be_damage = |error: &Error| !matches!(error.kind, ErrorKind::Budget | ErrorKind::Limit);
+    work.crew
+        .failure
+        .as_ref()
+        .filter(|error| !(work.is_unchecked && work.stage >= Stage::Welcomed && may_be_damage(error)))
+}
+
 pub struct Attempt {
     pub config: Arc<Config>,
     pub epoch: Epoch,
@@ -222,6 +231,8 @@ impl Attempt {
         if works.len() < members.len() {
             return Turn::Stay;
         }
+        directive.commits.is_checked =
+            works.iter().all(|(_, work)| work.stage >= Stage::Prepared && !work.is_unchecked);
         let offers = works.iter().map(|(report, work)| (report.from.machine, &work.crew.offer));
         if let Err(error) = self.agreement.merge(&self.config, offers, &mut directive.list) {
             return Turn::End(Err(error));
@@ -278,7 +289,7 @@ impl Attempt {
         is_beat: bool,
     ) -> Option<Turn> {
         let config = &*self.config;
-        if let Some(error) = works.iter().find_map(|(_, work)| work.crew.failure.clone()) {
+        if let Some(error) = works.iter().find_map(|(_, work)| sure_failure(work).cloned()) {
             let refused_request = works.iter().find_map(|(_, work)| work.crew.refused_request.clone());
             // A failure that no rank has reported is the kernel's doing.
             let is_for_crowding = |(report, Work { crew, .. }): &(&Report, &Work)| {
@@ -632,13 +643,16 @@ impl Attempt {
         if let Some(notice) = change.filter(|notice| !directive.notices.contains(notice)) {
             directive.notices.push(notice);
         }
-        self.carries_the_job |= directive.commits.committed.is_some() || crews.iter().any(|crew| crew.is_idle);
+        let is_checked = directive.commits.is_checked;
+        self.carries_the_job |=
+            directive.commits.committed.is_some() || (is_checked && crews.iter().any(|crew| crew.is_idle));
         self.pacer.may_save_locally = self.has_fallback
             && self.lost_round <= Some(directive.progress.committed_round)
             && !crews.iter().any(|crew| crew.is_disk_tight);
         self.pacer.note_fault(directive.waiting.is_some(), now);
         // A machine that asks to leave may go only after the first commit without it.
         let is_awaited = !self.carries_the_job
+            && is_checked
             && now - self.began > self.config.lull()
             && membership.fresh(now, self.config.lull()).any(|it| it.wants_to_leave);
         // A local save has its room already, and must still get its second copies.
@@ -653,7 +667,7 @@ impl Attempt {
             self.restore_time = Duration::from_secs_f64(bytes / ASSUMED_BYTES_PER_SECOND);
         }
         self.warn_of_loss(works, directive, is_urgent && is_barred, now);
-        if crews.iter().all(|crew| crew.stage >= CrewStage::Done) && have_whole_list(works, directive) {
+        if crews.iter().all(|crew| crew.stage >= CrewStage::Done) && have_whole_list(works, directive) && is_checked {
             return Ok(Phase::Finish);
         }
         let is_at_rest = self.is_at_rest(&crews, directive, now);

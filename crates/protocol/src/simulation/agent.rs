@@ -49,13 +49,16 @@ impl World {
             }
             Due::Disk => self.work_disk(machine)?,
             Due::Crew(epoch, stage) => {
+                let is_disk_roomy = self.copying.is_disk_roomy;
                 if let Some((_, view)) = self.crew(machine, epoch) {
+                    view.is_disk_roomy = is_disk_roomy;
                     (view.stage, view.fingerprint) = (view.stage.max(stage), Some([1; 32]));
                 }
             }
             Due::Rank(epoch, post) => self.step_rank(machine, epoch, post)?,
             Due::Fetch(epoch, from, ranks) => self.fetch(machine, epoch, from, ranks)?,
             Due::Fetched(epoch, from) => agent.node.fetched(epoch, from),
+            Due::Check(epoch) => self.end_check(machine, epoch, None),
             Due::Pass(number) => self.go_on_with_pass(machine, number)?,
             Due::Lend(epoch, commits) => {
                 let inventory = Inventory::to_lend(&agent.folder, commits);
@@ -166,7 +169,7 @@ impl World {
         let (life, request, mut bytes) =
             (self.agent(from).expect("it lives").ident.life, store.request(from, ranks), Vec::new());
         if let Err(error) = inventory.send(life, &request, &mut bytes) {
-            return self.suffer(from, &error).map_err(io::Error::other);
+            return self.suffer_in_attempt(from, &error).map_err(io::Error::other);
         }
         store.fetch(from, &request, &mut &bytes[..])?;
         self.copying.fetched_bytes += bytes.len();
@@ -194,6 +197,7 @@ impl World {
             Action::Fetch { epoch, from, ranks } => self.soon(machine, Due::Fetch(epoch, from, ranks)),
             Action::Lend(epoch, commits) => self.soon(machine, Due::Lend(epoch, commits)),
             Action::EndLoan => agent.loan = None,
+            Action::Check(epoch) => self.begin_check(machine, epoch),
             Action::BeginPass { number, epoch, wants } => self.begin_pass(machine, number, epoch, wants),
             Action::EndPass => _ = self.copying.passes.remove(&machine),
             Action::DropStock => agent.runner.stock.clear(),
@@ -351,12 +355,12 @@ impl World {
             if late_copies.contains(&rank)
                 && let Err(error) = store.late_copy(rank).send(unsent, &mut Vec::new())
             {
-                return self.suffer(machine, &error);
+                return self.suffer_in_attempt(machine, &error);
             }
             for old in (rank..from.map_or(0, |commit| commit.processes)).step_by(processes as usize) {
                 let content = match restore(&store, old) {
                     Ok(content) => content,
-                    Err(error) => return self.suffer(machine, &error),
+                    Err(error) => return self.suffer_in_attempt(machine, &error),
                 };
                 self.oracle.rank_reads(place, old, &content)?;
                 let rank = &mut self.crew(machine, epoch).expect("it still lives").0.ranks[post];

@@ -10,9 +10,9 @@ use crate::Event;
 use crate::bounds::LEAST_PATIENCE;
 use crate::mutation::{Mutation, StoreMutation, plant};
 
-const JOINER: u16 = 1;
+pub const JOINER: u16 = 1;
 /// It keeps the joiner's second copies, once that is back.
-const BUDDY: u16 = 3;
+pub const BUDDY: u16 = 3;
 
 const PLAN_BYTES: usize = 20_000;
 /// The joiner's four ranks take 8 s.
@@ -33,7 +33,7 @@ fn at_work(machines: u16, seed: u64) -> World {
 }
 
 /// The others have taken over from the joiner, which has just been started with an empty folder.
-fn back(seed: u64, byte_time: Duration) -> World {
+pub fn back(seed: u64, byte_time: Duration) -> World {
     let mut world = at_work(5, seed);
     world.destroy(JOINER);
     world.commit_more(2);

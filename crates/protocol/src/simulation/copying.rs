@@ -1,4 +1,4 @@
-//! Stands in for the threads with which a machine catches up, and for links that take time.
+//! Stands in for the threads with which a machine catches up and checks its copies, and for links that take time.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hashferry_store::{Epoch, Pass, is_disk_error};
 
-use super::world::{Due, World};
+use super::world::{Checked, Due, World};
 use crate::{PassEnd, Wants};
 
 #[derive(Default)]
@@ -17,6 +17,10 @@ pub struct Copying {
     pub byte_times: BTreeMap<u16, Duration>,
     /// All that has been sent while the job stood still.
     pub fetched_bytes: usize,
+    /// What a check of a store takes, besides a moment, and how many have begun.
+    pub check_time: Duration,
+    pub checks: usize,
+    pub is_disk_roomy: bool,
     pub passes: BTreeMap<u16, PassUnderWay>,
 }
 
@@ -38,6 +42,33 @@ impl Copying {
 }
 
 impl World {
+    pub fn begin_check(&mut self, machine: u16, epoch: Epoch) {
+        self.copying.checks += 1;
+        match self.copying.check_time {
+            Duration::ZERO => self.soon(machine, Due::Check(epoch)),
+            time => self.after(time, machine, Due::Check(epoch)),
+        }
+    }
+
+    /// With no error, it is the check itself that ends.
+    pub fn end_check(&mut self, machine: u16, epoch: Epoch, error: Option<&io::Error>) {
+        let agent = self.agent(machine).expect("it lives");
+        let store = agent.crew.as_ref().filter(|crew| crew.epoch == epoch).and_then(|crew| crew.store.as_ref());
+        let is_whole = error.is_none() && store.is_some_and(|store| store.check().is_ok());
+        store.filter(|_| !is_whole).inspect(|store| store.distrust());
+        agent.node.checked(epoch, is_whole);
+    }
+
+    /// As the agent's loop treats the errors of ranks' reads and of copies.
+    pub fn suffer_in_attempt(&mut self, machine: u16, error: &io::Error) -> Checked {
+        let is_damage = is_disk_error(error) && error.kind() == io::ErrorKind::InvalidData;
+        match self.agent(machine).and_then(|agent| agent.node.unchecked_attempt()).filter(|_| is_damage) {
+            Some(epoch) => self.end_check(machine, epoch, Some(error)),
+            None => self.suffer(machine, error)?,
+        }
+        Ok(())
+    }
+
     pub fn begin_pass(&mut self, machine: u16, number: u64, epoch: Epoch, wants: Wants) {
         let pass = self.agent(machine).expect("it lives").runner.stock.begin_pass(epoch);
         self.copying.passes.insert(machine, PassUnderWay { number, pass, epoch, wants, arriving: None, bytes: 0 });

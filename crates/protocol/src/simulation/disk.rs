@@ -141,6 +141,17 @@ impl Files {
         }
     }
 
+    /// Flips a bit in each of a folder's files that has this byte a hundred times in a row, there.
+    pub fn spoil_run(&mut self, folder: &Path, byte: u8) {
+        for (_, &number) in self.names.iter().filter(|(path, _)| path.starts_with(folder)) {
+            let inode = &mut self.inodes[number];
+            if let Some(start) = inode.durable.windows(100).position(|run| run == [byte; 100]) {
+                inode.durable[start + 50] ^= 1;
+                inode.cached[start + 50] ^= 1;
+            }
+        }
+    }
+
     /// Lets the next `count` reads fail, of each file whose path starts with the text.
     pub fn fail_reads(&mut self, start: &str, count: u32) {
         for (_, &number) in self.names.iter().filter(|(path, _)| path.to_string_lossy().starts_with(start)) {

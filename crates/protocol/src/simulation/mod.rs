@@ -6,6 +6,7 @@ mod absences;
 mod agent;
 mod backups;
 mod catching_up;
+mod checks;
 mod copying;
 mod cuts;
 mod disk;

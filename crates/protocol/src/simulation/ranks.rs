@@ -19,6 +19,11 @@ pub const LAST_OF_A_TRIAL: u64 = 12;
 
 pub const SAFE_POINTS_PER_ANSWER: u64 = 5;
 
+/// What a rank's plan is filled with.
+pub fn plan_byte(rank: u32) -> u8 {
+    rank as u8 | 0x80
+}
+
 #[derive(Default)]
 pub struct Rank {
     pub rank: u32,
@@ -93,7 +98,7 @@ impl Rank {
         self.exposure.note_cut(self.passed);
         let mut rng = Rng::with_seed(store.epoch.id ^ self.passed << 32 ^ u64::from(self.rank));
         let (mut edits, mut bytes) = self.shelves.cut(&mut self.content, &mut rng, 60);
-        let plan = (self.plan_bytes > 0).then(|| vec![rng.u8(..); self.plan_bytes]);
+        let plan = (self.plan_bytes > 0).then(|| vec![plan_byte(self.rank); self.plan_bytes]);
         for (stream, once) in [(RECAP_STREAM, self.recap.clone()), ("plan", plan)] {
             if let Some(once) = once.filter(|_| !self.content.contains_key(stream)) {
                 edits.push(Edit { stream: stream.into(), keep: 0..0, append_bytes: once.len() as u64 });

@@ -64,6 +64,7 @@ pub enum Due {
     Rank(Epoch, usize),
     Fetch(Epoch, u16, Vec<u32>),
     Fetched(Epoch, u16),
+    Check(Epoch),
     /// The next step of a pass over the stock.
     Pass(u64),
     Lend(Epoch, Surveyed),

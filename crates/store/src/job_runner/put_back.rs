@@ -74,6 +74,7 @@ impl JobRunner {
     pub(super) fn close_store(&mut self) {
         if let Some((store, index)) = self.store.take() {
             store.close();
+            self.trusted = store.trusted_commit().filter(|_| index.is_some());
             self.held = Held { segments: store.segments(), index: index.or(self.held.index.take()) };
         }
     }

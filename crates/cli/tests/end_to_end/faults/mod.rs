@@ -13,6 +13,7 @@ mod dropped_frames;
 mod interfaces;
 mod keyed_lines;
 mod large_results;
+mod late_checks;
 mod loans;
 mod local_saves;
 mod log;
