@@ -38,7 +38,7 @@ Under `--commit-every 20`, a rank of `ising-10m` fell from 110.7 to 106.9 MiB, s
 A commit that has the propagator's region drops its journal when it is opened, before the program can run a round of its own. The work goes on from the image, and the rounds go on counting from the commit's.
 At most 5 s of work run again, as they did when the journal was replayed.
 
-No finished result is lost. Every release made the next cut an image when an evaluation, a propagation or a step had ended, and before it waited for a request.
+No finished result is lost. `6feeafd2` made the next cut an image when an evaluation, a propagation or a step had ended, and before it waited for a request. Journals from before layout 3 were dropped already.
 `spread-journal-evaluating` and `longer-journal-afresh` of `6feeafd2` each hold a finished evaluation before their journal, and keep its bits and its seconds.
 
 ## What stays
@@ -48,4 +48,4 @@ Posts and packed or opposed replays had no journal code of their own: the journa
 
 ## Test
 
-`a_propagator_saves_only_images_though_it_commits_every_round`, in `crates/cli/tests/end_to_end/faults/resumed_builds.rs`.
+`today_a_propagator_saves_only_images_though_it_commits_every_round`, in `crates/cli/tests/end_to_end/stored_folders.rs`. A first form of it passed without the rule, since its job was too small for a journal to be the cheaper cut.

@@ -228,6 +228,25 @@ fn so_do_those_that_end_in_a_journal() {
     resume_each(WITH_JOURNALS, 5, |name| name.contains("journal"), matches_the_reference_and_the_release);
 }
 
+/// So no later folder depends on the bytes that it sends. The index names the streams of every cut.
+#[test]
+fn today_a_propagator_saves_only_images_though_it_commits_every_round() {
+    let scratch = copy_of(WITH_JOURNALS);
+    let mut run = scratch.start("solve spread.json -n 3 --commit-every 1 --dir new --points -");
+    run.next_json();
+    run.send_line("[0.1, 0.2]");
+    run.next_json();
+    let last_round = run.committed_round();
+    run.send_line("[0.3, 0.4]");
+    run.wait_for("the second point's cuts", |run| (run.committed_round() > last_round).then_some(()));
+    run.crash();
+    let names = |folder: &str, stream: &str| {
+        String::from_utf8_lossy(&fs::read(scratch.path(&format!("{folder}/machine-0/index"))).unwrap()).contains(stream)
+    };
+    assert!(names("spread-journal-evaluating", "journal"));
+    assert!(names("new", "propagator") && !names("new", "journal"));
+}
+
 #[test]
 fn a_provisional_commit_resumes_and_so_does_the_old_one_beside_it() {
     for options in ["-n 4 --resize", "-n 3"] {

@@ -238,23 +238,3 @@ fn errors_keep_their_bits_through_a_restart_at_any_step_of_a_probe() {
     });
     Scratch::new().run(&format!("test-resume -n 2 --every 7 {program}")).expect(0, &[]);
 }
-
-/// So no stored folder depends on the bytes that it sends. The index names the streams of every cut.
-#[test]
-fn a_propagator_saves_only_images_though_it_commits_every_round() {
-    let program = solver("resumed_builds::a_propagator_saves_only_images_though_it_commits_every_round", |world| {
-        let mut propagator = Propagator::new(world, circuit(600)?, Chain, &[0.9], Some(1e-6))?;
-        propagator.build(world)?;
-        propagator.evaluate_some(world, &[[0.4]])?;
-        std::fs::write("evaluated", "")?;
-        std::thread::sleep(std::time::Duration::MAX);
-        Ok(())
-    });
-    let scratch = Scratch::new();
-    let mut run = scratch.start(&format!("run -n 2 --commit-every 1 --dir state {program}"));
-    run.wait_for("the evaluation", |_| scratch.path("evaluated").exists().then_some(()));
-    run.wait_for("a commit", |run| (run.committed_round() > 0).then_some(()));
-    run.crash();
-    let index = String::from_utf8_lossy(&std::fs::read(scratch.path("state/machine-0/index")).unwrap()).into_owned();
-    assert!(index.contains("propagator") && !index.contains("journal"));
-}
