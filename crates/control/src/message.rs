@@ -111,6 +111,8 @@ pub enum ToAgent {
     CheckNextCut,
     /// The answer to [`ToRank::Lost`]: those of the streams that the rank has, whole. Their bytes follow raw.
     Mend(Vec<Edit>),
+    /// Under [`Welcome::is_only_copy`]. Answered by `IsWhole`, after a look at this machine's files of the last commit.
+    CheckCommit,
 }
 
 /// What is known of a job's size.
@@ -207,6 +209,8 @@ pub enum ToRank {
     /// The streams of the rank's last cut that the disk has lost. It comes again after each `Mend`, until it names none or
     /// the cut is `Committed`.
     Lost(Vec<String>),
+    /// The answer to [`ToAgent::CheckCommit`].
+    IsWhole(bool),
 }
 
 /// What a rank learns when it joins.

@@ -14,7 +14,7 @@
 //! | keep its bulk on disk when memory is short | [`Shelf`], [`Charges`], [`pack_layer`], [`replay_packed_layer`] |
 //! | save less | [`Seal`] for arrays that no longer change, [`Spare`] for work that a restart can do without |
 //! | resume sooner | [`LazyArray`] |
-//! | go to another P | [`read_old_ranks`], [`cannot_move`], [`spares_old_commit`], [`report_old_commit_stays`] |
+//! | go to another P | [`read_old_ranks`], [`cannot_move`], [`spares_old_commit`], [`rest_on_old_commit`] |
 //! | tell the user | [`notify`], [`show_step`] |
 
 use std::ops::Range;
@@ -139,9 +139,11 @@ pub fn report_interim(world: &mut World, part: Vec<u8>) -> Result<()> {
     world.admission.tell_sizing(hashferry_control::Sizing::Interim(part))
 }
 
-/// Tells the user, once, that a resize has left the old commit in place.
-pub fn report_old_commit_stays(world: &mut World) -> Result<()> {
-    world.commits.report_old_commit_stays()
+/// Whether a resize has left the old commit in place and whole, so that an engine with nothing new need not commit. The
+/// user is then told so, once. All ranks must call it.
+pub fn rest_on_old_commit(world: &mut World) -> Result<bool> {
+    let stays = world.commits.check_old_commit(&mut world.rounds)?;
+    if stays { world.commits.report_old_commit_stays().map(|()| true) } else { Ok(false) }
 }
 
 /// From now on the solver's own safe points are refused, since a cut at one would drop the engine's regions. `engine` is

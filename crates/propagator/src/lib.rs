@@ -337,8 +337,8 @@ impl<A: Algebra> Propagator<A> {
         // A build that was restored from a provisional commit has yet to be judged.
         let is_judged = engine::admission(world).has_addressed_size() && !world.is_on_trial();
         let has_news = (self.is_built() && is_judged) || engine::admission(world).has_fitted() || self.has_new_notes();
-        if engine::commits(world).has_old_commit() && !has_news {
-            return engine::report_old_commit_stays(world);
+        if !has_news && engine::rest_on_old_commit(world)? {
+            return Ok(());
         }
         engine::commit(world, |save| self.state.save(save))
     }

@@ -354,7 +354,7 @@ impl NamedFile {
         self.path.file_name().unwrap_or_default().to_string_lossy().into()
     }
 
-    fn lose(&self, how: &'static str) {
+    pub(super) fn lose(&self, how: &'static str) {
         self.loss.get_or_init(|| how);
     }
 
@@ -373,18 +373,6 @@ impl NamedFile {
             self.lose("it was removed while in use, and cannot be read any more");
         }
         self.is_lost()
-    }
-
-    /// Finds out whether it is lost.
-    pub(super) fn look_for_loss(&self) -> io::Result<()> {
-        match (!self.is_lost()).then(|| self.shrinkage.check(self)) {
-            Some(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
-                self.lose("it was cut short while in use")
-            }
-            Some(Err(error)) if !self.is_lost_by(&error) => return Err(error),
-            _ => {}
-        }
-        Ok(())
     }
 
     pub fn bytes(&self) -> io::Result<u64> {
@@ -440,9 +428,6 @@ impl NamedFile {
         let _writing = self.writing.read().unwrap_or_else(PoisonError::into_inner);
         self.calls.others().call(&self.path, || self.current().write_at(bytes, offset))?;
         self.shrinkage.note_write(offset + bytes.len() as u64);
-        if offset == 0 && bytes.first().is_some_and(|byte| *byte != 0) {
-            self.shrinkage.note_start();
-        }
         Ok(())
     }
 

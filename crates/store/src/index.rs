@@ -55,7 +55,7 @@ impl Tail {
         while let Some(frame) = frames.next() {
             self.chain.push(&mut buffer, &frame);
             if buffer.len() >= BLOCK_BYTES || frames.peek().is_none() {
-                file.write_at(&buffer, self.bytes)?;
+                file.append_at(&buffer, self.bytes)?;
                 self.bytes += buffer.len() as u64;
                 buffer.clear();
             }

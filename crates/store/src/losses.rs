@@ -80,6 +80,11 @@ impl Store {
         Ok(state.any_loss().is_some())
     }
 
+    /// Looks at the files, and says whether the last commit has all of its bytes.
+    pub fn is_commit_whole(&self) -> io::Result<bool> {
+        self.has_lost_files().map(|_| self.state().loss_in_commit().is_none())
+    }
+
     /// Call before adding the cut of a rank that waits to hear whether it is whole. Looks at the files, once for each safe point.
     pub fn begin_check(&self, safe_point: u64) -> io::Result<()> {
         self.losses.waiting_ranks.fetch_add(1, SeqCst);

@@ -32,7 +32,8 @@ impl Store {
         }
         let bytes = expected.append_bytes.try_into().unwrap_or(u32::MAX);
         let start = segment.reserve(bytes, BLOCK_BYTES as u64);
-        Ok(Plot { segment, shared, free: start..start + u64::from(bytes) })
+        let free = start..start + u64::from(bytes);
+        segment.guard(free.end).map(|()| Plot { segment, shared, free })
     }
 }
 

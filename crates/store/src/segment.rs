@@ -83,7 +83,13 @@ impl Segment {
         offset(end)
     }
 
+    /// Call before anybody writes up to `end`, or the write could hide that the file was cut short.
+    pub(super) fn guard(&self, end: u64) -> io::Result<()> {
+        self.unless_lost(self.file.guard(end))
+    }
+
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.guard(offset + bytes.len() as u64)?;
         self.unless_lost(self.file.write_at(bytes, offset)).map(|()| self.note_write())
     }
 

@@ -301,7 +301,8 @@ impl Pass {
         }
         let last = state.files.get_mut(&state.last_number).expect("it was looked up or added just now");
         let offset = last.bytes;
-        last.file.write_at(block, offset)?;
+        // The attempt opens the file anew, and would see no hole.
+        last.file.append_at(block, offset).and_then(|()| last.file.loss().map_or(Ok(()), Err))?;
         last.bytes += bytes;
         self.stock.written_bytes.fetch_add(bytes, Relaxed);
         Ok((state.last_number, offset))
@@ -318,7 +319,7 @@ impl Pass {
         let mut label = Vec::new();
         Chain::default().push(&mut label, &Label::new(self.stock.folder.identity, self.epoch));
         let added = state.files.entry(state.last_number).or_insert(StockFile { file, bytes: label.len() as u64 });
-        added.file.write_at(&label, 0)
+        added.file.append_at(&label, 0)
     }
 
     /// A block counts once it is synced. The attempt opens its file anew, and would not hear of an earlier failure.

@@ -657,14 +657,39 @@ fn is_early_cut_noticed(bytes: u64) -> bool {
 }
 
 #[test]
-fn a_file_that_is_emptied_before_its_first_look_is_noticed() {
-    assert!(is_early_cut_noticed(0));
+fn a_cut_within_the_bytes_since_the_last_look_is_noticed() {
+    let unseen: Vec<_> = (0..1000).step_by(37).filter(|bytes| !is_early_cut_noticed(*bytes)).collect();
+    assert_eq!(unseen, [0u64; 0], "these holes go unseen");
 }
 
 #[test]
-#[should_panic = "the hole goes unseen"]
-fn known_issue_a_cut_within_the_bytes_since_the_last_look_is_noticed() {
-    assert!(is_early_cut_noticed(500), "the hole goes unseen");
+fn so_is_one_that_a_ranks_own_write_hides() {
+    for is_cut_before_the_plot in [true, false] {
+        let dir = tempfile::tempdir().unwrap();
+        let mut attempt = Attempt::begin(&folder_in(dir.path()));
+        let edit = |start| Edit { stream: "record".into(), keep: 0..start, append_bytes: 1000 };
+        CutWriter::of_deposit(attempt.store.clone(), 0, edit(0), Caching::WriteBack).write(&[1; 1000]).unwrap();
+        let cut = || attempt.store.segments().iter().for_each(|segment| segment.file.shorten(500).unwrap());
+        is_cut_before_the_plot.then(cut);
+        let plot = attempt.store.plot(0, &edit(1000), Caching::WriteBack).unwrap();
+        (!is_cut_before_the_plot).then(cut);
+        // A temporary folder on a network disk gives no plots.
+        let Some(file) = plot.file() else { return };
+        rustix::io::pwrite(file, &[2; 1000], plot.free.start).unwrap();
+        assert!(attempt.runner.check_files().unwrap_err().to_string().contains("cut short"));
+    }
+}
+
+#[test]
+fn so_is_one_between_two_writes_to_an_index() {
+    let dir = tempfile::tempdir().unwrap();
+    let entry = || std::iter::once(crate::index::Entry::whole(0, None, true, &Default::default()));
+    let mut index = crate::index::IndexWriter::replace(&folder_in(dir.path()), Epoch::default(), entry()).unwrap();
+    index.file.look_for_loss().unwrap();
+    let looked_at_bytes = index.file.bytes().unwrap();
+    index.append(entry()).and_then(|()| index.file.shorten(looked_at_bytes)).unwrap();
+    index.append(entry()).and_then(|()| index.file.look_for_loss()).unwrap();
+    assert!(index.file.is_lost());
 }
 
 #[test]

@@ -347,6 +347,9 @@ impl Session {
                 self.mending.check_next_cut();
                 return Ok(());
             }
+            (ToAgent::CheckCommit, Some(terms)) => {
+                return terms.store.is_commit_whole().map(|is_whole| self.say(&ToRank::IsWhole(is_whole)));
+            }
             (ToAgent::Mend(edits), Some(terms)) => return self.begin_mend(rank, edits, terms.store.clone()),
             (ToAgent::Read { inherited_rank, stream, range }, Some(terms)) => {
                 let extents = terms.store.locate(

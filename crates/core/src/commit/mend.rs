@@ -9,6 +9,7 @@ use super::save::{Producer, Region};
 use super::{Commits, Save};
 use crate::Result;
 use crate::agent::{Agent, Writer};
+use crate::round::Rounds;
 use crate::shelf::Shelf;
 
 /// A check costs the rank a wait for its agent. So cuts that nobody has ordered get one only this often.
@@ -41,6 +42,20 @@ impl Commits {
     /// No cut can mend the commit of another P, so the next must replace it.
     pub(crate) fn stop_sparing_old_commit(&mut self) {
         self.has_old_commit &= self.needs_old_ranks;
+    }
+
+    /// Whether the commit of the old P is still there, and whole. An only copy is looked at. All ranks must call it.
+    pub(crate) fn check_old_commit(&mut self, rounds: &mut Rounds) -> Result<bool> {
+        if self.has_old_commit && self.has_one_copy() {
+            self.agent().tell(&ToAgent::CheckCommit, &[])?;
+            let answer = |message| if let ToRank::IsWhole(is_whole) = message { Some(is_whole) } else { None };
+            let mut is_whole = [u8::from(self.agent().answer(answer)?)];
+            rounds.all_reduce(&mut is_whole, u8::min)?;
+            if is_whole == [0] {
+                self.stop_sparing_old_commit();
+            }
+        }
+        Ok(self.has_old_commit)
     }
 }
 

@@ -232,11 +232,6 @@ impl Commits {
         self.is_under_way
     }
 
-    /// Whether the commit of the old P is still there, since all cuts at this one have been provisional.
-    pub fn has_old_commit(&self) -> bool {
-        self.has_old_commit
-    }
-
     /// Whether the job runs under `--commit-every`.
     pub fn go_by_rounds(&self) -> bool {
         self.every_rounds.is_some()

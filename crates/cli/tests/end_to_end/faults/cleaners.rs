@@ -278,18 +278,27 @@ fn so_does_one_that_has_just_been_resized() {
 }
 
 /// The look that comes once a second may be in time, so it tries often.
-#[test]
-#[should_panic = "the last commit cannot be recovered"]
-fn known_issue_a_resized_job_whose_input_ends_just_then_saves_it_again() {
+fn end_a_resized_job_as_it_loses_its_files(options: &str, size: &str, machine: u16) {
     for _ in 0..30 {
-        let (scratch, resized) = (Scratch::new(), SERVE.replace("-n 3", "-n 2 --resize"));
-        serve(&scratch, "").crash();
+        let (scratch, resized) = (Scratch::new(), format!("{} --resize {options}", SERVE.replace("-n 3", size)));
+        serve(&scratch, options).crash();
         let mut run = scratch.start(&resized);
         run.next_json();
-        cut_short(&scratch, "data-");
+        let data = files(scratch.path(&format!("state/machine-{machine}")), "data-");
+        data.into_iter().for_each(|file| fs::write(file, "").unwrap());
         run.finish().expect(0, &[]);
-        scratch.run(&resized).expect(0, &[]);
+        assert_eq!(scratch.start(&resized).next_json()["grown_steps"], 1);
     }
+}
+
+#[test]
+fn so_does_a_resized_job_whose_input_ends_just_then() {
+    end_a_resized_job_as_it_loses_its_files("", "-n 2", 0);
+}
+
+#[test]
+fn so_it_does_if_the_files_are_another_machines() {
+    end_a_resized_job_as_it_loses_its_files("--machines 2 --shared-storage", "-n 4", 1);
 }
 
 #[test]

@@ -1,0 +1,32 @@
+# A write hid that a file was cut short
+
+**Found by** a model that wrote none of the code, after [the first fix](L18-commits-rested-on-a-file-that-was-cut-short.md). The same hole in the index showed in a test of this one.
+
+**How it showed.** A data file of a job with one copy was cut within the bytes written since the last look, and the job wrote on. It went on reporting commits, and no later launch could resume them.
+Of 28 lengths to which a test cut a new file, 27 went unseen.
+
+**Cause.** A write past the end makes the file as long as it should be, with a hole of zeros. A look, once a second and before each vote, read back a byte that was not 0 at the look before. It knew nothing of the bytes between.
+
+**Fix.** Every write that lengthens a file is followed by a read of the last earlier byte that was not 0. A cut before the write leaves a 0 there. A cut after it leaves the file too short, which a `stat` shows.
+
+A data file has many writers, and ranks write to it themselves. So it ends in a *guard*, a byte that is not 0 and lies 1/32 beyond all room that has been given out. Only moving the guard lengthens the file.
+The index, and the blocks that a returning host copies ahead, have one writer. They need no guard, and check at each append.
+
+| option | verdict |
+| --- | --- |
+| A `stat` beside every write | A cut can still fall between the two, ranks write without the agent, and on NFS a `stat` flushes the file. Not built. |
+| A guard for data files, and the old witness for the index | A prototype caught all 143 lengths that it tried. It left two mechanisms, and the index's hole. |
+| One rule for every write that lengthens a file | Chosen. A look is now one `stat`, and no longer searches the file's last 4 KiB. |
+| A guard at a fixed distance | It would move at every block of a large file. At 1/32, it moves about 22 times for each doubling. Not built. |
+
+**Cost.** A data file is up to 1/32 longer, and that part is a hole. The folder of `ising-10m` at P = 4 took 215 MB of blocks before, and 214 to 231 MB after. Its files' lengths went from 217 MB to between 228 and 245.
+The largest figures are of one run, and were not traced.
+
+Times were taken in turn, with the tests' build, at a load near 100. `ising-10m` took 11.2, 10.4 and 11.2 s before, and 10.9, 11.1 and 10.2 s after.
+A small synthetic job with 6,281 rounds under `--commit-every 1` took 1.7 to 3.3 s in five runs before, and 1.8 to 3.6 s after. Its system time was 1.6 to 2.1 s, and 1.6 to 2.3 s. That is too noisy to show a cost under a tenth or so.
+
+A cut that takes only the guard counts as a loss, though the next launch would find the commit whole. An outsider who cuts a file and also lengthens it again is now noticed only when the guard next moves, or at the next launch.
+
+**Not tried** on NFS.
+
+**Tests.** `a_cut_within_the_bytes_since_the_last_look_is_noticed` and the two after it, in `crates/store/src/tests.rs`.
