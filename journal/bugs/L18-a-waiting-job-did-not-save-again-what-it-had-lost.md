@@ -18,7 +18,7 @@ declined the commit, to spare the old one that was damaged: it now replaces that
 That read also undid a part of an earlier fix. A model that wrote none of the code killed a rank after 8% of an evaluation's time, again and again. The job now gave up in 4 of 4 runs, and needed 13% to get on. Loading only while no request waits
 would mend it, but a rank cannot yet ask for a request without blocking. The fix stays, since the loss was worse than a stop with the commit whole.
 
-**Still open.** A resized job that has done no work still spares its old commit when its input ends, and so takes no last look. The leader would have to ask for one before the ranks hear of that end. That was not tried.
+**Left open, and [fixed later](L18-a-resized-job-ended-on-a-damaged-commit.md).** A resized job that has done no work still spares its old commit when its input ends, and so takes no last look. The leader would have to ask for one before the ranks hear of that end. That was not tried.
 
 **No fix exists** for bytes that only the disk had. That is so for most of a first build with a gradient, whose record goes to the disk as it is made. Giving its table of zeros a way to be saved again would therefore save nothing.
 

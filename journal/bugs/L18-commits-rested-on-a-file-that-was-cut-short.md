@@ -25,7 +25,7 @@ Lengths alone are not enough: the next write goes to its old offset, and makes t
 
 At first a new file had no such byte until its first look. A model that wrote none of the code emptied one while it was being written, and lost an answered step. The label's first byte now serves from the start.
 
-**Still open.** A cut that spares all bytes up to the last look, and is followed by a write before the next, leaves a hole that nothing notices. Seeing it takes a `stat` or a read beside every write, and on NFS a `stat` flushes the file. That was not tried.
+**Left open, and [fixed later](L18-a-write-hid-that-a-file-was-cut-short.md).** A cut that spares all bytes up to the last look, and is followed by a write before the next, leaves a hole that nothing notices. Seeing it takes a `stat` or a read beside every write, and on NFS a `stat` flushes the file. That was not tried.
 
 ## What it cost
 

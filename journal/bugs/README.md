@@ -82,8 +82,10 @@ so the code and tests that they name may be gone.
 - [A second task under `srun` lost its points](L-a-second-task-lost-its-points.md)
 - [Refusals left their default folders](L17-refusals-left-their-default-folders.md)
 - [A deleted file cost a running host its vote](L18-a-deleted-file-cost-a-running-host-its-vote.md)
+- [A resized job ended on a damaged commit](L18-a-resized-job-ended-on-a-damaged-commit.md)
 - [A waiting job did not save again what its only copy had lost](L18-a-waiting-job-did-not-save-again-what-it-had-lost.md)
 - [Routine looks hid a disk that hung](H-routine-looks-hid-a-disk-that-hung.md)
+- [A write hid that a file was cut short](L18-a-write-hid-that-a-file-was-cut-short.md)
 - [Commits rested on a file that had been cut short](L18-commits-rested-on-a-file-that-was-cut-short.md)
 - [Deleted files were not always put back](L18-deleted-files-were-not-always-put-back.md)
 - [Ranks were ended though they held what the only copy had lost](L18-ranks-were-ended-though-they-held-what-the-only-copy-had-lost.md)
