@@ -16,7 +16,7 @@ pub enum Hitch {
     CutFrom(u16),
     /// One of its ranks is suspended.
     Stopped,
-    /// No call on its disk returns.
+    /// Its disk leaves a call of its agent's or of a rank's unanswered.
     Disk,
 }
 
@@ -63,8 +63,9 @@ pub fn find<K: Ord>(
         note(machine, Hitch::CutFrom(if one == machine { other } else { one }), silence);
     }
     for report in heard {
-        if !report.disk_silence.is_zero() {
-            note(report.from.machine, Hitch::Disk, report.disk_silence);
+        let ranks_wait = report.work.as_ref().and_then(|work| work.crew.disk_wait).unwrap_or_default();
+        if let Some(age) = Some(report.disk_silence.max(ranks_wait)).filter(|age| *age > config.lull()) {
+            note(report.from.machine, Hitch::Disk, age);
         }
         if let Some((culprit, age)) = report.work.as_ref().and_then(|work| work.crew.stopped.as_ref())
             && culprit.fault == Fault::Stopped

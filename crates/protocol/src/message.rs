@@ -500,6 +500,8 @@ pub struct CrewView {
     pub dead: Option<(Culprit, bool)>,
     /// A rank that is suspended, or else one that a disk holds up, and for how long.
     pub stopped: Option<(Culprit, Duration)>,
+    /// For how long a rank has been in one call on the state folder.
+    pub disk_wait: Option<Duration>,
     /// A broken link or copy, which is the culprit only if nothing else explains it.
     pub symptom: Option<Culprit>,
     /// The machines whose bytes have arrived damaged.

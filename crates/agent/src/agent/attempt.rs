@@ -321,16 +321,18 @@ impl Attempt {
             view.stored_bytes = store.map_or(0, |store| store.live_bytes()) / self.crew.io_threads();
             view.commit_progress = self.store.as_ref().map_or(0, |store| store.commit_progress());
             view.deposit_time = self.crew.deposit_time();
-            view.stopped = view.stopped.take().or_else(|| self.stalled_rank(&fixtures.site, view, now));
+            let stalled = self.stalled_rank(&fixtures.site, view, now);
+            view.stopped = view.stopped.take().or(stalled);
         }
         // After a failure, cuts may come before the first beat.
         self.judge_room(fixtures, view);
     }
 
-    fn stalled_rank(&mut self, site: &Site, view: &CrewView, now: Duration) -> Option<(Culprit, Duration)> {
-        let timeout = site.launch.timeout;
-        let (rank, path, age) = self.disk_waits.look(&self.crew, now).filter(|(.., age)| *age >= timeout)?;
-        let file = path.map_or(String::new(), |path| format!(", on {}", path.display()));
+    fn stalled_rank(&mut self, site: &Site, view: &mut CrewView, now: Duration) -> Option<(Culprit, Duration)> {
+        let (timeout, wait) = (site.launch.timeout, self.disk_waits.look(&self.crew, now));
+        view.disk_wait = wait.as_ref().filter(|(_, call, _)| call.is_on_folder_of(site.machine)).map(|(.., age)| *age);
+        let (rank, call, age) = wait.filter(|(.., age)| *age >= timeout)?;
+        let file = call.path.map_or(String::new(), |path| format!(", on {}", path.display()));
         let detail = format!("a disk has not answered a call of its own for {timeout:?}{file}");
         let round = view.progress.map_or(0, |progress| progress.round);
         Some((site.config().culprit(rank, site.machine, round, Fault::Stalled, detail), age))

@@ -1,10 +1,11 @@
 //! Finds a rank that a disk holds up in a call of its own, as when it writes the operator or a solver's output.
 
-use std::path::PathBuf;
+use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hashferry_control::Wait;
+use hashferry_store::Folder;
 
 use super::crew::Crew;
 use crate::system::{FileCall, file_call};
@@ -20,8 +21,8 @@ pub struct DiskWaits {
 }
 
 impl DiskWaits {
-    /// A rank that has been in one call since an earlier look, the file if that is known, and for how long.
-    pub fn look(&mut self, crew: &Crew, now: Duration) -> Option<(u32, Option<PathBuf>, Duration)> {
+    /// A rank that has been in one call since an earlier look, that call, and for how long.
+    pub fn look(&mut self, crew: &Crew, now: Duration) -> Option<(u32, FileCall, Duration)> {
         let shared = &*crew.shared;
         let busy_thread = |post: usize| {
             let (reading, pid) = (shared.board.read(post as u32), shared.pids[post].load(Relaxed));
@@ -31,7 +32,7 @@ impl DiskWaits {
         if let Some((post, call, since)) = &self.followed
             && busy_thread(*post).and_then(call_of).is_some_and(|(_, current, _)| current == *call)
         {
-            return Some((shared.ranks[*post], call.path.clone(), now - *since));
+            return Some((shared.ranks[*post], call.clone(), now - *since));
         }
         let (first, posts) = (self.next_post, shared.ranks.len());
         let mut tried = (first..posts).chain(0..first).filter_map(busy_thread).take(RANKS_TRIED);
@@ -40,5 +41,14 @@ impl DiskWaits {
             call_of(thread)
         });
         None
+    }
+}
+
+impl FileCall {
+    /// Whether another machine would make it on another disk, as it would not a call on a solver's own file. Only shelves
+    /// queue their reads. To resolve the folder's path would touch its disk, so its name has to do.
+    pub fn is_on_folder_of(&self, machine: u16) -> bool {
+        let name = Folder::path_of(Path::new(""), machine);
+        self.is_on_queue || self.path.iter().flat_map(|path| path.ancestors().skip(1)).any(|it| it.ends_with(&name))
     }
 }

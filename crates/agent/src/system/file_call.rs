@@ -48,10 +48,12 @@ const OLDER_ON_NAMES: &[c_long] = &[
 const OLDER_ON_NAMES: &[c_long] = &[];
 
 /// Two looks find the same one only if the thread has not woken in between.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub struct FileCall {
     sleeps: u64,
     pub path: Option<PathBuf>,
+    /// It waits for reads that it has queued.
+    pub is_on_queue: bool,
 }
 
 /// `None` also if the kernel does not show it. Nothing here touches the file's disk.
@@ -76,5 +78,5 @@ pub fn file_call(pid: u32, thread: u32) -> Option<FileCall> {
     // Closing a socket can linger too, but in a sleep that a signal would end.
     let is_socket = number == libc::SYS_close && !text(task.join("status")).contains("State:\tD");
     let sleeps = field(task.join("status"), "voluntary_ctxt_switches:").filter(|_| !is_pipe && !is_socket)?;
-    Some(FileCall { sleeps, path })
+    Some(FileCall { sleeps, path, is_on_queue: number == libc::SYS_io_getevents })
 }

@@ -250,6 +250,18 @@ fn a_disk_that_still_hangs_after_its_probation_is_not_tried_again() {
 }
 
 #[test]
+fn a_disk_that_hangs_only_under_a_rank_is_left_too() {
+    let mut service = Service::new(1, 5, seconds(100));
+    let since = service.world.now;
+    while service.running().is_none_or(|(_, members)| members.contains(&2)) {
+        let wait = service.world.now - since;
+        assert!(wait <= LONGEST_STAY);
+        service.world.view(2).into_iter().for_each(|view| view.disk_wait = Some(wait));
+        service.tick().unwrap();
+    }
+}
+
+#[test]
 fn a_long_sync_of_much_data_is_no_hung_disk() {
     for (written_bytes, members) in [(2 << 30, 5), (2 << 20, 4)] {
         let mut service = Service::new(1, 5, seconds(100));

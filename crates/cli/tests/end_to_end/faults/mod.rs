@@ -31,6 +31,7 @@ mod schedules;
 mod served_stops;
 mod shelves;
 mod short_lives;
+mod sick_hosts;
 mod sick_reader;
 mod small_disks;
 mod solvers;

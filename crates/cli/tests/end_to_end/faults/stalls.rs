@@ -9,7 +9,7 @@ use crate::support::{Running, Scratch};
 pub const PORT: u16 = 7431;
 
 /// Returns after the first commit.
-fn start_hosts(network: &Namespace<'_>, hosts: u16, options: &str) -> Vec<Running> {
+pub fn start_hosts(network: &Namespace<'_>, hosts: u16, options: &str) -> Vec<Running> {
     let start = |machine| {
         let place = format!("--hosts 127.0.0.[1-{hosts}] --port {PORT} --machine {machine} --dir disk-{machine}");
         network.start_after("export HASHFERRY_SECRET='a secret of the tests'", &format!("{LOAD} {place} {options}"))
