@@ -1,4 +1,4 @@
-"""Times a stream of answers while hosts are slow, drained or lost. Run it in a network namespace of its own:
+"""Times a stream of answers while hosts are slow, sick, drained or lost. Run it in a network namespace of its own:
 
 unshare -rn python3 benchmarks/unwell target/release/hashferry cpu:3 link:3 loss:3 disk:3
 
@@ -6,6 +6,7 @@ A case is FAULT:HOST, or several such joined by +. Each gets a new job.
 """
 
 import argparse
+import os
 import random
 import re
 import signal
@@ -13,9 +14,11 @@ import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import hot_keys
@@ -55,12 +58,47 @@ def throttle(service: Service, host: int, stack: ExitStack) -> None:
     move([str(service.launchers[host].pid)], group)
 
 
-def drop(host: int, percent: int, stack: ExitStack) -> None:
+def lose(host: int, packets: list[str], stack: ExitStack) -> None:
     table = f"ip lossy{host}"
     rules = f"add table {table}; add chain {table} in {{ type filter hook input priority 0; }};"
-    for end in "saddr", "daddr":
-        rules += f"add rule {table} in ip {end} {address(host)} numgen random mod 100 <= {percent - 1} drop;"
+    rules += "".join(f"add rule {table} in {which} drop;" for which in packets)
     stack.enter_context(shell(f"nft '{rules}'", f"nft delete table {table}"))
+
+
+def drop(host: int, percent: int, stack: ExitStack) -> None:
+    share = f"numgen random mod 100 <= {percent - 1}"
+    lose(host, [f"ip {end} {address(host)} {share}" for end in ("saddr", "daddr")], stack)
+
+
+def break_link(host: int, stack: ExitStack) -> None:
+    """The host hears nothing from the one before it."""
+    lose(host, [f"ip saddr {address(host - 1)} ip daddr {address(host)}"], stack)
+
+
+def suspend(pids: list[int], stack: ExitStack) -> None:
+    def send(number: int) -> None:
+        for pid in pids:
+            with suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    send(signal.SIGSTOP)
+    stack.callback(send, signal.SIGCONT)
+
+
+def in_spells(harm: Callable[[ExitStack], None], ill_s: float, well_s: Callable[[], float], stack: ExitStack) -> None:
+    is_over = threading.Event()
+
+    def repeat() -> None:
+        while not is_over.is_set():
+            with ExitStack() as spell:
+                harm(spell)
+                is_over.wait(ill_s)
+            is_over.wait(well_s())
+
+    thread = threading.Thread(target=repeat)
+    thread.start()
+    stack.callback(thread.join)
+    stack.callback(is_over.set)
 
 
 def strike(service: Service, fault: str, host: int, stack: ExitStack) -> None:
@@ -78,10 +116,23 @@ def strike(service: Service, fault: str, host: int, stack: ExitStack) -> None:
             stack.enter_context(shell(shape, "tc qdisc del dev lo root"))
         case "loss" | "drips":
             drop(host, 20 if fault == "loss" else 5, stack)
-        case "disk":
+        case "broken":
+            break_link(host, stack)
+        case "flap":
+            in_spells(lambda spell: drop(host, 100, spell), 3, lambda: 1, stack)
+        case "flaplink":
+            in_spells(lambda spell: break_link(host, spell), 3, lambda: 1, stack)
+        case "stutter" | "flicker":
+            period = 3.7 if fault == "stutter" else 0.1
+            in_spells(lambda spell: suspend(service.pids(host), spell), 0.95 * period, lambda: 0.05 * period, stack)
+        case "kill":
+            time.sleep(1)
+            os.kill(service.pids(host)[-1], signal.SIGKILL)
+        case "disk" | "hang":
             threads = Path(f"/proc/{service.launchers[host].pid}/task").iterdir()
             disk = next(thread.name for thread in threads if (thread / "comm").read_text() == "disk\n")
-            delay = "-e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_enter=333333"
+            microseconds = 333333 if fault == "disk" else 10**9
+            delay = f"-e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_enter={microseconds}"
             tracer = stack.enter_context(subprocess.Popen(f"strace -qq -o /dev/null {delay} -p {disk}".split()))
             stack.callback(tracer.terminate)
         case "drain":
@@ -124,6 +175,17 @@ def make_noise(service: Service, seconds: float, is_even: bool) -> str:
     return f"{bursts} bursts"
 
 
+def keep_busy(service: Service, seconds: float) -> str:
+    """Every host shares its core with busy programs, and is suspended for 2 s about twice a minute."""
+    with ExitStack() as stack:
+        for host in range(service.hosts):
+            hog(service, host, 2 * service.ranks_per_host, stack)
+            pause = partial(suspend, service.pids(host))
+            in_spells(pause, 2, lambda: random.expovariate(1 / 30), stack)
+        rate = service.rate(seconds)
+    return f"{rate:.2f} when busy, and {sum('take over' in line for _, line in service.log)} take-overs"
+
+
 def rest(service: Service) -> str:
     service.asks.clear()
     time.sleep(10)
@@ -137,8 +199,9 @@ def rest(service: Service) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary", type=Path)
-    faults = "cpu, neighbour, quota, link, interface, loss, drips, disk, drain or destroy"
-    parser.add_argument("cases", nargs="+", help=f"with {faults}; or noise, even, hot or idle")
+    faults = "cpu, neighbour, quota, link, interface, loss, drips, disk, broken, flap, flaplink, stutter, flicker, "
+    faults += "hang, kill, drain or destroy"
+    parser.add_argument("cases", nargs="+", help=f"with {faults}; or noise, even, busy, hot or idle")
     parser.add_argument("--example", default="ising-10m")
     parser.add_argument("--hosts", type=int, default=4)
     parser.add_argument("--processes", type=int, default=12)
@@ -168,6 +231,8 @@ def main() -> None:
             match case:
                 case "noise" | "even":
                     report = make_noise(service, args.seconds, case == "even")
+                case "busy":
+                    report = keep_busy(service, args.seconds)
                 case "idle":
                     report = rest(service)
                 case _:

@@ -8,6 +8,7 @@ import socket
 import subprocess
 import threading
 import time
+from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 
@@ -63,6 +64,15 @@ class Service:
             text=True,
             env=dict(os.environ, HASHFERRY_SECRET=f"the secret of {self.folder}"),
         )
+
+    def pids(self, host: int) -> list[int]:
+        """The launcher, and then its ranks."""
+        launcher = self.launchers[host].pid
+        children = ""
+        for path in Path(f"/proc/{launcher}/task").glob("*/children"):
+            with suppress(FileNotFoundError, ProcessLookupError):
+                children += path.read_text()
+        return [launcher, *map(int, children.split())]
 
     def destroy(self, host: int) -> None:
         self.launchers[host].kill()
