@@ -1,7 +1,7 @@
 // The solver of dense.cpp on hashferry. It keeps its key index, its owner function and its arrays, and gains commits.
 //
 //     hashferry run -n 4 --dir DIR -- ./walks KEYS LAYERS SWEEPS
-//     mpirun -n 4 ./walks-mpi KEYS LAYERS SWEEPS [DIR]
+//     mpirun -n 4 hashferry watch ./walks-mpi KEYS LAYERS SWEEPS [DIR]
 
 #include <hashferry.h>
 #ifdef WITH_MPI

@@ -60,7 +60,7 @@ def join_among(
 
     The settings are those of `hashferry run`, with times in seconds. `host` is this machine's name or address,
     which picks the network. Nobody restarts these ranks: a fault ends the job, and launching it again resumes.
-    Unless `no_commit` is set, Python must have started with `PYTHONHASHSEED`, as by `mpirun -x PYTHONHASHSEED=0`.
+    Unless `no_commit` is set, start them as `mpirun -x PYTHONHASHSEED=0 hashferry watch python ...`.
     """
     settings: dict[str, object] = {
         "dir": dir,

@@ -12,8 +12,8 @@ use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::{IntoPyDict, PyBytes};
 
-pub use self::modules::hear_children;
-use self::modules::{check_hash_seed, report_modules};
+pub use self::modules::hear_of_failed_imports;
+use self::modules::{check_hash_seed, show_modules};
 use crate::error::{ensure, raise, report};
 use crate::seat::Seat;
 use crate::world::PyWorld;
@@ -42,7 +42,8 @@ pub fn join(py: Python<'_>, fingerprint: Fingerprint) -> PyResult<PyWorld> {
 }
 
 fn enter(py: Python<'_>, join: impl FnOnce() -> hashferry::Result<World> + Send) -> hashferry::Result<PyWorld> {
-    report_modules();
+    show_modules(py)
+        .map_err(|error| hashferry::Error::Solver(format!("cannot tell where modules are sought: {error}")))?;
     let world = py.detach(join)?;
     match check_hash_seed(py) {
         Err(error) if world.commits() => Err(py.detach(|| world.fail(error))),

@@ -56,6 +56,6 @@ mod _native {
 
     #[pymodule_init]
     fn init(module: &pyo3::Bound<'_, pyo3::types::PyModule>) -> pyo3::PyResult<()> {
-        super::join::hear_children(module.py())
+        super::join::hear_of_failed_imports(module.py())
     }
 }

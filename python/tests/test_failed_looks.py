@@ -36,8 +36,8 @@ def job(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 def launch(name: str = "", call: str = "", when: int | str = 0, restarts: int = 0) -> subprocess.CompletedProcess[str]:
-    """In each thread, the calls of these numbers on the file fail."""
-    options = f"-f --seccomp-bpf -o trace --trace={call} --inject={call}:error=ESTALE:when={when}"
+    """In each thread of the agent, the calls of these numbers on the file fail."""
+    options = f"-f -b execve -o trace --trace={call} --inject={call}:error=ESTALE:when={when}"
     spoil = ["strace", *options.split(), "-P", Path(name).absolute()]
     job = [hashferry.executable(), "run", "-n1", "--dir=state", f"--max-restarts={restarts}", "--"]
     job += [Path("go").absolute(), Path("input").absolute()]
@@ -76,7 +76,9 @@ def test_a_failure_that_lasts_ends_the_attempt() -> None:
 
 
 def test_a_module_that_is_replaced_between_two_tries_does_not_pass_for_the_loaded_one() -> None:
-    Path("new").write_text("# B")
+    # The agent hashes only a large file itself.
+    for name, mark in [("model.py", "A"), ("new", "B")]:
+        Path(name).write_text("#" * (5 << 20) + mark)
     # Only the agent's first read fails, and that suspends the agent.
     options = "-f -b execve -o trace --trace=read --inject=read:error=ESTALE:signal=STOP:when=1"
     words = ["strace", *options.split(), "-P", Path("model.py").absolute()]
@@ -95,7 +97,9 @@ def test_a_module_that_is_replaced_between_two_tries_does_not_pass_for_the_loade
         finally:
             wait_until(has_ended_once_woken)
         log = tracer.stderr.read()
-    assert tracer.returncode == 2 and "model.py, which has changed" in log and "committed round" not in log, log
+    assert (
+        tracer.returncode == 2 and "model.py has changed while the job ran" in log and "committed round" not in log
+    ), log
 
 
 def launch_as_user(start: str) -> subprocess.CompletedProcess[str]:

@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+import hashferry
 from support import ROOT, run_ranks
 
 SOLVERS = Path(__file__).parent / "solvers"
@@ -133,7 +134,7 @@ def test_a_job_grows_with_its_state_and_layers(tmp_path: Path) -> None:
 def under_mpirun(solver: str, *words: str | Path) -> list[str | Path]:
     mpirun = ["mpirun", "--allow-run-as-root", "--oversubscribe", "-n", "3"]
     mpirun += ["--mca", "btl", "self,vader", "--mca", "oob_tcp_if_include", "lo", "-x", "PYTHONHASHSEED=0"]
-    return [*mpirun, sys.executable, SOLVERS / solver, *words]
+    return [*mpirun, hashferry.executable(), "watch", sys.executable, SOLVERS / solver, *words]
 
 
 def test_ranks_under_mpirun_take_an_interface_and_an_interval_for_commits(tmp_path: Path) -> None:

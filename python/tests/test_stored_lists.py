@@ -98,7 +98,6 @@ def test_a_file_within_a_word_may_be_the_jobs_own_though_a_change_is_accepted(tm
     assert ended.stdout == "30030\n", ended.stderr
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="a known issue: see tests/known_bugs")
 def test_such_a_log_may_differ_between_hosts(tmp_path, monkeypatch):
     unpack("list-committed", tmp_path, monkeypatch)
     monkeypatch.setenv("HASHFERRY_SECRET", "a secret of the tests")
@@ -111,8 +110,6 @@ def test_such_a_log_may_differ_between_hosts(tmp_path, monkeypatch):
     with socket.create_server(("127.0.255.1", 0)) as claim, ThreadPoolExecutor(2) as pool:
         place = ["--hosts=127.0.7.[1-2]", f"--port={claim.getsockname()[1]}"]
         first, _ = pool.map(run_host, [0, 1])
-    if "more differs between" in first.stderr:
-        pytest.fail("it is refused")
     assert first.stdout == "30030\n", first.stderr
 
 

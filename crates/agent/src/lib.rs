@@ -6,6 +6,7 @@
 //! | exports | what they are |
 //! | --- | --- |
 //! | [`Launch`], [`Inputs`], [`run`], [`serve_child`] | what to run and where, and the calls that run it |
+//! | [`watch`], [`serve_tracer`] | a solver whose opens are recorded, and its tracer |
 //! | [`Event`], [`Outcome`], [`Error`] | what a launch tells its caller |
 //! | [`status`], [`glance`], [`committed_size`], [`drain`] | calls about a job, from outside it |
 //! | [`Room`], [`DiskWatch`], [`blame`] | what a host has room for, and which of its limits has been reached |
@@ -42,7 +43,7 @@ pub use hashferry_control::{Blocking, make_durable, write_whole};
 pub use hashferry_protocol::{
     Arrangement, Culprit, Error, ErrorKind, Event, Fault, Intake, Outcome, Pace, Progress, Rebuild, State, Status,
 };
-pub use identity::Inputs;
+pub use identity::{Inputs, TRACER_ROLE, serve_tracer, watch};
 pub use launch::{Hosts, Launch, Placement, Reckoning};
 pub use launcher::{
     Barrier, DefaultFolder, exit_on_early_signals, make_room_for_files, run, serve_child, tell_refusal,

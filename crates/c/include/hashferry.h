@@ -117,11 +117,11 @@ typedef struct hf_settings {
     bool resize;
     // Carry on though the program or an input has changed since the folder's commits.
     bool accept_changes;
-    // Files or folders that the solver reads, besides the files that its arguments name. Each list ends with NULL.
+    // Files or folders to check, though the solver may not open them. Each list ends with NULL.
     const char *const *inputs;
     // The same for those that may differ between hosts. Ranks must then stay on theirs.
     const char *const *host_inputs;
-    // Files or folders that the solver writes, generated code included. They are not checked.
+    // Files or folders that are not checked, such as one that the solver reads and then writes.
     const char *const *outputs;
     // The names of the variables of the environment that the answer depends on.
     const char *const *env;
@@ -650,6 +650,7 @@ const char *hf_error_message(void);
 hf_status hf_join(const void *fingerprint, size_t bytes, struct hf_world **world);
 
 // Forms a job from processes that are running already, and starts an agent on each of their machines. Collective.
+// Start each as `hashferry watch PROGRAM`, unless the job makes no commits.
 // `settings` may be NULL. All ranks give the same, but for `host`, `interface` and paths.
 hf_status hf_join_among(const struct hf_peers *peers,
                         const struct hf_settings *settings,

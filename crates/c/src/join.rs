@@ -69,11 +69,11 @@ pub struct hf_settings {
     pub resize: bool,
     /// Carry on though the program or an input has changed since the folder's commits.
     pub accept_changes: bool,
-    /// Files or folders that the solver reads, besides the files that its arguments name. Each list ends with NULL.
+    /// Files or folders to check, though the solver may not open them. Each list ends with NULL.
     pub inputs: *const *const c_char,
     /// The same for those that may differ between hosts. Ranks must then stay on theirs.
     pub host_inputs: *const *const c_char,
-    /// Files or folders that the solver writes, generated code included. They are not checked.
+    /// Files or folders that are not checked, such as one that the solver reads and then writes.
     pub outputs: *const *const c_char,
     /// The names of the variables of the environment that the answer depends on.
     pub env: *const *const c_char,
@@ -115,6 +115,7 @@ impl hf_settings {
 }
 
 /// Forms a job from processes that are running already, and starts an agent on each of their machines. Collective.
+/// Start each as `hashferry watch PROGRAM`, unless the job makes no commits.
 /// `settings` may be NULL. All ranks give the same, but for `host`, `interface` and paths.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_join_among(

@@ -30,6 +30,8 @@ pub enum Command {
     Solve(Solve),
     /// Run your own solver on P processes
     Run(Run),
+    /// Run one rank of a solver that joins inside MPI, and record the files that it opens
+    Watch(Watch),
     /// Check that your solver saves all it needs, by restarting it at every safe point
     TestResume(TestResume),
     /// Solve a job file in one plain process, to check results against
@@ -84,18 +86,28 @@ pub struct Run {
 
 #[derive(Args, Clone)]
 pub struct FileOptions {
-    /// A file or folder that the solver reads, besides the files that its arguments name; a change is refused
+    /// A file or folder to check though the solver may not open it; a change is refused
     #[arg(long, value_name = "PATH")]
     pub input: Vec<OsString>,
     /// The same for one that may differ between hosts; ranks then stay on theirs
     #[arg(long, value_name = "PATH")]
     pub host_input: Vec<OsString>,
-    /// A file or folder that the solver writes, generated code included; it is not checked
+    /// A file or folder that is not checked, such as one that the solver reads and then writes
     #[arg(long, value_name = "PATH")]
     pub output: Vec<OsString>,
     /// A variable of the environment that the answer depends on; a change is refused
     #[arg(long, value_name = "NAME", value_parser = variable)]
     pub env: Vec<OsString>,
+    /// Do not trace the ranks, as for a debugger; --input names all that they read, code included
+    #[arg(long)]
+    pub inputs_named: bool,
+}
+
+#[derive(Args)]
+pub struct Watch {
+    /// The solver and its arguments
+    #[arg(required = true, trailing_var_arg = true, value_name = "PROGRAM")]
+    pub command: Vec<OsString>,
 }
 
 #[derive(Args)]

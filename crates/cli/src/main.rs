@@ -37,6 +37,7 @@ fn main() -> ExitCode {
             hashferry::Prediction::trim_own_code();
             hashferry_agent::serve_child().into()
         }
+        Some(role) if role == hashferry_agent::TRACER_ROLE => hashferry_agent::serve_tracer().into(),
         Some(role) if role == PILOT_ROLE => fit::run_pilot_rank(),
         _ => command_line(),
     }
@@ -50,6 +51,7 @@ fn command_line() -> ExitCode {
     let done = match args::Arguments::try_parse().unwrap_or_else(|reply| exit_with(&reply)).command {
         Command::Solve(arguments) => launch::heed_signals().and_then(|()| commands::solve(&arguments)),
         Command::Run(arguments) => launch::heed_signals().and_then(|()| commands::run(&arguments)),
+        Command::Watch(arguments) => return hashferry_agent::watch(&arguments.command).into(),
         Command::TestResume(arguments) => commands::test_resume(&arguments),
         Command::Reference(arguments) => commands::reference(&arguments),
         Command::Plan(arguments) => commands::plan(&arguments),

@@ -27,7 +27,7 @@ pub use adopt::{Adoption, AgentAddress, Settings};
 pub use board::{Board, Forecast, Level, Order, Post, Reading, Wait};
 pub use deposits::{BLOCK_BYTES, Caching, deposit_allowance};
 pub use exposure::{Exposure, MAX_EXPOSURE};
-pub use identity::{Code, CodeKind, Listing, Stamp, path_from};
+pub use identity::{Hint, Listing, Stamp, path_from};
 pub use limit::limit_behind;
 pub use message::{
     Budgets, Cut, Edit, Failure, Piece, Places, Requests, Resume, Sizing, Stats, ToAgent, ToRank, Welcome,
@@ -65,6 +65,8 @@ pub mod env {
     pub const LEASH: &str = "HASHFERRY_TEST_LEASH";
     /// A user sets it to 1 to vouch that nothing has changed which the builds of 94b79f1 or earlier have read.
     pub const TRUST_BUILDS: &str = "HASHFERRY_TRUST_BUILDS";
+    /// A user sets it to 1 to vouch that a job's options name all that it reads. Its ranks are then not traced.
+    pub const INPUTS_NAMED: &str = "HASHFERRY_INPUTS_NAMED";
     /// Where a user may put the job's secret. Ranks do not inherit it, since a solver may log its environment.
     pub const SECRET: &str = "HASHFERRY_SECRET";
 }

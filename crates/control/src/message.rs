@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Caching;
 use crate::trace::Exchange;
-use crate::{Caching, Code};
 
 /// The id of a request, and its bytes with those of a few that follow it, whose ids count up. An id is never used twice
 /// in one state folder.
@@ -82,8 +82,6 @@ pub enum ToAgent {
     },
     /// From rank 0, before a cut: the solver has ended steps that the commit which it resumed from lacks.
     HasSteps,
-    /// Under [`Welcome::lists_code`], before `Ready`, a cut or `Done`: more code that the rank has loaded.
-    Loaded(Vec<Code>),
     /// Shortens a stream and appends to it, between two cuts. The bytes follow raw. No commit holds the change until a
     /// cut edits that stream, which it must do with one edit that keeps the stream's start.
     Deposit(Edit, Caching),
@@ -202,7 +200,7 @@ pub enum ToRank {
     Timeline(u64),
     /// No bytes if the timeline lacks those that were asked for.
     TimelinePart(Vec<u8>),
-    /// Before the welcome. The rank reports its code and says `Ready`, as it will again after that.
+    /// Before the welcome. The rank says `Ready`, so that its files are checked, as it will again after that.
     ShowCode,
     /// The answer to [`ToAgent::CallRoll`].
     Current,
@@ -242,7 +240,7 @@ pub struct Welcome {
     pub is_only_copy: bool,
     /// The user has chosen an interval for commits, so the disk is to get no more than it must between them.
     pub spares_disk: bool,
-    /// Whether the rank is to tell of the code that it loads.
+    /// Whether the code that the rank loads is part of the job's identity.
     pub lists_code: bool,
     /// Whether the rank is to tell of its exchanges.
     pub is_traced: bool,

@@ -39,7 +39,7 @@ struct Card {
 
 impl World {
     /// Forms a job from `size` processes that are running already, and starts an agent on each of their machines.
-    /// All ranks must call it.
+    /// All ranks must call it. Start each as `hashferry watch PROGRAM`, unless the job makes no commits.
     ///
     /// `all_gather(mine, all)` fills `all` with every rank's `mine`, in order of rank, as `MPI_Allgather` does. It is
     /// not used after this returns. Nobody restarts these ranks: a fault ends the job, and launching it again resumes.

@@ -1,7 +1,5 @@
 //! This rank's line to the agent of its machine.
 
-mod loaded;
-
 use std::fs::File;
 use std::io::{self, IoSlice, Read};
 use std::net::Shutdown;
@@ -14,14 +12,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
 use hashferry_control::trace::Exchange;
-use hashferry_control::{Failure, Order, PROTOCOL_VERSION, Post, Task, ToAgent, ToRank, Wait, Welcome, wire};
+use hashferry_control::{Failure, Hint, Order, PROTOCOL_VERSION, Post, Task, ToAgent, ToRank, Wait, Welcome, wire};
 use hashferry_router::Port;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 
-pub(crate) use self::loaded::{FIND_MODULES, NewModules};
-use self::loaded::{LoadedCode, reports};
 use crate::limits::HOLD_CHECK;
 use crate::link::Supervisor;
 use crate::{Error, Result, signals};
@@ -30,6 +26,12 @@ use crate::{Error, Result, signals};
 pub(crate) const JOURNAL_STREAM: &str = "journal";
 
 const NO_REQUEST: u64 = u64::MAX;
+
+/// Fails if an interpreter has run other code than its files show.
+pub(crate) type CodeCheck = Box<dyn FnMut() -> Result<()> + Send + Sync>;
+
+/// Makes one for each job that this process joins.
+pub(crate) static NEW_CODE_CHECK: OnceLock<fn() -> CodeCheck> = OnceLock::new();
 
 /// The parts of a world share it. They take turns, since each is reached only through the world.
 pub(crate) struct Agent {
@@ -43,8 +45,8 @@ pub(crate) struct Agent {
     /// The request that is refused, in place of the job, if memory runs out.
     refusable: AtomicU64,
     line: Arc<Line>,
-    /// `None` unless the agent lists it.
-    code: Option<Mutex<LoadedCode>>,
+    /// `None` unless the agent lists an interpreter's code.
+    code: Option<Mutex<CodeCheck>>,
     /// Why the attempt ended, once it has.
     ended: OnceLock<String>,
     /// It comes after the socket, which must close first.
@@ -89,6 +91,7 @@ impl Line {
 impl Agent {
     /// Says hello. Returns the terms of the attempt, the job's payload and the rank's port.
     pub fn connect(name: &str, token: &str, rank: u32, fingerprint: [u8; 32]) -> Result<(Self, Welcome, File, Port)> {
+        Hint::Joins.give();
         let socket = UnixStream::connect_addr(&SocketAddr::from_abstract_name(name)?).map_err(out_of_reach)?;
         signals::pass_cpu_warnings_to(&socket);
         let hello = ToAgent::Hello { version: PROTOCOL_VERSION, token: token.to_owned(), rank, fingerprint };
@@ -96,10 +99,8 @@ impl Agent {
         let files = wire::receive_files(&socket).map_err(out_of_reach)?;
         let mut message = wire::receive(&socket).map_err(gone)?;
         if matches!(message, ToRank::ShowCode) {
-            for report in reports(&LoadedCode::default().news()).chain([ToAgent::Ready]) {
-                // If the agent has refused the rank, its next message says why.
-                let _ = write_all(&socket, &[&wire::encode(&report)]);
-            }
+            // If the agent has refused the rank, its next message says why.
+            let _ = write_all(&socket, &[&wire::encode(&ToAgent::Ready)]);
             message = wire::receive(&socket).map_err(gone)?;
         }
         match (message, <[File; 5]>::try_from(files)) {
@@ -108,7 +109,7 @@ impl Agent {
                     (Post::open(&board, welcome.post)?, Port::open([rings, doorbell], welcome.post as usize)?);
                 let requests = RequestFile { file: Arc::new(requests), is_own_to_write: welcome.post == 0 && rank > 0 };
                 let line = Arc::new(Line { socket, writing: Mutex::default() });
-                let code = welcome.lists_code.then(Mutex::default);
+                let code = NEW_CODE_CHECK.get().filter(|_| welcome.lists_code).map(|new| Mutex::new(new()));
                 let (refusable, ended, held) = (NO_REQUEST.into(), OnceLock::new(), OnceLock::new());
                 let (is_first_on_machine, accepts_loss) = (welcome.post == 0, welcome.accepts_loss);
                 Ok((
@@ -138,7 +139,7 @@ impl Agent {
     /// Sends a message, followed by raw bytes.
     pub fn tell(&self, message: &ToAgent, raw: &[&[u8]]) -> Result<()> {
         if matches!(message, ToAgent::Ready | ToAgent::Cut(_) | ToAgent::LocalSave(_) | ToAgent::Done(_)) {
-            self.report_code()?;
+            self.check_code()?;
         }
         let frame = wire::encode(message);
         let pieces: Vec<&[u8]> = [&frame[..]].into_iter().chain(raw.iter().copied()).collect();
@@ -153,7 +154,7 @@ impl Agent {
         raw: &[&[u8]],
         more: &mut dyn FnMut(Writer<'_>) -> Result<()>,
     ) -> Result<()> {
-        self.report_code()?;
+        self.check_code()?;
         let (frame, line) = (wire::encode(message), self.line.clone());
         let pieces: Vec<&[u8]> = [&frame[..]].into_iter().chain(raw.iter().copied()).collect();
         let _writing = line.writing.lock();
@@ -167,12 +168,11 @@ impl Agent {
         outcome
     }
 
-    /// The agent must know the code behind whatever it lets start, commit or finish.
-    fn report_code(&self) -> Result<()> {
-        let news = |code: &Mutex<LoadedCode>| code.lock().unwrap_or_else(PoisonError::into_inner).news();
-        let code = self.code.as_ref().map_or(Ok(Vec::new()), news);
-        reports(&code).try_for_each(|report| self.tell(&report, &[]))?;
-        code.map(drop)
+    /// The files that the agent lists must be the code behind whatever it lets start, commit or finish.
+    fn check_code(&self) -> Result<()> {
+        let verdict = self.code.iter().try_for_each(|check| check.lock().unwrap_or_else(PoisonError::into_inner)());
+        verdict.as_ref().err().map(|error| self.tell(&ToAgent::Failed(error.into()), &[])).transpose()?;
+        verdict
     }
 
     /// Waits for the answer to the last message. `pick` takes it apart, if it is of the right kind.

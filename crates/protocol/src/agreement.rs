@@ -39,6 +39,12 @@ pub struct ListTail {
     entries: Arc<Vec<Entry>>,
 }
 
+impl ListTail {
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+}
+
 /// The leader's list, in one attempt.
 #[derive(Default)]
 pub struct Agreement {

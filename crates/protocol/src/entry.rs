@@ -3,11 +3,25 @@
 use std::ffi::OsString;
 use std::fmt;
 
-use hashferry_control::CodeKind;
 use serde::{Deserialize, Serialize};
 
 /// The start of a BLAKE3 hash.
 pub type Digest = [u8; 16];
+
+/// How a rank has come by a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum CodeKind {
+    /// It is the process's executable, or its interpreter's main script.
+    Program,
+    /// A shared library.
+    Library,
+    /// A module of its interpreter.
+    Module,
+    /// Any other that it or a wrapper has read, by its path.
+    File,
+    /// A source that its interpreter has read and not imported, or that a child's has.
+    Script,
+}
 
 /// What an entry is called on every host.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -42,7 +56,7 @@ pub enum Name {
     Namesake(CodeKind, String, Digest),
     /// A library that rank 0 has when it joins, with its path.
     Linked(String, OsString),
-    /// A file that a wrapper gives to a rank.
+    /// A file that a wrapper gives to a rank. Only earlier releases list these three.
     Passed(OsString),
     /// The same again, if that is rank 0.
     PassedToFirst(OsString),
@@ -52,6 +66,10 @@ pub enum Name {
     Excused(OsString),
     /// An input of the list that an accepted change replaces. Hosts tell each other these, and store none.
     Replaced(OsString),
+    /// Marks a list that has all that its ranks have opened.
+    Opens,
+    /// The job has written the file whose path has this hash.
+    Made(u64),
 }
 
 impl Name {
@@ -79,6 +97,7 @@ impl fmt::Display for Name {
             Self::Code(CodeKind::Program, name) => write!(out, "the program {name}"),
             Self::Code(CodeKind::Library, name) => write!(out, "the library {name}"),
             Self::Code(CodeKind::Script, name) => write!(out, "the script {name}"),
+            Self::Code(CodeKind::File, path) => write!(out, "{}", path.strip_prefix("./").unwrap_or(path)),
             Self::Code(_, name) => write!(out, "the module {name}"),
             Self::HostInput { path, machine, machines } => {
                 write!(out, "{} (of machine {machine} of {machines})", path.display())
@@ -89,7 +108,8 @@ impl fmt::Display for Name {
             Self::Origin(kind, name) => {
                 write!(out, "the origin of {} (yours, or else the system's or none)", Self::Code(*kind, name.clone()))
             }
-            Self::Reports => write!(out, "the kind of list"),
+            Self::Reports | Self::Opens => write!(out, "the kind of list"),
+            Self::Made(_) => write!(out, "a file of the job's own"),
             Self::Place(_) => write!(out, "the place of a file"),
         }
     }

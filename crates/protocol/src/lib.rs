@@ -75,7 +75,7 @@ pub use bounds::{PROBATION_TIMEOUTS, STRAIN_SPAN, SYMPTOM_GRACE, stop_patience};
 pub use catch_up::{PassEnd, Wants};
 pub use config::{Arrangement, Config, Pace, Rebuild};
 use config::{NO_MAJORITY, name_a_few};
-pub use entry::{Digest, Entry, Name};
+pub use entry::{CodeKind, Digest, Entry, Name};
 pub use layout::{Layout, neighbours};
 pub use mending::{Mending, OnlyCopy};
 pub use message::{

@@ -18,7 +18,7 @@ use crate::bounds::TIDY_SLACK_BYTES;
 use crate::write_speed::SCRATCH;
 
 /// The files with fixed names, besides the ledger. Only earlier releases write `sources` and `shards`.
-const OTHER_FILES: [&str; 13] = [
+const OTHER_FILES: [&str; 14] = [
     INDEX,
     LINEAGE,
     LOCAL_SAVE,
@@ -28,6 +28,7 @@ const OTHER_FILES: [&str; 13] = [
     "origin",
     "host",
     "accepted",
+    "written",
     "sources",
     "shards",
     "status.json",

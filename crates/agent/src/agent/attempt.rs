@@ -75,7 +75,9 @@ impl Attempt {
     ) -> io::Result<Self> {
         let site = &fixtures.site;
         let ranks = layout.ranks_of(site.machine);
-        let (files, most_files) = (open_files_needed(ranks.len() as u32), system::raise_file_limit());
+        // The ranks of a user's solver each have a log of their opens too.
+        let logs = site.launch.inputs.as_ref().map_or(0, |_| ranks.len() as u64);
+        let (files, most_files) = (open_files_needed(ranks.len() as u32) + logs, system::raise_file_limit());
         if files > most_files {
             let message = format!(
                 "{} ranks need {files} open files in their agent, and the hard limit (ulimit -Hn) is {most_files}",
@@ -106,7 +108,10 @@ impl Attempt {
             fixtures.payload.clone(),
             move |post, news| inbox.send(Input::Rank { crew: number, post, news }),
         )?;
-        let check = Check::new(site, &layout, folder.clone(), fixtures.identity.clone())?.map(Arc::new);
+        let inbox = fixtures.inbox.clone();
+        let tell_leader = move |entries| inbox.send(Input::Listed(epoch, entries));
+        let check = Check::new(site, &layout, folder.clone(), fixtures.identity.clone(), tell_leader)?.map(Arc::new);
+        check.iter().try_for_each(Check::follow_logs)?;
         if site.placed.is_none() && !would_move_ranks_from_their_inputs(site, &layout) {
             let bindings = site.bindings(&layout).unwrap_or_else(|why| {
                 fixtures.outbox.send(ToLauncher::Event(Event::LocalNotice(why)));
@@ -236,10 +241,6 @@ impl Attempt {
             }
             News::Answered(id, bytes) => ToLauncher::Answer(*fixtures.last_answered.insert(id), bytes),
             News::Sizing(sizing) => ToLauncher::Event(super::sizing::note(sizing, view, &mut fixtures.site)?),
-            News::Listed(entries) => {
-                self.list.add(entries);
-                return None;
-            }
             News::Refused(error) => {
                 self.refuse(error, &fixtures.site, view);
                 return None;

@@ -272,9 +272,13 @@ impl<'a> Agent<'a> {
     /// Brings this machine's offer up to date with the leader's list of files. Returns whether it has changed.
     fn follow_list(&mut self) -> bool {
         let (config, directive) = (self.config.clone(), self.node.directive().clone());
-        self.current()
-            .filter(|(attempt, ..)| directive.epoch == Some(attempt.epoch))
-            .is_some_and(|(attempt, view, _)| attempt.list.update(&config, &directive, &mut view.offer))
+        self.current().filter(|(attempt, ..)| directive.epoch == Some(attempt.epoch)).is_some_and(
+            |(attempt, view, _)| {
+                let has_changed = attempt.list.update(&config, &directive, &mut view.offer);
+                attempt.check.iter().filter(|_| has_changed).for_each(|check| check.hear(directive.list.entries()));
+                has_changed
+            },
+        )
     }
 
     /// Returns whether there is something new to report.

@@ -1,4 +1,4 @@
-//! The kernel's word on what this host has done to the inputs' folders, where their times do not show it.
+//! The kernel's word on the files that this host has made in input folders, where their times do not show it.
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
@@ -13,18 +13,13 @@ use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 
 use super::hashing::stamp_of;
 use super::inputs::{BYTECODE, Inputs, WrittenFolder};
+use super::opens::DRAFTS_END;
 use crate::DiskWatch;
-
-/// The folder in which `World::write` makes a file has a name that ends so.
-const DRAFTS_END: &[u8] = b".unfinished";
 
 #[derive(Default)]
 pub struct FolderEvents {
     /// `None` if the user has no queue left.
     queue: Option<OwnedFd>,
-    /// Those on the way to an input, by their watches. A new file in one wipes a rename from its times.
-    steps: HashMap<i32, Vec<OsString>>,
-    renamed: Vec<OsString>,
     /// The watches of the folders in which the job makes files.
     watches: HashMap<OsString, i32>,
     /// The names that each has been given. A file that is renamed within it counts by its last.
@@ -38,7 +33,7 @@ pub struct FolderEvents {
 impl FolderEvents {
     pub fn watch(inputs: &Inputs) -> Self {
         let mut events = Self::default();
-        let is_needed = !inputs.way.is_empty() || !inputs.written_folders.is_empty();
+        let is_needed = !inputs.written_folders.is_empty();
         let Some(Ok(queue)) = is_needed.then(|| inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)) else {
             return events;
         };
@@ -46,11 +41,6 @@ impl FolderEvents {
             DiskWatch::note_life();
             inotify::add_watch(&queue, folder, flags | WatchFlags::ONLYDIR | WatchFlags::MASK_ADD)
         };
-        for step in inputs.way.keys() {
-            if let Ok(watch) = watch(step, WatchFlags::MOVE_SELF | WatchFlags::DONT_FOLLOW) {
-                events.steps.entry(watch).or_default().push(step.clone());
-            }
-        }
         for WrittenFolder { path, .. } in &inputs.written_folders {
             events
                 .watches
@@ -59,16 +49,12 @@ impl FolderEvents {
         Self { queue: Some(queue), ..events }
     }
 
-    pub fn renamed(&mut self) -> Vec<OsString> {
-        self.read();
-        self.renamed.clone()
-    }
-
     /// A file that the folder has gained, if only for a while, and that is not the job's. Or else the folder itself, if
     /// only its times show that.
     pub fn gain_of(&mut self, folder: &WrittenFolder, inputs: &Inputs) -> io::Result<Option<OsString>> {
         let path = Path::new(&folder.path);
-        let is_gain = |file: &OsString| !folder.files.contains(file) && !file.as_bytes().ends_with(DRAFTS_END);
+        let is_gain =
+            |file: &OsString| !folder.files.contains(file) && !file.as_bytes().ends_with(DRAFTS_END.as_bytes());
         let present = inputs.files_in(path)?;
         self.read();
         let arrivals = self.watches.get(&folder.path).and_then(|watch| self.arrivals.get(watch)).into_iter().flatten();
@@ -83,7 +69,7 @@ impl FolderEvents {
         let (before, has_cache, after) = (stamp_of(path)?, stamp_of(&path.join(BYTECODE))?.is_some(), stamp_of(path)?);
         let is_same = match has_cache && !folder.has_cache {
             true => *self.cached.entry(folder.path.clone()).or_insert(after) == after,
-            false => before == folder.stamp,
+            false => before.zip(folder.stamp).is_some_and(|(now, old)| now.has_times_of(&old)),
         };
         Ok((!is_same).then(|| folder.path.clone()))
     }
@@ -102,9 +88,6 @@ impl FolderEvents {
                         self.arrivals.entry(watch).or_default().remove(&old);
                     }
                     self.arrivals.entry(event.wd()).or_default().insert(name);
-                }
-                None if event.events().contains(ReadFlags::MOVE_SELF) => {
-                    self.renamed.extend(self.steps.remove(&event.wd()).unwrap_or_default());
                 }
                 None => {}
             }

@@ -3,13 +3,11 @@
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, Read};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use hashferry_control::Stamp;
 use hashferry_store::{BLOCK_BYTES, Folder, retry_unless};
-use rustix::time::{ClockId, clock_gettime};
 
 use super::Digest;
 use crate::bounds::FILE_CLOCK_LEAD;
@@ -57,17 +55,6 @@ pub fn is_newer(stamp: Stamp, time: Duration) -> bool {
     time < stamp.changed && stamp.changed < unix_time() + FILE_CLOCK_LEAD
 }
 
-/// The time that a file would get now, at the earliest.
-pub fn file_time() -> Duration {
-    clock_gettime(ClockId::RealtimeCoarse).try_into().unwrap_or_default()
-}
-
-/// Whether the file can have changed since that Unix time.
-pub fn may_be_newer(stamp: Stamp, time: Duration) -> bool {
-    let time = if tick_of(stamp) == COARSE_TICK { Duration::from_secs(time.as_secs()) } else { time };
-    time == stamp.changed || is_newer(stamp, time)
-}
-
 /// A write within this time of the last one may leave the file's times as they are.
 pub fn tick_of(stamp: Stamp) -> Duration {
     if stamp.changed.subsec_nanos() == 0 { COARSE_TICK } else { KERNEL_TICK }
@@ -78,12 +65,14 @@ pub fn is_recent(stamp: Stamp) -> bool {
     stamp.changed.abs_diff(unix_time()) < FILE_CLOCK_LEAD
 }
 
-/// A file's time of access is to show only the job's reads. Its owner alone may ask for that.
-fn open_unnoticed(path: &Path) -> io::Result<File> {
-    match File::options().read(true).custom_flags(libc::O_NOATIME).open(path) {
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => File::open(path),
-        file => file,
-    }
+/// Whether a write now might leave its stamp as it is. A disk that keeps only seconds may have a server's clock.
+pub fn is_unsettled(stamp: Stamp) -> bool {
+    if tick_of(stamp) == COARSE_TICK { is_recent(stamp) } else { stamp.changed.abs_diff(unix_time()) < 2 * KERNEL_TICK }
+}
+
+/// Stands for the digest of a file that is not hashed.
+pub fn digest_of_size(bytes: u64) -> Digest {
+    u128::from(bytes).to_le_bytes()
 }
 
 /// The digests that a launch has worked out, so that it reads each file once for all its ranks and attempts.
@@ -96,7 +85,7 @@ impl Digests {
         if let Some(digest) = self.0.get(&stamp) {
             return Ok(Some(*digest));
         }
-        let (file, mut hasher) = (folder.counted(|| open_unnoticed(path))?, blake3::Hasher::new());
+        let (file, mut hasher) = (folder.counted(|| File::open(path))?, blake3::Hasher::new());
         let is_unchanged = || folder.counted(|| file.metadata()).map(|now| stamp == now.into());
         let mut hashed_bytes = None;
         while is_unchanged()? {
@@ -106,31 +95,5 @@ impl Digests {
             folder.counted(|| hasher.update_reader((&file).take(BLOCK_BYTES as u64)).map(drop))?;
         }
         Ok(None)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Whether code that is written so many seconds after its rank's start is refused, where its server's clock leads ours.
-    fn is_refused(written: i64, lead: i64) -> bool {
-        let start = unix_time();
-        let changed = Duration::from_secs(start.as_secs().saturating_add_signed(written + lead));
-        is_newer(hashferry_control::Code::start(changed).stamp.unwrap(), start)
-    }
-
-    #[test]
-    #[should_panic = "it is refused"]
-    fn known_issue_fresh_code_may_lie_on_a_server_whose_clock_is_ahead() {
-        assert!(!is_refused(-5, 0));
-        assert!(!is_refused(-5, 60), "it is refused");
-    }
-
-    #[test]
-    #[should_panic = "it goes unseen"]
-    fn known_issue_an_early_edit_is_seen_on_a_server_whose_clock_is_behind() {
-        assert!(is_refused(5, 0));
-        assert!(is_refused(5, -60), "it goes unseen");
     }
 }

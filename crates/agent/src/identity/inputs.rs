@@ -1,19 +1,18 @@
 //! The files that a launch names, as it finds them before any rank has started.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf, absolute};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fs, io};
 
 use hashferry_control::{Listing, Stamp};
 use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 
-use super::hashing::{KERNEL_TICK, file_time, is_recent, patiently, shows_absence, stamp_of, tick_of, unix_time};
-use super::way::{own_stamp, way_to};
+use super::hashing::{KERNEL_TICK, is_recent, patiently, shows_absence, stamp_of, tick_of, unix_time};
 use super::words;
 use crate::{DiskWatch, Error, ErrorKind, system};
 
@@ -35,11 +34,7 @@ pub enum Role {
     Input,
     Command,
     Argument,
-    /// It stands within an argument. Most parts name no file, so only those that do are listed.
-    Part,
-    /// A wrapper gives it to a rank.
-    Passed,
-    /// It is named like an argument or a part, and is a pipe. Only one that the job has made itself may be.
+    /// It stands in an argument, and is a pipe. Only one that the job has made itself may be.
     Pipe,
 }
 
@@ -70,9 +65,7 @@ pub struct Inputs {
     /// Their stamps show a file that is added.
     pub(super) folders: Vec<Input>,
     pub(super) written_folders: Vec<WrittenFolder>,
-    /// The folders and links on the way to each file.
-    pub(super) way: HashMap<OsString, Stamp>,
-    /// Those whose parts have been looked for.
+    /// The command's, unless its ranks run already.
     pub(super) arguments: Vec<OsString>,
     /// The launch's state folder, its output and its log, which are no part of an input folder.
     own_files: Vec<OsString>,
@@ -80,6 +73,8 @@ pub struct Inputs {
     pub(super) logs: Vec<OsString>,
     /// Why this launcher does not get the standard input that the user gave, if it does not.
     pub withheld_stdin: Option<String>,
+    /// The user says that these are all the job's inputs, so its ranks are not traced.
+    pub are_all_named: bool,
     /// A Unix time.
     pub(super) found_at: Duration,
 }
@@ -92,17 +87,15 @@ impl Inputs {
         listing: Listing,
         state_folder: Option<&Path>,
     ) -> Result<Self, Error> {
-        let (files, folders, written_folders, way) = Default::default();
-        // Ranks that run already may have written what a part names, so their own reports decide about those.
+        let (files, folders, written_folders) = Default::default();
         let split = program.map_or(Vec::new(), |_| arguments.to_vec());
-        let mut parts = words::parts(&split, Path::new(""));
-        parts.retain(|part| !system::is_writing(std::process::id(), part.as_ref()));
+        let mut pipes = words::parts(&split, Path::new(""));
+        pipes.retain(|part| fs::metadata(part).is_ok_and(|file| file.file_type().is_fifo()));
         let mut inputs = Self {
             listing: listing.clone(),
             files,
             folders,
             written_folders,
-            way,
             arguments: split,
             own_files: state_folder
                 .map(PathBuf::from)
@@ -112,6 +105,7 @@ impl Inputs {
                 .collect(),
             logs: Vec::new(),
             withheld_stdin: None,
+            are_all_named: super::are_inputs_named(),
             found_at: unix_time(),
         };
         let named = [
@@ -119,7 +113,7 @@ impl Inputs {
             (Role::Input, listing.inputs),
             (Role::Command, program.and_then(find_program).into_iter().map(OsString::from).collect()),
             (Role::Argument, arguments.iter().flat_map(|argument| words::whole_paths(argument)).collect()),
-            (Role::Part, parts.into_iter().collect()),
+            (Role::Pipe, pipes.into_iter().collect()),
         ];
         for (role, paths) in named {
             paths.iter().try_for_each(|path| inputs.add(role, path.as_ref()))?;
@@ -131,25 +125,12 @@ impl Inputs {
             let is_repeat = file.role != Role::Command && !paths.insert(file.path.clone());
             !is_repeat && (file.role == Role::HostInput || file.stamp.is_none_or(|stamp| !own.contains(&stamp)))
         });
-        let present =
-            inputs.files.iter().filter(|file| file.stamp.is_some() && !words::is_descriptor(file.path.as_ref()));
-        let way = present.flat_map(|file| way_to(file.path.as_ref()));
-        for step in way.inspect(|_| DiskWatch::note_life()) {
-            let stamp =
-                own_stamp(&step).map_err(|error| Error::new(ErrorKind::Resumable, failed_look(&step, &error)))?;
-            inputs.way.extend(stamp.map(|stamp| (step.into(), stamp)));
-        }
         inputs.let_clocks_tick();
         Ok(inputs)
     }
 
     /// A write within the same tick as the last one would leave a file's times as they are. Some disks keep only seconds.
     fn let_clocks_tick(&self) {
-        // What the ranks write must not seem older than the launch either.
-        let began = Instant::now();
-        while file_time() <= self.found_at && began.elapsed() < 2 * KERNEL_TICK {
-            std::thread::sleep(KERNEL_TICK / 10);
-        }
         let stamps = self.files.iter().chain(&self.folders).filter_map(|file| file.stamp);
         let ticks = stamps.filter(|stamp| is_recent(*stamp)).map(tick_of);
         for _ in 0..ticks.max().unwrap_or_default().as_millis() / KERNEL_TICK.as_millis() {
@@ -205,7 +186,7 @@ impl Inputs {
                 }
                 self.files.push(Input { role: Role::Pipe, ..input(None) });
             }
-            _ if role == Role::Part => {}
+            _ if role == Role::Pipe => {}
             _ => self.files.push(input(None)),
         }
         Ok(())
@@ -217,14 +198,21 @@ impl Inputs {
         Ok(files.into_iter().filter(|file| !self.is_made_by_job(file)).map(Into::into).collect())
     }
 
-    pub(super) fn parts(&self) -> impl Iterator<Item = &Input> {
-        self.files.iter().filter(|file| file.role == Role::Part)
+    /// Whether its ranks are to be started with a tracer. One that cannot be found is left to fail by itself.
+    pub fn wants_tracer(&self) -> bool {
+        !self.are_all_named && self.files.iter().any(|file| file.role == Role::Command && file.stamp.is_some())
     }
 
-    /// Whether it would be one, if there were such a file.
+    /// Whether a real path leads to the launch's output or its log.
+    pub(super) fn is_output_stream(&self, real: &Path) -> bool {
+        self.own_files.iter().any(|own| real == own)
+    }
+
+    /// Whether it stands within an argument, and is not the whole of one.
     pub(super) fn is_part(&self, path: &OsStr) -> bool {
+        let is_explicit = || self.files.iter().any(|file| file.path == path);
         let mut whole = self.arguments.iter().flat_map(|argument| words::whole_paths(argument));
-        words::mention(&self.arguments, path) && whole.all(|other| other != path)
+        words::mention(&self.arguments, path) && whole.all(|other| other != path) && !is_explicit()
     }
 
     pub(super) fn is_made_by_job(&self, file: &Path) -> bool {

@@ -1,4 +1,4 @@
-//! Where to find code that a resumed rank does not load, because it skips the steps that did.
+//! Where to find a file that a resumed rank does not read, because it skips the steps that did.
 
 use std::ffi::OsString;
 use std::io;
@@ -45,19 +45,14 @@ impl SearchPath {
         self.0.iter().find_map(|folder| look(folder.join(end)).transpose()).transpose()
     }
 
-    pub fn covers(&self, path: &Path) -> bool {
-        self.0.iter().any(|folder| path.strip_prefix(folder).is_ok_and(Path::is_relative))
+    pub fn shortest_end<'a>(&self, path: &'a Path) -> Option<&'a Path> {
+        let ends = self.0.iter().filter_map(|folder| path.strip_prefix(folder).ok()).filter(|end| end.is_relative());
+        ends.min_by_key(|end| end.as_os_str().len())
     }
 
     /// The shortest end of a file's path by which it is found.
     pub fn end_of(&self, path: &Path, reach: impl Fn(&Path) -> PathBuf) -> io::Result<Option<OsString>> {
-        let ends = self.0.iter().filter_map(|folder| path.strip_prefix(folder).ok()).filter(|end| end.is_relative());
-        let Some(end) = ends.min_by_key(|end| end.as_os_str().len()) else { return Ok(None) };
+        let Some(end) = self.shortest_end(path) else { return Ok(None) };
         Ok(self.find(end, reach)?.filter(|(first, _)| first == path).map(|_| end.into()))
     }
-}
-
-/// Whether it is part of a Python package that an installer has put there.
-pub fn is_installed(path: &Path) -> bool {
-    path.to_string_lossy().contains("-packages/")
 }

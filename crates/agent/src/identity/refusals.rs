@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io;
 use std::path::Path;
 
+use hashferry_control::env;
 use hashferry_protocol::Config;
 
 use super::Name;
@@ -29,15 +30,15 @@ impl Refusals<'_> {
         self.changed(format_args!("{name} is new to the job"))
     }
 
-    /// `what` tells how the code at a rank's start differs.
-    pub fn other_code(&self, what: impl Display) -> Error {
+    /// `what` tells how the files at a rank's start differ.
+    pub fn other_start(&self, what: impl Display) -> Error {
         let output = self.0.name_list("output");
-        self.changed(format_args!("{what} (if the solver chooses that by itself, name the code with {output})"))
+        self.changed(format_args!("{what} (if the solver chooses that by itself, name the file with {output})"))
     }
 
-    pub fn own_script(&self, path: &Path) -> Error {
+    pub fn own_file(&self, path: &Path) -> Error {
         self.here(format_args!(
-            "{} has changed since the job wrote and ran it. If the job itself did that, name it with {}. Otherwise undo \
+            "{} has changed since the job wrote and read it. If the job itself did that, name it with {}. Otherwise undo \
              that and launch again, or carry on anyway with {}",
             path.display(),
             self.0.name_list("output"),
@@ -99,19 +100,23 @@ impl Refusals<'_> {
         self.here(format_args!("ranks have loaded different files as {name}. If that is meant, name each with {input}"))
     }
 
-    pub fn unknown_code(&self, path: &Path) -> Error {
-        self.here(format_args!(
-            "a rank has loaded {}, which has changed or gone since that rank started. Launch again, and if the job \
-             generates that file, name it or its folder with {}",
-            path.display(),
-            self.0.name_list("output")
+    pub fn looked_at(&self, path: &Path, is_new: bool) -> Error {
+        let (output, what) = (self.0.name_list("output"), if is_new { "has appeared" } else { "has changed its size" });
+        self.changed(format_args!(
+            "{}, which the job has looked for, {what} (if the answer does not depend on it, name it with {output})",
+            path.display()
         ))
     }
 
-    pub fn relative_code(&self, path: &Path) -> Error {
+    pub fn unwatched(&self) -> Error {
+        let input = self.0.name_list("input");
+        let (how, option) = match self.0.placed {
+            Some(_) => ("Start each rank as `hashferry watch PROGRAM`. If a", format!("{}=1", env::INPUTS_NAMED)),
+            None => ("If a", "--inputs-named".into()),
+        };
         self.here(format_args!(
-            "a rank has loaded {} by a relative path, and has changed its working folder. Load it by an absolute one",
-            path.display()
+            "the files that a rank opens cannot be seen, so a change to them would go unnoticed. {how} debugger, the \
+             kernel or a container bars that, name all the job's inputs and code with {input}, and say so with {option}"
         ))
     }
 

@@ -1,14 +1,15 @@
 //! The list on disk. Each rank's annex holds a part, and the commit's list is all of them together.
 
+use std::collections::HashMap;
 use std::ffi::OsString;
 use std::io;
-use std::sync::Arc;
+use std::time::Duration;
 
 use hashferry_store::{Chain, Commit, Folder};
 use serde::{Deserialize, Serialize};
 
-use super::given::Given;
-use super::outset::Outset;
+use super::former::{Given, Outset};
+use super::notes::{Handed, Mark, Note};
 use super::place::Place;
 use super::stdin::Taken;
 use super::{Entry, Name};
@@ -22,16 +23,21 @@ const ACCEPTED: &str = "accepted";
 /// A file without it lacks other hosts' entries or their places, and is passed over.
 const ACCEPTED_HEADING: &[u8] = b"hashferry accepted 3";
 
+/// The file that tells when this host's ranks have last written each of the job's own files.
+const WRITTEN: &str = "written";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Item {
     /// Code has its place, so that it can be checked though a resumed rank does not load it.
     Entry(Entry, Option<Place>),
     /// Replaces any earlier one.
     Stdin(Taken),
-    /// That of the rank with this number.
-    Outset(u32, Arc<Outset>),
-    /// Replaces any earlier one of that rank.
+    /// Only earlier releases store these two, each for the rank with this number.
+    Outset(u32, Box<Outset>),
     Given(u32, Box<Given>),
+    /// Replaces any earlier one of that rank.
+    Handed(u32, Handed),
+    Note(OsString, Note),
 }
 
 impl Item {
@@ -61,7 +67,7 @@ pub struct Accepted {
 }
 
 impl Accepted {
-    /// It then adds to the commit's list, and replaces nothing.
+    /// Earlier releases wrote such a one. It then adds to the commit's list, and replaces nothing.
     pub fn has_only_outputs(&self) -> bool {
         self.items.iter().all(|item| matches!(item, Item::Entry(Entry { name: Name::Written(_), .. }, _)))
     }
@@ -91,12 +97,27 @@ pub fn forget_accepted_after(folder: &Folder, promised: u64) -> io::Result<()> {
 
 /// With the counter of the attempt that wrote it. Earlier releases left that out.
 fn read(folder: &Folder) -> Option<(Commit, Accepted, u64)> {
-    let file = folder.open(ACCEPTED, false).ok()?;
-    let mut bytes = vec![0; file.bytes().ok()?.min(hashferry_control::wire::MAX_MESSAGE_BYTES as u64) as usize];
-    file.read_at(&mut bytes, 0).ok()?;
+    let bytes = read_whole(folder, ACCEPTED)?;
     let (mut chain, mut rest) = (Chain::default(), bytes.strip_prefix(ACCEPTED_HEADING)?);
     let (commit, accepted) = chain.pop(&mut rest)?;
     Some((commit, accepted, if rest.is_empty() { 0 } else { chain.pop(&mut rest)? }))
+}
+
+pub fn write_writes(folder: &Folder, writes: &HashMap<Mark, Duration>) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    Chain::default().push(&mut bytes, writes);
+    folder.jot(WRITTEN, &bytes)
+}
+
+/// None if the file is damaged or gone.
+pub fn read_writes(folder: &Folder) -> HashMap<Mark, Duration> {
+    read_whole(folder, WRITTEN).and_then(|bytes| Chain::default().pop(&mut &bytes[..])).unwrap_or_default()
+}
+
+fn read_whole(folder: &Folder, name: &str) -> Option<Vec<u8>> {
+    let file = folder.open(name, false).ok()?;
+    let mut bytes = vec![0; file.bytes().ok()?.min(hashferry_control::wire::MAX_MESSAGE_BYTES as u64) as usize];
+    file.read_at(&mut bytes, 0).ok().map(|_| bytes)
 }
 
 #[test]

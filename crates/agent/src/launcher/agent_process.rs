@@ -6,7 +6,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::mpsc::channel;
 use std::sync::{Arc, Mutex};
 
-use hashferry_control::wire;
+use hashferry_control::{Hint, wire};
 use hashferry_protocol::Ending;
 
 use super::child::Particulars;
@@ -20,6 +20,8 @@ use crate::{ErrorKind, identity, mailbox, system, write_whole};
 
 /// Acts as an agent that another process has started, with its settings on standard input. Returns an exit status.
 pub fn serve_child() -> u8 {
+    // Inside MPI, a rank starts its machine's agent.
+    Hint::IsAgent.give();
     system::prepare_for_limits();
     serve().unwrap_or_else(|error| {
         if hashferry_control::limit_behind(&error).is_none() {

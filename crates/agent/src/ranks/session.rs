@@ -19,7 +19,7 @@ use super::rank_listener;
 use super::shared::{News, Shared};
 use crate::bounds::{MAX_HELLO_BYTES, MAX_PENDING_CUTS, PENDING_DISK_PARTS};
 use crate::frames::Frames;
-use crate::identity::{Check, RankCode};
+use crate::identity::Check;
 use crate::net::Shipper;
 use crate::{Error, ErrorKind};
 
@@ -81,8 +81,7 @@ pub struct Session {
     /// What its cuts of this attempt have written of the job's list.
     annex: Vec<u8>,
     mending: Mending,
-    code: RankCode,
-    /// Takes its reports until it is ready for the first time.
+    /// Checks its files until it is ready for the first time.
     preview: Option<Arc<Check>>,
     wants_request: bool,
     /// The start of its next result or answer.
@@ -107,7 +106,6 @@ impl Session {
             uncommitted_bytes: 0,
             annex: Vec::new(),
             mending: Mending::default(),
-            code: RankCode::default(),
             preview: None,
             wants_request: false,
             parts: Vec::new(),
@@ -318,10 +316,8 @@ impl Session {
             if matches!(message, ToAgent::LocalSave(_)) { CutWriter::of_local_save } else { CutWriter::new };
         let news = match (message, &self.terms) {
             (ToAgent::Failed(failure), _) => News::Failed(failure),
-            (ToAgent::Loaded(_), Some(_)) => return Ok(()),
-            (ToAgent::Loaded(_), None) if self.preview.is_some() => return Ok(()),
             (ToAgent::Ready, _) if self.preview.is_some() => {
-                (self.preview, self.code) = Default::default();
+                self.preview = None;
                 News::Previewed
             }
             (ToAgent::Hello { .. } | ToAgent::LocalSave(Cut { awaited: true, .. }), _) | (_, None) => {
@@ -453,21 +449,15 @@ impl Session {
     fn check_files(&mut self, post: usize, message: &mut ToAgent) -> Result<Vec<u8>, Error> {
         let check = self.preview.as_ref().or_else(|| self.terms.as_ref()?.check.as_ref());
         let Some(check) = check else { return Ok(Vec::new()) };
-        let offer = |entries| {
-            if self.preview.is_none() {
-                self.shared.tell(post, News::Listed(entries));
-            }
-        };
         match message {
-            ToAgent::Loaded(code) => offer(check.note_code(self.pid, &mut self.code, std::mem::take(code))?),
             ToAgent::Ready => {
-                offer(check.note_ready(self.pid, self.shared.ranks[post], &mut self.code)?);
+                check.note_ready(self.pid, self.shared.ranks[post])?;
                 check.take_notice().into_iter().for_each(|notice| self.shared.tell(post, News::Notice(notice)));
             }
             ToAgent::Cut(cut) | ToAgent::LocalSave(cut) => {
                 return check.annex(self.shared.ranks[post], cut.safe_point, self.annex.len() as u64);
             }
-            ToAgent::Done(_) => check.note_done()?,
+            ToAgent::Done(_) => check.note_done(self.shared.ranks[post])?,
             ToAgent::Failed(_) => check.check_stdin()?,
             _ => {}
         }

@@ -10,7 +10,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use hashferry_control::{Board, Failure, Sizing, Stats};
-use hashferry_protocol::Entry;
 use hashferry_router::Routers;
 
 use crate::Error;
@@ -30,8 +29,6 @@ pub enum News {
     Fatal(Error),
     /// The agent could not serve it.
     Broke(io::Error),
-    /// What is new on this host's list of the job's files.
-    Listed(Vec<Entry>),
     /// Its code has passed the preview.
     Previewed,
     /// A file is not what that list says.

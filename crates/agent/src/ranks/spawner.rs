@@ -17,7 +17,7 @@ use rustix::io::{DupFlags, dup3};
 use super::output::{Output, Trace};
 use super::shared::{News, Shared};
 use crate::bounds::ORPHAN_CHECK;
-use crate::identity::{Check, HASH_SEED, hash_seed};
+use crate::identity::{CANNOT_START, Check, HASH_SEED, WATCH_ROLE, hash_seed};
 use crate::system::{self, Cpus, Lifeline};
 use crate::{Error, ErrorKind};
 
@@ -146,7 +146,7 @@ impl Spawner {
             }
             self.children().iter_mut().for_each(|children| children.unreaped[post] = 0);
             let status = system::reap(pid).unwrap_or(status);
-            if let Err(error) = self.check_exit(shared, status) {
+            if let Err(error) = self.check_exit(shared, post, status) {
                 shared.tell(post, News::Refused(error));
             }
             if is_orphaned { orphans.push((post, solver, status)) } else { output.send(post, Trace::Ended(status)) }
@@ -160,13 +160,17 @@ impl Spawner {
     }
 
     /// A program may go on reading and printing after it has left the job, so its inputs must hold until it has ended.
-    fn check_exit(&self, shared: &Shared, status: ExitStatus) -> Result<(), Error> {
+    fn check_exit(&self, shared: &Shared, post: usize, status: ExitStatus) -> Result<(), Error> {
         let Some(check) = &self.check else { return Ok(()) };
         let successes = self.children().as_mut().map(|children| {
             children.successes += usize::from(status.success());
             children.successes
         });
-        check.check_stdin()?;
+        if check.wants_tracer() && status.code() == Some(CANNOT_START.into()) && !shared.has_joined[post].load(Relaxed)
+        {
+            return Err(Error::new(ErrorKind::Usage, format!("cannot start {}", self.command[0].display())));
+        }
+        check.note_exit()?;
         if successes == Some(shared.ranks.len()) { check.check_inputs() } else { Ok(()) }
     }
 
@@ -187,6 +191,9 @@ impl Spawner {
         }
         let pipes = [StdioSlots::pipe_from(&mut slots.stdout)?, StdioSlots::pipe_from(&mut slots.stderr)?];
         let stdio = [stdin.unwrap_or(slots.stdin.as_fd()), slots.stdout.as_fd(), slots.stderr.as_fd()];
-        Ok((self.lifeline.spawn(&self.command, &variables, stdio, &mut slots.spares)?, pipes))
+        let is_watched = self.check.as_ref().is_some_and(|check| check.wants_tracer());
+        let watch = [system::OWN_PROGRAM, WATCH_ROLE, "--"].into_iter().filter(|_| is_watched).map(OsString::from);
+        let command: Vec<_> = watch.chain(self.command.iter().cloned()).collect();
+        Ok((self.lifeline.spawn(&command, &variables, stdio, &mut slots.spares)?, pipes))
     }
 }

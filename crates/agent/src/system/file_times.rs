@@ -5,7 +5,7 @@ use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::path::Path;
 
-use rustix::fs::{IFlags, StatVfsMountFlags, ioctl_getflags, statfs, statvfs};
+use rustix::fs::statfs;
 
 use crate::DiskWatch;
 
@@ -13,19 +13,9 @@ use crate::DiskWatch;
 const FLUSHED_BYTES: u64 = 16 << 20;
 
 /// Whether the path may lie in a container's overlay.
-pub fn is_layered(path: &Path) -> bool {
+fn is_layered(path: &Path) -> bool {
     let kinds = [libc::OVERLAYFS_SUPER_MAGIC, libc::FUSE_SUPER_MAGIC];
     statfs(path).is_ok_and(|disk| kinds.iter().any(|kind| *kind as u32 == disk.f_type as u32))
-}
-
-/// Whether the first read after a change surely sets the file's time of access. A file server misses those from a cache.
-pub fn notes_reads(path: &Path) -> bool {
-    use libc::{BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC, XFS_SUPER_MAGIC};
-    let kinds = [BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC, XFS_SUPER_MAGIC];
-    statfs(path).is_ok_and(|disk| kinds.iter().any(|kind| *kind as u32 == disk.f_type as u32))
-        && statvfs(path)
-            .is_ok_and(|disk| !disk.f_flag.intersects(StatVfsMountFlags::NOATIME | StatVfsMountFlags::RDONLY))
-        && File::open(path).is_ok_and(|file| !ioctl_getflags(file).is_ok_and(|flags| flags.contains(IFlags::NOATIME)))
 }
 
 /// A write through a map sets a file's times only if its page was clean. This cleans them all, where a disk can.

@@ -13,6 +13,7 @@ mod lookup;
 mod memory;
 mod proc_file;
 mod process;
+pub mod ptrace;
 mod signals;
 mod spawn;
 mod tcp;
@@ -26,14 +27,14 @@ pub use cgroup::is_frozen;
 pub use cores::{Cores, Cpus, while_bound};
 pub use cpu_time::{CpuTime, cpu_time, own_cpu_times, own_runnable_time, worked_and_stolen_ticks};
 pub use file_call::{FileCall, file_call};
-pub use file_times::{clean_pages, is_layered, notes_reads};
+pub use file_times::clean_pages;
 pub use hashferry_control::mapping::return_freed_memory;
 pub use interfaces::{Interface, interfaces};
 pub use limits::blame;
 pub use lookup::addresses_of;
 pub use memory::{KernelKills, default_parent_dir, free_memory_bytes, is_in_memory, mappable_bytes};
 use proc_file::field;
-pub use process::{Invocation, arguments_of, is_open_for_writing, is_writing, start_time, variable_of, variables_of};
+pub use process::{Invocation, arguments_of, is_open_for_writing, start_time, variable_of};
 use rustix::io::Errno;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit, test_kill_process};
 pub use signals::{explain_signal, prepare_for_limits, stop_signals};
@@ -64,6 +65,8 @@ pub enum Activity {
 pub fn activity(pid: u32, thread: u32) -> Activity {
     match stat_field(pid, thread, STATE).and_then(|state| state.bytes().next()) {
         Some(b'R' | b'D') => Activity::Working,
+        // Its tracer looks at a file for it.
+        Some(b't') if stat_field(pid, thread, STOP_CODE) == Some(ptrace::HELD_AT_CALL.to_string()) => Activity::Working,
         Some(b'T' | b't') => Activity::Suspended,
         Some(b'Z' | b'X') | None if has_ended(pid) => Activity::Ended,
         _ => Activity::Asleep,
@@ -93,6 +96,7 @@ pub fn birth(pid: u32) -> Option<u64> {
 const STATE: usize = 0;
 const THREADS: usize = 17;
 const START_TIME: usize = 19;
+const STOP_CODE: usize = 49;
 
 fn stat_field(pid: u32, thread: u32, index: usize) -> Option<String> {
     let stat_of = |thread: u32| fs::read(format!("/proc/{pid}/task/{thread}/stat"));

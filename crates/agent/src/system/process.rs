@@ -10,7 +10,6 @@ use std::time::{Duration, SystemTime};
 use rustix::time::{ClockId, clock_gettime};
 
 /// What a process was given. Paths are `None` where the kernel does not show them.
-#[derive(Hash)]
 pub struct Invocation {
     pub arguments: Vec<OsString>,
     pub folder: Option<PathBuf>,
@@ -32,7 +31,7 @@ pub fn variable_of(pid: u32, name: &str) -> Option<OsString> {
 }
 
 /// All names and values, as they were then.
-pub fn variables_of(pid: u32) -> Vec<(OsString, OsString)> {
+fn variables_of(pid: u32) -> Vec<(OsString, OsString)> {
     let split = |entry: &[u8]| {
         let mut parts = entry.splitn(2, |byte| *byte == b'=').map(|part| OsStr::from_bytes(part).to_owned());
         parts.next().zip(parts.next())
@@ -40,14 +39,7 @@ pub fn variables_of(pid: u32) -> Vec<(OsString, OsString)> {
     fs::read(format!("/proc/{pid}/environ")).unwrap_or_default().split(|byte| *byte == 0).filter_map(split).collect()
 }
 
-/// Whether the process has this file open, and only to write.
-pub fn is_writing(pid: u32, path: &Path) -> bool {
-    let inode = |path: &Path| path.metadata().map(|file| (file.dev(), file.ino())).ok();
-    let (Some(file), Ok(descriptors)) = (inode(path), fs::read_dir(format!("/proc/{pid}/fd"))) else { return false };
-    descriptors.flatten().any(|link| is_open_for_writing(&link.path()) && inode(&link.path()) == Some(file))
-}
-
-/// The same for one descriptor, whose link has its mode.
+/// Whether a descriptor is open only to write. Its link has its mode.
 pub fn is_open_for_writing(link: &Path) -> bool {
     link.symlink_metadata().is_ok_and(|link| link.mode() & (libc::S_IRUSR | libc::S_IWUSR) == libc::S_IWUSR)
 }

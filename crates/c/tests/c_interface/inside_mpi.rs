@@ -189,6 +189,7 @@ fn a_file_may_differ_between_hosts_only_if_it_is_named_as_an_output() {
             .args(words)
             .args([":", "-n", "1", "--wdir"])
             .arg(&second)
+            .args(["hashferry", "watch"])
             .arg(&*PROGRAM)
             .args(words)
             .current_dir(&first);

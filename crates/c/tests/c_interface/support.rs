@@ -58,7 +58,7 @@ pub fn mpirun(processes: u32, program: &Path) -> Command {
     {
         command.args(["--mca", name, value]);
     }
-    command.arg(program);
+    command.args(["hashferry", "watch"]).arg(program);
     command
 }
 

@@ -43,7 +43,7 @@ pub fn run(Run { command, accept_changes, files, options }: &Run) -> Result<()> 
     let launched = Instant::now();
     let cluster = Cluster::new(options)?;
     let mut launcher = Launcher::new(options, &cluster, command.clone(), identity(command))?;
-    let FileOptions { input: inputs, host_input: host_inputs, output: outputs, env } = files.clone();
+    let FileOptions { input: inputs, host_input: host_inputs, output: outputs, env, inputs_named } = files.clone();
     let watch = DiskWatch::over_inputs(launcher.launch.timeout);
     let mut inputs = Inputs::find(
         Some(&command[0]),
@@ -52,6 +52,7 @@ pub fn run(Run { command, accept_changes, files, options }: &Run) -> Result<()> 
         launcher.launch.dir.as_deref(),
     )?;
     drop(watch);
+    inputs.are_all_named |= inputs_named;
     match launcher.machine {
         0 => inputs.withheld_stdin = cluster.why_no_input(),
         _ => launcher.other_input = Some(cluster.other_input(None)?),

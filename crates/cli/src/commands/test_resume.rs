@@ -87,10 +87,11 @@ fn run(arguments: &TestResume, outputs: &[&Path], folder: &Path, every: u64, exp
     let mut launch = Command::new(&own[0]);
     launch.args(&own[1..]).args(["-n", &arguments.processes.to_string(), "--max-restarts", "0", "--json", "--dir"]);
     launch.arg(folder.join("state"));
-    let FileOptions { input, host_input, output, env } = &arguments.files;
+    let FileOptions { input, host_input, output, env, inputs_named } = &arguments.files;
     for (option, values) in [("--input", input), ("--host-input", host_input), ("--output", output), ("--env", env)] {
         launch.args(values.iter().flat_map(|value| [option.as_ref(), value.as_os_str()]));
     }
+    launch.args(inputs_named.then_some("--inputs-named"));
     launch.args(outputs.iter().flat_map(|path| ["--output".as_ref(), path.as_os_str()]));
     launch.arg("--").args(&arguments.command).stdin(Stdio::inherit());
     launch.env(env::REHEARSAL, format!("{every} {}", traces.display()));

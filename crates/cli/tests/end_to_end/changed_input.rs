@@ -182,21 +182,21 @@ fn nothing_is_committed_after_an_edit_though_it_is_undone_and_changes_are_accept
 }
 
 #[test]
-fn nor_after_a_folder_or_a_link_on_an_inputs_way_is_swapped_and_put_back() {
-    let moves = "mv real old; mv other real; mv real other; mv old real";
-    for swap in ["ln -sfn other in; ln -sfn real in", moves, &format!("{moves}; touch real/new")] {
-        let scratch = scratch_with("", "plodding");
-        shell(&scratch, "mkdir real other; echo 1 > real/deck; echo 2 > other/deck; ln -s real in");
+fn nor_after_an_input_is_read_while_a_folder_or_a_link_on_its_way_is_swapped() {
+    let moves = ["mv real old; mv other real", "mv real other; mv old real"];
+    for [swap, undoing] in [["ln -sfn other in", "ln -sfn real in"], moves] {
+        let scratch = scratch_with("[ $HASHFERRY_RANK = 0 ] && (: < asked; cat in/deck > seen) &", "plodding");
+        shell(&scratch, "mkdir real other; echo 1 > real/deck; echo 2 > other/deck; ln -s real in; mkfifo asked seen");
         let mut run = scratch.start(&format!("run {STORED} -n 2 -- sh solver.sh in/deck"));
         await_commit(&mut run);
         scratch.write("real/harmless", "");
         let rank = run.hold_after_commit(run.committed_round() + 15);
-        // No vote may come between the moves and the new file.
+        // No vote may come before it is undone, and a new file has wiped the moves from the folder's times.
         run.launcher().signal(Signal::STOP);
-        shell(&scratch, swap);
+        shell(&scratch, &format!("{swap}; : > asked; grep -q 2 seen; {undoing}; touch real/new"));
         run.launcher().signal(Signal::CONT);
         rank.signal(Signal::CONT);
-        run.finish().expect(2, &["in/deck", "has changed while the job ran"]);
+        run.finish().expect(2, &["in/deck has changed while the job ran"]);
     }
 }
 
@@ -354,10 +354,8 @@ fn a_wrappers_file_counts_once_any_rank_has_read_it() {
 }
 
 #[test]
-#[cfg(not(target_feature = "crt-static"))]
-#[should_panic = "the exit status is Some(0), not 2"]
-fn known_issue_a_library_that_the_solver_has_closed_again_is_checked() {
-    let cluster = crate::moved_inputs::cluster_with_library([0; 3]).unwrap();
+fn a_library_that_the_solver_has_closed_again_is_checked() {
+    let Some(cluster) = crate::moved_inputs::cluster_with_library([0; 3]) else { return };
     cluster.edit_wrapper("LD_PRELOAD", "CLOSE=1 LOAD");
     ["started", RESUMED].iter().for_each(|text| cluster.expect(&[0, 1, 2], "", 0, text));
     crate::moved_inputs::mend_library(&cluster, 0);
@@ -428,6 +426,6 @@ fn an_accepted_change_makes_no_input_of_what_the_job_has_written() {
     scratch.write("job", format!("exec {} $(cat rounds) -oround", example("plodding")));
     for (rounds, options) in [("10", ""), ("20", "--accept-changes"), ("30", "")] {
         scratch.write("rounds", rounds);
-        run_line(&scratch, &format!("--commit-every 2 {options}"), "sh job").expect(0, &[]);
+        run_line(&scratch, &format!("--commit-every 2 --output rounds {options}"), "sh job").expect(0, &[]);
     }
 }

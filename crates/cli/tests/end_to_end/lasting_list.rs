@@ -309,7 +309,7 @@ fn accepting_a_change_keeps_code_on_the_list_that_no_rank_has_loaded() {
         }
         job.run("new", "0", last).expect(2, &["new/own.so has changed"]);
         shell(&job.0, "rm old/own.so");
-        job.run("old", "", last).expect(2, &["old/own.so, which an earlier step loaded, is gone"]);
+        job.run("old", "", last).expect(2, &["old/own.so, which the job has read, is gone"]);
         job.run("old", "", &format!("{last} {ACCEPT}")).expect(0, &[]);
         job.run("old", "", last).expect(0, &[]);
     }

@@ -81,7 +81,7 @@ fn ranks_decline_a_cut_that_has_become_dear_since_it_was_ordered() {
     if !scratch.program("sh").args(["-c", &format!("{trace} true")]).output().unwrap().status.success() {
         return hashferry_testing::skip("slow writes, which need strace");
     }
-    let words = format!("run -n 2 --json -- {} 50 swelling", example("plodding"));
+    let words = format!("run -n 2 --json --inputs-named -- {} 50 swelling", example("plodding"));
     let finished = Running::start(&mut scratch.command_after(&format!("set -- {trace} \"$@\""), &words)).finish();
     assert!(finished.json()["disk_bytes_written"].as_u64().unwrap() < 1 << 20);
 }

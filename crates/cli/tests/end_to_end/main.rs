@@ -30,6 +30,7 @@ mod moved_inputs;
 mod noise;
 mod non_blocking;
 mod one_answer;
+mod opened_files;
 mod operator_files;
 mod other_inputs;
 mod output;

@@ -213,7 +213,7 @@ fn hosts_are_compared_on_libraries_that_they_load_in_different_launches() {
     cluster.edit_wrapper("= 0 ]", "= $(wc -c < ../turn) ]");
     for (turn, status, text) in [("22", 0, "started"), ("1", 2, "on 127.0.4.2, own.so has changed")] {
         cluster.scratch.write("turn", turn);
-        cluster.expect(EVERYONE, "", status, text);
+        cluster.expect(EVERYONE, "--output ../turn", status, text);
     }
 }
 

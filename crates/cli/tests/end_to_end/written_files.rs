@@ -62,6 +62,8 @@ fn assert_woken_machine_changes_no_file(options: &str, place: &str, call: Option
     if call.is_some() && !can_trace(&scratch) {
         return;
     }
+    // A rank can have only one tracer.
+    let options = format!("{options} {}", call.map_or("", |_| "--inputs-named"));
     let command = format!("run {options} --machines 3 --dir state --timeout 2s -- {} out/sum", example("writing"));
     let run = match call {
         Some(_) => start_with_renames_on_rank_0(&scratch, place, &command),

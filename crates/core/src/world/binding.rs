@@ -1,13 +1,13 @@
 //! The calls that only the C and Python interfaces make.
 
-use crate::agent::{Agent, FIND_MODULES, NewModules};
+use crate::agent::{Agent, CodeCheck, NEW_CODE_CHECK};
 use crate::{Alarm, Error, Result, World};
 
 impl World {
-    /// An interpreter's binding calls this before it joins. The module `__main__` is the program.
+    /// An interpreter's binding calls this before it joins.
     #[doc(hidden)]
-    pub fn find_modules_with(find: fn() -> NewModules) {
-        FIND_MODULES.get_or_init(|| find);
+    pub fn check_code_with(new: fn() -> CodeCheck) {
+        NEW_CODE_CHECK.get_or_init(|| new);
     }
 
     /// For a binding with a garbage collector. `collect` runs that, and frees the unreachable parts whose names are chosen.

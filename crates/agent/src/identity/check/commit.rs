@@ -2,9 +2,10 @@
 
 use std::collections::HashSet;
 use std::io;
+use std::path::PathBuf;
 use std::sync::{Mutex, OnceLock};
 
-use hashferry_control::CodeKind;
+use hashferry_protocol::CodeKind;
 use hashferry_store::{Annex, Commit, Epoch};
 
 use super::{Check, State};
@@ -12,13 +13,13 @@ use crate::Error;
 use crate::identity::inputs::Role;
 use crate::identity::place::Place;
 use crate::identity::stored::{self, Accepted, Item};
-use crate::identity::{ABSENT, Entry, GONE, Name};
+use crate::identity::{ABSENT, Entry, GONE, Name, former};
 
 impl State {
     /// Takes an entry of the list that this attempt replaces.
     fn replace(&mut self, old: Entry, place: Option<Place>) {
-        if let (Name::Input(path) | Name::Passed(path) | Name::Excused(path), _)
-        | (Name::Unloaded(CodeKind::Script, ..), Some(Place { path, .. })) = (&old.name, &place)
+        if let (Name::Input(path) | Name::Excused(path), _)
+        | (Name::Unloaded(CodeKind::Script | CodeKind::File, ..), Some(Place { path, .. })) = (&old.name, &place)
         {
             self.news.push(Entry { name: Name::Replaced(path.clone()), digest: ABSENT });
         }
@@ -34,7 +35,7 @@ impl State {
 
 impl Check {
     /// Holds the inputs against the list in this host's folder, so that a refused launch writes nothing. If that is the
-    /// whole list, it returns a check that serves only to do the same for the ranks' code.
+    /// whole list, it returns a check that serves only to do the same for what the ranks have read.
     pub fn preview(&self, commit: Commit) -> Result<Option<Self>, Error> {
         if self.accepts_changes || self.memory.first_commit.get().is_some() {
             return Ok(None);
@@ -49,7 +50,11 @@ impl Check {
             feed: self.feed.clone(),
             committed_stdin: Mutex::default(),
             committed: OnceLock::new(),
+            state_folder: OnceLock::new(),
             state: Mutex::default(),
+            follower: Mutex::default(),
+            tell_leader: Box::new(drop),
+            is_preview: true,
             ..*self
         };
         let annexes = Annex::all_in(&self.folder, commit);
@@ -78,7 +83,6 @@ impl Check {
     ) -> io::Result<Result<Vec<Entry>, Error>> {
         let is_of_earlier_launch = self.memory.is_of_earlier_launch(commit);
         self.state().epoch = epoch.counter;
-        self.state().resumed = commit;
         self.state().is_own_commit = !is_of_earlier_launch;
         self.state().accepted = commit.filter(|_| self.accepts_changes && is_of_earlier_launch);
         self.read_list(commit, self.own(annexes))
@@ -88,14 +92,14 @@ impl Check {
     pub fn annex(&self, rank: u32, safe_point: u64, stored_bytes: u64) -> Result<Vec<u8>, Error> {
         let (state, mut annex) =
             (&mut *self.state(), if stored_bytes == 0 { stored::HEADING.into() } else { Vec::new() });
-        if rank == self.ranks[0] && !state.staged.is_empty() {
-            self.folder.counted(|| state.note_written_files());
+        self.note_progress(state, rank)?;
+        if rank == self.ranks[0] {
+            self.check_own_files(state, false)?;
         }
-        if let Some(outset) = state.outsets.get(&rank).filter(|_| stored_bytes == 0) {
-            stored::push(&mut annex, &Item::Outset(rank, outset.clone()));
-        }
-        if let Some(given) = self.review_decks(state, rank)? {
-            stored::push(&mut annex, &Item::Given(rank, given.into()));
+        state.save_notes();
+        if let Some(own) = state.ranks.get_mut(&rank).filter(|own| !own.is_saved) {
+            stored::push(&mut annex, &Item::Handed(rank, own.handed.clone()));
+            own.is_saved = true;
         }
         let saved = state.saved.range(..=safe_point).map(|(_, count)| *count).max().unwrap_or(0);
         if saved < state.items.len() {
@@ -114,34 +118,18 @@ impl Check {
     /// Stores the list of all hosts if it replaces a commit's, since the job may have made no new one.
     pub fn conclude(&self, list: &[Entry]) {
         let mut state = self.state();
-        let Some(commit) = state.accepted.take() else { return self.keep_new_outputs(&mut state, list) };
         // Each rank's session calls this, and no later call may write the file too.
-        state.resumed = None;
-        self.folder.counted(|| state.note_written_files());
-        self.ranks.iter().for_each(|rank| drop(self.review_decks(&mut state, *rank)));
+        let Some(commit) = state.accepted.take() else { return };
+        state.save_notes();
         let others =
             list.iter().filter(|entry| state.digest(&entry.name).is_none() && !matches!(entry.name, Name::Replaced(_)));
         let mut items: Vec<_> = others.map(|entry| Item::Entry(entry.clone(), None)).collect();
         items.extend(state.items.iter().cloned().chain(state.final_stdin.map(Item::Stdin)));
-        items.extend(state.outsets.iter().map(|(rank, outset)| Item::Outset(*rank, outset.clone())));
-        items.extend(state.rank_files.iter().map(|(rank, own)| Item::Given(*rank, own.given().into())));
+        items.extend(state.ranks.iter().map(|(rank, own)| Item::Handed(*rank, own.handed.clone())));
         let epoch = state.epoch;
         drop(state);
         // Without the file, the change must only be accepted again.
         let _ = stored::write_accepted(&self.folder, commit, &Accepted { ranks: self.ranks.clone(), items }, epoch);
-    }
-
-    /// A finished job may be given a new name for its report. The next launch must not take that for an input.
-    fn keep_new_outputs(&self, state: &mut State, list: &[Entry]) {
-        let Some(commit) = state.resumed.take() else { return };
-        let is_new =
-            |entry: &&Entry| matches!(entry.name, Name::Written(_)) && !self.committed().contains_key(&entry.name);
-        let outputs: Vec<_> = list.iter().filter(is_new).map(|entry| Item::Entry(entry.clone(), None)).collect();
-        if !outputs.is_empty() {
-            let mut accepted = stored::read_accepted(&self.folder, commit).unwrap_or_default();
-            accepted.items.extend(outputs);
-            let _ = stored::write_accepted(&self.folder, commit, &accepted, state.epoch);
-        }
     }
 
     /// After a change of P, an old rank goes to the new one of the same remainder.
@@ -156,6 +144,7 @@ impl Check {
     ) -> io::Result<Result<Vec<Entry>, Error>> {
         let state = &mut *self.state();
         let annexes = Vec::from_iter(annexes);
+        state.committed_processes = commit.map_or(0, |commit| commit.processes);
         state.committed_at = annexes.iter().filter_map(|annex| annex.written_at()).max();
         let read_annexes =
             || annexes.iter().map(|annex| Ok(stored::decode(&annex.read()?))).collect::<io::Result<Vec<_>>>();
@@ -173,7 +162,6 @@ impl Check {
                         }
                         // Hosts do not tell each other of the standard input, so the commit's stands.
                         Item::Stdin(_) if !has_stdin => items.push(item),
-                        Item::Outset(..) => items.insert(0, item),
                         _ => {}
                     }
                 }
@@ -187,7 +175,16 @@ impl Check {
         let explicit = self.inputs.files.iter().filter(|file| file.role == Role::Input);
         let explicit: HashSet<_> = explicit.map(|file| &file.path).collect();
         // Of what is said about standard input or a rank, the last counts.
-        for item in parts.into_iter().flatten().flatten().rev() {
+        let items: Vec<_> = parts.into_iter().flatten().flatten().collect();
+        let written = items.iter().filter_map(|item| match item {
+            Item::Entry(Entry { name: Name::Written(path), .. }, _) => Some(path.clone()),
+            _ => None,
+        });
+        let written: HashSet<_> = written.collect();
+        for item in
+            items.into_iter().rev().filter_map(|item| former::renew(item, &self.inputs, |path| written.contains(path)))
+        {
+            state.inherited_paths.extend(item.path().filter(|_| state.accepted.is_none()).map(PathBuf::from));
             match item {
                 // An argument that named no file at the first launch stays off the list, whatever is accepted.
                 Item::Entry(ref entry @ Entry { name: Name::Input(ref path), digest: ABSENT }, _)
@@ -195,11 +192,13 @@ impl Check {
                 {
                     state.add(entry.clone(), None);
                 }
-                Item::Entry(entry @ Entry { name: Name::Reports | Name::Written(_), .. }, _) => state.add(entry, None),
+                Item::Entry(entry @ Entry { name: Name::Reports | Name::Written(_) | Name::Made(_), .. }, _) => {
+                    state.add(entry, None)
+                }
                 Item::Entry(old, place) if state.accepted.is_some() => state.replace(old, place),
                 // No commit needs it, since each annex has its own places.
                 Item::Entry(entry @ Entry { name: Name::Place(_), .. }, _) => state.news.push(entry),
-                Item::Entry(Entry { name: ref name @ (Name::Input(ref path) | Name::Passed(ref path)), .. }, _)
+                Item::Entry(Entry { name: ref name @ Name::Input(ref path), .. }, _)
                     if self.inputs.is_output(path.as_ref()) =>
                 {
                     state.add(Entry { name: name.clone(), digest: GONE }, None);
@@ -208,8 +207,20 @@ impl Check {
                 Item::Entry(entry, None) if state.digest(&entry.name) == Some(&entry.digest) => {}
                 Item::Entry(entry, place) => state.add(entry, place),
                 Item::Stdin(taken) => _ = state.inherited_stdin.get_or_insert(taken),
-                Item::Outset(rank, outset) => _ = state.committed_outsets.entry(rank).or_insert(outset),
-                Item::Given(rank, given) => _ = state.committed_files.entry(rank).or_insert(*given),
+                Item::Handed(rank, handed) => _ = state.committed_decks.entry(rank).or_insert(handed),
+                Item::Note(path, note) => {
+                    let latest = state.committed_notes.entry(path.into()).or_insert(note);
+                    *latest = if note.time > latest.time { note } else { *latest };
+                }
+                Item::Given(rank, given) if !state.committed_decks.contains_key(&rank) => {
+                    state.committed_decks.insert(rank, given.handed());
+                    state.former_decks.insert(rank, given.listed);
+                    state.formerly_made.extend(&given.made);
+                    state
+                        .committed_notes
+                        .extend(given.notes(self.config.machine).map(|(path, note)| (path.into(), note)));
+                }
+                Item::Given(..) | Item::Outset(..) => {}
             }
         }
         Ok(Ok(std::mem::take(&mut state.news)))

@@ -1,407 +1,267 @@
-//! Holding each rank to the files that its wrapper has made for it, and to the order of all that it is passed.
+//! Holding each rank to the files that it is handed.
 //!
-//! Such a file may have a new name at each start, so it goes by its bytes. One that nobody reads goes by its size,
-//! which a solver can take unseen. One that changes under the job is a log or a result.
+//! A resumed rank skips the step that has read its deck, so no log shows which file it would read now. Its arguments do.
+//! They must name the same bytes again, in the same order. A file that a wrapper has made may have a new name at each
+//! start, and counts once the solver has used it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
 
-use hashferry_control::Stamp;
+use hashferry_control::{Stamp, path_from};
+use hashferry_protocol::CodeKind;
 
-use super::{Check, RankCode, State};
+use super::ranks::Rank;
+use super::reads::{Reading, by_path};
+use super::{Check, State};
 use crate::Error;
-use crate::identity::given::{Deck, Given, Reading};
-use crate::identity::hashing::{is_newer, may_be_newer, shorten, tick_of};
-use crate::identity::python_log::{self, Note, PythonLog};
-use crate::identity::sight::mark;
-use crate::identity::{Digest, Name, words};
-use crate::system::{self, Invocation};
+use crate::identity::hashing::digest_of_size;
+use crate::identity::inputs::{Input, Role};
+use crate::identity::notes::{Deck, Handed, Need, mark};
+use crate::identity::opens::Seen;
+use crate::identity::{ABSENT, Name, former, words};
+use crate::system::Invocation;
 
-/// Of the files that a rank writes, its cuts name the first so many.
-const MOST_MADE: usize = 256;
-
-/// One rank's files in this attempt.
-pub struct RankFiles {
-    /// But for its decks.
-    given: Given,
-    decks: Vec<(Deck, Stamp)>,
-    started: Option<Duration>,
-    log: Option<PythonLog>,
-    is_saved: bool,
-    /// Its scripts that were not as the commit has them when it joined. It must write each again before it runs that.
-    stale_scripts: Vec<PathBuf>,
-    /// Their sizes and times, if they are from before this attempt. A run of that very file shows, whatever follows it.
-    stale_versions: BTreeMap<PathBuf, (u64, u128)>,
-    /// Those that another rank has written. Each binds only while it has this stamp.
-    borrowed_scripts: BTreeMap<PathBuf, Option<Stamp>>,
-    /// A script that it has run with two contents, and has not written in between.
-    edited_script: Option<PathBuf>,
-}
-
-/// Stands for the digest of a deck that nobody has read.
-fn digest_of_size(stamp: Stamp) -> Digest {
-    u128::from(stamp.bytes).to_le_bytes()
-}
-
-impl RankFiles {
-    pub fn given(&self) -> Given {
-        let as_stored = |(deck, stamp): &(Deck, Stamp)| match deck.reading {
-            Reading::Unread => Deck { digest: digest_of_size(*stamp), ..deck.clone() },
-            _ => deck.clone(),
-        };
-        Given { decks: self.decks.iter().map(as_stored).collect(), ..self.given.clone() }
+impl Rank {
+    /// The solver has written it, so it is a log or a result.
+    pub(super) fn drop_deck(&mut self, path: &Path) {
+        let decks = self.handed.decks.extract_if(.., |deck| deck.path == path && deck.need != Need::Input);
+        self.is_saved &= decks.count() == 0;
     }
+
+    pub(super) fn note_deck_size(&mut self, path: &Path) {
+        if self.is_starting() {
+            self.sized.push(path.into());
+        }
+        for deck in self.handed.decks.iter_mut().filter(|deck| deck.path == path && deck.need == Need::Nothing) {
+            (deck.need, self.is_saved) = (Need::Size, false);
+        }
+    }
+}
+
+/// A file that a rank's arguments name.
+struct Offered {
+    path: PathBuf,
+    /// With no link on the way.
+    real: PathBuf,
+    stamp: Stamp,
+    /// `None` for its standard input.
+    word: Option<OsString>,
 }
 
 impl Check {
-    pub(super) fn check_decks(&self, state: &mut State, pid: u32, rank: u32, code: &RankCode) -> Result<(), Error> {
-        let mut invocation = Invocation::of(pid);
-        invocation.arguments.retain(|word| !self.inputs.arguments.contains(word));
-        let files = self.files_in_order(state, pid, &invocation)?;
-        let mut old = state.committed_files.remove(&rank);
-        let mut own = RankFiles {
-            given: Given {
-                processes: self.config.processes,
-                words: invocation.arguments.len(),
-                files: files.len(),
-                listed: self.order_of_listed(state, &files)?,
-                made: old.as_mut().map(|old| std::mem::take(&mut old.made)).unwrap_or_default(),
-                scripts: old.as_mut().map(|old| std::mem::take(&mut old.scripts)).unwrap_or_default(),
-                decks: Vec::new(),
-            },
-            decks: Vec::new(),
-            started: code.started,
-            log: (!code.search_path.0.is_empty()).then(|| PythonLog::of(pid)),
-            is_saved: false,
-            stale_scripts: Vec::new(),
-            stale_versions: BTreeMap::new(),
-            borrowed_scripts: BTreeMap::new(),
-            edited_script: None,
-        };
-        if let Some(path) =
-            self.read_log(&mut own).iter().find(|path| files.iter().any(|file| self.plainest(&file.0) == **path))
-        {
-            return Err(self.refuse().edited(path));
+    /// A solver has read what a wrapper has made.
+    pub(super) fn note_deck_read(&self, state: &State, rank: &mut Rank, path: &Path, seen: &Seen) -> Result<(), Error> {
+        let bytes = seen.stamp.bytes;
+        let digest = seen.digest.map_or_else(|| self.digest(path, seen.stamp), |digest| Ok(Some(digest)))?;
+        let digest = digest.unwrap_or(digest_of_size(bytes));
+        match rank.handed.decks.iter_mut().find(|deck| deck.path == path) {
+            Some(deck) if deck.need >= Need::Bytes && deck.digest != digest && state.has_started => {
+                return Err(self.refuse().edited(path));
+            }
+            Some(deck) if deck.need >= Need::Bytes => return Ok(()),
+            Some(deck) => (deck.digest, deck.bytes, deck.need) = (digest, bytes, Need::Bytes),
+            None => {
+                rank.handed.decks.push(Deck { path: path.into(), digest, bytes, need: Need::Bytes, is_named: false })
+            }
         }
-        self.find_stale_scripts(state, &mut own)?;
+        rank.is_saved = false;
+        Ok(())
+    }
+
+    /// Call once the logs have been read up to the join.
+    pub(super) fn check_decks(&self, state: &mut State, rank: &mut Rank) -> Result<(), Error> {
+        let invocation = Invocation::of(rank.pid);
         // At another P, the ranks get other shares.
-        let old = old.filter(|old| rank == 0 || old.processes == self.config.processes);
-        let added = self.find_decks(state, (pid, rank), &files, old.as_ref(), &mut own)?;
-        if let (Some(old), new, None) = (old, &own.given, state.accepted) {
-            let arguments = [&state.outsets, &state.committed_outsets].map(|all| Some(all.get(&rank)?.arguments));
-            let counts = |deck: &&Deck| new.words > old.words || deck.reading != Reading::Unread;
-            if let Some(deck) =
-                added.iter().find(counts).filter(|_| new.files > old.files && arguments[0] != arguments[1])
-            {
-                return Err(self.refuse().added(&Name::Passed(deck.path.clone())));
-            } else if new.listed.0 == old.listed.0 && new.listed.1 != old.listed.1 {
-                let refusal = self.refuse().changed(format_args!("rank {rank} gets other files, or in another order"));
-                return Err(self.unless_moved(state, rank, refusal));
-            }
+        let old = state.committed_decks.get(&rank.number).cloned();
+        let old = old.filter(|old| rank.number == 0 || old.processes == self.config.processes);
+        let (mut read, offered) = (std::mem::take(&mut rank.handed.decks), self.offered(rank, &invocation)?);
+        let mut decks = Vec::new();
+        for file in &offered {
+            decks.extend(self.deck_of(state, rank, file, old.as_ref(), &mut read)?);
         }
-        state.rank_files.insert(rank, own);
-        Ok(())
-    }
-
-    /// The job may have written one since its commit. If so, it will do that again.
-    fn find_stale_scripts(&self, state: &State, own: &mut RankFiles) -> Result<(), Error> {
-        for (path, old) in &mut own.given.scripts {
-            match self.other_digest_of_script(path.as_ref(), *old)? {
-                Some(digest) if state.accepted.is_some() => *old = digest,
-                Some(_) => {
-                    own.stale_scripts.push(path.into());
-                    own.stale_versions.extend(self.earlier_version_of(path.as_ref()).map(|old| (path.into(), old)));
+        // Those that the solver finds by itself go by their paths.
+        let old_decks = old.iter().flat_map(|old| &old.decks);
+        for deck in old_decks.filter(|deck| !deck.is_named && !self.inputs.is_output(deck.path.as_ref())) {
+            let path = Path::new(&deck.path);
+            let now = match (read.iter().find(|now| now.path == deck.path), self.stamp_of(path)?) {
+                (Some(now), _) => now.digest,
+                (None, Some(stamp)) if state.is_wrappers(path) => {
+                    let digest = self.digest(path, stamp)?.unwrap_or(ABSENT);
+                    read.push(Deck { digest, bytes: stamp.bytes, ..deck.clone() });
+                    digest
                 }
-                None => {}
-            }
-            if !own.given.made.contains(&mark(path)) {
-                // Its writer may have been at it already.
-                let stamp = self.stamp_of(path.as_ref())?.filter(|stamp| !may_be_newer(*stamp, self.began));
-                own.borrowed_scripts.insert(path.into(), stamp);
+                _ => continue,
+            };
+            if now != deck.digest && state.accepted.is_none() {
+                return Err(self.unless_moved(state, rank.number, self.refuse().changed_by_wrapper(path)));
             }
         }
+        let words = invocation.arguments.iter().map(mark).collect();
+        rank.handed = Handed { processes: self.config.processes, machine: Some(self.config.machine), words, decks };
+        match old {
+            Some(old) if state.accepted.is_some() => rank.handed.inherit_needs(&old),
+            Some(old) => {
+                let compared = self.compare_decks(state, rank, &old, &offered);
+                compared.map_err(|refusal| self.unless_moved(state, rank.number, refusal))?;
+            }
+            // A finished step may have read any of them.
+            None if state.committed_processes > 0 && rank.number == 0 => {
+                rank.handed.decks.iter_mut().for_each(|deck| deck.need = deck.need.max(Need::Bytes));
+            }
+            None => {}
+        }
+        rank.handed.decks.extend(read);
+        (rank.is_saved, rank.sized) = (false, Vec::new());
         Ok(())
     }
 
-    fn earlier_version_of(&self, path: &Path) -> Option<(u64, u128)> {
-        let file = self.folder.counted(|| path.metadata()).ok()?;
-        let version = (file.len(), file.modified().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos());
-        (!may_be_newer(file.into(), self.began)).then_some(version)
-    }
-
-    /// This rank is not told of their writer's work, so any change within the attempt counts as that.
-    fn forget_rewritten_scripts(&self, own: &mut RankFiles) -> Result<(), Error> {
-        for (path, stamp) in std::mem::take(&mut own.borrowed_scripts) {
-            if stamp.is_some() && self.stamp_of(&path)? == stamp {
-                own.borrowed_scripts.insert(path, stamp);
-            } else {
-                own.stale_scripts.retain(|stale| *stale != path);
-                own.is_saved &= own.given.scripts.remove(path.as_os_str()).is_none();
-            }
-        }
-        Ok(())
-    }
-
-    /// Refuses a rank that has run a stale script before writing it.
-    pub(super) fn check_inherited_scripts(&self, state: &mut State, code: &mut RankCode) -> Result<(), Error> {
-        let Some(own) = code.number.and_then(|rank| state.rank_files.get_mut(&rank)) else { return Ok(()) };
-        self.read_log(own);
-        for path in code.inherited_scripts.drain(..).map(|path| self.plainest(&path)) {
-            self.forget_rewritten_scripts(own)?;
-            if own.stale_scripts.contains(&path) {
-                return Err(self.refuse().own_script(&path));
-            }
-            if !own.given.made.contains(&mark(&path))
-                && own.given.scripts.len() < MOST_MADE
-                && let Some((digest, stamp)) = self.hash_anew(&path)?
-            {
-                own.is_saved &= own.given.scripts.insert(path.clone().into(), digest) == Some(digest);
-                own.borrowed_scripts.insert(path, Some(stamp));
-            }
-        }
-        Ok(())
-    }
-
-    /// Once no rank writes any more, each script must be as one of its writers last ran or wrote it.
-    pub(super) fn check_final_scripts(&self, state: &mut State) -> Result<(), Error> {
-        state.rank_files.values_mut().try_for_each(|own| self.check_reruns(own))?;
-        let writers = |path: &OsString| {
-            let all = state.rank_files.values().filter(|own| !own.borrowed_scripts.contains_key(Path::new(path)));
-            Vec::from_iter(all.map(|own| &own.given))
-        };
-        let paths = state.rank_files.values().flat_map(|own| {
-            own.given.scripts.keys().filter(|path| !own.borrowed_scripts.contains_key(Path::new(path)))
-        });
-        'paths: for path in BTreeSet::from_iter(paths) {
-            for given in writers(path) {
-                let is_explained = match given.scripts.get(path) {
-                    Some(old) => self.other_digest_of_script(path.as_ref(), *old)?.is_none(),
-                    None => given.made.contains(&mark(path)),
-                };
-                if is_explained {
-                    continue 'paths;
-                }
-            }
-            return Err(self.refuse().own_script(path.as_ref()));
-        }
-        Ok(())
-    }
-
-    fn check_reruns(&self, own: &mut RankFiles) -> Result<(), Error> {
-        self.read_log(own);
-        own.edited_script.as_ref().map_or(Ok(()), |path| Err(self.refuse().own_script(path)))
-    }
-
-    /// `None` if it is the same, gone or an output. Earlier releases stored the digest that other files have.
-    fn other_digest_of_script(&self, path: &Path, old: Digest) -> Result<Option<Digest>, Error> {
-        if self.inputs.is_output(path) || self.hash_anew(path)?.is_none_or(|(digest, _)| digest == old) {
-            return Ok(None);
-        }
-        Ok(self.look(path, || python_log::digest_of(path))?.filter(|digest| *digest != old))
-    }
-
-    /// Finds the commit's decks again, in their order, and then any new ones. Returns those.
-    fn find_decks(
+    /// `None` unless the file is an input or a wrapper's work. `read` has those of a wrapper that the solver has read.
+    fn deck_of(
         &self,
         state: &mut State,
-        (pid, rank): (u32, u32),
-        files: &[(PathBuf, Stamp)],
-        old: Option<&Given>,
-        own: &mut RankFiles,
-    ) -> Result<Vec<Deck>, Error> {
-        let is_due = |deck: &&Deck| match deck.reading {
-            _ if state.accepted.is_some() || self.inputs.is_output(deck.path.as_ref()) => false,
-            // Rank 0 has it too, and knows better whose it is.
-            Reading::Unknown | Reading::Unread => {
-                rank == 0 || !self.committed().contains_key(&Name::Written(deck.path.clone()))
-            }
-            Reading::Read => true,
-        };
-        let old_decks = || old.into_iter().flat_map(|old| &old.decks);
-        let (mut due, mut added) = (Vec::from_iter(old_decks().filter(is_due).rev()), Vec::new());
-        for (path, stamp) in files {
-            // What an earlier attempt has left is the job's own.
-            let is_fresh =
-                if old.is_some() { may_be_newer(*stamp, self.began - tick_of(*stamp)) } else { self.is_staged(*stamp) };
-            let is_wrappers = is_fresh && own.started.is_none_or(|time| !is_newer(*stamp, time));
-            // A solver that has it open for writing shows that it is a log.
-            let is_unread = |next: &&Deck| next.reading == Reading::Unread && next.path == *path;
-            due.retain(|next| !(is_unread(next) && self.folder.counted(|| system::is_writing(pid, path))));
-            let is_deck = (is_wrappers || old_decks().any(|deck| deck.path == *path))
-                && !self.is_listed(state, path, *stamp)
-                && (rank == 0 || !state.decks.contains(stamp))
-                && !self.folder.counted(|| system::is_writing(pid, path));
-            let hashed = if is_deck || !due.is_empty() { self.hash_anew(path)? } else { None };
-            let Some((digest, stamp)) = hashed else { continue };
-            let mut deck = Deck { path: path.into(), digest, reading: self.reading_of(path, stamp, own.started) };
-            let size = (!self.is_listed(state, path, stamp)).then(|| digest_of_size(stamp));
-            let is_same = |next: &mut &Deck| next.digest == digest || Some(next.digest) == size;
-            if let Some(same) = due.pop_if(is_same) {
-                deck.reading = same.reading;
-            } else if is_deck {
-                // A finished step will not read it again, and an earlier release has not noted whether one did.
-                let may_have_been_read =
-                    if old.is_some() { state.accepted.is_some() } else { rank == 0 && state.resumed.is_some() };
-                if may_have_been_read {
-                    let same = old_decks().find(|old| old.path == deck.path || old.digest == digest);
-                    let same = same.or_else(|| old_decks().nth(own.decks.len()));
-                    deck.reading = deck.reading.max(same.map_or(Reading::Unknown, |same| same.reading));
-                }
-                added.push(deck.clone());
-            } else {
-                continue;
-            }
-            state.decks.insert(stamp);
-            own.decks.push((deck, stamp));
+        rank: &Rank,
+        Offered { path, real, stamp, word }: &Offered,
+        old: Option<&Handed>,
+        read: &mut Vec<Deck>,
+    ) -> Result<Option<Deck>, Error> {
+        let deck =
+            |path: &Path, digest, need| Deck { path: path.into(), digest, bytes: stamp.bytes, need, is_named: true };
+        if let Some(place) = read.iter().position(|deck| deck.path == *real) {
+            return Ok(Some(Deck { is_named: true, ..read.remove(place) }));
         }
-        match due.last().map(|deck| Path::new(&deck.path)) {
-            Some(path) if files.iter().any(|file| file.0 == path) => Err(self.refuse().changed_by_wrapper(path)),
-            Some(path) => Err(self.refuse().no_copy(rank, path)),
-            None => Ok(added),
-        }
-    }
-
-    /// What a rank's next cut must say of its files, if that has changed.
-    pub(super) fn review_decks(&self, state: &mut State, rank: u32) -> Result<Option<Given>, Error> {
-        let Some(own) = state.rank_files.get_mut(&rank) else { return Ok(None) };
-        self.check_reruns(own)?;
-        self.forget_rewritten_scripts(own)?;
-        for (mut deck, stamp) in std::mem::take(&mut own.decks) {
-            let path = Path::new(&deck.path);
-            let (stamp, reading) = match self.stamp_of(path)? {
-                Some(now) if now == stamp => (stamp, self.reading_of(path, stamp, own.started)),
-                None => (stamp, Reading::Unknown),
-                // Another rank's wrapper may have made it again.
-                Some(_) => match self.hash_anew(path)? {
-                    Some((digest, now)) if digest == deck.digest => (now, Reading::Unknown),
-                    _ if deck.reading == Reading::Read && !self.is_staged(stamp) => {
-                        return Err(self.refuse().edited(path));
-                    }
-                    _ => {
-                        own.is_saved = false;
-                        continue;
-                    }
-                },
+        if state.is_wrappers(real) {
+            let need = match word {
+                None => Need::Bytes,
+                Some(_) if rank.sized.contains(real) => Need::Size,
+                Some(_) => Need::Nothing,
             };
-            own.is_saved &= reading <= deck.reading;
-            deck.reading = deck.reading.max(reading);
-            own.decks.push((deck, stamp));
+            return Ok(self.digest(real, *stamp)?.map(|digest| deck(real, digest, need)));
         }
-        Ok((!std::mem::replace(&mut own.is_saved, true)).then(|| own.given()))
+        let name = by_path(CodeKind::File, path);
+        // A word that named no file before names what the job has written since, though no log may have shown that.
+        let was_no_file = match (old, word) {
+            _ if self.is_known(state, &name) || state.is_input(path) => false,
+            _ if self.committed().contains_key(&Name::Written(path.into())) => true,
+            (Some(old), _) if old.decks.iter().any(|deck| deck.path == *path) => false,
+            (Some(old), Some(word)) if old.machine.is_some() => old.words.contains(&mark(word)),
+            (Some(_), _) => rank.number > 0 || word.as_ref().is_some_and(|word| self.inputs.arguments.contains(word)),
+            (None, _) => state.committed_processes > 0,
+        };
+        // Without a log, or from another host, a wrapper's work shows only in its time.
+        let may_be_made = self.is_fresh(*stamp) && (!rank.is_watched() || self.config.machines() > 1);
+        if !state.is_input(path) && (self.is_own(state, real) || was_no_file || may_be_made) {
+            let was_deck = || old.is_some_and(|old| old.decks.iter().any(|deck| deck.path == *real));
+            let need = if rank.is_watched() { Need::Nothing } else { Need::Size };
+            let digest = if may_be_made || was_deck() { self.digest(real, *stamp)? } else { None };
+            return Ok(digest.map(|digest| deck(real, digest, need)));
+        }
+        let digest = self.list_file(state, rank, name, Reading { path, stamp: *stamp, seen: None }, false)?;
+        Ok(Some(deck(path, digest, Need::Input)))
     }
 
-    /// Whether a Python rank that runs here has written this file, in this attempt or before.
-    pub(super) fn is_made_by_rank(&self, state: &mut State, path: &Path) -> bool {
-        let path = mark(self.plainest(path));
-        state.committed_files.values().any(|old| old.made.contains(&path))
-            || state.rank_files.values_mut().any(|own| {
-                self.read_log(own);
-                own.given.made.contains(&path)
-            })
-    }
-
-    /// Returns the files of before the launch that were edited after the rank had read them.
-    fn read_log(&self, own: &mut RankFiles) -> Vec<PathBuf> {
-        let mut edited = Vec::new();
-        for note in own.log.iter_mut().flat_map(PythonLog::news) {
-            match note {
-                Note::Made(path) => {
-                    let (path, Given { made, scripts, .. }) = (self.plainest(&path), &mut own.given);
-                    own.borrowed_scripts.remove(&path);
-                    own.stale_versions.remove(&path);
-                    own.is_saved &= scripts.remove(path.as_os_str()).is_none();
-                    own.is_saved &= made.len() >= MOST_MADE || !made.insert(mark(path));
-                }
-                Note::Amended(path) => {
-                    let path = self.plainest(&path);
-                    own.stale_scripts.retain(|stale| *stale != path);
-                    own.is_saved &= own.given.scripts.remove(path.as_os_str()).is_none();
-                }
-                Note::Ran(path, digest) if own.given.scripts.len() < MOST_MADE => {
-                    own.given.scripts.insert(self.plainest(&path).into(), digest);
-                    own.is_saved = false;
-                }
-                Note::Used(path, version)
-                    if !own.stale_versions.is_empty()
-                        && own.stale_versions.get(&self.plainest(&path)) == Some(&version) =>
-                {
-                    own.edited_script = Some(self.plainest(&path));
-                }
-                Note::Differs(path) if !self.inputs.is_output(&self.plainest(&path)) => {
-                    own.edited_script = Some(self.plainest(&path));
-                }
-                Note::Edited(path, time) if time < self.inputs.found_at.min(self.began) => {
-                    edited.push(self.plainest(&path));
-                }
-                _ => {}
+    /// Finds the commit's decks again, in their order.
+    fn compare_decks(&self, state: &State, rank: &mut Rank, old: &Handed, offered: &[Offered]) -> Result<(), Error> {
+        let is_due = |deck: &&Deck| {
+            let path = Path::new(&deck.path);
+            // The solver may have written it since the commit. If it had read it, a note holds it to those bytes.
+            let is_solvers = deck.need != Need::Input && self.is_own(state, path) && !state.is_wrappers(path);
+            let is_offered = offered.iter().any(|file| file.real == path);
+            deck.is_named && deck.need > Need::Nothing && !self.inputs.is_output(path) && !(is_solvers && is_offered)
+        };
+        let (mut due, mut added) = (old.decks.iter().filter(is_due).peekable(), Vec::new());
+        for deck in rank.handed.decks.iter_mut().filter(|deck| old.machine.is_some() || deck.need != Need::Input) {
+            match due.next_if(|old| old.digest == deck.digest || (old.need == Need::Size && old.bytes == deck.bytes)) {
+                Some(old) if deck.need != Need::Input => deck.need = deck.need.max(old.need.min(Need::Bytes)),
+                Some(_) => {}
+                None => added.push(&*deck),
             }
         }
-        edited
+        if let Some(path) = due.next().map(|deck| Path::new(&deck.path)) {
+            let now = added.iter().find(|deck| deck.path == path);
+            return Err(match now.map(|deck| deck.need) {
+                Some(Need::Input) => {
+                    self.refuse().changed(format_args!("rank {} gets other files, or in another order", rank.number))
+                }
+                Some(_) => self.refuse().changed_by_wrapper(path),
+                None if self.stamp_of(path)?.is_none() && !self.is_own(state, path) => {
+                    self.refuse().left_out(&Name::Passed(path.into()))
+                }
+                None => self.refuse().no_copy(rank.number, path),
+            });
+        }
+        let was_excused = |deck: &Deck| self.committed().contains_key(&Name::Excused(deck.path.clone()));
+        let has_more_words = rank.handed.words.len() > old.words.len() && old.machine.is_some();
+        let is_new = |deck: &&&Deck| {
+            (deck.need == Need::Input || has_more_words)
+                && !was_excused(deck)
+                && old.decks.iter().all(|old| old.path != deck.path)
+        };
+        if let Some(deck) = added.iter().find(is_new) {
+            return Err(self.refuse().added(&Name::Passed(deck.path.clone())));
+        }
+        match state.former_decks.get(&rank.number) {
+            Some(listed) => {
+                former::compare_inputs(listed, &rank.handed, &self.inputs.arguments).then_some(()).ok_or_else(|| {
+                    self.refuse().changed(format_args!("rank {} gets other files, or in another order", rank.number))
+                })
+            }
+            None => Ok(()),
+        }
     }
 
-    /// The same for all paths to a file in one folder, though that file may be gone.
-    fn plainest(&self, path: &Path) -> PathBuf {
-        let path = self.working_folder.join(path);
-        let real = self.folder.counted(|| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?)));
-        self.shorten(&real.unwrap_or(path)).into()
-    }
-
-    /// But for outputs, code, and those that the launch's own command names.
-    fn files_in_order(&self, state: &State, pid: u32, invocation: &Invocation) -> Result<Vec<(PathBuf, Stamp)>, Error> {
+    /// In order, but for outputs, for the rank's own programs, and for the launch's own arguments.
+    fn offered(&self, rank: &Rank, invocation: &Invocation) -> Result<Vec<Offered>, Error> {
         let in_word = |word: &OsString| {
-            let mut paths =
-                Vec::from_iter(self.folder.counted(|| self.paths_in(pid, std::slice::from_ref(word), invocation)));
+            let mut paths = Vec::from_iter(self.folder.counted(|| self.paths_in(rank.pid, word, invocation)));
             paths.sort_by_cached_key(|path| {
                 let name = path.file_name()?.as_bytes();
                 word.as_bytes().windows(name.len()).position(|part| part == name)
             });
-            paths
+            paths.into_iter().map(|path| (path, Some(word.clone()))).collect::<Vec<_>>()
         };
+        let stdin = invocation.stdin.iter().filter(|path| !words::is_made_by_kernel(path));
+        let stdin = stdin.map(|path| (self.shorten(path).to_owned(), None));
         let mut files = Vec::new();
-        for path in invocation.arguments.iter().flat_map(in_word).chain(self.stdin_of(invocation)) {
-            if !self.inputs.is_output(&path)
-                && !words::mention(&self.inputs.arguments, path.as_ref())
-                && let Some(stamp) = self.stamp_of(&path)?.filter(|stamp| !state.code.contains_key(stamp))
-                && !self.folder.counted(|| path.is_dir())
+        for (path, word) in invocation.arguments.iter().flat_map(in_word).chain(stdin) {
+            let is_argument = |file: &Input| file.role == Role::Argument && file.path == path;
+            if !self.inputs.files.iter().any(is_argument)
+                && let Some(stamp) =
+                    self.stamp_of(&path)?.filter(|stamp| rank.programs.iter().all(|own| own.1 != *stamp))
+                && let Some(real) =
+                    self.folder.counted(|| path.is_file().then(|| path.canonicalize().unwrap_or(path.clone())))
+                && !self.is_launchs_own(&real)
+                && !self.inputs.is_output(&path)
             {
-                files.push((path, stamp));
+                files.push(Offered { real: self.shorten(&real).into(), path, stamp, word });
             }
         }
         Ok(files)
     }
 
-    fn is_listed(&self, state: &State, path: &Path, stamp: Stamp) -> bool {
-        let is_passed = state.digest(&Name::Passed(path.into())).is_some();
-        state.listed.contains(&stamp) || (is_passed && !self.committed().contains_key(&Name::Written(path.into())))
+    /// From the launch's working folder. A program may have left the folder in which it was started.
+    fn paths_in(&self, pid: u32, word: &OsString, invocation: &Invocation) -> BTreeSet<PathBuf> {
+        let Invocation { folder, first_folder, .. } = invocation;
+        // A variable that no shell has set anew says nothing of this rank.
+        let is_inherited = self.config.placed.is_none() && *first_folder == std::env::var_os("PWD").map(Into::into);
+        let folders = folder.iter().chain(first_folder.iter().filter(|_| !is_inherited));
+        let in_folder = |folder: &PathBuf| {
+            let folder = path_from(&self.working_folder, &folder.canonicalize().unwrap_or_else(|_| folder.clone()));
+            words::parts(std::slice::from_ref(word), &folder).into_iter().map(move |part| folder.join(part))
+        };
+        let behind = |path: PathBuf| match words::is_descriptor(&path) {
+            true => Path::new(&format!("/proc/{pid}/fd")).join(path.file_name()?).read_link().ok(),
+            false => Some(path),
+        };
+        let paths = folders.flat_map(in_folder).filter_map(behind).filter(|path| !words::is_made_by_kernel(path));
+        paths.map(|path| self.shorten(path.strip_prefix(".").unwrap_or(&path)).into()).collect()
     }
 
-    fn order_of_listed(&self, state: &State, files: &[(PathBuf, Stamp)]) -> Result<(usize, Digest), Error> {
-        let mut digests = Vec::new();
-        for (path, stamp) in files.iter().filter(|(path, stamp)| self.is_listed(state, path, *stamp)) {
-            digests.extend(self.digest(path, *stamp)?);
-        }
-        Ok((digests.len(), shorten(blake3::hash(digests.as_flattened()))))
-    }
-
-    /// `None` if the file is gone, or changes as it is read.
-    fn hash_anew(&self, path: &Path) -> Result<Option<(Digest, Stamp)>, Error> {
-        let Some(stamp) = self.stamp_of(path)? else { return Ok(None) };
-        Ok(self.digest(path, stamp)?.map(|digest| (digest, stamp)))
-    }
-
-    /// A read within the tick of the last change leaves both times equal, unless the solver has started later.
-    fn reading_of(&self, path: &Path, stamp: Stamp, started: Option<Duration>) -> Reading {
-        let changed = UNIX_EPOCH + stamp.changed;
-        match self.folder.counted(|| path.metadata()?.accessed()) {
-            Ok(read) if read > changed => Reading::Read,
-            Ok(read) if read == changed && started.is_none_or(|time| time < stamp.changed + tick_of(stamp)) => {
-                Reading::Unknown
-            }
-            Ok(_) if self.folder.counted(|| system::notes_reads(path)) => Reading::Unread,
-            _ => Reading::Unknown,
-        }
+    /// A wrapper may pass each host's own files, which may be shards. Its ranks must then stay there, and nothing is wrong.
+    pub(super) fn unless_moved(&self, state: &State, rank: u32, refusal: Error) -> Error {
+        let machine = state.committed_decks.get(&rank).and_then(|old| old.machine);
+        let has_moved = machine.is_none_or(|machine| machine != self.config.machine);
+        if self.is_takeover && has_moved { self.refuse().files_of_other_host(rank) } else { refusal }
     }
 }

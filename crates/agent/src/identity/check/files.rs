@@ -23,7 +23,7 @@ impl Check {
     /// For a host with no ranks, which may get some at any time. Returns what is new for the leader.
     pub fn list_without_ranks(&self) -> Result<Vec<Entry>, Error> {
         let state = &mut *self.state();
-        self.list_inputs_once(state).map(|()| self.news(state))
+        self.list_inputs_once(state).map(|()| std::mem::take(&mut state.news))
     }
 
     pub(super) fn list_inputs_once(&self, state: &mut State) -> Result<(), Error> {
@@ -48,7 +48,7 @@ impl Check {
         for file in self.inputs.files.iter().filter(|file| !(is_empty(file) && self.is_log(&file.path))) {
             entries.extend(self.hash_input(state, file)?);
         }
-        state.watched.extend(self.inputs.folders.iter().cloned());
+        self.inputs.folders.iter().for_each(|folder| self.watch_input(state, folder, None));
         let (listing, Config { machine, processes, .. }) = (&self.inputs.listing, &*self.config);
         let variables =
             listing.env.iter().filter(|name| *name != HASH_SEED).map(|name| (name.clone(), std::env::var_os(name)));
@@ -63,16 +63,13 @@ impl Check {
             // Earlier releases listed the launch's output, which was still empty.
             Name::Input(path) if self.is_log(path) && **digest == shorten(blake3::hash(&[])) => false,
             Name::HostInput { machine: other, .. } if other != machine => false,
-            // Only rank 0's host must still have the parts that it had.
-            Name::Input(path) => !names.contains(name) && !self.inputs.is_part(path),
-            Name::Command | Name::HostInput { .. } | Name::Variable(_) => !names.contains(name),
+            Name::Command | Name::Input(_) | Name::HostInput { .. } | Name::Variable(_) => !names.contains(name),
             _ => false,
         };
         if let Some((name, _)) = self.committed().iter().find(is_left_out) {
             return Err(self.refuse().left_out(name));
         }
-        let is_part = |name: &Name| self.inputs.parts().any(|file| *name == Name::Input(file.path.clone()));
-        let is_new = |name: &&&Name| self.is_resuming() && !self.committed().contains_key(name) && !is_part(name);
+        let is_new = |name: &&&Name| self.is_resuming() && !self.committed().contains_key(name);
         if let Some(name) = names.iter().find(is_new) {
             return Err(self.refuse().added(name));
         }
@@ -98,38 +95,32 @@ impl Check {
         let (path, machine, machines) = (file.path.clone(), self.config.machine, self.config.machines());
         let name = match file.role {
             Role::Command => Name::Command,
-            Role::Input | Role::Argument | Role::Part | Role::Passed | Role::Pipe => Name::Input(path),
+            Role::Input | Role::Argument | Role::Pipe => Name::Input(path),
             Role::HostInput => Name::HostInput { path, machine, machines },
         };
-        let was_listed = self.was_listed(file.path.as_ref());
-        let is_off_record = self.is_resuming() || (state.accepted.is_some() && !was_listed);
+        // The list that an accepted change replaces.
+        let was_listed = self.committed().contains_key(&Name::Replaced(file.path.clone()));
         match (file.role, self.committed().get(&name), file.stamp) {
             (Role::Argument, Some(&ABSENT), _) => return Ok(None),
             // It named no file at the first launch either.
-            (Role::Part | Role::Pipe, None, _) if self.committed().contains_key(&Name::Reports) && !was_listed => {
+            (Role::Pipe, None, _) if self.committed().contains_key(&Name::Reports) && !was_listed => {
                 return Ok(None);
-            }
-            (Role::Part, ..) if self.committed().contains_key(&Name::Written(file.path.clone())) => return Ok(None),
-            (Role::Part, None, Some(stamp)) if is_off_record && self.may_be_output(stamp) => {
-                let digest = self.digest(file.path.as_ref(), stamp)?;
-                state.staged.push(file.clone());
-                return Ok(digest.map(|digest| Entry { name, digest }));
             }
             (Role::Pipe, old, _) if old == Some(&ABSENT) || (old.is_none() && self.is_resuming()) => return Ok(None),
             (Role::Pipe, ..) => return Err(unrepeatable(file.path.as_ref())),
             (Role::Argument, old, None) if was_listed || old == Some(&GONE) => {
-                state.watched.push(file.clone());
+                self.watch_input(state, file, None);
                 return Ok(Some(Entry { name, digest: GONE }));
             }
             (Role::Argument, _, None) if self.is_resuming() => return Ok(None),
             (.., None) => {
-                state.watched.extend((file.role == Role::HostInput).then(|| file.clone()));
+                (file.role == Role::HostInput).then(|| self.watch_input(state, file, None));
                 return Ok(Some(Entry { name, digest: ABSENT }));
             }
             _ => {}
         }
         let (path, edited) = (Path::new(&file.path), || self.refuse().edited(file.path.as_ref()));
-        let is_what_ranks_read = |now: &Stamp| match file.stamp == Some(*now) {
+        let is_what_ranks_read = |now: &Stamp| match file.stamp.is_some_and(|old| old.has_times_of(now)) {
             // Ranks that another launcher has started ran before the launch's look.
             true => self.config.placed.is_none() || !is_newer(*now, self.began),
             // It may have got its old bytes again between two attempts, which the commit's digest will show.
@@ -138,7 +129,7 @@ impl Check {
         let stamp = self.stamp_of(path)?.filter(is_what_ranks_read).ok_or_else(edited)?;
         let digest = self.digest(path, stamp)?.ok_or_else(edited)?;
         state.listed.insert(stamp);
-        self.watch_input(state, Input { stamp: Some(stamp), ..file.clone() }, digest);
+        self.watch_input(state, &Input { stamp: Some(stamp), ..file.clone() }, Some(digest));
         Ok(Some(Entry { name, digest }))
     }
 }

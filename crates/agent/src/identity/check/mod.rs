@@ -1,11 +1,11 @@
 //! One host's part of the list in one attempt: what goes on it, and what is refused.
 
-mod choice;
-mod code;
 mod commit;
 mod decks;
 mod files;
-mod passed;
+mod own;
+mod ranks;
+mod reads;
 mod unloaded;
 mod watch;
 
@@ -13,29 +13,30 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::time::{Duration, UNIX_EPOCH};
+use std::sync::mpsc::Sender;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
+use std::time::{Duration, Instant};
 
 use hashferry_control::Stamp;
 use hashferry_protocol::{Config, Layout};
 use hashferry_store::{Commit, Folder};
 
-pub use self::code::RankCode;
-use self::decks::RankFiles;
-use self::watch::WatchedCode;
+use self::own::Bond;
+use self::ranks::Rank;
+pub use self::reads::by_path;
+use self::watch::Watched;
 use super::events::FolderEvents;
-use super::given::Given;
+use super::former::Listed;
 use super::hashing::{Digests, patiently, stamp_of, unix_time};
-use super::inputs::{HASH_SEED, Input, Inputs, Role};
-use super::outset::Outset;
+use super::inputs::{HASH_SEED, Inputs, Role};
+use super::notes::{Handed, Mark, Note};
 use super::place::{Place, SearchPath};
 use super::refusals::Refusals;
-use super::sight::{Mark, Sight, Surroundings};
 use super::stdin::{BadStdin, Feed, Taken};
 use super::stored::Item;
 use super::{ABSENT, Digest, Entry, GONE, Name, lock};
 use crate::site::Site;
-use crate::{DiskWatch, Error, system};
+use crate::{DiskWatch, Error, Pace, system};
 
 /// What an agent keeps from one attempt to the next.
 #[derive(Default)]
@@ -46,6 +47,11 @@ pub struct Memory {
     /// What all hosts had loaded before the launch's first commit. A host that takes their ranks must have it too.
     uncommitted_code: Mutex<HashMap<Name, Digest>>,
     events: Mutex<FolderEvents>,
+    /// When this host's ranks have written the job's own files, in Unix time.
+    writes: Mutex<HashMap<Mark, Duration>>,
+    /// Those that the leader has told of.
+    heard_writes: Mutex<HashSet<Mark>>,
+    has_heard: Condvar,
 }
 
 impl Memory {
@@ -63,19 +69,27 @@ impl Memory {
     }
 }
 
-/// An attempt calls `preview` and `inherit`, then `note_code` and `note_ready` for each rank, `annex` and `check_inputs`
+/// An attempt calls `preview` and `inherit`, then `note_ready` for each rank, `annex` and `check_inputs`
 /// for each commit, and at last `note_done` and `conclude`.
-/// They may wait for a disk, so the agent's loop makes no call but `new`.
+/// They may wait for a disk, so the agent's loop makes no call but `new`, `hear` and `remember`.
 pub struct Check {
     inputs: Arc<Inputs>,
     config: Arc<Config>,
     accepts_changes: bool,
+    commits: bool,
+    is_preview: bool,
+    /// Takes what is new on this host's list.
+    tell_leader: Box<dyn Fn(Vec<Entry>) + Send + Sync>,
+    /// Keeps the thread alive that reads the ranks' logs.
+    follower: Mutex<Option<Sender<()>>>,
     is_takeover: bool,
     ranks: Vec<u32>,
     /// The Unix time before which no rank ran.
     began: Duration,
     working_folder: PathBuf,
     folder: Folder,
+    /// The real path of the one that holds it.
+    state_folder: OnceLock<Option<PathBuf>>,
     memory: Arc<Memory>,
     feed: Option<Arc<Feed>>,
     /// What the commit has taken, or what has been accepted in its place.
@@ -96,7 +110,8 @@ struct State {
     news: Vec<Entry>,
     /// How many items the cuts up to each safe point hold.
     saved: BTreeMap<u64, usize>,
-    resumed: Option<Commit>,
+    /// The P of the commit that the attempt starts from, or 0.
+    committed_processes: u32,
     /// Whether this launch has made that commit.
     is_own_commit: bool,
     /// The Unix time at which this host last wrote to that commit's files.
@@ -110,19 +125,19 @@ struct State {
     epoch: u64,
     /// Of listing all but code, which the first rank to speak brings about.
     inputs_verdict: Option<Result<(), Error>>,
-    /// The files that are listed by their paths, and those of them that must not change while the ranks run.
+    /// Of reading the ranks' logs.
+    refusal: Option<Error>,
+    /// That for a file which is new at a rank's start. Any other says more, so this one waits.
+    surprise: Option<Error>,
+    /// The files that the launch names.
     listed: HashSet<Stamp>,
-    watched: Vec<Input>,
-    /// Those in memory, where a write through a map may set no time.
-    unstamped: HashMap<Stamp, Digest>,
-    /// The code that some rank has reported.
-    loaded: HashMap<Name, Stamp>,
-    /// Its files, by the stamps that they had then.
-    code: HashMap<Stamp, WatchedCode>,
-    /// What ranks have been started with, hashed.
-    invocations: HashSet<u64>,
-    /// The listed files that may be the job's own work, until they change again.
-    staged: Vec<Input>,
+    /// All that must not change while the ranks run.
+    watched: BTreeMap<PathBuf, Watched>,
+    /// The files that some rank has read.
+    loaded: HashMap<Name, Digest>,
+    /// The places of those that the commit has for this host, and of those that it lacked at the start.
+    inherited_paths: HashSet<PathBuf>,
+    newcomers: HashMap<Digest, Place>,
     /// The commit's digests of the inputs that ranks load under one name.
     namesakes: HashMap<Name, Vec<Digest>>,
     /// Those that the ranks have joined with, each with a process that has it.
@@ -133,23 +148,33 @@ struct State {
     has_accepted_for_its_ranks: bool,
     /// If it ran others, this is the code that the commit has for these. It must find that where it was accepted.
     earlier_code: HashMap<Name, Place>,
-    /// What each rank has started from, in this attempt and in the commit's.
-    outsets: BTreeMap<u32, Arc<Outset>>,
-    committed_outsets: BTreeMap<u32, Arc<Outset>>,
-    sights: HashMap<Arc<Surroundings>, Arc<Sight>>,
-    /// The user's program and sources, and how many of them are known to name none of some variables.
-    sources: Vec<PathBuf>,
-    searched_sources: HashMap<BTreeSet<Mark>, usize>,
-    /// The files of each rank that has joined, and what the commit says of the others.
-    rank_files: HashMap<u32, RankFiles>,
-    committed_files: HashMap<u32, Given>,
-    /// Those of wrappers that some rank answers for.
-    decks: HashSet<Stamp>,
+    ranks: BTreeMap<u32, Rank>,
+    /// What the commit says that each rank was handed, and what an earlier release's adds to that.
+    committed_decks: HashMap<u32, Handed>,
+    former_decks: HashMap<u32, Listed>,
+    /// What this host's ranks have written in this attempt, each with whether a wrapper was the last to do so.
+    made: HashMap<Mark, bool>,
+    /// The links that they have made.
+    links: HashSet<PathBuf>,
+    /// What they have written in any attempt, and when.
+    writes: HashMap<Mark, Duration>,
+    has_new_writes: bool,
+    formerly_made: HashSet<u32>,
+    /// Since when this reading of the logs has waited for word of other hosts' writes.
+    waiting_since: Option<Instant>,
+    notes: HashMap<PathBuf, (Note, Bond)>,
+    committed_notes: HashMap<PathBuf, Note>,
+    /// The paths whose notes have changed since the last cut, and those that have one in some cut.
+    unsaved_notes: BTreeSet<PathBuf>,
+    saved_notes: HashSet<Mark>,
+    /// The files that have come or gone while the ranks looked.
+    signals: HashSet<Mark>,
     inherited_stdin: Option<Taken>,
     saved_stdin: Option<Taken>,
     final_stdin: Option<Taken>,
-    ready_ranks: usize,
-    done_ranks: usize,
+    /// Whether all ranks have joined, and whether all have finished.
+    has_started: bool,
+    has_ended: bool,
 }
 
 impl State {
@@ -182,7 +207,13 @@ impl State {
 
 impl Check {
     /// `None` for a job with no list. Call before the ranks start.
-    pub fn new(site: &Site, layout: &Layout, folder: Folder, memory: Arc<Memory>) -> io::Result<Option<Self>> {
+    pub fn new(
+        site: &Site,
+        layout: &Layout,
+        folder: Folder,
+        memory: Arc<Memory>,
+        tell_leader: impl Fn(Vec<Entry>) + Send + Sync + 'static,
+    ) -> io::Result<Option<Self>> {
         let Some(inputs) = site.launch.inputs.clone() else { return Ok(None) };
         let (config, ranks) = (Arc::new(site.config()), layout.ranks_of(site.machine));
         let is_elsewhere = || !site.shares_launcher() && Layout::home(&config).machine_of[0] != site.machine;
@@ -190,6 +221,10 @@ impl Check {
         let first_rank = site.placed.as_ref().map(|_| std::os::unix::process::parent_id());
         Ok(Some(Self {
             accepts_changes: site.launch.accept_changes,
+            commits: site.launch.pace != Pace::Never,
+            is_preview: false,
+            tell_leader: Box::new(tell_leader),
+            follower: Mutex::default(),
             is_takeover: layout.members.len() < site.hosts.len(),
             began: first_rank.and_then(system::start_time).unwrap_or_else(unix_time),
             working_folder: std::env::current_dir().unwrap_or_default(),
@@ -201,6 +236,7 @@ impl Check {
             committed_stdin: Mutex::default(),
             has_run: site.has_committed,
             committed: OnceLock::new(),
+            state_folder: OnceLock::new(),
             state: Mutex::default(),
             inputs,
             config,
@@ -225,28 +261,42 @@ impl Check {
         self.feed.as_ref().is_some_and(|feed| feed.may_be_needed())
     }
 
-    /// A rank has reported all that it has loaded before it joined. Returns what is new for the leader.
-    pub fn note_ready(&self, pid: u32, rank: u32, code: &mut RankCode) -> Result<Vec<Entry>, Error> {
+    /// Whether ranks are to be started with a tracer.
+    pub fn wants_tracer(&self) -> bool {
+        self.inputs.wants_tracer()
+    }
+
+    /// A rank has joined, and waits for the start.
+    pub fn note_ready(&self, pid: u32, rank: u32) -> Result<(), Error> {
         let state = &mut *self.state();
         self.list_inputs_once(state)?;
-        self.list_passed_files(state, pid, rank, code.started)?;
-        if rank == 0 {
-            self.note_linked(state, code);
-        }
-        self.note_start(state, pid, rank, code);
-        self.judge_surprises(state, code)?;
-        self.check_decks(state, pid, rank, code)?;
-        code.number = Some(rank);
-        self.check_inherited_scripts(state, code)?;
-        code.has_joined = true;
-        state.ready_ranks += 1;
-        state.search_paths.insert(code.search_path.clone(), pid);
-        if state.ready_ranks == self.ranks.len() {
-            self.check_unloaded_code(state)?;
+        let own = self.meet(pid, rank)?;
+        state.search_paths.insert(own.search_path.clone(), pid);
+        state.ranks.insert(rank, own);
+        if state.ranks.len() == self.ranks.len() {
+            self.judge_start(state)?;
             self.compare_stdin(state.accepted.is_some(), state.inherited_stdin)?;
             self.check_stdin()?;
+            self.offer(state);
         }
-        Ok(self.news(state))
+        Ok(())
+    }
+
+    /// Lists all that a rank has read by now. Call before a cut or a result of that rank has any effect.
+    fn note_progress(&self, state: &mut State, rank: u32) -> Result<(), Error> {
+        if state.refusal.is_some() || state.ranks.get(&rank).is_some_and(Rank::has_news) {
+            self.catch_up(state)?;
+        }
+        self.with_ranks(state, |state, ranks| ranks.get_mut(&rank).map_or(Ok(()), |own| self.list_misses(state, own)))?;
+        self.offer(state);
+        Ok(())
+    }
+
+    /// A rank's process has ended. The next attempt must know what it has written.
+    pub fn note_exit(&self) -> Result<(), Error> {
+        // A refusal that only this has brought about concerns work that is lost anyway, or the next vote finds it.
+        let _ = self.catch_up(&mut self.state());
+        self.check_stdin()
     }
 
     /// Names a change that has been accepted, once.
@@ -262,23 +312,24 @@ impl Check {
     }
 
     /// A rank has finished. Its result may rest on what it has read since the last vote.
-    pub fn note_done(&self) -> Result<(), Error> {
+    pub fn note_done(&self, rank: u32) -> Result<(), Error> {
         let mut state = self.state();
-        state.done_ranks += 1;
-        if state.done_ranks < self.ranks.len() {
+        self.note_progress(&mut state, rank)?;
+        state.ranks.entry(rank).and_modify(|own| own.is_done = true);
+        if !state.ranks.values().all(|own| own.is_done) {
             return Ok(());
         }
-        self.check_final_scripts(&mut state)?;
+        self.check_own_files(&mut state, true)?;
         state.final_stdin = self.taken_stdin()?;
         drop(state);
         self.check_inputs()?;
-        // A wrapper may tidy up after its solver.
-        self.state().watched.retain(|file| file.role != Role::Passed);
+        self.state().has_ended = true;
         Ok(())
     }
 
     /// The attempt is over. It takes what the hosts had agreed on, and waits for no disk.
     pub fn remember(&self, list: impl FnOnce() -> Vec<Entry>) {
+        lock(&self.follower).take();
         if self.committed.get().is_some() && !self.is_resuming() {
             let code = list().into_iter().filter(|entry| matches!(entry.name, Name::Code(..) | Name::Origin(..)));
             lock(&self.memory.uncommitted_code).extend(code.map(|entry| (entry.name, entry.digest)));
@@ -317,9 +368,11 @@ impl Check {
         }
     }
 
-    /// The leader hears a host's first list in one piece.
-    fn news(&self, state: &mut State) -> Vec<Entry> {
-        if state.ready_ranks < self.ranks.len() { Vec::new() } else { std::mem::take(&mut state.news) }
+    /// The state stays locked meanwhile, so no cut can overtake the entries that it rests on.
+    fn offer(&self, state: &mut State) {
+        if !state.news.is_empty() {
+            (self.tell_leader)(std::mem::take(&mut state.news));
+        }
     }
 
     fn compare_stdin(&self, is_accepted: bool, committed: Option<Taken>) -> Result<(), Error> {
@@ -359,10 +412,17 @@ impl Check {
         self.is_resuming() && self.committed().contains_key(&Name::Reports)
     }
 
-    /// The job has made no file that is older than its folder.
-    fn may_be_output(&self, stamp: Stamp) -> bool {
-        let birth = || self.folder.counted(|| self.folder.path.join("..").metadata()?.created());
-        birth().ok().is_none_or(|birth| birth <= UNIX_EPOCH + stamp.changed)
+    /// Whether a real path leads to the launch's output, its log or its state. The state folder may hold the user's files too.
+    fn is_launchs_own(&self, real: &Path) -> bool {
+        let state_folder = self.state_folder.get_or_init(|| self.folder.path.join("..").canonicalize().ok());
+        let machines = state_folder.as_ref().and_then(|folder| real.strip_prefix(folder).ok()?.iter().next()?.to_str());
+        machines.is_some_and(|name| name.starts_with("machine-")) || self.inputs.is_output_stream(real)
+    }
+
+    /// The agent's path for a rank's, if that is in the container of this process.
+    fn reach(&self, container: Option<u32>, path: &Path) -> PathBuf {
+        let Some(pid) = container else { return path.into() };
+        Path::new(&format!("/proc/{pid}/root")).iter().chain(self.working_folder.join(path).iter().skip(1)).collect()
     }
 
     /// From the working folder if it lies in that, so that a copy of the project has its own file.

@@ -1,14 +1,16 @@
-//! Seeking the code that only skipped steps have loaded, and keeping it on the list through an accepted change.
+//! Seeking the files that only skipped steps have read, and keeping it on the list through an accepted change.
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
-use hashferry_control::{Code, CodeKind};
+use hashferry_protocol::CodeKind;
 
+use super::reads::Reading;
 use super::{Check, State};
-use crate::identity::place::{Place, is_installed};
+use crate::identity::opens::{is_installed, is_of_python_or_hashferry, library_name};
+use crate::identity::place::Place;
 use crate::identity::stored::Item;
-use crate::identity::{Digest, Entry, GONE, Name, imports};
+use crate::identity::{ABSENT, Digest, Entry, GONE, Name, imports};
 use crate::{Error, ErrorKind};
 
 impl Check {
@@ -22,6 +24,7 @@ impl Check {
         if !state.has_accepted_for_its_ranks {
             self.adopt_accepted_code(state)?;
         }
+        let mut found = Vec::new();
         for item in &state.items {
             let Item::Entry(Entry { name, digest }, place) = item else { continue };
             if let Name::Excused(path) = name
@@ -29,16 +32,66 @@ impl Check {
             {
                 return Err(self.refuse().changed(format_args!("{name} is no longer named as an output")));
             }
+            if let (Name::Origin(CodeKind::Module, module), &ABSENT) = (name, digest)
+                && self.has_appeared(state, module)
+            {
+                return Err(self.refuse().changed(format_args!("{name} has changed")));
+            }
             match place {
                 _ if !self.is_unloaded(state, name) => {}
                 Some(place) if *digest == GONE || self.inputs.is_output(place.path.as_ref()) => {
                     self.find_unchanged(state, *digest, place)?;
                 }
                 None if *digest == GONE => {}
-                Some(place) => _ = self.find_unchanged(state, *digest, place)?.ok_or_else(|| self.gone(place))?,
-                None => state.earlier_code.get(&name.once_loaded()).map_or(Ok(()), |old| Err(self.gone(old)))?,
+                Some(place) => {
+                    // A wrapper may keep its files elsewhere in each launch, and then has read them at this start.
+                    let moved = || state.newcomers.get(digest).cloned();
+                    let now = self.find_unchanged(state, *digest, place)?.or_else(moved);
+                    found.push((
+                        Entry { name: name.clone(), digest: *digest },
+                        now.ok_or_else(|| self.gone(place.path.as_ref()))?,
+                    ));
+                }
+                None => state
+                    .earlier_code
+                    .get(&name.once_loaded())
+                    .map_or(Ok(()), |old| Err(self.gone(old.path.as_ref())))?,
             }
         }
+        found.into_iter().try_for_each(|(entry, place)| self.watch_unloaded(state, entry, place))
+    }
+
+    /// Whether ranks would now find a module of the user's that only a finished step has missed.
+    fn has_appeared(&self, state: &State, module: &str) -> bool {
+        if state.ranks.values().any(|rank| !rank.is_watched() || rank.names.has_sought(CodeKind::Module, module))
+            || self.is_known(state, &Name::Code(CodeKind::Module, module.into()))
+        {
+            return false;
+        }
+        let stem = PathBuf::from(module.replace('.', "/"));
+        let ends = [stem.join("__init__.py"), stem.with_extension("py")];
+        for (search_path, pid) in &state.search_paths {
+            let has = |path: PathBuf| self.folder.counted(|| self.reach(Some(*pid), &path).is_file());
+            let mut paths = search_path.0.iter().flat_map(|folder| ends.iter().map(|end| folder.join(end)));
+            if let Some(path) = paths.find(|path| has(path.clone()))
+                && !is_of_python_or_hashferry(&path, has)
+                && !self.is_own(state, &path)
+                && !self.inputs.is_output(&path)
+            {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// A later step may read it again, perhaps under another name.
+    fn watch_unloaded(&self, state: &mut State, entry: Entry, place: Place) -> Result<(), Error> {
+        let container = state.ranks.values().next().map(|rank| rank.pid).filter(|_| place.is_in_container);
+        let path = Path::new(&place.path);
+        if let Some(stamp) = self.stamp_of(&self.reach(container, path))? {
+            self.watch_file(state, &Reading { path, stamp, seen: None }, (path, container), entry.digest)?;
+        }
+        state.add(entry, Some(place));
         Ok(())
     }
 
@@ -49,8 +102,8 @@ impl Check {
         for (old, place) in &earlier {
             let name = old.name.once_loaded();
             let has_been_loaded = state.loaded.contains_key(&name) || (name != old.name && names.contains(&name));
-            if let (Name::Code(kind @ (CodeKind::Library | CodeKind::Module | CodeKind::Script), name), false) =
-                (name, has_been_loaded)
+            if let (Name::Code(kind, name), false) = (name, has_been_loaded)
+                && kind != CodeKind::Program
             {
                 self.list_unloaded(state, kind, name, old.digest, place)?;
             }
@@ -78,11 +131,10 @@ impl Check {
         for name in names.cloned().collect::<Vec<_>>() {
             match &name {
                 Name::Excused(path) if !self.is_no_longer_excused(path.as_ref())? => state.mark(name),
-                Name::Passed(path) if self.committed().contains_key(&Name::Written(path.clone())) => {}
-                Name::Excused(path) | Name::Passed(path) => {
+                Name::Excused(path) => {
                     let place = Place { path: path.clone(), is_in_container: false, searched: None };
                     let by_path = Path::new(".").join(path).display().to_string();
-                    self.list_unloaded(state, CodeKind::Script, by_path, GONE, &place)?;
+                    self.list_unloaded(state, CodeKind::File, by_path, GONE, &place)?;
                 }
                 _ => {}
             }
@@ -105,7 +157,7 @@ impl Check {
         });
         let mut sources: Vec<_> = changed.collect();
         let mut seen: HashSet<_> = state.items.iter().filter_map(Item::path).map(PathBuf::from).collect();
-        let pid = state.search_paths.values().next().copied();
+        let pid = state.ranks.values().next().map(|rank| rank.pid);
         while let Some(Place { path, is_in_container, searched }) = sources.pop() {
             let path = Path::new(&path);
             if path.extension().is_none_or(|end| end != "py") || is_installed(path) {
@@ -179,12 +231,12 @@ impl Check {
         Ok(other)
     }
 
-    pub(super) fn gone(&self, Place { path, .. }: &Place) -> Error {
+    pub(super) fn gone(&self, path: &Path) -> Error {
         if self.is_takeover {
             // This kind makes the others wait for the host that is away.
             return Error::new(ErrorKind::Limit, format!("a host lacks {}", path.display()));
         }
-        self.refuse().changed(format_args!("{}, which an earlier step loaded, is gone", path.display()))
+        self.refuse().changed(format_args!("{}, which the job has read, is gone", path.display()))
     }
 }
 
@@ -193,6 +245,6 @@ fn name_of(end: &Path) -> (CodeKind, String) {
     let text = end.to_string_lossy();
     match text.strip_suffix("/__init__.py").or(text.strip_suffix(".py")) {
         Some(module) => (CodeKind::Module, module.replace('/', ".")),
-        None => (CodeKind::Library, Code::library_name(end)),
+        None => (CodeKind::Library, library_name(end).unwrap_or(text.into())),
     }
 }

@@ -1,127 +1,156 @@
 //! Seeing that all that is listed stays as it is while the ranks run.
 
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use hashferry_control::Stamp;
 
+use super::reads::Reading;
 use super::{Check, State};
-use crate::identity::hashing::{COARSE_TICK, Digests, is_recent, patiently, shows_absence, tick_of};
+use crate::identity::hashing::{Digests, is_unsettled, patiently, shows_absence, tick_of};
 use crate::identity::inputs::{Input, Role};
-use crate::identity::way::{has_moved, way_to};
+use crate::identity::place::Place;
 use crate::identity::{Digest, lock};
 use crate::{Error, system};
 
-/// A file that a rank has loaded. A write shows in its mappings at once, and a rank's child may load it anew.
+/// A file or an input folder. A write shows in a rank's mappings and open files at once.
 #[derive(Clone)]
-pub struct WatchedCode {
-    path: Box<Path>,
+pub struct Watched {
+    /// Where the agent finds it.
+    path: PathBuf,
     /// A process that sees it there, if the agent does not.
     container: Option<u32>,
-    stamp: Stamp,
+    /// `None` if it must stay away.
+    stamp: Option<Stamp>,
     links: u64,
-    digest: Digest,
-    /// Until then a write may leave its stamp as it is.
-    unstamped_until: Option<Instant>,
+    /// `None` for a folder.
+    digest: Option<Digest>,
+    /// The launch names it.
+    is_named: bool,
+    doubt: Option<Doubt>,
+}
+
+/// Why a write may leave a file's stamp as it is.
+#[derive(Clone, Copy)]
+enum Doubt {
+    /// The tick of its last write lasts until then.
+    Until(Instant),
+    /// It is in memory, where a write through a map may set no time.
+    Always,
+}
+
+impl Watched {
+    pub fn place(&self) -> Place {
+        Place { path: self.path.clone().into(), is_in_container: self.container.is_some(), searched: None }
+    }
+}
+
+impl State {
+    pub(super) fn is_input(&self, path: &Path) -> bool {
+        self.watched.contains_key(path) || self.inherited_paths.contains(path)
+    }
+
+    pub(super) fn is_named(&self, path: &Path) -> bool {
+        self.watched.get(path).is_some_and(|file| file.is_named)
+    }
 }
 
 impl Check {
     /// Fails unless all that the ranks have read so far is what the list says. Call before each vote.
     pub fn check_inputs(&self) -> Result<(), Error> {
-        let loaded: Vec<_> = self.state().code.keys().copied().collect();
-        for first_stamp in loaded {
-            let mut code = self.state().code[&first_stamp].clone();
-            self.check_code(&mut code)?;
-            self.state().code.insert(first_stamp, code);
-        }
-        let watched = self.state().watched.clone();
-        for file in &watched {
-            let path = Path::new(&file.path);
-            let stamp = file.stamp.map(|first| self.state().code.get(&first).map_or(first, |code| code.stamp));
-            let unstamped = stamp.and_then(|stamp| Some((stamp, *self.state().unstamped.get(&stamp)?)));
-            if self.stamp_of(path)? != stamp
-                || !unstamped.map_or(Ok(true), |(stamp, digest)| self.still_holds(path, stamp, digest))?
-            {
-                return Err(self.refuse().edited(path));
-            }
-        }
-        self.check_folders(&watched)
-    }
-
-    pub(super) fn watch_input(&self, state: &mut State, file: Input, digest: Digest) {
-        if file.role != Role::Command && self.folder.counted(|| system::is_in_memory(file.path.as_ref())) {
-            state.unstamped.extend(file.stamp.map(|stamp| (stamp, digest)));
-        }
-        state.watched.push(file);
-    }
-
-    pub(super) fn watch_code(
-        &self,
-        state: &mut State,
-        path: &Path,
-        container: Option<u32>,
-        stamp: Stamp,
-        digest: Digest,
-    ) {
-        state.code.entry(stamp).or_insert_with(|| WatchedCode {
-            path: path.into(),
-            links: self.folder.counted(|| self.reach(container, path).metadata()).map_or(1, |file| file.nlink()),
-            unstamped_until: (is_recent(stamp) && tick_of(stamp) == COARSE_TICK).then(|| Instant::now() + COARSE_TICK),
-            container,
-            stamp,
-            digest,
-        });
-    }
-
-    /// A look into this host's cache will do, since no process here can have seen anything newer.
-    fn check_code(&self, code: &mut WatchedCode) -> Result<(), Error> {
-        let (path, began) = (self.reach(code.container, &code.path), Instant::now());
-        let now = self.folder.counted(|| patiently(|| path.metadata()));
-        if code.container.is_some_and(|pid| Path::new(&format!("/proc/{pid}/root")).read_link().is_err()) {
-            return Ok(());
-        }
-        let (links, stamp) = match now {
-            Ok(file) => (file.nlink(), Stamp::from(file)),
-            // A wrapper may remove its copy of the solver.
-            Err(error) if shows_absence(&error) && self.state().done_ranks == self.ranks.len() => return Ok(()),
-            Err(error) if shows_absence(&error) => return Err(self.refuse().edited(&code.path)),
-            Err(error) => return Err(self.refuse().unreadable(&code.path, &error)),
+        let paths: Vec<_> = {
+            let state = &mut *self.state();
+            self.catch_up(state)?;
+            self.check_own_files(state, false)?;
+            state.watched.keys().cloned().collect()
         };
-        if stamp == code.stamp && code.unstamped_until.is_none() {
-            return Ok(());
+        for path in paths {
+            let mut file = self.state().watched[&path].clone();
+            self.check_file(&path, &mut file)?;
+            self.state().watched.insert(path, file);
         }
-        // Installers such as conda and uv link one file into each new environment, which sets its `ctime`.
-        if std::mem::replace(&mut code.links, links) != links {
-            code.stamp.changed = stamp.changed;
-        }
-        code.unstamped_until.take_if(|until| *until < began);
-        let is_same = stamp == code.stamp && self.still_holds(&path, stamp, code.digest)?;
-        if is_same { Ok(()) } else { Err(self.refuse().edited(&code.path)) }
-    }
-
-    fn still_holds(&self, path: &Path, stamp: Stamp, digest: Digest) -> Result<bool, Error> {
-        let now = Digests::default().of(path, stamp, &self.folder);
-        Ok(now.map_err(|error| self.refuse().unreadable(path, &error))? == Some(digest))
-    }
-
-    fn check_folders(&self, watched: &[Input]) -> Result<(), Error> {
         for folder in &self.inputs.written_folders {
             let gain = || lock(&self.memory.events).gain_of(folder, &self.inputs);
             if let Some(file) = self.look(folder.path.as_ref(), gain)? {
                 return Err(self.refuse().edited(file.as_ref()));
             }
         }
-        let renamed = lock(&self.memory.events).renamed();
-        for (step, stamp) in &self.inputs.way {
-            if (renamed.contains(step) || self.look(step.as_ref(), || has_moved(step.as_ref(), *stamp))?)
-                && let Some(file) = watched.iter().find(|file| way_to(file.path.as_ref()).contains(Path::new(step)))
-            {
-                return Err(self
-                    .refuse()
-                    .edited(format!("the way to {}, at {},", file.path.display(), step.display()).as_ref()));
-            }
-        }
         Ok(())
+    }
+
+    pub(super) fn watch_input(&self, state: &mut State, file: &Input, digest: Option<Digest>) {
+        let path = PathBuf::from(&file.path);
+        let is_in_memory = file.role != Role::Command && self.folder.counted(|| system::is_in_memory(&path));
+        let (links, doubt) = (self.links_of(&path), digest.and(is_in_memory.then_some(Doubt::Always)));
+        let watched =
+            Watched { path: path.clone(), container: None, stamp: file.stamp, links, digest, is_named: true, doubt };
+        state.watched.insert(self.shorten(path.strip_prefix(".").unwrap_or(&path)).into(), watched);
+    }
+
+    /// Fails if it has been read with other bytes before, as when a folder on its way has been swapped.
+    pub(super) fn watch_file(
+        &self,
+        state: &mut State,
+        &Reading { path, stamp, seen }: &Reading<'_>,
+        (found_at, container): (&Path, Option<u32>),
+        digest: Digest,
+    ) -> Result<(), Error> {
+        let watched = state.watched.entry(path.into()).or_insert_with(|| {
+            let is_unsettled = seen.map_or_else(|| is_unsettled(stamp), |seen| seen.is_unsettled);
+            Watched {
+                path: found_at.into(),
+                container,
+                stamp: Some(stamp),
+                links: seen.map_or_else(|| self.links_of(&self.reach(container, found_at)), |seen| seen.links),
+                digest: Some(digest),
+                is_named: false,
+                doubt: is_unsettled.then(|| Doubt::Until(Instant::now() + tick_of(stamp))),
+            }
+        });
+        if watched.digest == Some(digest) { Ok(()) } else { Err(self.refuse().edited(path)) }
+    }
+
+    fn links_of(&self, path: &Path) -> u64 {
+        self.folder.counted(|| path.metadata()).map_or(1, |file| file.nlink())
+    }
+
+    fn check_file(&self, name: &Path, file: &mut Watched) -> Result<(), Error> {
+        let (path, began, edited) =
+            (self.reach(file.container, &file.path), Instant::now(), || self.refuse().edited(name));
+        // Opening it brings a file server's cache up to date. A look into that cache will do for what only ranks have
+        // named, since no process here can have seen anything newer.
+        if file.is_named && self.stamp_of(&path)?.is_none() {
+            return file.stamp.map_or(Ok(()), |_| Err(edited()));
+        }
+        let now = self.folder.counted(|| patiently(|| path.metadata()));
+        if file.container.is_some_and(|pid| Path::new(&format!("/proc/{pid}/root")).read_link().is_err()) {
+            return Ok(());
+        }
+        let (links, stamp) = match now {
+            Ok(now) => (now.nlink(), Stamp::from(now)),
+            // A wrapper may tidy up after its solver.
+            Err(error) if shows_absence(&error) && self.state().has_ended => return Ok(()),
+            Err(error) if shows_absence(&error) && error.kind() != std::io::ErrorKind::PermissionDenied => {
+                return Err(edited());
+            }
+            Err(error) => return Err(self.refuse().unreadable(name, &error)),
+        };
+        let old = file.stamp.as_mut().ok_or_else(edited)?;
+        if stamp == *old && file.doubt.is_none() {
+            return Ok(());
+        }
+        // Installers such as conda and uv link one file into each new environment, which sets its `ctime`.
+        if std::mem::replace(&mut file.links, links) != links && file.digest.is_some() {
+            old.changed = stamp.changed;
+        }
+        file.doubt.take_if(|doubt| matches!(doubt, Doubt::Until(time) if *time < began));
+        // An automounter gives a disk another number at each mount.
+        let may_be_same = stamp.has_times_of(&std::mem::replace(old, stamp));
+        let has_bytes = |digest| {
+            let now = Digests::default().of(&path, stamp, &self.folder);
+            Ok(now.map_err(|error| self.refuse().unreadable(name, &error))? == Some(digest))
+        };
+        if may_be_same && file.digest.map_or(Ok(true), has_bytes)? { Ok(()) } else { Err(edited()) }
     }
 }

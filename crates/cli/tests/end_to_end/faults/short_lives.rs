@@ -183,7 +183,8 @@ fn a_propagator_resumes_without_reading_its_plan_and_keeps_its_bits() {
     let scratch = scratch();
     // Gives what it has found, unless it is stopped after so many safe points.
     let launch = |folder: &str, acts: &str, safe_points: u32| {
-        let mut command = scratch.command(&format!("run -n 1 --dir {folder} {program}"));
+        // All these jobs add to one trace of rank 0's rehearsal.
+        let mut command = scratch.command(&format!("run -n 1 --dir {folder} --output 0 {program}"));
         command.env("ACTS", acts).env(env::REHEARSAL, format!("{safe_points} {}", scratch.path("").display()));
         let (output, is_stopped) = (command.output().unwrap(), fs::remove_file(scratch.path(REHEARSAL_STOP)).is_ok());
         println!("{acts}: {}", String::from_utf8_lossy(&output.stderr));

@@ -65,7 +65,7 @@ fn so_is_one_that_hangs_as_the_points_are_read_or_its_kind_is_asked() {
     }
     scratch.write("points", "");
     fs::create_dir(scratch.path("state")).unwrap();
-    let run = format!("run -n 1 --dir state --timeout 1s -- {}", example("collatz"));
+    let run = format!("run -n 1 --dir state --timeout 1s --inputs-named -- {}", example("collatz"));
     let solve = "solve three-qubits.json -n 2 --timeout 1s --points points".to_owned();
     for (call, name, command) in [("read", "points", solve), ("statfs", "state", run)] {
         let delay = format!("-P $PWD/{name} -e trace={call} -e inject={call}:delay_enter=4s:when=1");

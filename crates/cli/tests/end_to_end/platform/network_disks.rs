@@ -55,7 +55,7 @@ fn each_machine_syncs_the_files_beside_its_drafts() {
         return;
     }
     let solver = format!("strace -ff -y -o trace -e trace=fsync {} out/RANK", example("writing"));
-    scratch.run(&format!("run -n 3 --machines 3 -- {solver}")).expect(0, &[]);
+    scratch.run(&format!("run -n 3 --machines 3 --inputs-named -- {solver}")).expect(0, &[]);
     let traces = scratch.tree(".").into_iter().filter(|path| path.to_string_lossy().contains("/trace."));
     let counts: Vec<_> = traces.map(|path| fs::read_to_string(path).unwrap().matches(".step>").count()).collect();
     assert_eq!(counts.iter().filter(|count| **count >= 6 * 3).count(), 3, "{counts:?}");
@@ -69,7 +69,7 @@ fn a_write_fails_if_no_rank_was_told_that_it_made_the_drafts() {
     }
     // Each of the six writes has three such calls, and the second is for the drafts.
     let trace = "strace -o /dev/null -e trace=/^mkdir -e inject=/^mkdir:error=EEXIST:when=17";
-    let command = format!("run -n 1 --dir state -- {trace} {} out/RANK", example("writing"));
+    let command = format!("run -n 1 --dir state --inputs-named -- {trace} {} out/RANK", example("writing"));
     scratch.run(&command).expect(75, &["cannot write to"]);
     scratch.run(&command).expect(0, &[]);
     assert_eq!(fs::read(scratch.path("out/0")).unwrap(), b"15");

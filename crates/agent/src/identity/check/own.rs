@@ -1,0 +1,303 @@
+//! The files that are not on the list: those that the job has written, and those that it has only looked for.
+//!
+//! A file that the job writes before it has read it is its own, on every host. Once it has been read, it must keep those
+//! bytes until the job writes it again. Each host has its own notes of that, since they come and go.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use hashferry_control::Stamp;
+
+use super::ranks::Rank;
+use super::{Check, State};
+use crate::Error;
+use crate::identity::hashing::{Digests, digest_of_size, is_newer, patiently, unix_time};
+use crate::identity::notes::{Fact, Mark, Note, mark};
+use crate::identity::opens::{HASHED_BYTES, Named, Seen, Use, is_code};
+use crate::identity::stored::{self, Item};
+use crate::identity::{ABSENT, Digest, Entry, Name, former, lock};
+
+/// All hosts together tell each other of so many files that they have written. A host knows more of its own.
+const MOST_SHARED_WRITES: usize = 1 << 14;
+const MOST_KEPT_WRITES: usize = 1 << 16;
+/// A host notes no more looks than this.
+const MOST_NOTES: usize = 1 << 12;
+
+/// Word of another host's write takes a look at its logs and two hops, each of which may wait for a beat.
+const BEATS_FOR_WORD: u32 = 4;
+const TIME_FOR_WORD: Duration = Duration::from_millis(500);
+
+/// How a note binds in this attempt.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Bond {
+    /// It is the commit's, and the job has not touched the file since.
+    Inherited,
+    /// The job has read it with this stamp, and any write of its own would be in a log.
+    Firm(Stamp),
+    /// Another host may write it, or a rank that has had it open since before it was read.
+    Loose(Stamp),
+    Looked,
+}
+
+impl State {
+    pub(super) fn forget_note(&mut self, path: &Path) {
+        if self.notes.remove(path).is_some() {
+            self.unsaved_notes.insert(path.into());
+        }
+    }
+
+    fn add_note(&mut self, path: &Path, fact: Fact, bond: Bond) {
+        let old = self.notes.insert(path.into(), (Note { time: unix_time(), fact }, bond));
+        if old.is_none_or(|(old, _)| old.fact != fact) || matches!(fact, Fact::Held { .. }) {
+            self.unsaved_notes.insert(path.into());
+        }
+    }
+
+    /// Call before a cut takes the list.
+    pub(super) fn save_notes(&mut self) {
+        for path in std::mem::take(&mut self.unsaved_notes) {
+            let note = match self.notes.get(&path) {
+                Some((note, _)) => {
+                    self.saved_notes.insert(mark(&path));
+                    Some(*note)
+                }
+                None => self.saved_notes.remove(&mark(&path)).then(|| Note { time: unix_time(), fact: Fact::Free }),
+            };
+            self.items.extend(note.map(|note| Item::Note(path.into(), note)));
+        }
+    }
+
+    /// Whether a wrapper has written it in this attempt, and no solver since.
+    pub(super) fn is_wrappers(&self, path: &Path) -> bool {
+        self.made.get(&mark(path)) == Some(&true)
+    }
+}
+
+impl Check {
+    /// Takes the entries that the leader has sent. It waits for no disk.
+    pub fn hear(&self, entries: &[Entry]) {
+        let marks =
+            entries.iter().filter_map(|entry| if let Name::Made(mark) = entry.name { Some(mark) } else { None });
+        lock(&self.memory.heard_writes).extend(marks);
+        self.memory.has_heard.notify_all();
+    }
+
+    pub(super) fn is_own(&self, state: &State, path: &Path) -> bool {
+        self.is_marked(state, mark(path)) || state.formerly_made.contains(&former::mark(path))
+    }
+
+    fn is_marked(&self, state: &State, mark: Mark) -> bool {
+        state.made.contains_key(&mark)
+            || state.writes.contains_key(&mark)
+            || self.committed().contains_key(&Name::Made(mark))
+            || lock(&self.memory.heard_writes).contains(&mark)
+    }
+
+    /// Whether it has changed since the launch, as far as clocks show. No change is ever excused by this alone.
+    pub(super) fn is_fresh(&self, stamp: Stamp) -> bool {
+        is_newer(stamp, self.inputs.found_at.min(self.began))
+    }
+
+    /// Another host may have written it so lately that word of that is still on its way.
+    pub(super) fn is_own_by_now(&self, state: &mut State, path: &Path, seen: &Seen) -> bool {
+        let is_own = self.is_own(state, path);
+        if is_own || self.config.machines() == 1 || !self.is_fresh(seen.stamp) {
+            return is_own;
+        }
+        let patience = (TIME_FOR_WORD + BEATS_FOR_WORD * self.config.beat()).min(self.config.timeout / 2);
+        // One wait serves all files that were read before it began.
+        let began = *state.waiting_since.get_or_insert_with(Instant::now);
+        let heard = lock(&self.memory.heard_writes);
+        let patience = patience.saturating_sub(began.elapsed());
+        let waited = self.memory.has_heard.wait_timeout_while(heard, patience, |heard| !heard.contains(&mark(path)));
+        waited.is_ok_and(|(heard, _)| heard.contains(&mark(path)))
+    }
+
+    /// `kept` is the digest of a script that the write leaves as it is, or adds to.
+    pub(super) fn note_write(
+        &self,
+        state: &mut State,
+        rank: &mut Rank,
+        program: u32,
+        path: &Path,
+        kept: Option<Digest>,
+    ) -> Result<(), Error> {
+        // The next vote finds an input that has been written.
+        if state.is_input(path) || self.is_launchs_own(&self.working_folder.join(path)) {
+            return Ok(());
+        }
+        kept.map_or(Ok(()), |digest| self.check_held(state, path, digest, None))?;
+        let (mark, is_wrappers) = (mark(path), rank.is_starting() && program < rank.solver);
+        if !is_wrappers && !rank.is_done {
+            rank.drop_deck(path);
+        }
+        let is_new = state.made.insert(mark, is_wrappers).is_none();
+        if (is_new && state.writes.len() < MOST_KEPT_WRITES) || state.notes.contains_key(path) {
+            state.writes.insert(mark, unix_time());
+            state.has_new_writes = true;
+        }
+        if is_new && !rank.is_done && state.made.len() <= MOST_SHARED_WRITES / self.config.hosts.len() {
+            let entry = Entry { name: Name::Made(mark), digest: ABSENT };
+            // Another host may be waiting for it, so it goes ahead of this host's list.
+            (self.tell_leader)(vec![entry.clone()]);
+            state.add(entry, None);
+        }
+        state.forget_note(path);
+        Ok(())
+    }
+
+    /// A commit cannot tell of what the job has written after it, so a file beside the commits does.
+    pub(super) fn keep_writes(&self, state: &mut State) {
+        state.waiting_since = None;
+        if std::mem::take(&mut state.has_new_writes) && !self.is_preview {
+            let mut writes = lock(&self.memory.writes);
+            writes.extend(&state.writes);
+            // Without the file, the next launch may only refuse a sound job.
+            let _ = self.folder.counted(|| self.commits.then(|| stored::write_writes(&self.folder, &writes)));
+        }
+    }
+
+    /// A rank has read a file of the job's own. Returns its digest.
+    pub(super) fn hold(
+        &self,
+        state: &mut State,
+        rank: &mut Rank,
+        program: u32,
+        path: &Path,
+        seen: &Seen,
+    ) -> Result<Digest, Error> {
+        let digest = seen.digest.unwrap_or(digest_of_size(seen.stamp.bytes));
+        self.check_held(state, path, digest, Some(seen.stamp))?;
+        let is_deck = program >= rank.solver && state.is_wrappers(path);
+        if is_deck {
+            self.note_deck_read(state, rank, path, seen)?;
+        }
+        let is_written_here = state.made.contains_key(&mark(path));
+        let is_firm = match is_written_here {
+            true => is_deck || is_code(path) || seen.how == Use::Run,
+            false => self.config.machines() == 1,
+        };
+        if seen.how == Use::Update {
+            state.forget_note(path);
+        } else {
+            let bond = if is_firm { Bond::Firm(seen.stamp) } else { Bond::Loose(seen.stamp) };
+            state.add_note(path, Fact::Held { digest, machine: self.config.machine }, bond);
+        }
+        Ok(digest)
+    }
+
+    fn check_held(&self, state: &State, path: &Path, now: Digest, stamp: Option<Stamp>) -> Result<(), Error> {
+        let Some(&(Note { fact: Fact::Held { digest, .. }, .. }, bond)) = state.notes.get(path) else { return Ok(()) };
+        let may_be_others = match bond {
+            Bond::Inherited => self.config.machines() > 1 && stamp.is_some_and(|stamp| self.is_fresh(stamp)),
+            bond => !matches!(bond, Bond::Firm(_)),
+        };
+        let is_sound = digest == now || may_be_others || self.inputs.is_output(path);
+        if is_sound { Ok(()) } else { Err(self.refuse().own_file(path)) }
+    }
+
+    /// Call before each commit. At the job's end, files that only finished steps have read count too.
+    pub(super) fn check_own_files(&self, state: &mut State, is_end: bool) -> Result<(), Error> {
+        let bonds = state.notes.iter().filter(|(_, (note, _))| matches!(note.fact, Fact::Held { .. }));
+        let bonds: Vec<(PathBuf, Bond)> = bonds.map(|(path, (_, bond))| (path.clone(), *bond)).collect();
+        for (path, bond) in bonds.into_iter().filter(|(_, bond)| is_end || *bond != Bond::Inherited) {
+            let stamp = self.stamp_of(&path)?;
+            if stamp.is_some_and(|stamp| bond == Bond::Firm(stamp) || bond == Bond::Loose(stamp)) {
+                continue;
+            }
+            let digest = self.own_digest(&path, stamp)?;
+            // The job may have written it just now.
+            self.catch_up(state)?;
+            if state.notes.get(&path).is_some_and(|(_, now)| *now == bond) {
+                digest.map_or(Ok(()), |digest| self.check_held(state, &path, digest, stamp))?;
+                let is_held = |(note, _): &(Note, Bond)| matches!(note.fact, Fact::Held { digest: old, .. } if Some(old) == digest);
+                if !state.notes.get(&path).is_some_and(is_held) {
+                    state.forget_note(&path);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// `None` if it is gone, or changes as it is read. A large one goes by its size, since it may be written in each step.
+    fn own_digest(&self, path: &Path, stamp: Option<Stamp>) -> Result<Option<Digest>, Error> {
+        match stamp {
+            Some(stamp) if stamp.bytes > HASHED_BYTES => Ok(Some(digest_of_size(stamp.bytes))),
+            Some(stamp) => match patiently(|| Digests::default().of(path, stamp, &self.folder)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+                digest => digest.map_err(|error| self.refuse().unreadable(path, &error)),
+            },
+            None => Ok(None),
+        }
+    }
+
+    /// Takes over the commit's notes, but for those of files that the job has written since.
+    pub(super) fn review_notes(&self, state: &mut State) -> Result<(), Error> {
+        state.writes = self.folder.counted(|| stored::read_writes(&self.folder));
+        state.writes.extend(lock(&self.memory.writes).iter());
+        for (path, Note { time, mut fact }) in std::mem::take(&mut state.committed_notes) {
+            let is_written = state.writes.get(&mark(&path)).is_some_and(|written| *written > time);
+            match &mut fact {
+                Fact::Free => continue,
+                _ if is_written => continue,
+                // Each host may have a file of its own there.
+                Fact::Held { machine, .. } if self.is_takeover && *machine != self.config.machine => continue,
+                Fact::Held { digest, .. } => {
+                    // Earlier releases had another digest, and no times.
+                    let is_former = || time.is_zero() && former::digest_of(&path).is_ok_and(|now| now == *digest);
+                    if state.accepted.is_some() || self.folder.counted(is_former) {
+                        *digest = self.own_digest(&path, self.stamp_of(&path)?)?.unwrap_or(*digest);
+                    }
+                }
+                Fact::Size { bytes, .. } if state.accepted.is_some() => *bytes = self.size_of(&path)?,
+                Fact::Size { .. } => {}
+            }
+            state.unsaved_notes.insert(path.clone());
+            state.notes.insert(path, (Note { time, fact }, Bond::Inherited));
+        }
+        Ok(())
+    }
+
+    /// A file that comes, goes or grows while the job runs is a signal to it, and no input.
+    pub(super) fn note_look(&self, state: &mut State, rank: &mut Rank, program: u32, file: &Named, bytes: u64) {
+        let (path, real) = (self.path_of(state, file), self.shorten(file.real.as_ref()));
+        if program >= rank.solver && state.is_wrappers(real) {
+            rank.note_deck_size(real);
+        }
+        if self.is_own(state, real) || state.is_input(&path) || self.is_launchs_own(file.real.as_ref()) {
+            return;
+        }
+        match state.notes.get(&path) {
+            Some((Note { fact: Fact::Size { bytes: old, .. }, .. }, _)) if *old != bytes && state.has_started => {
+                state.forget_note(&path);
+                state.signals.insert(mark(&path));
+            }
+            None if state.notes.len() < MOST_NOTES && !state.signals.contains(&mark(&path)) => {
+                state.add_note(&path, Fact::Size { bytes, real: mark(real) }, Bond::Looked);
+            }
+            _ => {}
+        }
+    }
+
+    /// Between two launches, a file that the job has only looked at may not appear or change its size. An empty one may
+    /// be a signal, and counts as none.
+    pub(super) fn check_sizes(&self, state: &State) -> Result<(), Error> {
+        for (path, (note, bond)) in state.notes.iter().filter(|_| !state.is_own_commit) {
+            if let (Fact::Size { bytes, real }, Bond::Inherited) = (note.fact, bond)
+                && !self.is_marked(state, real)
+                && ![0, bytes].contains(&self.size_of(path)?)
+                && !self.inputs.is_output(path)
+                && !self.is_launchs_own(&self.working_folder.join(path))
+            {
+                return Err(self.refuse().looked_at(path, bytes == 0));
+            }
+        }
+        Ok(())
+    }
+
+    fn size_of(&self, path: &Path) -> Result<u64, Error> {
+        let is_file = self.folder.counted(|| path.is_file());
+        Ok(self.stamp_of(path)?.filter(|_| is_file).map_or(0, |stamp| stamp.bytes))
+    }
+}

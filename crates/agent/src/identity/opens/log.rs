@@ -1,0 +1,161 @@
+//! A tracer's log: a file in memory, which grows by one record before each call goes on.
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hashferry_control::{Stamp, memory_file, wire};
+use hashferry_protocol::CodeKind;
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+
+use crate::identity::Digest;
+use crate::system::ptrace::tracer_of;
+
+/// It has the release's protocol in its name, since a wrapper may be of another release than the agent.
+fn name() -> String {
+    format!("hashferry-opens-{}", hashferry_control::PROTOCOL_VERSION)
+}
+
+/// The first that a tracer opens.
+const DESCRIPTOR: u32 = 3;
+
+/// The agent has this much of each rank's log in hand.
+const BUFFER_BYTES: usize = 1024;
+
+/// The clock that orders the records of one host.
+pub fn now() -> Duration {
+    clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default()
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Record {
+    pub time: Duration,
+    /// Counts the programs that the rank has run. Threads and forks share their parent's number until an `exec`.
+    pub program: u32,
+    pub what: What,
+}
+
+/// Paths are absolute.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum What {
+    Read(Seen),
+    /// It has asked for the file's size, or has not found it. No file has 0 bytes.
+    Looked {
+        file: Named,
+        bytes: u64,
+    },
+    /// These three have paths with no link on the way. A script that keeps its old bytes has their digest.
+    Wrote(OsString, Option<Digest>),
+    /// Each file's old and new path, of one file or of all in a folder. A draft and a file with no name have no old one.
+    Moved(Vec<(Option<OsString>, OsString)>),
+    Linked(OsString),
+    /// The name of a library or a module has led to the system's code, or to none.
+    Missed(CodeKind, String),
+    /// The next folder in which its interpreter looks for modules.
+    Searches(OsString),
+    /// It is about to join a job.
+    Joins,
+    /// The tracer could not look at a file or, with no path, at a call. With the number of the system's error.
+    Failed(Option<OsString>, i32),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Named {
+    pub path: OsString,
+    pub is_relative: bool,
+    /// With no link on the way.
+    pub real: OsString,
+}
+
+/// A file as it was just before it was opened.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Seen {
+    pub file: Named,
+    pub how: Use,
+    /// Its full name, if it is one of Python's.
+    pub module: Option<String>,
+    pub stamp: Stamp,
+    pub links: u64,
+    /// A large file is left to the agent, which hashes it once for all ranks.
+    pub digest: Option<Digest>,
+    /// It had been written so lately that another write may have left its stamp as it was.
+    pub is_unsettled: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash, Serialize, Deserialize)]
+pub enum Use {
+    Read,
+    /// Python has imported it, perhaps from its cache.
+    Import,
+    Run,
+    Update,
+}
+
+pub struct Writer(File);
+
+impl Writer {
+    pub fn new() -> io::Result<Self> {
+        memory_file(&name(), 0).map(Self)
+    }
+
+    pub fn add(&mut self, program: u32, what: What) -> io::Result<()> {
+        self.0.write_all(&wire::encode(&Record { time: now(), program, what }))
+    }
+}
+
+/// A place in a rank's log.
+#[derive(Clone)]
+pub struct Log {
+    pub tracer: u32,
+    file: Arc<File>,
+    read_bytes: u64,
+}
+
+impl Log {
+    /// `None` unless a tracer of ours watches this process.
+    pub fn of(pid: u32) -> io::Result<Option<Self>> {
+        let Some(tracer) = tracer_of(pid) else { return Ok(None) };
+        let link = format!("/proc/{tracer}/fd/{DESCRIPTOR}");
+        let is_ours =
+            |file: &std::path::Path| file.as_os_str().as_bytes().starts_with(format!("/memfd:{} ", name()).as_bytes());
+        if !fs::read_link(&link).is_ok_and(|file| is_ours(&file)) {
+            return Ok(None);
+        }
+        Ok(Some(Self { tracer, file: File::options().read(true).write(true).open(link)?.into(), read_bytes: 0 }))
+    }
+
+    pub fn has_news(&self) -> bool {
+        self.file.metadata().is_ok_and(|file| file.len() > self.read_bytes)
+    }
+
+    /// The records from here on, each with the place that follows it.
+    pub fn records(&self) -> impl Iterator<Item = (Record, u64)> + use<> {
+        let mut reader = BufReader::with_capacity(BUFFER_BYTES, self.clone());
+        // The last one may be half written.
+        std::iter::from_fn(move || {
+            let record = wire::receive(&mut reader).ok()?;
+            Some((record, reader.get_ref().read_bytes - reader.buffer().len() as u64))
+        })
+    }
+
+    pub fn skip_to(&mut self, place: u64) {
+        self.read_bytes = place;
+    }
+
+    /// Gives back the memory of all that lies before this place.
+    pub fn free(&self) {
+        let _ = fallocate(&self.file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, self.read_bytes);
+    }
+}
+
+impl Read for Log {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        self.file.read_at(into, self.read_bytes).inspect(|bytes| self.read_bytes += *bytes as u64)
+    }
+}

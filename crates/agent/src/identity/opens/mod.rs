@@ -1,0 +1,85 @@
+//! Records the files that a rank and its children really open.
+//!
+//! `hashferry watch` starts a tracer beside itself, and then becomes the solver. So the solver keeps its process id, its
+//! parent and its signals, under `hashferry run` and under `mpirun` alike. The tracer's `recorder` turns each of the
+//! `calls` into a line of its `log`, if the file is the user's (`whose`). It decides nothing: the agent reads the log.
+
+mod calls;
+mod log;
+mod recorder;
+mod whose;
+
+use std::ffi::OsString;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+
+use hashferry_control::{env, wire, write_whole};
+
+pub use self::log::{Log, Named, Record, Seen, Use, What, now};
+pub use self::recorder::HASHED_BYTES;
+use self::recorder::Recorder;
+pub use self::whose::{DRAFTS_END, is_code, is_installed, is_of_python_or_hashferry, library_name};
+use crate::system::{self, OWN_PROGRAM, ptrace};
+
+/// The first argument of the process that becomes a watched solver.
+pub const WATCH_ROLE: &str = "watch";
+/// That of its tracer.
+pub const TRACER_ROLE: &str = "tracer";
+
+/// The exit status of [`watch`] if the solver cannot be run, as with `env` and `timeout`.
+pub const CANNOT_START: u8 = 125;
+
+/// Whether the user has said, in the environment, that the job's options name all its inputs.
+pub fn are_inputs_named() -> bool {
+    std::env::var_os(env::INPUTS_NAMED).is_some_and(|value| value == "1")
+}
+
+/// Becomes the command, with a tracer. Returns an exit status only if that command cannot be run.
+///
+/// Where tracing is barred the command runs all the same, since only its agent knows whether the job needs a record.
+pub fn watch(command: &[OsString]) -> u8 {
+    let say = |line: String| drop(write_whole(io::stderr(), format!("hashferry: {line}\n").as_bytes()));
+    let is_first = std::env::var_os(env::RANK).is_none_or(|rank| rank == "0");
+    if !are_inputs_named()
+        && let Err(error) = start_tracer()
+        && is_first
+    {
+        say(format!("the files that {} opens cannot be watched: {error}", command[0].display()));
+    }
+    let error = Command::new(&command[0]).args(&command[1..]).exec();
+    say(format!("cannot start {}: {error}", command[0].display()));
+    CANNOT_START
+}
+
+fn start_tracer() -> io::Result<()> {
+    let (socket, far) = UnixStream::pair()?;
+    let mut tracer = Command::new(OWN_PROGRAM);
+    tracer.arg0("hashferry").arg(TRACER_ROLE).env_clear();
+    ptrace::start_apart(tracer.stdin(OwnedFd::from(far)).stdout(Stdio::null()).stderr(Stdio::null()))?;
+    drop(tracer);
+    ptrace::admit_tracer(wire::receive(&socket)?);
+    write_whole(&socket, &wire::encode(&(std::process::id(), whose::folders_of_launchers())))?;
+    wire::receive::<Result<(), i32>>(&socket)?.map_err(io::Error::from_raw_os_error)?;
+    ptrace::set_traps(calls::traps())
+}
+
+/// Acts as the tracer that [`watch`] has started. Returns an exit status.
+pub fn serve_tracer() -> u8 {
+    let serve = || {
+        ptrace::stand_apart()?;
+        system::prepare_for_limits();
+        // It comes first, so that it has the number under which an agent seeks it.
+        let log = log::Writer::new()?;
+        let socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+        write_whole(&socket, &wire::encode(&std::process::id()))?;
+        let (pid, launchers_folders) = wire::receive(&socket)?;
+        let mut recorder = Recorder::new(pid, log, whose::Owners::new(launchers_folders));
+        let seized = ptrace::seize(pid).map_err(|error| error.raw_os_error().unwrap_or(libc::EPERM));
+        write_whole(&socket, &wire::encode(&seized))?;
+        ptrace::follow(|thread, stop| recorder.note(thread, stop))
+    };
+    serve().is_err().into()
+}

@@ -1,0 +1,199 @@
+"""A job's inputs are the files that it reads before it has written them, however it comes by their names."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import hashferry
+
+SOLVER = """
+import glob, os, signal, subprocess, sys, tempfile
+import hashferry
+
+read, shell = lambda path: open(path).read(), subprocess.getoutput
+{start}
+with hashferry.join("opens") as world:
+    world.once(lambda: bool(({step})) and False)
+    world.checkpoint()
+    {then}
+"""
+PYTHON = f"{sys.executable} -B solver.py"
+
+
+@pytest.fixture(autouse=True)
+def project(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    shell("echo 1 > deck; echo 7 > other; echo deck > index; ln -s deck link; mkdir case")
+
+
+def shell(line: str) -> None:
+    subprocess.run(line, shell=True, check=True)
+
+
+def prepare(step: str = "0", start: str = "", then: str = "pass", wrapper: str = ":") -> None:
+    Path("solver.py").write_text(SOLVER.format(start=start, step=step, then=then))
+    Path("job").write_text(f"{wrapper}; exec {PYTHON}")
+
+
+def expect(status: int, text: str = "", options: str = "-n1", **variables: str) -> None:
+    words = [hashferry.executable(), "run", "--dir=state", *options.split(), "--", "sh", "job"]
+    ended = subprocess.run(words, env=os.environ | variables, capture_output=True, text=True, timeout=100, check=False)
+    assert ended.returncode == status and text in ended.stderr, ended.stderr
+
+
+@pytest.mark.parametrize(
+    ("step", "change", "text"),
+    [
+        ("read(read('index').strip())", "echo 2 > deck", "deck has changed"),
+        ("read('link')", "ln -sf other link", "link has changed"),
+        ("open('deck', 'r+').read()", "echo 2 > deck", "deck has changed"),
+        ("shell('cd case; cat ../deck')", "rm deck", "deck, which the job has read, is gone"),
+        ("os.link('deck', 'case/hard'), read('case/hard')", "echo 2 > deck", "hard has changed"),
+        ("os.symlink('../deck', 'case/soft'), read('case/soft'), os.remove('case/soft')", "echo 2 > deck", "deck has"),
+        ("shell('set -C; echo 5 > deck'), read('deck')", "echo 2 > deck", "deck has changed"),
+        ("os.path.getsize('deck')", "echo 22 > deck", "deck, which the job has looked for, has changed its size"),
+        (
+            "os.path.exists('more') and read('more')",
+            "echo 2 > more",
+            "more, which the job has looked for, has appeared",
+        ),
+        ("exec('try: import tuning\\nexcept ImportError: pass')", "touch tuning.py", "the origin of the module tuning"),
+        ("open('defaults', 'w').write('1'), read('defaults')", "echo 2 > defaults", "since the job wrote and read it"),
+    ],
+)
+def test_a_change_to_what_a_finished_step_has_used_is_refused(step: str, change: str, text: str) -> None:
+    prepare(step)
+    expect(0)
+    expect(0)
+    shell(change)
+    expect(2, text)
+    expect(0, options="-n1 --accept-changes")
+    expect(0)
+
+
+@pytest.mark.parametrize("where", ["start", "step"])
+def test_a_wrapper_must_make_the_same_file_again_though_no_argument_names_it(where: str) -> None:
+    prepare(**{where: "read('made')"}, wrapper="echo $RATE > made")
+    for rate, status in [("1", 0), ("1", 0), ("2", 2)]:
+        expect(status, "made has changed" * bool(status), RATE=rate)
+
+
+def test_a_rank_may_not_start_from_another_file() -> None:
+    prepare(start="read(os.environ['DECK'])")
+    expect(0, DECK="deck")
+    expect(2, "other is new to the job", DECK="other")
+
+
+@pytest.mark.parametrize(
+    "step",
+    [
+        "open('other', 'w').write(str(os.getpid())), read('other')",
+        "(file := tempfile.NamedTemporaryFile()).write(b'1'), file.flush(), read(file.name)",
+        "open('draft', 'w').write(str(os.getpid())), os.rename('draft', 'other'), read('other')",
+        "shell('rm -r case; mkdir new; echo $$ > new/part; mv new case'), read('case/part')",
+        "(log := open('log', 'a', 1)).write('1\\n'), read('log'), log.write('2\\n'), read('log')",
+        "os.path.exists('result') or open('result', 'w').write('1')",
+    ],
+)
+def test_a_jobs_own_files_stop_nothing(step: str) -> None:
+    prepare(step, start=step, then=step)
+    for _ in range(3):
+        expect(0)
+
+
+def test_nor_does_one_that_it_has_first_written_after_its_last_commit() -> None:
+    prepare(start="os.path.exists('cache') and read('cache')", then="open('cache', 'w').write('1'); os._exit(1)")
+    expect(1, options="-n1 --max-restarts=0")
+    expect(1, "resumed", options="-n1 --max-restarts=0")
+
+
+def test_machines_may_pass_each_other_files_in_every_step() -> None:
+    write = "world.rank == turn % 3 and open(f'case/{turn % 2}', 'w').write(str(turn))"
+    turn = f"{write}, world.barrier(), read(f'case/{{turn % 2}}'), world.barrier()"
+    prepare(then=f"[(world.once(lambda: bool(({turn}))), world.checkpoint()) for turn in range(7)]")
+    for _ in range(2):
+        expect(0, options="-n3 --machines=3")
+
+
+def test_a_job_that_writes_what_it_has_read_must_name_that_as_an_output() -> None:
+    prepare("read('other'), open('other', 'a').write('1')")
+    for _ in range(2):
+        expect(2, "other has changed while the job ran")
+    expect(0, options="-n1 --output=other")
+
+
+def test_an_empty_file_is_a_signal() -> None:
+    prepare("os.path.exists('pause')")
+    for line in [":", "touch pause", "rm pause"]:
+        shell(line)
+        expect(0)
+
+
+def test_a_project_may_be_staged_in_another_place_at_each_launch() -> None:
+    prepare(start="read(os.environ['STAGE'] + '/deck')")
+    for stage, deck, status in [("a", 1, 0), ("b", 1, 0), ("c", 2, 2)]:
+        shell(f"rm -rf case/*; mkdir case/{stage}; echo {deck} > case/{stage}/deck")
+        expect(status, STAGE=f"case/{stage}")
+
+
+def test_no_signal_makes_a_traced_call_fail() -> None:
+    timer = "signal.signal(signal.SIGALRM, lambda *_: 0); signal.setitimer(signal.ITIMER_REAL, 2e-4, 2e-4)"
+    prepare(start=f"{timer}; [os.stat('deck') for _ in range(3000)]; signal.setitimer(signal.ITIMER_REAL, 0)")
+    expect(0, options="-n1 --max-restarts=0")
+
+
+def test_a_package_that_is_only_on_the_search_path_misses_no_script(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("PYTHONPATH", str(Path(hashferry.__file__).parents[1]))
+    prepare(f"shell('{sys.executable} -S child.py')", start="exec(read('early.py'))")
+    Path("job").write_text(f"exec {sys.executable} -BS solver.py")
+    shell("echo 1 > child.py; echo 1 > early.py")
+    expect(0)
+    for name in ["child.py", "early.py"]:
+        shell(f"echo 2 > {name}")
+        expect(2, f"{name} has changed")
+        shell(f"echo 1 > {name}")
+
+
+def test_modules_of_one_name_in_two_folders_without_an_init_are_told_apart() -> None:
+    shell("mkdir a b; echo 1 > a/config.py; echo 2 > b/config.py")
+    prepare("__import__('ab'[world.rank] + '.config')")
+    expect(0, options="-n2")
+    shell("echo 3 > b/config.py")
+    expect(2, "b/config.py has changed", "-n2")
+
+
+def test_a_module_is_checked_though_python_reads_only_its_cache_under_a_prefix(tmp_path: Path) -> None:
+    shell("echo 1 > model.py")
+    prepare("__import__('model')")
+    Path("job").write_text(f"unset PYTHONDONTWRITEBYTECODE; exec {sys.executable} solver.py")
+    for line, status in [(":", 0), ("rm -r state", 0), ("echo 22 > model.py", 2)]:
+        shell(line)
+        expect(status, PYTHONPYCACHEPREFIX=str(tmp_path / "case"))
+
+
+def test_ranks_that_join_among_themselves_commit_only_if_they_are_watched_or_say_so() -> None:
+    alone = "import types; alone = types.SimpleNamespace(rank=0, size=1, allgather=lambda mine: [mine])"
+    solver = SOLVER.format(start=alone, step="read('deck')", then="pass")
+    Path("solver.py").write_text(solver.replace('join("opens")', "join_among(alone, 'opens', dir='state')"))
+    for start, text in [
+        ("", "Start each rank as `hashferry watch PROGRAM`"),
+        ("HASHFERRY_INPUTS_NAMED=1", ""),
+        (f"rm -r state; {hashferry.executable()} watch", ""),
+        (f"echo 2 > deck; {hashferry.executable()} watch", "deck has changed"),
+    ]:
+        status, output = subprocess.getstatusoutput(f"export PYTHONHASHSEED=0; {start} {PYTHON}")
+        assert bool(status) == bool(text) and text in output, output
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue: see tests/known_bugs")
+@pytest.mark.parametrize(
+    ("step", "change"), [("os.path.exists('flag')", "touch flag"), ("glob.glob('case/*')", "cp deck case")]
+)
+def test_a_name_that_a_finished_step_has_only_counted_is_checked(step: str, change: str) -> None:
+    prepare(step)
+    subprocess.run([hashferry.executable(), "run", "-n1", "--dir=state", "--", "sh", "job"], check=True)
+    shell(change)
+    expect(2)
