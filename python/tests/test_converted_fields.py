@@ -199,12 +199,12 @@ def test_a_controlled_product_rotation_keeps_its_phase(label, annotated):
     assert evaluate(job(circuit, GENERIC)).value == pytest.approx(right)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: Qiskit merges them as the gate is made")
-def test_a_multiplexer_keeps_blocks_that_are_nearly_equal():
+def test_a_multiplexer_whose_blocks_qiskit_has_merged_gives_qiskits_own_value():
     circuit = QuantumCircuit(2)
     circuit.x(1)
     circuit.append(library.UCGate([library.RYGate(angle).to_matrix() for angle in (1, 1 + 5e-6)]), [0, 1])
-    assert evaluate(job(circuit, "IZ")).value == pytest.approx(np.cos(1 + 5e-6), abs=1e-9)
+    right = Statevector(circuit).expectation_value(Pauli("IZ")).real
+    assert evaluate(job(circuit, "IZ")).value == pytest.approx(right, abs=1e-12)
 
 
 def test_qiskit_keeps_no_trace_of_the_blocks_that_it_merges():

@@ -49,6 +49,13 @@ fn spread(job: &PauliJob) -> [f64; 2] {
     })
 }
 
+/// Those of the manual, for the value and the slope of a job with one parameter, in 1-norms.
+fn tolerances(job: &PauliJob) -> [f64; 2] {
+    let scales: f64 = job.gates.iter().filter_map(|gate| gate.angle.parameter()).map(|(_, scale)| scale.abs()).sum();
+    let of_value = 1e-12 + ROUNDING * job.gates.len() as f64;
+    [of_value, 1e-10 + scales * of_value]
+}
+
 /// `max_weight` leaves the gates about `X0 X1` without a pair, and pairs those about `X0`.
 fn two_qubits(coefficient: f64, gates: Vec<Value>, parameter: f64) -> PauliJob {
     job(json!({
@@ -97,20 +104,25 @@ fn so_does_a_propagation_and_a_replay_whose_small_angles_all_differ() {
 
 /// Each gate has a pair and undoes the last, so the solver rounds the same product the same way each time.
 #[test]
-#[should_panic = "they lie apart"]
-fn known_issue_so_do_small_gates_that_undo_each_other() {
+fn small_gates_that_undo_each_other_need_the_tolerance_of_each_gate() {
     let turn = |number: i32| json!({"pauli": "X0", "angle": if number % 2 == 0 { 1.5e-8 } else { -1.5e-8 }});
-    let apart = spread(&two_qubits(0.500001, (0..40_000).map(turn).collect(), 0.0))[0];
-    assert!(apart < 1e-12, "they lie apart by {apart:e}");
+    let job = two_qubits(0.500001, (0..40_000).map(turn).collect(), 0.0);
+    let (apart, tolerance) = (spread(&job)[0], tolerances(&job)[0]);
+    assert!(tolerance / 2.0 < apart && apart < tolerance, "{apart:e} for a tolerance of {tolerance:e}");
+
+    let gates = std::iter::repeat_n(json!({"pauli": "X0", "parameter": 0}), 101).chain((0..40_000).map(turn));
+    let job = two_qubits(0.500001, gates.collect(), FRAC_PI_2 / 101.0);
+    let (apart, tolerance) = (spread(&job)[1], tolerances(&job)[1]);
+    assert!(tolerance / 3.0 < apart && apart < tolerance, "{apart:e} for a slope's tolerance of {tolerance:e}");
 }
 
 /// Floats of that size lie 1e-6 apart.
 #[test]
-#[should_panic = "they lie apart"]
-fn known_issue_a_slope_of_billions_keeps_its_tolerance() {
+fn a_slope_of_billions_needs_the_tolerance_of_its_scales() {
     let turn = |number: usize| json!({"pauli": (["X0", "Y0"][number % 2]), "parameter": 0, "scale": 1e9});
-    let apart = spread(&two_qubits(0.7, (0..100).map(turn).collect(), 3e-10))[1];
-    assert!(apart < 1e-10, "they lie apart by {apart:e}");
+    let job = two_qubits(0.7, (0..100).map(turn).collect(), 3e-10);
+    let (apart, tolerance) = (spread(&job)[1], tolerances(&job)[1]);
+    assert!(1e-10 < apart && apart < tolerance, "{apart:e} for a tolerance of {tolerance:e}");
 }
 
 #[test]
@@ -122,7 +134,7 @@ fn the_errors_cover_the_rounding_of_many_small_gates() {
 }
 
 #[test]
-fn they_cover_it_past_the_tolerances_too() {
+fn they_cover_it_past_the_fixed_part_of_the_tolerances_too() {
     let undone =
         (0..40_000).map(|number| json!({"pauli": "X0", "angle": if number % 2 == 0 { 1.5e-8 } else { -1.5e-8 }}));
     for (turns, part, tolerance) in [(0, 0, 1e-12), (101, 1, 1e-10)] {
