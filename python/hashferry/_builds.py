@@ -8,7 +8,6 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike
 
 from hashferry._descent import Sample, Vector
 from hashferry._driver import PauliJob, PauliResult, job_text, result_of
@@ -22,9 +21,10 @@ class MovingJob(PauliJob):
     # The optimiser takes such slopes from builds to one side.
     _expected_warnings = ("a cosine of 0",)
 
-    def _request_of_call(self, point: ArrayLike) -> object:
-        """A search is meant to stray, and has no use for errors."""
-        return {"evaluate": self._checked(point), "errors": False}
+    def sample(self, point: Vector) -> Sample:
+        """A search has no use for errors or warnings."""
+        (reply,) = self._ask([{"evaluate": self._checked(point), "errors": False}])
+        return Sample(point, float(reply["value"]), np.array(reply["gradient"], np.float64), reply.get("growth", 1.0))
 
     def result(self, point: Vector) -> PauliResult:
         """It gives no warning, since the walk may yet leave that point."""
@@ -91,9 +91,8 @@ class Builds:
     def replay(self, point: Vector) -> Sample:
         # A search ends at its last replay as a rule, and the next step starts from there.
         if self._latest is None or not np.array_equal(point, self._latest.point):
-            value, slopes = self.job(self.pinned(point))
-            slopes[self.held] = 0
-            self._latest = Sample(point, value, slopes)
+            self._latest = self.job.sample(self.pinned(point))._replace(point=point)
+            self._latest.slopes[self.held] = 0
         return self._latest
 
     def at(self, point: Vector) -> Sample:

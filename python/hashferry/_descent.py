@@ -34,6 +34,7 @@ class Sample(NamedTuple):
     point: Vector
     value: float
     slopes: Vector
+    growth: float = 1.0
 
 
 Function = Callable[[Vector], Sample]
@@ -109,10 +110,11 @@ def descend(
     curvature: Curvature,
     least: Callable[[float], float],
     rounding: float = 0.0,
+    has_strayed: Callable[[Sample], bool] = lambda _: False,
 ) -> Sample:
     """Goes down until the next step would gain no more than `least` says at the present value, nor did the last.
 
-    Values may be off by `rounding`.
+    Values may be off by `rounding`. It also ends after a step that `has_strayed`.
     """
     (low, high), gain = box, 0.0
     for _ in range(MOST_STEPS):
@@ -129,6 +131,8 @@ def descend(
         if there is not None:
             curvature.learn(here, there)
             here, gain = there, here.value - there.value
+            if has_strayed(here):
+                break
         elif dot(steepest, move) <= least(here.value) or not curvature.forget():
             break
     return here

@@ -21,7 +21,13 @@ from hashferry._strings import real
 
 Accuracy = Literal["exact", "estimated", "strayed", "unknown"]
 
+# A point whose growth is larger has strayed.
+MOST_GROWTH = 3
+
+# A build may be doubted at its own point, and that must not hide that it has gone stale. So that is a kind of its own.
 DOUBTS = {
+    "stale": f"the point has left what the job's build can answer: its `growth` is over {MOST_GROWTH}, so the value "
+    "and the gradient may be far off. `job.rebuild(point)` builds there, and `hashferry.minimize` does so by itself",
     "strayed": "the point has left what the job's build can answer, so the value and the gradient may be far off. "
     "`job.evaluate(point)` gives their errors, and `job.rebuild(point)` builds there. At its own point, truncate less",
     "unknown": "the accuracy of this answer is unknown: the cut-offs drop too much for its error to be estimated, "
@@ -86,6 +92,9 @@ class PauliResult:
     """With `max_terms`, the most terms that were counted at one time."""
     min_coefficient: float | None = None
     """With `max_terms`, the cut-off at the end."""
+    growth: float | None = None
+    """With a gradient and a cut-off, how many times more the build's pairs lose at this point than at their own.
+    Over 3, the point has strayed."""
 
 
 class Standing:
@@ -215,7 +224,7 @@ class PauliJob:
         return list(map(result_of, replies))
 
     def _evaluate_all(self, points: Iterable[ArrayLike]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-        replies = self._ask([self._request_of_call(point) for point in points])
+        replies = self._ask([self._checked(point) for point in points])
         if any("gradient" not in reply for reply in replies):
             raise UsageError("the job has no gradient; call `evaluate`")
         self._tell_doubts(replies, stacklevel=4)
@@ -294,11 +303,12 @@ class PauliJob:
             raise
 
     def _tell_doubts(self, replies: Iterable[Reply], stacklevel: int) -> None:
-        for accuracy in (reply.get("accuracy") for reply in replies):
-            if accuracy in DOUBTS and self._told_doubts.get(accuracy) != self._standing.builds:
-                self._told_doubts[accuracy] = self._standing.builds
+        for reply in replies:
+            doubt = "stale" if reply.get("growth", 1) > MOST_GROWTH else reply.get("accuracy")
+            if doubt in DOUBTS and self._told_doubts.get(doubt) != self._standing.builds:
+                self._told_doubts[doubt] = self._standing.builds
                 # Python shows one text once for each line of the caller, so the text names the build.
-                warnings.warn(f"build {self._standing.builds}: {DOUBTS[accuracy]}", AccuracyWarning, stacklevel)
+                warnings.warn(f"build {self._standing.builds}: {DOUBTS[doubt]}", AccuracyWarning, stacklevel)
 
     def _ask(self, requests: Sequence[object], ahead: int = LINES_AHEAD) -> list[dict[str, Any]]:
         replies = self._launcher.ask(requests, ahead)
@@ -309,9 +319,6 @@ class PauliJob:
                 self._has_refused = True
                 raise BadCallError(reply["error"])
         return replies
-
-    def _request_of_call(self, point: ArrayLike) -> object:
-        return self._checked(point)
 
     def _checked(self, parameters: ArrayLike) -> object:
         point = np.asarray(parameters).astype(np.float64, casting="same_kind")

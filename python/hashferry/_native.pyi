@@ -635,6 +635,9 @@ class Evaluation:
     def accuracy(self) -> str | None:
         """One of "exact", "estimated", "strayed" and "unknown", as in `PauliResult`."""
     @property
+    def growth(self) -> float | None:
+        """How many times more the build's pairs lose here than at their own point. Over 3, the point has strayed."""
+    @property
     def error_seconds(self) -> float | None: ...
     @property
     def earlier_rules(self) -> bool:

@@ -6,6 +6,7 @@ import decimal
 import logging
 import math
 import os
+import sys
 import warnings
 from collections.abc import Callable, Mapping
 from typing import Any
@@ -15,7 +16,7 @@ from numpy.typing import NDArray
 
 from hashferry._builds import Builds
 from hashferry._descent import Curvature, Sample, Vector, descend, dot
-from hashferry._driver import Accuracy
+from hashferry._driver import MOST_GROWTH, Accuracy
 from hashferry._native import AccuracyWarning, BudgetError
 from hashferry._surroundings import TURN, Promise, Surroundings, largest_coefficient
 
@@ -48,6 +49,9 @@ WIDE_TURN = 1.4
 
 # A slope's error is about that of so many of the largest paths that a floor hides.
 HIDDEN_PATHS = 10
+
+# The growth of every point, if a build is blind to it. Only the radius then says how far to trust the build.
+BLIND = sys.float_info.max
 
 # A step that is this much shorter than the one before may well be the last.
 CONVERGING_RATIO = 3
@@ -89,7 +93,8 @@ def minimize(
     """Minimises a `pauli` job's value, from its `parameters` on.
 
     A build's pairs are trusted only while no parameter moves by more than `radius`. L-BFGS finds the least value
-    there, and a new build at that point says whether it is real. The radius shrinks if it is not, and grows if it is.
+    there, or goes until its point has strayed, and a new build at that point says whether the gain is real. The radius
+    shrinks if it is not, and grows if it is.
 
     It ends when a step would gain no more than `tolerance`, or than truncation's noise, by the slopes of a build a
     little to one side, and when searches from further away find no such gain either. The default is 1e-5 of the
@@ -110,7 +115,7 @@ def minimize(
             is_converged = walk.run(max_builds)
         except StopIteration:
             is_converged = False
-        point, value, gradient = walk.best
+        point, value, gradient, _ = walk.best
         point, found = builds.pinned(point), walk.result
         if found.gradient is not None:
             gradient[builds.held] = found.gradient[builds.held]
@@ -158,7 +163,10 @@ class Walk:
         """Steps until no slope is worth following. Returns whether it got that far."""
         start = self.best.point
         while True:
-            trial, promise = self.search(self.best.point, self.slopes, start, self.confirmed is not None, self.radius)
+            is_confirming = self.confirmed is not None
+            trial, promise = self.search(
+                self.best.point, self.slopes, start, is_confirming, self.radius, may_stray=False
+            )
             step, is_slight = distance(trial, self.best.point), promise <= self.slight
             if is_slight and self.confirmed is not None:
                 return True
@@ -258,7 +266,13 @@ class Walk:
         return bool((np.abs(one - other) <= self.reach).all())
 
     def search(
-        self, point: Vector, slopes: Vector, start: Vector, is_confirming: bool, radius: float | Vector
+        self,
+        point: Vector,
+        slopes: Vector,
+        start: Vector,
+        is_confirming: bool,
+        radius: float | Vector,
+        may_stray: bool = True,
     ) -> tuple[Vector, float]:
         """Where the replays are least within `radius` of the best point, and what that would gain over `point`.
 
@@ -269,7 +283,12 @@ class Walk:
 
         def tilted(sample: Sample) -> Sample:
             change = sample.value - centre.value + dot(tilt, sample.point - point)
-            return Sample(sample.point, change, sample.slopes + tilt)
+            return sample._replace(value=change, slopes=sample.slopes + tilt)
+
+        def has_strayed(sample: Sample) -> bool:
+            """A search that ended with too short a step or too slight a gain would be taken for a minimum."""
+            is_step = -sample.value > self.slight and not self.is_within_reach(sample.point, self.best.point)
+            return not may_stray and is_step and MOST_GROWTH * max(centre.growth, 1) < sample.growth < BLIND
 
         least = max((CONFIRMING_SHARE if is_confirming else SEARCH_SHARE) * self.tolerance, NOISE_SHARE * self.noise)
         promise_share = PROMISE_SHARE if self.builds.cutoff else 0.0
@@ -280,6 +299,7 @@ class Walk:
             (low, high),
             self.curvature,
             lambda change: max(least, promise_share * abs(change)),
+            has_strayed=has_strayed,
         )
         return found.point, -found.value
 

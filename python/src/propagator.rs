@@ -32,15 +32,20 @@ pub struct PyEvaluation {
     kept: Option<f64>,
     accuracy: Option<&'static str>,
     error_seconds: Option<f64>,
+    growth: Option<f64>,
     earlier_rules: bool,
 }
 
 impl PyEvaluation {
-    fn new(py: Python<'_>, Evaluation { value, gradient, seconds, errors, earlier_rules, .. }: Evaluation) -> Self {
+    fn new(
+        py: Python<'_>,
+        Evaluation { value, gradient, seconds, errors, growth, earlier_rules, .. }: Evaluation,
+    ) -> Self {
         Self {
             value,
             gradient: PyArray1::from_vec(py, gradient).unbind(),
             seconds,
+            growth,
             earlier_rules,
             value_error: errors.as_ref().map(|errors| errors.value),
             kept: errors.as_ref().and_then(|errors| errors.kept),
@@ -70,14 +75,21 @@ pub struct PyPropagator {
     untold: Option<Mutex<Vec<Doubt>>>,
 }
 
-type Doubt = (Accuracy, &'static CStr);
+/// An accuracy, whether the growth is its cause, and the warning.
+type Doubt = (Accuracy, bool, &'static CStr);
 
-const DOUBTS: [Doubt; 2] = [
+const DOUBTS: [Doubt; 3] = [
+    (Accuracy::Strayed, true, c"the point has left what the build can answer, by its `growth`; `move_to` builds there"),
     (
         Accuracy::Strayed,
+        false,
         c"the point has left what the build can answer; `evaluate_all` gives its errors, and `move_to` builds there",
     ),
-    (Accuracy::Unknown, c"the accuracy of this answer is unknown; truncate less, or give a larger `error_terms`"),
+    (
+        Accuracy::Unknown,
+        false,
+        c"the accuracy of this answer is unknown; truncate less, or give a larger `error_terms`",
+    ),
 ];
 
 fn unfinished<T>(propagator: Option<T>) -> PyResult<T> {
@@ -92,10 +104,10 @@ impl PyPropagator {
 
     fn warn_of(&self, py: Python<'_>, evaluations: &[Evaluation]) -> PyResult<()> {
         let Some(untold) = &self.untold else { return Ok(()) };
-        let applies =
-            |doubt: &mut Doubt| evaluations.iter().flat_map(|own| &own.errors).any(|own| own.accuracy == doubt.0);
+        let kind = |own: &Evaluation| Some((own.errors.as_ref()?.accuracy, hashferry::is_stale(own.growth)));
+        let applies = |doubt: &mut Doubt| evaluations.iter().any(|own| kind(own) == Some((doubt.0, doubt.1)));
         let due = Vec::from_iter(untold.lock().expect("nothing panics under it").extract_if(.., applies));
-        due.into_iter().try_for_each(|(_, text)| PyErr::warn(py, &py.get_type::<AccuracyWarning>(), text, 1))
+        due.into_iter().try_for_each(|(.., text)| PyErr::warn(py, &py.get_type::<AccuracyWarning>(), text, 1))
     }
 
     /// For what involves no other rank, so that an error leaves the world as it was.

@@ -104,6 +104,7 @@ def test_the_command_line_prints_what_the_reference_does_and_plan_writes_no_oper
         for own, right in zip(found["evaluations"], expected["evaluations"], strict=True):
             errors = [f"{name}_error" for name in right if name != "dropped"]
             assert all(own.pop(name) for name in [*errors, "kept", "accuracy"])
+            own.pop("growth", None)
             assert list(own) == list(right)
             assert np.hstack(list(own.values())) == pytest.approx(np.hstack(list(right.values())), abs=1e-10)
 

@@ -8,6 +8,7 @@ import pytest
 import scipy.optimize
 
 import hashferry
+from hashferry._builds import MovingJob
 from support import exact_value
 
 
@@ -81,8 +82,8 @@ def test_gains_under_a_loose_tolerance_are_not_followed_to_their_end(monkeypatch
         if place and place % 4 == 0:
             fields["gates"] += [{"gate": "cx", "qubits": [qubit, qubit + 1]} for qubit in range(3)]
         fields["gates"].append({"pauli": f"Y{place % 4}", "parameter": place})
-    replay, tolerances = hashferry.PauliJob.__call__, []
-    monkeypatch.setattr(hashferry.PauliJob, "__call__", lambda *given: tolerances.append(tolerance) or replay(*given))
+    replay, tolerances = MovingJob.sample, []
+    monkeypatch.setattr(MovingJob, "sample", lambda *given: tolerances.append(tolerance) or replay(*given))
     for tolerance in (None, 1e-2):
         minimize(fields, tolerance=tolerance)
     assert tolerances.count(1e-2) < 3 * tolerances.count(None)

@@ -103,3 +103,4 @@ def test_a_propagator_of_ones_own_gives_errors_and_warns() -> None:
     assert abs(far.gradient[0] + 2 * np.sin(1.6)) <= far.gradient_error[0]
     bare = hashferry.run_in_threads(2, lambda world: program(world, errors=False))[1]
     assert (bare.value, bare.value_error, bare.gradient_error) == (far.value, None, None)
+    assert far.growth > 3 and bare.growth is None

@@ -11,6 +11,7 @@ import scipy.optimize
 
 import hashferry
 from hashferry import PauliJob
+from hashferry._builds import MovingJob
 from support import exact_value, kill_a_rank
 
 
@@ -59,15 +60,15 @@ def test_it_ends_at_the_value_of_a_fresh_build_where_one_build_misleads(monkeypa
 def test_a_folder_changes_no_step_and_a_second_call_builds_nothing(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    best, call, jobs = hashferry.minimize(ring(), 2), PauliJob.__call__, []
+    best, call, jobs = hashferry.minimize(ring(), 2), MovingJob.sample, []
 
-    def crash_in_the_third_build(job: PauliJob, point: np.ndarray) -> tuple[float, np.ndarray]:
+    def crash_in_the_third_build(job: MovingJob, point: np.ndarray) -> object:
         jobs.extend({job} - set(jobs))
         if len(jobs) == 3:
             raise KeyboardInterrupt
         return call(job, point)
 
-    monkeypatch.setattr(PauliJob, "__call__", crash_in_the_third_build)
+    monkeypatch.setattr(MovingJob, "sample", crash_in_the_third_build)
     with pytest.raises(KeyboardInterrupt):
         hashferry.minimize(ring(), 2, dir=tmp_path)
     jobs.append(None)
@@ -76,14 +77,14 @@ def test_a_folder_changes_no_step_and_a_second_call_builds_nothing(
 
 
 def test_it_builds_no_point_twice_and_stops_at_the_noise(monkeypatch: pytest.MonkeyPatch) -> None:
-    call, points = PauliJob.__call__, []
+    call, points = MovingJob.sample, []
 
-    def note(job: PauliJob, point: np.ndarray) -> tuple[float, np.ndarray]:
+    def note(job: MovingJob, point: np.ndarray) -> object:
         if points[-1:] != [tuple(job.parameters)]:
             points.append(tuple(job.parameters))
         return call(job, point)
 
-    monkeypatch.setattr(PauliJob, "__call__", note)
+    monkeypatch.setattr(MovingJob, "sample", note)
     best = hashferry.minimize(ring(), 1, tolerance=1e-12)
     assert best.is_converged and len(set(points)) == len(points) == best.builds
     assert 1e-6 < best.noise < 0.02 and best.builds <= hashferry.minimize(ring(), 1).builds
@@ -112,7 +113,9 @@ def test_units_and_a_constant_change_nothing(unit: float, constant: float) -> No
     other = ring(observable=[*terms, {"pauli": "I", "coefficient": constant}], min_coefficient=1e-4 * unit)
     plain, best = hashferry.minimize(ring(min_coefficient=1e-4), 1), hashferry.minimize(other, 1)
     assert best.is_converged and best.parameters == pytest.approx(plain.parameters, abs=1e-3)
-    assert (best.value - constant) / unit == pytest.approx(plain.value, abs=1e-6)
+    # The later steps follow truncation's noise of 1e-4, which enlarges their rounding.
+    assert (np.array(best.history[:7]) - constant) / unit == pytest.approx(plain.history[:7], abs=1e-6)
+    assert (best.value - constant) / unit == pytest.approx(plain.value, abs=1e-5)
 
 
 def one_qubit(observable: str, gates: list[dict], start: list[float], **fields: object) -> dict:

@@ -592,7 +592,7 @@ typedef struct hf_bytes {
 // They are cautious estimates.
 #define HF_ACCURACY_ESTIMATED 2
 
-// They are too, and the point has left what the build can answer. A build at this point may do better.
+// The point has left what the build can answer, by its growth or by its errors. A build at this point may do better.
 #define HF_ACCURACY_STRAYED 3
 
 // Some are at or near the limits, which hold for any answer. The value may still have a narrow bound.
@@ -601,7 +601,7 @@ typedef struct hf_bytes {
 // They do, which is the default.
 #define HF_ERRORS_ON 1
 
-// The next ones do not, but the job's memory need allows for later ones that do.
+// The next ones have only their growth, but the job's memory need allows for later ones that do.
 #define HF_ERRORS_PAUSED 2
 
 // None does.
@@ -1076,6 +1076,13 @@ void hf_propagator_free(struct hf_propagator *propagator);
 
 // Reads the errors at one of the points of the last `hf_propagator_evaluate`, which count from 0.
 hf_status hf_propagator_errors(const struct hf_propagator *propagator, size_t point, struct hf_errors *errors);
+
+// Reads how many times more the build's pairs lose at one of those points than at their own. Over 3, the point has strayed.
+// It is NaN with `HF_ERRORS_OFF`, if the evaluation was stored without one, or if a build at any point would have the same
+// pairs.
+hf_status hf_propagator_growth(const struct hf_propagator *propagator,
+                               size_t point,
+                               double *growth);
 
 // Says whether later evaluations come with their errors. All ranks must do the same.
 hf_status hf_propagator_set_errors(struct hf_world *world, struct hf_propagator *propagator, hf_error_mode mode);

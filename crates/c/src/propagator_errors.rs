@@ -1,6 +1,6 @@
 //! How far a propagator's answers may be from those of the untruncated circuit.
 
-use hashferry::{Accuracy, Error, ErrorMode, Evaluation};
+use hashferry::{Accuracy, Error, ErrorMode, Evaluation, Result};
 
 use crate::foreign::{one, optional_array, out};
 use crate::propagator::{enter_propagator, hf_propagator, unfinished};
@@ -15,7 +15,7 @@ pub const HF_ACCURACY_OFF: hf_accuracy = 0;
 pub const HF_ACCURACY_EXACT: hf_accuracy = 1;
 /// They are cautious estimates.
 pub const HF_ACCURACY_ESTIMATED: hf_accuracy = 2;
-/// They are too, and the point has left what the build can answer. A build at this point may do better.
+/// The point has left what the build can answer, by its growth or by its errors. A build at this point may do better.
 pub const HF_ACCURACY_STRAYED: hf_accuracy = 3;
 /// Some are at or near the limits, which hold for any answer. The value may still have a narrow bound.
 pub const HF_ACCURACY_UNKNOWN: hf_accuracy = 4;
@@ -66,18 +66,39 @@ pub unsafe extern "C" fn hf_propagator_errors(
     errors: *mut hf_errors,
 ) -> hf_status {
     guard(|| {
-        let all = &one(propagator, "propagator")?.latest;
-        require!(point < all.len(), "there is no point {point} among the last {} that were evaluated", all.len());
-        out(errors, "errors")?.write(hf_errors::new(&all[point]));
+        let found = hf_errors::new(latest(one(propagator, "propagator")?, point)?);
+        out(errors, "errors")?.write(found);
         Ok(())
     })
+}
+
+/// Reads how many times more the build's pairs lose at one of those points than at their own. Over 3, the point has strayed.
+/// It is NaN with `HF_ERRORS_OFF`, if the evaluation was stored without one, or if a build at any point would have the same
+/// pairs.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hf_propagator_growth(
+    propagator: *const hf_propagator,
+    point: usize,
+    growth: *mut f64,
+) -> hf_status {
+    guard(|| {
+        let found = latest(one(propagator, "propagator")?, point)?.growth;
+        out(growth, "growth")?.write(found.unwrap_or(f64::NAN));
+        Ok(())
+    })
+}
+
+fn latest(propagator: &hf_propagator, point: usize) -> Result<&Evaluation> {
+    let all = &propagator.latest;
+    require!(point < all.len(), "there is no point {point} among the last {} that were evaluated", all.len());
+    Ok(&all[point])
 }
 
 /// Whether evaluations come with their errors.
 pub type hf_error_mode = u32;
 /// They do, which is the default.
 pub const HF_ERRORS_ON: hf_error_mode = 1;
-/// The next ones do not, but the job's memory need allows for later ones that do.
+/// The next ones have only their growth, but the job's memory need allows for later ones that do.
 pub const HF_ERRORS_PAUSED: hf_error_mode = 2;
 /// None does.
 pub const HF_ERRORS_OFF: hf_error_mode = 0;

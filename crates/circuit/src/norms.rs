@@ -109,6 +109,17 @@ impl Circuit {
         Ok(only_adds)
     }
 
+    /// The least `|sin θ cos θ|` of a rotation that a parameter turns.
+    pub fn distance_from_clifford(&self, point: &Point<'_>) -> Result<f64> {
+        let mut least = f64::INFINITY;
+        self.each_angle_at(point, |angle, radians| {
+            if matches!(angle, Angle::Parameter { scale, .. } if scale != 0.0) {
+                least = least.min(libm::sin(2.0 * radians).abs() / 2.0);
+            }
+        })?;
+        Ok(least)
+    }
+
     /// Visits the θ or the rate of each gate, in order.
     pub fn each_radians(&self, point: &Point<'_>, mut visit: impl FnMut(f64)) -> Result<()> {
         self.each_angle_at(point, |_, radians| visit(radians))

@@ -70,6 +70,8 @@ forks! {
     RoomForMasks,
     /// The cache has room for a stage's gates: 256 KiB at least.
     RoomForWindow,
+    /// A block's losses are the difference of two norms: with no noise, and losses far over rounding.
+    LossesByNorms,
     /// Several points share a pass.
     SharedPass,
     /// Those are 8, and not 4.

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use hashferry_core::{Result, World, engine};
-use hashferry_replay::{Replay, saved_lanes};
+use hashferry_replay::{Measure, Replay, saved_lanes};
 
 use super::limits::{BUILD_WORK, MOST_POINTS, PRUNE_WORK, WHOLE_PARAMETERS};
 use super::pass::Pass;
@@ -67,19 +67,28 @@ impl<A: Algebra> Propagator<A> {
             let count = self.ready().1.results.len();
             self.count_evaluations(count);
             return (0..count).try_for_each(|point| {
-                let errors = self.ready().1.results.error_head(world, point)?;
-                self.warn_of(world, errors)
+                let results = &self.ready().1.results;
+                let (errors, growth) = (results.error_head(world, point)?, results.growth(world, point)?);
+                self.warn_of(world, errors, growth)
             });
         }
         if let Some(count) = self.resume_errors(world, points)? {
             self.count_evaluations(count);
             return Ok(());
         }
+        let mut measure = self.next_measure()?;
         if let Some((lanes, _)) = self.ready().1.replay.progress() {
             let (taken, (circuit, _, pass)) = (fill_lanes(points, lanes), self.ready_mut());
-            if pass.replay.goes_on_at(world, circuit, &taken)? {
+            if (measure.is_none() || pass.replay.losses.are_measured())
+                && pass.replay.goes_on_at(world, circuit, &taken)?
+            {
                 return self.replay(world, &taken, points.len());
             }
+        }
+        if measure.is_some_and(|measure| measure.bar.is_some()) && !self.is_at_build(&points[0]) {
+            self.replay_at_build(world, measure)?;
+            measure = self.next_measure()?;
+        } else if self.ready().1.replay.progress().is_some() {
             self.state.progress.seconds = 0.0;
         }
         // Two or three points would gain too little for their memory.
@@ -95,7 +104,7 @@ impl<A: Algebra> Propagator<A> {
             world.budget().shed_finished_code();
         }
         let (taken, (circuit, plan, pass)) = (fill_lanes(points, lanes), self.ready_mut());
-        pass.start(circuit, plan, &taken)?;
+        pass.start(circuit, plan, &taken, measure)?;
         self.replay(world, &taken, points.len())
     }
 
@@ -126,7 +135,8 @@ impl<A: Algebra> Propagator<A> {
             self.state.afresh.drop_own_terms();
             self.state.log.entries.name_point(world, entry, &self.circuit, point)?;
             let errors = self.state.log.entries.error_head(world, entry)?;
-            self.warn_of(world, errors)?;
+            let growth = self.state.log.entries.growth(world, entry)?;
+            self.warn_of(world, errors, growth)?;
             found(world, &self.state.log.entries, entry)?;
             points = rest;
         }
@@ -148,7 +158,7 @@ impl<A: Algebra> Propagator<A> {
         Ok(())
     }
 
-    fn ready(&self) -> (&Plan, &Pass) {
+    pub(super) fn ready(&self) -> (&Plan, &Pass) {
         let Phase::Ready(plan, pass) = &self.state.phase else { unreachable!("it was built") };
         (plan, pass)
     }
@@ -170,21 +180,32 @@ impl<A: Algebra> Propagator<A> {
             return Ok(());
         }
         if let Phase::Ready(plan, wide) = std::mem::replace(&mut self.state.phase, Phase::Unbuilt) {
-            drop(wide);
+            let losses = { *wide }.replay.into_losses();
             world.release_scratch();
-            let narrow = Pass::new(world, &self.circuit, &plan)?;
+            let mut narrow = Pass::new(world, &self.circuit, &plan, self.state.progress.terms())?;
+            narrow.replay.losses = losses;
             self.state.phase = Phase::Ready(plan, Box::new(narrow));
         }
         Ok(())
     }
 
-    /// Runs the evaluation that is under way to its end, and keeps no more than `wanted` of its points.
-    fn replay(&mut self, world: &mut World, points: &[Point<'_>], wanted: usize) -> Result<()> {
-        let kept = points.len().min(wanted);
+    /// Finds the baseline of the losses in a pass of its own, or goes on with that pass if the last commit cut it.
+    fn replay_at_build(&mut self, world: &mut World, measure: Option<Measure>) -> Result<()> {
+        let Phase::Ready(plan, pass) = &mut self.state.phase else { unreachable!("it was built") };
+        let (own, is_cut) = (std::slice::from_ref(&self.point), pass.replay.progress().is_some());
+        if !(is_cut && pass.replay.losses.are_measured() && pass.replay.goes_on_at(world, &self.circuit, own)?) {
+            pass.start(&self.circuit, plan, own, measure)?;
+        }
+        self.run_steps(world, None, 0).map(drop)
+    }
+
+    /// Takes the pass that is under way to its end, at some points or else at the build's own. Returns its seconds.
+    fn run_steps(&mut self, world: &mut World, points: Option<&[Point<'_>]>, kept: usize) -> Result<f64> {
         self.clock = Instant::now();
         loop {
-            let (circuit, plan, pass) = self.ready_mut();
-            if !pass.replay.step(world, circuit, plan, points, &mut pass.results.rows)? {
+            let Phase::Ready(plan, pass) = &mut self.state.phase else { unreachable!("it was built") };
+            let points = points.unwrap_or(std::slice::from_ref(&self.point));
+            if !pass.replay.step(world, &self.circuit, plan, points, &mut pass.results.rows)? {
                 break;
             }
             let work = (kept * pass.replay.progress().unwrap_or_default().1) as f64 / (2 * plan.stages.len()) as f64;
@@ -192,7 +213,15 @@ impl<A: Algebra> Propagator<A> {
         }
         let seconds = std::mem::take(&mut self.state.progress.seconds) + self.clock.elapsed().as_secs_f64();
         let (circuit, _, pass) = self.ready_mut();
-        pass.finish(circuit, kept, seconds / kept as f64)?;
+        pass.finish(circuit, kept, seconds / kept.max(1) as f64).map(|()| seconds)
+    }
+
+    /// Runs the evaluation that is under way to its end, and keeps no more than `wanted` of its points.
+    fn replay(&mut self, world: &mut World, points: &[Point<'_>], wanted: usize) -> Result<()> {
+        let kept = points.len().min(wanted);
+        let seconds = self.run_steps(world, Some(points), kept)?;
+        self.add_growths(&points[..kept])?;
+        let pass = self.ready_mut().2;
         if super::limits::is_lean(world.size()) {
             pass.replay.rest(points.len());
         }
@@ -237,7 +266,7 @@ fn most_lanes(
 
 /// Takes up the evaluation that the last commit cut, if it cut one.
 pub(super) fn restore(world: &mut World, circuit: &Circuit, plan: &Plan, progress: &mut Progress) -> Result<Pass> {
-    let replay = Replay::of_saved_plan(world, circuit, plan)?;
+    let replay = Replay::of_saved_plan(world, circuit, plan, progress.terms())?;
     let mut pass = Pass::of(world, circuit, replay)?;
     // This attempt may have less room than the one that began a pass of several points.
     let has_room = |world: &mut World, replay: &Replay, lanes| {

@@ -50,7 +50,7 @@ pub use self::build::OwnTerms;
 use self::build::{Build, Setting, Threshold};
 pub use self::capping::Capping;
 use self::earlier::Names;
-pub use self::errors::{Accuracy, ErrorMode, Errors, LEAST_KEPT, Norms};
+pub use self::errors::{Accuracy, ErrorMode, Errors, LEAST_KEPT, MOST_GROWTH, Norms, is_stale};
 use self::errors::{Estimator, Findings};
 use self::growth::Growth;
 pub use self::growth::expected_growth;
@@ -447,7 +447,7 @@ impl<A: Algebra> Propagator<A> {
                 progress.round_bytes = size::round_bytes(world, largest_round, &self.point)?;
                 self.state.findings.note_plan(world, &plan)?;
                 world.release_scratch();
-                let pass = Pass::new(world, circuit, &plan)?;
+                let pass = Pass::new(world, circuit, &plan, progress.terms())?;
                 let seconds = std::mem::take(&mut progress.seconds) + self.clock.elapsed().as_secs_f64();
                 progress.summary = progress.summary.map(|summary| Summary { seconds, ..summary });
                 (progress.peak_bytes, self.clock) = (world.budget().peak_bytes(), Instant::now());

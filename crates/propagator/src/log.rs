@@ -10,6 +10,7 @@ use crate::earlier::restore_dealt;
 const ROWS: &str = "dealt results";
 const DIGESTS: &str = "dealt digests";
 const ERRORS: &str = "dealt errors";
+const GROWTHS: &str = "dealt growths";
 
 /// Its entries are dealt out over the ranks.
 pub struct Log {
@@ -32,13 +33,18 @@ pub fn digest<'a>(build: u64, point: impl Into<Point<'a>>) -> u64 {
 fn append(world: &mut World, to: &mut Evaluations, from: &Evaluations, point: usize) -> Result<()> {
     let place = to.len();
     to.rows.extend_from(world, &from.rows, from.row(point)?)?;
+    if (point as u64) < from.growths.len() {
+        to.growths.resize(place as u64)?;
+        to.growths.extend_from(world, &from.growths, point as u64..point as u64 + 1)?;
+    }
     to.errors.copy(world, place, &from.errors, point)
 }
 
 impl Log {
     /// From the last commit, at this P or at another.
     pub fn restore(world: &mut World, circuit: &Circuit, heritage: Heritage) -> Result<Self> {
-        let mut entries = Evaluations::new([restore_dealt(world, ROWS)?, restore_dealt(world, ERRORS)?], circuit);
+        let lists = [restore_dealt(world, ROWS)?, restore_dealt(world, ERRORS)?, restore_dealt(world, GROWTHS)?];
+        let mut entries = Evaluations::new(lists, circuit);
         entries.earlier = heritage.evaluations;
         let mut log =
             Self { entries, digests: restore_dealt(world, DIGESTS)?, asked: 0, latest_build: None, first_of_latest: 0 };
@@ -51,12 +57,16 @@ impl Log {
         if self.entries.errors.len() > 0 {
             save.append(ERRORS, &self.entries.errors.numbers.own);
         }
+        if self.entries.growths.len() > 0 {
+            save.append(GROWTHS, &self.entries.growths.own);
+        }
     }
 
     /// What the entries take on this rank.
     pub fn charged_bytes(&self) -> u64 {
         self.entries.rows.own.charged_bytes()
             + self.entries.errors.numbers.own.charged_bytes()
+            + self.entries.growths.own.charged_bytes()
             + self.digests.own.charged_bytes()
     }
 

@@ -1,14 +1,16 @@
 //! A replay, and the results of its latest pass.
 
 use hashferry_core::{Result, Save, World};
-use hashferry_replay::Replay;
+use hashferry_replay::{Measure, Replay};
 use serde::{Deserialize, Serialize};
 
+use super::dealt::Dealt;
 use super::errors::per_parameter;
 use super::plan::Plan;
 use super::{Circuit, Evaluations, Point};
 
 const ERRORS: &str = "replay errors";
+const GROWTHS: &str = "replay growths";
 const UNANSWERED: &str = "unanswered pass";
 
 pub struct Pass {
@@ -31,19 +33,26 @@ struct Unanswered {
 }
 
 impl Pass {
-    /// Reserves what an evaluation of one point takes.
-    pub fn new(world: &World, circuit: &Circuit, plan: &Plan) -> Result<Self> {
-        Self::of(world, circuit, Replay::new(world, circuit, plan)?)
+    /// Reserves what an evaluation of one point takes, after a build of so many terms.
+    pub fn new(world: &World, circuit: &Circuit, plan: &Plan, terms: u64) -> Result<Self> {
+        Self::of(world, circuit, Replay::new(world, circuit, plan, terms)?)
     }
 
     pub fn of(world: &World, circuit: &Circuit, replay: Replay) -> Result<Self> {
-        let mut results = Evaluations::new([(); 2].map(|()| per_parameter(world, circuit.derivatives())), circuit);
+        let [rows, errors] = [(); 2].map(|()| per_parameter(world, circuit.derivatives()));
+        let mut results = Evaluations::new([rows, errors, Dealt::whole(world)], circuit);
         results.resize(1)?;
         Ok(Self { replay, results, unanswered: None })
     }
 
-    pub fn start(&mut self, circuit: &Circuit, plan: &Plan, points: &[Point<'_>]) -> Result<()> {
-        self.replay.start(circuit, plan, points)?;
+    pub fn start(
+        &mut self,
+        circuit: &Circuit,
+        plan: &Plan,
+        points: &[Point<'_>],
+        measure: Option<Measure>,
+    ) -> Result<()> {
+        self.replay.start(circuit, plan, points, measure)?;
         self.results.resize(0)?;
         self.results.resize(points.len())
     }
@@ -63,7 +72,7 @@ impl Pass {
     /// The results of a pass that has ended, with room for all of their errors.
     pub fn save_finished<'a>(&'a self, save: &mut Save<'a>) {
         self.replay.save_finished(save, &self.results.rows);
-        save.rewrite(ERRORS, &self.results.errors.numbers.own);
+        save.rewrite(ERRORS, &self.results.errors.numbers.own).rewrite(GROWTHS, &self.results.growths.own);
     }
 
     /// Reads those back.
@@ -71,6 +80,9 @@ impl Pass {
         self.results.resize(points)?;
         self.results.errors.resize(if has_errors { points } else { 0 })?;
         self.replay.restore_finished(world, &mut self.results.rows)?;
+        if world.saved().has(GROWTHS)? {
+            self.results.growths.extend(&world.restore(GROWTHS)?)?;
+        }
         world.restore_into(ERRORS, 0, &mut self.results.errors.numbers.own)
     }
 

@@ -22,6 +22,10 @@ pub struct Evaluation {
     pub seconds: f64,
     /// How far they may be off, unless errors are [switched off](super::Propagator::set_errors).
     pub errors: Option<Errors>,
+    /// How many times more the build's pairs lose at this point than at their own. Over [`MOST_GROWTH`](super::MOST_GROWTH), the
+    /// point has strayed. There is none if errors are [off](ErrorMode::Off), if it was stored without one, or if a build at any
+    /// point would have the same pairs.
+    pub growth: Option<f64>,
     /// An earlier release has stored it, under other rules of truncation than today's.
     pub earlier_rules: bool,
 }
@@ -32,30 +36,33 @@ pub struct Evaluations {
     pub(super) width: u64,
     parameters: usize,
     pub(super) errors: ErrorRows,
+    /// They end with the last evaluation that has one, and are 0 for any other that has none.
+    pub(super) growths: Dealt<f64>,
+    pub(super) shows_growths: bool,
     /// So many of the first follow earlier rules.
     pub(super) earlier: usize,
 }
 
 impl Evaluations {
-    pub(super) fn new([rows, errors]: [Dealt<f64>; 2], circuit: &crate::Circuit) -> Self {
+    pub(super) fn new([rows, errors, growths]: [Dealt<f64>; 3], circuit: &crate::Circuit) -> Self {
         let (width, errors) = (GRADIENT + circuit.derivatives() as u64, ErrorRows::new(errors, circuit.derivatives()));
-        Self { rows, width, parameters: circuit.parameters(), errors, earlier: 0 }
+        Self { rows, width, parameters: circuit.parameters(), errors, growths, shows_growths: true, earlier: 0 }
     }
 
     /// An empty list with rows like these, which is dealt out.
     pub(super) fn none_like(&self, world: &World) -> Self {
         let errors = ErrorRows::new(Dealt::new(world), (self.width - GRADIENT) as usize);
-        Self { rows: Dealt::new(world), errors, earlier: 0, ..*self }
+        Self { rows: Dealt::new(world), errors, growths: Dealt::new(world), earlier: 0, ..*self }
     }
 
     /// The most that one of `processes` ranks holds once it has [recorded](super::Propagator::record) so many points.
     /// Each term's value counts as one more parameter.
     pub fn recorded_bytes(points: u64, parameters: usize, errors: ErrorMode, processes: u32) -> u64 {
-        // The results, their errors and their digests.
-        let widths =
-            [GRADIENT + parameters as u64, if errors == ErrorMode::Off { 0 } else { ErrorRows::width(parameters) }, 1];
-        let bytes = widths.map(|width| dealt::most_bytes::<f64>(points.saturating_mul(width), processes));
-        bytes.into_iter().fold(0, u64::saturating_add)
+        // The results, their errors, their digests and their growths.
+        let has_errors = errors != ErrorMode::Off;
+        let widths = [GRADIENT + parameters as u64, if has_errors { ErrorRows::width(parameters) } else { 0 }, 1];
+        let bytes = |width| dealt::most_bytes::<f64>(points.saturating_mul(width), processes);
+        widths.into_iter().chain(has_errors.then_some(1)).map(bytes).fold(0, u64::saturating_add)
     }
 
     /// The number of points.
@@ -94,8 +101,18 @@ impl Evaluations {
             gradient: row,
             seconds,
             errors: self.whole_errors(world, point)?,
+            growth: self.growth(world, point)?,
             earlier_rules: self.has_earlier_rules(point),
         })
+    }
+
+    /// A point's [growth](Evaluation::growth), on every rank.
+    pub fn growth(&self, world: &mut World, point: usize) -> Result<Option<f64>> {
+        let point = point as u64;
+        if !self.shows_growths || point >= self.growths.len() {
+            return Ok(None);
+        }
+        Ok(Some(self.growths.read(world, point..point + 1)?[0]).filter(|&growth| growth > 0.0))
     }
 
     /// See [`Evaluation::earlier_rules`].
@@ -119,11 +136,12 @@ impl Evaluations {
         Ok(point as u64 * self.width..(point as u64 + 1) * self.width)
     }
 
-    /// New rows are 0, and have no errors.
+    /// New rows are 0, and have no errors and no growth.
     pub(super) fn resize(&mut self, points: usize) -> Result<()> {
         self.earlier = self.earlier.min(points);
         self.errors.forget_points_from(points);
         self.errors.resize(points.min(self.errors.len()))?;
+        self.growths.resize(self.growths.len().min(points as u64))?;
         self.rows.resize(points as u64 * self.width)
     }
 }

@@ -52,6 +52,13 @@ pub struct Progress {
     pub unused: u64,
 }
 
+impl Progress {
+    /// Those of the build, over all ranks.
+    pub fn terms(&self) -> u64 {
+        self.summary.map_or(0, |summary| summary.terms)
+    }
+}
+
 /// What it takes to decode the rest of a commit.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Origin {
@@ -196,12 +203,12 @@ impl State {
         self.phase = match std::mem::replace(&mut self.phase, Phase::Unbuilt) {
             Phase::Unclaimed(plan) if self.origin == Origin::of(circuit) && is_doubted => {
                 self.progress.seconds = 0.0;
-                let pass = Pass::new(world, circuit, &plan)?;
+                let pass = Pass::new(world, circuit, &plan, self.progress.terms())?;
                 Phase::Ready(plan, Box::new(pass))
             }
             Phase::Unclaimed(plan) if self.origin == Origin::of(circuit) => {
                 let mut pass = match engine::commits(world).is_under_way() {
-                    true => Pass::new(world, circuit, &plan)?,
+                    true => Pass::new(world, circuit, &plan, self.progress.terms())?,
                     false => evaluation::restore(world, circuit, &plan, &mut self.progress)?,
                 };
                 if !engine::commits(world).is_under_way() {

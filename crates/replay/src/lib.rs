@@ -19,4 +19,4 @@ use hashferry_circuit::{Algebra, Angle, Circuit, Point, window};
 use hashferry_packed::dealt;
 
 pub use self::prune::Prune;
-pub use self::replay::{GRADIENT, Replay, SECONDS, VALUE, may_have_bands, saved_lanes};
+pub use self::replay::{GRADIENT, Losses, Measure, Replay, SECONDS, VALUE, may_have_bands, saved_lanes};

@@ -54,6 +54,13 @@ pub const NEGLIGIBLE_IN_REPLAY: f64 = 1e-60;
 /// Nothing is rounded away at a point whose negative rates could enlarge it so many times.
 pub const MOST_GAIN_OF_NEGLIGIBLE: f64 = 1e20;
 
+/// A rank's room for the scalings that it [sets aside](crate::Losses), at a byte or two each. Deep circuits have few. Shallow ones
+/// have one for every two inputs, but their plans are small beside the terms that their builds have just freed.
+pub fn set_aside_bytes(inputs: usize, own_terms: u64) -> usize {
+    let spare_bytes = ((32 << 10) + 2 * own_terms as usize).saturating_sub(inputs);
+    1024 + inputs / 32 + spare_bytes.min(2 * inputs)
+}
+
 /// A stage with no more pairs and visits than this takes less time on one rank than a round does between machines.
 pub const SMALL_STAGE: u64 = 1 << 14;
 

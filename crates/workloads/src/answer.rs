@@ -1,7 +1,7 @@
 //! What a job computes. Rank 0 publishes an [`Answer`], encoded with postcard.
 
 use hashferry::PropagationErrors;
-pub use hashferry::{Accuracy, Capping, Ladder, LadderBound, Rung};
+pub use hashferry::{Accuracy, Capping, Ladder, LadderBound, Rung, is_stale};
 use serde::{Deserialize, Serialize};
 
 /// A finished job's result, and the time that it took.
@@ -83,6 +83,8 @@ pub struct Expectation {
     pub gradient: Vec<f64>,
     /// Its derivative by the coefficient of each entry of the file's observable, if the job asks for those.
     pub term_values: Vec<f64>,
+    /// See [`hashferry::Evaluation::growth`]. The reference has none.
+    pub growth: Option<f64>,
     /// The reference has none, and a job may leave them out.
     pub errors: Option<Errors>,
 }

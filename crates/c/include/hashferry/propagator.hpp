@@ -110,6 +110,9 @@ struct Evaluation {
 
     // An earlier release has stored it, under other rules of truncation than today's.
     bool earlier_rules = false;
+
+    // Over 3, the point has strayed from the build. See hf_propagator_growth.
+    double growth = std::numeric_limits<double>::quiet_NaN();
 };
 
 template <size_t AT, class E>
@@ -163,6 +166,7 @@ public:
                                    {of_slopes.begin(), of_slopes.end()},
                                    errors.kept,
                                    errors.earlier_rules});
+            check(hf_propagator_growth(get(), evaluations.size() - 1, &evaluations.back().growth));
             gradient += std::ptrdiff_t(parameters_);
         }
         return evaluations;

@@ -91,6 +91,12 @@ fn known_issue_so_are_those_with_a_private_optional() {
 }
 
 #[test]
+fn a_point_far_from_the_build_has_strayed_by_its_growth() {
+    let (folder, program) = (tempfile::tempdir().unwrap(), compile_file("c++", "tests/programs/straying.cpp"));
+    assert_eq!(succeed(&mut launch("run -n 2", folder.path(), &program)), "right\n");
+}
+
+#[test]
 fn records_that_differ_only_in_their_padding_are_combined() {
     assert_eq!(succeed(command(&*WRAPPED).arg("padding")), "1 records\n");
 }

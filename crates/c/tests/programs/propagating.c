@@ -75,6 +75,11 @@ int main(int count, char** arguments) {
     EXPECT(errors.accuracy == HF_ACCURACY_EXACT && is_near(errors.kept, 1));
     EXPECT(fabs(values[1] - 3 * cos(1.0)) <= errors.value_error && errors.value_error < 1e-12);
     EXPECT(fabs(gradients[1] + 6 * sin(1.0)) <= errors.gradient_error[0] && errors.gradient_error[0] < 1e-12);
+    // With no cut-off, all points have the same pairs.
+    double growth;
+    REFUSED(hf_propagator_growth(propagator, 2, &growth), "no point 2");
+    OK(hf_propagator_growth(propagator, 1, &growth));
+    EXPECT(isnan(growth));
     REFUSED(hf_propagator_set_errors(world, propagator, 3), "not an hf_error_mode");
     OK(hf_propagator_set_errors(world, propagator, HF_ERRORS_PAUSED));
     OK(hf_propagator_evaluate(world, propagator, points, 1, values, NULL, NULL));

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use hashferry_workloads::answer::{Accuracy, Capping, Errors, Expectation, Fresh, Outcome};
+use hashferry_workloads::answer::{Accuracy, Capping, Errors, Expectation, Fresh, Outcome, is_stale};
 use serde::Serialize;
 
 use super::readings::Readings;
@@ -41,6 +41,8 @@ pub struct Pauli {
     readings: Readings,
     #[serde(flatten)]
     grounds: Option<Grounds>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    growth: Option<f64>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     earlier_rules: bool,
 }
@@ -102,11 +104,11 @@ impl Pauli {
         Self { value, value_error: errors.map(|errors| errors.value), grounds, ..Self::default() }
     }
 
-    fn replayed(Expectation { value, gradient, term_values, errors, earlier_rules }: Expectation) -> Self {
+    fn replayed(Expectation { value, gradient, term_values, growth, errors, earlier_rules }: Expectation) -> Self {
         let own = Self::of_value(value, errors.as_ref());
         let (of_terms, gradient_error) = errors.map(|errors| (errors.values, errors.slopes)).unzip();
         let term_values_error = of_terms.unwrap_or_default();
-        Self { gradient: Some(gradient), gradient_error, term_values, term_values_error, earlier_rules, ..own }
+        Self { gradient: Some(gradient), gradient_error, term_values, term_values_error, growth, earlier_rules, ..own }
     }
 
     /// Errors always are.
@@ -138,6 +140,11 @@ impl fmt::Display for Pauli {
         // A value may have a useful bound where its slopes have none.
         let error = self.value_error.filter(|&error| !is_unknown || error < self.value.abs());
         write!(f, "value {}{}", with_error(self.value, error), if is_unknown { " (accuracy unknown)" } else { "" })?;
+        match self.growth {
+            Some(f64::MAX) => write!(f, " (strayed)")?,
+            Some(growth) if is_stale(self.growth) => write!(f, " (strayed, growth {growth:.1})")?,
+            _ => {}
+        }
         if self.earlier_rules {
             write!(f, " (earlier rules)")?;
         }

@@ -40,6 +40,20 @@ fn assert_has_the_limits(scratch: &Scratch, answer: &Value) {
 }
 
 #[test]
+fn a_stale_point_is_named_and_keeps_its_growth_through_a_resize() {
+    let scratch = ring(&json!({"error_terms": 1}));
+    let built = scratch.read_json("job.json")["parameters"].clone();
+    let far = json!(Vec::from_iter(built.as_array().unwrap().iter().map(|angle| angle.as_f64().unwrap() + 0.7)));
+    scratch.vary("job.json", "job.json", json!({"evaluate_at": [far]}));
+    let text = scratch.run("solve job.json -n 2 --dir state").expect(0, &["since its growth is over 3"]).stdout;
+    assert_eq!(text.matches("(strayed, growth ").count(), 1, "{text}");
+    let found = scratch.json("solve job.json -n 3 --dir state --resize")["evaluations"].clone();
+    assert_eq!((&found[0]["growth"], &found[1]["accuracy"]), (&json!(1.0), &json!("strayed")));
+    let served = replies(&scratch, "solve job.json -n 2", &[json!({"evaluate": far, "errors": false}), far]);
+    assert!(served.iter().all(|reply| reply["growth"] == found[1]["growth"]), "{served:?}");
+}
+
+#[test]
 fn the_text_gives_each_error_or_says_once_that_the_accuracy_is_unknown() {
     for fields in kinds() {
         let scratch = ring(&fields);
@@ -98,10 +112,9 @@ fn a_line_may_leave_out_the_errors_of_its_point() {
         [bare.clone(), point.clone(), json!({"evaluate": point}), bare, json!({"evaluate": point, "error": false})];
     let found = replies(&scratch, "solve job.json -n 2", &lines);
     assert!(found[1]["gradient_error"][1].is_f64() && found[1] == found[2], "{found:?}");
-    assert!(
-        found[0] == without_errors(&found[1]) && found[0] == found[3] && found[4]["error"].is_string(),
-        "{found:?}"
-    );
+    let mut growth_alone = without_errors(&found[1]);
+    growth_alone["growth"] = json!(found[1]["growth"].as_f64().unwrap());
+    assert!(found[0] == growth_alone && found[0] == found[3] && found[4]["error"].is_string(), "{found:?}");
 }
 
 #[test]

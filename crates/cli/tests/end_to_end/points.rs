@@ -85,6 +85,8 @@ fn points_that_wait_share_passes_and_keep_their_bits() {
     let [one, two, three, fifteen] = [1, 2, 3, 15].map(|repeats| rounds("bare.json", &bare, repeats));
     assert!(two > one);
     assert_eq!(fifteen, two);
-    let for_errors = rounds("ising-ring.json", &answers, 3) - three;
-    assert_eq!(rounds("ising-ring.json", &answers, 15), two + 5 * for_errors);
+    // Growth takes none, but its baseline takes a pass, since the first point is not the build's.
+    let for_baseline = two - one;
+    let for_errors = rounds("ising-ring.json", &answers, 3) - three - for_baseline;
+    assert_eq!(rounds("ising-ring.json", &answers, 15), two + for_baseline + 5 * for_errors);
 }

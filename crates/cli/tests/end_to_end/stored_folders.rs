@@ -223,6 +223,20 @@ fn folders_of_6feeafd2_resume_from_every_phase() {
     resume_each(WITH_JOURNALS, 21, is_wanted, matches_the_reference_and_the_release);
 }
 
+/// Their plans have no baseline, and their stored evaluations no growth.
+#[test]
+fn new_points_of_6feeafd2_get_the_growth_of_a_new_job() {
+    let is_wanted = |name: &str| ["gathered-between", "majorana-evaluating", "spread-evaluating"].contains(&name);
+    resume_each(WITH_JOURNALS, 3, is_wanted, |scratch, stored, result| {
+        let growths = |result: &Value| {
+            Vec::from_iter(result["evaluations"].as_array().unwrap().iter().map(|answer| answer["growth"].as_f64()))
+        };
+        let mut right = growths(&scratch.json(&solve(&format!("new-{}", job_file(stored)), stored)));
+        right[..kept(stored)].fill(None);
+        assert!(growths(result) == right && right.last().unwrap().is_some(), "{:?} for {right:?}", growths(result));
+    });
+}
+
 #[test]
 fn so_do_those_that_end_in_a_journal() {
     resume_each(WITH_JOURNALS, 5, |name| name.contains("journal"), matches_the_reference_and_the_release);

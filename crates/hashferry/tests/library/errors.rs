@@ -7,13 +7,13 @@ use hashferry::{
 };
 
 const X_BITS: u64 = 0x5555_5555_5555_5555;
-const X: u64 = 1;
-const Z: u64 = 2;
+pub const X: u64 = 1;
+pub const Z: u64 = 2;
 const Y: u64 = 3;
 
 /// Pauli strings in the state of all zeros, with two bits for each qubit.
 #[derive(Clone, Copy)]
-struct Paulis {
+pub struct Paulis {
     max_weight: u32,
     /// Of a diagonal string. With any but 1, it is a lab's own algebra that says nothing of itself.
     worth: f64,
@@ -52,24 +52,33 @@ impl Algebra for Paulis {
 const PAULIS: Paulis = Paulis { max_weight: 32, worth: 1.0 };
 
 #[derive(Clone)]
-struct Job {
-    observable: Vec<(u64, f64)>,
-    gates: Vec<(u64, Angle)>,
+pub struct Job {
+    pub observable: Vec<(u64, f64)>,
+    pub gates: Vec<(u64, Angle)>,
     /// The first is the build's.
-    points: Vec<Vec<f64>>,
-    algebra: Paulis,
-    min_coefficient: Option<f64>,
-    error_terms: Option<u64>,
+    pub points: Vec<Vec<f64>>,
+    pub algebra: Paulis,
+    pub min_coefficient: Option<f64>,
+    pub error_terms: Option<u64>,
+    pub slope_floor: Option<f64>,
 }
 
-fn parameter(index: usize) -> Angle {
+pub fn parameter(index: usize) -> Angle {
     Angle::Parameter { index: index as u32, scale: 1.0 }
 }
 
 impl Job {
-    fn of_z(gates: Vec<(u64, Angle)>, points: &[&[f64]], min_coefficient: Option<f64>) -> Self {
+    pub fn of_z(gates: Vec<(u64, Angle)>, points: &[&[f64]], min_coefficient: Option<f64>) -> Self {
         let points = points.iter().map(|point| point.to_vec()).collect();
-        Self { observable: vec![(Z, 1.0)], gates, points, algebra: PAULIS, min_coefficient, error_terms: None }
+        Self {
+            observable: vec![(Z, 1.0)],
+            gates,
+            points,
+            algebra: PAULIS,
+            min_coefficient,
+            error_terms: None,
+            slope_floor: None,
+        }
     }
 
     /// Gates on neighbours. Some circuits undo themselves, so that all that was lost would have come back.
@@ -100,10 +109,11 @@ impl Job {
             algebra: Paulis { max_weight: [3, 32, 32][below(3) as usize], worth: [1.0, 1.0, 50.0][below(3) as usize] },
             min_coefficient: Some([3e-2, 3e-3, 1e-4][below(3) as usize]),
             error_terms: [None, Some(100), Some(8000)][below(3) as usize],
+            slope_floor: None,
         }
     }
 
-    fn propagator(&self, world: &mut World) -> Result<Propagator<Paulis>> {
+    pub fn propagator(&self, world: &mut World) -> Result<Propagator<Paulis>> {
         let mut circuit = CircuitWriter::new(1, self.points[0].len());
         self.observable.iter().try_for_each(|&(key, coefficient)| circuit.term_of_words(&[key], coefficient))?;
         for &(string, angle) in &self.gates {
@@ -111,10 +121,10 @@ impl Job {
         }
         let mut made = Propagator::new(world, circuit.finish(), self.algebra, &self.points[0], self.min_coefficient)?;
         made.set_error_terms(self.error_terms);
-        Ok(made)
+        self.slope_floor.map_or(Ok(()), |floor| made.set_slope_floor(floor)).map(|()| made)
     }
 
-    fn solve(&self, processes: u32) -> Vec<Evaluation> {
+    pub fn solve(&self, processes: u32) -> Vec<Evaluation> {
         let found = local::run(processes, |world| self.propagator(world)?.evaluate_all(world, &self.points));
         let mut found = Vec::from_iter(found.unwrap().into_iter().map(untimed));
         assert!(found.iter().all(|one| *one == found[0]), "the ranks differ");
@@ -209,12 +219,14 @@ fn a_build_that_has_lost_much_gets_the_limits() {
     assert_eq!(job.check(1, "asked for")[0].accuracy, Accuracy::Strayed);
 }
 
+/// Its plan loses nothing, so only their errors tell a near point from a far one.
 #[test]
-fn a_point_far_from_a_build_at_zeros_has_strayed() {
+fn every_other_point_has_strayed_from_a_build_at_zeros() {
     let gates = [X, Z, X, Y].into_iter().enumerate().map(|(index, string)| (string, parameter(index))).collect();
     let errors = Job::of_z(gates, &[&[0.0; 4], &[1e-5; 4], &[0.6; 4]], Some(1e-6)).check(1, "zeros");
     let accuracies = Vec::from_iter(errors.iter().map(|errors| errors.accuracy));
-    assert_eq!(accuracies, [Accuracy::Estimated, Accuracy::Estimated, Accuracy::Strayed]);
+    assert_eq!(accuracies, [Accuracy::Estimated, Accuracy::Strayed, Accuracy::Strayed]);
+    assert!(errors[1].value < 1e-9 && errors[2].value > 0.01, "{errors:?}");
 }
 
 /// No step is large enough for the probe either. The second kind add up only in the state.

@@ -13,6 +13,7 @@ mod propagator;
 mod quiet_ranks;
 mod rounds;
 mod spreads;
+mod stale;
 mod steps;
 mod table;
 mod transport;

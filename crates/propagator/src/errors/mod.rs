@@ -5,10 +5,13 @@
 //! | it truncated nothing | rounding, from the observable's `norms` |
 //! | it lost over a quarter of the squared norm | the `bounds` |
 //! | anything else | a `verdict` on what a `probe` finds at the point |
+//!
+//! Whatever those are, a point has strayed if its build has gone `stale`.
 
 mod findings;
 mod pass;
 mod rows;
+mod stale;
 mod terms;
 mod verdict;
 
@@ -23,6 +26,8 @@ use serde::{Deserialize, Serialize};
 pub use self::findings::Findings;
 pub use self::pass::Estimating;
 pub use self::rows::ErrorRows;
+use self::stale::Sight;
+pub use self::stale::{MOST_GROWTH, is_stale};
 use super::{Algebra, Propagator};
 
 /// A build or a propagation that keeps less of the squared norm has an unknown accuracy.
@@ -60,8 +65,8 @@ pub enum Accuracy {
     Exact,
     /// In a [bounded](Algebra::is_bounded) algebra the value's is a bound. The others are cautious estimates.
     Estimated,
-    /// The same, and the point has left what the build can answer. Build again there, or more finely if it is the
-    /// build's own point.
+    /// The point has left what the build can answer, by its [growth](super::Evaluation::growth) or by its errors. Those still
+    /// hold. Build again there, or more finely if it is the build's own point.
     Strayed,
     /// Some are at or near the limits, which hold for any answer. The value may still have a narrow bound.
     Unknown,
@@ -73,6 +78,11 @@ impl Accuracy {
     pub(crate) fn settled(self, kept: Option<f64>, is_void: bool) -> Self {
         let keeps_little = self == Self::Estimated && kept.is_some_and(|kept| kept < LEAST_KEPT);
         if is_void || keeps_little { Self::Unknown } else { self }
+    }
+
+    /// The label of a replayed point with this growth.
+    fn unless_stale(self, growth: Option<f64>) -> Self {
+        if is_stale(growth) { Self::Strayed } else { self }
     }
 
     /// Its name in small letters.
@@ -92,7 +102,7 @@ pub enum ErrorMode {
     /// They do.
     #[default]
     On,
-    /// The next ones do not, but the job's memory need allows for later ones that do.
+    /// The next ones have only their [growth](super::Evaluation::growth), but the job's memory need allows for later ones that do.
     Paused,
     /// None does.
     Off,
@@ -107,9 +117,10 @@ pub struct Estimator {
     /// Of the circuit of the bounds, once a probe has needed them.
     directions: Option<Directions>,
     pub warns: bool,
-    /// The last builds that were warned of.
-    told_unknown: Option<u64>,
-    told_strayed: Option<u64>,
+    /// That of the build with this digest.
+    sight: Option<(u64, Sight)>,
+    /// The last builds that were warned of: for an unknown accuracy, for a point that strayed by its errors, and by its growth.
+    told: [Option<u64>; 3],
 }
 
 impl Estimator {
@@ -125,7 +136,7 @@ impl Estimator {
 
     pub fn new() -> Self {
         let mode = ErrorMode::On;
-        Self { mode, terms: None, bounds: None, directions: None, warns: true, told_unknown: None, told_strayed: None }
+        Self { mode, terms: None, bounds: None, directions: None, warns: true, sight: None, told: [None; 3] }
     }
 
     fn bounds(&self) -> &Bounds {
@@ -138,6 +149,7 @@ impl<A: Algebra> Propagator<A> {
     pub fn set_errors(&mut self, mode: ErrorMode) {
         self.estimator.mode = mode;
         self.state.log.entries.errors.are_shown = mode == ErrorMode::On;
+        self.state.log.entries.shows_growths = mode != ErrorMode::Off;
         if mode == ErrorMode::Off {
             (self.estimator.bounds, self.state.log.entries.errors.bounds) = (None, None);
         }
@@ -167,16 +179,21 @@ impl<A: Algebra> Propagator<A> {
         Ok(())
     }
 
-    pub(super) fn warn_of(&mut self, world: &mut World, errors: Option<Errors>) -> Result<()> {
+    pub(super) fn warn_of(&mut self, world: &mut World, errors: Option<Errors>, growth: Option<f64>) -> Result<()> {
         let Some(Errors { accuracy, kept, .. }) = errors.filter(|_| self.estimator.warns) else { return Ok(()) };
         if matches!(accuracy, Accuracy::Exact | Accuracy::Estimated) {
             return Ok(());
         }
-        let (build, Estimator { told_unknown, told_strayed, .. }) = (self.digest(), &mut self.estimator);
-        if (if accuracy == Accuracy::Unknown { told_unknown } else { told_strayed }).replace(build) == Some(build) {
+        // A build may be doubted at its own point, and that must not hide that it has gone stale.
+        let (build, kind) =
+            (self.digest(), if is_stale(growth) { 2 } else { usize::from(accuracy == Accuracy::Strayed) });
+        if self.estimator.told[kind].replace(build) == Some(build) {
             return Ok(());
         }
         engine::notify(world, &match kept {
+            _ if is_stale(growth) => format!(
+                "warning: a point has left what the build can answer, since its growth is over {MOST_GROWTH}; build there"
+            ),
             _ if accuracy == Accuracy::Strayed => {
                 "warning: a point has left what the build can answer; read its errors, and build there or more finely"
                     .to_owned()

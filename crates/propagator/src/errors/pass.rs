@@ -188,7 +188,7 @@ impl<A: Algebra> Propagator<A> {
         seen: Option<&Sighting>,
         has_void_term: bool,
     ) -> Result<()> {
-        let is_at_build = point.hash(0) == self.point.hash(0);
+        let (is_at_build, has_moved) = (self.is_at_build(point), self.has_moved_to(point)?);
         let Phase::Ready(plan, pass) = &mut self.state.phase else { unreachable!("it was built") };
         let largest_worth = (2.0 * plan.worth_unit).max(seen.map_or(0.0, |seen| seen.largest_worth));
         let verdict = Verdict {
@@ -198,7 +198,7 @@ impl<A: Algebra> Propagator<A> {
             findings: self.state.findings,
             is_at_build,
             has_void_term,
-            has_moved: !is_at_build && !self.circuit.only_adds_noise(point, &self.point)?,
+            has_moved,
             min_coefficient: self.threshold.least(),
             largest_worth: if self.algebra.is_bounded() { 1.0 } else { largest_worth.max(1.0) },
             evidence: match seen.zip(self.estimator.directions.as_ref()) {
@@ -208,8 +208,10 @@ impl<A: Algebra> Propagator<A> {
             },
         };
         let mut errors = verdict.give(world, &mut pass.results, number)?;
+        let growth = pass.results.growth(world, number)?;
+        errors.accuracy = errors.accuracy.unless_stale(growth);
         errors.seconds = std::mem::take(&mut self.state.progress.seconds) + self.clock.elapsed().as_secs_f64();
         pass.results.errors.set_head(number, &errors);
-        self.warn_of(world, Some(errors))
+        self.warn_of(world, Some(errors), growth)
     }
 }

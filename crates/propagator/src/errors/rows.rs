@@ -126,7 +126,7 @@ impl Evaluations {
         let stored = self.errors.stored_head(world, point)?;
         let (None, Some(bounds)) = (&stored, self.errors.bounds(point)) else { return Ok(stored) };
         let value = self.errors.limits(bounds, point).of_value(self.value(world, point)?);
-        Ok(Some(Errors::of_value(value, None, Accuracy::Unknown)))
+        Ok(Some(Errors::of_value(value, None, Accuracy::Unknown.unless_stale(self.growth(world, point)?))))
     }
 
     /// The same with the slopes'.

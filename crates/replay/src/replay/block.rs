@@ -10,13 +10,14 @@ use multiversion::multiversion;
 use zerocopy::IntoBytes;
 
 use super::damping::Damping;
+use super::losses::Losses;
 use super::rotate::{self, Ahead, ByEnd, Pairs};
 use super::slopes::Slopes;
 use super::two::{rounded, times};
 use super::users::Users;
 use crate::limits::SWOLLEN_FLOW_BYTES;
 use crate::plan::Contents;
-use crate::plan::block::Block;
+use crate::plan::block::{Block, ends_of};
 use crate::plan::rates::Kind;
 use crate::plan::turns::Turns;
 use crate::room::{Room, Rooms};
@@ -34,6 +35,12 @@ pub trait Factors<const L: usize> {
 
     /// Those of the outputs, from each one's last pair until it is next used.
     fn of_outputs<'a>(&'a self, block: &'a Block) -> impl Iterator<Item = Lanes<L>>;
+
+    /// Those of the ends without any noise, in a pass that adds up its losses.
+    fn cosines_of_ends<'a>(&'a self, block: &'a Block) -> impl ByEnd<L>;
+
+    /// The same for the outputs.
+    fn cosines_of_outputs<'a>(&'a self, block: &'a Block) -> impl ByEnd<L>;
 
     /// Adds the slopes of the cosines, given the flow of each end and then, in the last stretch, of each output.
     fn add_slopes(&mut self, block: &Block, flows: &[Lanes<L>], gradient: &mut Slopes<'_, L>) -> Result<()>;
@@ -89,6 +96,8 @@ pub struct Work<'a, const L: usize> {
     pub direction: Direction,
     /// The second pass to come by also adds these.
     pub slopes: Option<Slopes<'a, L>>,
+    /// The forward pass may add up these.
+    pub losses: Option<&'a mut Losses>,
 }
 
 impl<const L: usize> Work<'_, L> {
@@ -131,6 +140,7 @@ pub fn run<'a, const L: usize, F: Factors<L>>(
         let (sent, block) = (scratch.block.waiting_past(0).visits, &mut scratch.block);
         let (numbers, flows) = (scratch.numbers.as_chunks_mut::<L>().0, scratch.flows.as_chunks_mut::<L>().0);
         let own = inputs.split_off_mut(..block.spans().map(|span| span.fed.len()).sum()).expect("each has a slot");
+        let shows_each = work.losses.as_mut().is_some_and(|losses| losses.open_block(2 * pairs + sent));
         if work.needs_values() {
             numbers.fill([0.0; L]);
             block.spans().for_each(|span| numbers[span.fed].copy_from_slice(&own[span.inputs]));
@@ -138,14 +148,25 @@ pub fn run<'a, const L: usize, F: Factors<L>>(
                 if stretch.start > 0 {
                     block.unpack_pairs(&packed.stretch(stretch.clone()))?;
                 }
-                let (cosines, flows) = (factors.of_ends(block), &mut flows[2 * stretch.start..]);
-                let flows = if work.slopes.is_some() { flows } else { &mut [] };
+                let (cosines, flows) = (factors.of_ends(block), &mut flows[ends_of(&stretch)]);
+                let flows = if work.slopes.is_some() || shows_each { flows } else { &mut [] };
                 let ahead = Ahead { later: users.later, streams: [inputs.as_bytes(), packed.rest] };
                 damping.join(&stretch, &cosines);
+                let of_ends = (&mut *flows, !shows_each);
                 match damping.of_ends(&stretch) {
-                    Some(factors) => rotate::forward(Pairs { block, turns, least, factors }, numbers, flows, ahead),
-                    None => rotate::forward(Pairs { block, turns, least, factors: cosines }, numbers, flows, ahead),
+                    Some(factors) => rotate::forward(Pairs { block, turns, least, factors }, numbers, of_ends, ahead),
+                    None => rotate::forward(Pairs { block, turns, least, factors: cosines }, numbers, of_ends, ahead),
                 }
+                let Some(losses) = work.losses.as_mut().filter(|_| shows_each) else { continue };
+                losses.show(flows, &factors.cosines_of_ends(block))?;
+                match damping.of_ends(&stretch) {
+                    _ if work.slopes.is_none() => {}
+                    Some(factors) => rotate::scale(flows, &factors, least),
+                    None => rotate::scale(flows, &factors.of_ends(block), least),
+                }
+            }
+            if let Some(losses) = work.losses.as_mut().filter(|_| shows_each) {
+                losses.show(&mut numbers[..sent], &factors.cosines_of_outputs(block))?;
             }
             damping.scale_outputs(numbers);
         }
@@ -158,6 +179,7 @@ pub fn run<'a, const L: usize, F: Factors<L>>(
                 *value = rounded(times(*value, factor), least);
             }
             users.deliver(block, numbers)?;
+            work.losses.iter_mut().for_each(|losses| losses.close_block(own, numbers));
         }
         users.leave(block);
         if !work.needs_adjoints() {

@@ -21,6 +21,8 @@ use crate::{Angle, Point};
 /// The entries of a stage's ends, or of its outputs.
 struct Entries {
     factors: Buffer<f64>,
+    /// The same without the rates, for the losses. It stays empty if there are no rates.
+    cosines: Buffer<f64>,
     /// For each two angles, each entry's counts.
     counts: Buffer<[f64; 2]>,
     /// The angles that some entry has.
@@ -28,6 +30,11 @@ struct Entries {
 }
 
 impl Entries {
+    #[inline(always)]
+    fn cosines<const L: usize>(&self) -> &[Lanes<L>] {
+        (if self.cosines.is_empty() { &self.factors } else { &self.cosines }).as_chunks().0
+    }
+
     #[cold]
     fn damp<const L: usize>(&mut self, rates: &[Lanes<L>], least: Lanes<L>) {
         let len = self.factors.len() / L;
@@ -47,25 +54,50 @@ pub struct Counted {
 
 impl Counted {
     pub fn new(budget: &Budget, angles: Vec<Angle>) -> Self {
-        let entries = [(); 2].map(|()| Entries { factors: Buffer::new(budget), counts: Buffer::new(budget), used: 0 });
+        let entries = [(); 2].map(|()| Entries {
+            factors: Buffer::new(budget),
+            cosines: Buffer::new(budget),
+            counts: Buffer::new(budget),
+            used: 0,
+        });
         Self { angles, entries, column: Buffer::new(budget) }
     }
 
     pub fn list<'a>(&'a mut self, rooms: &mut Rooms<'a>) {
-        for Entries { factors, counts, .. } in &mut self.entries {
-            rooms.extend::<[&mut dyn Room; _]>([factors, counts]);
+        for Entries { factors, cosines, counts, .. } in &mut self.entries {
+            rooms.extend::<[&mut dyn Room; _]>([factors, cosines, counts]);
         }
         rooms.push(&mut self.column);
     }
 
     /// Reserves what a stage's table takes at one point.
     pub fn make_room(&mut self, table: &[u8]) -> Result<()> {
-        self.load::<1>(table, &[[1.0]; MOST_DISTINCT_ANGLES][..self.angles.len()], [0.0])
+        let cosines = [[1.0]; MOST_DISTINCT_ANGLES];
+        self.load_without_rates(table, cosines, [0.0])?;
+        self.load(table, &cosines[..self.angles.len()], [0.0])
     }
 
     /// What one point takes, while no pass has had more.
     pub fn lane_bytes(&self) -> u64 {
-        self.entries.iter().map(|entries| entries.factors.charged_bytes()).sum()
+        self.entries.iter().map(|entries| entries.factors.charged_bytes() + entries.cosines.charged_bytes()).sum()
+    }
+
+    /// Sets the entries' `cosines`, if there are rates. It spoils their factors.
+    fn load_without_rates<const L: usize>(
+        &mut self,
+        table: &[u8],
+        mut cosines: [Lanes<L>; MOST_DISTINCT_ANGLES],
+        least: Lanes<L>,
+    ) -> Result<()> {
+        if !self.angles.iter().any(|angle| angle.is_rate()) {
+            return Ok(());
+        }
+        cosines.iter_mut().zip(&self.angles).filter(|(_, angle)| angle.is_rate()).for_each(|(own, _)| *own = [1.0; L]);
+        self.load(table, &cosines[..self.angles.len()], least)?;
+        self.entries.iter_mut().try_for_each(|Entries { factors, cosines, .. }| {
+            cosines.clear();
+            cosines.extend_from_slice(factors)
+        })
     }
 
     fn load<const L: usize>(&mut self, mut table: &[u8], cosines: &[Lanes<L>], least: Lanes<L>) -> Result<()> {
@@ -123,6 +155,9 @@ impl Counted {
             *own = zip(cosine, rate, |cosine, rate| if rate == 0.0 { cosine } else { 1.0 });
         }
         let least = scratch.damping.least();
+        if stage.work.losses.is_some() {
+            self.load_without_rates(stage.contents.table, cosines, least)?;
+        }
         self.load::<L>(stage.contents.table, &cosines[..self.angles.len()], least)?;
         if rates != [[0.0; L]; MOST_DISTINCT_ANGLES] {
             self.entries.iter_mut().for_each(|entries| entries.damp(&rates[..self.angles.len()], least));
@@ -154,6 +189,16 @@ impl<const L: usize> Factors<L> for Loaded<'_> {
     #[inline(always)]
     fn of_outputs<'a>(&'a self, block: &'a Block) -> impl Iterator<Item = Lanes<L>> {
         Picked::new(&block.scaling[1], self.entries[1].factors.as_chunks().0).iter().copied()
+    }
+
+    #[inline(always)]
+    fn cosines_of_ends<'a>(&'a self, block: &'a Block) -> impl ByEnd<L> {
+        Picked::new(&block.scaling[0], self.entries[0].cosines())
+    }
+
+    #[inline(always)]
+    fn cosines_of_outputs<'a>(&'a self, block: &'a Block) -> impl ByEnd<L> {
+        Picked::new(&block.scaling[1], self.entries[1].cosines())
     }
 
     #[inline(always)]

@@ -30,6 +30,8 @@ struct Arrays {
     /// For each end and then each visit: the cosines that are due in the stage, and the product of all that are.
     masks: Buffer<u64>,
     factors: Buffer<f64>,
+    /// If those have noise in them, the same without it, for the losses.
+    cosines: Option<Buffer<f64>>,
     /// The masks in each stage that outputs wait through. When there is no more room, stages take turns at the end.
     waits: Buffer<u64>,
     /// In a stage where a whole group has one mask, it is scaled as one. Each root has that factor, and then the group's flow.
@@ -40,10 +42,16 @@ struct Arrays {
 
 impl Arrays {
     #[inline(always)]
+    fn cosines<const L: usize>(&self) -> &[Lanes<L>] {
+        self.cosines.as_ref().unwrap_or(&self.factors).as_chunks().0
+    }
+
+    #[inline(always)]
     fn make_room(&mut self, block: &Block, lanes: usize) -> Result<()> {
         self.groups.make_room(block)?;
         self.masks.set_len(block.ends.len() + block.visits())?;
         self.factors.set_len(self.masks.len() * lanes)?;
+        self.cosines.iter_mut().try_for_each(|cosines| cosines.set_len(self.factors.len()))?;
         self.by_root.set_len(block.roots() * lanes)?;
         self.waits.set_len(kept_waits(block) + block.visits())
     }
@@ -56,15 +64,17 @@ pub struct Keyed {
 }
 
 impl Keyed {
-    pub fn new(budget: &Budget, words: usize) -> Result<Self> {
+    /// It `has_channels` if those are cosines like any other.
+    pub fn new(budget: &Budget, words: usize, has_channels: bool) -> Result<Self> {
         let (groups, mut shifts) = (Groups::new(budget, words), Planes::new(budget, words));
         shifts.resize(STAGE_GATES)?;
         let ([masks, waits], [factors, by_root, far_flows]) =
             ([(); 2].map(|()| Buffer::new(budget)), [(); 3].map(|()| Buffer::new(budget)));
+        let cosines = has_channels.then(|| Buffer::new(budget));
         Ok(Self {
             cache: TurnCache::new(budget),
             shifts,
-            arrays: Arrays { groups, masks, factors, waits, by_root, far_flows },
+            arrays: Arrays { groups, masks, factors, cosines, waits, by_root, far_flows },
         })
     }
 
@@ -77,9 +87,10 @@ impl Keyed {
     }
 
     pub fn list<'a>(&'a mut self, rooms: &mut Rooms<'a>) {
-        let Arrays { groups, masks, factors, waits, by_root, far_flows: _ } = &mut self.arrays;
+        let Arrays { groups, masks, factors, cosines, waits, by_root, far_flows: _ } = &mut self.arrays;
         groups.list(rooms);
         rooms.extend::<[&mut dyn Room; _]>([masks, factors, waits, by_root]);
+        rooms.extend(cosines.as_mut().map(|cosines| cosines as &mut dyn Room));
     }
 
     /// Reserves what a block takes at one point.
@@ -89,8 +100,9 @@ impl Keyed {
 
     /// What one point takes, while no pass has had more.
     pub fn lane_bytes(&self) -> u64 {
-        let Arrays { factors, by_root, far_flows, .. } = &self.arrays;
-        factors.charged_bytes() + by_root.charged_bytes() + far_flows.charged_bytes() + self.cache.lane_bytes()
+        let Arrays { factors, cosines, by_root, far_flows, .. } = &self.arrays;
+        [factors, by_root, far_flows].into_iter().chain(cosines).map(Buffer::charged_bytes).sum::<u64>()
+            + self.cache.lane_bytes()
     }
 
     /// On the way back, it leaves the cosines of the stages from `band_end` on to [`sweep`].
@@ -107,6 +119,7 @@ impl Keyed {
         let cosines = |turns: &Turns, entries: &mut [Lanes<L>]| entries.copy_from_slice(turns.cosines());
         let lookups = Lookups::new(course, &mut self.cache, &self.shifts, (number, turns.clone()), cosines);
         let mut loaded = Loaded {
+            needs_cosines: stage.work.losses.is_some() && self.arrays.cosines.is_some(),
             arrays: &mut self.arrays,
             lookups,
             stage: number,
@@ -173,23 +186,21 @@ struct Loaded<'a, const L: usize, F> {
     band_end: usize,
     kept: Kept,
     least: Lanes<L>,
+    needs_cosines: bool,
 }
 
-impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L, F> {
-    /// Its paths need them all.
-    fn stretch_pairs(pairs: usize) -> usize {
-        pairs
-    }
-
+impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Loaded<'_, L, F> {
+    /// Sets the factors of a block whose groups are loaded.
     #[inline(always)]
-    fn find(&mut self, block: &Block, keys: &[u8]) -> Result<()> {
-        self.arrays.make_room(block, L)?;
+    fn multiply<const WITHOUT_NOISE: bool>(&mut self, block: &Block) -> Result<()> {
         let (Arrays { groups, masks, factors, waits, by_root, .. }, own) =
             (&mut *self.arrays, self.lookups.get(self.stage)?);
-        groups.load(block, keys)?;
         groups.find_due(own, block, masks);
         let used = block.ends.len() + block.waiting_past(0).visits;
         let factors = &mut factors.as_chunks_mut::<L>().0[..used];
+        if WITHOUT_NOISE {
+            leave_out_channels(&own.turns, &mut masks[..used]);
+        }
         own.entries.look_up(&masks[..used], factors);
         let (factors, of_roots) = (&mut factors[block.ends.len()..], by_root.as_chunks_mut::<L>().0);
         of_roots.fill([1.0; L]);
@@ -198,6 +209,9 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
         for ((later, front), wait) in block.waits(self.stage).zip(0..) {
             if let Some(lookup) = self.lookups.unless_blank(later)? {
                 let masks = find_waiting((block, groups), lookup, front, &mut waits[self.kept.masks..]);
+                if WITHOUT_NOISE {
+                    leave_out_channels(&lookup.turns, masks);
+                }
                 let factors = &mut (if lookup.has_changes { &mut *factors } else { &mut *of_roots })[..masks.len()];
                 lookup.entries.join(masks, factors);
                 factors.iter_mut().for_each(|factor| *factor = rounded(*factor, self.least));
@@ -219,6 +233,30 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
         Ok(())
     }
 
+    #[inline(never)]
+    fn find_cosines(&mut self, block: &Block) -> Result<()> {
+        self.multiply::<true>(block)?;
+        std::mem::swap(&mut self.arrays.factors, self.arrays.cosines.as_mut().expect("the factors have noise"));
+        Ok(())
+    }
+}
+
+impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L, F> {
+    /// Its paths need them all.
+    fn stretch_pairs(pairs: usize) -> usize {
+        pairs
+    }
+
+    #[inline(always)]
+    fn find(&mut self, block: &Block, keys: &[u8]) -> Result<()> {
+        self.arrays.make_room(block, L)?;
+        self.arrays.groups.load(block, keys)?;
+        if self.needs_cosines {
+            self.find_cosines(block)?;
+        }
+        self.multiply::<false>(block)
+    }
+
     #[inline(always)]
     fn of_ends<'a>(&'a self, _: &'a Block) -> impl ByEnd<L> {
         self.arrays.factors.as_chunks().0
@@ -227,6 +265,16 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
     #[inline(always)]
     fn of_outputs<'a>(&'a self, block: &'a Block) -> impl Iterator<Item = Lanes<L>> {
         self.arrays.factors.as_chunks().0[block.ends.len()..].iter().copied()
+    }
+
+    #[inline(always)]
+    fn cosines_of_ends<'a>(&'a self, _: &'a Block) -> impl ByEnd<L> {
+        self.arrays.cosines()
+    }
+
+    #[inline(always)]
+    fn cosines_of_outputs<'a>(&'a self, block: &'a Block) -> impl ByEnd<L> {
+        &self.arrays.cosines()[block.ends.len()..]
     }
 
     #[inline(always)]
@@ -248,7 +296,7 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
                 let Some(lookup) = self.lookups.unless_blank(later)? else { continue };
                 (
                     lookup.turns.clone(),
-                    find_waiting((block, groups), lookup, front, &mut waits[self.kept.masks..]),
+                    &*find_waiting((block, groups), lookup, front, &mut waits[self.kept.masks..]),
                     lookup.has_changes,
                 )
             };
@@ -271,15 +319,20 @@ fn find_waiting<'a, J: Join>(
     lookup: &Lookup<J>,
     front: Front,
     room: &'a mut [u64],
-) -> &'a [u64] {
+) -> &'a mut [u64] {
     if lookup.has_changes {
         groups.find_masks(lookup, front, &mut room[..front.visits]);
         lookup.cut_at_users(block, room);
-        &room[..front.visits]
+        &mut room[..front.visits]
     } else {
         groups.find_root_masks(lookup, &mut room[..front.roots]);
-        &room[..front.roots]
+        &mut room[..front.roots]
     }
+}
+
+fn leave_out_channels(turns: &Turns, masks: &mut [u64]) {
+    let rotations = !turns.window.channels();
+    masks.iter_mut().for_each(|mask| *mask &= rotations);
 }
 
 /// Adds the slopes of the cosines in the first masks.

@@ -8,9 +8,11 @@ mod block;
 mod counted;
 mod crossing;
 mod damping;
+mod gaps;
 mod inputs;
 mod keyed;
 mod lending;
+mod losses;
 mod meeting;
 mod rotate;
 mod saving;
@@ -32,13 +34,14 @@ use self::block::Scratch;
 use self::counted::Counted;
 use self::inputs::Inputs;
 use self::keyed::Keyed;
+pub use self::losses::{Losses, Measure};
 use self::meeting::Meeting;
 pub use self::saving::saved_lanes;
 use self::sizes::ScratchSizes;
 pub use self::slopes::may_have_bands;
 use self::term_values::TermValues;
 use super::dealt::{self, Dealt};
-use super::limits::{BAND_GATES, MOST_DISTINCT_ANGLES, STAGE_GATES, WHOLE_PARAMETERS};
+use super::limits::{BAND_GATES, MOST_DISTINCT_ANGLES, STAGE_GATES, WHOLE_PARAMETERS, set_aside_bytes};
 use super::plan::counts::DistinctAngles;
 use super::plan::legs::Legs;
 use super::plan::rates::stored_kinds;
@@ -94,6 +97,7 @@ pub struct Replay {
     scaling: Scaling,
     sizes: ScratchSizes,
     term_values: TermValues,
+    pub losses: Losses,
     /// What each further point of a pass takes, and the most points that a pass has had.
     lane_bytes: u64,
     widest: usize,
@@ -106,18 +110,20 @@ pub struct Replay {
 }
 
 impl Replay {
-    /// Reserves what an evaluation of one point takes.
-    pub fn new(world: &World, circuit: &Circuit, plan: &Plan) -> Result<Self> {
-        Self::sized(world, circuit, plan, None)
+    /// Reserves what an evaluation of one point takes, after a build of so many terms.
+    pub fn new(world: &World, circuit: &Circuit, plan: &Plan, terms: u64) -> Result<Self> {
+        Self::sized(world, circuit, plan, terms, None)
     }
 
     /// Unless it is given the sizes, it reads the whole plan.
-    fn sized(world: &World, circuit: &Circuit, plan: &Plan, sizes: Option<ScratchSizes>) -> Result<Self> {
+    fn sized(world: &World, circuit: &Circuit, plan: &Plan, terms: u64, sizes: Option<ScratchSizes>) -> Result<Self> {
         let (budget, kinds) = (world.budget(), stored_kinds(circuit)?);
         let (mut reader, mut scratch, mut most_outputs) = (PlanReader::new(plan)?, Scratch::new(budget, &kinds), 0);
         let mut scaling = match DistinctAngles::of(circuit)? {
             Some(distinct) => Scaling::Counted(Box::new(Counted::new(budget, distinct.angles))),
-            None => Scaling::Keyed(Box::new(Keyed::new(budget, circuit.words())?)),
+            None => {
+                Scaling::Keyed(Box::new(Keyed::new(budget, circuit.words(), circuit.has_noise() && kinds.is_empty())?))
+            }
         };
         if let (Scaling::Keyed(keyed), false) = (&mut scaling, kinds.is_empty()) {
             keyed.cache.wanted = Wanted::Rotations;
@@ -164,6 +170,7 @@ impl Replay {
         let most_outputs = most_outputs * readers.len();
         // Rounds hold an output a few times over on its way.
         let numbers = plan.inputs() + 4 * most_outputs + 2 * slopes + held_results;
+        let losses = Losses::new(budget, set_aside_bytes(plan.inputs(), terms / u64::from(world.size())))?;
         Ok(Self {
             position: None,
             digests: Vec::new(),
@@ -173,7 +180,8 @@ impl Replay {
             inputs: Inputs::new(budget, plan)?,
             input_bytes: 8 * plan.inputs() as u64,
             lent_bytes: 0,
-            sums: Buffer::zeroed(budget, 1 + slopes)?,
+            // The losses join them for a reduction.
+            sums: Buffer::zeroed(budget, 2 + slopes)?,
             lost: Buffer::zeroed(budget, 1 + slopes)?,
             worth_unit: plan.worth_unit,
             slopes,
@@ -195,7 +203,9 @@ impl Replay {
             restored_bytes: 0,
             saved_bytes: 8 * (plan.inputs() + 2 * (1 + slopes) + far_flows + held_results) as u64
                 + meeting_bytes
-                + other_meeting_bytes,
+                + other_meeting_bytes
+                + losses.saved_bytes(),
+            losses,
         })
     }
 
@@ -207,6 +217,11 @@ impl Replay {
     /// Between evaluations of so many points.
     pub fn rest(&mut self, lanes: usize) {
         self.scratch.rest_if_swollen(lanes);
+    }
+
+    /// Frees all else.
+    pub fn into_losses(self) -> Losses {
+        self.losses
     }
 
     /// Whether it holds the room of several points.
@@ -235,7 +250,13 @@ impl Replay {
     }
 
     /// There are 1, 4 or 8 points. Each needs a row of zeros in the results that the steps are given.
-    pub fn start(&mut self, circuit: &Circuit, plan: &Plan, points: &[Point<'_>]) -> Result<()> {
+    pub fn start(
+        &mut self,
+        circuit: &Circuit,
+        plan: &Plan,
+        points: &[Point<'_>],
+        measure: Option<Measure>,
+    ) -> Result<()> {
         plan.verify()?;
         let lanes = points.len();
         self.note_ways(circuit, lanes);
@@ -244,6 +265,7 @@ impl Replay {
         let seeded = inputs[plan.stage(0).first_input as usize * lanes..].chunks_exact_mut(lanes);
         seeded.zip(self.term_values.seeds(plan)).for_each(|(input, seed)| input.fill(seed / circuit.unit()));
         self.begin(Position { lanes, stages_done: [0; 2] })?;
+        self.losses.start(measure, lanes);
         self.digests = points.iter().map(|point| point.hash(0)).collect();
         self.take_points(circuit, points)
     }
@@ -309,6 +331,7 @@ impl Replay {
     /// Gives each row that is left in the results its unit and this time.
     pub fn finish(&mut self, circuit: &Circuit, results: &mut Dealt<f64>, seconds: f64) {
         self.position = None;
+        self.losses.finish();
         // The product of the units need not be a float.
         let exponent = libm::ilogb(circuit.unit()).saturating_add(libm::ilogb(self.worth_unit));
         results.own.iter_mut().for_each(|sum| *sum = libm::scalbn(*sum, exponent));

@@ -13,27 +13,33 @@ use multiversion::multiversion;
 use multiversion::target::target_cfg_f;
 
 use super::slopes::Slopes;
-use super::two::{Four, Two, times};
+use super::two::{Four, Two, rounded, times};
 use crate::plan::block::{Block, ends_of};
 use crate::plan::turns::Turns;
 
-/// A number for each end of a block's pairs.
+/// A number for each end of a block's pairs, or for each of its outputs.
 pub trait ByEnd<const L: usize> {
-    /// Those of some pairs, `N` ends at a time. Any that are left over are left out.
-    fn of<const N: usize>(&self, pairs: Range<usize>) -> impl ExactSizeIterator<Item = [Lanes<L>; N]>;
+    /// Some of them, `N` at a time. Any that are left over are left out.
+    fn at<const N: usize>(&self, places: Range<usize>) -> impl ExactSizeIterator<Item = [Lanes<L>; N]>;
+
+    /// Those of some pairs.
+    #[inline(always)]
+    fn of<const N: usize>(&self, pairs: Range<usize>) -> impl ExactSizeIterator<Item = [Lanes<L>; N]> {
+        self.at(ends_of(&pairs))
+    }
 }
 
 impl<const L: usize> ByEnd<L> for &[Lanes<L>] {
     #[inline(always)]
-    fn of<const N: usize>(&self, pairs: Range<usize>) -> impl ExactSizeIterator<Item = [Lanes<L>; N]> {
-        self[ends_of(&pairs)].as_chunks().0.iter().copied()
+    fn at<const N: usize>(&self, places: Range<usize>) -> impl ExactSizeIterator<Item = [Lanes<L>; N]> {
+        self[places].as_chunks().0.iter().copied()
     }
 }
 
 impl<const L: usize> ByEnd<L> for Picked<'_, Lanes<L>> {
     #[inline(always)]
-    fn of<const N: usize>(&self, pairs: Range<usize>) -> impl ExactSizeIterator<Item = [Lanes<L>; N]> {
-        self.chunks::<N>(ends_of(&pairs)).map(
+    fn at<const N: usize>(&self, places: Range<usize>) -> impl ExactSizeIterator<Item = [Lanes<L>; N]> {
+        self.chunks::<N>(places).map(
             #[inline(always)]
             |ends| std::array::from_fn(|end| *ends[end]),
         )
@@ -62,13 +68,14 @@ pub struct Ahead<'a, const L: usize> {
 /// A block has about so many bytes of either for two pairs.
 const STREAM_BYTES: usize = 16;
 
-/// Takes the visits' values to after their last pairs. Unless `of_ends` is empty, it sets each end's before its pair.
+/// Takes the visits' values to after their last pairs. Unless `of_ends` is empty, it sets each end's before its pair,
+/// with or without its factor.
 #[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq", "x86_64+avx2"))]
 #[inline(never)]
 pub fn forward<'a, 'b, const L: usize, F: ByEnd<L>>(
     pairs: Pairs<'a, L, F>,
     values: &mut [Lanes<L>],
-    of_ends: &mut [Lanes<L>],
+    (of_ends, with_factors): (&mut [Lanes<L>], bool),
     ahead: Ahead<'b, L>,
 ) {
     let (Pairs { block, turns, least, factors }, Ahead { later, streams }, avx) =
@@ -85,18 +92,28 @@ pub fn forward<'a, 'b, const L: usize, F: ByEnd<L>>(
             prefetch(streams[0], step * STREAM_BYTES * L);
             prefetch(streams[1], step * STREAM_BYTES);
             step += 1;
-            let before = (get(ends, avx) * four(factors, avx)).rounded(least);
+            let unscaled = get(ends, avx);
+            let before = (unscaled * four(factors, avx)).rounded(least);
             if let Some(kept) = kept.get_mut(place) {
-                *kept = lanes(before);
+                *kept = lanes(if with_factors { before } else { unscaled });
             }
             set(ends, cos * before + sin * before.swapped());
         }
         if let Some((ends, factors)) = odd_pair(&values, &factors, run) {
-            let before = (get(ends, avx) * four(factors, avx)).rounded(least);
-            last_kept.iter_mut().zip(lanes(before)).for_each(|(kept, before)| *kept = before);
+            let unscaled = get(ends, avx);
+            let before = (unscaled * four(factors, avx)).rounded(least);
+            let values = lanes(if with_factors { before } else { unscaled });
+            last_kept.iter_mut().zip(values).for_each(|(kept, value)| *kept = value);
             set(ends, cos * before + sin * before.swapped());
         }
     }
+}
+
+/// Gives the ends' values the factors that [`forward`] has left out of them.
+#[inline(never)]
+pub fn scale<const L: usize>(of_ends: &mut [Lanes<L>], factors: &impl ByEnd<L>, least: Lanes<L>) {
+    let factors = factors.at(0..of_ends.len());
+    of_ends.iter_mut().zip(factors).for_each(|(value, [factor])| *value = rounded(times(*value, factor), least));
 }
 
 /// Takes the adjoints from after each visit's last pair to before its first. Given `slopes`, it adds those of the pairs, and

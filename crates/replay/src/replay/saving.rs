@@ -9,7 +9,7 @@ use crate::dealt::Dealt;
 use crate::plan::Plan;
 
 /// It needs another name if the list of buffers changes.
-const SIZES: &str = "sizes of a replay's scratch";
+const SIZES: &str = "sizes of a replay's scratch, with losses";
 
 /// The points of the evaluation that the last commit cut.
 pub fn saved_lanes(world: &mut World) -> Result<Option<usize>> {
@@ -25,13 +25,14 @@ pub fn refill<T: Element>(world: &mut World, name: &str, buffer: &mut Buffer<T>)
 
 impl Replay {
     /// Like [`new`](Self::new), for the plan of the last commit. It reads none of that plan's blocks.
-    pub fn of_saved_plan(world: &mut World, circuit: &Circuit, plan: &Plan) -> Result<Self> {
+    pub fn of_saved_plan(world: &mut World, circuit: &Circuit, plan: &Plan, terms: u64) -> Result<Self> {
         let sizes = world.saved().optional_value(SIZES)?;
-        Self::sized(world, circuit, plan, sizes)
+        let mut replay = Self::sized(world, circuit, plan, terms, sizes)?;
+        replay.losses.restore(world).map(|()| replay)
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>, results: &'a Dealt<f64>) {
-        save.value(SIZES, &self.sizes);
+        self.losses.save(save.value(SIZES, &self.sizes));
         let Some(position) = &self.position else { return };
         save.value("stage replay", position)
             .rewrite("replay digests", &self.digests)

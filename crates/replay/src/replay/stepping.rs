@@ -174,7 +174,7 @@ impl Replay {
     ) -> Result<()> {
         let (band, is_second) =
             (self.band(plan, number), (number < self.middle(plan)) == (direction == Direction::Backward));
-        let Self { inputs, sums, lost, outputs, readers, scratch, scaling, meeting, is_long, .. } = self;
+        let Self { inputs, sums, lost, outputs, readers, scratch, scaling, meeting, is_long, losses, .. } = self;
         let stages @ [planned, _] = plan.stage_and_next(number, direction);
         let Some(contents) = reader(readers, direction).open(stages)? else { return Ok(()) };
         let first_gate = is_long.then(|| match scaling {
@@ -182,7 +182,8 @@ impl Replay {
             Scaling::Keyed(_) => plan.stage(band.start).gates().start,
         });
         let [sums, lost] = [sums, lost].map(|numbers| &mut numbers.as_chunks_mut::<L>().0[1..]);
-        let work = Work { direction, slopes: is_second.then_some(Slopes { sums, lost, first_gate }) };
+        let losses = (direction == Direction::Forward && losses.are_measured()).then_some(losses);
+        let work = Work { direction, slopes: is_second.then_some(Slopes { sums, lost, first_gate }), losses };
         let (valued, leaving) = outputs.as_chunks_mut::<L>().0.split_at_mut(planned.outputs.valued as usize);
         if work.needs_adjoints() {
             valued.iter_mut().zip(worths(plan, planned)).for_each(|(adjoint, worth)| *adjoint = [worth; L]);

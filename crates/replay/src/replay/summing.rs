@@ -79,7 +79,7 @@ impl Replay {
         results: &mut Dealt<f64>,
     ) -> Result<()> {
         self.sums.iter_mut().zip(self.lost.iter_mut()).for_each(|(sum, lost)| *sum += std::mem::take(lost));
-        world.all_reduce(&mut self.sums, |a, b| a + b)?;
+        self.losses.add_up_with(world, &mut self.sums)?;
         let (value, slopes) = self.sums.as_chunks::<L>().0.split_first().expect("there is a value");
         let has_share = !results.own.is_empty();
         let mut add = |place, sums: &[f64; L]| {

@@ -23,7 +23,8 @@ pub fn write_expectation(world: &mut World, letter: &mut Letter, from: &mut Gath
     letter.write_value(world, &from.all.term_values())?;
     from.term_values(world, point, |world, values| letter.write(world, values.as_bytes()))?;
     let start = from.errors(world, point)?.map(|own| (own.value, own.kept, own.accuracy, from.all.term_values()));
-    letter.write_value(world, &start)?;
+    let growth = from.all.growth(world, point)?;
+    letter.write_value(world, &(growth, start))?;
     if start.is_none() {
         return Ok(());
     }

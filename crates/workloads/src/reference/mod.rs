@@ -4,6 +4,8 @@ mod blocks;
 mod cap;
 mod frame;
 mod fresh;
+#[cfg(test)]
+pub(crate) mod losses;
 mod pauli;
 mod precise;
 mod readouts;

@@ -17,23 +17,23 @@ use crate::job::{Angle, Axis, Factor, Gate, PauliJob, Term};
 const TERM_BYTES: u64 = 128;
 
 /// `i G first = sign * second`, and so `i G second = -sign * first`.
-struct Pair {
-    first: usize,
-    second: usize,
-    sign: f64,
+pub struct Pair {
+    pub first: usize,
+    pub second: usize,
+    pub sign: f64,
 }
 
-struct Layer<'a> {
-    gate: &'a Gate,
+pub struct Layer<'a> {
+    pub gate: &'a Gate,
     /// The terms that exist once the layer is built.
-    terms: usize,
-    pairs: Vec<Pair>,
+    pub terms: usize,
+    pub pairs: Vec<Pair>,
 }
 
 /// The strings met so far, numbered in order of arrival.
 #[derive(Default)]
-struct Strings {
-    by_number: Vec<Rc<[Factor]>>,
+pub struct Strings {
+    pub by_number: Vec<Rc<[Factor]>>,
     numbers: HashMap<Rc<[Factor]>, usize>,
     /// For each factor, a bit for each string that has it.
     holders: HashMap<Factor, Vec<u64>>,
@@ -58,7 +58,7 @@ impl Strings {
     }
 
     /// Those of the first `terms` strings that have another axis than the gate on an odd number of its qubits.
-    fn anticommuting(&self, gate: &Gate, terms: usize) -> Vec<usize> {
+    pub fn anticommuting(&self, gate: &Gate, terms: usize) -> Vec<usize> {
         let mut odd = vec![0u64; terms.div_ceil(64)];
         for &Factor { qubit, axis } in &gate.pauli {
             let others = [Axis::X, Axis::Y, Axis::Z].into_iter().filter(|&other| other != axis);
@@ -143,7 +143,7 @@ pub fn worth(job: &PauliJob, string: &[Factor]) -> f64 {
 }
 
 /// Those of a fixed quarter turn are exact. The C library's would vary in the last bit, which a deep circuit multiplies.
-fn sin_cos(angle: Angle, point: &[f64]) -> (f64, f64) {
+pub fn sin_cos(angle: Angle, point: &[f64]) -> (f64, f64) {
     angle.quarter_turns().unwrap_or(plain_sin_cos(angle, point))
 }
 
@@ -265,9 +265,9 @@ impl FirstOrders {
 }
 
 pub struct Circuit<'a> {
-    job: &'a PauliJob,
-    strings: Strings,
-    layers: Vec<Layer<'a>>,
+    pub job: &'a PauliJob,
+    pub strings: Strings,
+    pub layers: Vec<Layer<'a>>,
     /// The coefficients at the end of the build.
     built: Vec<f64>,
     /// The root of the sum of the squares of the contributions that had no pair, unless it is for replays.
@@ -413,7 +413,7 @@ impl<'a> Circuit<'a> {
         self.layers.iter().map(|layer| layer.pairs.len() as u64).sum()
     }
 
-    fn observable(&self) -> Vec<f64> {
+    pub fn observable(&self) -> Vec<f64> {
         self.job.observable.iter().map(|term| term.coefficient).collect()
     }
 
@@ -467,6 +467,7 @@ impl<'a> Circuit<'a> {
             value,
             term_values: self.job.additions.term_values.iter().map(term_value).collect(),
             gradient: gradient.into_iter().map(CarefulSum::total).collect(),
+            growth: None,
             errors: None,
             earlier_rules: false,
         }

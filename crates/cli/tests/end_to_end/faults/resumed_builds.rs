@@ -223,6 +223,23 @@ fn wide_circuit() -> Result<Circuit> {
     Ok(circuit.finish())
 }
 
+/// The first point is not the build's, so the baseline takes a pass of its own.
+#[test]
+fn growth_keeps_its_bits_through_a_restart_at_any_step_of_a_pass() {
+    let program = solver("resumed_builds::growth_keeps_its_bits_through_a_restart_at_any_step_of_a_pass", |world| {
+        let mut propagator = Propagator::new(world, wide_circuit()?, Chain, &[0.05], Some(0.002))?;
+        propagator.set_errors(hashferry::ErrorMode::Paused);
+        let mut found = propagator.evaluate_all(world, &[[0.06]])?;
+        propagator.move_to(&[0.04])?;
+        found.extend(propagator.evaluate_all(world, &[[0.04], [0.02], [0.9], [0.05]])?);
+        propagator.commit(world)?;
+        let growths = Vec::from_iter(found.iter().map(|one| one.growth.unwrap()));
+        assert!(growths[0] > 1.0 && growths[1] == 1.0 && growths[2] < 1.0 && growths[3] > 3.0, "{growths:?}");
+        if world.rank() == 0 { world.publish(format!("{growths:?}").as_bytes()) } else { Ok(()) }
+    });
+    Scratch::new().run(&format!("test-resume -n 2 --every 3 {program}")).expect(0, &[]);
+}
+
 /// The probes spread over the ranks and run out of room, and four points share a pass.
 #[test]
 fn errors_keep_their_bits_through_a_restart_at_any_step_of_a_probe() {

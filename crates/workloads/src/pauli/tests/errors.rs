@@ -341,7 +341,8 @@ fn leaving_the_errors_out_changes_no_other_bit() {
                 [true, false].map(|errors| solve(&job(with(file.clone(), json!({"errors": errors}))), 2).results);
             match &mut with_errors {
                 Results::Pauli { evaluations, .. } => {
-                    assert!(evaluations.iter_mut().all(|own| own.errors.take().is_some()))
+                    assert!(evaluations.iter_mut().all(|own| own.errors.take().is_some()));
+                    evaluations.iter_mut().for_each(|own| own.growth = None);
                 }
                 Results::Fresh { evaluations, .. } => {
                     assert!(evaluations.iter_mut().all(|own| own.errors.take().is_some()))

@@ -12,7 +12,7 @@ const SEEDS: &str = "HASHFERRY_WIDE_SEEDS";
 
 const DENSE: Shape = Shape { side: 3, rotations: 200, angles: 2, largest_angle: 1.2, terms: 50_000, ..GRID };
 
-const SHAPES: [Shape; 14] = [
+const SHAPES: [Shape; 15] = [
     Shape { parameters: 8192, points: 4, observed: 513, has_term_values: true, ..GRID },
     Shape { side: 16, rotations: 8800, parameters: 8193, processes: 2, ..GRID },
     Shape { graph: Graph::Shuffled, side: 17, rotations: 13_000, angles: 9000, points: 8, terms: 700, ..GRID },
@@ -27,6 +27,7 @@ const SHAPES: [Shape; 14] = [
     Shape { graph: Graph::Shuffled, side: 7, rows: Some(1), rotations: 500, terms: 1 << 14, processes: 1, ..DENSE },
     Shape { parameters: 8193, processes: 17, ..DENSE },
     Shape { angles: 9, has_term_values: true, channels: 1, points: 4, processes: 18, ..DENSE },
+    Shape { graph: Graph::Shuffled, side: 20, rotations: 100, observed: 1000, terms: 60_000, processes: 1, ..GRID },
 ];
 
 fn parse(text: &Value) -> Job {
@@ -63,6 +64,14 @@ fn check(shape: Shape, seed: u64) -> Taken {
     }
     // Afresh, another point may need any number of terms.
     text["evaluate_at"] = if shape.has_gradient { other_points } else { json!([]) };
+    if shape.has_gradient {
+        // They bring the growth, and so small a probe takes no time.
+        (text["errors"], text["error_terms"]) = (json!(true), json!(1));
+        if shape.points == 1 {
+            let further = text["parameters"].as_array().unwrap().iter().map(|own| 1.5 * own.as_f64().unwrap());
+            text["evaluate_at"] = json!([Vec::from_iter(further)]);
+        }
+    }
     let job = parse(&text);
     let ((found, taken), right) =
         (solve_and_note(&job, shape.processes), reference::solve(&job, u64::MAX).unwrap().answer);
@@ -71,6 +80,18 @@ fn check(shape: Shape, seed: u64) -> Taken {
     assert_eq!(counts[0], counts[1], "seed {seed}, {shape:?}");
     let near = numbers.iter().zip(&right_numbers).filter(|(found, right)| (*found - *right).abs() <= 1e-10).count();
     assert_eq!(near, numbers.len(), "numbers are wrong: seed {seed}, {shape:?}");
+    if let (Job::Pauli(job), Results::Pauli { evaluations, .. }) = (&job, &found.results) {
+        let losses = reference::losses::counted(job);
+        // The solver takes a scaling in two parts if it spans stages, so a few that lose about 9 may count on one side only.
+        let tolerance = 0.15 + 27.0 / losses[0];
+        for (found, loss) in evaluations.iter().map(|one| one.growth.unwrap()).zip(&losses) {
+            let right = (loss / losses[0]).sqrt();
+            assert!(
+                (found - right).abs() < tolerance * right.max(1.0),
+                "a growth of {found} for {right}: seed {seed}, {shape:?}"
+            );
+        }
+    }
     taken
 }
 
