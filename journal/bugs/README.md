@@ -261,6 +261,8 @@ so the code and tests that they name may be gone.
 - [A noise factor and joined gates meant something else](W18-a-noise-factor-and-joined-gates-meant-something-else.md)
 - [Matrix gates under a limit on weight gave zero](matrix-gates-under-a-weight-limit-gave-zero.md)
 - [A ladder ended at another cut-off](a-ladder-ended-at-another-cut-off.md)
+- [A stale build went unnoticed](a-stale-build-went-unnoticed.md)
+- [The tolerances were misstated](the-tolerances-were-misstated.md)
 
 ## Hangs and crashes
 
