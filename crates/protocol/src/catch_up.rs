@@ -23,6 +23,8 @@ pub struct CatchUp {
     pub id: (Epoch, u32),
     /// The agents that are to become members.
     pub joiners: Vec<Ident>,
+    /// The members that are being drained.
+    pub leavers: Vec<Ident>,
     /// Members may need new copies too.
     pub wants: BTreeMap<Ident, Wants>,
 }
@@ -39,7 +41,7 @@ impl CatchUp {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Lag {
     pub order: (Epoch, u32),
-    /// It has been through all of its ranks twice.
+    /// It has been through all of its ranks twice. For a member, it is enough to have tried.
     pub has_repeated: bool,
     /// Its last pass has shown that the rest would not hold up the job.
     pub is_small: bool,
@@ -132,6 +134,7 @@ impl Stocker {
                 report.lag = Some(Lag { order, has_repeated, is_small });
             }
             _ if report.work.is_some() && end == PassEnd::Unstored => self.has_given_up = true,
+            _ if report.work.is_some() => report.lag = Some(Lag { order, has_repeated, is_small: false }),
             _ => report.lag.iter_mut().for_each(|lag| lag.is_small = false),
         }
     }

@@ -162,7 +162,7 @@ pub struct Directive {
     /// The agents that have yet to catch up, and are members only if the job needs them.
     pub behind: BTreeSet<Ident>,
     /// How often each has held up an attempt by its fetching.
-    pub hold_ups: BTreeMap<Ident, u32>,
+    pub false_starts: BTreeMap<Ident, u32>,
     /// Why the latest attempt does without machines that are there.
     pub excuses: BTreeMap<u16, String>,
     /// Of this attempt.

@@ -637,8 +637,8 @@ impl Attempt {
         directive.commits.roll_call = crate::RollCall::of_all(crews.iter().map(|crew| crew.roll_call));
         let committed = directive.commits.committed.filter(|point| Some(*point) != committed_before);
         let is_answer = committed.is_some_and(|point| point.is_awaited);
-        let has_help = self.is_time_to_take_in((membership, works), directive, is_answer, now);
-        let change = self.why_regroup(membership, works, directive, has_help, now).filter(|_| !wants_stop);
+        let new_members = self.why_change_members((membership, works), directive, is_answer, now);
+        let change = new_members.or_else(|| self.why_regroup(membership, now)).filter(|_| !wants_stop);
         let is_urgent = wants_stop || change.is_some();
         if let Some(notice) = change.filter(|notice| !directive.notices.contains(notice)) {
             directive.notices.push(notice);
@@ -674,7 +674,7 @@ impl Attempt {
         directive.commits.mending.step(&crews, is_urgent && is_at_rest);
         let is_safe = (is_at_rest && directive.commits.mending.is_whole(&crews))
             || self.pacer.has_caught_up()
-            || (has_help && self.returns.ends_at_answer && !wants_stop)
+            || (self.returns.ends_at_answer && !wants_stop)
             || (is_barred && !self.pacer.is_cutting());
         // Ranks that crash as they start may ask for a request first, so that alone is no progress.
         if self.idle_since.is_some_and(|(since, _)| now - since >= self.config.timeout) && directive.waiting.is_none() {
@@ -784,25 +784,11 @@ impl Attempt {
         Ok(())
     }
 
-    /// Why other machines should carry the job from its next commit on.
-    fn why_regroup(
-        &mut self,
-        membership: &Membership,
-        works: &Works<'_>,
-        directive: &Directive,
-        has_help: bool,
-        now: Duration,
-    ) -> Option<String> {
-        let is_asking = |report: &Report| report.wants_to_leave && !directive.farewells.contains_key(&report.from);
-        if let Some((report, _)) = works.iter().find(|(report, _)| self.may_let_go && is_asking(report)) {
-            return Some(format!(
-                "{} asks to leave; committing, to go on without it",
-                self.config.host(report.from.machine)
-            ));
-        }
+    /// Why else the ranks should be laid out anew from the next commit on.
+    fn why_regroup(&self, membership: &Membership, now: Duration) -> Option<String> {
         let is_mended = membership.fresh(now, self.config.lull()).any(|report| report.wants_fresh_start);
-        (is_mended || has_help || self.has_sick_member_recovered(membership, now))
-            .then(|| "a machine has returned; committing, to give it its ranks again".into())
+        (is_mended || self.has_sick_member_recovered(membership, now))
+            .then(|| returns::RETURNED.into())
             .or_else(|| self.is_stopgap.then(|| "committing the local save, to share out the ranks anew".into()))
             .or_else(|| self.relief.why_regroup(&self.config, membership, now))
     }

@@ -157,8 +157,8 @@ impl Leader {
         let must_look = std::mem::take(&mut self.membership.was_missed) || is_beat;
         let sentence = must_look.then(|| self.judge_members(now)).flatten();
         self.learn(now, is_beat);
-        self.follow_returns(now, is_beat);
         self.answer_leavers(now);
+        self.follow_returns(now, is_beat);
         let reports = || self.membership.entries.values().map(|entry| &*entry.report);
         if let Some(error) = reports().find_map(|report| report.fatal.clone()) {
             return self.end(Err(error));

@@ -1,4 +1,5 @@
-//! When a machine that is no member of the running attempt becomes one. It [catches up](crate::catch_up) first.
+//! When the members of a running job change by choice, as a machine returns or is drained. Those that gain ranks or copies
+//! [catch up](crate::catch_up) first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -6,7 +7,7 @@ use std::time::Duration;
 
 use super::attempt::Works;
 use super::{Attempt, Leader};
-use crate::bounds::{LEAST_PATIENCE, PROBATION_TIMEOUTS};
+use crate::bounds::{LARGE_CUT_BYTES, LEAST_PATIENCE, LOSS_TARGET, PROBATION_TIMEOUTS};
 use crate::catch_up::{CatchUp, Wants, is_crawling};
 use crate::census::Census;
 use crate::membership::Membership;
@@ -14,6 +15,8 @@ use crate::message::{Directive, Ident, Report, Stage};
 use crate::mutation::Mutation;
 use crate::recovery::{self, Ruling};
 use crate::{Config, Layout, Pace, blame};
+
+pub const RETURNED: &str = "a machine has returned; committing, to give it its ranks again";
 
 /// What an attempt knows of the machines that join it, or are to join the next.
 #[derive(Default)]
@@ -25,7 +28,7 @@ pub struct Returns {
     /// Those others, once it has waited enough.
     put_off: Vec<Ident>,
     orders: u32,
-    /// Since when all of them have been ready to join.
+    /// Since when all have been ready for the next attempt.
     due_since: Option<Duration>,
     /// An answer has been committed since, and the attempt ends there.
     pub ends_at_answer: bool,
@@ -50,11 +53,14 @@ fn has_caught_up(order: &CatchUp, agent: &Ident, membership: &Membership) -> boo
         || Mutation::ReturnEarly.is_active()
 }
 
-/// What a machine keeps in the next layout and not in this one. A rank's runner has its newest bytes.
+/// What a machine keeps in the next layout and not in this one. A rank's runner has its newest bytes, but only a member
+/// of the next attempt can send it the rest.
 fn wants_of(machine: u16, layout: &Layout, next: &Layout) -> Wants {
     let (kept, mut wants) = (layout.kept_by(machine), Wants::new());
     for rank in next.kept_by(machine).into_iter().filter(|rank| kept.binary_search(rank).is_err()) {
-        wants.entry(layout.machine_of[rank as usize]).or_default().push(rank);
+        let runner = layout.machine_of[rank as usize];
+        let source = if next.members.binary_search(&runner).is_ok() { Some(runner) } else { layout.buddy(runner) };
+        source.into_iter().for_each(|source| wants.entry(source).or_default().push(rank));
     }
     wants
 }
@@ -74,34 +80,42 @@ impl Leader {
         let joiners = reports.iter().filter(|report| Some(report.last_run) < last_run).map(|report| report.from);
         attempt.returns.joiners = joiners.filter(|agent| !self.directive.behind.contains(agent)).collect();
         self.membership.enrolled.extend(newcomers.into_iter().map(|machine| (machine, now)));
-        self.directive.catch_up.take_if(|order| !order.joiners.iter().any(|agent| attempt.members.contains(agent)));
+        let is_member = |agent: &Ident| attempt.members.contains(agent);
+        let is_in_vain = |order: &CatchUp| !order.joiners.iter().any(is_member) && order.leavers.iter().all(is_member);
+        self.directive.catch_up.take_if(|order| is_in_vain(order));
     }
 
-    /// Has the machines that are back catch up, and notes which of them have.
+    /// Orders the copying for the next attempt, and notes which of the machines that are back have caught up.
     pub(super) fn follow_returns(&mut self, now: Duration, is_beat: bool) {
         if self.last_counter == 0 {
             let reports = self.membership.entries.values().map(|entry| &entry.report);
             self.directive.behind.extend(reports.filter(|report| report.is_behind).map(|report| report.from));
         }
-        let Some(attempt) = self.attempt.as_mut().filter(|_| is_beat && self.directive.is_running()) else { return };
+        let is_due = |attempt: &&mut Attempt| self.directive.is_running() && (is_beat || attempt.may_let_go);
+        let Some(attempt) = self.attempt.as_mut().filter(is_due) else { return };
         let (epoch, members, layout) = (attempt.epoch, attempt.members.clone(), attempt.layout.clone());
         let joiners = attempt.choose_joiners(&self.membership, &self.directive, now);
-        self.directive.catch_up.take_if(|order| order.id.0 != epoch || order.joiners != joiners);
-        if self.directive.catch_up.is_none() && !joiners.is_empty() {
+        let leavers = attempt.leavers(&self.membership, &self.directive);
+        self.directive.catch_up.take_if(|it| (it.id.0, &it.joiners, &it.leavers) != (epoch, &joiners, &leavers));
+        if self.directive.catch_up.is_none() && joiners.len() + leavers.len() > 0 {
             attempt.returns.orders += 1;
             let id = (epoch, attempt.returns.orders);
             let mut all = [members.clone(), joiners.clone()].concat();
+            all.retain(|agent| !leavers.contains(agent));
             all.sort_unstable();
-            let next = self.foresee_layout(&all, now);
+            // A job's own links bring so little at once, and the drain need not wait for that.
+            let is_small = self.membership.works(&members, epoch).all(|(_, it)| it.crew.stored_bytes < LARGE_CUT_BYTES);
+            let is_worth_it = self.config.is_majority(all.len()) && !(is_small && joiners.is_empty());
+            let next = is_worth_it.then(|| self.foresee_layout(&all, now)).flatten();
             let wants = next.iter().flat_map(|next| all.iter().map(|it| (*it, wants_of(it.machine, &layout, next))));
             let wants = wants.filter(|(_, wants)| !wants.is_empty()).collect();
-            self.directive.catch_up = Some(Arc::new(CatchUp { id, joiners, wants }));
+            self.directive.catch_up = Some(Arc::new(CatchUp { id, joiners, leavers, wants }));
         }
-        let Directive { catch_up, behind, hold_ups, notices, .. } = &mut self.directive;
+        let Directive { catch_up, behind, false_starts, notices, .. } = &mut self.directive;
         let is_there =
             |agent: &Ident| self.membership.entries.get(&agent.machine).is_none_or(|it| it.report.from == *agent);
         behind.retain(|agent| is_there(agent) && !members.contains(agent));
-        hold_ups.retain(|agent, _| is_there(agent) && !members.contains(agent));
+        false_starts.retain(|agent, _| is_there(agent) && !members.contains(agent));
         let Some(order) = catch_up else { return };
         for agent in &order.joiners {
             if has_caught_up(order, agent, &self.membership) {
@@ -185,28 +199,57 @@ impl Attempt {
         ready
     }
 
-    /// Whether to commit, and go on with the machines that are back. `is_answer` says that the ranks have awaited a commit
-    /// which was made just now.
+    /// The members that ask to leave, once an attempt without them may be tried.
+    fn leavers(&self, membership: &Membership, directive: &Directive) -> Vec<Ident> {
+        let reports = membership.works(&self.members, self.epoch).map(|(report, _)| report);
+        let is_asking = |report: &&Report| report.wants_to_leave && !directive.farewells.contains_key(&report.from);
+        reports.filter(|_| self.may_let_go).filter(is_asking).map(|report| report.from).collect()
+    }
+
+    /// The first of those, once the members that stay have caught up.
+    fn free_leaver(&self, membership: &Membership, directive: &Directive) -> Option<Ident> {
+        let order = directive.catch_up.as_ref().filter(|order| order.id.0 == self.epoch)?;
+        let mut members = order.wants.keys().filter(|agent| !order.joiners.contains(agent));
+        let is_ready = members.all(|agent| has_caught_up(order, agent, membership));
+        order.leavers.first().copied().filter(|_| is_ready && order.leavers == self.leavers(membership, directive))
+    }
+
+    /// Why to commit now, and go on with other members. `is_answer` says that the ranks have awaited a commit which was made
+    /// just now.
     ///
-    /// Between two requests, a job has little besides what those machines have copied. So that is waited for.
-    pub(super) fn is_time_to_take_in(
+    /// Between two requests, a job has little besides what has been copied ahead. So that is waited for.
+    pub(super) fn why_change_members(
         &mut self,
         (membership, works): (&Membership, &Works<'_>),
         directive: &Directive,
         is_answer: bool,
         now: Duration,
-    ) -> bool {
-        let is_due = self.has_help_returned(membership, directive, now);
-        let (returns, crews) = (&mut self.returns, || works.iter().map(|(_, work)| &work.crew));
+    ) -> Option<String> {
+        let leaver = self.free_leaver(membership, directive);
+        let is_due = self.has_help_returned(membership, directive, now) || leaver.is_some();
+        let (returns, beat) = (&mut self.returns, self.config.beat());
         returns.due_since = is_due.then(|| returns.due_since.unwrap_or(now));
         returns.ends_at_answer &= is_due;
-        let Some(wait) = returns.due_since.map(|since| now - since) else { return false };
-        let Some(longest) = crews().filter_map(|crew| crew.longest_request).max() else { return true };
-        returns.ends_at_answer |= is_answer;
-        returns.ends_at_answer
-            || wait >= self.config.timeout.max(2 * longest)
-            || (wait >= self.config.beat()
-                && self.idle_since.is_some_and(|(since, _)| now - since >= self.config.beat()))
+        let wait = now - returns.due_since?;
+        if let Some(longest) = works.iter().filter_map(|(_, work)| work.crew.longest_request).max() {
+            returns.ends_at_answer |= is_answer;
+            // Somebody waits for a drain.
+            let patience = if leaver.is_some() {
+                LOSS_TARGET.min(self.config.timeout)
+            } else {
+                self.config.timeout.max(2 * longest)
+            };
+            let is_idle = self.idle_since.is_some_and(|(since, _)| now - since >= beat);
+            if !(returns.ends_at_answer || is_idle || wait >= patience) {
+                return None;
+            }
+        }
+        Some(match leaver {
+            Some(agent) => {
+                format!("{} asks to leave; committing, to go on without it", self.config.host(agent.machine))
+            }
+            None => RETURNED.into(),
+        })
     }
 
     /// Whether such a machine has caught up, and has been back for long enough to be worth a new attempt.
@@ -226,12 +269,15 @@ impl Attempt {
         let can_help = |machine: u16| helpers.iter().any(|agent| agent.machine == machine);
         let brings_a_vote = || newcomers(&self.config, &here).into_iter().filter(is_steady).any(can_help);
         // So does one that seems to have caught up, and then holds up the start.
-        let hold_ups = helpers.iter().filter_map(|agent| directive.hold_ups.get(agent)).min();
+        let false_starts = helpers.iter().filter_map(|agent| directive.false_starts.get(agent)).min();
         let least_stay =
-            hold_ups.map_or(self.config.timeout, |count| probation.saturating_mul(1 << (count - 1).min(16)));
+            false_starts.map_or(self.config.timeout, |count| probation.saturating_mul(1 << (count - 1).min(16)));
         is_ready
             && (stay >= least_stay
-                || (stay >= self.config.lull() && hold_ups.is_none() && self.is_short_of_votes() && brings_a_vote()))
+                || (stay >= self.config.lull()
+                    && false_starts.is_none()
+                    && self.is_short_of_votes()
+                    && brings_a_vote()))
     }
 
     /// Whether the members would be no majority after the loss of one rack of three.
@@ -260,7 +306,7 @@ impl Attempt {
         let slow = fetching.into_iter().filter(|(_, bytes)| wait >= LEAST_PATIENCE && is_crawling(*bytes, wait));
         let slow: Vec<_> = slow.map(|(agent, _)| agent).collect();
         directive.behind.extend(&slow);
-        slow.iter().for_each(|agent| *directive.hold_ups.entry(*agent).or_default() += 1);
+        slow.iter().for_each(|agent| *directive.false_starts.entry(*agent).or_default() += 1);
         !slow.is_empty()
     }
 }

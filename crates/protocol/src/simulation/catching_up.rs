@@ -7,7 +7,7 @@ use super::rules::running;
 use super::schedules::{assert_pass, run_adjusted};
 use super::world::{Checked, TIMEOUT, World, folder_of, millis};
 use crate::Event;
-use crate::bounds::LEAST_PATIENCE;
+use crate::bounds::{LARGE_CUT_BYTES, LEAST_PATIENCE};
 use crate::mutation::{Mutation, StoreMutation, plant};
 
 pub const JOINER: u16 = 1;
@@ -52,6 +52,11 @@ impl World {
 
     fn is_member(&self, machine: u16) -> bool {
         self.agents[usize::from(machine)].as_ref().is_some_and(|agent| agent.crew.is_some())
+    }
+
+    fn drain_large_job(&mut self) {
+        self.view(JOINER).unwrap().stored_bytes = LARGE_CUT_BYTES;
+        self.agent(JOINER).unwrap().node.ask_to_leave();
     }
 
     fn has_stock(&self, machine: u16) -> bool {
@@ -192,6 +197,32 @@ fn one_that_is_stuck_does_not_keep_another_out() {
 }
 
 #[test]
+fn the_heirs_of_a_drained_machine_copy_ahead_too() {
+    let mut world = at_work(5, 1);
+    world.all().for_each(|machine| _ = world.copying.byte_times.insert(machine, SLOW_BYTE));
+    let (since, fetched_before) = (world.now, world.copying.fetched_bytes);
+    world.drain_large_job();
+    assert!(world.run_until(25 * TIMEOUT, |world| world.farewells == [(JOINER, Ok(()))]).unwrap());
+    let (gap, fetched_bytes) = (world.gap_since(since), world.copying.fetched_bytes - fetched_before);
+    assert!(gap < 2 * STEP && fetched_bytes < PLAN_BYTES, "{gap:?}, {fetched_bytes} bytes");
+    [JOINER, BUDDY].into_iter().for_each(|machine| world.destroy(machine));
+    world.commit_more(1);
+}
+
+#[test]
+fn a_fault_at_any_step_of_a_drain_loses_nothing() {
+    assert_pass(0..240, |seed| {
+        let mut world = at_work(5, seed);
+        world.work_time = millis(200);
+        world.all().for_each(|machine| _ = world.copying.byte_times.insert(machine, SLOW_BYTE / 50));
+        world.drain_large_job();
+        world.wait(millis(50 * (seed / 16 % 15)))?;
+        strike(&mut world, seed);
+        recover_and_lose_a_disk(world, seed / 16)
+    });
+}
+
+#[test]
 fn a_member_frees_its_stock_if_the_return_is_off_or_its_disk_is_tight() {
     for is_tight in [false, true] {
         let mut world = back(1, SLOW_BYTE);
@@ -205,6 +236,17 @@ fn a_member_frees_its_stock_if_the_return_is_off_or_its_disk_is_tight() {
         assert!(!world.has_stock(member));
         world.boot(JOINER);
         world.wait_until_whole().unwrap();
+    }
+}
+
+/// Sixteen seeds in a row have each victim and each fault.
+fn strike(world: &mut World, seed: u64) {
+    let victim = [JOINER, BUDDY, 0, 2][seed as usize % 4];
+    match seed / 4 % 4 {
+        0 => world.kill(victim),
+        1 => world.partition(&[victim]),
+        2 => world.lose_power(victim),
+        _ => world.black_out(),
     }
 }
 
@@ -227,7 +269,7 @@ fn recover_and_lose_a_disk(mut world: World, turn: u64) -> Checked {
 fn a_death_a_cut_or_a_power_loss_at_any_step_loses_nothing() {
     assert_pass(0..480, |seed| {
         let mut world = back(seed, SLOW_BYTE / 20);
-        let (victim, moment) = ([JOINER, BUDDY, 0, 2][seed as usize % 4], seed / 16 % 30);
+        let moment = seed / 16 % 30;
         let attempts = world.began.len();
         // The steps of the restart follow each other within milliseconds.
         match moment.checked_sub(10) {
@@ -237,12 +279,7 @@ fn a_death_a_cut_or_a_power_loss_at_any_step_loses_nothing() {
                 world.wait(millis(12 * moment))?;
             }
         }
-        match seed / 4 % 4 {
-            0 => world.kill(victim),
-            1 => world.partition(&[victim]),
-            2 => world.lose_power(victim),
-            _ => world.black_out(),
-        }
+        strike(&mut world, seed);
         recover_and_lose_a_disk(world, seed / 16)
     });
 }
