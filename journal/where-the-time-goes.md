@@ -66,9 +66,30 @@ That was on other machines of the same kind, by `benchmarks/fault_a_minute.py --
 | 1.16 billion: the worst three | 9.7, 9.6, 7.3 | 7,598 | 72 to 79 | 29 to 37 |
 | the median | 0.5 | 7,577 | 62 | 12 |
 
+### On 256 machines
+
+This is `ising-91m` at P = 4,096, and the only one of three runs that ended within the 62 s that each was given, which include writing the trace. An earlier commit built it in 18 to 22 s on
+such machines, so this was a bad hour. The largest agent had 19.3 MiB with its trace, and the worst rank 2.9.
+
+| | exchanges | took | limit | half | 90% | last | long tail | after the last |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| finding the pairs | 207 | 20.9 | 1.5 | 13.4 | 16.4 | 19.7 | 3.3 | 1.2 |
+| pruning | 178 | 19.0 | 1.2 | 10.6 | 13.1 | 17.2 | 4.1 | 1.8 |
+| two evaluations | 126 | 9.6 | 1.2 | 5.1 | 6.0 | 8.0 | 2.0 | 1.6 |
+
+| | ranks' code | kernel for ranks | routers | commits and the agent | tunnel and other kernel work | on disk | stolen by the host | idle |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| finding the pairs | 4% | 2% | 2% | 2% | 20% | 0% | 3% | 66% |
+| pruning | 3% | 4% | 2% | 2% | 18% | 0.1% | 3% | 67% |
+| two evaluations | 3% | 1% | 2% | 1% | 20% | 0% | 3% | 70% |
+
+Every machine sent 125 to 129 MB. The one that was last most often lost 25 s to its host, where the median lost 0.7, but it made only 0.8 s of the tail. No other made over 0.4 s.
+The trace counts a machine as computing until its last rank comes to the next exchange. Its ranks ran for 3 s in all, so nearly all of the column "half" is the end of the exchange before.
+**An exchange takes about 100 ms here, whatever it carries.** The pruning's 68 reductions took 6.8 s, and ranks sent 11.4 GB in them, against 4.1 GB in its posts.
+
 ## What follows
 
-1. **It is 3 to 4 times the limit, and the long tail is only a seventh of the time.** Moving or repeating the slow machines' work can gain no more than that.
+1. **It is 3 to 4 times the limit on 32 machines, and 13 times on 256.** The long tail is only a seventh and a fifth of the time. Moving or repeating the slow machines' work can gain no more than that.
 2. **Machines mostly wait,** and in most steps half of them are done in half the time that 90% take. Few machines are slow throughout, so the slow half changes from step to step. Each wait pays for
    that step's slowest, which calls for fewer waits and for work that can go on across one.
 3. **The ranks' code is a third of the busy time.** The tunnel and the kernel's other work are more than that, and the kernel's work for ranks, which is mostly fresh pages, is half as much. So messages and page faults come before kernels.
@@ -77,3 +98,5 @@ That was on other machines of the same kind, by `benchmarks/fault_a_minute.py --
 ## What went wrong
 
 The first set of traces was lost, since the machines were given back before the copy of the first one's files had been checked. Its builds took 28.0, 33.8 and 35.1 s, and the billion's 281 s.
+
+On 256 machines, one lacked the program at first, and the others waited for it through three runs. Check that every machine can run it before the first.
