@@ -21,7 +21,8 @@ The manual now gives the exact bound, which is 9.5 s and four steps. The leader 
 
 ## What it cannot tell
 
-The leader hears of a resumed rank only at its first safe point. So a restore of over 10 s brings the warning too, which blames the steps. A crash would lose that time all the same.
+The leader hears of a resumed rank only at its first safe point. So a restore of over 10 s brings the warning too, and so does a disk that hangs under a rank. A crash would lose that time all the same.
+The first wording blamed long steps, just after the log had named such a disk. It now says only what has not happened.
 
 ## Tests
 

@@ -41,7 +41,7 @@ fn a_commit_that_never_comes_is_waited_for_only_while_that_is_cheap() {
 fn a_step_that_outlasts_the_bound_brings_a_warning_while_it_runs() {
     let scratch = Scratch::new();
     let mut run = scratch.start(&format!("run -n 2 -- {} stuck", example("plodding")));
-    let warning = "and these have become long, so a crash may lose 20 s of work or more";
+    let warning = "a safe point and its commit, so a crash may lose 20 s of work or more";
     run.wait_for("the warning", |run| run.stderr().contains(warning).then_some(()));
 }
 

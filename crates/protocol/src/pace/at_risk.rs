@@ -47,7 +47,7 @@ impl LossWarnings {
     pub fn next(&mut self, pacer: &Pacer, is_waived: bool, now: Duration) -> Option<String> {
         const SLOW: &str =
             "commits are slow, and keeping up with them would cost over a tenth of the run; while that lasts,";
-        const LONG: &str = "the job can save only between its steps, and these have become long, so";
+        const LONG: &str = "the ranks have run for over 10 s without getting through a safe point and its commit, so";
         let at_risk = if is_waived { pacer.at_risk(now) } else { pacer.unsaved.time() };
         let soon_at_risk = at_risk + 2 * beat(Duration::MAX);
         let foreseen = if is_waived { pacer.unbounded_loss(now) } else { Duration::ZERO };
