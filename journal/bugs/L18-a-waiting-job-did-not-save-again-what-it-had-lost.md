@@ -16,7 +16,7 @@ declined the commit, to spare the old one that was damaged: it now replaces that
 **Cost.** A stop of a waiting job takes one more exchange with the members. A resumed job with one copy prints its first line later by the read of its plan, and its first answer as much sooner. The wire protocol is version 15.
 
 That read also undid a part of an earlier fix. A model that wrote none of the code killed a rank after 8% of an evaluation's time, again and again. The job now gave up in 4 of 4 runs, and needed 13% to get on. Loading only while no request waits
-would mend it, but a rank cannot yet ask for a request without blocking. The fix stays, since the loss was worse than a stop with the commit whole.
+would mend it, but a rank cannot yet ask for a request without blocking. The fix stays, since the loss was worse than a stop with the commit whole. [It now asks.](faults-in-a-restore-used-up-the-restarts.md)
 
 **Left open, and [fixed later](L18-a-resized-job-ended-on-a-damaged-commit.md).** A resized job that has done no work still spares its old commit when its input ends, and so takes no last look. The leader would have to ask for one before the ranks hear of that end. That was not tried.
 

@@ -62,6 +62,12 @@ pub fn disk_patience(timeout: Duration) -> Duration {
     timeout.saturating_mul(10).max(Duration::from_secs(300))
 }
 
+/// How often a disk that has filled or failed is looked at. It takes one small write.
+pub const FAILED_DISK_LOOK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// After a shorter cut, TCP resends within 2 s of the healing, even where its back-off has no limit.
+pub const HARMLESS_CUT: Duration = Duration::from_secs(3);
+
 /// The most padding in a heartbeat. It fills a jumbo frame.
 pub const MAX_PADDING_BYTES: usize = 9216;
 

@@ -18,6 +18,10 @@ pub enum ToLauncher {
         /// The digest of the recap that it has built again from, if any.
         recap: Option<[u8; 32]>,
     },
+    /// It wants to know at once whether any waits.
+    PeeksAtRequests {
+        attempt: u64,
+    },
     Answer(u64, Vec<u8>),
     /// The job may build again. It says so at each beat, until it has the recap.
     WantsRecap {
@@ -35,6 +39,10 @@ pub enum ToLauncher {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum FromLauncher {
     Request(Option<hashferry_control::Requests>),
+    HasRequests {
+        attempt: u64,
+        has_any: bool,
+    },
     Recap(hashferry_store::Recap),
     /// A line of the input has been answered since so many attempts failed.
     Replied {

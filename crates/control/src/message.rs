@@ -52,6 +52,8 @@ pub enum ToAgent {
     Publish(Vec<u8>),
     /// Rank 0 wants the oldest request that has no answer yet. Answered by `Request`, whenever there is one.
     NextRequest,
+    /// Rank 0 asks whether there is such a request. Answered by `HasRequests`, at once.
+    PeekAtRequests,
     /// Rank 0's answer to a request. It may come again after a restart; the first one counts.
     Answer {
         /// From `Request`.
@@ -192,6 +194,8 @@ pub enum ToRank {
     ///
     /// With no lengths, it asks the ranks to commit and then to ask again.
     Request(Option<(u64, Vec<u64>)>),
+    /// The answer to `PeekAtRequests`.
+    HasRequests(bool),
     /// The job is over, and the rank may exit.
     Release,
     /// The attempt is over, for this reason. It may come at any time between messages.

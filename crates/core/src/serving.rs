@@ -92,6 +92,17 @@ impl World {
         Ok(Some(SharedRequests { first_id, file: own.file.clone(), places }))
     }
 
+    /// Whether the launcher has a request with no answer. It does not wait for one. All ranks must call it.
+    #[doc(hidden)]
+    pub fn is_request_waiting(&mut self) -> Result<bool> {
+        let mut has_any = false;
+        if let Some(agent) = self.agent.as_ref().filter(|_| self.rank() == 0) {
+            agent.tell(&ToAgent::PeekAtRequests, &[])?;
+            has_any = agent.answer(|message| if let ToRank::HasRequests(any) = message { Some(any) } else { None })?;
+        }
+        self.broadcast_value(&has_any)
+    }
+
     /// Answers a request, on rank 0. Answering again after a restart does no harm.
     pub fn answer(&mut self, id: u64, bytes: &[u8]) -> Result<()> {
         let mut letter = Letter::default();

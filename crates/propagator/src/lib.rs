@@ -104,6 +104,7 @@ pub struct Propagator<A> {
     searched_for_blind_spots: Option<u64>,
     /// The safe point at which this attempt finished a build, or 0.
     built_at: u64,
+    may_have_unread_plan: bool,
     /// The most that a safe point has named while a trial was building.
     build_image_bytes: u64,
     /// That of a new job's first safe point, where a restart may cut before the ranks have shown that they build.
@@ -164,6 +165,7 @@ impl<A: Algebra> Propagator<A> {
             named_blind_spots: Default::default(),
             searched_for_blind_spots: None,
             built_at: 0,
+            may_have_unread_plan: world.is_resumed(),
             build_image_bytes: 0,
             first_image_bytes: None,
             bare_build: engine::Charges::default(),
@@ -327,13 +329,7 @@ impl<A: Algebra> Propagator<A> {
     ///
     /// After a resize the old commit holds them, and so it stays until something has been built or propagated at the new P.
     pub fn commit(&mut self, world: &mut World) -> Result<()> {
-        // A job that waits reads nothing, and could not save again a plan that only the disk has.
-        if let Phase::Ready(plan, _) = &self.state.phase
-            && self.state.is_serving
-            && engine::commits(world).has_one_copy()
-        {
-            plan.load()?;
-        }
+        self.prepare_to_wait(world)?;
         // A build that was restored from a provisional commit has yet to be judged.
         let is_judged = engine::admission(world).has_addressed_size() && !world.is_on_trial();
         let has_news = (self.is_built() && is_judged) || engine::admission(world).has_fitted() || self.has_new_notes();
@@ -341,6 +337,22 @@ impl<A: Algebra> Propagator<A> {
             return Ok(());
         }
         engine::commit(world, |save| self.state.save(save))
+    }
+
+    /// A job that waits reads nothing, and could not save again a restored plan that only its one copy has. So this reads
+    /// that, unless a request waits: an attempt may be too short for both. All ranks must call it.
+    #[doc(hidden)]
+    pub fn prepare_to_wait(&mut self, world: &mut World) -> Result<()> {
+        if let Phase::Ready(plan, _) = &self.state.phase
+            && self.may_have_unread_plan
+            && self.state.is_serving
+            && engine::commits(world).has_one_copy()
+            && !world.is_request_waiting()?
+        {
+            plan.load()?;
+            self.may_have_unread_plan = false;
+        }
+        Ok(())
     }
 
     /// Like [`commit`](Self::commit), but leaves the build out unless the job's folder is kept and saving the build

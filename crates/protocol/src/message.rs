@@ -14,6 +14,7 @@ use super::{Config, Layout, Means};
 use crate::agreement::{ListTail, Offer};
 use crate::alike::CutDigests;
 use crate::catch_up::{CatchUp, Lag};
+use crate::mutation::Mutation;
 use crate::{Culprit, Error, Mending, OnlyCopy, Outcome, Progress, RollCall, Strain};
 
 /// One life of one machine's agent.
@@ -78,6 +79,8 @@ pub struct Setback {
 pub struct Experience {
     /// How many attempts had failed when the job last made progress.
     pub forgiven: u32,
+    /// The machines that have been blamed since then, by their numbers modulo 128.
+    pub blamed: u128,
     /// How long a machine may be silent if the others can do without it. `None` stands for the timeout.
     pub patience: Option<Duration>,
     /// How soon after a failure the first cut should come. Zero if nothing is known.
@@ -195,6 +198,17 @@ impl Directive {
         self.experience.forgiven = self.setback.as_ref().map_or(0, |setback| setback.count);
     }
 
+    /// Call it for a failure that is yet to be counted. A restart can take long, and machines may fail meanwhile that have
+    /// nothing to do with each other. So beyond the first failure, only a machine's second uses up a restart.
+    pub fn excuse_first_fault(&mut self, Setback { count, culprit, is_crash }: &Setback) {
+        let (Experience { forgiven, blamed, .. }, bit) = (&mut self.experience, 1 << (culprit.machine % 128));
+        let is_first = count.saturating_sub(*forgiven) <= 1;
+        if !(is_first || *is_crash || *blamed & bit != 0 || Mutation::CountEveryFault.is_active()) {
+            *forgiven += 1;
+        }
+        *blamed = if is_first { bit } else { *blamed | bit };
+    }
+
     /// How many attempts have failed since the job last made progress.
     pub fn failures_in_a_row(&self) -> u32 {
         self.setback.as_ref().map_or(0, |setback| setback.count.saturating_sub(self.experience.forgiven))
@@ -308,6 +322,8 @@ pub struct Report {
     pub fatal: Option<Error>,
     /// Its disk has failed or is full, so the job must do without it or stop.
     pub disk_failure: Option<Error>,
+    /// That disk has passed its last look, so the agent starts afresh if the job waits for machines.
+    pub disk_works_again: bool,
     /// That disk works again, and its agent waits for a moment between two attempts to start afresh.
     pub wants_fresh_start: bool,
     /// Machines that it needs and cannot hear directly, with how long that has lasted.

@@ -19,6 +19,10 @@ pub enum Mutation {
     TrustHalf,
     /// Count a folder that another has replaced.
     SkipFence,
+    /// End the job for a disk's error, whatever a later look has found.
+    TrustOldDiskError,
+    /// Have each machine's first fault use up a restart too.
+    CountEveryFault,
     /// Compare the records of different runs.
     TrustStranger,
     /// Keep second copies on the next machine, as releases up to `30f970d` did.

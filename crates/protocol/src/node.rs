@@ -55,6 +55,7 @@ pub struct Node {
     gathering_since: Option<Duration>,
     last_step: Duration,
     next_beat: Duration,
+    last_left_out: Duration,
     actions: Vec<Action>,
 }
 
@@ -86,6 +87,7 @@ impl Node {
             gathering_since: None,
             last_step: now,
             next_beat: now,
+            last_left_out: now,
             actions: Vec::new(),
             config,
             me,
@@ -243,6 +245,25 @@ impl Node {
         self.gathering_since = (self.directive.phase == Phase::Gather).then(|| self.gathering_since.unwrap_or(now));
         // By the next beat the others have heard of it too.
         self.gathering_since.is_some_and(|since| since < now)
+    }
+
+    /// What the last look at a disk that has [failed](Self::lose_disk) has found.
+    pub fn note_look_at_disk(&mut self, works: bool) {
+        self.member.report.disk_works_again = works;
+    }
+
+    /// Whether no attempt can begin with the machines that the leader has.
+    pub fn is_short_of_machines(&self) -> bool {
+        self.directive.phase == Phase::Gather && self.directive.waiting.is_some()
+    }
+
+    /// For how long the job has had no attempt that does without this machine. Call it at each beat.
+    pub fn time_needed(&mut self, now: Duration) -> Duration {
+        if self.directive.epoch.is_some() && self.member.report.work.as_ref().map(|it| it.epoch) != self.directive.epoch
+        {
+            self.last_left_out = now;
+        }
+        now - self.last_left_out
     }
 
     /// Ends the whole job.

@@ -253,6 +253,15 @@ impl Attempt {
                 view.roll_call.asked += 1;
                 return None;
             }
+            // A launcher on another host is not asked.
+            News::PeeksAtRequests if !fixtures.site.takes_requests || to_reader.is_some() => {
+                self.crew.answer_peek(false);
+                return None;
+            }
+            News::PeeksAtRequests => {
+                let _ = fixtures.outbox.send(ToLauncher::PeeksAtRequests { attempt: self.epoch.counter });
+                return None;
+            }
             News::WantsRequest => {
                 view.is_idle = true;
                 ToLauncher::WantsRequest {

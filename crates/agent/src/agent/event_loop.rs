@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use hashferry_control::seal::Damaged;
 use hashferry_control::{Requests, random_bytes};
 use hashferry_protocol::{
-    Action, Config, CrewOrder, CrewStage, CrewView, Ending, Gossip, Ident, JOINING_ADVICE, Layout, Node,
-    PROBATION_TIMEOUTS, Setback, stop_patience,
+    Action, Config, CrewOrder, CrewStage, CrewView, Ending, Gossip, Ident, JOINING_ADVICE, Layout, Node, Setback,
+    stop_patience,
 };
 use hashferry_store::{Done, Epoch, Standing, is_disk_error};
 
@@ -31,7 +31,7 @@ use crate::launcher_messages::{FromLauncher, ToLauncher};
 use crate::mailbox::EventQueue;
 use crate::net::{Arrival, Endpoint, Mesh, Probe, Purpose, Stocking};
 use crate::ranks::{News, Teardown};
-use crate::{Culprit, Error, ErrorKind, Event, Fault, system};
+use crate::{Culprit, Error, ErrorKind, Event, Fault, Pace, system};
 
 pub enum Exit {
     End(Ending),
@@ -236,11 +236,14 @@ impl<'a> Agent<'a> {
         self.status_writer.note(&self.node, now);
     }
 
-    /// Once its disk works, the agent starts afresh. If others depend on it, that would end their attempt, so it asks first.
+    /// Once its disk works, and its probation is over or the job waits, the agent starts afresh. If others depend on it,
+    /// that would end their attempt, so it asks first.
     fn watch_failed_disk(&mut self, now: Duration) {
-        let is_needed = self.node.is_in_charge() || self.relay.line().is_some();
-        if self.failed_disk.as_mut().is_some_and(FailedDisk::works)
-            && self.loan.is_none()
+        let Some(disk) = &mut self.failed_disk else { return };
+        let (works, is_needed) = (disk.works(), self.node.is_in_charge() || self.relay.line().is_some());
+        self.node.note_look_at_disk(works);
+        if works
+            && (self.node.is_short_of_machines() || (now >= disk.probation_end && self.loan.is_none()))
             && (!is_needed || self.node.may_start_afresh(now))
         {
             self.exit = Some(Exit::Retry(Box::new(self.node.standing().clone())));
@@ -254,10 +257,10 @@ impl<'a> Agent<'a> {
         let give_up = if self.fixtures.site.shares_launcher() { Node::fail } else { Node::lose_disk };
         give_up(&mut self.node, Error::new(ErrorKind::Resumable, message));
         if self.failed_disk.is_none() {
-            let timeouts = PROBATION_TIMEOUTS.saturating_mul(2_u32.saturating_pow(self.fixtures.failed_disks));
-            let interval = self.config.timeout.saturating_mul(timeouts);
-            self.failed_disk = FailedDisk::watch(self.disk_thread.folder.path.clone(), interval).ok();
-            self.fixtures.failed_disks += 1;
+            let (folder, round) =
+                (self.disk_thread.folder.path.clone(), self.node.directive().progress.committed_round);
+            let times = (self.config.timeout, self.born.elapsed());
+            self.failed_disk = FailedDisk::watch(folder, &mut self.fixtures.disk_failures, round, times).ok();
         }
     }
 
@@ -348,15 +351,29 @@ impl<'a> Agent<'a> {
         let (config, silence) = (self.config.clone(), self.disk_thread.stall_detector.silence(now));
         self.node.note_disk_silence(silence);
         self.node.note_stalls(self.mesh.as_mut().map(|mesh| mesh.stalls(now)).unwrap_or_default());
+        self.replace_backed_off_links();
         // Outside an attempt there is nothing to commit, and no leader may hear this machine.
         if self.fixtures.is_stopping && self.attempt.is_some() {
             let _ = self.fixtures.outbox.send(ToLauncher::Stopping);
         }
         let host = config.host(config.machine);
-        if silence >= disk_patience(config.timeout) {
+        if silence.min(self.node.time_needed(now)) >= disk_patience(config.timeout) {
             let message =
                 format!("on {host}, the disk of {} has not answered for {} s", config.folder, silence.as_secs());
             self.quit(Error::new(ErrorKind::Resumable, message));
+        }
+    }
+
+    /// Before Linux 6.15, TCP may leave a connection idle for as long again as a cut has lasted. A new attempt has new ones.
+    fn replace_backed_off_links(&mut self) {
+        let may_restart =
+            self.config.pace != Pace::Never && self.node.directive().failures_in_a_row() < self.config.max_restarts;
+        if let Some(machine) = self.endpoint.waits.backed_off().filter(|_| may_restart && !system::can_limit_back_off())
+            && let (config, Some((attempt, view, _))) = (self.config.clone(), self.current())
+        {
+            let (rank, round) = (attempt.layout.first_rank(machine), view.progress.unwrap_or_default().round);
+            let detail = "the network has healed, but TCP has backed off";
+            view.dead.get_or_insert((config.culprit(rank, machine, round, Fault::CutOff, detail), false));
         }
     }
 
@@ -624,6 +641,10 @@ impl<'a> Agent<'a> {
                 Some(line) => line.send(&requests),
                 None => self.give_requests(requests),
             },
+            Input::Launcher(FromLauncher::HasRequests { attempt: counter, has_any }) => {
+                let attempt = self.attempt.iter().filter(|attempt| attempt.epoch.counter == counter);
+                attempt.for_each(|attempt| attempt.crew.answer_peek(has_any));
+            }
             Input::Relayed(epoch, _) if !self.relay.is_open(epoch) => {}
             Input::Relayed(_, Relayed::Requests(requests)) => self.give_requests(requests),
             Input::Relayed(_, Relayed::ForLauncher(message)) => _ = self.fixtures.outbox.send(message),

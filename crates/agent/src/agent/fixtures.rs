@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 
 use super::disk_thread::Legacy;
+use super::failed_disk::DiskFailures;
 use super::input::Input;
 use crate::identity;
 use crate::mailbox::Mailbox;
@@ -37,8 +38,7 @@ pub struct Fixtures {
     pub last_answered: Option<u64>,
     pub legacy: Arc<Mutex<Legacy>>,
     pub crews_made: u64,
-    /// How often its disk has filled or failed.
-    pub failed_disks: u32,
+    pub disk_failures: DiskFailures,
     /// The ranks' warnings, each with the number of the last crew that gave it.
     pub warnings: HashMap<String, u64>,
     pub is_stopping: bool,

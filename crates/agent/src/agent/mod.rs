@@ -84,7 +84,7 @@ fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<FromLauncher
             last_answered: None,
             legacy: Arc::default(),
             crews_made: 0,
-            failed_disks: 0,
+            disk_failures: Default::default(),
             warnings: Default::default(),
             is_stopping: false,
         };

@@ -45,10 +45,11 @@ impl Relay {
     pub fn call(&mut self, endpoint: Arc<Endpoint>, epoch: Epoch) -> io::Result<()> {
         let Some(reader) = self.config.reader.filter(|reader| *reader != self.config.machine) else { return Ok(()) };
         let (inbox, beat, timeout) = (self.inbox.clone(), self.config.beat(), self.config.timeout);
+        let wait = endpoint.waits.watch_line(reader);
         let connect = move || endpoint.reach_within(reader, Purpose::Relay(epoch), beat, timeout);
         let hear =
             move |heard: Option<_>| inbox.send(Input::Relayed(epoch, heard.map_or(Relayed::End, Relayed::Requests)));
-        Line::open(connect, timeout, hear).map(|line| self.line = Some((epoch, line)))
+        Line::open(connect, (timeout, Some(wait)), hear).map(|line| self.line = Some((epoch, line)))
     }
 
     pub fn note_caller(&mut self, epoch: Epoch, stream: TcpStream, now: Duration) {
@@ -63,7 +64,7 @@ impl Relay {
         let (inbox, (_, stream, _)) = (self.inbox.clone(), self.callers.swap_remove(place));
         let hear =
             move |heard: Option<_>| inbox.send(Input::Relayed(epoch, heard.map_or(Relayed::End, Relayed::ForLauncher)));
-        Line::open(|| Ok(stream), self.config.timeout, hear).map(|line| self.line = Some((epoch, line)))
+        Line::open(|| Ok(stream), (self.config.timeout, None), hear).map(|line| self.line = Some((epoch, line)))
     }
 
     pub fn is_open(&self, epoch: Epoch) -> bool {
@@ -95,7 +96,7 @@ fn a_line_has_lasted_only_if_it_is_heard_a_timeout_into_the_wait() {
     let ((inbox, _queue), epoch) = (Mailbox::new().unwrap(), Epoch::default());
     let mut relay = Relay::new(Arc::new(Config { timeout, ..site.config() }), inbox);
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let open = |stream| Line::open(|| Ok(stream), Duration::from_secs(600), |_: Option<()>| {}).unwrap();
+    let open = |stream| Line::open(|| Ok(stream), (Duration::from_secs(600), None), |_: Option<()>| {}).unwrap();
     relay.line = Some((epoch, open(TcpStream::connect(listener.local_addr().unwrap()).unwrap())));
     let far_end = open(listener.accept().unwrap().0);
     assert!(!relay.has_lasted(epoch, true));

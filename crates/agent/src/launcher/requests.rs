@@ -62,6 +62,10 @@ impl Queue {
         self.waiting.extend(request);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
     /// The agent at this place has a rank 0 that waits.
     pub fn note_asker(&mut self, place: usize) {
         self.askers.insert(place);

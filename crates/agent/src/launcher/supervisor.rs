@@ -194,6 +194,13 @@ impl<'a> Supervisor<'a> {
                 self.site.launch.recap.note_attempt(attempt, origin, recap);
                 self.requests.note_asker(place);
             }
+            Message::Agent(place, ToLauncher::PeeksAtRequests { attempt }) => {
+                let has_any = !self.requests.is_empty();
+                self.agents[place]
+                    .orders
+                    .iter()
+                    .for_each(|orders| orders(FromLauncher::HasRequests { attempt, has_any }));
+            }
             Message::Agent(_, ToLauncher::Forgiven(failures)) if failures > self.site.forgiven => {
                 self.forgive(failures)
             }

@@ -117,7 +117,7 @@ impl Endpoint {
     /// It is for the protocol to say when that has taken too long. The calls outlast the attempt that needed them, so
     /// that the next does not run into the same wall.
     pub fn reach(&self, machine: u16, purpose: Purpose, beat: Duration) -> io::Result<TcpStream> {
-        let (wait, mut failed) = (self.waits.watch(machine, "a new connection"), FailedCalls::default());
+        let (wait, mut failed) = (self.waits.watch_call(machine), FailedCalls::default());
         wait.begin();
         while !self.waits.is_closed() {
             let named = self.directory.address_to_try(machine, failed.count);
@@ -238,6 +238,7 @@ pub fn begin_to_connect(socket: Socket, address: SocketAddr) -> io::Result<mio::
 fn socket_between(own_ip: Option<IpAddr>, address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_tcp_nodelay(true)?;
+    crate::system::limit_back_off(&socket);
     own_ip.map_or(Ok(()), |ip| socket.bind(&SocketAddr::new(ip, 0).into())).map(|()| socket)
 }
 

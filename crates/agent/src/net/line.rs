@@ -11,16 +11,18 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::flow::{Heartbeat, Inflow, Outflow};
-use super::waits::locked;
+use super::waits::{Wait, locked};
 use crate::mailbox;
 
 /// A reader that notes when it last got bytes, though they be only a beat.
-struct Noted(TcpStream, Arc<Mutex<Option<Instant>>>);
+struct Noted(TcpStream, Arc<Mutex<Option<Instant>>>, Option<Arc<Wait>>);
 
 impl Read for Noted {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.2.iter().for_each(|wait| wait.begin());
         let count = self.0.read(buffer)?;
         if count > 0 {
+            self.2.iter().for_each(|wait| wait.end());
             *locked(&self.1) = Some(Instant::now());
         }
         Ok(count)
@@ -36,9 +38,10 @@ pub struct Line {
 
 impl Line {
     /// `hear` gets each message, and then `None` once the line has closed, failed or been silent for the timeout.
+    /// The `wait` times each silence.
     pub fn open<Heard: DeserializeOwned>(
         connect: impl FnOnce() -> io::Result<TcpStream> + Send + 'static,
-        timeout: Duration,
+        (timeout, wait): (Duration, Option<Arc<Wait>>),
         hear: impl Fn(Option<Heard>) + Send + 'static,
     ) -> io::Result<Self> {
         let ((frames, unsent), heartbeat) = (channel::<Vec<u8>>(), Arc::new(OnceLock::new()));
@@ -52,7 +55,7 @@ impl Line {
                 let _ = unsent.iter().try_for_each(|frame| outflow.write_all(&frame));
                 let _ = closer.shutdown(Shutdown::Write);
             };
-            mailbox::spawn("line-out", write).map(|()| Inflow::new(Noted(stream, last_heard)))
+            mailbox::spawn("line-out", write).map(|()| Inflow::new(Noted(stream, last_heard, wait)))
         };
         let read = move || {
             if let Ok(mut inflow) = connect().and_then(start_writing) {

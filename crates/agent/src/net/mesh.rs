@@ -261,6 +261,7 @@ impl Mesh {
             if let Some((&oldest, _)) = strangers().nth_back(MAX_STRANGERS - 1) {
                 self.close(oldest, now);
             }
+            system::limit_back_off(&stream);
             // A caller that is lost here will call again.
             let handshake = stream.set_nodelay(true).and_then(|()| Handshake::answer(&mut stream));
             let _ = handshake.and_then(|handshake| self.add(Link::new(stream, handshake, None, now)));

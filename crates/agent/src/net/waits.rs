@@ -2,16 +2,30 @@
 //! heartbeats do. A wait that lasts is reported as a cut, so the protocol names it, ends the attempt after the timeout,
 //! and keeps the two machines apart while it goes on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use super::trial::Trial;
+use crate::bounds::HARMLESS_CUT;
 
 /// A silence of so many beats calls for a [`Trial`]. The protocol heeds it from the next.
 const BEATS_BEFORE_A_TRIAL: u32 = 3;
+
+/// A connection that is still silent so many beats after a long cut has healed is waiting for TCP to resend.
+const BEATS_TO_RECOVER: f32 = 1.5;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    /// A connection between members.
+    Link,
+    /// One that is being opened, and is tried anew at each beat.
+    Call,
+    /// One to a machine that need be no member, so its silence is no cut.
+    Line,
+}
 
 /// One connection's waiting. Only one thread may begin and end it. If it is dropped during a silence, its clock runs
 /// on until a call gets through, so that the next attempt does not run into the same cut.
@@ -40,11 +54,14 @@ impl Wait {
 
 struct Clock {
     wait: Arc<Wait>,
+    kind: Kind,
     turns: u64,
     silence: Duration,
     /// The healings that the machine's trial had seen when the wait began. The next starts the clock anew, since TCP
     /// needs a while to recover. It is `None` after that, so a dead connection is named though the network flaps.
     healings: Option<u32>,
+    /// For how long it had been silent at that healing.
+    healed_silence: Duration,
 }
 
 impl Clock {
@@ -53,9 +70,9 @@ impl Clock {
         let turns = self.wait.turns.load(Relaxed);
         let has_lasted = std::mem::replace(&mut self.turns, turns) == turns && turns % 2 == 1;
         if !has_lasted {
-            (self.silence, self.healings) = (Duration::ZERO, Some(healings));
+            (self.silence, self.healed_silence, self.healings) = (Duration::ZERO, Duration::ZERO, Some(healings));
         } else if self.healings.take_if(|seen| healings > std::mem::replace(seen, healings)).is_some() {
-            self.silence = Duration::ZERO;
+            self.healed_silence = std::mem::take(&mut self.silence);
         } else {
             self.silence += time;
         }
@@ -85,18 +102,29 @@ pub(super) fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Waits {
     /// `what` completes "it waits for", in messages.
     pub fn watch(&self, machine: u16, what: &str) -> Arc<Wait> {
-        self.add(machine, what, 0, Duration::ZERO)
+        self.add(machine, Kind::Link, what, 0, Duration::ZERO)
+    }
+
+    /// The same for a connection that is yet to be opened.
+    pub fn watch_call(&self, machine: u16) -> Arc<Wait> {
+        self.add(machine, Kind::Call, "a new connection", 0, Duration::ZERO)
+    }
+
+    /// The same for one whose silence counts only for [`backed_off`](Self::backed_off).
+    pub fn watch_line(&self, machine: u16) -> Arc<Wait> {
+        self.add(machine, Kind::Line, "the points", 0, Duration::ZERO)
     }
 
     /// The same for a wait that has already lasted so many beats.
     pub fn watch_begun(&self, machine: u16, what: &str, beats: u32) -> Arc<Wait> {
         let beat = locked(&self.clocks).beat;
-        self.add(machine, what, 1, beats * beat)
+        self.add(machine, Kind::Link, what, 1, beats * beat)
     }
 
-    fn add(&self, machine: u16, what: &str, turns: u64, silence: Duration) -> Arc<Wait> {
+    fn add(&self, machine: u16, kind: Kind, what: &str, turns: u64, silence: Duration) -> Arc<Wait> {
         let wait = Arc::new(Wait { machine, turns: turns.into(), what: Mutex::new(what.into()) });
-        locked(&self.clocks).all.push(Clock { wait: wait.clone(), turns, silence, healings: Some(u32::MAX) });
+        let (healings, healed_silence) = (Some(u32::MAX), Duration::ZERO);
+        locked(&self.clocks).all.push(Clock { wait: wait.clone(), kind, turns, silence, healings, healed_silence });
         wait
     }
 
@@ -106,22 +134,35 @@ impl Waits {
         *known_beat = beat;
         // This agent's own pause says nothing of the others.
         let time = Some(now - std::mem::replace(last_look, now)).filter(|time| *time <= 2 * beat).unwrap_or(beat);
-        let mut longest = BTreeMap::new();
+        let (mut longest, mut silent) = (BTreeMap::new(), BTreeSet::new());
         all.retain_mut(|clock| {
             // Its owner may end a wait and then drop it, so this is read first.
             let is_dropped = Arc::get_mut(&mut clock.wait).is_some();
             let trial = trials.get(&clock.wait.machine);
             let has_lasted = clock.advance(time, trial.map_or(0, |trial| trial.healings));
             let is_kept = !is_dropped || (has_lasted && trial.is_some_and(|trial| !trial.is_through()));
-            if is_kept && has_lasted {
+            if is_kept && has_lasted && clock.silence >= BEATS_BEFORE_A_TRIAL * beat {
+                silent.insert(clock.wait.machine);
+            }
+            if is_kept && has_lasted && clock.kind != Kind::Line {
                 let longest = longest.entry(clock.wait.machine).or_default();
                 *longest = clock.silence.max(*longest);
             }
             is_kept
         });
-        let silent = longest.iter().filter(|(_, silence)| **silence >= BEATS_BEFORE_A_TRIAL * beat);
-        *trials = silent.map(|(machine, _)| (*machine, trials.remove(machine).unwrap_or_default())).collect();
+        *trials = silent.into_iter().map(|machine| (machine, trials.remove(&machine).unwrap_or_default())).collect();
         longest
+    }
+
+    /// A machine that can be reached again, though a connection to it has stayed silent since a long cut.
+    pub fn backed_off(&self) -> Option<u16> {
+        let Clocks { all, beat, .. } = &*locked(&self.clocks);
+        let has_backed_off = |clock: &&Clock| {
+            clock.kind != Kind::Call
+                && clock.healed_silence >= HARMLESS_CUT
+                && clock.silence >= beat.mul_f32(BEATS_TO_RECOVER)
+        };
+        all.iter().find(has_backed_off).map(|clock| clock.wait.machine)
     }
 
     /// The machines that are to be called, ascending, each with whether its last calls have failed.
@@ -227,6 +268,30 @@ mod tests {
         let (mut agent, _wait) = Agent::waiting(2);
         let silences: Vec<_> = (0..12).map(|beat| agent.beat(beat % 2 == 0)).collect();
         assert_eq!(silences, [3, 4, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9]);
+    }
+
+    #[test]
+    fn a_connection_has_backed_off_only_if_it_stays_silent_after_a_long_cut_has_healed() {
+        for (kind, cut, recovers, is_named) in [
+            (Kind::Link, 9, false, true),
+            (Kind::Line, 9, false, true),
+            (Kind::Link, 9, true, false),
+            (Kind::Call, 9, false, false),
+            (Kind::Link, 0, false, false),
+        ] {
+            let mut agent = Agent::default();
+            agent.beat(true);
+            let wait = agent.waits.add(3, kind, "a test", 0, Duration::ZERO);
+            wait.begin();
+            for _ in 0..cut {
+                assert!((agent.beat(false) == 0 || kind != Kind::Line) && agent.waits.backed_off().is_none());
+            }
+            agent.beats::<2>(true);
+            assert_eq!(agent.waits.backed_off(), None);
+            recovers.then(|| wait.end());
+            agent.beat(true);
+            assert_eq!(agent.waits.backed_off(), is_named.then_some(3));
+        }
     }
 
     /// A cut lasts so many beats, and its link is silent for up to as many again. The attempt may end at any time.

@@ -197,6 +197,10 @@ impl Crew {
         }
     }
 
+    pub fn answer_peek(&self, has_requests: bool) {
+        self.call(Call::Request(wire::encode(&ToRank::HasRequests(has_requests)).into()));
+    }
+
     pub fn committed(&self, safe_point: u64) {
         self.shared.board.show_committed(safe_point);
         self.call(Call::Committed(safe_point));

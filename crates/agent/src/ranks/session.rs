@@ -373,6 +373,10 @@ impl Session {
                 self.wants_request = true;
                 News::WantsRequest
             }
+            (ToAgent::PeekAtRequests, _) => {
+                self.wants_request = true;
+                News::PeeksAtRequests
+            }
             (ToAgent::CallRoll, _) => {
                 self.wants_request = true;
                 News::CallsRoll

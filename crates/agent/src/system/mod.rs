@@ -39,7 +39,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, setrlimit, test_kill_process};
 pub use signals::{explain_signal, prepare_for_limits, stop_signals};
 pub use spawn::{Lifeline, OWN_PROGRAM, kill_group, next_ended_child, reap};
-pub use tcp::sent_and_resent;
+pub use tcp::{can_limit_back_off, limit_back_off, sent_and_resent};
 
 /// Says how a process ended, as in "was killed by SIGKILL".
 pub fn describe_exit(status: ExitStatus) -> String {

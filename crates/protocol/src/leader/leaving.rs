@@ -8,6 +8,7 @@ use super::stop::has_uncopied_work;
 use super::{Attempt, Leader};
 use crate::health::DamagedLink;
 use crate::message::{Directive, Ident, Report};
+use crate::mutation::Mutation;
 use crate::recovery::{self, Ruling};
 use crate::{Culprit, Error, Fault, NO_MAJORITY};
 
@@ -24,8 +25,11 @@ impl Leader {
         self.attempt.as_ref().is_some_and(|attempt| unfit.any(|agent| attempt.members.contains(agent)))
     }
 
+    /// `None` while any failed disk works again, since its machine may be all that the job lacks.
     pub(super) fn disk_failure(&self, now: Duration) -> Option<Error> {
-        self.membership.fresh(now, self.config.lull()).find_map(|report| report.disk_failure.clone())
+        let reports = || self.membership.fresh(now, self.config.lull());
+        let has_hope = reports().any(|report| report.disk_works_again) && !Mutation::TrustOldDiskError.is_active();
+        reports().find_map(|report| report.disk_failure.clone()).filter(|_| !has_hope)
     }
 
     pub(super) fn note_failure(&mut self, culprit: &Culprit, now: Duration) {

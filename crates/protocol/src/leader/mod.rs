@@ -328,6 +328,7 @@ impl Leader {
             self.directive.drained.extend(self.membership.entries.values().flat_map(|entry| &entry.report.drained));
             for earlier in self.membership.entries.values().map(|entry| entry.report.experience) {
                 experience.forgiven = experience.forgiven.max(earlier.forgiven);
+                experience.blamed |= earlier.blamed;
                 experience.respite = experience.respite.max(earlier.respite);
                 experience.proven_budget_bytes = experience.proven_budget_bytes.max(earlier.proven_budget_bytes);
                 experience.locally_saved_time = experience.locally_saved_time.max(earlier.locally_saved_time);
@@ -374,6 +375,7 @@ impl Leader {
         }
         self.note_failure(&setback.culprit, now);
         self.note_broken_line();
+        self.directive.excuse_first_fault(&setback);
         let is_last = setback.count.saturating_sub(self.directive.experience.forgiven) > self.config.max_restarts;
         if is_last {
             let kind = if setback.is_crash { ErrorKind::Failed } else { ErrorKind::Resumable };

@@ -33,6 +33,7 @@ mod resizes;
 mod returns;
 mod rules;
 mod schedules;
+mod second_chances;
 mod sickness;
 mod slowness;
 mod votes;

@@ -126,6 +126,7 @@ pub fn serve(
             [point] if is_checked => answer_checked(world, id, reader, &mut propagator, point)?,
             points => answer_replays(world, id, &mut propagator, points)?,
         }
+        propagator.prepare_to_wait(world)?;
     }
     // An only copy may have lost a file since the last look, and a commit looks again.
     if hashferry::engine::commits(world).has_one_copy() {

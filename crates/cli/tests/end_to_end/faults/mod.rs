@@ -10,6 +10,7 @@ mod deadlocks;
 mod default_pace;
 mod disks;
 mod dropped_frames;
+mod healing;
 mod interfaces;
 mod keyed_lines;
 mod large_results;

@@ -44,7 +44,8 @@ impl<'a> Namespace<'a> {
         (Self { scratch, holder, entrance }, reply)
     }
 
-    fn shell(&self, script: &str) -> Command {
+    /// A line of shell inside. The command's further arguments are its own.
+    pub fn shell(&self, script: &str) -> Command {
         let mut command = self.scratch.program("nsenter");
         command.args(self.entrance.split(' ')).args(["--wd", "--target"]);
         command.arg(self.holder.id().to_string()).args(["sh", "-c", &format!("{PATH}; {script}"), "sh"]);

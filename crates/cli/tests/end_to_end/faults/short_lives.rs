@@ -8,8 +8,9 @@ use hashferry_control::{REHEARSAL_STOP, env};
 use rustix::process::{Signal, getpid, kill_process};
 use serde_json::json;
 
+use super::rebuilds::ask;
 use super::solvers::solver;
-use super::{Log, scratch};
+use super::{Log, scratch, wait_for_attempt};
 use crate::support::rehearse;
 
 #[test]
@@ -200,4 +201,41 @@ fn a_propagator_resumes_without_reading_its_plan_and_keeps_its_bits() {
         assert_eq!([(); 2].map(|()| launch(folder, "evaluate", 12)), [None, None]);
         assert_eq!(launches.iter().find_map(|acts| launch(folder, acts, 0)).unwrap(), calm);
     }
+}
+
+/// With one copy, a job that waits reads its whole plan, so that it could save that again.
+#[test]
+fn a_served_job_that_has_a_point_to_answer_resumes_without_reading_its_plan() {
+    let gates = (0..600_usize).map(|gate| {
+        let [first, second] = [gate / 2, gate / 5].map(|axis| ["X", "Y", "Z"][axis % 3]);
+        json!({"pauli": format!("{first}{} {second}{}", gate % 8, (gate + 1 + gate % 7) % 8), "parameter": 0})
+    });
+    let observable = json!([{"pauli": "Z0", "coefficient": 1}]);
+    let job = json!({
+        "kind": "pauli", "qubits": 8, "observable": observable, "gates": Vec::from_iter(gates), "parameters": [0.3],
+        "errors": false,
+    });
+    let (scratch, serve) = (scratch(), "solve job.json -n 2 --dir state --points -");
+    scratch.write("job.json", job.to_string());
+    let mut run = scratch.start(serve);
+    run.next_json();
+    let answer = ask(&mut run, "[0.4]");
+    // The last answer is kept, and would not be worked out again.
+    ask(&mut run, "[0.5]");
+    run.crash();
+
+    run = scratch.start_on_leash(&format!("{serve} --commit-every 2"));
+    run.next_json();
+    let (rank, round) = (run.rank(0), run.committed_round());
+    let waiting_kib = rank.heap_kib().unwrap();
+    run.send_line("[0.4]");
+    run.wait_for("a step", |run| (run.committed_round() > round).then_some(()));
+    rank.signal(Signal::KILL);
+    wait_for_attempt(&mut run, 2);
+    // The ranks wait for this commit, so they have had no time to come to the rest of the plan.
+    run.wait_for("the first commit", |run| run.stderr().rsplit("resumed").next()?.contains("committed").then_some(()));
+    let working_kib = run.rank(0).heap_kib().unwrap();
+    assert!(working_kib < waiting_kib * 2 / 3, "{working_kib} KiB, and {waiting_kib} with the whole plan");
+    run.let_go();
+    assert_eq!(run.next_json(), answer);
 }

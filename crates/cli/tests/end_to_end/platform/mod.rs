@@ -8,7 +8,7 @@ mod limits;
 mod locks;
 mod missing_calls;
 mod network_disks;
-mod seccomp;
+pub mod seccomp;
 mod shared_storage;
 
 pub use floor::code_is_mapped_by_page;

@@ -12,17 +12,24 @@ pub enum Calls {
     Only(c_long),
     /// Linux numbers its calls in the order in which it got them.
     From(c_long),
+    /// `setsockopt` with this option, at any level.
+    SetOption(u32),
 }
 
 pub fn fail_calls(command: &mut Command, calls: Calls, errno: c_int) -> &mut Command {
     let step = |code: u32, k: u32, jf: u8| sock_filter { code: code as u16, jt: 0, jf, k };
-    let (test, number) = match calls {
-        Calls::Only(number) => (BPF_JEQ, number),
-        Calls::From(number) => (BPF_JGE, number),
+    // Where `seccomp_data` has the call's number, and the low half of its third argument.
+    let (number_at, option_at) = (0, if cfg!(target_endian = "little") { 32 } else { 36 });
+    let [(test, number), (option_test, option)] = match calls {
+        Calls::Only(number) => [(BPF_JEQ, number), (BPF_JGE, 0)],
+        Calls::From(number) => [(BPF_JGE, number), (BPF_JGE, 0)],
+        Calls::SetOption(option) => [(BPF_JEQ, libc::SYS_setsockopt), (BPF_JEQ, option.into())],
     };
     let mut steps = [
-        step(BPF_LD | BPF_W | BPF_ABS, 0, 0),
-        step(BPF_JMP | test | BPF_K, number as u32, 1),
+        step(BPF_LD | BPF_W | BPF_ABS, number_at, 0),
+        step(BPF_JMP | test | BPF_K, number as u32, 3),
+        step(BPF_LD | BPF_W | BPF_ABS, option_at, 0),
+        step(BPF_JMP | option_test | BPF_K, option as u32, 1),
         step(BPF_RET | BPF_K, libc::SECCOMP_RET_ERRNO | errno as u32, 0),
         step(BPF_RET | BPF_K, libc::SECCOMP_RET_ALLOW, 0),
     ];
