@@ -355,6 +355,10 @@ so the code and tests that they name may be gone.
 - [A test's flipped bit went to a closed link](H-a-tests-flip-went-to-a-closed-link.md)
 - [`--accept-changes` lapsed when a local save was lost](H-accept-changes-lapsed-when-a-local-save-was-lost.md)
 - [`drain` let the host of standard input go](H-drain-let-the-host-of-standard-input-go.md)
+- [An old disk error ended the job](an-old-disk-error-ended-the-job.md)
+- [A left-out host quit for its hung disk](a-left-out-host-quit-for-its-hung-disk.md)
+- [A healed cut stalled the job for as long again](a-healed-cut-stalled-as-long-again.md)
+- [Faults in a restore used up the restarts](faults-in-a-restore-used-up-the-restarts.md)
 
 ## Broken bounds and promises
 
