@@ -300,6 +300,11 @@ fn a_build_with_zeros_filed_under_fingerprints_of_88_bits_resumes() {
     resume_each("30f970d", 2, is_of(&["wide"]), matches_the_reference_and_the_release);
 }
 
+/// A data file may end in a hole and a guard byte.
+fn bytes_before_guard(file: &[u8]) -> u64 {
+    file.strip_suffix(&[1]).map_or(file.len(), |rest| rest.iter().rposition(|byte| *byte != 0).unwrap() + 1) as u64
+}
+
 /// Those folders have their second copies on their neighbours.
 #[test]
 fn copies_move_apart_at_the_upgrade_even_if_a_machine_is_lost_then() {
@@ -311,7 +316,7 @@ fn copies_move_apart_at_the_upgrade_even_if_a_machine_is_lost_then() {
                 |machine: u16| fs::remove_dir_all(scratch.path(&format!("{name}/machine-{machine}"))).unwrap();
             let data_bytes = || -> u64 {
                 let files = scratch.tree(name).into_iter().filter(|path| path.to_string_lossy().contains("/data-"));
-                files.map(|path| path.metadata().unwrap().len()).sum()
+                files.map(|path| bytes_before_guard(&fs::read(path).unwrap())).sum()
             };
             let old_bytes = data_bytes();
             lost.map(destroy);
