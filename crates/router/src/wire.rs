@@ -127,7 +127,7 @@ pub type Maxima = [u32; 4];
 /// What a record is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
-    /// From a rank: a whole frame for `to`.
+    /// From a rank: a whole frame for `to`. If `number` is 1, it does not wait to share packets with other ranks' frames.
     Frame = 1,
     /// From a rank: it wants the next frame of `from`, and calls that wish `number`.
     Want,

@@ -213,7 +213,10 @@ impl Links {
             routed.push(kind, [self.rank, send.partner, 0], lent.as_bytes());
             (send.moved, routed.lent) = (send.bytes(), routed.lent.wrapping_add(1));
         } else {
-            routed.heads.extend(Head::new(Kind::Frame, self.rank, send.partner, 0, send.bytes()).as_bytes());
+            // The last machine of a reduction has its result at once. Its ranks then compute, and its router would hold
+            // the frames that all other machines wait for.
+            let is_urgent = self.label.is_reduction_or_broadcast().into();
+            routed.heads.extend(Head::new(Kind::Frame, self.rank, send.partner, is_urgent, send.bytes()).as_bytes());
             routed.is_copying = true;
         }
         !routed.is_copying

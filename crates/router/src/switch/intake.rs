@@ -69,6 +69,7 @@ impl Switch {
                 break;
             }
             frame.bytes -= take(&mut bytes, taken).len() as u64;
+            outlets.is_urgent |= frame.number == 1 && outlets.port_of(frame.to).is_none();
             intake.frame.take_if(|frame| frame.bytes == 0);
         }
         self.settle().map(|()| offered.len() - bytes.len())

@@ -8,7 +8,7 @@ use super::rank::{Exchange, Habit};
 use super::{World, lenders};
 use crate::Placement;
 use crate::limits::{BOX_BYTES, BOXES, PARCEL_PART_BYTES};
-use crate::wire::{FRAME_HEADER_BYTES, Span};
+use crate::wire::{FRAME_HEADER_BYTES, Head, Kind, Span};
 
 #[test]
 fn every_frame_and_segment_arrives_once_and_in_order_wherever_ranks_run() {
@@ -20,6 +20,17 @@ fn every_frame_and_segment_arrives_once_and_in_order_wherever_ranks_run() {
             world.run().unwrap();
         }
         assert!((0..world.ranks.len()).all(|rank| world.has_finished(rank)));
+    }
+}
+
+#[test]
+fn only_an_urgent_frame_that_leaves_its_router_ends_the_wait_for_other_frames() {
+    for (to, is_urgent) in [(1, false), (1, true), (2, false), (2, true)] {
+        let placement = Arc::new(Placement::new([(0, 0), (0, 0), (1, 0)].into_iter()));
+        let switch = &mut World::with(Rng::with_seed(1), placement, Vec::new()).switches[0];
+        let head = Head::new(Kind::Frame, 0, to, is_urgent.into(), FRAME_HEADER_BYTES);
+        switch.read_rank(0, &[head.as_bytes(), &[0; FRAME_HEADER_BYTES]].concat()).unwrap();
+        assert_eq!(switch.outlets.is_urgent, is_urgent && to == 2);
     }
 }
 
