@@ -1,9 +1,7 @@
 //! Faults that pass: a cut that heals, and a disk that has room again.
 
-use std::fs::File;
-use std::io;
-
 use super::namespace::{Namespace, both_ways};
+use super::placement::fill_until_left_out;
 use super::rebuilds::{POINT, ask};
 use super::{LOAD, Log, assert_unharmed, scratch, wait_for_commit};
 use crate::platform::seccomp::{Calls, fail_calls};
@@ -77,15 +75,7 @@ fn a_disk_that_was_full_is_looked_at_again_when_the_job_needs_its_host() {
             mounts.start_after("export HASHFERRY_SECRET='a secret of the tests'", &solve)
         };
         let mut hosts = [0, 1, 2].map(start);
-        assert_eq!(hosts[0].next_json()["ready"], true);
-        let answer = ask(&mut hosts[0], POINT);
-        let mut ballast = File::create(mounts.path(&format!("disk-{sick}/ballast"))).unwrap();
-        while !hosts[0].stderr().contains(&format!("127.0.0.{} is left out", sick + 1)) {
-            assert_eq!(io::copy(&mut io::repeat(1), &mut ballast).unwrap_err().kind(), io::ErrorKind::StorageFull);
-            ask(&mut hosts[0], "[0.3, 0.4]");
-            ask(&mut hosts[0], POINT);
-        }
-        ballast.set_len(0).unwrap();
+        let answer = fill_until_left_out(&mounts, &mut hosts[0], sick);
         // It stays out while the job can do without it.
         std::thread::sleep(std::time::Duration::from_secs(3));
         assert!(hosts[sick].family().iter().all(|process| process.rank.is_none()));

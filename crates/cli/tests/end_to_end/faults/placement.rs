@@ -240,6 +240,20 @@ fn and_if_the_disk_fails_again_as_its_agent_starts_afresh() {
     });
 }
 
+/// Frees that disk again, and returns the answer at [`POINT`].
+pub fn fill_until_left_out(mounts: &Namespace, reader: &mut Running, sick: usize) -> serde_json::Value {
+    assert_eq!(reader.next_json()["ready"], true);
+    let answer = ask(reader, POINT);
+    let mut ballast = File::create(mounts.path(&format!("disk-{sick}/ballast"))).unwrap();
+    while !reader.stderr().contains(&format!("127.0.0.{} is left out", sick + 1)) {
+        assert_eq!(io::copy(&mut io::repeat(1), &mut ballast).unwrap_err().kind(), io::ErrorKind::StorageFull);
+        ask(reader, "[0.3, 0.4]");
+        assert_eq!(ask(reader, POINT), answer);
+    }
+    ballast.set_len(0).unwrap();
+    answer
+}
+
 fn assert_returns_once_the_disk_has_room(sick: usize, meanwhile: fn(&Namespace, &mut Running)) {
     let scratch = super::scratch();
     let Some(mounts) = Namespace::new(&scratch) else { return };
@@ -249,15 +263,7 @@ fn assert_returns_once_the_disk_has_room(sick: usize, meanwhile: fn(&Namespace, 
         let solve = format!("solve ising-ring.json -n 3 --points - --timeout 1s {place}");
         mounts.start_after("export HASHFERRY_SECRET='a secret of the tests'", &solve)
     });
-    assert_eq!(hosts[0].next_json()["ready"], true);
-    let answer = ask(&mut hosts[0], POINT);
-    let mut ballast = File::create(mounts.path(&format!("disk-{sick}/ballast"))).unwrap();
-    while !hosts[0].stderr().contains(&format!("127.0.0.{} is left out", sick + 1)) {
-        assert_eq!(io::copy(&mut io::repeat(1), &mut ballast).unwrap_err().kind(), io::ErrorKind::StorageFull);
-        ask(&mut hosts[0], "[0.3, 0.4]");
-        assert_eq!(ask(&mut hosts[0], POINT), answer);
-    }
-    ballast.set_len(0).unwrap();
+    let answer = fill_until_left_out(&mounts, &mut hosts[0], sick);
     meanwhile(&mounts, &mut hosts[0]);
     wait_for_attempt(&mut hosts[0], 3);
     hosts[sick].rank(sick as u32);
