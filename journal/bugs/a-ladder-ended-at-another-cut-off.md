@@ -27,5 +27,7 @@ That deleted the noted state and the return to it, one reduction in each attempt
 
 **Wrong guess.** I expected to need the budget as the job's declared need. But that is stored with the job, and would have barred a new build under a smaller `--memory` later.
 
+**A race.** The log named a repeat before the commit that counts it, so a kill between the two showed six repeats for five. The new test found that in two runs of five. The notice now follows the commit.
+
 **Tests.** `a_rung_that_is_interrupted_again_and_again_stops_the_job_and_keeps_the_bits` and `a_ladder_keeps_its_bits_if_a_smaller_host_replaces_a_lost_one` replace expected failures.
 `a_ladder_is_refused_a_budget_that_its_hosts_lack_unless_it_has_ended` is new. The test that a ladder goes on without a lost host has gone with that behaviour.

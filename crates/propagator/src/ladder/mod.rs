@@ -299,9 +299,11 @@ impl<A: Algebra> Propagator<A> {
         if !self.climbing().measure.repeat() {
             return Ok(false);
         }
-        engine::notify(world, "the interrupted rung runs again in one piece, since its memory decides the cut-off")?;
         self.state.progress.summary = None;
-        self.begin_rung(world).map(|()| true)
+        // The repeat counts only once that commit is made.
+        self.begin_rung(world)?;
+        engine::notify(world, "the interrupted rung runs again in one piece, since its memory decides the cut-off")?;
+        Ok(true)
     }
 
     /// The rung's peak is not known, so no later cut-off is. The next launch begins the rung anew, with all of its repeats.
