@@ -2,7 +2,7 @@
 
 **The problem.** Every round waits for the last host. In `30f970d`, one slow host of six left 2 to 17% of the answers, where a destroyed one left 75%.
 We first compared rules on a model, in `experiments/slow-hosts`, and then built the one by cost.
-Later entries changed [the price of a move](price-of-a-move.md) and [how a link is timed](timing-a-link.md).
+Later entries changed [the price of a move](price-of-a-move.md) and [how a link is timed](timing-a-link.md), and [added pauses, cuts and hung disks](sick-hosts.md).
 
 ## Three rules on a model
 

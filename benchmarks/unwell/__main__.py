@@ -152,7 +152,7 @@ def suffer(service: Service, case: str, seconds: float) -> str:
         first = service.rate(10)
         time.sleep(seconds - 10)
         report = f"at first {first:.2f}, after {seconds:.0f} s {service.rate(10):.2f}; status: {service.culprit()}"
-    if sick := [host for _, host in faults if host and service.launchers[host].poll() is None]:
+    if sick := [host for fault, host in faults if host and fault != "kill" and service.launchers[host].poll() is None]:
         for host in sick:
             service.destroy(host)
         service.wait_for_answers(3)

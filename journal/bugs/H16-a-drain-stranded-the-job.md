@@ -14,7 +14,6 @@ The figure of the moment is not cut by the kernel's and the agent's parts, as th
 
 At first it went into every layout. A refused drain could then end a launch that had yet to commit, as too large for its hosts. `a_lack_of_memory_that_it_finds_*` has that.
 
-**Still open.** A model that drained three hosts at once saw a needless restart in 19 of about 170 trials, as before these fixes. A host that is let go stops asking in its last report, so a gathering can take it for a sound one.
-The leader should leave out those that it has let go. That was not tried, and the simulation does not show the race. `tests/known_bugs/operating/a_drained_host_is_seated_again.py` has it.
+**Fixed later.** A model that drained three hosts at once saw a needless restart in 19 of about 170 trials, as before these fixes. [Another entry](a-sick-host-cost-minutes.md) has that.
 
 **Tests.** `a_drain_within_a_count_is_refused`, the two after it, and `a_drain_goes_by_the_memory_that_is_free_now`, in `crates/protocol/src/simulation/drains.rs`. `and_while_other_programs_have_taken_their_memory` in `crates/cli/tests/end_to_end/faults/placement.rs`.

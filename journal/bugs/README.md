@@ -486,6 +486,7 @@ so the code and tests that they name may be gone.
 - [New code lay outside the order](B-new-code-lay-outside-the-order.md)
 - [Qiskit 2.0 refused `ctrl @ x` under a noise model](qiskit-2-0-refused-a-control-under-noise.md)
 - [A long step passed the bound on lost time in silence](a-long-step-passed-the-bound-in-silence.md)
+- [A sick host cost minutes, where a dead one cost seconds](a-sick-host-cost-minutes.md)
 
 ## Seen once, or only in the code
 

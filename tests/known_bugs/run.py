@@ -18,7 +18,6 @@ ISOLATED = ["unshare", "--map-root-user", "--net", "--mount"]
 ISOLATED += ["sh", "-c", 'PATH=$PATH:/usr/sbin:/sbin ip link set lo up && exec "$@"', "sh"]
 # These depend on timing, so they may pass. Every other script must show its bug.
 RACES = {
-    "a_drained_host_is_seated_again",
     "a_fault_turns_a_refusal_into_acceptance",
     "a_job_that_is_hit_often_crawls",
     "a_job_that_is_hit_often_gives_up",
@@ -29,7 +28,6 @@ RACES = {
 }
 # These take over half a minute, or a gigabyte of memory.
 SLOW = {
-    "a_drained_host_is_seated_again",
     "a_job_that_is_hit_often_crawls",
     "a_job_that_is_hit_often_gives_up",
     "build_is_not_saved_on_a_small_disk",
