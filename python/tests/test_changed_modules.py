@@ -401,6 +401,8 @@ def test_a_module_that_puts_something_else_in_its_place_is_checked(stand_in: str
 
 @pytest.mark.parametrize("name", ["early.py", "late.py"])
 def test_bytecode_that_has_outlived_an_edit_is_refused(name: str) -> None:
+    # Python 3.15 sets no such name.
+    add_lines("import early; vars(early).pop('__cached__', None)")
     py_compile.compile(name, invalidation_mode=py_compile.PycInvalidationMode.TIMESTAMP)
     old = os.stat(name)
     os.utime(name, ns=(0, old.st_mtime_ns))

@@ -10,7 +10,7 @@ import pytest
 import hashferry
 
 SOLVER = """
-import glob, os, signal, subprocess, sys, tempfile
+import glob, os, signal, subprocess, sys, tempfile, time
 import hashferry
 
 read, shell = lambda path: open(path).read(), subprocess.getoutput
@@ -95,6 +95,7 @@ def test_a_rank_may_not_start_from_another_file() -> None:
         "open('draft', 'w').write(str(os.getpid())), os.rename('draft', 'other'), read('other')",
         "shell('rm -r case; mkdir new; echo $$ > new/part; mv new case'), read('case/part')",
         "(log := open('log', 'a', 1)).write('1\\n'), read('log'), log.write('2\\n'), read('log')",
+        "(db := os.open('db', os.O_RDWR | os.O_CREAT)), read('db'), os.write(db, b'%d' % time.time_ns()), read('db')",
         "os.path.exists('result') or open('result', 'w').write('1')",
     ],
 )
@@ -123,6 +124,16 @@ def test_a_job_that_writes_what_it_has_read_must_name_that_as_an_output() -> Non
     for _ in range(2):
         expect(2, "other has changed while the job ran")
     expect(0, options="-n1 --output=other")
+
+
+def test_a_file_that_a_step_has_missed_may_not_be_read_by_a_later_one() -> None:
+    os.mkfifo("asked")
+    prepare(
+        "os.path.exists('more')",
+        then="open('asked', 'w').close(); read('asked'); os.path.exists('more') and read('more')",
+    )
+    with subprocess.Popen(["sh", "-c", ": < asked; echo 2 > more; : > asked"]):
+        expect(2, "more has changed while the job ran")
 
 
 def test_an_empty_file_is_a_signal() -> None:

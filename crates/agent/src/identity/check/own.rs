@@ -178,8 +178,10 @@ impl Check {
             true => is_deck || is_code(path) || seen.how == Use::Run,
             false => self.config.machines() == 1,
         };
-        if seen.how == Use::Update {
+        if seen.how == Use::Update && is_deck {
             state.forget_note(path);
+        } else if seen.how == Use::Update {
+            self.note_write(state, rank, program, path, None)?;
         } else {
             let bond = if is_firm { Bond::Firm(seen.stamp) } else { Bond::Loose(seen.stamp) };
             state.add_note(path, Fact::Held { digest, machine: self.config.machine }, bond);
@@ -259,7 +261,7 @@ impl Check {
         Ok(())
     }
 
-    /// A file that comes, goes or grows while the job runs is a signal to it, and no input.
+    /// A file that comes, goes or grows while the job runs is a signal to it, unless the job reads it.
     pub(super) fn note_look(&self, state: &mut State, rank: &mut Rank, program: u32, file: &Named, bytes: u64) {
         let (path, real) = (self.path_of(state, file), self.shorten(file.real.as_ref()));
         if program >= rank.solver && state.is_wrappers(real) {
@@ -278,6 +280,15 @@ impl Check {
             }
             _ => {}
         }
+    }
+
+    /// A rank reads an input. An earlier step may have gone another way, if it found no such file, or another.
+    pub(super) fn end_looks(&self, state: &mut State, path: &Path, bytes: u64) -> Result<(), Error> {
+        let had_other_size =
+            |(note, _): &(Note, Bond)| matches!(note.fact, Fact::Size { bytes: old, .. } if old != bytes);
+        let has_changed = state.notes.get(path).is_some_and(had_other_size) || state.signals.contains(&mark(path));
+        state.forget_note(path);
+        if has_changed && bytes > 0 && state.has_started { Err(self.refuse().edited(path)) } else { Ok(()) }
     }
 
     /// Between two launches, a file that the job has only looked at may not appear or change its size. An empty one may

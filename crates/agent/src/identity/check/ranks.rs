@@ -21,6 +21,9 @@ use crate::{Error, mailbox, system};
 /// Between two cuts the logs are read this often. That frees them, and tells other hosts what the job has written.
 const LOG_CHECK: Duration = Duration::from_millis(100);
 
+/// Inside MPI, a process may join another job, whose agent must find what it has read. This is some 20,000 files.
+const KEPT_FOR_NEXT_JOB: u64 = 4 << 20;
+
 /// A rank that has asked to join.
 #[derive(Default)]
 pub struct Rank {
@@ -172,10 +175,9 @@ impl Check {
             verdict = verdict.and_then(|()| self.take(state, rank, record));
             places.push(place);
         }
-        // Inside MPI, a process may join another job, whose agent must find all that it has read.
-        if !self.is_preview && self.config.placed.is_none() {
-            logs.iter().flat_map(|(_, rank)| &rank.log).for_each(Log::free);
-        }
+        let kept_bytes = self.config.placed.as_ref().map_or(0, |_| KEPT_FOR_NEXT_JOB);
+        let read = logs.iter_mut().flat_map(|(_, rank)| &mut rank.log);
+        read.filter(|_| !self.is_preview).for_each(|log| log.free(kept_bytes));
         self.keep_writes(state);
         verdict
     }

@@ -106,7 +106,7 @@ impl Check {
             state.mark(Name::Excused(path.into()));
             return Ok(());
         }
-        state.forget_note(&path);
+        self.end_looks(state, &path, seen.stamp.bytes)?;
         let reading = Reading { path: &path, stamp: seen.stamp, seen: Some(&seen) };
         if !rank.names.is_first((&path, program >= rank.solver)) {
             return self.watch_read(state, rank.pid, &reading).map(drop);

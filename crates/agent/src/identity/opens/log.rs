@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -61,6 +61,8 @@ pub enum What {
     Searches(OsString),
     /// It is about to join a job.
     Joins,
+    /// An agent has freed the log from here up to that place.
+    Freed(u64),
     /// The tracer could not look at a file or, with no path, at a call. With the number of the system's error.
     Failed(Option<OsString>, i32),
 }
@@ -115,6 +117,8 @@ pub struct Log {
     pub tracer: u32,
     file: Arc<File>,
     read_bytes: u64,
+    /// Where the part that has been freed begins.
+    freed_from: Option<u64>,
 }
 
 impl Log {
@@ -127,7 +131,12 @@ impl Log {
         if !fs::read_link(&link).is_ok_and(|file| is_ours(&file)) {
             return Ok(None);
         }
-        Ok(Some(Self { tracer, file: File::options().read(true).write(true).open(link)?.into(), read_bytes: 0 }))
+        Ok(Some(Self {
+            tracer,
+            file: File::options().read(true).write(true).open(link)?.into(),
+            read_bytes: 0,
+            freed_from: None,
+        }))
     }
 
     pub fn has_news(&self) -> bool {
@@ -139,7 +148,11 @@ impl Log {
         let mut reader = BufReader::with_capacity(BUFFER_BYTES, self.clone());
         // The last one may be half written.
         std::iter::from_fn(move || {
-            let record = wire::receive(&mut reader).ok()?;
+            let record: Record = wire::receive(&mut reader).ok()?;
+            if let What::Freed(end) = record.what {
+                reader.consume(reader.buffer().len());
+                reader.get_mut().skip_to(end);
+            }
             Some((record, reader.get_ref().read_bytes - reader.buffer().len() as u64))
         })
     }
@@ -148,9 +161,17 @@ impl Log {
         self.read_bytes = place;
     }
 
-    /// Gives back the memory of all that lies before this place.
-    pub fn free(&self) {
-        let _ = fallocate(&self.file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, self.read_bytes);
+    /// Gives back the memory of what has been read, but for so many bytes at the start.
+    pub fn free(&mut self, kept_bytes: u64) {
+        if self.read_bytes < kept_bytes {
+            return;
+        }
+        let sign_at = *self.freed_from.get_or_insert(if kept_bytes == 0 { 0 } else { self.read_bytes });
+        let sign = wire::encode(&Record { time: Duration::ZERO, program: 0, what: What::Freed(self.read_bytes) });
+        let (start, end) = (sign_at + sign.len() as u64, self.read_bytes);
+        if start < end && self.file.write_all_at(&sign, sign_at).is_ok() {
+            let _ = fallocate(&self.file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, start, end - start);
+        }
     }
 }
 
@@ -158,4 +179,20 @@ impl Read for Log {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         self.file.read_at(into, self.read_bytes).inspect(|bytes| self.read_bytes += *bytes as u64)
     }
+}
+
+#[test]
+fn a_later_reader_gets_the_start_of_a_log_and_all_that_was_not_freed() {
+    let mut writer = Writer::new().unwrap();
+    let whole = Log { tracer: 0, file: writer.0.try_clone().unwrap().into(), read_bytes: 0, freed_from: None };
+    let mut log = whole.clone();
+    for program in 1..=10_000 {
+        writer.add(program, What::Joins).unwrap();
+        if program < 10_000 {
+            log.skip_to(log.records().last().unwrap().1);
+            log.free(1);
+        }
+    }
+    assert_eq!(Vec::from_iter(whole.records().map(|(record, _)| record.program)), [1, 0, 10_000]);
+    assert!(std::os::unix::fs::MetadataExt::blocks(&writer.0.metadata().unwrap()) * 512 < log.read_bytes);
 }

@@ -115,7 +115,11 @@ impl Recorder {
 
     fn take_hint(&mut self, hint: Hint) -> Option<What> {
         match hint {
-            Hint::Joins => Some(What::Joins),
+            Hint::Joins => {
+                // An earlier job's agent may have freed what this one needs.
+                self.known = HashMap::new();
+                Some(What::Joins)
+            }
             Hint::Searches(folder) => Some(What::Searches(folder.into())),
             Hint::Misses(name) => self.miss(CodeKind::Module, name),
             Hint::IsAgent => self.programs.insert(self.thread, None).and(None),
