@@ -11,7 +11,7 @@ solver's affair. The price is `--output` for an old result that an argument name
 
 That price proved to be wrong answers. The files `W20` to `W23` in [bugs](bugs) tell what the list has taken back since, and why loaded code is now watched.
 
-Two other exact designs lost on paper. A snapshot of the working folder is bypassed by any absolute path. Watching opens takes root on Linux 4.18.
+Two other exact designs lost on paper. A snapshot of the working folder is bypassed by any absolute path. Watching opens takes root on Linux 4.18. (That holds only for fanotify, and [they are traced now](the-files-that-a-job-opens.md).)
 
 ## Where the list lives
 
