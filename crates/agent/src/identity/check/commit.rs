@@ -19,7 +19,10 @@ impl State {
     /// Takes an entry of the list that this attempt replaces.
     fn replace(&mut self, old: Entry, place: Option<Place>) {
         if let (Name::Input(path) | Name::Excused(path), _)
-        | (Name::Unloaded(CodeKind::Script | CodeKind::File, ..), Some(Place { path, .. })) = (&old.name, &place)
+        | (
+            Name::Code(CodeKind::File, _) | Name::Unloaded(CodeKind::Script | CodeKind::File, ..),
+            Some(Place { path, .. }),
+        ) = (&old.name, &place)
         {
             self.news.push(Entry { name: Name::Replaced(path.clone()), digest: ABSENT });
         }

@@ -143,6 +143,7 @@ impl Check {
         // A word that named no file before names what the job has written since, though no log may have shown that.
         let was_no_file = match (old, word) {
             _ if self.is_known(state, &name) || state.is_input(path) => false,
+            _ if self.committed().contains_key(&Name::Replaced(path.into())) => false,
             _ if self.committed().contains_key(&Name::Written(path.into())) => true,
             (Some(old), _) if old.decks.iter().any(|deck| deck.path == *path) => false,
             (Some(old), Some(word)) if old.machine.is_some() => old.words.contains(&mark(word)),
@@ -193,9 +194,12 @@ impl Check {
         }
         let was_excused = |deck: &Deck| self.committed().contains_key(&Name::Excused(deck.path.clone()));
         let has_more_words = rank.handed.words.len() > old.words.len() && old.machine.is_some();
+        // The same words may name a file that another rank has put on the list, as after a resize.
+        let is_on_list = |deck: &Deck| self.is_known(state, &by_path(CodeKind::File, deck.path.as_ref()));
         let is_new = |deck: &&&Deck| {
             (deck.need == Need::Input || has_more_words)
                 && !was_excused(deck)
+                && !(rank.handed.words == old.words && is_on_list(deck))
                 && old.decks.iter().all(|old| old.path != deck.path)
         };
         if let Some(deck) = added.iter().find(is_new) {
