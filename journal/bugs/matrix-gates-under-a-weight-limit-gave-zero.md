@@ -46,3 +46,20 @@ One build with the small matrices, at a cut-off of 1e-3, took 639 terms for an e
 
 **Tests.** `python/tests/test_weight_limits.py`. `test_a_small_gate_keeps_what_its_matrix_keeps` holds each gate against its matrix with truncation after it. It and both chains failed without the fix,
 as does `test_no_gate_leaves_a_frame_in_which_strings_are_heavier`.
+
+## A second model's check
+
+It held 52 gates on fermions under `max_length`, and 16 chains of matrices under a limit, against state vectors. It also compared 2,184 drawn gates, with controls, inverses and trips through OpenQASM, with their matrices. None of those was wrong or refused.
+It found three more wrong values and a slowdown:
+
+| case | before | after | cause and fix |
+| --- | --- | --- | --- |
+| a matrix on six qubits, near the identity | 0 for -0.998 | right to 1e-9 | Passes were tried only up to five qubits. They take about three times the rotations of Qiskit's circuit at any size, so that limit is gone. |
+| `exp(-iHt)` on three or four qubits, further from the identity | 0 for 0.903 | exact for free fermions | It fell back on Qiskit's circuit. Now a root of it is converted and repeated, if the logarithm has at most half of all strings. |
+| a Heisenberg bond near a swap, under `max_length=4` | 0.20, where its rotations give 0.60 | 0.60 | The named `swap` keeps weights, but leaves a frame in which Majorana strings are long. A matrix that conserves parity now takes one only if that is all it does. |
+| 100 uses of one gate on five qubits | 1.75 s to convert, and 0.02 s in `6feeafd2` | 0.03 s | Each use was held against its matrix. The verdict is now cached. 500 `ccx` take 0.37 s, against 1.73 s, and 0.11 s in `6feeafd2`. |
+
+Roots take up to three times the rotations. A bond near a swap now loses, under `max_weight`, what its own three rotations would: 1.7e-2 in place of 2.5e-2 at one angle, and 5.5e-3 in place of 3.2e-4 at another.
+A dense matrix that is far from the identity still gets Qiskit's circuit, since it spreads every string in any form.
+
+The tests are `test_a_large_or_wide_matrix_of_free_fermions_keeps_every_length` and `test_a_matrix_near_a_swap_*`. All four cases failed without the fixes.

@@ -4,6 +4,7 @@ A job absorbs its Clifford gates, and counts weight in the frame that they leave
 circuit's own, so they must leave none that makes a string heavier.
 """
 
+import functools
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
@@ -12,8 +13,11 @@ from typing import NamedTuple
 from qiskit.circuit import ParameterExpression, QuantumCircuit
 from qiskit.quantum_info import Clifford
 
-from hashferry._qiskit_matrices import MOST_QUBITS, matrix_of, placed, rotations_of
+from hashferry._qiskit_matrices import Rotations, matrix_of, placed, rotations_of
 from hashferry._qiskit_parts import CLIFFORDS, Named, Noise, Rotation, Step, inverse, quarter_turns
+
+# A definition is held against its matrix up to this size. On n qubits, that takes up to 4^n rotations in each pass.
+MOST_QUBITS = 5
 
 # Each named gate but for its phase, as rotations by so many quarter turns.
 TURNS = {"id": [], "x": [("X", 2)], "y": [("Y", 2)], "z": [("Z", 2)], "h": [("Z", 2), ("Y", 1)]}
@@ -159,15 +163,30 @@ def by_its_matrix(steps: list[Named | Rotation], qubits: list[int], place: str) 
         return None
     if not all(math.isfinite(fixed_angle(step)) for step in turns) or not any(step.qubits for step in turns):
         return None
-    moved = cliffords_last(list(steps))
+    shape = tuple(
+        (step[0], tuple(map(qubits.index, step.qubits)), fixed_angle(step) if isinstance(step, Rotation) else None)
+        for step in steps
+    )
+    if (found := smaller_rotations(shape, len(qubits))) is None:
+        return None
+    return list(placed(found, qubits, place, is_correction=any(step.is_correction for step in turns)))
+
+
+# A circuit repeats a few gates in many places, and this takes far longer than the rest of their conversion.
+@functools.lru_cache(maxsize=256)
+def smaller_rotations(shape: tuple[tuple[str, tuple[int, ...], float | None], ...], count: int) -> Rotations | None:
+    """`shape` has each step's name or letters, its qubits among `count`, and its angle if it is a rotation."""
+    steps = [
+        Named(name, list(own), "") if angle is None else Rotation(name, list(own), angle, "")
+        for name, own, angle in shape
+    ]
+    moved, qubits = cliffords_last(list(steps)), list(range(count))
     named = [step for step in moved if isinstance(step, Named)]
     # A frame that changes weights counts as one `cx`.
     own = spreading(moved) + (0 if absorbed_frame(named, qubits).keeps_weights() else 1)
     if own < 1 or (found := rotations_of(matrix_of(steps, qubits))) is None:
         return None
-    is_correction = any(step.is_correction for step in turns)
-    smaller = list(placed(found, qubits, place, is_correction=is_correction))
-    return smaller if spreading(smaller) < own / 2 else None
+    return found if spreading(placed(found, qubits, "", is_correction=False)) < own / 2 else None
 
 
 def spreading(steps: Iterable[Step]) -> float:

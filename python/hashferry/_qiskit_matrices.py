@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 from qiskit.circuit.library import SwapGate, get_standard_gate_name_mapping
 from qiskit.quantum_info import Operator, Pauli, SparsePauliOp
-from scipy.linalg import polar, schur
+from scipy.linalg import expm, polar, schur
 
 from hashferry._qiskit_parts import Named, Rotation, Step
 
@@ -23,8 +23,6 @@ Matrix = NDArray[np.complexfloating[Any, Any]]
 # A smaller angle is left out.
 ROUNDING = 1e-13
 
-# A matrix on n qubits takes up to 4^n rotations in each pass.
-MOST_QUBITS = 5
 # Each pass about squares the root of the generator's summed squares, if that is at most this.
 NEAR_IDENTITY = 1.5
 MOST_PASSES = 12
@@ -48,15 +46,21 @@ class Rotations(NamedTuple):
 
 
 def rotations_of(matrix: Matrix) -> Rotations | None:
-    """`None` for a matrix on over two qubits, unless it is near the identity or has commuting strings."""
+    """`None` for a matrix on over two qubits, if it is far from the identity and has most strings."""
     if len(matrix) == 2:
         return Rotations([Turn(letters[0], angle) for letters, angle in plane_rotations(np.kron(np.eye(2), matrix))])
     if len(matrix) > 4:
-        return small_rotations(matrix) if len(matrix) <= 2**MOST_QUBITS else None
-    # A swap changes no weight, but its three rotations would pass through a heavier string.
-    if np.linalg.norm(in_six_dimensions(matrix)[:3, :3], 2) < math.sqrt(0.5) - 1e-6:
+        return small_rotations(matrix) or rotations_by_roots(matrix)
+    # A swap changes no weight, but its three rotations would pass through a heavier string. It does leave a frame in
+    # which Majorana strings are long, so a gate that could act on fermions takes one only if that is all it does.
+    most_staying = ROUNDING if conserves_parity(matrix) else math.sqrt(0.5) - 1e-6
+    if np.linalg.norm(in_six_dimensions(matrix)[:3, :3], 2) < most_staying:
         return Rotations(plane_rotations(matrix @ SwapGate().to_matrix()), swaps_first=True)
     return Rotations(plane_rotations(matrix))
+
+
+def conserves_parity(matrix: Matrix) -> bool:
+    return bool(np.abs(matrix @ pauli_matrix("ZZ") - pauli_matrix("ZZ") @ matrix).max() < 1e-8)
 
 
 def plane_rotations(matrix: Matrix) -> list[Turn]:
@@ -104,8 +108,7 @@ def small_rotations(matrix: Matrix) -> Rotations | None:
     rest, found = polar(matrix)[0], list[Turn]()
     for _ in range(MOST_PASSES):
         generator = logarithm(rest)
-        generator = generator[np.flatnonzero(np.abs(generator.coeffs) > ROUNDING)]
-        strings = generator[np.flatnonzero((generator.paulis.x | generator.paulis.z).any(axis=1))]
+        strings = without_phase(generator)
         if np.linalg.norm(strings.coeffs) > NEAR_IDENTITY and not all_commute(strings):
             return None
         for label, angle in generator.to_list():
@@ -117,6 +120,24 @@ def small_rotations(matrix: Matrix) -> Rotations | None:
     return None
 
 
+def rotations_by_roots(matrix: Matrix) -> Rotations | None:
+    """Those of a root that is near the identity, several times over.
+
+    That pays only if the logarithm has a structure to keep, as when it conserves parity, and so lacks half the strings.
+    """
+    generator = logarithm(polar(matrix)[0])
+    strings = without_phase(generator)
+    if 2 * strings.size > matrix.size:
+        return None
+    count = int(np.linalg.norm(strings.coeffs) / NEAR_IDENTITY) + 1
+    root = small_rotations(expm(-0.5j * generator.to_matrix() / count))
+    return root and Rotations(root.turns * count)
+
+
+def without_phase(generator: SparsePauliOp) -> SparsePauliOp:
+    return generator[np.flatnonzero((generator.paulis.x | generator.paulis.z).any(axis=1))]
+
+
 def logarithm(matrix: Matrix) -> SparsePauliOp:
     """G of `exp(-i G / 2)`. The cut is in the widest gap between eigenvalues, so that a phase does not count."""
     triangle, vectors = schur(matrix, output="complex")
@@ -124,10 +145,14 @@ def logarithm(matrix: Matrix) -> SparsePauliOp:
     rising = np.sort(phases)
     lowest = rising[np.argmax(np.diff(rising, prepend=rising[-1] - 2 * math.pi))]
     phases = np.where(phases < lowest, phases + 2 * math.pi, phases)
-    return SparsePauliOp.from_operator(-2 * (vectors * phases) @ vectors.conj().T, atol=0, rtol=0)
+    generator = SparsePauliOp.from_operator(-2 * (vectors * phases) @ vectors.conj().T, atol=0, rtol=0)
+    return generator[np.flatnonzero(np.abs(generator.coeffs) > ROUNDING)]
 
 
 def all_commute(strings: SparsePauliOp) -> bool:
+    # No more strings than this can commute, and the table of all pairs would be huge.
+    if strings.size > 2**strings.num_qubits:
+        return False
     clashes = strings.paulis.x.astype(np.float32) @ strings.paulis.z.T
     return not ((clashes + clashes.T) % 2).any()
 

@@ -3,6 +3,7 @@
 import itertools
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
@@ -172,6 +173,34 @@ def test_a_chain_of_matrices_has_the_value_of_its_rotations(limit: str) -> None:
     for own in (bond, lib.UnitaryGate(Operator(bond))):
         with hashferry.PauliJob(job(chain(own, start), middle, errors=False, **{limit: 4}), 2) as running:
             assert running.evaluate().value == pytest.approx(exact, rel=0.02)
+
+
+def value_of(circuit: QuantumCircuit, observable: SparsePauliOp, **limit: Any) -> float:
+    with hashferry.PauliJob(job(circuit, observable, errors=False, **limit), 1) as running:
+        return running.evaluate().value
+
+
+def test_a_matrix_near_a_swap_leaves_majorana_strings_as_short_as_its_rotations_do() -> None:
+    bond, start = QuantumCircuit(2), QuantumCircuit(8)
+    for turn in (bond.rxx, bond.ryy, bond.rzz):
+        turn(1.2, 0, 1)
+    start.x([1, 4])
+    middle = SparsePauliOp.from_sparse_list([("Z", [4], 1)], 8)
+    rotations, matrix = (
+        value_of(chain(own, start), middle, max_length=4) for own in (bond, lib.UnitaryGate(Operator(bond)))
+    )
+    assert matrix == pytest.approx(rotations, abs=1e-9)
+
+
+@pytest.mark.parametrize(("qubits", "time"), [(3, 0.6), (4, 0.5), (6, 0.01)])
+def test_a_large_or_wide_matrix_of_free_fermions_keeps_every_length(qubits: int, time: float) -> None:
+    hops = [(letters, [site, site + 1], 1 + site / 10) for site in range(qubits - 1) for letters in ("XX", "YY")]
+    energy = SparsePauliOp.from_sparse_list([*hops, ("Z", [0], 0.5)], qubits)
+    circuit, second = QuantumCircuit(qubits), SparsePauliOp.from_sparse_list([("Z", [1], 1)], qubits)
+    circuit.x(1)
+    circuit.unitary(expm(-1j * time * energy.to_matrix()), circuit.qubits)
+    exact = Statevector(circuit).expectation_value(second).real
+    assert value_of(circuit, second, max_length=2) == pytest.approx(exact, abs=1e-9)
 
 
 @pytest.mark.parametrize("qubits", [1, 2, 3])
