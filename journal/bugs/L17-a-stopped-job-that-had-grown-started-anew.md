@@ -44,3 +44,13 @@ A launch on another host, or with another `$TMPDIR`, still cannot see the folder
 
 `a_job_with_no_gradient_resumes_until_its_stream_has_grown_it` and those around it in `crates/cli/tests/end_to_end/default_folders.rs`,
 `a_job_that_was_stopped_with_no_dir_does_not_start_anew` in `crates/c/tests/c_interface/inside_mpi.rs`, and `python/tests/test_launches.py`.
+
+## A second model's check
+
+It stopped grown streams and solvers in 18 ways: by six signals, a killed rank, a reader that left, a named pipe, and other spellings of the line. Each next launch was refused, also with another P, `--machines` or layout of the job file.
+Eight tests of this fix and of [the next](L-a-second-task-lost-its-points.md) fail on `6feeafd2`. Two ways still answered from step 0, with status 0:
+
+- The same command had also been stopped in another folder, before any `grow` line. The launch found that one first, and never looked for a barrier. It now looks, unless the folder that it has found has grown too.
+- The user named the folder, as the refusal advises, but with another P. That launch was refused, and yet it had lifted the barrier. A barrier now stays until a launch has finished in its folder, so it outlasts a second stop too.
+
+The tests are `nor_does_it_go_on_in_a_folder_that_has_never_grown` and `a_named_folder_bars_it_until_a_launch_has_finished_there`. Both failed before.

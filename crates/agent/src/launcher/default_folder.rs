@@ -35,6 +35,12 @@ impl DefaultFolder {
         let _watch = DiskWatch::over(Some("the temporary folder".as_ref()), timeout);
         let (parent, bookmark) = (default_parent_dir(), Bookmark::name(launch));
         if let Some(found) = bookmark.as_ref().and_then(|name| Self::find(&parent, name, timeout)) {
+            // One that has never grown lacks another folder's steps, just as a new start would.
+            let checked = if Barrier::is_any_in(&found.path) { Ok(()) } else { Self::check_is_not_barred(launch) };
+            if let Err(error) = checked {
+                found.keep_for_next_launch();
+                return Err(error);
+            }
             return Ok(found);
         }
         Self::check_is_not_barred(launch)?;
@@ -74,9 +80,15 @@ impl DefaultFolder {
         remove_marks(dir, Bookmark::is_name).map_err(at(dir))
     }
 
-    /// A folder that the user has named is theirs from then on: no other launch finds it, removes it or is barred by it.
+    /// A folder that the user has named is theirs from then on: no other launch finds it or removes it.
     pub(super) fn hand_over(dir: &Path) {
-        let _ = remove_marks(dir, |name| Bookmark::is_name(name) || Barrier::is_name(name));
+        let _ = Self::forget_command(dir);
+    }
+
+    /// Call once its job has finished. A launch that was refused or stopped has left its work as unfinished as it was.
+    pub(super) fn lift_barrier(dir: &Path, timeout: Duration) {
+        let _watch = DiskWatch::over(Some(dir), timeout);
+        let _ = remove_marks(dir, Barrier::is_name);
     }
 
     /// Notes that a kept folder of one host holds nothing but the work of this job, which was refused.
@@ -127,7 +139,7 @@ impl Drop for DefaultFolder {
         if !self.is_kept {
             let _watch = DiskWatch::over(Some(&self.path), self.timeout);
             // What a kill leaves of the folder must neither be resumed nor bar a launch.
-            Self::hand_over(&self.path);
+            let _ = remove_marks(&self.path, |name| Bookmark::is_name(name) || Barrier::is_name(name));
             self.bookmark = None;
             let _ = fs::remove_dir_all(&self.path);
         }

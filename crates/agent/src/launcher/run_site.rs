@@ -70,7 +70,10 @@ pub fn run_site(
         barrier.into_iter().for_each(Barrier::remove);
     }
     let error = match verdict {
-        Ok(outcome) => return Ok((*outcome, temporary)),
+        Ok(outcome) => {
+            dir.iter().filter(|_| temporary.is_none()).for_each(|dir| DefaultFolder::lift_barrier(dir, timeout));
+            return Ok((*outcome, temporary));
+        }
         Err(error) => error,
     };
     let is_refusal = matches!(error.kind, ErrorKind::Usage | ErrorKind::Budget | ErrorKind::Limit) && !has_committed;

@@ -144,6 +144,30 @@ fn so_it_is_barred_after_a_kill_until_its_folder_is_removed() {
 }
 
 #[test]
+fn nor_does_it_go_on_in_a_folder_that_has_never_grown() {
+    let scratch = with_a_job_that_can_grow();
+    let mut plain = scratch.start(SERVE);
+    plain.next_json();
+    let runs = [committed(plain), grown(&scratch, SERVE, 0)];
+    runs.into_iter().for_each(|run| drop(stop(run)));
+    fs::remove_dir_all(barring_folder(&scratch, SERVE)).unwrap();
+    grown(&scratch, SERVE, 0).finish().expect(0, &["goes on there"]);
+}
+
+#[test]
+fn a_named_folder_bars_it_until_a_launch_has_finished_there() {
+    let scratch = with_a_job_that_can_grow();
+    stop(grown(&scratch, SERVE, 0));
+    let folder = barring_folder(&scratch, SERVE);
+    scratch.run(&format!("solve job.json -n 3 --points - --dir {folder}")).expect(2, &["--resize"]);
+    assert_eq!(barring_folder(&scratch, SERVE), folder);
+    stop(grown(&scratch, &format!("{SERVE} --dir {folder}"), 1));
+    assert_eq!(barring_folder(&scratch, SERVE), folder);
+    grown(&scratch, &format!("{SERVE} --dir {folder}"), 2).finish().expect(0, &[]);
+    grown(&scratch, SERVE, 0).finish().expect(0, &[]);
+}
+
+#[test]
 fn a_job_that_a_file_has_grown_goes_on_only_with_that_file() {
     let (scratch, command) = (with_a_job_that_can_grow(), "solve job.json -n 2 --points points");
     // Its answers fill the pipe, so it cannot end before it is stopped.
