@@ -303,6 +303,7 @@ def run(trial: Trial, seconds: float, is_timed: bool) -> None:
     deck += [fill_disk] * 3 * trial.has_small_disk
     deck = [fault for fault in deck if trial.machines > 1 or fault not in NEED_TWO_MACHINES]
     faults = [*NAMED, keep_busy] if is_timed else deck * int(seconds)
+    trial.has_damage = not is_timed
     try:
         trial.prepare()
         trial.start()

@@ -43,6 +43,8 @@ class Trial:
         self.program, self.arguments, self.is_edited = binaries / "witness", list[str](), False
         # A quick trial may share its cores, so it judges no time limit.
         self.is_quick = False
+        # Whether its faults may damage a folder.
+        self.has_damage = False
 
     def describe(self) -> dict[str, Any]:
         sizes = {"processes": self.processes, "machines": self.machines, "pace": self.pace, "steps": self.steps}
@@ -73,7 +75,7 @@ class Trial:
         options = f"--dir disk/state --machines {self.machines} --timeout {self.timeout_s}s"
         options += f" --max-restarts {max_restarts} {more}"
         # One damaged folder of two is half of them.
-        options += " --take-over" * (self.machines == 2)
+        options += " --take-over" * (self.machines == 2 and self.has_damage)
         options += f" --commit-every {self.pace}" if self.pace else ""
         self.launch = Launch(self.command(options, "."), self.folder, self.recorder)
 

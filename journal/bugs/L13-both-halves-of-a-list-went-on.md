@@ -40,3 +40,11 @@ and never for a folder that has only been away from a list of more than two.
 
 `the_second_half_does_not_go_on_beside_empty_hosts_in_any_order_or_as_copies` and `trusting_half_of_the_folders_is_caught` in `crates/protocol/src/simulation/votes.rs`, and
 `half_of_the_hosts_go_on_beside_empty_ones_only_on_the_users_word` in `crates/cli/tests/end_to_end/faults/votes.rs`.
+
+## A second model's check
+
+It made 49 launches of a growing job on one to four hosts: racks swapped in turn, reordered, longer and shorter lists, spares, shared storage, copies, folders of `6feeafd2`, and a folder wiped in mid-run.
+None lost a step, and only those with half of their folders gone were refused. In 60 jobs on two and four hosts, all hosts were killed one to three times as they made their first ledgers. None then asked for the option.
+
+The tests had become looser in one way. On two machines, the simulation's user gave the option whenever asked, and the random schedules and the independent check gave it always. So nothing would have noticed if a mere crash had made such a job ask.
+The simulation's user now gives it only after a disk has been harmed, and the others only where their faults can harm one. The simulation and the schedules still pass.

@@ -37,6 +37,8 @@ pub struct Files {
     /// With the number of calls that go well before it.
     pub glitch: Option<(Glitch, u64)>,
     pub glitched_call: Option<&'static str>,
+    /// A folder has been wiped or replaced, or its bytes changed, which no crash does.
+    pub is_harmed: bool,
 }
 
 /// A folder's files as they were at one moment, by their paths within it.
@@ -117,12 +119,14 @@ impl Files {
     }
 
     pub fn wipe(&mut self, folder: &Path) {
+        self.is_harmed = true;
         self.names.retain(|path, _| !path.starts_with(folder));
         self.durable_names.retain(|path, _| !path.starts_with(folder));
     }
 
     /// Flips one bit of each file whose path starts with the text.
     pub fn flip_bits(&mut self, start: &str, rng: &mut Rng) {
+        self.is_harmed = true;
         for (_, &number) in self.names.iter().filter(|(path, _)| path.to_string_lossy().starts_with(start)) {
             let inode = &mut self.inodes[number];
             if !inode.durable.is_empty() {
@@ -135,6 +139,7 @@ impl Files {
 
     /// Ruins every byte of each file whose path starts with the text.
     pub fn ruin(&mut self, start: &str) {
+        self.is_harmed = true;
         for (_, &number) in self.names.iter().filter(|(path, _)| path.to_string_lossy().starts_with(start)) {
             let inode = &mut self.inodes[number];
             inode.durable.iter_mut().chain(&mut inode.cached).for_each(|byte| *byte ^= 1);

@@ -16,9 +16,11 @@ impl World {
         self.all().for_each(|machine| self.boot(machine));
     }
 
-    /// On a longer list than two, a folder that has only been away must never make the job ask.
+    /// Crashes and cuts must never make the job ask. Nor must a folder that has only been away from a longer list than two.
     fn asks_to_vouch(&self, verdict: &Verdict) -> bool {
-        let is_due = |message: &str| self.config.machines() == 2 || !message.contains("away or replaced");
+        let is_harmed = self.files.lock().unwrap().is_harmed;
+        let is_due =
+            |message: &str| is_harmed && (self.config.machines() == 2 || !message.contains("away or replaced"));
         verdict.as_ref().is_err_and(|error| error.message.starts_with("only half") && is_due(&error.message))
     }
 
@@ -30,10 +32,11 @@ impl World {
         self.config.take_over = usual;
     }
 
-    /// That user leaves the option out again.
+    /// That user leaves the option out again, once all folders are whole.
     pub fn stop_vouching(&mut self) {
         let endings = std::mem::take(&mut self.endings);
         self.endings = endings.into_iter().filter(|(_, ending)| !self.asks_to_vouch(&ending.verdict)).collect();
+        self.files.lock().unwrap().is_harmed = false;
     }
 
     /// The page cache survives, and the others find the port closed.

@@ -36,7 +36,8 @@ pub fn play(schedule: &Schedule) -> Tally {
     let undisturbed = scratch.run(&format!("{solve} --no-commit")).json();
     let pace = commit_every.map_or(String::new(), |rounds| format!("--commit-every {rounds}"));
     // One wiped folder of two is half of them.
-    let word = if *machines == 2 { "--take-over" } else { "" };
+    let has_wipe = steps.iter().any(|step| matches!(step.fault, Fault::Wipe(_)));
+    let word = if *machines == 2 && has_wipe { "--take-over" } else { "" };
     let options = format!("--machines {machines} --dir state --timeout {TIMEOUT:?} --max-restarts 100 {pace} {word}");
     let mut stage = Stage {
         network: Namespace::new(&scratch),
