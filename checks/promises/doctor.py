@@ -305,13 +305,13 @@ def wait_played_down(record: Record) -> None:
 @forges(27, "late", "waiver", "named")
 def waiver_too_soon(record: Record) -> None:
     first = of_kind(record.events, "fault")[0]
-    record.events.append(line("commits are slow; a crash may lose 15 s", first["time"] + 10.5))
+    record.events.append(line("warning: commits are slow; a crash may lose 15 s", first["time"] + 10.5))
 
 
 @forges(27, "nap")
 def waiver_for_a_suspended_rank(record: Record) -> None:
     at = record.events.index(of_kind(record.events, "expected")[0])
-    record.events.insert(at, line("commits are slow; a crash may lose 15 s", 0))
+    record.events.insert(at, line("warning: commits are slow; a crash may lose 15 s", 0))
 
 
 @forges(4, "disks")
@@ -424,7 +424,9 @@ def waiver_after_the_loss(record: Record) -> None:
     commits_left_out(record)
     reword(record, WAIVER.pattern, "")
     watched = of_kind(record.events, "watched")[0]
-    record.events.insert(record.events.index(watched), line("commits are slow; a crash may lose 99 s", watched["time"]))
+    record.events.insert(
+        record.events.index(watched), line("warning: commits are slow; a crash may lose 99 s", watched["time"])
+    )
 
 
 @forges(2, "builds", "loaded", "phases")

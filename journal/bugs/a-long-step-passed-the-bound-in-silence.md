@@ -28,3 +28,10 @@ The first wording blamed long steps, just after the log had named such a disk. I
 
 `steps_that_suddenly_grow_keep_the_exact_bound_*` replaces the expected failure. For steps of 9 and 35 s, no more than 0.1 s is ever at risk beyond what was last said.
 `a_job_that_keeps_the_bound_gets_no_warning` guards the other side, and `a_step_that_outlasts_the_bound_*` runs a solver that never reaches a safe point.
+
+## A second model's check
+
+It ran 22 jobs: steps of 0.1 to 11 s, a sudden step of 13 s, long waits before and after the join, a suspension, a late host, idle and busy streams, and an output that nobody read.
+The warning came in the four that had over 10 s at risk, at 10.3 s, and in no other.
+
+But the line did not begin with `warning:`, nor did the older one about slow commits. Python logs such lines as progress, which it does not show by default. All three now have that mark.

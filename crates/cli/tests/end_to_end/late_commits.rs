@@ -43,6 +43,8 @@ fn a_step_that_outlasts_the_bound_brings_a_warning_while_it_runs() {
     let mut run = scratch.start(&format!("run -n 2 -- {} stuck", example("plodding")));
     let warning = "a safe point and its commit, so a crash may lose 20 s of work or more";
     run.wait_for("the warning", |run| run.stderr().contains(warning).then_some(()));
+    // Python shows only the lines that are marked so.
+    assert!(run.stderr().contains("s] warning: the ranks have run"), "{}", run.stderr());
 }
 
 #[test]

@@ -61,6 +61,6 @@ impl LossWarnings {
         };
         let seconds = loss.max(foreseen).max(soon_at_risk).as_secs_f64().ceil();
         self.stated = Some(Duration::from_secs_f64(seconds));
-        Some(format!("{why} a crash may lose {seconds} s of work or more"))
+        Some(format!("warning: {why} a crash may lose {seconds} s of work or more"))
     }
 }

@@ -357,7 +357,10 @@ fn ranks_do_not_wait_for_a_disk_that_would_cost_a_tenth_of_the_run() {
                 _ => None,
             })
             .collect();
-        assert!(notices.iter().filter(|(_, notice)| notice.starts_with("commits are slow")).count() == 1, "{seed}");
+        assert!(
+            notices.iter().filter(|(_, notice)| notice.starts_with("warning: commits are slow")).count() == 1,
+            "{seed}"
+        );
         // Nothing is committed until the disk wakes, so each figure must hold until the next notice or until then.
         let ends = notices.iter().skip(1).map(|(now, _)| *now).chain([millis(60_000)]);
         for ((_, notice), until) in notices.iter().zip(ends) {
