@@ -37,3 +37,9 @@ The independent check gave each host other points, to show that only the first o
 ## Tests
 
 `crates/cli/tests/end_to_end/other_inputs.rs`, `a_task_with_a_deck_of_its_own_fails_only_if_decks_are_read` in `standard_input.rs` beside it, and `python/tests/test_launches.py`.
+
+## A second model's check
+
+The report's script shows the bug on `6feeafd2`, and not now. The model also made 34 launches whose other host had the same, other, more or no points: in files, redirections, pipes, named pipes and process substitutions, and on a spare and a drained, frozen or left-out host.
+Another 13 ran under Open MPI's `mpirun`, seven of them with `PauliJob`, `Estimator` or `converge`. No host with other points exited with 0, and none with the same was refused.
+`mpirun --stdin all` never ends its tasks' input, even for `cat`, so that case could not be tried.

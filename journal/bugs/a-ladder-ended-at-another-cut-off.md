@@ -31,3 +31,8 @@ That deleted the noted state and the return to it, one reduction in each attempt
 
 **Tests.** `a_rung_that_is_interrupted_again_and_again_stops_the_job_and_keeps_the_bits` and `a_ladder_keeps_its_bits_if_a_smaller_host_replaces_a_lost_one` replace expected failures.
 `a_ladder_is_refused_a_budget_that_its_hosts_lack_unless_it_has_ended` is new. The test that a ladder goes on without a lost host has gone with that behaviour.
+
+## A second model's check
+
+It hit a ladder of eight rungs 52 times in five runs, by killing ranks or everything, and with SIGTERM. One run stopped with 75 and named its rung. All ended with the cut-offs and the value of an undisturbed run.
+It then resumed a stopped ladder on hosts of six sizes around its `--memory`. The three that were too small refused it with 3 and kept its state, and the others gave the same answer.
