@@ -154,8 +154,12 @@ pub fn run<'a, const L: usize, F: Factors<L>>(
                 damping.join(&stretch, &cosines);
                 let of_ends = (&mut *flows, !shows_each);
                 match damping.of_ends(&stretch) {
-                    Some(factors) => rotate::forward(Pairs { block, turns, least, factors }, numbers, of_ends, ahead),
-                    None => rotate::forward(Pairs { block, turns, least, factors: cosines }, numbers, of_ends, ahead),
+                    Some(factors) => {
+                        rotate::go_forward(Pairs { block, turns, least, factors }, numbers, of_ends, ahead)
+                    }
+                    None => {
+                        rotate::go_forward(Pairs { block, turns, least, factors: cosines }, numbers, of_ends, ahead)
+                    }
                 }
                 let Some(losses) = work.losses.as_mut().filter(|_| shows_each) else { continue };
                 losses.show(flows, &factors.cosines_of_ends(block))?;

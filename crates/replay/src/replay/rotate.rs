@@ -70,12 +70,26 @@ const STREAM_BYTES: usize = 16;
 
 /// Takes the visits' values to after their last pairs. Unless `of_ends` is empty, it sets each end's before its pair,
 /// with or without its factor.
-#[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq", "x86_64+avx2"))]
-#[inline(never)]
-pub fn forward<'a, 'b, const L: usize, F: ByEnd<L>>(
-    pairs: Pairs<'a, L, F>,
+#[inline(always)]
+pub fn go_forward<const L: usize, F: ByEnd<L>>(
+    pairs: Pairs<'_, L, F>,
     values: &mut [Lanes<L>],
     (of_ends, with_factors): (&mut [Lanes<L>], bool),
+    ahead: Ahead<'_, L>,
+) {
+    // A choice within the loop makes the compiler fetch the values with a slow gather.
+    match with_factors {
+        true => forward::<L, true, F>(pairs, values, of_ends, ahead),
+        false => forward::<L, false, F>(pairs, values, of_ends, ahead),
+    }
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512dq", "x86_64+avx2"))]
+#[inline(never)]
+fn forward<'a, 'b, const L: usize, const WITH_FACTORS: bool, F: ByEnd<L>>(
+    pairs: Pairs<'a, L, F>,
+    values: &mut [Lanes<L>],
+    of_ends: &mut [Lanes<L>],
     ahead: Ahead<'b, L>,
 ) {
     let (Pairs { block, turns, least, factors }, Ahead { later, streams }, avx) =
@@ -95,14 +109,14 @@ pub fn forward<'a, 'b, const L: usize, F: ByEnd<L>>(
             let unscaled = get(ends, avx);
             let before = (unscaled * four(factors, avx)).rounded(least);
             if let Some(kept) = kept.get_mut(place) {
-                *kept = lanes(if with_factors { before } else { unscaled });
+                *kept = lanes(if WITH_FACTORS { before } else { unscaled });
             }
             set(ends, cos * before + sin * before.swapped());
         }
         if let Some((ends, factors)) = odd_pair(&values, &factors, run) {
             let unscaled = get(ends, avx);
             let before = (unscaled * four(factors, avx)).rounded(least);
-            let values = lanes(if with_factors { before } else { unscaled });
+            let values = lanes(if WITH_FACTORS { before } else { unscaled });
             last_kept.iter_mut().zip(values).for_each(|(kept, value)| *kept = value);
             set(ends, cos * before + sin * before.swapped());
         }
