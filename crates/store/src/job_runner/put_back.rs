@@ -95,6 +95,7 @@ impl JobRunner {
     /// Ends the attempt, and frees what it has left.
     pub fn sweep(&mut self) -> io::Result<()> {
         self.close_store();
+        self.stock.clear();
         let had_name: Vec<_> = self.held.segments.iter().map(|one| one.file.has_name().unwrap_or(true)).collect();
         let (swept, mut had_name) = (garbage::sweep(&self.folder), had_name.into_iter());
         self.held.segments.retain(|one| had_name.next() == Some(false) || one.file.has_name().unwrap_or(true));
