@@ -70,6 +70,13 @@ def drop(host: int, percent: int, stack: ExitStack) -> None:
     lose(host, [f"ip {end} {address(host)} {share}" for end in ("saddr", "daddr")], stack)
 
 
+def hold_to_100_mbit(packets: str, stack: ExitStack) -> None:
+    shape = "tc qdisc add dev lo root handle 1: htb"
+    shape += " && tc class add dev lo parent 1: classid 1:1 htb rate 100mbit quantum 1500"
+    shape += f" && tc filter add dev lo parent 1: protocol ip u32 match ip {packets} flowid 1:1"
+    stack.enter_context(shell(shape, "tc qdisc del dev lo root"))
+
+
 def break_link(host: int, stack: ExitStack) -> None:
     """The host hears nothing from the one before it."""
     lose(host, [f"ip saddr {address(host - 1)} ip daddr {address(host)}"], stack)
@@ -110,10 +117,7 @@ def strike(service: Service, fault: str, host: int, stack: ExitStack) -> None:
             throttle(service, host, stack)
         case "link" | "interface":
             source = address(host) if fault == "link" else second_address(host)
-            shape = "tc qdisc add dev lo root handle 1: htb"
-            shape += " && tc class add dev lo parent 1: classid 1:1 htb rate 100mbit quantum 1500"
-            shape += f" && tc filter add dev lo parent 1: protocol ip u32 match ip src {source} flowid 1:1"
-            stack.enter_context(shell(shape, "tc qdisc del dev lo root"))
+            hold_to_100_mbit(f"src {source}", stack)
         case "loss" | "drips":
             drop(host, 20 if fault == "loss" else 5, stack)
         case "broken":
@@ -186,6 +190,23 @@ def keep_busy(service: Service, seconds: float) -> str:
     return f"{rate:.2f} when busy, and {sum('take over' in line for _, line in service.log)} take-overs"
 
 
+def bring_back(service: Service) -> str:
+    """The last host is destroyed. Another takes its place, and receives 100 Mbit/s until it has its ranks."""
+    host = service.hosts - 1
+    service.destroy(host)
+    service.wait_for_answers(3)
+    with ExitStack() as stack:
+        hold_to_100_mbit(f"dst {address(host)}", stack)
+        since = time.monotonic()
+        service.start(host)
+        while not any(when > since and line.startswith("resumed") for when, line in service.log):
+            assert service.launchers[0].poll() is None, service.log
+            time.sleep(0.01)
+    service.wait_for_answers(2)
+    size = sum(path.stat().st_size for path in service.state(host).glob("*/data-*"))
+    return f"longest pause {service.gaps(since)[-1]:.1f} s as the host returns, with {size >> 20} MiB"
+
+
 def rest(service: Service) -> str:
     service.asks.clear()
     time.sleep(10)
@@ -201,7 +222,7 @@ def main() -> None:
     parser.add_argument("binary", type=Path)
     faults = "cpu, neighbour, quota, link, interface, loss, drips, disk, broken, flap, flaplink, stutter, flicker, "
     faults += "hang, kill, drain or destroy"
-    parser.add_argument("cases", nargs="+", help=f"with {faults}; or noise, even, busy, hot or idle")
+    parser.add_argument("cases", nargs="+", help=f"with {faults}; or noise, even, busy, hot, return or idle")
     parser.add_argument("--example", default="ising-10m")
     parser.add_argument("--hosts", type=int, default=4)
     parser.add_argument("--processes", type=int, default=12)
@@ -233,6 +254,8 @@ def main() -> None:
                     report = make_noise(service, args.seconds, case == "even")
                 case "busy":
                     report = keep_busy(service, args.seconds)
+                case "return":
+                    report = bring_back(service)
                 case "idle":
                     report = rest(service)
                 case _:

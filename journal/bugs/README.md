@@ -474,6 +474,7 @@ so the code and tests that they name may be gone.
 - [A host that was there was called absent](B15-a-host-that-was-there-was-called-absent.md)
 - [`status` took a failed disk for an empty one](B15-status-took-a-failed-disk-for-an-empty-one.md)
 - [`test-resume` failed a solver that named its output](B15-test-resume-failed-a-solver-that-named-its-output.md)
+- [A returning host stopped all answers](B-a-returning-host-stopped-all-answers.md)
 - [A woken leader ended the job that had taken it over](B-a-woken-leader-ended-the-job.md)
 - [Another circuit was taken for a step](B-another-circuit-was-taken-for-a-step.md)
 - [Jobs stopped though they could go on](N14-jobs-stopped-though-they-could-go-on.md)
