@@ -38,6 +38,11 @@ impl Leader {
         self.membership.is_slow(report, now) || (machine == self.config.machine && has_been_cut_off)
     }
 
+    /// When a machine last ended an attempt by being out of reach.
+    pub(super) fn last_given_up(&self, machine: u16) -> Option<Duration> {
+        self.slowness.accounts.get(&machine)?.standstills.given_up
+    }
+
     /// When the oldest cut between this machine and another that is heard began.
     pub(super) fn cut_off_at(&self, machine: u16, now: Duration) -> Duration {
         let cuts = blame::cuts(&Vec::from_iter(self.membership.fresh(now, self.config.lull())));

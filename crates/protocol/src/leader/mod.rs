@@ -633,7 +633,9 @@ impl Leader {
             let report = &self.membership.entries[&machine].report;
             let is_warm = report.standing.seats.iter().any(|seat| seat.is_warm);
             let is_sick = self.membership.cannot_run_ranks(report, now) || self.is_in_doubt(report.from, now);
-            (!was_missed, partners, Some(machine) != self.config.reader, is_sick, !is_warm, Some(machine) == suspect)
+            // A rank may have died on the sound end.
+            let record = (self.last_given_up(machine), Some(machine) == suspect);
+            (!was_missed, partners, Some(machine) != self.config.reader, is_sick, !is_warm, record)
         };
         while let Some(machine) = blame::most_cut(&blame::cuts(here), blame) {
             here.retain(|report| report.from.machine != machine);

@@ -204,6 +204,8 @@ fn run_cut(seed: u64) -> Checked {
 
 #[test]
 fn random_cuts_and_flaps_leave_short_gaps() {
+    // A rank died on the sound end of a flapping link, and that end was left out.
+    assert_eq!([291, 835].map(run_cut), [Ok(()), Ok(())]);
     assert_pass(0..150, run_cut);
 }
 
