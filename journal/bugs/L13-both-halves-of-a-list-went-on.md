@@ -43,7 +43,7 @@ and never for a folder that has only been away from a list of more than two.
 
 ## A second model's check
 
-It made 49 launches of a growing job on one to four hosts: racks swapped in turn, reordered, longer and shorter lists, spares, shared storage, copies, folders of `6feeafd2`, and a folder wiped in mid-run.
+It made 50 launches of a growing job on one to four hosts: racks swapped in turn, reordered, longer and shorter lists, spares, shared storage, copies, folders of `6feeafd2`, and a folder wiped in mid-run.
 None lost a step, and only those with half of their folders gone were refused. In 60 jobs on two and four hosts, all hosts were killed one to three times as they made their first ledgers. None then asked for the option.
 
 The tests had become looser in one way. On two machines, the simulation's user gave the option whenever asked, and the random schedules and the independent check gave it always. So nothing would have noticed if a mere crash had made such a job ask.
