@@ -205,10 +205,13 @@ def freeze(job: Scribe, is_at_rename: bool) -> None:
 
 
 def writes(job: Scribe, number: int) -> None:
+    is_at_rename = number % 2 == 0
+    # `strace` holds the ranks there, and a process can have only one tracer.
+    job.options += " --inputs-named" * is_at_rename
     job.start()
     for _ in range(4):
         job.strike()
-    freeze(job, is_at_rename=number % 2 == 0)
+    freeze(job, is_at_rename)
     job.finish(0)
 
 

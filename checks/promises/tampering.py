@@ -21,7 +21,8 @@ def is_traced(pid: int) -> bool:
 def tampering(machine: list[Process], calls: str, how: str) -> Iterator[None]:
     """Has `strace` delay or fail these calls of a machine's agent."""
     agent = next(process.pid for process in machine if process.rank is None)
-    command = f"strace -qq -o /dev/null -f -p {agent} -e trace={calls} -e inject={calls}:{how}"
+    # It lets go of a rank that the agent starts meanwhile, which needs a tracer of its own.
+    command = f"strace -qq -o /dev/null -f -b execve -p {agent} -e trace={calls} -e inject={calls}:{how}"
     with subprocess.Popen(command.split()) as tracer:
         try:
             while tracer.poll() is None and not is_traced(agent):
