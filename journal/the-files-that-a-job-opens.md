@@ -18,7 +18,7 @@ and appends a record to a file in memory before the call goes on. It decides not
 | It hashes files up to 4 MiB, and the agent the rest. | A small file may be gone a moment later. A large one is hashed once a host: 12 GiB in mid-job took 16 s under `--timeout 1s`, with no restart. |
 | A stop is left unreaped. | `/proc` then shows that the rank waits for its tracer, so the agent does not name it as suspended. |
 | Hosts tell each other what they have written, in the list. | A file that is newer than the launch may be another host's work. Its reader waits up to 2 s for word of that, and otherwise takes it for an input. A clock only decides whether to wait. |
-| Each host keeps the times of its writes in a file, `written`. | A cache that is first written after the last commit would otherwise be new to the resumed job. |
+| Each host keeps the times of its writes in a file, `written`. | A cache that is first written after the last commit would otherwise be new to the resumed job. If the host dies within 100 ms of that write, or loses its folder, the resume is still refused. |
 
 ## `ptrace` or notification
 

@@ -111,6 +111,21 @@ def test_nor_does_one_that_it_has_first_written_after_its_last_commit() -> None:
     expect(1, "resumed", options="-n1 --max-restarts=0")
 
 
+def test_nor_does_a_result_that_every_machine_has_looked_for_and_one_has_written_at_the_end() -> None:
+    prepare(start="os.path.exists('result')")
+    with open("solver.py", "a") as solver:
+        solver.write("os.environ['HASHFERRY_RANK'] == '0' and open('result', 'w').write('1')")
+    for _ in range(2):
+        expect(0, options="-n2 --machines=2")
+
+
+def test_nor_does_one_that_was_put_in_place_just_before_the_host_was_lost() -> None:
+    prepare(then="world.write('result', lambda draft: open(draft, 'w').write('1') and None); os._exit(1)")
+    expect(1, options="-n1 --max-restarts=0")
+    os.remove("state/machine-0/written")
+    expect(1, "resumed", options="-n1 --max-restarts=0")
+
+
 def test_machines_may_pass_each_other_files_in_every_step() -> None:
     write = "world.rank == turn % 3 and open(f'case/{turn % 2}', 'w').write(str(turn))"
     turn = f"{write}, world.barrier(), read(f'case/{{turn % 2}}'), world.barrier()"
@@ -208,3 +223,11 @@ def test_a_name_that_a_finished_step_has_only_counted_is_checked(step: str, chan
     subprocess.run([hashferry.executable(), "run", "-n1", "--dir=state", "--", "sh", "job"], check=True)
     shell(change)
     expect(2)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue: see tests/known_bugs")
+def test_a_file_that_only_a_lost_folder_knew_to_be_the_jobs_own_stops_nothing() -> None:
+    prepare("os.path.exists('cache')", then="open('cache', 'w').write('1'); os._exit(1)")
+    subprocess.run([hashferry.executable(), "run", "-n1", "--dir=state", "--max-restarts=0", "sh", "job"], check=False)
+    os.remove("state/machine-0/written")
+    expect(1, "resumed", options="-n1 --max-restarts=0")

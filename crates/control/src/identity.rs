@@ -63,6 +63,8 @@ pub enum Hint {
     Searches(PathBuf),
     /// Its interpreter has found no module of this name.
     Misses(String),
+    /// It will put a file at this absolute path after a commit, which must know that the file is the job's own.
+    Writes(PathBuf),
     /// All that it has opened so far belongs to its start.
     Joins,
     /// It is no part of the solver, though a rank has started it.
@@ -77,6 +79,7 @@ impl Hint {
     pub fn give(&self) {
         let end = match self {
             Self::Searches(folder) => Path::new("searches").join(folder.strip_prefix("/").unwrap_or(folder)),
+            Self::Writes(file) => Path::new("writes").join(file.strip_prefix("/").unwrap_or(file)),
             Self::Misses(name) => Path::new("misses").join(name),
             Self::Joins => "joins".into(),
             Self::IsAgent => "agent".into(),
@@ -89,6 +92,7 @@ impl Hint {
         let mut steps = path.strip_prefix(HINTS).ok()?.iter();
         match steps.next()?.to_str()? {
             "searches" => Some(Self::Searches(Path::new("/").join(steps.as_path()))),
+            "writes" => Some(Self::Writes(Path::new("/").join(steps.as_path()))),
             "misses" => Some(Self::Misses(steps.as_path().to_string_lossy().into())),
             "joins" => Some(Self::Joins),
             "agent" => Some(Self::IsAgent),

@@ -6,6 +6,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
+use hashferry_control::Hint;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::SEE_PORTING;
@@ -67,6 +68,7 @@ struct Writing {
 impl Writing {
     fn open(world: &mut World, path: &Path) -> Result<Self> {
         let (folder, name) = locate(path).map_err(|error| Drafts::unwritable(path, &error))?;
+        std::path::absolute(path).into_iter().chain([folder.join(&name)]).for_each(|file| Hint::Writes(file).give());
         // Jobs that write other files into one folder must leave each other's drafts alone.
         let prefix = format!("{MARK}-{:016x}-", world.broadcast_value(&xxh3_64(name.as_encoded_bytes()))?);
         // Each attempt makes this commit anew, since it shows that no later attempt began before the drafts were made.

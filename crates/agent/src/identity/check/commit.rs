@@ -88,6 +88,7 @@ impl Check {
         self.state().epoch = epoch.counter;
         self.state().is_own_commit = !is_of_earlier_launch;
         self.state().accepted = commit.filter(|_| self.accepts_changes && is_of_earlier_launch);
+        self.state().news.extend(self.earlier_writes());
         self.read_list(commit, self.own(annexes))
     }
 

@@ -158,6 +158,14 @@ impl Check {
         }
     }
 
+    /// Tells other hosts of those, which their ranks may have looked for, or may now start from.
+    pub(super) fn earlier_writes(&self) -> Vec<Entry> {
+        let mut writes = Vec::from_iter(self.folder.counted(|| stored::read_writes(&self.folder)));
+        writes.sort_unstable_by_key(|(_, time)| std::cmp::Reverse(*time));
+        let latest = writes.into_iter().take(MOST_SHARED_WRITES / self.config.hosts.len());
+        latest.map(|(mark, _)| Entry { name: Name::Made(mark), digest: ABSENT }).collect()
+    }
+
     /// A rank has read a file of the job's own. Returns its digest.
     pub(super) fn hold(
         &self,

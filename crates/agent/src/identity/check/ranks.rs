@@ -127,9 +127,13 @@ impl Check {
                 self.check_linked(state, rank)
             })
         })?;
-        state.surprise.take().map_or(Ok(()), Err)?;
+        // A preview has not heard what other hosts have written since the commit.
+        let knows_all_writes = !self.is_preview || self.config.machines() == 1;
+        state.surprise.take().filter(|_| knows_all_writes).map_or(Ok(()), Err)?;
         self.check_unloaded_code(state)?;
-        self.check_sizes(state)?;
+        if knows_all_writes {
+            self.check_sizes(state)?;
+        }
         state.has_started = true;
         Ok(())
     }
@@ -172,7 +176,10 @@ impl Check {
             let (records, rank) = &mut logs[place];
             let (record, end) = records.next().expect("it has been peeked at");
             rank.log.iter_mut().for_each(|log| log.skip_to(end));
-            verdict = verdict.and_then(|()| self.take(state, rank, record));
+            // The next launch must know what has been written, even after a refusal.
+            if verdict.is_ok() || matches!(record.what, What::Wrote(..) | What::Moved(_)) {
+                verdict = verdict.and(self.take(state, rank, record));
+            }
             places.push(place);
         }
         let kept_bytes = self.config.placed.as_ref().map_or(0, |_| KEPT_FOR_NEXT_JOB);

@@ -121,6 +121,10 @@ impl Recorder {
                 Some(What::Joins)
             }
             Hint::Searches(folder) => Some(What::Searches(folder.into())),
+            Hint::Writes(path) => {
+                let real = Target::new(self.thread, libc::AT_FDCWD, &path).and_then(|target| real_name(&target));
+                Some(What::Wrote(real.unwrap_or(path).into(), None))
+            }
             Hint::Misses(name) => self.miss(CodeKind::Module, name),
             Hint::IsAgent => self.programs.insert(self.thread, None).and(None),
         }
