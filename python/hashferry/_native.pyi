@@ -570,7 +570,7 @@ class World:
         A solver with safe points of its own may do so only after the last of them.
         """
     def publish_as(self, key: str, line: str) -> None:
-        """The same under a key, anywhere in a solver that has no steps. The same key replaces its line."""
+        """The same under a key, anywhere in a solver with its own safe points. The same key replaces its line."""
     def stats(self) -> dict[str, int]:
         """This rank's `peak_rss_bytes`, `routing_bytes`, `local_bytes`, `traffic_bytes`, `messages` and `links`."""
 

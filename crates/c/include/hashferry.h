@@ -696,7 +696,7 @@ hf_status hf_show_progress(struct hf_world *world, uint64_t keys, uint64_t work_
 // safe points of its own may do so only after the last of them.
 hf_status hf_publish(struct hf_world *world, const void *result, size_t bytes);
 
-// The same under a key, anywhere in a solver that has no steps. The same key replaces its line. Later commits hold it, so
+// The same under a key, anywhere in a solver with its own safe points. The same key replaces its line. Later commits hold it, so
 // a resumed solver may publish it again or not.
 hf_status hf_publish_as(struct hf_world *world,
                         const char *key,

@@ -298,7 +298,7 @@ pub unsafe extern "C" fn hf_publish(world: *mut hf_world, result: *const c_void,
     })
 }
 
-/// The same under a key, anywhere in a solver that has no steps. The same key replaces its line. Later commits hold it, so
+/// The same under a key, anywhere in a solver with its own safe points. The same key replaces its line. Later commits hold it, so
 /// a resumed solver may publish it again or not.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_publish_as(

@@ -194,7 +194,7 @@ impl Attempt {
             CrewOrder::Finish => {
                 crew.conclude(self.list.agreed());
                 crew.say(&ToRank::Release);
-                view.result = fixtures.result.clone().filter(|_| crew.ranks().first() == Some(&0));
+                view.result = fixtures.result.clone().filter(|(of, _)| *of == crew.number()).map(|(_, result)| result);
                 let stdin = || self.check.as_ref()?.final_stdin().map(Into::into);
                 view.intake = fixtures.site.launch.intake.get().copied().or_else(stdin);
                 (view.disk_bytes, view.agent_peak_rss_bytes) =
@@ -227,7 +227,8 @@ impl Attempt {
                 return None;
             }
             News::Published(result) => {
-                ToLauncher::Event(Event::Published(fixtures.result.insert(Arc::new(result)).to_vec()))
+                let (_, result) = fixtures.result.insert((self.crew.number(), Arc::new(result)));
+                ToLauncher::Event(Event::Published(result.to_vec()))
             }
             News::Notice(notice) => {
                 // New ranks do not know what the user has been warned of.

@@ -34,7 +34,8 @@ pub struct Fixtures {
     /// Of the disk that holds the folder, as of a moment ago.
     pub free_bytes: Arc<AtomicU64>,
     pub identity: Arc<identity::Memory>,
-    pub result: Option<Arc<Vec<u8>>>,
+    /// With the number of the crew that has published it. A later crew gets from its commit all that counts.
+    pub result: Option<(u64, Arc<Vec<u8>>)>,
     pub last_answered: Option<u64>,
     pub legacy: Arc<Mutex<Legacy>>,
     pub crews_made: u64,

@@ -258,7 +258,7 @@ public:
     // Adds a line to the job's result. Call it on rank 0, and after the last safe point if those are your own.
     void publish(std::string_view result) { check(hf_publish(get(), result.data(), result.size())); }
 
-    // The same under a key, anywhere in a solver that has no steps. The same key replaces its line.
+    // The same under a key, anywhere in a solver with its own safe points. The same key replaces its line.
     void publish_as(const std::string& key, std::string_view line) {
         check(hf_publish_as(get(), key.c_str(), line.data(), line.size()));
     }

@@ -47,21 +47,22 @@ impl Commits {
 
     /// The first cut at a new P replaces the old commit, so the solver must have taken something from that, or the user must have
     /// given it up. All ranks must call it.
-    pub(super) fn check_old_state_was_read(&self, rounds: &mut Rounds) -> Result<()> {
+    pub(super) fn check_old_state_was_read(&mut self, rounds: &mut Rounds) -> Result<()> {
         let Some((old_size, shares)) = &self.inherited else { return Ok(()) };
         let mut streams = shares.iter().flat_map(|(_, share)| &share.streams);
         let has_state = streams.any(|(name, _)| name.starts_with(REGION_PREFIX) || name == LAYERS_STREAM);
         let has_read = !self.inherited_names.is_empty() || self.has_moved_layers || self.has_reported_kept;
-        let mut on_any_rank =
-            [has_state, has_read || self.agent.as_ref().is_some_and(|agent| agent.accepts_loss)].map(u8::from);
+        let accepts_loss = self.agent.as_ref().is_some_and(|agent| agent.accepts_loss);
+        let mut on_any_rank = [has_state, has_read, accepts_loss].map(u8::from);
         rounds.all_reduce(&mut on_any_rank, u8::max)?;
-        if on_any_rank != [1, 0] {
-            return Ok(());
+        match on_any_rank {
+            [1, 0, 0] => Err(Error::Input(format!(
+                "the solver has read nothing of its state at {old_size} processes, so a resize would lose all of it. Go on \
+                 with -n {old_size}, have it read the inherited ranks, or give --accept-loss to start again"
+            ))),
+            [1, 0, 1] if !self.is_resumed() && !self.has_steps && self.owner.is_none() => self.drop_inherited_lines(),
+            _ => Ok(()),
         }
-        Err(Error::Input(format!(
-            "the solver has read nothing of its state at {old_size} processes, so a resize would lose all of it. Go on with \
-             -n {old_size}, have it read the inherited ranks, or give --accept-loss to start again"
-        )))
     }
 
     /// Says what a solver that has said nothing itself has taken from the old ranks.

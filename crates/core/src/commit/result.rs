@@ -39,6 +39,9 @@ pub(super) struct Published {
     /// In this attempt.
     has_had_call: bool,
     has_had_call_without_key: bool,
+    has_had_call_with_key: bool,
+    /// Those of its calls before the first safe point at a new P, in their order.
+    first_keys: Vec<u128>,
 }
 
 /// What the agent has got of the result in this attempt.
@@ -84,8 +87,8 @@ impl Published {
     }
 
     /// Replaces the line of this key, or adds one.
-    fn put(&mut self, lines: &mut KeyedLines, key: &str, piece: &[u8]) -> Result<()> {
-        let (key, line) = (xxh3_128(key.as_bytes()), [piece.strip_suffix(b"\n").unwrap_or(piece), b"\n"].concat());
+    fn put(&mut self, lines: &mut KeyedLines, key: u128, piece: &[u8]) -> Result<()> {
+        let line = [piece.strip_suffix(b"\n").unwrap_or(piece), b"\n"].concat();
         let Some(old) = lines.get(&key).cloned() else {
             return self.add(&line).map(|place| _ = lines.insert(key, place));
         };
@@ -109,7 +112,22 @@ impl Commits {
     }
 
     pub(crate) fn publish_as(&mut self, key: &str, piece: &[u8]) -> Result<()> {
-        self.change_result(|published, lines| published.put(lines, key, piece))
+        let (key, is_first) = (xxh3_128(key.as_bytes()), self.inherited.is_some() && !self.is_under_way);
+        self.change_result(|published, lines| {
+            published.has_had_call_with_key = true;
+            published.first_keys.extend(is_first.then_some(key));
+            published.put(lines, key, piece)
+        })
+    }
+
+    /// For a solver with its own safe points that starts again at a new P. Call at the first of them.
+    pub(super) fn drop_inherited_lines(&mut self) -> Result<()> {
+        let (published, lines) = self.published()?;
+        let (old_bytes, old_lines) = (published.bytes.clone(), std::mem::take(lines));
+        published.splice(0..old_bytes.len(), &[])?;
+        published.earlier_bytes = 0;
+        let keys = std::mem::take(&mut published.first_keys);
+        keys.into_iter().try_for_each(|key| published.put(lines, key, &old_bytes[old_lines[&key].clone()]))
     }
 
     fn change_result(&mut self, change: impl FnOnce(&mut Published, &mut KeyedLines) -> Result<()>) -> Result<()> {
@@ -148,6 +166,11 @@ impl Commits {
              job makes that call again; publish under a key with `publish_as`, or after the last safe point"
         );
         Ok(())
+    }
+
+    /// Whether this attempt has published under a key.
+    pub(crate) fn has_used_keys(&self) -> bool {
+        matches!(&self.publication, Publication::Held(published) if published.has_had_call_with_key)
     }
 
     pub(crate) fn result_bytes(&self) -> u64 {
@@ -265,7 +288,7 @@ proptest::proptest! {
         let (mut published, mut lines) = (Published::earlier(b"old".into(), 0), KeyedLines::new());
         let (mut model, mut stored) = (Vec::<(String, String)>::new(), Vec::new());
         for (key, piece, is_cut) in calls {
-            published.put(&mut lines, &key, piece.as_bytes()).unwrap();
+            published.put(&mut lines, xxh3_128(key.as_bytes()), piece.as_bytes()).unwrap();
             let line = format!("{}\n", piece.strip_suffix('\n').unwrap_or(&piece));
             match model.iter_mut().find(|(other, _)| *other == key) {
                 Some((_, old)) => *old = line,

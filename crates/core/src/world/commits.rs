@@ -67,6 +67,10 @@ impl World {
         occasion: Occasion,
         save: impl FnOnce(&State, &Layers, &mut Save<'a>),
     ) -> Result<()> {
+        // The call may have come before the first step.
+        if self.commits.has_used_keys() {
+            self.all_or_fail("a safe point", |world| world.check_may_use_keys())?;
+        }
         let Self { commits, rounds, layers, admission, state, agent, .. } = self;
         let check =
             &|rounds: &mut _, comparison| state.check_before_cut(rounds, agent.as_deref(), occasion, comparison);
@@ -134,17 +138,18 @@ impl World {
         self.commits.publish(result, self.state.may_repeat_code())
     }
 
-    /// Gives the result a line under a key, in a solver that has no steps. Call it on rank 0.
+    /// Gives the result a line under a key, in a solver that has safe points of its own. Call it on rank 0.
     ///
     /// The same key replaces that line where it stands. Later commits hold it, so a resumed solver may publish it again or not.
     pub fn publish_as(&mut self, key: &str, line: &[u8]) -> Result<()> {
+        self.check_may_use_keys().and_then(|()| self.commits.publish_as(key, line))
+    }
+
+    fn check_may_use_keys(&self) -> Result<()> {
         require!(
-            !self.state.is_used,
-            "a solver with steps publishes without keys, since each of its calls counts once"
+            !self.state.is_used && self.commits.owner.is_none(),
+            "a solver with steps or a propagator publishes without keys, since each of its calls counts once"
         );
-        if self.state.has_published_here(&mut self.commits)? {
-            return Ok(());
-        }
-        self.commits.publish_as(key, line)
+        Ok(())
     }
 }

@@ -89,3 +89,56 @@ fn a_solver_with_steps_has_no_keys() {
     });
     scratch().run(&format!("run -n 1 {program}")).expect(1, &["publishes without keys"]);
 }
+
+/// Its first line in an attempt replaces all earlier ones, those with keys too.
+#[test]
+fn nor_has_one_with_an_engine_even_before_that_starts() {
+    let program = solver("keyed_lines::nor_has_one_with_an_engine_even_before_that_starts", |world| {
+        publish_as(world, "title", "title")?;
+        hashferry::engine::own_safe_points(world, "a propagator");
+        hashferry::engine::safe_point(world, |_| {})
+    });
+    scratch().run(&format!("run -n 2 {program}")).expect(1, &["publishes without keys"]);
+}
+
+#[test]
+fn a_line_that_only_a_new_job_publishes_outlives_a_crash() {
+    let program = solver("keyed_lines::a_line_that_only_a_new_job_publishes_outlives_a_crash", |world| {
+        if world.restore_value::<u64>("cells")?.is_some() {
+            return world.publish(b"mesh 2 has 6 cells");
+        }
+        world.commit(|save| _ = save.value("cells", &3u64))?;
+        publish_as(world, "mesh", "mesh 1 has 3 cells")?;
+        world.commit(|save| _ = save.value("cells", &3u64)).map(|()| std::process::exit(9))
+    });
+    assert_eq!(result_of(&scratch(), "-n 1", &program), ["mesh 1 has 3 cells", "mesh 2 has 6 cells"]);
+}
+
+#[test]
+fn a_line_that_no_commit_holds_goes_with_its_attempt() {
+    let program = solver("keyed_lines::a_line_that_no_commit_holds_goes_with_its_attempt", |world| {
+        world.commit(|_| {})?;
+        if world.is_resumed() {
+            Ok(())
+        } else {
+            publish_as(world, "warning", "unstable").map(|()| std::process::exit(9))
+        }
+    });
+    assert_eq!(result_of(&scratch(), "-n 1", &program), [""; 0]);
+}
+
+#[test]
+fn a_solver_that_gives_its_old_state_up_gives_its_old_lines_up() {
+    let program = solver("keyed_lines::a_solver_that_gives_its_old_state_up_gives_its_old_lines_up", |world| {
+        for step in (0..4 - u64::from(world.size())).rev() {
+            publish_as(world, &format!("step {step}"), &format!("step {step} on {}", world.size()))?;
+            world.commit(|save| _ = save.value("step", &step))?;
+        }
+        Ok(())
+    });
+    let scratch = scratch();
+    assert_eq!(result_of(&scratch, "-n 1", &program), ["step 2 on 1", "step 1 on 1", "step 0 on 1"]);
+    for options in ["-n 2 --resize --accept-loss", "-n 2"] {
+        assert_eq!(result_of(&scratch, options, &program), ["step 1 on 2", "step 0 on 2"]);
+    }
+}
