@@ -292,7 +292,7 @@ impl<A: Algebra> Propagator<A> {
             let value = value(&mut self.algebra, terms)?;
             let squares = if earlier_rules { squares(&self.circuit, terms)? } else { build.losses() };
             sums.extend([value, squares, count as f64]);
-            world.all_reduce(&mut sums, |a, b| a + b).map(|()| sums)
+            world.all_reduce(&mut sums, std::ops::Add::add).map(|()| sums)
         })?;
         let [value, squares, count] = sums.split_off(sums.len() - 3).try_into().expect("three were added");
         self.state.progress.largest_block = self.state.progress.largest_block.max(largest_block);

@@ -25,7 +25,7 @@ impl World {
     }
 
     /// Like [`reduce`](Self::reduce), and every rank gets the same bits. `combine` must be the same on all, so a
-    /// closure must be given at one place in the program. Mark a function that hands one on with `#[track_caller]`.
+    /// closure must be given at one place in the program. It must not read a static that differs between them.
     ///
     /// Ranks could not compare what a closure captures, or where a pointer leads. So neither compiles:
     ///

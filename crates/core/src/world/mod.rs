@@ -47,7 +47,9 @@ impl World {
         let (agent, welcome) = launch.unzip();
         let admission = Admission::new(links.size, budget, agent.clone(), welcome);
         let commits = Commits::new((links.rank, links.size), budget, agent.clone(), welcome);
-        let rounds = Rounds::new(links, budget, admission.reminder());
+        let mut rounds = Rounds::new(links, budget, admission.reminder());
+        // Hosts compare a solver's code, and may each build the command.
+        rounds.has_one_build = welcome.is_none_or(|welcome| welcome.lists_code);
         let (layers, state) = (Layers::new(&rounds), State::default());
         Self { rounds, layers, admission, commits, state, agent, payload, is_finished: false }
     }

@@ -130,6 +130,17 @@ fn different_closures_in_a_reduction() {
 }
 
 #[test]
+fn different_closures_that_a_helper_hands_on() {
+    fn reduce(world: &mut World, combine: impl Fn(u64, u64) -> u64) -> hashferry::Result<()> {
+        world.all_reduce(&mut [2], combine)
+    }
+    assert_refused(3, "different operations", |world| match world.rank() {
+        0 => reduce(world, |a, b| a + b),
+        _ => reduce(world, |a, b| a * b),
+    });
+}
+
+#[test]
 fn different_settings_of_a_reduction() {
     assert_refused(3, "different operations", |world| {
         let weight = u64::from(world.rank()) + 1;

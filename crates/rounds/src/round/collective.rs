@@ -4,6 +4,7 @@
 //! message, since latency is all that they cost. Large ones that all ranks need do so in [slices](super::slices).
 
 use std::any::type_name;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::panic::Location;
 
 use serde::Serialize;
@@ -75,8 +76,8 @@ impl Rounds {
         self.all_or_fail("a reduction", |rounds| rounds.reduce_for_all(values, &each_element(combine)))
     }
 
-    /// A function of no size is known by its type, such as `f64::max`. Closures share their names, so the call's place
-    /// counts too. No journal holds that, so the program may be edited.
+    /// A function of no size is known by its type. Where builds may differ, only the type's name is the same, and closures
+    /// share theirs, so the call's place counts too. No journal holds any of that, so the program may be edited.
     #[track_caller]
     fn expect_same_function<F>(&mut self, _: &F) {
         const {
@@ -88,6 +89,9 @@ impl Rounds {
         }
         let (name, place) = (type_name::<F>(), Location::caller());
         self.expect_alike(name.as_bytes());
+        if self.has_one_build {
+            self.links.note_choice(BuildHasherDefault::<DefaultHasher>::new().hash_one(typeid::of::<F>()));
+        }
         if name.contains('{') {
             self.links.note_choice(u64::from(place.line()) << 32 | u64::from(place.column()));
         }

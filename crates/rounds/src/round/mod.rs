@@ -58,6 +58,8 @@ pub struct Rounds {
     pub radix: u32,
     /// The shifts that go straight to their owners.
     pub direct_shifts: DirectShifts,
+    /// All ranks run the same build of the program, so they can compare the ids of types.
+    pub has_one_build: bool,
     pub(crate) mover: Mover,
     build: BuildScratch,
     /// The last round of the journal that this attempt resumed from.
@@ -76,6 +78,7 @@ impl Rounds {
             round: 0,
             radix: AUTOMATIC_RADIX,
             direct_shifts: DirectShifts::default(),
+            has_one_build: true,
             build: BuildScratch::new(budget),
             journal_end: 0,
             at_first: Some(Box::new(at_first)),
