@@ -179,8 +179,7 @@ pub unsafe extern "C" fn hf_restore(
 ) -> hf_status {
     enter(world, |state| {
         let (name, into) = (text(name, "name")?, array_mut(into.cast::<u8>(), bytes, "into")?);
-        let fields = state.types.of_region_if_named(name);
-        state.idle()?.saved().check_fields(name, fields)?;
+        state.check_region(name, None)?;
         state.world.restore_into(name, offset, into)
     })
 }
@@ -197,8 +196,7 @@ pub unsafe extern "C" fn hf_restore_array(
 ) -> hf_status {
     enter(world, |state| {
         let name = text(name, "name")?;
-        let fields = state.types.of_region_if_named(name);
-        state.idle()?.saved().check_fields(name, fields)?;
+        state.check_region(name, None)?;
         with_type!(r#type, V => state.world.restore_into(name, first, array_mut(into.cast::<V>(), count, "into")?))
     })
 }

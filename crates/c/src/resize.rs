@@ -31,8 +31,7 @@ pub unsafe extern "C" fn hf_restore_inherited(
 ) -> hf_status {
     enter(world, |state| {
         let (name, take) = (text(name, "name")?, present(take, "take")?);
-        let fields = state.types.of_region_if_named(name);
-        state.idle()?.inherited(old_rank)?.check_fields(name, fields)?;
+        state.check_region(name, Some(old_rank))?;
         let region = state.world.restore_inherited::<Untyped>(old_rank, name)?;
         returned(take(context, region.as_ptr().cast(), region.len()), "take")
     })

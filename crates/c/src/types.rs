@@ -3,14 +3,14 @@
 use std::collections::HashMap;
 use std::ffi::c_char;
 
-use hashferry::{Error, Fields, Result, digest_of_bytes};
+use hashferry::{Error, Fields, Result, World, digest_of_bytes};
 
 use crate::foreign::text;
 use crate::status::{hf_status, require};
 use crate::world::{enter, hf_world};
 
 /// A declaration that starts with one of these has a type that no edit can change.
-const NUMBERS: [&str; 24] = [
+const NUMBERS: [&str; 27] = [
     "bool",
     "char",
     "short",
@@ -23,6 +23,8 @@ const NUMBERS: [&str; 24] = [
     "_Complex",
     "_Bool",
     "__int128",
+    "__int128_t",
+    "__uint128_t",
     "int8_t",
     "int16_t",
     "int32_t",
@@ -32,6 +34,7 @@ const NUMBERS: [&str; 24] = [
     "uint32_t",
     "uint64_t",
     "size_t",
+    "ssize_t",
     "ptrdiff_t",
     "intptr_t",
     "uintptr_t",
@@ -46,6 +49,8 @@ pub(crate) struct Types {
     digests: HashMap<String, u64>,
     /// By the region's name.
     regions: HashMap<String, Fields>,
+    /// The regions that were read before they had a type, and from which old rank, if from one.
+    unchecked: HashMap<String, Option<u32>>,
 }
 
 impl Types {
@@ -71,6 +76,18 @@ impl Types {
                  with hf_name_region, or mark numbers with HF_ARRAY_OF"
             ))
         })
+    }
+
+    /// Call before a region is read. If it has no type yet, it is checked when it gets one.
+    pub fn check_region(&mut self, world: &mut World, name: &str, old_rank: Option<u32>) -> Result<()> {
+        let Some(fields) = self.regions.get(name) else {
+            self.unchecked.insert(name.to_owned(), old_rank);
+            return Ok(());
+        };
+        match old_rank {
+            Some(rank) => world.inherited(rank)?.check_fields(name, *fields),
+            None => world.saved().check_fields(name, *fields),
+        }
     }
 
     /// Spaces do not count, and the definitions of the types within it do.
@@ -118,10 +135,21 @@ fn words(mut text: &str) -> Vec<&str> {
 fn type_word<'w>(declaration: &[&'w str]) -> Option<&'w str> {
     match declaration {
         [] | [";"] => None,
-        ["_Alignas" | "alignas", rest @ ..] => type_word(rest.splitn(2, |word| *word == ")").nth(1)?),
+        ["_Alignas" | "alignas" | "__attribute__", rest @ ..] => type_word(after_brackets(rest)),
+        ["_Atomic", "(", rest @ ..] => type_word(rest),
         [first, rest @ ..] if PREFIXES.contains(first) => type_word(rest),
         [first, ..] => Some(first),
     }
+}
+
+/// What follows the round brackets that these words start with.
+fn after_brackets<'a, 'w>(words: &'a [&'w str]) -> &'a [&'w str] {
+    let mut depth = 0;
+    let last = words.iter().position(|word| {
+        depth += i32::from(*word == "(") - i32::from(*word == ")");
+        depth == 0
+    });
+    last.map_or(&[], |last| &words[last + 1..])
 }
 
 /// Says how a type is defined, for `hf_name_type` and `hf_name_region`. `HF_DESCRIBE` calls it. The types within it must
@@ -153,7 +181,8 @@ pub unsafe extern "C" fn hf_name_region(
         require!(!name.is_empty(), "`type` is empty");
         let fields = state.types.fields(name)?;
         state.types.regions.insert(region.to_owned(), fields);
-        Ok(())
+        let Some(old_rank) = state.types.unchecked.remove(region) else { return Ok(()) };
+        state.check_region(region, old_rank)
     })
 }
 
@@ -184,10 +213,17 @@ mod tests {
             "enum { WARM, COLD = 2 }",
             "struct walker { struct { vec at; } now, before; union { hf_layer layer; int n : 3; }; enum { A } a; }",
             "struct { _Alignas(16) vec at; }",
+            "struct { _Alignas(sizeof(double)) vec at; __attribute__((aligned(16))) ssize_t n; _Atomic(int) m; }",
         ] {
             digest("double", sound).unwrap();
         }
-        for unknown in ["real", "real[2]", "struct { int n; struct { real x; } at; }", "struct { struct real x; }"] {
+        for unknown in [
+            "real",
+            "real[2]",
+            "struct { __attribute__((aligned(16))) real x; }",
+            "struct { int n; struct { real x; } at; }",
+            "struct { struct real x; }",
+        ] {
             assert!(digest("double", unknown).unwrap_err().to_string().contains("`real`"), "{unknown}");
         }
     }

@@ -161,6 +161,12 @@ impl State {
         Ok(())
     }
 
+    /// See [`Types::check_region`].
+    pub fn check_region(&mut self, name: &str, old_rank: Option<u32>) -> Result<()> {
+        self.idle()?;
+        self.types.check_region(&mut self.world, name, old_rank)
+    }
+
     /// Like [`exchange`](Self::exchange), for a call whose arguments only the library can check.
     pub fn exchange_unless_refused(&mut self, body: impl FnOnce(&mut World) -> Result<()>) -> Result<()> {
         self.exchange(|world| world.set_refusal_apart(body))?.map_err(Error::Usage)

@@ -14,9 +14,13 @@
 #include "padding.hpp"
 
 // Declares the members of a struct and keeps their text, as in `struct Bounds { HF_MEMBERS(double low, high;) };`.
-// A commit then refuses to be read with other ones.
+// A commit then refuses to be read with other ones. Only a plain struct shows its members' types, so it declares one
+// too.
 #define HF_MEMBERS(...) \
     __VA_ARGS__ \
+    struct hf_plain { \
+        __VA_ARGS__ \
+    }; \
     static constexpr const char* hf_members() { return HF_QUOTE(__VA_ARGS__); } \
     void hf_has_members() {}
 
@@ -224,6 +228,10 @@ struct Saving {
             });
         } else if constexpr (std::is_class_v<T>) {
             needs_text = !std::is_empty_v<T> && !full_name(typeid(T)).starts_with("std::");
+            if constexpr (requires { typename T::hf_plain; }) {
+                Saving<typename T::hf_plain>::visit_members(
+                    [&]<class M>(std::type_identity<M>) { text += saved_type<M>() + saved_members<M>(); });
+            }
         }
         if (needs_text && !has_text)
             throw Error(HF_ERROR_USAGE, "a commit could not tell when the members of " + name() +
@@ -238,6 +246,9 @@ struct Saving {
     }
 
 private:
+    template <class>
+    friend struct Saving;
+
     static void visit_members(auto&& visit) {
         size_t count = 0;
         const auto note = [&]<class M>(std::type_identity<M> member) {

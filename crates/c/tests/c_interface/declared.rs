@@ -139,28 +139,3 @@ fn a_table_that_is_filled_by_insert_moves_only_if_it_is_owned() {
     let (status, log) = fail(launch("run -n 3").arg("all").env("OWNED", "1"));
     assert!(status == 1 && log.contains("declared as owned"), "{log}");
 }
-
-#[test]
-fn an_edited_struct_does_not_read_its_old_bytes() {
-    let [old, edited] = ["edited", "edited_again"].map(|name| compile("cc", name));
-    for way in ["own", "column", "variable", "array", "once", "loop", "numbers", "own numbers"] {
-        let folder = tempfile::tempdir().unwrap();
-        let launch = |program: &PathBuf, options: &str| {
-            // The program's name belongs to the job.
-            succeed(command("ln").arg("-sf").arg(program).arg(folder.path().join("solver")));
-            let mut launch = launch(&format!("run {options} --accept-changes"), folder.path(), "./solver".as_ref());
-            launch.arg(way);
-            launch
-        };
-        succeed(&mut launch(&old, "-n 2 --dir state"));
-        for options in ["-n 2 --dir state", "-n 3 --dir state --resize"] {
-            let (status, log) = fail(&mut launch(&edited, options));
-            assert!(status == 1 && log.contains("was saved with other fields"), "{way}: {log}");
-        }
-        succeed(&mut launch(&old, "-n 2 --dir state"));
-        if !way.ends_with("numbers") {
-            let (status, log) = fail(launch(&old, "-n 1 --no-commit").arg("unnamed"));
-            assert!(status == 1 && log.contains("is saved as bytes"), "{way}: {log}");
-        }
-    }
-}

@@ -3,6 +3,7 @@
 //! It needs `cc`, `c++`, `cmake`, `pkg-config` and Open MPI.
 
 mod declared;
+mod edited_types;
 mod example;
 mod floor;
 mod header;

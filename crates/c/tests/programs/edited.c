@@ -1,12 +1,16 @@
-// Saves a struct in the way that its argument names. EDITED swaps the fields of the struct within that.
-// With a second argument, it leaves the type unnamed.
+// Saves a struct in the way that its argument names. EDITED swaps the fields of the struct within that, and two
+// lengths. With a second argument, it leaves the type unnamed.
 #include "expect.h"
 
 #ifdef EDITED
 HF_TYPE(bounds, struct { double high, low; });
+enum { HEADS = 2, TAILS = 1 };
 #else
 HF_TYPE(bounds, struct { double low, high; });
+enum { HEADS = 1, TAILS = 2 };
 #endif
+
+HF_TYPE(tosses, struct { double heads[HEADS], tails[TAILS]; });
 
 HF_TYPE(
     search, struct {
@@ -33,11 +37,12 @@ static hf_status stop(void* context, uint64_t step, void* result) {
 
 static int ignore(void* context, const void* data, size_t bytes) { return (void)context, (void)data, (void)bytes, 0; }
 
-static void with_own_place(search* state) {
-    if (is_named) check(hf_name_region(world, "search", "search"));
+static void with_own_place(search* state, bool names_late) {
+    if (is_named && !names_late) check(hf_name_region(world, "search", "search"));
     if (hf_is_resumed(world)) check(hf_restore(world, "search", 0, state, sizeof *state));
     if (hf_rank(world) < hf_inherited_size(world))
         check(hf_restore_inherited(world, hf_rank(world), "search", ignore, NULL));
+    if (is_named && names_late) check(hf_name_region(world, "search", "search"));
     check(hf_commit(world, &(hf_region){"search", state, sizeof *state, HF_REWRITTEN}, 1, NULL, NULL));
 }
 
@@ -54,6 +59,10 @@ static void with_steps(const char* way, search* state) {
     hf_array* array = NULL;
     check(hf_keys_declare(world, "keys", 1, NULL, &keys));
     name_type();
+    if (!strcmp(way, "lengths")) {
+        check(HF_DESCRIBE(world, tosses)), check(hf_name_type(world, "tosses"));
+        check(hf_variable_shared(world, "tosses", HF_U8, sizeof(tosses), NULL, &array));
+    }
     if (!strcmp(way, "column")) check(hf_column_declare(world, keys, "search", HF_U8, sizeof *state, NULL, &array));
     if (!strcmp(way, "variable")) check(hf_variable_shared(world, "search", HF_U8, sizeof *state, NULL, &array));
     if (!strcmp(way, "numbers")) check(hf_variable_shared(world, "search", HF_U64, 3, NULL, &array));
@@ -71,7 +80,8 @@ int main(int count, char** arguments) {
     REFUSED(HF_DESCRIBE(world, search), "HF_DESCRIBE(world, bounds)");
     OK(HF_DESCRIBE(world, bounds));
     OK(HF_DESCRIBE(world, search));
-    if (!strcmp(arguments[1], "own")) with_own_place(&state);
+    if (!strcmp(arguments[1], "own")) with_own_place(&state, false);
+    else if (!strcmp(arguments[1], "own and late")) with_own_place(&state, true);
     else if (!strcmp(arguments[1], "own numbers")) with_own_numbers(&state);
     else with_steps(arguments[1], &state);
     return hf_finish(world) != HF_OK;

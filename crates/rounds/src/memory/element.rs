@@ -1,5 +1,8 @@
 //! What a commit knows of the fields of an array's elements, whose bytes do not show them.
 
+use std::marker::PhantomData;
+use std::num::Wrapping;
+
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Plain;
@@ -14,6 +17,10 @@ pub trait Element: Plain {
     /// The name of the number that it consists of, if it does.
     #[doc(hidden)]
     const NUMBER: &'static str = "";
+
+    /// A digest of the lengths of the arrays that it is nested of.
+    #[doc(hidden)]
+    const SHAPE: u64 = 0;
 
     /// A digest of its fields, or 0 if they are not compared.
     #[doc(hidden)]
@@ -69,7 +76,7 @@ macro_rules! versioned_elements {
 
 /// The offset and the digest of one field. `_get` only tells its type.
 pub fn field<W, F: Element>(name: &str, offset: usize, _get: fn(W) -> F) -> (usize, u64) {
-    let digest = xxh3_64_with_seed(F::NUMBER.as_bytes(), F::fields() ^ size_of::<F>() as u64);
+    let digest = xxh3_64_with_seed(F::NUMBER.as_bytes(), F::fields() ^ F::SHAPE ^ size_of::<F>() as u64);
     (offset, xxh3_64_with_seed(name.as_bytes(), digest))
 }
 
@@ -98,9 +105,25 @@ numbers! {
 
 impl<T: Element, const N: usize> Element for [T; N] {
     const NUMBER: &'static str = T::NUMBER;
+    const SHAPE: u64 = (T::SHAPE ^ N as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15);
 
     fn fields() -> u64 {
         T::fields()
+    }
+}
+
+// A solver cannot give the standard library's types to `element!`.
+impl<T: Element> Element for Wrapping<T> {
+    const NUMBER: &'static str = T::NUMBER;
+
+    fn fields() -> u64 {
+        T::fields()
+    }
+}
+
+impl<T: ?Sized + 'static> Element for PhantomData<T> {
+    fn fields() -> u64 {
+        0
     }
 }
 
@@ -139,6 +162,9 @@ mod tests {
             fields_of!({ mass: f64, high: f64 } { mass, high }),
             fields_of!({ low: Wrapped<f64>, high: f64 } { low, high }),
             fields_of!({ low: Wrapped<u64>, high: f64 } { low, high }),
+            fields_of!({ low: [[f64; 2]; 3], high: f64 } { low, high }),
+            fields_of!({ low: [[f64; 3]; 2], high: f64 } { low, high }),
+            fields_of!({ low: Wrapping<i64>, high: f64, unit: PhantomData<str> } { low, high, unit }),
             fields_of!({ low: [f64; 40], high: [f64; 50] } { low, high }),
             fields_of!({ low: [f64; 50], high: [f64; 40] } { low, high }),
         ];

@@ -1,0 +1,74 @@
+//! A saved type that has been edited does not read its old bytes, even under `--accept-changes`.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::LazyLock;
+
+use crate::support::*;
+
+/// Each before and after its edit.
+static IN_C: LazyLock<[PathBuf; 2]> = LazyLock::new(|| ["edited", "edited_again"].map(|name| compile("cc", name)));
+static IN_CPP: LazyLock<[PathBuf; 2]> =
+    LazyLock::new(|| ["nested", "nested_again"].map(|name| compile_file("c++", &format!("tests/programs/{name}.cpp"))));
+
+fn launch_as_solver(program: &Path, folder: &Path, options: &str, way: &str) -> Command {
+    // The program's name belongs to the job.
+    succeed(command("ln").arg("-sf").arg(program).arg(folder.join("solver")));
+    let mut launch = launch(&format!("run {options} --accept-changes"), folder, "./solver".as_ref());
+    launch.arg(way);
+    launch
+}
+
+fn assert_edit_is_refused([old, edited]: &[PathBuf; 2], way: &str) {
+    let folder = tempfile::tempdir().unwrap();
+    let launch = |program, options| launch_as_solver(program, folder.path(), options, way);
+    succeed(&mut launch(old, "-n 2 --dir state"));
+    for options in ["-n 2 --dir state", "-n 3 --dir state --resize"] {
+        let ended = launch(edited, options).output().unwrap();
+        assert!(!ended.status.success(), "{way}: the edit has passed");
+        let log = String::from_utf8_lossy(&ended.stderr);
+        assert!(ended.status.code() == Some(1) && log.contains("was saved with other fields"), "{way}: {log}");
+    }
+    succeed(&mut launch(old, "-n 2 --dir state"));
+}
+
+#[test]
+fn an_edited_struct_does_not_read_its_old_bytes() {
+    for way in ["own", "own and late", "column", "variable", "array", "once", "loop", "numbers", "own numbers"] {
+        assert_edit_is_refused(&IN_C, way);
+        if !way.ends_with("numbers") {
+            let folder = tempfile::tempdir().unwrap();
+            let (status, log) = fail(launch_as_solver(&IN_C[0], folder.path(), "-n 1 --no-commit", way).arg("unnamed"));
+            assert!(status == 1 && log.contains("is saved as bytes"), "{way}: {log}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_a_type_within_a_class() {
+    ["within a class", "alias in a class"].into_iter().for_each(|way| assert_edit_is_refused(&IN_CPP, way));
+}
+
+#[test]
+#[should_panic = "the edit has passed"]
+fn known_issue_nor_does_the_base_of_a_class() {
+    assert_edit_is_refused(&IN_CPP, "base of a class");
+}
+
+#[test]
+#[should_panic = "the edit has passed"]
+fn known_issue_nor_does_a_struct_after_32_members() {
+    assert_edit_is_refused(&IN_CPP, "after a long array");
+}
+
+#[test]
+#[should_panic = "the edit has passed"]
+fn known_issue_nor_does_an_enum_in_cpp() {
+    assert_edit_is_refused(&IN_CPP, "enum");
+}
+
+#[test]
+#[should_panic = "the edit has passed"]
+fn known_issue_nor_do_arrays_whose_lengths_are_constants() {
+    assert_edit_is_refused(&IN_C, "lengths");
+}

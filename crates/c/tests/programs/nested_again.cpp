@@ -1,0 +1,3 @@
+// The same program after the edit.
+#define EDITED
+#include "nested.cpp"
