@@ -49,3 +49,8 @@ Posts and packed or opposed replays had no journal code of their own: the journa
 ## Test
 
 `today_a_propagator_saves_only_images_though_it_commits_every_round`, in `crates/cli/tests/end_to_end/stored_folders.rs`. A first form of it passed without the rule, since its job was too small for a journal to be the cheaper cut.
+
+## A second model's check
+
+`6feeafd2` was killed at a random moment under `--commit-every` 1, 2 or 5, on 2 to 4 ranks and one or two machines. Its jobs had a gradient, had none, served points or grew.
+Of 353 folders, 282 held a commit. Each went on to the bits of a run that was never killed, from no earlier round than the last that its log had reported, and with every step that had been answered. Nothing was found.

@@ -30,3 +30,12 @@ A cut that takes only the guard counts as a loss, though the next launch would f
 **Not tried** on NFS.
 
 **Tests.** `a_cut_within_the_bytes_since_the_last_look_is_noticed` and the two after it, in `crates/store/src/tests.rs`.
+
+## A second model's check
+
+A script cut one data file or index of a running job with one copy, at a random time and to a random length, under three paces of commits. It then launched the folder again. No answer of 790 runs was wrong.
+About one in 40 ended with 1. Those whose logs were read had needed the cut bytes again, as the manual allows.
+
+Some jobs ended with 0 and could not be resumed, as any must whose file is cut after its last look. That look comes before the last commit's writes and syncs, which took 0.2 s at a load near 200.
+So the log can report an earlier commit and the last one after such a cut. That happened in 1 of 155 runs that reported two or more commits after their cut. With 70 points in place of 9, all 50 such runs ended with 0 and resumed whole.
+That this one cut fell after the last look is inferred from its log, and was not traced.

@@ -13,3 +13,8 @@ and held back cuts meanwhile. They asked for 8 stored folders, and missed this c
 **What it cost.** All such folders need the variable until they have made a commit. A finished one makes none, and so needs it at each launch. A user who sets it without checking can still get the wrong answer.
 
 **Tests.** `a_stored_folder_that_names_no_steps_goes_on_only_if_its_port_is_vouched_for`, whose first case `6feeafd2` answers wrongly, and `a_port_needs_no_vouching_once_it_has_made_a_commit`. The stored folders of C++ and Python are each refused first, too.
+
+## A second model's check
+
+Ten Python folders of `30f970d` were each launched five times without the user's word. Two launches set the variable to `0` and to `true`. In three, the solver caught the refusal and went on: at the old size, under `--resize`, and with `--accept-loss` too.
+All 50 failed, and each folder then resumed to its answer. Nothing was found. The two tests ask for a refusal wherever the five that they replace did.

@@ -18,3 +18,8 @@ On several ranks, an owned table refuses a foreign key, so any run on two ranks 
 **What it cost.** A solver that inserts its arrivals must add one word before it can leave one rank. On several ranks, an owned table hashes each new key once more. A lone rank no longer hashes inserted keys, nor keeps 4 to 20 bytes for each outside its budget.
 
 **Tests.** `faults/lone_tables.rs`, whose case `heads` is the former expected failure, `test_inserted_keys_leave_one_rank_only_in_an_owned_table`, and `a_table_that_is_filled_by_insert_moves_only_if_it_is_owned` for C and C++.
+
+## A second model's check
+
+A Python solver filled a table with a column in seven ways: by `send`, by inserting arrivals, and by inserting every key on every rank, with and without `owned` and `retain`. Each went through the sizes 1 3, 2 1 3, 1 1 2 and 3 1 1 2, with a crash between them.
+The 16 sound runs ended with the answer of three ranks. The 8 that were not owned were refused with 2, and the 4 that claimed it falsely ended with 1. Nothing was found.

@@ -26,6 +26,22 @@ Python's columns have their dtype in their name, so they were never affected.
 
 **What it cost.** Every C solver with a result gains a line for each. A section with a result in C or C++ hashes a few words.
 
-**What remains.** A commit of an earlier release has no description, so the first resume takes any. A text that is written by hand is not held against its struct. C++'s unions and enums are known only by their size and name.
+**What remains.** A commit of an earlier release has no description, so the first resume takes any. A text that is written by hand is not held against its struct.
 
 **Tests.** `nor_do_the_elements_of_an_array`, `an_edited_struct_does_not_read_its_old_bytes` in C, the edits `swapped` and `bare` of `values_keep_their_types_and_come_back_as_no_other`, and those in `memory/element.rs` and `crates/c/src/types.rs`.
+
+## A second model's check
+
+It wrote 48 pairs of programs, 19 in C and 29 in C++, each with an edit that changes what the bytes mean and keeps their size. 18 edits passed with status 0, and 3 sound C structs were refused with no sensible advice.
+
+| find | fix |
+| --- | --- |
+| A C region that was named after its restore, and before its first save, was never checked. | It is checked as it is named. Refusing the restore would have stopped a sound job, and only once it resumed. |
+| In a C++ class with a constructor, no member's own type was looked at: a struct, an alias or a template's argument. That was 4 edits. | `HF_MEMBERS` also declares a plain struct of the same members, and that shows their types. |
+| A Rust field went from `[[f64; 2]; 3]` to `[[f64; 3]; 2]`. | The lengths count. |
+| A Rust field of `Wrapping` or `PhantomData` could not be listed, and a solver cannot implement the trait for those. | They are elements. |
+| C's `__attribute__`, `_Alignas(sizeof(double))` and `ssize_t` were taken for types that lack a description. | Brackets are counted, and more numbers are known. |
+
+Thirteen edits still pass. One gave a user's type a name that starts with `hf_`, which is the library's. Eleven are in C++, which shows neither bases, nor the choices of an enum, a union or a variant, nor any member past the 32nd or in a struct of over 64 KiB.
+Lengths by constants, widths of bit-fields without `HF_MEMBERS`, and members outside it are among those. The last is C's lengths by an enum's constants. Refusing all such types would stop many sound programs, and leave them only a text that they write by hand.
+They are [known bugs](../../tests/known_bugs/README.md#edited-types), with four expected failures in `crates/c/tests/c_interface/edited_types.rs`.
