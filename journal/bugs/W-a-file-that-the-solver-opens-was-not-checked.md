@@ -20,6 +20,7 @@ The cache of a module is found by `__spec__.cached`. A file that differs only in
 - Holding a look to its outcome would have refused every job that polls for a flag.
 - Drafts of `World::write` were first held to their bytes like any file of the job's. The library opens each to sync it, and that refused a sound job in five of eight runs. They are no longer logged.
 - `World::write` looks at its file, commits, and only then renames. The independent check's `edits` found that a stop in between made the file one that "has appeared". The rank now announces it first, and each launch tells all hosts what each has written since the commit.
+- A file behind a link of the job's was listed by its real path alone, so a wrapper could turn the link unseen. Such a link now counts like a wrapper's copy. A tester found that, and a generated module in a new temporary folder, both of which `6feeafd2` had refused.
 - Logging only a file's first write would have hidden from the next attempt that the job had written it since the commit.
 
 **Tests.** `opened_files.rs` and `test_opened_files.py` are new. Ten expected failures became ordinary tests, and two of clocks went with the code that they tested.

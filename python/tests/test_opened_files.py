@@ -81,6 +81,29 @@ def test_a_wrapper_must_make_the_same_file_again_though_no_argument_names_it(whe
         expect(status, "made has changed" * bool(status), RATE=rate)
 
 
+@pytest.mark.parametrize(
+    ("wrapper", "step"),
+    [
+        ("ln -sf case/$CHOICE/model.py now.py", "__import__('now')"),
+        ("ln -sfn case/$CHOICE now", "read('now/model.py')"),
+        ("export PYTHONPATH=$(mktemp -dp $PWD); echo $CHOICE > $PYTHONPATH/model.py", "__import__('model')"),
+    ],
+)
+def test_nor_may_it_lead_a_finished_step_to_other_bytes(wrapper: str, step: str) -> None:
+    shell("mkdir case/1 case/2; echo 1 > case/1/model.py; echo 2 > case/2/model.py")
+    prepare(step, wrapper=wrapper)
+    for choice, status in [("1", 0), ("1", 0), ("2", 2)]:
+        expect(status, ".py has changed" * bool(status), CHOICE=choice)
+
+
+def test_a_module_is_the_users_though_the_job_has_opened_it_to_add_nothing() -> None:
+    shell("echo 1 > model.py")
+    prepare(start="open('model.py', 'a').close(); import model")
+    expect(0, options="-n2")
+    shell("echo 2 > model.py")
+    expect(2, "model.py has changed", "-n2")
+
+
 def test_a_rank_may_not_start_from_another_file() -> None:
     prepare(start="read(os.environ['DECK'])")
     expect(0, DECK="deck")

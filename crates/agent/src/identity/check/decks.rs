@@ -51,7 +51,7 @@ struct Offered {
 }
 
 impl Check {
-    /// A solver has read what a wrapper has made.
+    /// A solver has read what a wrapper has made, or has made a link to.
     pub(super) fn note_deck_read(&self, state: &State, rank: &mut Rank, path: &Path, seen: &Seen) -> Result<(), Error> {
         let bytes = seen.stamp.bytes;
         let digest = seen.digest.map_or_else(|| self.digest(path, seen.stamp), |digest| Ok(Some(digest)))?;
@@ -85,9 +85,10 @@ impl Check {
         let old_decks = old.iter().flat_map(|old| &old.decks);
         for deck in old_decks.filter(|deck| !deck.is_named && !self.inputs.is_output(deck.path.as_ref())) {
             let path = Path::new(&deck.path);
+            let has_link = || self.folder.counted(|| path.ancestors().any(Path::is_symlink));
             let now = match (read.iter().find(|now| now.path == deck.path), self.stamp_of(path)?) {
                 (Some(now), _) => now.digest,
-                (None, Some(stamp)) if state.is_wrappers(path) => {
+                (None, Some(stamp)) if state.is_wrappers(path) || has_link() => {
                     let digest = self.digest(path, stamp)?.unwrap_or(ABSENT);
                     read.push(Deck { digest, bytes: stamp.bytes, ..deck.clone() });
                     digest

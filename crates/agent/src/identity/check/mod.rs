@@ -154,8 +154,8 @@ struct State {
     former_decks: HashMap<u32, Listed>,
     /// What this host's ranks have written in this attempt, each with whether a wrapper was the last to do so.
     made: HashMap<Mark, bool>,
-    /// The links that they have made.
-    links: HashSet<PathBuf>,
+    /// The same for the links that they have made.
+    links: HashMap<PathBuf, bool>,
     /// What they have written in any attempt, and when.
     writes: HashMap<Mark, Duration>,
     has_new_writes: bool,

@@ -127,8 +127,12 @@ impl Check {
         if state.is_input(path) || self.is_launchs_own(&self.working_folder.join(path)) {
             return Ok(());
         }
+        // A script that keeps the user's bytes is an input all the same, once it is read.
+        if kept.is_some() && !self.is_own(state, path) {
+            return Ok(());
+        }
         kept.map_or(Ok(()), |digest| self.check_held(state, path, digest, None))?;
-        let (mark, is_wrappers) = (mark(path), rank.is_starting() && program < rank.solver);
+        let (mark, is_wrappers) = (mark(path), rank.is_wrapper(program));
         if !is_wrappers && !rank.is_done {
             rank.drop_deck(path);
         }

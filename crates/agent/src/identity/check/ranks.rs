@@ -52,6 +52,10 @@ impl Rank {
         self.joins_ahead > 0
     }
 
+    pub fn is_wrapper(&self, program: u32) -> bool {
+        self.is_starting() && program < self.solver
+    }
+
     pub fn is_watched(&self) -> bool {
         self.log.is_some()
     }
@@ -199,7 +203,12 @@ impl Check {
                     }
                 }
             }
-            What::Linked(path) => _ = state.links.insert(path.into()),
+            What::Linked(path) => {
+                if !rank.is_wrapper(program) {
+                    rank.drop_deck(self.shorten(path.as_ref()));
+                }
+                state.links.insert(path.into(), rank.is_wrapper(program));
+            }
             What::Joins => rank.joins_ahead = rank.joins_ahead.saturating_sub(1),
             // No commit and no result follows from it.
             _ if rank.is_done => {}
@@ -221,7 +230,7 @@ impl Check {
     pub(super) fn path_of(&self, state: &State, file: &Named) -> PathBuf {
         let path = Path::new(&file.path);
         // A link that the job has made may be gone at the next launch.
-        if !state.links.is_empty() && path.ancestors().any(|step| state.links.contains(step)) {
+        if !state.links.is_empty() && path.ancestors().any(|step| state.links.contains_key(step)) {
             return self.shorten(file.real.as_ref()).into();
         }
         let is_near = file.is_relative && path.components().take(2).eq(self.working_folder.components().take(2));

@@ -3,7 +3,9 @@
 //! Data goes by its path. A solver's code goes by its name, since each host and each launch may keep it elsewhere.
 
 use std::collections::{HashMap, HashSet};
+use std::fs::Metadata;
 use std::hash::{BuildHasher, Hash};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use hashferry_control::{Stamp, path_from};
@@ -82,7 +84,7 @@ impl Check {
         if self.is_launchs_own(seen.file.real.as_ref()) || rank.programs.first().is_some_and(is_program) {
             return Ok(());
         }
-        let code = match (&seen.module, library_name(&path)) {
+        let code = match (&seen.module, library_name(seen.file.path.as_ref())) {
             _ if program != rank.solver => None,
             _ if rank.programs.iter().any(is_program) => {
                 Some((CodeKind::Program, path.file_name().unwrap_or_default().to_string_lossy().into()))
@@ -97,14 +99,23 @@ impl Check {
                 return Ok(());
             }
             let digest = self.hold(state, rank, program, real, &seen)?;
-            // A wrapper may make it under another path at each start.
-            let entry = code
-                .filter(|_| state.is_wrappers(real))
-                .map(|(kind, name)| Entry { name: Name::Code(kind, name), digest });
-            return entry.map_or(Ok(()), |entry| self.list(state, entry, None));
+            let Some((kind, name)) = code.filter(|_| state.is_wrappers(real)) else { return Ok(()) };
+            // A wrapper may make it under another path at each start, so only the search path can lead to it again.
+            let searched = self.look(&path, || rank.search_path.end_of(&path, Path::to_owned))?;
+            let place = Place { path: path.into(), is_in_container: false, searched };
+            let is_sought = place.searched.is_some() && seen.digest.is_some();
+            return self.list(state, Entry { name: Name::Code(kind, name), digest }, is_sought.then_some(place));
         } else if is_output {
             state.mark(Name::Excused(path.into()));
             return Ok(());
+        }
+        let given = Path::new(&seen.file.path);
+        // A wrapper that makes a link chooses the file, as one does that makes a copy.
+        if program >= rank.solver
+            && !is_installed(given)
+            && given.ancestors().any(|step| state.links.get(step) == Some(&true))
+        {
+            self.note_deck_read(state, rank, self.shorten(given), &seen)?;
         }
         self.end_looks(state, &path, seen.stamp.bytes)?;
         let reading = Reading { path: &path, stamp: seen.stamp, seen: Some(&seen) };
@@ -193,7 +204,13 @@ impl Check {
         let container = place.is_in_container.then_some(pid);
         let digest = match reading.seen.and_then(|seen| seen.digest) {
             Some(digest) => Some(digest),
-            None => self.digest(&self.reach(container, place.path.as_ref()), stamp)?,
+            None => {
+                let path = self.reach(container, place.path.as_ref());
+                let now = self.folder.counted(|| path.metadata()).ok();
+                let is_linked = |now: &Metadata| reading.seen.is_some_and(|seen| seen.links != now.nlink());
+                // A new link sets only its `ctime`. The next vote sees to it that nothing else has changed.
+                self.digest(&path, now.filter(is_linked).map_or(stamp, Stamp::from))?
+            }
         };
         let digest = digest.ok_or_else(|| self.refuse().edited(path))?;
         self.watch_file(state, reading, (place.path.as_ref(), container), digest)?;

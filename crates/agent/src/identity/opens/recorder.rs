@@ -103,7 +103,7 @@ impl Recorder {
             Call::Update(target, may_be_new) => (target, self.update(target, *may_be_new)),
             Call::Write(target, old_bytes) => (target, self.write(target, *old_bytes)),
             Call::Move(from, to) => (to, self.rename(from, to)),
-            Call::Link(target) if target.reach.symlink_metadata().is_ok() => return None,
+            Call::Link(target) if target.reach.symlink_metadata().is_ok_and(|old| !old.is_symlink()) => return None,
             Call::Link(target) => (target, self.new_name(target).map(|real| real.map(What::Linked))),
         };
         outcome.unwrap_or_else(|error| {
@@ -243,10 +243,13 @@ impl Recorder {
 
     fn rename(&mut self, from: &Target, to: &Target) -> io::Result<Option<What>> {
         let Some(new) = self.new_name(to)? else { return Ok(None) };
-        let is_folder = from.reach.symlink_metadata()?.is_dir();
+        let kind = from.reach.symlink_metadata()?.file_type();
+        if kind.is_symlink() {
+            return Ok(Some(What::Linked(new)));
+        }
         let has_name = !from.reach.metadata().is_ok_and(|file| file.nlink() == 0) && !is_draft(&from.path);
         let old = has_name.then(|| real_name(from)).transpose()?;
-        let ends = if is_folder { files_in(&from.reach) } else { vec![PathBuf::new()] };
+        let ends = if kind.is_dir() { files_in(&from.reach) } else { vec![PathBuf::new()] };
         let join = |start: &Path, end: &PathBuf| OsString::from(PathBuf::from_iter(start.join(end).components()));
         let paths = |end| (old.as_deref().map(|old| join(old, end)), join(new.as_ref(), end));
         Ok(Some(What::Moved(ends.iter().map(paths).collect())))
