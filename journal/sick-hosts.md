@@ -52,7 +52,7 @@ It acts as the reports arrive and not at its next beat, since it may be awake fo
 
 ## Wrong guesses
 
-The simulation found all but the last two.
+The simulation found the first four and the last.
 
 - **A host that is out is harmless.** A flapping one taught the job to wait 14 s for the next dead host, and was taken in again at any restart. Hosts outside the attempt are now watched too.
   One host's silences lengthen the patience to 7 s at most, and not at all once it has proved sick.
@@ -63,6 +63,8 @@ The simulation found all but the last two.
 - **One cut is one spell.** On real sockets, TCP stretched a cut of 2.5 s to 5.2 s, and a link's clock starts anew at the healing. That passed for flapping, and the verdict came when commits were flowing again.
   A link's silence that follows another at once is now no second spell, and no verdict is given if the job has moved since the last look.
 - **An agent sees its disk hang.** In a build only the ranks write. With the disk frozen, the job named a rank after 30 s and waited on. A rank's call on the state folder now counts. One on a solver's own file does not, since it would hang on the next host too.
+- **Only members can carry the job.** An independent test lost a member while a healed host waited to be taken in, and the job waited the whole timeout. Hosts outside the attempt that have a vote now count.
+- **The host that ended the last attempt is the end of a cut to leave out.** If a rank died on the sound end of a flapping link, the sick end stayed, and was then needed. An end that has been given up before now goes first.
 
 ## Gaps
 

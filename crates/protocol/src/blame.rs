@@ -42,6 +42,7 @@ pub struct Scene<'a> {
     pub round: u64,
     /// How long a machine may be silent if the others can do without it.
     pub patience: Duration,
+    pub reserves: usize,
     pub now: Duration,
 }
 
@@ -229,7 +230,11 @@ impl Scene<'_> {
     }
 
     fn can_do_without_the_silent(&self) -> bool {
-        self.config.can_do_without(self.layout, &self.membership.silent(self.layout, self.now, self.config.lull()))
+        self.config.can_do_without(
+            self.layout,
+            &self.membership.silent(self.layout, self.now, self.config.lull()),
+            self.reserves,
+        )
     }
 
     fn death(&self) -> Option<Finding> {

@@ -53,6 +53,7 @@ impl Leader {
             layout: &layout,
             round: 0,
             patience: config.timeout,
+            reserves: 0,
             now: *now,
         };
         diagnosis.look(&scene, true).map(|(Finding::Guilty(culprit, _) | Finding::Suspect(culprit))| culprit.detail)

@@ -608,7 +608,10 @@ impl Node {
             let lost = [self.directive.leader.machine];
             // As a cut heals, the others may be heard a moment before the leader.
             now - self.last_isolated > config.lull()
-                && self.member.layout().is_none_or(|layout| config.can_do_without(layout, &lost))
+                && self
+                    .member
+                    .layout()
+                    .is_none_or(|layout| config.can_do_without(layout, &lost, self.directive.reserves))
         };
         // One that is about to resign may fall silent before it can.
         let is_resigning = self.directive.epoch.is_none() && self.directive.is_slow(self.directive.leader.machine);

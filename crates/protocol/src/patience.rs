@@ -97,16 +97,17 @@ impl Patience {
 
 impl Config {
     /// Whether an attempt's other members could go on without these, and lose little. If not, ending it gains nothing.
-    pub(super) fn can_do_without(&self, layout: &Layout, lost: &[u16]) -> bool {
-        self.can_leave_out(layout, lost) && self.reader.is_none_or(|reader| !lost.contains(&reader))
+    /// `reserves` are the machines outside it that would help with their votes.
+    pub(super) fn can_do_without(&self, layout: &Layout, lost: &[u16], reserves: usize) -> bool {
+        self.can_leave_out(layout, lost, reserves) && self.reader.is_none_or(|reader| !lost.contains(&reader))
     }
 
     /// The same for machines that can still pass on requests.
-    pub(super) fn can_leave_out(&self, layout: &Layout, lost: &[u16]) -> bool {
+    pub(super) fn can_leave_out(&self, layout: &Layout, lost: &[u16], reserves: usize) -> bool {
         let is_needed = |machine: &u16| layout.buddy(*machine).is_some_and(|buddy| lost.contains(&buddy));
         self.placed.is_none()
             && self.pace != Pace::Never
-            && self.is_majority(layout.members.len().saturating_sub(lost.len()))
+            && self.is_majority(layout.members.len().saturating_sub(lost.len()) + reserves)
             && !lost.iter().any(is_needed)
     }
 }

@@ -318,8 +318,17 @@ impl Attempt {
             return Some(self.miss_the_reader(membership, (count, round), now));
         }
         let patience = directive.patience(config);
-        let scene =
-            Scene { config, membership, members: &self.members, works, layout: &self.layout, round, patience, now };
+        let scene = Scene {
+            config,
+            membership,
+            members: &self.members,
+            works,
+            layout: &self.layout,
+            round,
+            patience,
+            reserves: directive.reserves,
+            now,
+        };
         directive.waiting = match self.diagnosis.look(&scene, is_beat) {
             Some(Finding::Guilty(culprit, is_crash)) => return Some(Turn::Fail(Setback { count, culprit, is_crash })),
             // The same suspect keeps its first description, or every beat would bring news.

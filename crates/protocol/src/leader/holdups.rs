@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::{Attempt, Leader};
 use crate::bounds::PROBATION_TIMEOUTS;
+use crate::census::Census;
 use crate::health::Sickness;
 use crate::holdups::{self, Hitch, Holdup};
 use crate::message::{Report, Setback};
@@ -87,7 +88,8 @@ impl Leader {
             lull,
             allowance: self.allowance(now),
         };
-        let holdups = self.slowness.note_holdups(reports(), holdups, |all| config.can_leave_out(layout, all), &look);
+        let can_do_without = |all: &[u16]| config.can_leave_out(layout, all, self.directive.reserves);
+        let holdups = self.slowness.note_holdups(reports(), holdups, can_do_without, &look);
         let is_unsteady = |it: &&Report| self.slowness.is_unsteady(it.from.machine);
         let outsiders = reports().filter(|report| layout.members.binary_search(&report.from.machine).is_err());
         self.membership.unsteady = outsiders.filter(is_unsteady).map(|report| report.from).collect();
@@ -140,11 +142,30 @@ impl Leader {
         Some(Setback { count: self.restarts() + 1, culprit, is_crash: false })
     }
 
+    fn members_and_helpers(&self, attempt: &Attempt, now: Duration) -> Vec<&Report> {
+        let is_fit =
+            |it: &&Report| attempt.members.binary_search(&it.from).is_ok() || self.membership.excuse(it, now).is_none();
+        self.membership.fresh(now, self.config.lull()).filter(is_fit).collect()
+    }
+
+    /// A machine that is back waits a while to be taken in. Meanwhile its vote lets the job do without another member.
+    pub(super) fn count_reserves(&mut self, now: Duration) {
+        let Some(attempt) = &self.attempt else { return };
+        let here = if attempt.is_takeover() { self.members_and_helpers(attempt, now) } else { Vec::new() };
+        let is_outside = |report: &&&Report| attempt.layout.members.binary_search(&report.from.machine).is_err();
+        let mut helpers = here.iter().filter(is_outside).peekable();
+        let newcomers = helpers.peek().and_then(|_| Census::take(&self.config, &here)).map(|census| census.newcomers());
+        let has_vote = |report: &&&Report| {
+            report.standing.seats.iter().any(|seat| seat.is_warm)
+                && newcomers.as_ref().is_some_and(|newcomers| !newcomers.contains(&report.from.machine))
+        };
+        self.directive.reserves = helpers.filter(has_vote).count();
+    }
+
     /// If not, ending the attempt would only use up a restart. One that is a member while on probation has proved needed.
     fn gains_by_losing(&self, attempt: &Attempt, machine: u16, now: Duration) -> bool {
-        let is_other_member =
-            |it: &&Report| it.from.machine != machine && attempt.members.binary_search(&it.from).is_ok();
-        let rest = Vec::from_iter(self.membership.fresh(now, self.config.lull()).filter(is_other_member));
+        let mut rest = self.members_and_helpers(attempt, now);
+        rest.retain(|report| report.from.machine != machine);
         self.restarts_left() > 0
             && Some(machine) != self.config.reader
             && self.membership.slowness_of(machine, now).is_none()

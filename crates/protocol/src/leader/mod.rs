@@ -218,7 +218,7 @@ impl Leader {
             self.seating.saved.take_if(|_| attempt.is_stopgap && attempt.carries_the_job);
             // Machines that have fallen silent together are given up together, unless it is this one that is cut off.
             let silent = self.membership.silent(&attempt.layout, now, self.config.lull());
-            let are_lost = self.config.can_do_without(&attempt.layout, &silent);
+            let are_lost = self.config.can_do_without(&attempt.layout, &silent, self.directive.reserves);
             self.missed = [attempt.away(), if are_lost { silent } else { Vec::new() }].concat();
         }
         (self.directive.first_serial, self.since, self.cut_since) = (serial, now, BTreeMap::new());

@@ -58,6 +58,7 @@ impl Leader {
     /// Call it at least once a beat. Returns what is to end the attempt at once, if anything.
     pub(super) fn judge_members(&mut self, now: Duration) -> Option<Turn> {
         let span = now - std::mem::replace(&mut self.last_look, now);
+        self.count_reserves(now);
         let holdups = self.note_holdups(span, now);
         let Some(mut attempt) = self.attempt.take() else {
             self.give_up_awaited(&holdups, span, now);
@@ -210,7 +211,7 @@ impl Leader {
         }
         let all = self.means_of(&attempt.members);
         let mut rest = self.means_to_use(&attempt.members, now);
-        let sickness = if config.can_leave_out(layout, &[machine]) {
+        let sickness = if config.can_leave_out(layout, &[machine], self.directive.reserves) {
             rest.remove(&machine);
             Sickness::Slow
         } else {

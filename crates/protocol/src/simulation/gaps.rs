@@ -288,6 +288,21 @@ fn a_flapping_machine_does_not_lengthen_the_wait_for_a_dead_one() {
     assert_eq!(service.running().unwrap().1, [0, 1, 3, 5]);
 }
 
+#[test]
+fn a_machine_that_waits_to_be_taken_in_again_lets_the_job_do_without_another() {
+    let ailments = [(Ailment::Cut(u32::MAX), LONGEST_GAP + EVALUATION), (Ailment::HungDisk, LONGEST_STAY)];
+    for ((ailment, most), machine) in ailments.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let mut service = Service::new(1, 3, seconds(100));
+        service.world.partition(&[2]);
+        service.run(seconds(20)).unwrap();
+        service.world.cuts.clear();
+        service.run(seconds(2)).unwrap();
+        let stay =
+            service.suffer(Illness { machine, ailment, off: FOR_GOOD, on: TICK }, seconds(40), |_, _| {}).unwrap();
+        assert!(stay <= most, "{ailment:?} on {machine}: {stay:?}{}", service.log(2));
+    }
+}
+
 /// Every machine is paused for up to 3 s now and then, or again and again.
 fn run_busy(seed: u64) -> Checked {
     let mut rng = Rng::with_seed(seed);
