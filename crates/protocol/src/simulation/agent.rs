@@ -330,9 +330,9 @@ impl World {
     }
 
     fn welcome(&mut self, machine: u16, epoch: Epoch, late_copies: &[u32]) -> Checked {
-        let (processes, machines) = (self.config.processes, self.config.hosts.len());
+        let processes = self.config.processes;
         let (crew, _) = self.crew(machine, epoch).expect("it was looked up just now");
-        let (store, is_whole) = (crew.store.clone().expect("it is open"), crew.layout.members.len() == machines);
+        let store = crew.store.clone().expect("it is open");
         let (from, own) = (store.started_from, crew.ranks.iter().map(|rank| rank.rank).collect::<Vec<_>>());
         let place = from.map(|commit| (commit.epoch, commit.safe_point));
         let recap = crew.recap.clone();
@@ -344,7 +344,7 @@ impl World {
         let from = store.resumed_from().or(from);
         let place = from.map(|commit| (commit.epoch, commit.safe_point));
         self.oracle.ranks_go_on(epoch, place)?;
-        self.whole_since = self.whole_since.max(is_whole.then(|| self.began[&epoch]));
+        self.note_if_whole(machine, epoch);
         for (post, rank) in own.into_iter().enumerate() {
             let recap = self.recap.as_ref().filter(|_| self.ranks_keep_recap && rank % 3 == 0);
             // As postcard writes one short request.

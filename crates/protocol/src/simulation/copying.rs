@@ -1,6 +1,6 @@
 //! Stands in for the threads with which a machine catches up and checks its copies, and for links that take time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
@@ -20,6 +20,8 @@ pub struct Copying {
     /// What a check of a store takes, besides a moment, and how many have begun.
     pub check_time: Duration,
     pub checks: usize,
+    /// Those that have not passed.
+    open_checks: BTreeSet<(Epoch, u16)>,
     pub is_disk_roomy: bool,
     pub passes: BTreeMap<u16, PassUnderWay>,
 }
@@ -44,6 +46,7 @@ impl Copying {
 impl World {
     pub fn begin_check(&mut self, machine: u16, epoch: Epoch) {
         self.copying.checks += 1;
+        self.copying.open_checks.insert((epoch, machine));
         match self.copying.check_time {
             Duration::ZERO => self.soon(machine, Due::Check(epoch)),
             time => self.after(time, machine, Due::Check(epoch)),
@@ -57,6 +60,21 @@ impl World {
         let is_whole = error.is_none() && store.is_some_and(|store| store.check().is_ok());
         store.filter(|_| !is_whole).inspect(|store| store.distrust());
         agent.node.checked(epoch, is_whole);
+        if is_whole {
+            self.copying.open_checks.remove(&(epoch, machine));
+            self.note_if_whole(machine, epoch);
+        }
+    }
+
+    /// An attempt of all machines has mended any earlier damage once it has resumed, and every check has passed.
+    pub fn note_if_whole(&mut self, machine: u16, epoch: Epoch) {
+        let (machines, crew) = (self.config.hosts.len(), self.agent(machine).and_then(|agent| agent.crew.as_ref()));
+        if crew.is_some_and(|crew| crew.layout.members.len() == machines)
+            && self.oracle.has_resumed(epoch)
+            && self.copying.open_checks.iter().all(|(other, _)| *other != epoch)
+        {
+            self.whole_since = self.whole_since.max(Some(self.began[&epoch]));
+        }
     }
 
     /// As the agent's loop treats the errors of ranks' reads and of copies.
