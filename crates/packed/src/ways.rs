@@ -72,6 +72,8 @@ forks! {
     RoomForWindow,
     /// A block's losses are the difference of two norms: with no noise, and losses far over rounding.
     LossesByNorms,
+    /// The bar for setting a scaling aside has risen: over half of their room is used, which is 1 KiB at least.
+    CrowdedLosses,
     /// Several points share a pass.
     SharedPass,
     /// Those are 8, and not 4.

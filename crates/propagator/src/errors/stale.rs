@@ -85,6 +85,14 @@ impl<A: Algebra> Propagator<A> {
         Ok(())
     }
 
+    /// The first gate of each stage, and this rank's [crowding](hashferry_replay::Losses::crowding), after an evaluation. A test
+    /// needs them to find the same scalings.
+    #[doc(hidden)]
+    pub fn stages_and_crowding(&self) -> (Vec<usize>, f64) {
+        let (plan, pass) = self.ready();
+        ((0..plan.stages.len()).map(|stage| plan.stage(stage).gates().start).collect(), pass.replay.losses.crowding())
+    }
+
     /// Whether a point may need other pairs than the build's. More noise only shrinks terms, so it needs none.
     pub(super) fn has_moved_to(&self, point: &Point<'_>) -> Result<bool> {
         Ok(!self.is_at_build(point) && !self.circuit.only_adds_noise(point, &self.point)?)

@@ -72,6 +72,11 @@ impl Losses {
         self.state.baseline
     }
 
+    /// How many times this rank's bar had risen by the end of that pass.
+    pub fn crowding(&self) -> f64 {
+        crowding(&self.set_aside)
+    }
+
     /// Whether the latest pass adds them up.
     pub fn are_measured(&self) -> bool {
         self.state.tally.is_some()
@@ -185,7 +190,7 @@ fn loss<const L: usize>(value: Lanes<L>, cosine: Lanes<L>) -> Lanes<L> {
 /// Once half of the room is used, the bar rises by this factor, so that the largest losses always find a place.
 fn crowding(set_aside: &Gaps) -> f64 {
     let ratio = set_aside.room_bytes as f64 / (2 * set_aside.free_bytes()) as f64;
-    [ratio.max(1.0); 4].into_iter().product()
+    if Fork::CrowdedLosses.take(ratio > 1.0) { [ratio; 4].into_iter().product() } else { 1.0 }
 }
 
 /// Visits the scalings that lose more than a bar at the first point, in order.

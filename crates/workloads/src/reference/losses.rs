@@ -1,7 +1,4 @@
-//! The growth of a replayed point, gate by gate. Only tests use it.
-//!
-//! The solver's is near it and not equal. That scales a term once for each stage, and takes a cosine that both terms of a pair
-//! have after the pair, where one of them may have been dropped.
+//! The losses behind a replayed point's growth, gate by gate. Only tests use it.
 
 use std::collections::HashSet;
 
@@ -9,62 +6,88 @@ use super::frame;
 use super::pauli::{Circuit, Pair, sin_cos, worth};
 use crate::job::PauliJob;
 
-/// What a gate does to the terms that can still reach the value.
-struct Pruned<'a> {
-    pairs: Vec<&'a Pair>,
-    unpaired: Vec<usize>,
+/// What a pruned plan does, in order.
+enum Step<'a> {
+    /// A term takes the cosines of some layers.
+    Scale(usize, Vec<usize>),
+    Turn(usize, &'a Pair),
 }
 
-/// What counts of the losses at each of the job's points, in squared cut-offs, if *keep* refuses nothing. The growth is the root of
-/// each over the first.
-pub fn counted(job: &PauliJob) -> Vec<f64> {
+/// For each of the job's points, what each scaling loses. A replay's stages start after so many of the job's last gates.
+pub fn of_scalings(job: &PauliJob, stage_starts: &[usize]) -> Vec<Vec<f64>> {
     let plain = frame::without_cliffords(job);
     let circuit = Circuit::build(&plain, true, |_| Ok(())).expect("all fits");
-    let (pruned, least) = (prune(&circuit), job.min_coefficient.expect("it has a cut-off").powi(2));
-    let at_build = losses(&circuit, &pruned, &job.parameters);
-    let counted = |losses: Vec<f64>| {
-        let counted = losses.iter().zip(&at_build).filter(|&(_, &own)| own <= 9.0 * least);
-        counted.map(|(loss, _)| loss).sum::<f64>().max(least)
-    };
-    job.points().map(|point| counted(losses(&circuit, &pruned, point)) / least).collect()
+    let steps = steps(&circuit, stage_starts);
+    job.points().map(|point| losses(&circuit, &steps, point)).collect()
 }
 
-fn prune<'a>(circuit: &'a Circuit<'_>) -> Vec<Pruned<'a>> {
-    let mut matters = Vec::from_iter(circuit.strings.by_number.iter().map(|string| worth(circuit.job, string) != 0.0));
+/// Each layer's pairs that can reach the value.
+fn prune<'a>(circuit: &'a Circuit<'_>, mut matters: Vec<bool>) -> Vec<Vec<&'a Pair>> {
     let mut all = Vec::new();
     for (number, layer) in circuit.layers.iter().enumerate().rev() {
         let older = number.checked_sub(1).map_or(circuit.job.observable.len(), |last| circuit.layers[last].terms);
         // A term gains nothing from a partner that the pair creates.
         let is_kept = |pair: &&Pair| matters[pair.second] || (matters[pair.first] && pair.second < older);
         let pairs = Vec::from_iter(layer.pairs.iter().filter(is_kept));
-        let paired = HashSet::<usize>::from_iter(pairs.iter().flat_map(|pair| [pair.first, pair.second]));
-        let mut unpaired = circuit.strings.anticommuting(layer.gate, older);
-        unpaired.retain(|term| matters[*term] && !paired.contains(term));
-        paired.into_iter().for_each(|term| matters[term] = true);
-        all.push(Pruned { pairs, unpaired });
+        pairs.iter().for_each(|pair| (matters[pair.first], matters[pair.second]) = (true, true));
+        all.push(pairs);
     }
     all.reverse();
     all
 }
 
-/// What each term loses between two of its pairs, or after its last, in an order that is the same at every point. Its noise counts
-/// as if it came after those cosines.
-fn losses(circuit: &Circuit<'_>, pruned: &[Pruned<'_>], point: &[f64]) -> Vec<f64> {
+/// A term owes its cosines until its next pair, or the end. Those from before that pair's stage are a scaling of their own. One that
+/// both terms of a pair owe commutes with the rotation, so they go on owing it.
+fn steps<'a>(circuit: &'a Circuit<'_>, stage_starts: &[usize]) -> Vec<Step<'a>> {
+    let has_worth = Vec::from_iter(circuit.strings.by_number.iter().map(|string| worth(circuit.job, string) != 0.0));
+    let (mut owed, mut steps) = (vec![Vec::new(); has_worth.len()], Vec::new());
+    for (number, pairs) in prune(circuit, has_worth.clone()).into_iter().enumerate() {
+        let stage_start = stage_starts.iter().copied().rfind(|&start| start <= number).unwrap_or(0);
+        for &pair in &pairs {
+            let ends = [pair.first, pair.second];
+            let [first, second] = ends.map(|term| {
+                let (earlier, own): (Vec<usize>, _) =
+                    std::mem::take(&mut owed[term]).into_iter().partition(|&one| one < stage_start);
+                steps.push(Step::Scale(term, earlier));
+                own
+            });
+            for (term, (own, other)) in ends.into_iter().zip([(&first, &second), (&second, &first)]) {
+                let (shared, due) = own.iter().partition(|one| other.contains(one));
+                owed[term] = shared;
+                steps.push(Step::Scale(term, due));
+            }
+            steps.push(Step::Turn(number, pair));
+        }
+        let paired = HashSet::<usize>::from_iter(pairs.iter().flat_map(|pair| [pair.first, pair.second]));
+        let anticommuting = circuit.strings.anticommuting(circuit.layers[number].gate, has_worth.len());
+        anticommuting.into_iter().filter(|term| !paired.contains(term)).for_each(|term| owed[term].push(number));
+    }
+    let valued = owed.into_iter().enumerate().filter(|&(term, _)| has_worth[term]);
+    steps.extend(valued.map(|(term, layers)| Step::Scale(term, layers)));
+    steps
+}
+
+/// A scaling's noise is no loss, and comes after its cosines.
+fn losses(circuit: &Circuit<'_>, steps: &[Step<'_>], point: &[f64]) -> Vec<f64> {
     let (mut values, mut losses) = (circuit.observable(), Vec::new());
     values.resize(circuit.strings.by_number.len(), 0.0);
-    let (mut lost, mut noise) = (vec![0.0; values.len()], vec![1.0; values.len()]);
-    for (layer, Pruned { pairs, unpaired }) in circuit.layers.iter().zip(pruned) {
-        let (sin, cos) = sin_cos(layer.gate.angle, point);
-        for &term in unpaired {
-            lost[term] += (sin * values[term]).powi(2);
-            (if layer.gate.angle.is_rate() { &mut noise } else { &mut values })[term] *= cos;
-        }
-        for &&Pair { first, second, sign } in pairs {
-            losses.extend([first, second].map(|term| std::mem::take(&mut lost[term])));
-            let [a, b] = [first, second].map(|term| values[term] * std::mem::replace(&mut noise[term], 1.0));
-            (values[first], values[second]) = (cos * a - sign * sin * b, cos * b + sign * sin * a);
+    let angles = Vec::from_iter(circuit.layers.iter().map(|layer| layer.gate.angle));
+    let turns = Vec::from_iter(angles.iter().map(|&angle| sin_cos(angle, point)));
+    for step in steps {
+        match *step {
+            Step::Scale(term, ref layers) => {
+                let product = |is_noise: bool| -> f64 {
+                    let some = layers.iter().filter(|&&layer| angles[layer].is_rate() == is_noise);
+                    some.map(|&layer| turns[layer].1).product()
+                };
+                losses.push(values[term].powi(2) * (1.0 - product(false).powi(2)));
+                values[term] *= product(false) * product(true);
+            }
+            Step::Turn(layer, &Pair { first, second, sign }) => {
+                let ((sin, cos), [a, b]) = (turns[layer], [values[first], values[second]]);
+                (values[first], values[second]) = (cos * a - sign * sin * b, cos * b + sign * sin * a);
+            }
         }
     }
-    losses.extend(lost);
     losses
 }

@@ -72,32 +72,88 @@ fn check(shape: Shape, seed: u64) -> Taken {
             text["evaluate_at"] = json!([Vec::from_iter(further)]);
         }
     }
-    let job = parse(&text);
-    let ((found, taken), right) =
-        (solve_and_note(&job, shape.processes), reference::solve(&job, u64::MAX).unwrap().answer);
+    compare(&text, shape.processes, &format!("seed {seed}, {shape:?}"))
+}
+
+fn compare(text: &Value, processes: u32, name: &str) -> Taken {
+    let job = parse(text);
+    let ((found, taken), right) = (solve_and_note(&job, processes), reference::solve(&job, u64::MAX).unwrap().answer);
     let ((pairs, numbers), (right_pairs, right_numbers)) = (numbers(&found), numbers(&right));
     let counts = [(found.terms, pairs, numbers.len()), (right.terms, right_pairs, right_numbers.len())];
-    assert_eq!(counts[0], counts[1], "seed {seed}, {shape:?}");
+    assert_eq!(counts[0], counts[1], "{name}");
     let near = numbers.iter().zip(&right_numbers).filter(|(found, right)| (*found - *right).abs() <= 1e-10).count();
-    assert_eq!(near, numbers.len(), "numbers are wrong: seed {seed}, {shape:?}");
+    assert_eq!(near, numbers.len(), "numbers are wrong: {name}");
     if let (Job::Pauli(job), Results::Pauli { evaluations, .. }) = (&job, &found.results) {
-        let losses = reference::losses::counted(job);
-        // The solver takes a scaling in two parts if it spans stages, so a few that lose about 9 may count on one side only.
-        let tolerance = 0.15 + 27.0 / losses[0];
-        for (found, loss) in evaluations.iter().map(|one| one.growth.unwrap()).zip(&losses) {
-            let right = (loss / losses[0]).sqrt();
-            assert!(
-                (found - right).abs() < tolerance * right.max(1.0),
-                "a growth of {found} for {right}: seed {seed}, {shape:?}"
-            );
-        }
+        let growths = Vec::from_iter(evaluations.iter().map(|one| one.growth.unwrap()));
+        assert_eq!(wrong_growths(job, processes, &growths), [0.0; 0], "{name}");
     }
     taken
 }
 
+/// One term meets thousands of pruned pairs of all sizes, which is too many to set aside. No lattice of a test's size has so many.
+fn crowded_job(rng: &mut Rng) -> Value {
+    let (mut gates, angles) = (Vec::new(), Vec::from_iter((0..3000).map(|_| 1e-3 * 1e-3f64.powf(rng.f64()))));
+    for number in 0..angles.len() {
+        let others = (0..12).filter(|bit| (number + 1) >> bit & 1 == 1).map(|bit| format!(" X{}", bit + 1));
+        gates.push(json!({"pauli": format!("Y0{}", String::from_iter(others)), "parameter": number}));
+        gates.push(json!({"pauli": "X0", "angle": 0.3}));
+    }
+    let further = Vec::from_iter(angles.iter().map(|angle| angle * (1.0 + 2.0 * rng.f64())));
+    json!({
+        "kind": "pauli",
+        "qubits": 13,
+        "observable": [{"pauli": "Z0", "coefficient": 1}],
+        "gates": gates,
+        "parameters": angles,
+        "evaluate_at": [further],
+        "min_coefficient": 3e-6,
+        "slope_floor": 0,
+        "error_terms": 1,
+    })
+}
+
+/// The job's last gates before each stage, and the most that a rank's bar has risen.
+fn stages_and_crowding(job: &PauliJob, processes: u32) -> (Vec<usize>, f64) {
+    let payload = crate::payload(&Job::Pauli(job.clone()), Mode::default());
+    let rank = |world: &mut World| {
+        let mut propagator = Payload::open(world.payload().try_clone()?, PAYLOAD_HEADER_BYTES)?.propagator(world)?;
+        propagator.evaluate(world, &job.parameters).map(|_| propagator.stages_and_crowding())
+    };
+    let all = local::run_with(processes, Options { payload: &payload, ..Options::default() }, rank).unwrap();
+    // A circuit holds only the gates that can act.
+    let (layout, mut later_gates) = (layout::Layout::new(job), Vec::new());
+    let mut writer = layout.observable();
+    for (number, gate) in layout.rotations() {
+        writer.gate(&gate).unwrap();
+        later_gates.resize(writer.gate_count(), job.gates.len() - 1 - number);
+    }
+    (all[0].0.iter().map(|&gate| later_gates[gate]).collect(), all.iter().map(|own| own.1).fold(1.0, f64::max))
+}
+
+/// Those that the reference's scalings do not give. In a crowded list the order of the plan decides which of the scalings between
+/// the first bar and the last count, so any choice of those will do.
+fn wrong_growths(job: &PauliJob, processes: u32, growths: &[f64]) -> Vec<f64> {
+    let ((stage_starts, crowding), least) = (stages_and_crowding(job, processes), job.min_coefficient.unwrap().powi(2));
+    let (losses, bar) = (reference::losses::of_scalings(job, &stage_starts), 9.0 * least);
+    let is_wrong = |&(growth, at_point): &(&f64, &Vec<f64>)| {
+        let both = || losses[0].iter().zip(at_point);
+        let sure = both().filter(|&(&own, _)| own <= bar);
+        let (baseline, loss) = sure.fold((0.0, 0.0), |sums, (own, loss)| (sums.0 + own, sums.1 + loss));
+        let gap = growth.powi(2) * least.max(baseline) - least.max(loss);
+        let unsure = both().filter(|&(&own, _)| bar < own && own <= bar * crowding);
+        let (low, high) = unsure
+            .map(|(own, loss)| growth.powi(2) * own - loss)
+            .fold((gap, gap), |(low, high), more| (low + more.min(0.0), high + more.max(0.0)));
+        // Losses may be differences of norms, which round by 1e-9 of them under the finest cut-offs.
+        low.max(-high) > 1e-7 * least.max(loss)
+    };
+    growths.iter().zip(&losses).filter(is_wrong).map(|(growth, _)| *growth).collect()
+}
+
 #[test]
 fn jobs_on_both_sides_of_every_size_match_the_reference() {
-    let taken = SHAPES.into_iter().zip(1..).map(|(shape, seed)| check(shape, seed)).fold(Taken::default(), Taken::and);
+    let crowded = compare(&crowded_job(&mut Rng::with_seed(0)), 2, "the crowded job");
+    let taken = SHAPES.into_iter().zip(1..).map(|(shape, seed)| check(shape, seed)).fold(crowded, Taken::and);
     assert_eq!(taken.missing(), []);
 }
 
