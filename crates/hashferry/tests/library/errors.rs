@@ -14,7 +14,7 @@ const Y: u64 = 3;
 /// Pauli strings in the state of all zeros, with two bits for each qubit.
 #[derive(Clone, Copy)]
 pub struct Paulis {
-    max_weight: u32,
+    pub max_weight: u32,
     /// Of a diagonal string. With any but 1, it is a lab's own algebra that says nothing of itself.
     worth: f64,
 }

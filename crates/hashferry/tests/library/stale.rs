@@ -57,6 +57,16 @@ fn what_pruning_loses_hides_no_growth() {
     check_unpaired(&job, 2);
 }
 
+/// The limit refuses the partner of one more term, which is nearly all that the build drops. Pruning loses less than twice that.
+#[test]
+fn nor_does_it_under_a_limit_on_weight() {
+    let mut job = unpaired(GATES, &[]);
+    job.algebra.max_weight = 2;
+    job.observable.extend([(Z << 60, 1.0), (Z << 58, 1.0)]);
+    job.gates.extend([(X << 60, Angle::Fixed(0.4)), (X << 58 | X << 56 | X << 54, Angle::Fixed(0.3))]);
+    check_unpaired(&job, 2);
+}
+
 /// Thousands of pruned pairs use up the room, and then comes the largest. Those that found none lose four times as much at twice
 /// the angle.
 #[test]

@@ -13,6 +13,10 @@ pub const MOST_GROWTH: f64 = 3.0;
 /// Each cosine that a cut-off leaves without a pair loses less than it. So a scaling that loses so many cut-offs is most likely pruning's.
 const LEAST_SET_ASIDE: f64 = 3.0;
 
+/// What *keep* refuses may be of any size, so the bar is then this share of the squares that were dropped. Most refusals lie under
+/// it. Under a higher one, pruning's losses would hide the growth of the rest.
+const REFUSED_SHARE: f64 = 0.01;
+
 /// A plan that loses less than this share of what its build dropped does not show what is missing.
 const BLIND_SHARE: f64 = 0.01;
 
@@ -46,8 +50,7 @@ impl<A: Algebra> Propagator<A> {
             return Ok(None);
         }
         let (dropped, norms) = (self.dropped_squares()?, self.circuit.norms()?);
-        // What *keep* refuses may be of any size, but no more than all that was dropped.
-        let refused = if self.state.findings.has_refused { 2.0 * dropped } else { 0.0 };
+        let refused = if self.state.findings.has_refused { REFUSED_SHARE * dropped } else { 0.0 };
         let bar = refused.max(LEAST_SET_ASIDE.powi(2) * self.least_loss());
         let rounding = 2.0
             * f64::EPSILON
