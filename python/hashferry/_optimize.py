@@ -250,12 +250,23 @@ class Walk:
         self.builds.move_to(trial)
         fresh = self.builds.at(trial)
         LOG.info("a search around %.9g ended where a build gives %.9g", self.best.value, fresh.value)
-        if self.best.value - fresh.value <= self.slight:
+        gain = self.best.value - fresh.value
+        if gain <= self.slight or self.may_be_truncation(trial, gain):
             return False
         step = distance(trial, self.best.point)
         self.radius, self.confirmed = max(self.radius, step), None
         self.go_to(fresh, step)
         return True
+
+    def may_be_truncation(self, trial: Vector, gain: float) -> bool:
+        """Whether one dropped term could be all of a gain, and the errors do not rule that out.
+
+        The noise at the best point says nothing of that at a far one, where the walk would go on to follow it.
+        """
+        if gain > self.builds.cutoff:
+            return False
+        own, other = self.result.value_error, self.builds.result(trial).value_error
+        return own is not None and other is not None and gain <= own + other
 
     @property
     def slight(self) -> float:

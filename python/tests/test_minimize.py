@@ -113,9 +113,13 @@ def test_units_and_a_constant_change_nothing(unit: float, constant: float) -> No
     other = ring(observable=[*terms, {"pauli": "I", "coefficient": constant}], min_coefficient=1e-4 * unit)
     plain, best = hashferry.minimize(ring(min_coefficient=1e-4), 1), hashferry.minimize(other, 1)
     assert best.is_converged and best.parameters == pytest.approx(plain.parameters, abs=1e-3)
-    # The later steps follow truncation's noise of 1e-4, which enlarges their rounding.
-    assert (np.array(best.history[:7]) - constant) / unit == pytest.approx(plain.history[:7], abs=1e-6)
-    assert (best.value - constant) / unit == pytest.approx(plain.value, abs=1e-5)
+    assert (best.value - constant) / unit == pytest.approx(plain.value, abs=1e-6)
+
+
+def test_it_does_not_leave_a_minimum_for_a_gain_that_truncation_explains() -> None:
+    """Far along a flat valley, builds give up to 1e-3 less than the true least value."""
+    best, least = (hashferry.minimize(ring(min_coefficient=cutoff), 1) for cutoff in (1e-4, None))
+    assert best.is_converged and best.value == pytest.approx(least.value, abs=1e-5)
 
 
 def one_qubit(observable: str, gates: list[dict], start: list[float], **fields: object) -> dict:
