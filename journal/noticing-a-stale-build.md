@@ -22,7 +22,7 @@ These were scored in a one-process model, on 1,048 points of nine families. 122 
 | those under ε² at the build | 119 | 46 | 20% |
 
 Keeping those pairs would change the bits of values, and marking them would change the plan's format, which old folders lack. A list of the scalings that were large at the build needs neither.
-If *keep* has refused terms, one true loss can be large, so the bar is then twice all that was dropped.
+If *keep* has refused terms, one true loss can be large, so the bar was then twice all that was dropped. It is now [a hundredth](#a-second-models-check).
 
 **A wrong guess.** The bar was first 10ε, with room for a thousand scalings, since the model's median was 3. That passed every test, and missed the very case that began this: `efficient_su2(12)` ended at a growth of 1.5.
 It has 8,200 scalings over 10ε and 14,700 over 3ε.
@@ -72,4 +72,34 @@ The binary was run on 99 new circuits of 13 families, four of which the model ab
 
 Ten misses were free fermions and one a quench, all of which read `unknown`. Thirteen were in circuits made to defeat estimates. None of the 99 builds was blind.
 
-`reference` finds the same sums gate by gate, for the tests. Most growths agree within 2%. In plans that count only dozens of scalings they differ by up to half, since a replay splits a scaling at a stage's start.
+## A second model's check
+
+A model that wrote none of this held it against its own state vector, on new circuits of 10 to 12 qubits: shallow lattice ansatzes, a Heisenberg ansatz, weighted QAOA, UCCSD for Hubbard chains, slow anneals,
+a layer at zero, Clifford angles, tiny angles and all zeros. Points came from four of SciPy's optimisers, from random steps, and from one angle turned far.
+Here *far* is ten times the build's error, or ten times a tenth of its dropped norm if that is more, and *good* is under three times.
+
+| tried | found |
+| --- | --- |
+| 635 points of 64 builds with only a cut-off | 358 of 363 far points caught, and 65 of 189 good ones flagged |
+| the same circuits under `max_weight`, in three settings | 520 of 632 far points caught. [Mended](bugs/a-weight-limit-dulled-the-growth.md): 598 |
+| 6 builds at zeros | all other points flagged |
+| 42 jobs of 9 points: noise, limits on weight, no cut-off, one of 0, no errors | every value and gradient had the bits of `6feeafd2` |
+| 4 ansatzes of 64 to 400 qubits, on 1, 3, 16 and 48 ranks | the same growths, to three decimals |
+| 790,000 terms and 41 points: 3 killed ranks, 3 stops, 4 budgets from 16 MiB | the same bits, growth included. Both versions refused 12 MiB |
+| 3 resizes, and 3 stopped folders of `6feeafd2` | growths within 5e-11, and to the bit. Stored answers got none |
+| `minimize` on a ring at 9 cut-offs | it [followed truncation's noise](bugs/minimize-left-a-minimum-for-noise.md) out of a minimum. Mended |
+
+**Setting aside is not why it catches fewer than the design's model did,** 63 of 87 against 78 of 85. In a one-process model, truncation's losses alone caught the same number in each of the three families with misses:
+0 of 1, 0 of 10 and 17 of 30. The points differ: 13 misses are of a hostile family that the 85 did not have, and in 19 of the 24 the build's own error is over a third of the point's.
+Bars of 1, 2, 3 and 6 cut-offs caught 180, 180, 179 and 178 of 182 new far points, with 37, 36, 33 and 31 false alarms. So the bar stays.
+
+Two misses were new to the manual, and stay:
+
+- Growth sums over the whole circuit. Turning the angles of 4 qubits gave 9.8 in a chain of 10, and 2.3 in one of 100, where some term values were eight times worse.
+- With `max_weight` 3 and no cut-off, SciPy went from an error of 0.045 to one of 2.5. It was warned once on the way, by the probe, and both ends read `unknown`. No build would be better there.
+
+**The check against `reference` was loose,** at 15% and more. It now takes the plan's stages, splits a scaling where a replay does, and lets both terms of a pair go on owing a shared cosine.
+Growths agree to 1e-13 as a rule, and to 1e-9 under the finest cut-offs. A first try was off by up to half, since it had counted gates that a circuit leaves out.
+
+A crowded list has a `Fork` now. None of 15 shapes, 21 drawn jobs and 17 more crowded it, so a made-up job does. There the plan's order decides which scalings between the first bar and the last count,
+and the test allows any choice of those.
