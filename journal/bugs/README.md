@@ -263,6 +263,8 @@ so the code and tests that they name may be gone.
 - [Matrix gates under a limit on weight gave zero](matrix-gates-under-a-weight-limit-gave-zero.md)
 - [A ladder ended at another cut-off](a-ladder-ended-at-another-cut-off.md)
 - [A stale build went unnoticed](a-stale-build-went-unnoticed.md)
+- [A limit on weight dulled the growth](a-weight-limit-dulled-the-growth.md)
+- [`minimize` left a minimum for truncation's noise](minimize-left-a-minimum-for-noise.md)
 - [The tolerances were misstated](the-tolerances-were-misstated.md)
 
 ## Hangs and crashes
