@@ -139,6 +139,15 @@ impl<'a> Census<'a> {
         are_quorum(&self.voters(), self.record.machines)
     }
 
+    /// What the folders of some machines add to watched ones, toward a majority that is a quorum. On an odd list, it takes
+    /// one more to do that with folders that are not all watched.
+    pub fn votes_added_by(&self, is_counted: impl Fn(u16) -> bool) -> usize {
+        let mut added = self.voters();
+        added.retain(|folder| folder.reader == folder.seat.machine && is_counted(folder.reader));
+        let warm = added.iter().filter(|folder| folder.seat.is_warm).count();
+        warm.max(added.len().saturating_sub(usize::from(self.record.machines % 2)))
+    }
+
     /// Added folders may be the only ones to have recorded the first commit on their list, until that is reported.
     fn voters(&self) -> Vec<Folder<'a>> {
         let mut sound = self.those(Worth::Sound);

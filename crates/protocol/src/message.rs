@@ -124,7 +124,7 @@ pub struct Directive {
     pub authority: u64,
     /// It hears from at least half of the machines.
     pub has_quorum: bool,
-    /// How many sound machines outside the attempt could vote in the next.
+    /// How many machines outside the attempt could vote in the next.
     pub reserves: usize,
     /// The run that the leader has taken part in. The agents of another do not follow it.
     pub run: Option<Epoch>,

@@ -17,6 +17,8 @@ pub enum Mutation {
     TrustCold,
     /// Let half of the folders go on beside empty ones unasked.
     TrustHalf,
+    /// Wait for a silent member as if the machines on probation had no votes.
+    OverlookProbationers,
     /// Count a folder that another has replaced.
     SkipFence,
     /// End the job for a disk's error, whatever a later look has found.

@@ -10,6 +10,7 @@ use crate::census::Census;
 use crate::health::Sickness;
 use crate::holdups::{self, Hitch, Holdup};
 use crate::message::{Report, Setback};
+use crate::mutation::Mutation;
 use crate::recovery::{self, Ruling};
 use crate::standstills::Look;
 use crate::{Culprit, Fault, blame};
@@ -88,7 +89,7 @@ impl Leader {
             lull,
             allowance: self.allowance(now),
         };
-        let can_do_without = |all: &[u16]| config.can_leave_out(layout, all, self.directive.reserves);
+        let can_do_without = |all: &[u16]| config.can_leave_out(layout, all, self.sound_reserves);
         let holdups = self.slowness.note_holdups(reports(), holdups, can_do_without, &look);
         let is_unsteady = |it: &&Report| self.slowness.is_unsteady(it.from.machine);
         let outsiders = reports().filter(|report| layout.members.binary_search(&report.from.machine).is_err());
@@ -142,29 +143,35 @@ impl Leader {
         Some(Setback { count: self.restarts() + 1, culprit, is_crash: false })
     }
 
-    fn members_and_helpers(&self, attempt: &Attempt, now: Duration) -> Vec<&Report> {
-        let is_fit =
-            |it: &&Report| attempt.members.binary_search(&it.from).is_ok() || self.membership.excuse(it, now).is_none();
+    fn members_and(&self, attempt: &Attempt, is_helper: impl Fn(&Report) -> bool, now: Duration) -> Vec<&Report> {
+        let is_fit = |it: &&Report| attempt.members.binary_search(&it.from).is_ok() || is_helper(it);
         self.membership.fresh(now, self.config.lull()).filter(is_fit).collect()
     }
 
     /// A machine that is back waits a while to be taken in. Meanwhile its vote lets the job do without another member.
+    ///
+    /// One on probation is better than a silent member, but no remedy for one that is only slow.
     pub(super) fn count_reserves(&mut self, now: Duration) {
         let Some(attempt) = &self.attempt else { return };
-        let here = if attempt.is_takeover() { self.members_and_helpers(attempt, now) } else { Vec::new() };
-        let is_outside = |report: &&&Report| attempt.layout.members.binary_search(&report.from.machine).is_err();
-        let mut helpers = here.iter().filter(is_outside).peekable();
-        let newcomers = helpers.peek().and_then(|_| Census::take(&self.config, &here)).map(|census| census.newcomers());
-        let has_vote = |report: &&&Report| {
-            report.standing.seats.iter().any(|seat| seat.is_warm)
-                && newcomers.as_ref().is_some_and(|newcomers| !newcomers.contains(&report.from.machine))
+        let is_sound = |report: &Report| self.membership.excuse(report, now).is_none();
+        let can_serve = |report: &Report| match Mutation::OverlookProbationers.is_active() {
+            true => is_sound(report),
+            false => report.disk_failure.is_none() && !report.wants_to_leave,
         };
-        self.directive.reserves = helpers.filter(has_vote).count();
+        (self.directive.reserves, self.sound_reserves) =
+            (self.votes_outside(attempt, can_serve, now), self.votes_outside(attempt, is_sound, now));
+    }
+
+    fn votes_outside(&self, attempt: &Attempt, is_helper: impl Fn(&Report) -> bool, now: Duration) -> usize {
+        let here = if attempt.is_takeover() { self.members_and(attempt, is_helper, now) } else { Vec::new() };
+        let is_outside = |machine: u16| attempt.layout.members.binary_search(&machine).is_err();
+        let census = here.iter().any(|it| is_outside(it.from.machine)).then(|| Census::take(&self.config, &here));
+        census.flatten().map_or(0, |census| census.votes_added_by(is_outside))
     }
 
     /// If not, ending the attempt would only use up a restart. One that is a member while on probation has proved needed.
     fn gains_by_losing(&self, attempt: &Attempt, machine: u16, now: Duration) -> bool {
-        let mut rest = self.members_and_helpers(attempt, now);
+        let mut rest = self.members_and(attempt, |report| self.membership.excuse(report, now).is_none(), now);
         rest.retain(|report| report.from.machine != machine);
         self.restarts_left() > 0
             && Some(machine) != self.config.reader

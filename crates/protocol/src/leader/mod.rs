@@ -73,6 +73,8 @@ pub struct Leader {
     sees_since: Duration,
     /// The round that the job was in at that look.
     last_round: u64,
+    /// Those of the directive's reserves that are not on probation.
+    sound_reserves: usize,
     /// No attempt begins before then.
     backs_off_until: Duration,
     /// Since when it has heard each agent ask to leave.
@@ -115,6 +117,7 @@ impl Leader {
             last_look: now,
             sees_since: now,
             last_round: 0,
+            sound_reserves: 0,
             leavers_since: BTreeMap::new(),
             stop_asked: None,
             backs_off_until: now,

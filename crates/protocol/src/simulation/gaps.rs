@@ -303,6 +303,56 @@ fn a_machine_that_waits_to_be_taken_in_again_lets_the_job_do_without_another() {
     }
 }
 
+/// Just enough machines for a majority carry the job. The others are back, and wait for their turn or are on probation. Then
+/// a member falls ill.
+fn run_second_illness(seed: u64) -> Checked {
+    let mut rng = Rng::with_seed(seed);
+    let machines = rng.u16(3..8);
+    let (members, mut service) = (machines / 2 + 1, Service::new(seed, machines, seconds(200)));
+    let ailment = [Ailment::Cut(u32::MAX), Ailment::Paused, Ailment::HungDisk][seed as usize % 3];
+    let flaps = ailment != Ailment::HungDisk && rng.bool();
+    for machine in members..machines {
+        let (off, on) = if flaps { (seconds(3), seconds(1)) } else { (FOR_GOOD, TICK) };
+        service.world.partition(&Vec::from_iter(members..machine));
+        service.suffer(Illness { machine, ailment: Ailment::Cut(u32::MAX), off, on }, seconds(16), |_, _| {})?;
+    }
+    service.world.cuts.clear();
+    // On an even list, any majority is a quorum, also with launchers that have been restarted.
+    for machine in (members..machines).filter(|_| machines.is_multiple_of(2) && !flaps) {
+        service.world.kill(machine);
+        service.world.boot(machine);
+    }
+    service.run(TICK * rng.u32(20..100))?;
+    if service.running().map(|(_, all)| all.len()) != Some(members.into()) {
+        return Err(format!("the others are members already{}", service.log(0)));
+    }
+    service.longest_gap = Duration::ZERO;
+    let illness = Illness { machine: rng.u16(..members), ailment, off: FOR_GOOD, on: TICK };
+    service.suffer(illness, seconds(40), |world, _| {
+        if let Some(agent) = world.agent(illness.machine).filter(|_| ailment == Ailment::HungDisk) {
+            agent.crew.iter().for_each(|crew| agent.node.cuts_are_ready(crew.epoch));
+        }
+    })?;
+    let most = if ailment == Ailment::HungDisk { LONGEST_STAY } else { LONGEST_GAP + 2 * EVALUATION };
+    match service.longest_gap {
+        gap if gap > most => Err(format!("a gap of {gap:?}: {illness:?}{}", service.log(members))),
+        _ => Ok(()),
+    }
+}
+
+#[test]
+fn machines_that_are_back_make_up_the_majority_without_a_sick_member() {
+    assert_pass(0..60, run_second_illness);
+}
+
+#[test]
+fn overlooking_those_on_probation_is_caught() {
+    plant(Some(Mutation::OverlookProbationers));
+    let caught = (0..60).any(|seed| run_second_illness(seed).is_err_and(|why| why.starts_with("a gap of")));
+    plant(None);
+    assert!(caught, "no schedule has noticed the bug");
+}
+
 /// Every machine is paused for up to 3 s now and then, or again and again.
 fn run_busy(seed: u64) -> Checked {
     let mut rng = Rng::with_seed(seed);
