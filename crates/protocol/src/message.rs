@@ -211,7 +211,15 @@ impl Directive {
         *blamed = if is_first { bit } else { *blamed | bit };
     }
 
-    /// How many attempts have failed since the job last made progress.
+    /// At least so many attempts have failed since the job last made progress, the excused ones included.
+    pub fn fruitless_failures(&self) -> u32 {
+        match self.failures_in_a_row() {
+            0 => 0,
+            counted => counted.max(self.experience.blamed.count_ones()),
+        }
+    }
+
+    /// How many attempts have failed since the job last made progress, and have used up a restart.
     pub fn failures_in_a_row(&self) -> u32 {
         self.setback.as_ref().map_or(0, |setback| setback.count.saturating_sub(self.experience.forgiven))
     }

@@ -459,9 +459,9 @@ impl Attempt {
                 directive.refused_request.take().inspect(|(id, _)| directive.experience.refused = Some(*id));
                 self.pacer.inherit_local_saves(directive.experience.locally_saved_time);
                 if self.is_restart {
-                    let fruitless = directive.failures_in_a_row().max(self.fruitless);
+                    let fruitless = directive.fruitless_failures().max(self.fruitless);
                     self.pacer.hurry(fruitless, directive.experience.respite);
-                    if directive.failures_in_a_row() <= 1
+                    if directive.fruitless_failures() <= 1
                         && directive.experience.has_committed
                         && self.lost_round.is_none()
                     {
