@@ -165,9 +165,9 @@ def test_a_module_is_followed_into_a_package() -> None:
 
 
 def test_installed_packages_are_checked_though_they_lie_within_the_standard_library() -> None:
-    write({"python/os.py": "", "python/standard.py": "", "python/site-packages/model.py": ""})
+    write({"python/_sitebuiltins.py": "", "python/standard.py": "", "python/site-packages/model.py": ""})
     folders = "sys.path += map(os.path.abspath, ['python', 'python/site-packages'])"
-    add_lines(f"os.__file__ = os.path.abspath('python/os.py'); {folders}; import standard, model")
+    add_lines(f"{folders}; import standard, model")
     expect_answer()
     edit("python/standard.py")
     expect_answer()

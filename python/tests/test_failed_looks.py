@@ -1,7 +1,9 @@
 """A call on a job's file may fail, as on a network disk. That does not show that the file is absent."""
 
 import contextlib
+import itertools
 import os
+import py_compile
 import shutil
 import signal
 import subprocess
@@ -12,7 +14,7 @@ from pathlib import Path
 import pytest
 
 import hashferry
-from support import family, wait_until
+from support import command, family, wait_until
 
 SOLVER = """
 import hashferry, model
@@ -20,6 +22,20 @@ import hashferry, model
 with hashferry.join("looks") as world:
     world.commit({"launches": world.restore("launches", 0) + 1})
     world.barrier()
+"""
+
+SICK_SOLVER = """
+import re, hashferry
+
+def step():
+    with open("pipe", "w") as pipe:
+        pipe.write(re.search(r"TracerPid:\\s*(\\d+)", open("/proc/self/status").read())[1])
+    open("pipe").read()
+    {}
+
+with hashferry.join("looks") as world:
+    world.once(step)
+    world.checkpoint()
 """
 
 
@@ -67,6 +83,41 @@ def test_nor_is_it_taken_for_a_change(name: str) -> None:
 @pytest.mark.parametrize(("name", "call"), [("input", "statx"), ("model.py", "statx"), ("input", "read")])
 def test_one_failed_call_stops_no_job(name: str, call: str) -> None:
     assert [launch(name, call, when).returncode for when in [1, 2, 3, 1]] == [0] * 4
+
+
+def launch_with_a_sick_tracer(when: str) -> tuple[int, bool]:
+    """The tracer's looks of these numbers in the step fail. Gives the exit status, and whether one did."""
+    words = [hashferry.executable(), "run", "-n1", "--dir=state", "--max-restarts=0", "--", "./go"]
+    with subprocess.Popen(words, stderr=subprocess.DEVNULL) as job:
+        tracer = Path("pipe").read_text()
+        spoil = f"strace -o trace --trace=statx --inject=statx:error=ESTALE:when={when} -p {tracer}"
+        with subprocess.Popen(spoil.split(), stderr=subprocess.PIPE, text=True) as strace:
+            assert strace.stderr
+            is_attached = "attached" in strace.stderr.readline()
+            Path("pipe").write_text("")
+            job.wait()
+    if not is_attached:
+        pytest.skip("a tracer's failed calls, which need strace to attach to a process")
+    return job.returncode, "INJECTED" in Path("trace").read_text()
+
+
+@pytest.mark.parametrize("use", ["import model", "open('model.py').read()", "open('model.py', 'r+').read()"])
+@pytest.mark.parametrize("tries", [1, 3])
+def test_a_failed_look_of_a_ranks_tracer_leaves_no_file_unchecked(use: str, tries: int) -> None:
+    os.mkfifo("pipe")
+    Path("solver.py").write_text(SICK_SOLVER.format(use))
+    for when in itertools.count(1):
+        shutil.rmtree("state", ignore_errors=True)
+        Path("model.py").write_text("# A")
+        py_compile.compile("model.py")
+        status, has_failed = launch_with_a_sick_tracer(f"{when}..{when + tries - 1}")
+        if not has_failed:
+            break
+        Path("model.py").write_text("# B")
+        if (status, tries) != (75, 3):
+            ended = command("run", "-n1", "--dir=state", "--", "./go")
+            assert status == 0 and "model.py has changed" in ended.stderr, when
+    assert when > 1
 
 
 def test_a_failure_that_lasts_ends_the_attempt() -> None:

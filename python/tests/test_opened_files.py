@@ -1,6 +1,7 @@
 """A job's inputs are the files that it reads before it has written them, however it comes by their names."""
 
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -49,6 +50,7 @@ def expect(status: int, text: str = "", options: str = "-n1", **variables: str) 
     [
         ("read(read('index').strip())", "echo 2 > deck", "deck has changed"),
         ("read('link')", "ln -sf other link", "link has changed"),
+        ("read('/proc/self/cwd/deck')", "echo 2 > deck", "deck has changed"),
         ("open('deck', 'r+').read()", "echo 2 > deck", "deck has changed"),
         ("shell('cd case; cat ../deck')", "rm deck", "deck, which the job has read, is gone"),
         ("os.link('deck', 'case/hard'), read('case/hard')", "echo 2 > deck", "hard has changed"),
@@ -102,6 +104,57 @@ def test_a_module_is_the_users_though_the_job_has_opened_it_to_add_nothing() -> 
     expect(0, options="-n2")
     shell("echo 2 > model.py")
     expect(2, "model.py has changed", "-n2")
+
+
+@pytest.mark.parametrize("folder", ["beside-os", "old.unfinished", "libpython3", "a.egg-info-old", "case/.cache"])
+def test_no_name_near_a_module_makes_it_anothers(folder: str) -> None:
+    shell(f"mkdir -p {folder} beside-os; touch beside-os/os.py; echo 1 > {folder}/model.py")
+    prepare(start=f"sys.path.append('{folder}'); import model")
+    expect(0)
+    shell(f"echo 22 > {folder}/model.py")
+    expect(2, "model.py has changed")
+
+
+@pytest.mark.parametrize(
+    ("make", "step"),
+    [
+        ("cp model.py .cache/blob; ln -sf .cache/blob linked.py", "__import__('linked')"),
+        ("cp model.py .cache/blob; ln -sf .cache/blob link", "read('link')"),
+        ("$PYTHON -m zipfile -c .cache/a.zip model.py", "sys.path.insert(0, '.cache/a.zip'), __import__('model')"),
+        (
+            "$PYTHON -m compileall -bf model.py; mv model.pyc .cache",
+            "sys.path.insert(0, '.cache'), __import__('model')",
+        ),
+        ("cp model.py .cache/tool; chmod +x .cache/tool", "shell('.cache/tool')"),
+    ],
+)
+def test_code_in_a_cache_is_checked_and_so_is_what_a_link_leads_to(make: str, step: str) -> None:
+    prepare(step)
+    for value, status in [(1, 0), (2, 2)]:
+        shell(f"PYTHON={sys.executable}; mkdir -p .cache; echo X={value} > model.py; {make}")
+        for _ in range(2):
+            expect(status, "has changed" * bool(status))
+
+
+def test_so_is_code_among_the_systems_data() -> None:
+    mount = "mount --bind case /var/lib"
+    if subprocess.getstatusoutput(f"unshare -rm {mount}")[0]:
+        pytest.skip("a folder in the place of the system's, which needs user namespaces")
+    prepare(start="sys.path.append('/var/lib'); import model")
+    Path("job").write_text(f"exec unshare -rm sh -c '{mount}; exec {PYTHON}'")
+    for value, status in [(1, 0), (1, 0), (2, 2)]:
+        shell(f"echo {value} > case/model.py")
+        expect(status, "has changed" * bool(status))
+
+
+@pytest.mark.skipif(not shutil.which("git"), reason="it needs git")
+def test_a_solver_may_ask_git_for_its_version() -> None:
+    commit = "git -c user.name=a -c user.email=a@example.org -c commit.gpgsign=false commit -q --allow-empty -m next"
+    prepare(start="subprocess.run(['git', 'describe', '--always', '--dirty'], check=True)")
+    # The new time has git write its index again.
+    for line in [f"git init -q; git add deck; {commit}; touch -t 200001010000 deck", commit]:
+        shell(line)
+        expect(0)
 
 
 def test_a_rank_may_not_start_from_another_file() -> None:
@@ -254,3 +307,44 @@ def test_a_file_that_only_a_lost_folder_knew_to_be_the_jobs_own_stops_nothing() 
     subprocess.run([hashferry.executable(), "run", "-n1", "--dir=state", "--max-restarts=0", "sh", "job"], check=False)
     os.remove("state/machine-0/written")
     expect(1, "resumed", options="-n1 --max-restarts=0")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue: see tests/known_bugs")
+def test_a_script_in_a_cache_is_checked_though_its_name_does_not_show_it() -> None:
+    prepare("__import__('runpy').run_path('.cache/rules')")
+    shell("mkdir .cache; echo 1 > .cache/rules")
+    subprocess.run([hashferry.executable(), "run", "-n1", "--dir=state", "--", "sh", "job"], check=True)
+    shell("echo 2 > .cache/rules")
+    expect(2)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue: see tests/known_bugs")
+def test_an_empty_file_that_is_opened_for_both_is_checked() -> None:
+    prepare(start="open('blank', 'r+').read()")
+    shell("touch blank")
+    subprocess.run([hashferry.executable(), "run", "-n1", "--dir=state", "--", "sh", "job"], check=True)
+    shell("echo 2 > blank")
+    expect(2)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue: see tests/known_bugs")
+def test_a_wrapper_may_not_lead_a_finished_step_to_another_file() -> None:
+    shell("mkdir new; cp other new/deck; cp deck case")
+    prepare("read('deck')")
+    Path("job").write_text(f"cd ${{CASE:-case}}; exec {sys.executable} -B ../solver.py")
+    subprocess.run([hashferry.executable(), "run", "-n1", "--dir=state", "--", "sh", "job"], check=True)
+    expect(2, CASE="new")
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue: see tests/known_bugs")
+def test_an_old_result_may_be_opened_for_both_and_only_written() -> None:
+    prepare("open('other', 'a+').write('1')")
+    expect(0)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue: see tests/known_bugs")
+def test_a_file_that_the_job_has_only_listed_may_grow() -> None:
+    prepare(wrapper="ls -l")
+    subprocess.run([hashferry.executable(), "run", "-n1", "--dir=state", "--", "sh", "job"], check=True)
+    shell("echo more >> other")
+    expect(0)

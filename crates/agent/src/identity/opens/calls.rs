@@ -85,6 +85,9 @@ impl Target {
         if let Some(number) = descriptor.or((given == Path::new("/dev/stdin")).then_some("0".as_ref())) {
             return Self::behind(process.join("fd").join(number));
         }
+        if let Ok(rest) = given.strip_prefix("/proc/self/cwd") {
+            return Self::new(thread, libc::AT_FDCWD, rest);
+        }
         if let Ok(rest) = given.strip_prefix("/") {
             let reach = process.join("root").join(rest);
             return Ok(Self { path: given.components().collect(), is_relative: false, reach });

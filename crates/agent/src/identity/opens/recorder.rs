@@ -108,7 +108,10 @@ impl Recorder {
         };
         outcome.unwrap_or_else(|error| {
             let number = error.raw_os_error().unwrap_or(libc::EIO);
-            let counts = !shows_absence(&error) && number != libc::ESRCH && self.owners.may_be_users(&target.path);
+            // Python's cache stands for its source.
+            let sources = sources_of(&target.path).unwrap_or_else(|| vec![target.path.clone()]);
+            let is_users = sources.iter().any(|path| self.owners.may_be_users(path));
+            let counts = !shows_absence(&error) && number != libc::ESRCH && is_users;
             counts.then(|| What::Failed(Some(target.path.clone().into()), number))
         })
     }
@@ -149,12 +152,11 @@ impl Recorder {
         if target.path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"__init__.")) {
             self.packages.extend(target.path.parent().map(Into::into));
         }
-        if !self.owners.may_be_users(&target.path) || is_installed(&target.path) || !self.is_users(&target.path) {
+        if is_installed(&target.path) || self.owners.is_tools_data(&target.path) || !self.is_users(&target.path) {
             return Ok(None);
         }
-        let bytes = match patiently(|| target.reach.metadata()) {
-            Ok(file) if !file.is_file() => return Ok(None),
-            Err(error) if !shows_absence(&error) => return Err(error),
+        let bytes = match file_at(&target.reach)? {
+            Some(file) if !file.is_file() => return Ok(None),
             file => file.map_or(0, |file| file.len()),
         };
         if !self.is_new((self.program, "look", &target.path), bytes) {
@@ -175,7 +177,7 @@ impl Recorder {
                 Some(reach) => Target { path, reach, ..*target },
                 None => Target::new(self.thread, libc::AT_FDCWD, &path)?,
             };
-            if source.reach.exists() {
+            if file_at(&source.reach)?.is_some() {
                 return self.read(&source, Use::Import);
             }
         }
@@ -184,7 +186,9 @@ impl Recorder {
 
     fn read(&mut self, target: &Target, how: Use) -> io::Result<Option<What>> {
         // Any other path may be a link to a file of the user's.
-        if ["/proc", "/sys"].iter().any(|folder| target.path.starts_with(folder)) {
+        if ["/proc", "/sys"].iter().any(|folder| target.path.starts_with(folder))
+            || (how != Use::Run && self.owners.is_tools_data(&target.path))
+        {
             return Ok(None);
         }
         let real = match patiently(|| real_path(&target.reach)) {
@@ -216,9 +220,9 @@ impl Recorder {
 
     /// Fortran opens every file so. Processes also share memory that way, which is no input.
     fn update(&mut self, target: &Target, may_be_new: bool) -> io::Result<Option<What>> {
-        match target.reach.metadata() {
-            Ok(file) if file.len() > 0 && !target.path.starts_with("/dev/shm") => self.read(target, Use::Update),
-            Err(_) if !may_be_new => self.look(target),
+        match file_at(&target.reach)? {
+            Some(file) if file.len() > 0 && !target.path.starts_with("/dev/shm") => self.read(target, Use::Update),
+            None if !may_be_new => self.look(target),
             _ => self.write(target, OldBytes::Drops),
         }
     }
@@ -229,10 +233,10 @@ impl Recorder {
             return Ok(None);
         }
         let may_write = || old_bytes != OldBytes::Fails && access(&target.reach, Access::WRITE_OK).is_ok();
-        let (real, bytes) = match target.reach.metadata() {
-            Ok(file) if file.is_file() && may_write() => (real_path(&target.reach)?, Some(file.len())),
-            Ok(_) => return Ok(None),
-            Err(_) => match self.new_name(target)? {
+        let (real, bytes) = match file_at(&target.reach)? {
+            Some(file) if file.is_file() && may_write() => (real_path(&target.reach)?, Some(file.len())),
+            Some(_) => return Ok(None),
+            None => match self.new_name(target)? {
                 Some(real) => (real.into(), None),
                 None => return Ok(None),
             },
@@ -289,6 +293,14 @@ impl Recorder {
 
 fn named(target: &Target, real: PathBuf) -> Named {
     Named { path: target.path.clone().into(), is_relative: target.is_relative, real: real.into() }
+}
+
+/// `None` if there is none. A look that fails, as on a sick file server, does not show that.
+fn file_at(reach: &Path) -> io::Result<Option<fs::Metadata>> {
+    match patiently(|| reach.metadata()) {
+        Err(error) if shows_absence(&error) => Ok(None),
+        file => file.map(Some),
+    }
 }
 
 /// The paths of the first so many, from that folder.

@@ -9,6 +9,13 @@ use std::path::{Path, PathBuf};
 const SYSTEM_FOLDERS: &str = "/bin /boot /dev /etc /lib /lib32 /lib64 /proc /run /sbin /sys /usr/bin /usr/include /usr/lib \
     /usr/lib32 /usr/lib64 /usr/libexec /usr/sbin /usr/share /var/cache /var/db /var/lib /var/log /var/run /var/spool";
 const USERS_FOLDERS: [&str; 2] = ["/dev/shm", "/run/media"];
+/// Users keep code among the system's data there, as in a service's home or below `/run/user`.
+const MIXED_FOLDERS: [&str; 3] = ["/run", "/usr/share", "/var"];
+
+/// Tools read and rewrite their data there, as `git describe --dirty` does when a solver asks for its own version.
+const TOOLS_FOLDERS: [&str; 2] = [".cache", ".git"];
+/// The ends of the files from which Python imports, but for libraries.
+const MODULES_ENDS: [&str; 6] = ["py", "pyc", "zip", "pyz", "egg", "whl"];
 
 /// Parts of the paths of hashferry's own code, of Python's and its installers' files, and of files with no name.
 const OTHERS_PARTS: [&str; 11] = [
@@ -17,10 +24,10 @@ const OTHERS_PARTS: [&str; 11] = [
     "/libhashferry_native.so",
     "hashferry.pth",
     "_hashferry_imports",
-    "/libpython3",
+    "/libpython3.",
     "/pyvenv.cfg",
     ".dist-info/",
-    ".egg-info",
+    ".egg-info/",
     "/__pycache__/",
     "/memfd:",
 ];
@@ -36,12 +43,14 @@ const LAUNCHERS_VARIABLES: [&str; 7] = [
     "HWLOC_XMLFILE",
 ];
 
-/// The folder in which `World::write` makes a file has a name that ends so.
+/// The folder in which `World::write` makes a file has a name that ends so, after a token of 16 digits.
 pub const DRAFTS_END: &str = ".unfinished";
 
 /// Whether it lies in such a folder, and so is the job's own, whichever host has written it.
 pub fn is_draft(path: &Path) -> bool {
-    path.iter().any(|folder| folder.as_bytes().ends_with(DRAFTS_END.as_bytes()))
+    let has_token =
+        |start: &[u8]| start.last_chunk::<16>().is_some_and(|token| token.iter().all(u8::is_ascii_hexdigit));
+    path.iter().any(|folder| folder.as_bytes().strip_suffix(DRAFTS_END.as_bytes()).is_some_and(has_token))
 }
 
 pub fn folders_of_launchers() -> Vec<OsString> {
@@ -64,6 +73,7 @@ impl Owners {
     }
 
     pub fn is_systems(&self, path: &Path) -> bool {
+        let is_users_code = is_loadable(path) && MIXED_FOLDERS.iter().any(|folder| path.starts_with(folder));
         SYSTEM_FOLDERS.split(' ').any(|folder| path.starts_with(folder))
             && !USERS_FOLDERS
                 .iter()
@@ -71,22 +81,26 @@ impl Owners {
                 .chain(self.working_folder.as_deref())
                 .any(|own| path.starts_with(own))
             && !is_installed(path)
+            && !is_users_code
     }
 
     /// As far as its path shows.
     pub fn may_be_users(&self, path: &Path) -> bool {
         let text = path.to_string_lossy();
-        let is_in_cache = || {
-            let from_here = self.working_folder.as_ref().and_then(|folder| path.strip_prefix(folder).ok());
-            from_here.unwrap_or(path).iter().any(|folder| folder == ".cache")
-        };
         path.is_absolute()
             && !self.is_systems(path)
             && !OTHERS_PARTS.iter().any(|part| text.contains(part))
             && !is_draft(path)
             && !text.ends_with("/hashferry")
             && !self.launchers_folders.iter().any(|folder| path.starts_with(folder))
-            && (is_code(path) || !is_in_cache())
+    }
+
+    /// Takes a path as the rank has given it, since a link of the user's may lead to an input that a tool keeps there.
+    pub fn is_tools_data(&self, path: &Path) -> bool {
+        let from_here = self.working_folder.as_ref().and_then(|folder| path.strip_prefix(folder).ok());
+        from_here.unwrap_or(path).iter().any(|folder| TOOLS_FOLDERS.iter().any(|name| folder == *name))
+            && !is_code(path)
+            && !is_loadable(path)
     }
 }
 
@@ -94,7 +108,9 @@ impl Owners {
 pub fn is_of_python_or_hashferry(path: &Path, mut has: impl FnMut(PathBuf) -> bool) -> bool {
     let mut folders =
         path.ancestors().skip(1).take_while(|folder| !folder.as_os_str().as_bytes().ends_with(b"-packages"));
-    folders.any(|folder| has(folder.join(if folder.ends_with("hashferry") { "_native.pyi" } else { "os.py" })))
+    // No user gives a file either name, as one may with `os.py`.
+    folders
+        .any(|folder| has(folder.join(if folder.ends_with("hashferry") { "_native.pyi" } else { "_sitebuiltins.py" })))
 }
 
 /// Whether it is part of a Python package that an installer has put there.
@@ -104,6 +120,10 @@ pub fn is_installed(path: &Path) -> bool {
 
 pub fn is_code(path: &Path) -> bool {
     library_name(path).is_some() || path.extension().is_some_and(|end| end == "py" || end == "sh")
+}
+
+fn is_loadable(path: &Path) -> bool {
+    library_name(path).is_some() || path.extension().is_some_and(|end| MODULES_ENDS.iter().any(|known| end == *known))
 }
 
 /// A library goes by its name without its version, so that a new one is a change. One that is installed with a package
@@ -130,10 +150,11 @@ pub fn sources_of(cache: &Path) -> Option<Vec<PathBuf>> {
 fn only_the_users_files_count() {
     let owners = Owners { working_folder: Some("/var/lib/ci".into()), launchers_folders: vec!["/tmp/ompi".into()] };
     let users = "/var/lib/ci/deck /usr/local/lib/libm.so /usr/lib/python3/dist-packages/a.py /dev/shm/deck /library/a \
-                 /home/u/.cache/uv/a.py /tmp/ompi2/a";
-    let others = "/var/lib/sss/passwd /usr/lib/libm.so /dev/null /tmp/ompi/contact /home/u/.cache/fonts pipe:[7]";
+                 /home/u/.cache/uv/a.py /tmp/ompi2/a /var/lib/other/a.py /run/user/7/libm.so";
+    let others = "/var/lib/sss/passwd /usr/lib/libm.so /dev/null /tmp/ompi/contact pipe:[7]";
     assert!(users.split(' ').all(|path| owners.may_be_users(path.as_ref())));
     assert!(!others.split(' ').any(|path| owners.may_be_users(path.as_ref())));
+    assert!(owners.is_tools_data("/home/u/.cache/fonts".as_ref()) && !owners.is_tools_data("/.cache/a.py".as_ref()));
     let name = |path: &str| library_name(path.as_ref());
     assert_eq!(
         [name("/a/libz.so.1.2"), name("/a/b.solver"), name("/etc/ld.so.cache")],
