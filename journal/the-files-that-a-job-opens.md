@@ -80,6 +80,32 @@ A tracer has 256 KiB of its own memory and 68 KiB of page tables, and the agent 
 The floor for a stop is 10 µs, and the rest is about ten calls in `/proc` and on the file. A solver that opens a thousand files a second loses a seventh of its time, so those calls are the next thing to trim.
 The ranks of `solve` have no tracer, filter or log, and its agent no further thread.
 
+## A second model's check
+
+A model that had written none of this tried new solvers and wrappers on `313c3712`. Each that went wrong was run again on a build from just before the tracer, which has the check of `6feeafd2`.
+
+| forms | on `313c3712` | after the fixes |
+| --- | --: | --: |
+| of 73 changes between two launches, those that are refused, while a launch with no change is not | 44 | 62 |
+| changes that pass, though the earlier check refused them | 12 | 1 |
+| of 52 sound jobs, those that are refused, though the earlier check ran them | 12, and 4 by chance | 9 |
+
+- The fixes are in [two](bugs/W-a-file-that-the-solver-opens-was-not-checked.md) [entries](bugs/W-the-tracer-took-a-users-code-for-anothers.md). The one that still passes is a script with a bare name in `.cache`.
+- Of the ten other changes that pass, the earlier check missed nine too. In five a finished step would find another file, in three the file is opened to write, and one is bytecode that is run straight from `__pycache__`. The tenth is a module that the solver makes from an unnamed variable, and that check refused all generated code.
+- Five of the nine sound jobs overwrite an older file that they have opened to read, three list a file that grows, and one reads an edited `.bash_profile`. Each refusal names the file.
+- The four were starting while another job's `perf record` made a hard link to NumPy's library.
+
+These all held: pools of each start method, joblib, Numba, Matplotlib, Qiskit, rotating logs, `perf`, `gdb` with its option, 200 ranks, a user without root, and filters that bar each of three calls. So did five signals, a stopped tracer, edits in mid-run and between attempts,
+three hosts on loopback with take-overs, and Open MPI. Of 23 folders that the earlier check had made, all refused an edit. Two needed the upgrade's `--accept-changes` even with no edit: both ran a script with a bare name by its `#!` line.
+
+| four Python ranks and 50 commits, three alternating runs at a load of 250, s | `--inputs-named` | traced |
+| --- | --: | --: |
+| each imports SciPy and Qiskit | 3.7 to 4.4 | 5.2 to 6.5 |
+| each reads 20,000 small files | 1.9 to 2.1 | 9.5 to 10.5 |
+| each writes and reads 5,000 temporary files | 2.9 to 3.3 | 5.9 to 6.6 |
+
+Two of the rewritten tests had become weaker. Those of failed looks no longer reached the process that looks, which hid a bug. And a folder that is swapped and put back now counts only if a rank opens a file in it meanwhile, so under `--inputs-named` that is not seen.
+
 ## Not tried
 
 A real 4.18 kernel, Yama, NFS, Lustre, a processor other than x86-64, Slurm's tracking of processes, and any MPI but Open MPI 4. Another MPI's launcher may make files that its ranks read, which would then need `--output`.

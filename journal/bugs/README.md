@@ -230,6 +230,7 @@ so the code and tests that they name may be gone.
 - [A recalled summary changed the bits of a propagation](W24-a-recalled-summary-changed-the-bits-of-a-propagation.md)
 - [A resize guessed what state meant](W24-a-resize-guessed-what-state-meant.md)
 - [A file that the solver opens was not checked](W-a-file-that-the-solver-opens-was-not-checked.md)
+- [The tracer took a user's code for another's](W-the-tracer-took-a-users-code-for-anothers.md)
 - [An edited element read its old bytes](W-an-edited-element-read-its-old-bytes.md)
 - [`publish` repeated or dropped a line](W-publish-repeated-or-dropped-a-line.md)
 - [A resize from one rank dealt out neighbours](W-a-resize-dealt-out-neighbours.md)

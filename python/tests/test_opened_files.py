@@ -290,18 +290,26 @@ def test_ranks_that_join_among_themselves_commit_only_if_they_are_watched_or_say
         assert bool(status) == bool(text) and text in output, output
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue: see tests/known_bugs")
+known_issue = pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue: see tests/known_bugs")
+
+
+def finish() -> None:
+    """A failure here does not pass for the known issue."""
+    subprocess.run([hashferry.executable(), "run", "-n1", "--dir=state", "--", "sh", "job"], check=True)
+
+
+@known_issue
 @pytest.mark.parametrize(
     ("step", "change"), [("os.path.exists('flag')", "touch flag"), ("glob.glob('case/*')", "cp deck case")]
 )
 def test_a_name_that_a_finished_step_has_only_counted_is_checked(step: str, change: str) -> None:
     prepare(step)
-    subprocess.run([hashferry.executable(), "run", "-n1", "--dir=state", "--", "sh", "job"], check=True)
+    finish()
     shell(change)
     expect(2)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue: see tests/known_bugs")
+@known_issue
 def test_a_file_that_only_a_lost_folder_knew_to_be_the_jobs_own_stops_nothing() -> None:
     prepare("os.path.exists('cache')", then="open('cache', 'w').write('1'); os._exit(1)")
     subprocess.run([hashferry.executable(), "run", "-n1", "--dir=state", "--max-restarts=0", "sh", "job"], check=False)
@@ -309,42 +317,49 @@ def test_a_file_that_only_a_lost_folder_knew_to_be_the_jobs_own_stops_nothing() 
     expect(1, "resumed", options="-n1 --max-restarts=0")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue: see tests/known_bugs")
+@known_issue
 def test_a_script_in_a_cache_is_checked_though_its_name_does_not_show_it() -> None:
     prepare("__import__('runpy').run_path('.cache/rules')")
     shell("mkdir .cache; echo 1 > .cache/rules")
-    subprocess.run([hashferry.executable(), "run", "-n1", "--dir=state", "--", "sh", "job"], check=True)
+    finish()
     shell("echo 2 > .cache/rules")
     expect(2)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue: see tests/known_bugs")
+@known_issue
 def test_an_empty_file_that_is_opened_for_both_is_checked() -> None:
     prepare(start="open('blank', 'r+').read()")
     shell("touch blank")
-    subprocess.run([hashferry.executable(), "run", "-n1", "--dir=state", "--", "sh", "job"], check=True)
+    finish()
     shell("echo 2 > blank")
     expect(2)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue: see tests/known_bugs")
+@known_issue
 def test_a_wrapper_may_not_lead_a_finished_step_to_another_file() -> None:
     shell("mkdir new; cp other new/deck; cp deck case")
     prepare("read('deck')")
     Path("job").write_text(f"cd ${{CASE:-case}}; exec {sys.executable} -B ../solver.py")
-    subprocess.run([hashferry.executable(), "run", "-n1", "--dir=state", "--", "sh", "job"], check=True)
+    finish()
     expect(2, CASE="new")
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue: see tests/known_bugs")
+@known_issue
+def test_a_folder_that_is_swapped_and_put_back_is_seen_with_no_tracer() -> None:
+    shell("mkdir new; cp other new/deck; cp deck case")
+    prepare("shell('mv case old; mv new case; cat case/deck; mv case new; mv old case')")
+    expect(2, options="-n1 --inputs-named --input=case/deck")
+
+
+@known_issue
 def test_an_old_result_may_be_opened_for_both_and_only_written() -> None:
     prepare("open('other', 'a+').write('1')")
     expect(0)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue: see tests/known_bugs")
+@known_issue
 def test_a_file_that_the_job_has_only_listed_may_grow() -> None:
     prepare(wrapper="ls -l")
-    subprocess.run([hashferry.executable(), "run", "-n1", "--dir=state", "--", "sh", "job"], check=True)
+    finish()
     shell("echo more >> other")
     expect(0)
