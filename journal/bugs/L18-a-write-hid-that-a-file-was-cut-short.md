@@ -39,3 +39,11 @@ About one in 40 ended with 1. Those whose logs were read had needed the cut byte
 Some jobs ended with 0 and could not be resumed, as any must whose file is cut after its last look. That look comes before the last commit's writes and syncs, which took 0.2 s at a load near 200.
 So the log can report an earlier commit and the last one after such a cut. That happened in 1 of 155 runs that reported two or more commits after their cut. With 70 points in place of 9, all 50 such runs ended with 0 and resumed whole.
 That this one cut fell after the last look is inferred from its log, and was not traced.
+
+## Why no further look closes it
+
+The order was then read from the code, and the paragraph above has it partly wrong. `JobRunner::sync` syncs the data, appends to the index and syncs that, and only then looks at the files. So a cut during those syncs is seen before the vote.
+What follows the look is the vote, the write and sync of the commit's record, and the report.
+
+A look after the record's sync could not save the folder. The record has replaced the earlier one by then, and a cut of the only copy may take bytes of both. It could only turn a right answer with status 0 into a failure,
+and a cut just after that look would end as before. Any last look has a time after it. A second copy is what covers that time. Nothing was changed, and the one run is still not traced.

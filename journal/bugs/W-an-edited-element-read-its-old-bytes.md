@@ -42,6 +42,37 @@ It wrote 48 pairs of programs, 19 in C and 29 in C++, each with an edit that cha
 | A Rust field of `Wrapping` or `PhantomData` could not be listed, and a solver cannot implement the trait for those. | They are elements. |
 | C's `__attribute__`, `_Alignas(sizeof(double))` and `ssize_t` were taken for types that lack a description. | Brackets are counted, and more numbers are known. |
 
-Thirteen edits still pass. One gave a user's type a name that starts with `hf_`, which is the library's. Eleven are in C++, which shows neither bases, nor the choices of an enum, a union or a variant, nor any member past the 32nd or in a struct of over 64 KiB.
+Thirteen edits still passed. One gave a user's type a name that starts with `hf_`, which is the library's. Eleven are in C++, which shows neither bases, nor the choices of an enum, a union or a variant, nor any member past the 32nd or in a struct of over 64 KiB.
 Lengths by constants, widths of bit-fields without `HF_MEMBERS`, and members outside it are among those. The last is C's lengths by an enum's constants. Refusing all such types would stop many sound programs, and leave them only a text that they write by hand.
-They are [known bugs](../../tests/known_bugs/README.md#edited-types), with four expected failures in `crates/c/tests/c_interface/edited_types.rs`.
+They were left as four expected failures.
+
+## Closing those
+
+The rule is now that a description is whole, or the first run refuses the type. The remedy is a list whose meaning the compiler supplies, so it cannot go stale as a written text can.
+Only the descriptions changed, which no release has stored. The names of types, which releases have stored, did not.
+
+| edit | what sees it | what shows that nothing is missing |
+| --- | --- | --- |
+| an enum's constants | `HF_ENUM` gives names and values | a `switch` under `-Wswitch` as an error |
+| lengths and widths by constants, in C++ | `HF_LENGTHS` gives their values | each that the text has must be listed |
+| the same in C | the digest of the enum that defines the constant | any other name is refused |
+| a member past the 32nd, in over 64 KiB, or in an anonymous union | `HF_TYPES` describes their types | each type in the text must be a number or be listed |
+| a named union | the plain twin that `HF_MEMBERS` declares | one without the macro is refused |
+| like bases, and like choices of a variant | their types' names | |
+| a base of a class that is not plain, a member outside the macro, bare bit-fields | refused | the bits that are not padding must add up |
+
+| option, none of them built | why not |
+| --- | --- |
+| read an enum's names from `__PRETTY_FUNCTION__` | It needs no list, but tries only a range of values, and cannot show that none lies outside. |
+| find offsets and widths by setting each member to ones | Those are no valid `bool` or `optional`, and where padding is unknown, it could make equal programs differ. |
+| raise the limit of 32 | It moves the hole, and each element of an array costs compile time. |
+| a macro that lists bases | A first member does the same, with no more code. |
+
+**What has no fix.** A field that keeps its name and type and changes its meaning gives the compiler the same type, and so does any edit beneath a text that the user has written. The manual states both as rules.
+
+**What is only a rule, though a fix may exist.** A union's bits do not add up, so a member outside its `HF_MEMBERS` is not found. Nor is one in a struct's padding where the padding is unknown.
+An enum within the macro of a class that is not plain counts by its text alone. A C type of the user's that starts with `hf_` is taken for the library's.
+
+**What it cost.** A line for each such type. A constant that is added to an enum now counts as an edit.
+
+**Tests.** The four expected failures are ordinary tests in `edited_types.rs`, with 9 edits that are refused on a resume and 8 types that are refused at once. They ran under g++ 12 only. The 48 pairs were not run again.

@@ -47,6 +47,8 @@ const PREFIXES: [&str; 6] = ["const", "volatile", "struct", "union", "enum", "_A
 pub(crate) struct Types {
     /// By the type's name.
     digests: HashMap<String, u64>,
+    /// By the name of an enum's constant, the digest of the type that defines it.
+    constants: HashMap<String, u64>,
     /// By the region's name.
     regions: HashMap<String, Fields>,
     /// The regions that were read before they had a type, and from which old rank, if from one.
@@ -104,7 +106,27 @@ impl Types {
             }
             follows_body = piece.ends_with(&["}"]);
         }
+        let own_constants = constants(&words);
+        for word in names_in_expressions(&words).filter(|word| !is_quoted && !own_constants.contains(word)) {
+            digests.push(self.digest_of_operand(word)?);
+        }
         Ok(digest_of_bytes(&Vec::from_iter(digests.into_iter().flat_map(u64::to_le_bytes))) | 1)
+    }
+
+    fn describe(&mut self, name: &str, definition: &str) -> Result<()> {
+        let digest = self.digest(definition)?;
+        self.digests.insert(name.to_owned(), digest);
+        self.constants.extend(constants(&words(definition)).into_iter().map(|word| (word.to_owned(), digest)));
+        Ok(())
+    }
+
+    fn digest_of_operand(&self, word: &str) -> Result<u64> {
+        self.constants.get(word).copied().or_else(|| self.digest_of_word(word).ok()).ok_or_else(|| {
+            Error::Usage(format!(
+                "a commit could not tell when the value of `{word}` is edited; make it a macro, or define its enum \
+                 with HF_TYPE and call HF_DESCRIBE on that first"
+            ))
+        })
     }
 
     fn digest_of_word(&self, word: &str) -> Result<u64> {
@@ -129,6 +151,33 @@ fn words(mut text: &str) -> Vec<&str> {
         words.extend((!first.is_whitespace()).then_some(if word == "_Bool" { "bool" } else { word }));
     }
     words
+}
+
+/// The constants of the enums that these words define.
+fn constants<'w>(words: &[&'w str]) -> Vec<&'w str> {
+    let enums = words.split(|word| *word == "enum").skip(1);
+    let bodies = enums.filter_map(|rest| match rest {
+        ["{", body @ ..] | [_, "{", body @ ..] => body.split(|word| *word == "}").next(),
+        _ => None,
+    });
+    bodies.flat_map(|body| body.split(|word| *word == ",")).filter_map(|item| item.first().copied()).collect()
+}
+
+/// The names in the lengths of arrays, the widths of bit-fields and the values of constants.
+fn names_in_expressions<'w>(words: &[&'w str]) -> impl Iterator<Item = &'w str> {
+    let mut is_in_expression = false;
+    let mut is_in_character = false;
+    words.iter().copied().filter(move |word| {
+        match *word {
+            "'" => is_in_character ^= true,
+            _ if is_in_character => return false,
+            "[" | ":" | "=" => is_in_expression = true,
+            "]" | "," | ";" | "{" | "}" => is_in_expression = false,
+            _ => {}
+        }
+        let is_name = word.starts_with(|letter: char| letter.is_alphabetic() || letter == '_');
+        is_in_expression && is_name && *word != "sizeof" && !PREFIXES.contains(word)
+    })
 }
 
 /// The word that gives a declaration's type, if it is not empty.
@@ -160,12 +209,7 @@ pub unsafe extern "C" fn hf_describe_type(
     name: *const c_char,
     definition: *const c_char,
 ) -> hf_status {
-    enter(world, |state| {
-        let (name, definition) = (text(name, "name")?, text(definition, "definition")?);
-        let digest = state.types.digest(definition)?;
-        state.types.digests.insert(name.to_owned(), digest);
-        Ok(())
-    })
+    enter(world, |state| state.types.describe(text(name, "name")?, text(definition, "definition")?))
 }
 
 /// Gives the type of a region that is no `HF_ARRAY_OF`, or of its elements. That is a described one, or a number such as
@@ -203,6 +247,19 @@ mod tests {
         assert_eq!(old, digest("struct{double x,y;}", "struct { const vec at ; bool is_hot; }").unwrap());
         assert_ne!(old, digest("struct { double y, x; }", outer).unwrap());
         assert_ne!(old, digest(inner, "struct { const vec to; bool is_hot; }").unwrap());
+    }
+
+    #[test]
+    fn a_constant_counts_by_the_enum_that_defines_it() {
+        let digest = |constants, outer| {
+            let mut types = Types::default();
+            types.describe("sizes", constants).and_then(|()| types.digest(outer))
+        };
+        for outer in ["struct { double a[2 * N]; }", "struct { int a : N, b : 3; }", "enum { A, B = A + N }"] {
+            assert_ne!(digest("enum { M, N }", outer).unwrap(), digest("enum { N, M }", outer).unwrap());
+            assert!(digest("enum { M }", outer).unwrap_err().to_string().contains("`N`"), "{outer}");
+        }
+        digest("enum { M }", "struct { char a[sizeof(double) * 2u], b; enum { C = 'c' } c; }").unwrap();
     }
 
     #[test]

@@ -4,6 +4,7 @@
 #define HASHFERRY_PADDING_HPP
 
 #include <algorithm>
+#include <bit>
 
 #include "base.hpp"
 
@@ -69,6 +70,19 @@ template <class T>
 bool may_have_padding() {
     if constexpr (Layout<T>::is_number || std::has_unique_object_representations_v<T>) return false;
     else return !HasKnownPadding<T> || used_bits<T>();
+}
+
+// How many of the bits of a Whole can be the value of this part.
+template <class Whole, class Part>
+size_t bits_within() {
+    if constexpr (!HasKnownPadding<Whole>) {
+        return 8 * ((sizeof(Part) + alignof(Whole) - 1) / alignof(Whole) * alignof(Whole));
+    } else {
+        const unsigned char* const used = used_bits<Part>();
+        size_t bits = 0;
+        for (size_t at = 0; at < sizeof(Part); at++) bits += used ? size_t(std::popcount(used[at])) : 8;
+        return bits;
+    }
 }
 
 template <class T>

@@ -11,27 +11,16 @@
 #include <optional>
 #include <variant>
 
+#include "definition.hpp"
 #include "padding.hpp"
-
-// Declares the members of a struct and keeps their text, as in `struct Bounds { HF_MEMBERS(double low, high;) };`.
-// A commit then refuses to be read with other ones. Only a plain struct shows its members' types, so it declares one
-// too.
-#define HF_MEMBERS(...) \
-    __VA_ARGS__ \
-    struct hf_plain { \
-        __VA_ARGS__ \
-    }; \
-    static constexpr const char* hf_members() { return HF_QUOTE(__VA_ARGS__); } \
-    void hf_has_members() {}
 
 namespace hf {
 
-// That text. Specialize it for a class that cannot have HF_MEMBERS among its public parts, or to keep an old name.
+// The text of HF_MEMBERS. Specialize it for a class that cannot have that among its public parts, or to keep an old
+// name. Such a text is taken to be whole.
 template <class T>
 inline constexpr const char* members = [] {
-    // The text of a base does not count.
-    if constexpr (requires { requires std::is_same_v<decltype(&T::hf_has_members), void (T::*)()>; })
-        return T::hf_members();
+    if constexpr (detail::HasOwnMembers<T>) return T::hf_members();
     else return "";
 }();
 
@@ -41,12 +30,6 @@ namespace hf::detail {
 
 template <class T>
 using Bytes = std::array<std::byte, sizeof(T)>;
-
-template <class T>
-const std::string& saved_type();
-
-template <class T>
-const std::string& saved_members();
 
 template <class T>
 void tidy(T& value);
@@ -192,6 +175,28 @@ std::vector<Choice> find_choices([[maybe_unused]] std::index_sequence<All...> al
 
 #pragma GCC diagnostic pop
 
+inline void refuse_unless(bool is_seen, const std::string& edit, const std::string& remedy) {
+    if (!is_seen) throw Error(HF_ERROR_USAGE, "a commit could not tell when " + edit + "; " + remedy);
+}
+
+// The descriptions of the members of a struct, or of the choices of a variant, in their order.
+struct Parts {
+    std::string text;
+    std::vector<std::string> types;
+    bool has_like_types = false;
+
+    // Bases and choices have no name but their type's, so that tells like ones apart.
+    template <class M, bool IsNameless>
+    void add() {
+        const bool is_repeated = std::ranges::count(types, saved_type<M>()) > 0;
+        has_like_types |= is_repeated;
+        types.push_back(saved_type<M>());
+        text += saved_type<M>() + saved_members<M>();
+        if constexpr (IsNameless)
+            if (is_repeated) text += last_name(typeid(M));
+    }
+};
+
 // How a type is named, and how the bytes that are no part of its value are zeroed.
 template <class T>
 struct Saving {
@@ -214,29 +219,11 @@ struct Saving {
         }
     }
 
-    // The text of its members and of theirs. It needs one unless the name shows every change of their order.
+    // What its name does not show. A type is refused if an edit could change neither.
     static std::string members() {
-        std::string text = hf::members<T>;
-        const bool has_text = !text.empty();
-        bool needs_text = false;
-        if constexpr (has_members && std::is_class_v<T>) {
-            std::vector<std::string> types;
-            visit_members([&]<class M>(std::type_identity<M>) {
-                needs_text |= std::ranges::count(types, saved_type<M>()) > 0;
-                types.push_back(saved_type<M>());
-                text += saved_members<M>();
-            });
-        } else if constexpr (std::is_class_v<T>) {
-            needs_text = !std::is_empty_v<T> && !full_name(typeid(T)).starts_with("std::");
-            if constexpr (requires { typename T::hf_plain; }) {
-                Saving<typename T::hf_plain>::visit_members(
-                    [&]<class M>(std::type_identity<M>) { text += saved_type<M>() + saved_members<M>(); });
-            }
-        }
-        if (needs_text && !has_text)
-            throw Error(HF_ERROR_USAGE, "a commit could not tell when the members of " + name() +
-                                            " change places; declare them within HF_MEMBERS(...)");
-        return text;
+        if constexpr (std::is_enum_v<T>) return describe_enum();
+        else if constexpr (std::is_class_v<T> || std::is_union_v<T>) return describe_class();
+        else return hf::members<T>;
     }
 
     static void zero_unused(T& value) {
@@ -248,6 +235,83 @@ struct Saving {
 private:
     template <class>
     friend struct Saving;
+
+    static std::string describe_enum() {
+        const std::string text = *hf::members<T> ? hf::members<T> : constants<T>(), path = full_name(typeid(T));
+        // One that HF_MEMBERS has declared again is in that text.
+        const bool is_fixed = path.starts_with("std::") || path.starts_with("hf::") || path.starts_with("hf_") ||
+                              path.find("::hf_plain::") != path.npos;
+        refuse_unless(is_fixed || !text.empty(), "the constants of " + name() + " change places",
+                      "list them with HF_ENUM(...)");
+        return text;
+    }
+
+    // What the compiler shows of the members of a class.
+    struct Survey : Parts {
+        bool is_whole = false;
+        // Bit-fields count as their types do.
+        size_t member_bits = 0, base_bits = 0, integers = 0;
+    };
+
+    // Only a plain struct shows any.
+    template <class Plain>
+    static Survey survey() {
+        Survey found;
+        bool has_bare_union = false;
+        if constexpr (std::is_class_v<Plain>) {
+            Saving<Plain>::visit_members([&]<class M>(std::type_identity<M>) {
+                // It may be anonymous, and then only the text around it can describe it.
+                if constexpr (std::is_union_v<M> && !*hf::members<M>) {
+                    has_bare_union = true;
+                    found.types.push_back(saved_type<M>());
+                } else {
+                    found.template add<M, std::is_base_of_v<M, T>>();
+                    found.member_bits += bits_within<T, M>();
+                    if constexpr (std::is_base_of_v<M, T>) found.base_bits += bits_within<T, M>();
+                    found.integers += std::is_integral_v<M> || std::is_enum_v<M>;
+                }
+            });
+            found.is_whole = Saving<Plain>::has_members && !has_bare_union && found.types.size() < FirstMembers::size();
+        }
+        return found;
+    }
+
+    static std::string describe_class() {
+        const std::string text = hf::members<T>;
+        if constexpr (HasOwnMembers<T>) {
+            using Declared = typename T::hf_plain;
+            const Survey found = survey<std::conditional_t<has_members && std::is_class_v<T>, T, Declared>>();
+            Listed lengths, types;
+            if constexpr (requires { T::hf_lengths(); }) lengths = T::hf_lengths();
+            if constexpr (requires { T::hf_types(); }) types = T::hf_types();
+            if (text == T::hf_members()) {
+                refuse_unless(bits_within<T, T>() <= bits_within<T, Declared>() + found.base_bits,
+                              "a base or a member of " + name() + " is edited",
+                              "declare all of its data within HF_MEMBERS(...)");
+                for (const std::string& length : named_lengths(text))
+                    refuse_unless(lengths.has(length), "the length `" + length + "` in " + name() + " is edited",
+                                  "list it with HF_LENGTHS(...)");
+                for (const std::string& type : named_types(text))
+                    refuse_unless(found.is_whole || types.has(type),
+                                  "the type `" + type + "` in " + name() + " is edited", "list it with HF_TYPES(...)");
+            }
+            return text + found.text + lengths.meaning + types.meaning;
+        } else {
+            const Survey found = survey<T>();
+            bool needs_text = !std::is_empty_v<T>;
+            if constexpr (has_members && std::is_class_v<T>) {
+                const bool may_have_bit_fields =
+                    found.integers > 0 &&
+                    (HasKnownPadding<T> ? found.member_bits > bits_within<T, T>() : found.integers > 1);
+                needs_text = !found.is_whole || found.has_like_types || may_have_bit_fields;
+            } else if constexpr (std::is_class_v<T>) {
+                needs_text &= !full_name(typeid(T)).starts_with("std::");
+            }
+            refuse_unless(!needs_text || !text.empty(), "the members of " + name() + " change places",
+                          "declare them within HF_MEMBERS(...)");
+            return text + found.text;
+        }
+    }
 
     static void visit_members(auto&& visit) {
         size_t count = 0;
@@ -306,7 +370,12 @@ template <class... Choices>
 struct Saving<std::variant<Choices...>> {
     static bool has_choices() { return true; }
     static std::string name() { return "variant { " + ((saved_type<Choices>() + "; ") + ...) + "}"; }
-    static std::string members() { return (saved_members<Choices>() + ...); }
+
+    static std::string members() {
+        Parts choices;
+        (choices.add<Choices, true>(), ...);
+        return choices.text;
+    }
 
     static void zero_unused(std::variant<Choices...>& value) {
         zero_other_choices<Choices...>(value, std::visit([](auto& choice) { return tidy_choice(choice); }, value));

@@ -50,25 +50,44 @@ fn nor_does_a_type_within_a_class() {
 }
 
 #[test]
-#[should_panic = "the edit has passed"]
-fn known_issue_nor_does_the_base_of_a_class() {
-    assert_edit_is_refused(&IN_CPP, "base of a class");
+fn nor_does_a_type_that_the_compiler_does_not_show() {
+    for way in ["after a long array", "large", "enum", "union", "like bases", "like choices"] {
+        assert_edit_is_refused(&IN_CPP, way);
+    }
 }
 
 #[test]
-#[should_panic = "the edit has passed"]
-fn known_issue_nor_does_a_struct_after_32_members() {
-    assert_edit_is_refused(&IN_CPP, "after a long array");
-}
-
-#[test]
-#[should_panic = "the edit has passed"]
-fn known_issue_nor_does_an_enum_in_cpp() {
-    assert_edit_is_refused(&IN_CPP, "enum");
-}
-
-#[test]
-#[should_panic = "the edit has passed"]
-fn known_issue_nor_do_arrays_whose_lengths_are_constants() {
+fn nor_do_arrays_whose_lengths_are_constants() {
     assert_edit_is_refused(&IN_C, "lengths");
+    ["lengths", "widths"].into_iter().for_each(|way| assert_edit_is_refused(&IN_CPP, way));
+}
+
+#[test]
+fn a_type_whose_edits_could_not_be_seen_is_refused_in_its_first_run() {
+    let folder = tempfile::tempdir().unwrap();
+    let launch = |way| launch_as_solver(&IN_CPP[0], folder.path(), "-n 1 --no-commit", way);
+    for (way, remedy) in [
+        ("base of a class", "declare all of its data within HF_MEMBERS"),
+        ("member outside", "declare all of its data within HF_MEMBERS"),
+        ("unlisted type", "list it with HF_TYPES"),
+        ("unlisted in a union", "the type `Bounds`"),
+        ("unlisted length", "the length `TAILS`"),
+        ("unlisted enum", "list them with HF_ENUM"),
+        ("bare union", "declare them within HF_MEMBERS"),
+        ("bare bits", "declare them within HF_MEMBERS"),
+    ] {
+        let (status, log) = fail(&mut launch(way));
+        assert!(status == 1 && log.contains(remedy), "{way}: {log}");
+    }
+    succeed(&mut launch("sound"));
+}
+
+#[test]
+fn a_list_that_lacks_a_constant_of_its_enum_does_not_compile() {
+    let folder = tempfile::tempdir().unwrap();
+    let source = folder.path().join("short.cpp");
+    std::fs::write(&source, "#include <hashferry.hpp>\nenum Phase { warm, cold };\nHF_ENUM(Phase, warm);\n").unwrap();
+    let (_, log) =
+        fail(command("c++").args(["-std=c++20", "-fsyntax-only", "-I", &format!("{CRATE}/include")]).arg(source));
+    assert!(log.contains("cold") && log.contains("not handled in switch"), "{log}");
 }

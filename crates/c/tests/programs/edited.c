@@ -4,10 +4,10 @@
 
 #ifdef EDITED
 HF_TYPE(bounds, struct { double high, low; });
-enum { HEADS = 2, TAILS = 1 };
+HF_TYPE(lengths, enum {HEADS = 2, TAILS = 1});
 #else
 HF_TYPE(bounds, struct { double low, high; });
-enum { HEADS = 1, TAILS = 2 };
+HF_TYPE(lengths, enum {HEADS = 1, TAILS = 2});
 #endif
 
 HF_TYPE(tosses, struct { double heads[HEADS], tails[TAILS]; });
@@ -60,7 +60,8 @@ static void with_steps(const char* way, search* state) {
     check(hf_keys_declare(world, "keys", 1, NULL, &keys));
     name_type();
     if (!strcmp(way, "lengths")) {
-        check(HF_DESCRIBE(world, tosses)), check(hf_name_type(world, "tosses"));
+        REFUSED(HF_DESCRIBE(world, tosses), "the value of `HEADS`");
+        check(HF_DESCRIBE(world, lengths)), check(HF_DESCRIBE(world, tosses)), check(hf_name_type(world, "tosses"));
         check(hf_variable_shared(world, "tosses", HF_U8, sizeof(tosses), NULL, &array));
     }
     if (!strcmp(way, "column")) check(hf_column_declare(world, keys, "search", HF_U8, sizeof *state, NULL, &array));

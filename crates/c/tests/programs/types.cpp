@@ -21,6 +21,7 @@ static T stained(hf::World& world, const T& first, auto&& change) {
 template <size_t COUNT>
 struct alignas(128) Wide {
     HF_MEMBERS(double values[COUNT] = {};)
+    HF_LENGTHS(COUNT)
 
     Wide() {
         const volatile auto address = reinterpret_cast<uintptr_t>(this);
@@ -74,6 +75,7 @@ struct Mixed {
         float weight;
     };
                T hits;)
+    HF_TYPES(std::optional<double>, T)
 };
 
 struct Renamed {
