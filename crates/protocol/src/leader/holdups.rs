@@ -58,12 +58,11 @@ impl Leader {
         let Some(layout) = &self.last_layout else { return BTreeMap::new() };
         let suspicion = |machine| {
             let account = self.slowness.accounts.get(&machine)?;
-            Some(account.standstills.suspicion(
-                &membership.entries[&machine].report,
-                Some(machine) == config.reader,
-                lull,
-                now,
-            ))
+            let (report, is_needed) = (&membership.entries[&machine].report, Some(machine) == config.reader);
+            // The reader is spared, unless it is known to be slow. A choked link starves one connection after another.
+            let is_slow = self.directive.slow.iter().any(|culprit| culprit.machine == machine);
+            let is_slow_reader = is_needed && is_slow && !Mutation::BlameFarEnd.is_active();
+            Some((is_slow_reader, account.standstills.suspicion(report, is_needed, lull, now)))
         };
         let mut holdups = holdups::find(config, membership, &layout.members, suspicion, now);
         let is_blind = span > lull || !config.is_majority(membership.fresh(now, lull).count());

@@ -7,6 +7,7 @@ use fastrand::Rng;
 use super::schedules::assert_all_pass;
 use super::world::{Checked, TIMEOUT, World, millis};
 use crate::bounds::{MAX_SLOW_MACHINES, PROBATION_TIMEOUTS};
+use crate::mutation::{Mutation, plant};
 use crate::price::Price;
 use crate::{Event, Fault, Pace, Strain};
 
@@ -211,6 +212,25 @@ fn a_link_that_falls_silent_is_put_down_to_the_end_that_loses_packets() {
         world.strain(seconds(3), &[(lossy, LOSS)]).unwrap();
         assert_eq!(world.layout(0).unwrap().away(7), [lossy]);
     }
+}
+
+/// The job would rather lose any other machine than the one that reads the points, but that would mend nothing here.
+#[test]
+fn or_to_a_reader_that_is_known_to_be_slow() {
+    let outcome = |partner: u16| {
+        let mut world = long_job(7, seconds(5), |world| world.config.reader = Some(0));
+        world.strain(seconds(7), &[(0, LINK)]).unwrap();
+        world.cuts.extend([(0, partner), (partner, 0)]);
+        world.strain(seconds(7), &[(0, LINK)]).unwrap();
+        world.cuts.clear();
+        world.strain(seconds(15), &[(0, LINK)]).unwrap();
+        (world.layout(1).unwrap().away(7), world.restarts_told(1).len())
+    };
+    plant(Some(Mutation::BlameFarEnd));
+    let planted = Vec::from_iter((1..7).map(outcome));
+    plant(None);
+    assert_eq!(Vec::from_iter((1..7).map(outcome)), vec![(vec![0], 0); 6], "with the bug: {planted:?}");
+    assert!(planted.iter().any(|(_, restarts)| *restarts > 0), "{planted:?}");
 }
 
 #[test]
