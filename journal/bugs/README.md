@@ -492,6 +492,9 @@ so the code and tests that they name may be gone.
 - [Qiskit 2.0 refused `ctrl @ x` under a noise model](qiskit-2-0-refused-a-control-under-noise.md)
 - [A long step passed the bound on lost time in silence](a-long-step-passed-the-bound-in-silence.md)
 - [A sick host cost minutes, where a dead one cost seconds](a-sick-host-cost-minutes.md)
+- [A second fault cost the whole timeout, though a majority was alive](a-second-fault-cost-the-whole-timeout.md)
+- [A sound host was left out for the first host's slow link](a-sound-host-paid-for-the-readers-slow-link.md)
+- [Excused faults passed for progress](excused-faults-passed-for-progress.md)
 
 ## Seen once, or only in the code
 
