@@ -8,7 +8,8 @@ In 81 trials with 1,108 faults, none of 18,188 answers was wrong, lost, repeated
 Each host had its own network namespace and its own ext4 image. A trial had 3 to 9 hosts, sometimes a spare, P = 5, 9 or 23, and a timeout of 8 or 30 s. It lasted 200 to 330 s.
 47 trials grew a job of up to 180,000 terms by one step a line. The other 34 asked for the gradients of a job of 56,000 terms. The client kept one or three lines waiting, and recorded each line and reply.
 
-The seeds were fixed before each series, and no trial was run twice. These are debug builds of four commits, on four cores of a machine with a load of 60 to 500. The driver is not in the repository.
+The seeds were fixed before each series, and no trial was run twice. These are debug builds of four commits, on four cores of a machine with a load of 60 to 500.
+The fifth and sixth series had another fix for the first bug than the one that was kept. The driver is not in the repository.
 
 | series | trials | faults | pairs | answers | flagged |
 | --- | --: | --: | --: | --: | --: |

@@ -19,7 +19,7 @@ The gathering after the timeout then took in the hosts outside, which it could h
 Hosts outside the attempt count, if they are heard and have a vote. A host on probation counts against a silent member, since the gathering takes it back when it is needed.
 It does not count against a slow one, or two slow hosts would be swapped for each other.
 
-A host whose launcher was restarted counts as far as the rule of the quorum allows, which on three hosts is not at all.
+A host whose launcher was restarted counts as far as the rule of the quorum allows, which on three hosts is not at all. The gap is now 4.1 s on three hosts, and on four with a restarted launcher, in one run each.
 
 The first fix counted only sound hosts whose launchers had kept running. But probation lasts 300 s and more, ten times as long as a healed host waits.
 
