@@ -90,7 +90,7 @@ A model that had written none of this tried new solvers and wrappers on `313c371
 | changes that pass, though the earlier check refused them | 12 | 1 |
 | of 52 sound jobs, those that are refused, though the earlier check ran them | 12, and 4 by chance | 9 |
 
-- The fixes are in [two](bugs/W-a-file-that-the-solver-opens-was-not-checked.md) [entries](bugs/W-the-tracer-took-a-users-code-for-anothers.md). The one that still passes is a script with a bare name in `.cache`.
+- The fixes are in [two](bugs/W-a-file-that-the-solver-opens-was-not-checked.md) [entries](bugs/W-the-tracer-took-a-users-code-for-anothers.md). The one that still passed, a script with a bare name in `.cache`, was [closed later](bugs/W-the-tracer-took-a-users-code-for-anothers.md#the-last-two).
 - Of the ten other changes that pass, the earlier check missed nine too. In five a finished step would find another file, in three the file is opened to write, and one is bytecode that is run straight from `__pycache__`. The tenth is a module that the solver makes from an unnamed variable, and that check refused all generated code.
 - Five of the nine sound jobs overwrite an older file that they have opened to read, three list a file that grows, and one reads an edited `.bash_profile`. Each refusal names the file.
 - The four were starting while another job's `perf record` made a hard link to NumPy's library.
@@ -104,7 +104,7 @@ three hosts on loopback with take-overs, and Open MPI. Of 23 folders that the ea
 | each reads 20,000 small files | 1.9 to 2.1 | 9.5 to 10.5 |
 | each writes and reads 5,000 temporary files | 2.9 to 3.3 | 5.9 to 6.6 |
 
-Two of the rewritten tests had become weaker. Those of failed looks no longer reached the process that looks, which hid a bug. And a folder that is swapped and put back now counts only if a rank opens a file in it meanwhile, so under `--inputs-named` that is not seen.
+Two of the rewritten tests had become weaker. Those of failed looks no longer reached the process that looks, which hid a bug. And a folder that is swapped and put back now counts only if a rank opens a file in it meanwhile, so under `--inputs-named` that was not seen. Such jobs have the earlier check of the way to each input again.
 
 ## Not tried
 

@@ -126,6 +126,10 @@ def test_no_name_near_a_module_makes_it_anothers(folder: str) -> None:
             "sys.path.insert(0, '.cache'), __import__('model')",
         ),
         ("cp model.py .cache/tool; chmod +x .cache/tool", "shell('.cache/tool')"),
+        ("cp model.py .cache/rules", "__import__('runpy').run_path('.cache/rules')"),
+        ("cp model.py .cache/rules.cfg", "exec(read('.cache/rules.cfg'))"),
+        ("cp model.py .cache/child", "subprocess.run([sys.executable, '.cache/child'])"),
+        ("(echo '#!/bin/sh'; cat model.py) > .cache/tool", "shell('sh .cache/tool')"),
     ],
 )
 def test_code_in_a_cache_is_checked_and_so_is_what_a_link_leads_to(make: str, step: str) -> None:
@@ -136,11 +140,28 @@ def test_code_in_a_cache_is_checked_and_so_is_what_a_link_leads_to(make: str, st
             expect(status, "has changed" * bool(status))
 
 
-def test_so_is_code_among_the_systems_data() -> None:
-    mount = "mount --bind case /var/lib"
+@pytest.mark.parametrize(
+    ("data", "step"),
+    [
+        ("{}", "read('.cache/data')"),
+        ("\\200", "open('.cache/data', 'rb').read()"),
+        ("a\\0", "read('.cache/data')"),
+        ("hits", "shell('cat .cache/data')"),
+    ],
+)
+def test_a_tool_may_read_its_data_in_a_cache_and_then_write_it(data: str, step: str) -> None:
+    prepare(f"{step}, shell('echo >> .cache/data')")
+    shell(f"mkdir .cache; printf '{data}' > .cache/data")
+    for _ in range(2):
+        expect(0)
+
+
+@pytest.mark.parametrize("folder", ["/var/lib", "/etc"])
+def test_code_among_the_systems_data_is_checked(folder: str) -> None:
+    mount = f"mount --bind case {folder}"
     if subprocess.getstatusoutput(f"unshare -rm {mount}")[0]:
         pytest.skip("a folder in the place of the system's, which needs user namespaces")
-    prepare(start="sys.path.append('/var/lib'); import model")
+    prepare(start=f"sys.path.append('{folder}'); import model")
     Path("job").write_text(f"exec unshare -rm sh -c '{mount}; exec {PYTHON}'")
     for value, status in [(1, 0), (1, 0), (2, 2)]:
         shell(f"echo {value} > case/model.py")
@@ -155,6 +176,22 @@ def test_a_solver_may_ask_git_for_its_version() -> None:
     for line in [f"git init -q; git add deck; {commit}; touch -t 200001010000 deck", commit]:
         shell(line)
         expect(0)
+
+
+SWAP = "mv case old; mv new case; cat way/deck; mv case new; mv old case"
+
+
+@pytest.mark.parametrize(
+    ("line", "status"),
+    [(SWAP, 2), (f"{SWAP}; touch case/more", 2), ("ln -sfn new way; ln -sfn case way", 2), ("touch a case/more", 0)],
+)
+@pytest.mark.parametrize(("option", "variables"), [("--inputs-named", {}), ("", {"HASHFERRY_INPUTS_NAMED": "1"})])
+def test_a_folder_that_is_swapped_and_put_back_is_seen_with_no_tracer(
+    line: str, status: int, option: str, variables: dict[str, str]
+) -> None:
+    shell("mkdir new; cp other new/deck; cp deck case; ln -s case way")
+    prepare(f"shell('{line}')")
+    expect(status, "the way to way/deck" * bool(status), f"-n1 {option} --input=way/deck", **variables)
 
 
 def test_a_rank_may_not_start_from_another_file() -> None:
@@ -318,11 +355,12 @@ def test_a_file_that_only_a_lost_folder_knew_to_be_the_jobs_own_stops_nothing() 
 
 
 @known_issue
-def test_a_script_in_a_cache_is_checked_though_its_name_does_not_show_it() -> None:
-    prepare("__import__('runpy').run_path('.cache/rules')")
-    shell("mkdir .cache; echo 1 > .cache/rules")
+@pytest.mark.parametrize("path", [".cache/rules", ".git/rules", "__pycache__/rules"])
+def test_a_script_that_passes_for_a_tools_data_is_checked(path: str) -> None:
+    prepare(f"__import__('runpy').run_path('{path}')")
+    shell(f"mkdir {Path(path).parent}; echo [1] > {path}")
     finish()
-    shell("echo 2 > .cache/rules")
+    shell(f"echo [2] > {path}")
     expect(2)
 
 
@@ -342,13 +380,6 @@ def test_a_wrapper_may_not_lead_a_finished_step_to_another_file() -> None:
     Path("job").write_text(f"cd ${{CASE:-case}}; exec {sys.executable} -B ../solver.py")
     finish()
     expect(2, CASE="new")
-
-
-@known_issue
-def test_a_folder_that_is_swapped_and_put_back_is_seen_with_no_tracer() -> None:
-    shell("mkdir new; cp other new/deck; cp deck case")
-    prepare("shell('mv case old; mv new case; cat case/deck; mv case new; mv old case')")
-    expect(2, options="-n1 --inputs-named --input=case/deck")
 
 
 @known_issue

@@ -1,4 +1,4 @@
-//! The kernel's word on the files that this host has made in input folders, where their times do not show it.
+//! The kernel's word on what this host has done to the inputs' folders, where their times do not show it.
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
@@ -20,6 +20,9 @@ use crate::DiskWatch;
 pub struct FolderEvents {
     /// `None` if the user has no queue left.
     queue: Option<OwnedFd>,
+    /// Those on the way to an input, by their watches. A new file in one wipes a rename from its times.
+    steps: HashMap<i32, Vec<OsString>>,
+    renamed: Vec<OsString>,
     /// The watches of the folders in which the job makes files.
     watches: HashMap<OsString, i32>,
     /// The names that each has been given. A file that is renamed within it counts by its last.
@@ -33,7 +36,7 @@ pub struct FolderEvents {
 impl FolderEvents {
     pub fn watch(inputs: &Inputs) -> Self {
         let mut events = Self::default();
-        let is_needed = !inputs.written_folders.is_empty();
+        let is_needed = !inputs.way.is_empty() || !inputs.written_folders.is_empty();
         let Some(Ok(queue)) = is_needed.then(|| inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)) else {
             return events;
         };
@@ -41,12 +44,22 @@ impl FolderEvents {
             DiskWatch::note_life();
             inotify::add_watch(&queue, folder, flags | WatchFlags::ONLYDIR | WatchFlags::MASK_ADD)
         };
+        for step in inputs.way.keys() {
+            if let Ok(watch) = watch(step, WatchFlags::MOVE_SELF | WatchFlags::DONT_FOLLOW) {
+                events.steps.entry(watch).or_default().push(step.clone());
+            }
+        }
         for WrittenFolder { path, .. } in &inputs.written_folders {
             events
                 .watches
                 .extend(watch(path, WatchFlags::CREATE | WatchFlags::MOVE).map(|watch| (path.clone(), watch)));
         }
         Self { queue: Some(queue), ..events }
+    }
+
+    pub fn renamed(&mut self) -> Vec<OsString> {
+        self.read();
+        self.renamed.clone()
     }
 
     /// A file that the folder has gained, if only for a while, and that is not the job's. Or else the folder itself, if
@@ -88,6 +101,9 @@ impl FolderEvents {
                         self.arrivals.entry(watch).or_default().remove(&old);
                     }
                     self.arrivals.entry(event.wd()).or_default().insert(name);
+                }
+                None if event.events().contains(ReadFlags::MOVE_SELF) => {
+                    self.renamed.extend(self.steps.remove(&event.wd()).unwrap_or_default());
                 }
                 None => {}
             }

@@ -1,6 +1,6 @@
 //! The files that a launch names, as it finds them before any rank has started.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileTypeExt;
@@ -13,6 +13,7 @@ use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 
 use super::hashing::{KERNEL_TICK, is_recent, patiently, shows_absence, stamp_of, tick_of, unix_time};
+use super::way::{own_stamp, way_to};
 use super::words;
 use crate::{DiskWatch, Error, ErrorKind, system};
 
@@ -65,6 +66,8 @@ pub struct Inputs {
     /// Their stamps show a file that is added.
     pub(super) folders: Vec<Input>,
     pub(super) written_folders: Vec<WrittenFolder>,
+    /// The folders and links on the way to each file, if the ranks are not traced.
+    pub(super) way: HashMap<OsString, Stamp>,
     /// The command's, unless its ranks run already.
     pub(super) arguments: Vec<OsString>,
     /// The launch's state folder, its output and its log, which are no part of an input folder.
@@ -74,7 +77,7 @@ pub struct Inputs {
     /// Why this launcher does not get the standard input that the user gave, if it does not.
     pub withheld_stdin: Option<String>,
     /// The user says that these are all the job's inputs, so its ranks are not traced.
-    pub are_all_named: bool,
+    pub(super) are_all_named: bool,
     /// A Unix time.
     pub(super) found_at: Duration,
 }
@@ -87,7 +90,7 @@ impl Inputs {
         listing: Listing,
         state_folder: Option<&Path>,
     ) -> Result<Self, Error> {
-        let (files, folders, written_folders) = Default::default();
+        let (files, folders, written_folders, way) = Default::default();
         let split = program.map_or(Vec::new(), |_| arguments.to_vec());
         let mut pipes = words::parts(&split, Path::new(""));
         pipes.retain(|part| fs::metadata(part).is_ok_and(|file| file.file_type().is_fifo()));
@@ -96,6 +99,7 @@ impl Inputs {
             files,
             folders,
             written_folders,
+            way,
             arguments: split,
             own_files: state_folder
                 .map(PathBuf::from)
@@ -105,7 +109,7 @@ impl Inputs {
                 .collect(),
             logs: Vec::new(),
             withheld_stdin: None,
-            are_all_named: super::are_inputs_named(),
+            are_all_named: false,
             found_at: unix_time(),
         };
         let named = [
@@ -125,8 +129,25 @@ impl Inputs {
             let is_repeat = file.role != Role::Command && !paths.insert(file.path.clone());
             !is_repeat && (file.role == Role::HostInput || file.stamp.is_none_or(|stamp| !own.contains(&stamp)))
         });
+        if super::are_inputs_named() {
+            inputs.take_for_all()?;
+        }
         inputs.let_clocks_tick();
         Ok(inputs)
+    }
+
+    /// Takes the user's word that the job has no other inputs.
+    pub fn take_for_all(&mut self) -> Result<(), Error> {
+        self.are_all_named = true;
+        let present =
+            self.files.iter().filter(|file| file.stamp.is_some() && !words::is_descriptor(file.path.as_ref()));
+        for step in present.flat_map(|file| way_to(file.path.as_ref())) {
+            DiskWatch::note_life();
+            let stamp =
+                own_stamp(&step).map_err(|error| Error::new(ErrorKind::Resumable, failed_look(&step, &error)))?;
+            self.way.extend(stamp.map(|stamp| (step.into(), stamp)));
+        }
+        Ok(())
     }
 
     /// A write within the same tick as the last one would leave a file's times as they are. Some disks keep only seconds.

@@ -19,6 +19,7 @@ mod source;
 mod spool;
 mod stdin;
 mod stored;
+mod way;
 mod words;
 
 use std::sync::{Mutex, MutexGuard};

@@ -18,6 +18,15 @@ fn is_layered(path: &Path) -> bool {
     statfs(path).is_ok_and(|disk| kinds.iter().any(|kind| *kind as u32 == disk.f_type as u32))
 }
 
+/// Whether it surely does. Only the table of mounts tells `fuse-overlayfs` from other users of FUSE.
+pub fn is_in_overlay(path: &Path) -> bool {
+    let (Ok(real), Ok(mounts)) = (path.canonicalize(), std::fs::read("/proc/self/mounts")) else { return false };
+    let mounts = String::from_utf8_lossy(&mounts);
+    let places_and_kinds = mounts.lines().filter_map(|line| line.split(' ').nth(1).zip(line.split(' ').nth(2)));
+    let nearest = places_and_kinds.filter(|(place, _)| real.starts_with(place)).max_by_key(|(place, _)| place.len());
+    nearest.is_some_and(|(_, kind)| kind.contains("overlay"))
+}
+
 /// A write through a map sets a file's times only if its page was clean. This cleans them all, where a disk can.
 pub fn clean_pages(path: &Path, bytes: u64) {
     let Ok(file) = File::open(path) else { return };

@@ -27,7 +27,7 @@ pub use cgroup::is_frozen;
 pub use cores::{Cores, Cpus, while_bound};
 pub use cpu_time::{CpuTime, cpu_time, own_cpu_times, own_runnable_time, worked_and_stolen_ticks};
 pub use file_call::{FileCall, file_call};
-pub use file_times::clean_pages;
+pub use file_times::{clean_pages, is_in_overlay};
 pub use hashferry_control::mapping::return_freed_memory;
 pub use interfaces::{Interface, interfaces};
 pub use limits::blame;

@@ -51,8 +51,10 @@ pub fn run(Run { command, accept_changes, files, options }: &Run) -> Result<()> 
         Listing { env, inputs, host_inputs, outputs },
         launcher.launch.dir.as_deref(),
     )?;
+    if inputs_named {
+        inputs.take_for_all()?;
+    }
     drop(watch);
-    inputs.are_all_named |= inputs_named;
     match launcher.machine {
         0 => inputs.withheld_stdin = cluster.why_no_input(),
         _ => launcher.other_input = Some(cluster.other_input(None)?),

@@ -11,6 +11,7 @@ use super::{Check, State};
 use crate::identity::hashing::{Digests, is_unsettled, patiently, shows_absence, tick_of};
 use crate::identity::inputs::{Input, Role};
 use crate::identity::place::Place;
+use crate::identity::way::{has_moved, way_to};
 use crate::identity::{Digest, lock};
 use crate::{Error, system};
 
@@ -74,6 +75,20 @@ impl Check {
             let gain = || lock(&self.memory.events).gain_of(folder, &self.inputs);
             if let Some(file) = self.look(folder.path.as_ref(), gain)? {
                 return Err(self.refuse().edited(file.as_ref()));
+            }
+        }
+        self.check_ways()
+    }
+
+    fn check_ways(&self) -> Result<(), Error> {
+        let renamed = lock(&self.memory.events).renamed();
+        for (step, stamp) in &self.inputs.way {
+            if renamed.contains(step) || self.look(step.as_ref(), || has_moved(step.as_ref(), *stamp))? {
+                let files: Vec<_> = self.state().watched.values().map(|file| file.path.clone()).collect();
+                if let Some(file) = files.iter().find(|file| way_to(file).contains(Path::new(step))) {
+                    let way = format!("the way to {}, at {},", file.display(), step.display());
+                    return Err(self.refuse().edited(way.as_ref()));
+                }
             }
         }
         Ok(())

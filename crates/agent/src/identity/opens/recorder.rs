@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::hash::{BuildHasher, Hash};
-use std::io;
+use std::io::{self, Read};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -15,13 +15,18 @@ use rustix::fs::{Access, Mode, OFlags, access};
 
 use super::calls::{Call, OldBytes, Target};
 use super::log::{Named, Seen, Use, What, Writer};
-use super::whose::{Owners, is_code, is_draft, is_installed, is_of_python_or_hashferry, library_name, sources_of};
+use super::whose::{
+    Owners, is_code, is_draft, is_installed, is_of_python_or_hashferry, library_name, sources_of, starts_like_code,
+};
 use crate::identity::Digest;
 use crate::identity::hashing::{is_unsettled, patiently, shorten, shows_absence};
 use crate::system::ptrace::{self, Stop};
 
 /// A larger file is not hashed here, since each rank of a host would do that.
 pub const HASHED_BYTES: u64 = 4 << 20;
+
+/// So much of a file in a cache is read, to tell code from data.
+const START_BYTES: u64 = 512;
 
 /// When so many files are known, all are forgotten, and are logged again at their next use.
 const MOST_KNOWN: usize = 1 << 14;
@@ -187,7 +192,7 @@ impl Recorder {
     fn read(&mut self, target: &Target, how: Use) -> io::Result<Option<What>> {
         // Any other path may be a link to a file of the user's.
         if ["/proc", "/sys"].iter().any(|folder| target.path.starts_with(folder))
-            || (how != Use::Run && self.owners.is_tools_data(&target.path))
+            || (how != Use::Run && self.owners.is_tools_data(&target.path) && !self.is_cached_code(target)?)
         {
             return Ok(None);
         }
@@ -216,6 +221,22 @@ impl Recorder {
         }
         let digest = digest_of(&own_link(&file), stamp.bytes)?;
         Ok(Some(What::Read(Seen { file: named(target, real), how, module, stamp, links, digest, is_unsettled })))
+    }
+
+    /// Python's tools read the text in `.git` too, which changes with each commit.
+    fn is_cached_code(&self, target: &Target) -> io::Result<bool> {
+        if target.path.iter().any(|folder| folder == ".git")
+            || !file_at(&target.reach)?.is_some_and(|file| file.is_file())
+        {
+            return Ok(false);
+        }
+        let start = patiently(|| {
+            let mut start = Vec::new();
+            File::open(&target.reach)?.take(START_BYTES).read_to_end(&mut start).map(|_| start)
+        })?;
+        let is_python =
+            |program: PathBuf| program.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"python"));
+        Ok(starts_like_code(&start, || fs::read_link(format!("/proc/{}/exe", self.thread)).is_ok_and(is_python)))
     }
 
     /// Fortran opens every file so. Processes also share memory that way, which is no input.

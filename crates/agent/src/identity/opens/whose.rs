@@ -10,7 +10,9 @@ const SYSTEM_FOLDERS: &str = "/bin /boot /dev /etc /lib /lib32 /lib64 /proc /run
     /usr/lib32 /usr/lib64 /usr/libexec /usr/sbin /usr/share /var/cache /var/db /var/lib /var/log /var/run /var/spool";
 const USERS_FOLDERS: [&str; 2] = ["/dev/shm", "/run/media"];
 /// Users keep code among the system's data there, as in a service's home or below `/run/user`.
-const MIXED_FOLDERS: [&str; 3] = ["/run", "/usr/share", "/var"];
+const MIXED_FOLDERS: [&str; 4] = ["/etc", "/run", "/usr/share", "/var"];
+/// Debian's `sitecustomize.py` lies in a folder whose path starts so.
+const PYTHONS_SETTINGS: &[u8] = b"/etc/python";
 
 /// Tools read and rewrite their data there, as `git describe --dirty` does when a solver asks for its own version.
 const TOOLS_FOLDERS: [&str; 2] = [".cache", ".git"];
@@ -73,7 +75,9 @@ impl Owners {
     }
 
     pub fn is_systems(&self, path: &Path) -> bool {
-        let is_users_code = is_loadable(path) && MIXED_FOLDERS.iter().any(|folder| path.starts_with(folder));
+        let is_users_code = is_loadable(path)
+            && MIXED_FOLDERS.iter().any(|folder| path.starts_with(folder))
+            && !path.as_os_str().as_bytes().starts_with(PYTHONS_SETTINGS);
         SYSTEM_FOLDERS.split(' ').any(|folder| path.starts_with(folder))
             && !USERS_FOLDERS
                 .iter()
@@ -102,6 +106,13 @@ impl Owners {
             && !is_code(path)
             && !is_loadable(path)
     }
+}
+
+/// Whether a file with this start may be code, whatever its name. Python runs any text, but its tools keep their data
+/// as JSON, XML or pickles.
+pub fn starts_like_code(start: &[u8], is_read_by_python: impl FnOnce() -> bool) -> bool {
+    let is_script = start.first().is_some_and(|first| !b"{[<\x80".contains(first)) && !start.contains(&0);
+    start.starts_with(b"\x7fELF") || start.starts_with(b"#!") || (is_script && is_read_by_python())
 }
 
 /// Whether it is part of Python's own library or of hashferry's package. `has` tells whether a file is there.
@@ -150,8 +161,9 @@ pub fn sources_of(cache: &Path) -> Option<Vec<PathBuf>> {
 fn only_the_users_files_count() {
     let owners = Owners { working_folder: Some("/var/lib/ci".into()), launchers_folders: vec!["/tmp/ompi".into()] };
     let users = "/var/lib/ci/deck /usr/local/lib/libm.so /usr/lib/python3/dist-packages/a.py /dev/shm/deck /library/a \
-                 /home/u/.cache/uv/a.py /tmp/ompi2/a /var/lib/other/a.py /run/user/7/libm.so";
-    let others = "/var/lib/sss/passwd /usr/lib/libm.so /dev/null /tmp/ompi/contact pipe:[7]";
+                 /home/u/.cache/uv/a.py /tmp/ompi2/a /var/lib/other/a.py /run/user/7/libm.so /etc/lab/a.py";
+    let others = "/var/lib/sss/passwd /usr/lib/libm.so /dev/null /tmp/ompi/contact pipe:[7] /etc/ld.so.cache \
+                  /etc/python3.11/sitecustomize.py";
     assert!(users.split(' ').all(|path| owners.may_be_users(path.as_ref())));
     assert!(!others.split(' ').any(|path| owners.may_be_users(path.as_ref())));
     assert!(owners.is_tools_data("/home/u/.cache/fonts".as_ref()) && !owners.is_tools_data("/.cache/a.py".as_ref()));
