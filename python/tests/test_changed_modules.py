@@ -1059,15 +1059,20 @@ def test_an_edit_to_the_script_of_a_rank_that_a_resize_removes_is_seen() -> None
     expect_status(2, command("run", "-n1", "--dir=state", "--resize", "--", sys.executable, "-Bum", "solver"))
 
 
-def test_a_folder_that_is_swapped_and_put_back_is_seen_without_events() -> None:
+def swap_without_events(last: str, option: str = "") -> subprocess.CompletedProcess[str]:
     if subprocess.getstatusoutput(f"unshare -r sh -c '{NO_EVENTS}'")[0]:
         pytest.skip("a limit on inotify, which needs user namespaces")
     write({"case/deck": "1", "other/deck": "2"})
-    swap = "mv case kept; mv other case; cat case/deck >&2; mv case other; mv kept case; touch case/new"
-    add_lines(in_the_step=f"world.rank or os.system('{swap}')")
-    job = f"{hashferry.executable()} run -n2 --dir=state --input=case/deck -- {sys.executable} -B solver.py"
+    swap = "mv case kept; mv other case; cat case/deck >&2; mv case other; mv kept case"
+    add_lines(in_the_step=f"world.rank or os.system('{swap}; {last}')")
+    job = f"{hashferry.executable()} run -n2 {option} --dir=state --input=case/deck -- {sys.executable} -B solver.py"
     words = ["unshare", "-r", "sh", "-c", f"{NO_EVENTS}; exec {job}"]
-    expect_status(2, subprocess.run(words, capture_output=True, text=True, check=False))
+    return subprocess.run(words, capture_output=True, text=True, check=False)
+
+
+@pytest.mark.parametrize(("last", "option"), [("touch case/new", ""), (":", "--inputs-named")])
+def test_a_folder_that_is_swapped_and_put_back_is_seen_without_events(last: str, option: str) -> None:
+    expect_status(2, swap_without_events(last, option))
 
 
 def test_an_edit_to_a_deck_that_the_wrapper_has_made_stops_the_job(outsider: Callable[[str], str]) -> None:
@@ -1086,6 +1091,11 @@ def should_end_with(status: int, ended: subprocess.CompletedProcess[str]) -> Non
     assert ended.returncode in (0, 2), ended.stderr
     if ended.returncode != status:
         raise KnownIssueError
+
+
+@known_issue
+def test_a_swap_that_a_new_file_hides_is_seen_with_neither_events_nor_a_tracer() -> None:
+    should_end_with(2, swap_without_events("touch case/new", "--inputs-named"))
 
 
 @known_issue
