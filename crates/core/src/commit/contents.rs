@@ -12,7 +12,7 @@ use crate::memory::Plain;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
 #[repr(transparent)]
 pub struct Untyped(pub u8);
-crate::engine::versioned_elements!(Untyped);
+hashferry_rounds::versioned_elements!(Untyped);
 
 const SCALARS: [&str; 15] =
     ["u8", "u16", "u32", "u64", "u128", "i8", "i16", "i32", "i64", "i128", "f32", "f64", "bool", "char", "str"];

@@ -59,7 +59,7 @@ pub(crate) struct Sealed {
     end: u64,
     checksum: u32,
 }
-crate::engine::versioned_elements!(Sealed);
+hashferry_rounds::versioned_elements!(Sealed);
 
 /// A list of byte strings that never change once they are sealed. They are numbered from 0.
 ///
