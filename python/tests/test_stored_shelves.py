@@ -44,5 +44,9 @@ def test_a_local_save_resumes_and_so_does_the_commit_beside_it(step, lost, liste
     Path("enough").touch()
     # The interpreter and NumPy differ from one machine to the next.
     options = ["-n1", "--machines=2", "--spares=1", "--dir=state", "--accept-changes"]
+    if lost != "nothing":
+        refused = command("run", *options, "--", "python", "solver.py")
+        assert (refused.returncode, refused.stdout) == (1, "") and "give --take-over" in refused.stderr
+        options.append("--take-over")
     ended = command("run", *options, "--", "python", "solver.py")
     assert ended.stdout == f"{json.loads(listed.read_text())['locally-saved'][step]}\n", ended.stderr
