@@ -345,8 +345,9 @@ fn steps_that_suddenly_take_nine_seconds_lose_about_ten() {
 fn steps_that_suddenly_grow_keep_the_exact_bound_and_bring_a_warning_as_they_pass_ten_seconds() {
     let mut warned = 0;
     for (short_steps, long_tenths) in (20..100).flat_map(|short_steps| [90, 350].map(|tenths| (short_steps, tenths))) {
-        let run = undisturbed(&[vec![step(1, 40 * MB); short_steps], vec![step(long_tenths, 40 * MB); 3]].concat());
-        assert!(run.most_at_risk <= 95 + 4 * long_tenths && run.most_unstated <= 1, "{short_steps}: {run:?}");
+        let run = undisturbed(&[vec![step(1, 40 * MB); short_steps], vec![step(long_tenths, 40 * MB); 8]].concat());
+        // The manual allows four steps, for ranks that are not in step. One rank needs only the step that it is in.
+        assert!(run.most_at_risk <= 95 + long_tenths && run.most_unstated <= 1, "{short_steps}: {run:?}");
         warned += usize::from(long_tenths == 90 && run.most_at_risk > 110);
     }
     assert!(warned > 0, "no step of 9 s passed the bound");

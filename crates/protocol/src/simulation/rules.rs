@@ -302,10 +302,11 @@ fn a_hung_disk_is_named_and_waited_for() {
     }
 }
 
-/// A job at the default pace, one of whose disks hangs from its first second on. Its ranks cannot leave their machines.
+/// A job at the default pace, one of whose disks hangs from its first second on. If it hangs for long enough to be left
+/// out, the ranks cannot leave their machines.
 fn with_a_hung_disk(seed: u64, time: Duration, timeout: Duration) -> World {
     let mut world = World::new(seed, 3, 6, Pace::Timed);
-    (world.config.timeout, world.config.anchored_ranks) = (timeout, 6);
+    (world.config.timeout, world.config.anchored_ranks) = (timeout, if time > millis(15_000) { 6 } else { 0 });
     world.boot_all();
     world.wait(millis(1000)).unwrap();
     world.hang_disk(seed as u16 % 3, time);
