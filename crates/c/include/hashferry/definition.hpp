@@ -12,16 +12,24 @@
 
 // Declares the members of a struct and keeps their text, as in `struct Bounds { HF_MEMBERS(double low, high;) };`.
 // A commit then refuses to be read with other ones. Only a plain struct shows its members' types, so it declares one
-// too.
+// too. Two more, with one bit added, show whether a member could lie outside.
 #define HF_MEMBERS(...) \
     __VA_ARGS__ \
     struct hf_plain { \
         __VA_ARGS__ \
     }; \
+    struct hf_bit_first { \
+        bool hf_bit : 1; \
+        __VA_ARGS__ \
+    }; \
+    struct hf_bit_last { \
+        __VA_ARGS__ \
+        bool hf_bit : 1; \
+    }; \
     static constexpr const char* hf_members() { return HF_QUOTE(__VA_ARGS__); } \
     void hf_has_members() {}
 
-// Follows HF_MEMBERS, and lists the lengths and widths in it that are not written as numbers.
+// Follows HF_MEMBERS, and lists the lengths, widths and alignments in it that are not written as numbers.
 #define HF_LENGTHS(...) \
     static ::hf::detail::Listed hf_lengths() { return ::hf::detail::list_lengths(HF_QUOTE(__VA_ARGS__), __VA_ARGS__); }
 
@@ -79,6 +87,38 @@ const std::string& saved_type();
 template <class T>
 const std::string& saved_members();
 
+template <class T>
+std::string describe() {
+    return saved_type<T>() + saved_members<T>();
+}
+
+struct Anything {
+    template <class M>
+    operator M() const;
+};
+
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Wmissing-braces"
+#pragma GCC diagnostic ignored "-Wmissing-field-initializers"
+
+// The bases and members of a plain struct, up to the first that empty braces cannot make, or the 65th. Braces stand
+// for a whole array. No pack expands to them, so each macro tries twice the counts of the one before.
+template <class T>
+constexpr size_t count_members() {
+#define HF_TRY_1(...) size_t(requires { T{__VA_ARGS__, {}}; } || requires { T{__VA_ARGS__, Anything()}; })
+#define HF_TRY_2(...) HF_TRY_1(__VA_ARGS__) + HF_TRY_1(__VA_ARGS__, {})
+#define HF_TRY_4(...) HF_TRY_2(__VA_ARGS__) + HF_TRY_2(__VA_ARGS__, {}, {})
+#define HF_TRY_8(...) HF_TRY_4(__VA_ARGS__) + HF_TRY_4(__VA_ARGS__, {}, {}, {}, {})
+#define HF_BRACES_8 \
+    {}, {}, {}, {}, {}, {}, {}, {}
+#define HF_TRY_16(...) HF_TRY_8(__VA_ARGS__) + HF_TRY_8(__VA_ARGS__, HF_BRACES_8)
+#define HF_TRY_32(...) HF_TRY_16(__VA_ARGS__) + HF_TRY_16(__VA_ARGS__, HF_BRACES_8, HF_BRACES_8)
+    if constexpr (!std::is_aggregate_v<T>) return 0;
+    else return !std::is_empty_v<T> + HF_TRY_32({}) + HF_TRY_32({}, HF_BRACES_8, HF_BRACES_8, HF_BRACES_8, HF_BRACES_8);
+}
+
+#pragma GCC diagnostic pop
+
 inline std::string without_spaces(std::string_view text) {
     std::string rest(text);
     std::erase(rest, ' ');
@@ -102,22 +142,67 @@ Listed list_lengths(const char* text, Lengths... lengths) {
 
 template <class... Types>
 Listed list_types(const char* text) {
-    return {text, ((saved_type<Types>() + saved_members<Types>()) + ...)};
+    return {text, (describe<Types>() + ...)};
 }
 
 inline bool is_in_word(char letter) { return std::isalnum(static_cast<unsigned char>(letter)) || letter == '_'; }
 
-inline bool has_name(std::string_view text) {
-    for (size_t at = 0; at < text.size(); at++) {
-        const bool starts_word = is_in_word(text[at]) && (at == 0 || !is_in_word(text[at - 1]));
-        if (starts_word && (text[at] < '0' || text[at] > '9')) return true;
+// Its words, but for numbers and quoted characters. Each is a view into the text.
+inline std::vector<std::string_view> names_in(std::string_view text) {
+    std::vector<std::string_view> names;
+    for (size_t at = 0, end; at < text.size(); at = end + 1) {
+        for (end = at; end < text.size() && (is_in_word(text[end]) || text[end] == '\'');) end++;
+        if (end > at && text[at] != '\'' && (text[at] < '0' || text[at] > '9'))
+            names.push_back(text.substr(at, end - at));
     }
-    return false;
+    return names;
 }
 
-// The lengths of arrays and widths of bit-fields that are not written as numbers.
+inline bool has_name(std::string_view text) { return !names_in(text).empty(); }
+
+// What lies between the bracket that the text starts with and its partner.
+inline std::string_view within_brackets(std::string_view text) {
+    size_t end = 1;
+    for (int depth = 1; end < text.size(); end++) {
+        depth += (text[end] == '(' || text[end] == '{') - (text[end] == ')' || text[end] == '}');
+        if (depth == 0) break;
+    }
+    return text.substr(1, end - 1);
+}
+
+// What follows each use of a keyword, from the next of these marks on.
+inline std::vector<std::string_view> after_each(std::string_view keyword, const char* marks, std::string_view text) {
+    std::vector<std::string_view> rests;
+    for (const std::string_view name : names_in(text)) {
+        const size_t mark = text.find_first_of(marks, size_t(name.data() - text.data()));
+        if (name == keyword && mark != text.npos) rests.push_back(text.substr(mark));
+    }
+    return rests;
+}
+
+// The names that the enums of the text take values from, other than their own earlier constants.
+inline std::vector<std::string> outside_constants(std::string_view text) {
+    std::vector<std::string> outside;
+    for (const std::string_view rest : after_each("enum", "{;", text)) {
+        if (rest.starts_with(';')) continue;
+        const std::string_view body = within_brackets(rest);
+        std::vector<std::string_view> own;
+        for (size_t at = 0, end; at < body.size(); at = end + 1) {
+            end = std::min(body.find(',', at), body.size());
+            const std::vector<std::string_view> names = names_in(body.substr(at, end - at));
+            for (size_t place = 1; place < names.size(); place++)
+                if (std::ranges::count(own, names[place]) == 0) outside.emplace_back(names[place]);
+            if (!names.empty()) own.push_back(names[0]);
+        }
+    }
+    return outside;
+}
+
+// The lengths of arrays, widths of bit-fields and alignments that are not written as numbers.
 inline std::vector<std::string> named_lengths(std::string_view text) {
     std::vector<std::string> lengths;
+    for (const std::string_view rest : after_each("alignas", "(", text))
+        if (has_name(within_brackets(rest))) lengths.emplace_back(within_brackets(rest));
     for (size_t at = 0; (at = text.find_first_of("[:=", at)) != text.npos;) {
         const char mark = text[at++];
         if (at < text.size() && text[at] == mark) {
@@ -160,7 +245,14 @@ inline std::vector<std::string> named_types(std::string_view text) {
     for (size_t end; (end = text.find_first_of(";{}")) != text.npos; text.remove_prefix(end + 1)) {
         std::string_view rest = text.substr(0, end), word = take_word(rest);
         // What ends with a brace is the head of a type, or a member with an initializer, or the inside of either.
-        const bool is_head = text[end] == '{' && is_among(word, " struct union enum ");
+        bool is_head = text[end] == '{' && is_among(word, " struct union enum ");
+        if (is_head && rest.find(':') != rest.npos) {
+            // What it is based on counts as a member's type does.
+            for (const std::string_view base : names_in(rest.substr(rest.find(':'))))
+                if (!is_among(base, " public std ") && !is_among(base, numbers)) types.emplace_back(base);
+        } else if (is_head) {
+            is_head = std::ranges::count_if(names_in(rest), [](auto name) { return name != "class"; }) < 2;
+        }
         while (is_among(word, prefixes) || word.starts_with("alignas") || word.starts_with("[["))
             word = take_word(rest);
         const bool is_declaration = text[end] != '}' && !is_head && !follows_body && has_name(word);

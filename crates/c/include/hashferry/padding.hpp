@@ -72,17 +72,18 @@ bool may_have_padding() {
     else return !HasKnownPadding<T> || used_bits<T>();
 }
 
-// How many of the bits of a Whole can be the value of this part.
-template <class Whole, class Part>
-size_t bits_within() {
-    if constexpr (!HasKnownPadding<Whole>) {
-        return 8 * ((sizeof(Part) + alignof(Whole) - 1) / alignof(Whole) * alignof(Whole));
-    } else {
-        const unsigned char* const used = used_bits<Part>();
-        size_t bits = 0;
-        for (size_t at = 0; at < sizeof(Part); at++) bits += used ? size_t(std::popcount(used[at])) : 8;
-        return bits;
-    }
+// The bits of one byte that are not known to be padding.
+template <class T>
+unsigned char used_bits_at(size_t at) {
+    const unsigned char* const used = used_bits<T>();
+    return used ? used[at] : 0xFF;
+}
+
+template <class T>
+size_t count_used_bits() {
+    size_t bits = 0;
+    for (size_t at = 0; at < sizeof(T); at++) bits += size_t(std::popcount(used_bits_at<T>(at)));
+    return bits;
 }
 
 template <class T>

@@ -9,6 +9,7 @@
 #include <bit>
 #include <cstdlib>
 #include <optional>
+#include <typeindex>
 #include <variant>
 
 #include "definition.hpp"
@@ -191,7 +192,7 @@ struct Parts {
         const bool is_repeated = std::ranges::count(types, saved_type<M>()) > 0;
         has_like_types |= is_repeated;
         types.push_back(saved_type<M>());
-        text += saved_type<M>() + saved_members<M>();
+        text += describe<M>();
         if constexpr (IsNameless)
             if (is_repeated) text += last_name(typeid(M));
     }
@@ -222,8 +223,12 @@ struct Saving {
     // What its name does not show. A type is refused if an edit could change neither.
     static std::string members() {
         if constexpr (std::is_enum_v<T>) return describe_enum();
-        else if constexpr (std::is_class_v<T> || std::is_union_v<T>) return describe_class();
-        else return hf::members<T>;
+        else if constexpr (std::is_union_v<T>) return describe_union();
+        else if constexpr (std::is_array_v<T>) return describe<std::remove_all_extents_t<T>>();
+        else if constexpr (!std::is_class_v<T>) return hf::members<T>;
+        // Its alignment moves it within another.
+        else if constexpr (HasOwnMembers<T>) return describe_declared_class() + std::to_string(alignof(T));
+        else return describe_other_class() + std::to_string(alignof(T));
     }
 
     static void zero_unused(T& value) {
@@ -248,69 +253,113 @@ private:
 
     // What the compiler shows of the members of a class.
     struct Survey : Parts {
-        bool is_whole = false;
-        // Bit-fields count as their types do.
-        size_t member_bits = 0, base_bits = 0, integers = 0;
+        bool is_whole = false, has_integers = false;
+        std::vector<std::type_index> bases;
+        size_t base_bits = 0;
+        // The used bits of a struct of these types that has no bit-field, and neither packs nor aligns any.
+        std::vector<unsigned char> natural_bits;
+
+        template <class M>
+        void note() {
+            add<M, std::is_base_of_v<M, T>>();
+            has_integers |= std::is_integral_v<M> || std::is_enum_v<M>;
+            if constexpr (std::is_base_of_v<M, T>) {
+                // A member may have the type of a base.
+                if (std::ranges::count(bases, std::type_index(typeid(M))) == 0) {
+                    bases.emplace_back(typeid(M));
+                    base_bits += count_used_bits<M>();
+                    if (std::is_empty_v<M>) return;
+                }
+            }
+            natural_bits.resize((natural_bits.size() + alignof(M) - 1) / alignof(M) * alignof(M));
+            for (size_t at = 0; at < sizeof(M); at++) natural_bits.push_back(used_bits_at<M>(at));
+        }
+
+        // Whether the types alone say which bits each member has.
+        template <class Plain>
+        bool has_natural_layout() const {
+            if (!HasKnownPadding<Plain> && has_integers) return false;
+            for (size_t at = 0; at < sizeof(Plain); at++)
+                if (used_bits_at<Plain>(at) != (at < natural_bits.size() ? natural_bits[at] : 0)) return false;
+            return true;
+        }
     };
 
     // Only a plain struct shows any.
     template <class Plain>
     static Survey survey() {
         Survey found;
-        bool has_bare_union = false;
-        if constexpr (std::is_class_v<Plain>) {
-            Saving<Plain>::visit_members([&]<class M>(std::type_identity<M>) {
-                // It may be anonymous, and then only the text around it can describe it.
-                if constexpr (std::is_union_v<M> && !*hf::members<M>) {
-                    has_bare_union = true;
-                    found.types.push_back(saved_type<M>());
-                } else {
-                    found.template add<M, std::is_base_of_v<M, T>>();
-                    found.member_bits += bits_within<T, M>();
-                    if constexpr (std::is_base_of_v<M, T>) found.base_bits += bits_within<T, M>();
-                    found.integers += std::is_integral_v<M> || std::is_enum_v<M>;
-                }
-            });
-            found.is_whole = Saving<Plain>::has_members && !has_bare_union && found.types.size() < FirstMembers::size();
-        }
+        bool has_union = false;
+        Saving<Plain>::visit_members([&]<class M>(std::type_identity<M>) {
+            // It may be anonymous, and then only the text around it can describe it.
+            if constexpr (std::is_union_v<M> && !*hf::members<M>) {
+                has_union = true;
+                found.types.push_back(saved_type<M>());
+            } else {
+                found.template note<M>();
+            }
+        });
+        found.is_whole = Saving<Plain>::has_members && !has_union && found.types.size() < FirstMembers::size();
         return found;
     }
 
-    static std::string describe_class() {
-        const std::string text = hf::members<T>;
-        if constexpr (HasOwnMembers<T>) {
-            using Declared = typename T::hf_plain;
-            const Survey found = survey<std::conditional_t<has_members && std::is_class_v<T>, T, Declared>>();
-            Listed lengths, types;
-            if constexpr (requires { T::hf_lengths(); }) lengths = T::hf_lengths();
-            if constexpr (requires { T::hf_types(); }) types = T::hf_types();
-            if (text == T::hf_members()) {
-                refuse_unless(bits_within<T, T>() <= bits_within<T, Declared>() + found.base_bits,
-                              "a base or a member of " + name() + " is edited",
-                              "declare all of its data within HF_MEMBERS(...)");
-                for (const std::string& length : named_lengths(text))
-                    refuse_unless(lengths.has(length), "the length `" + length + "` in " + name() + " is edited",
-                                  "list it with HF_LENGTHS(...)");
-                for (const std::string& type : named_types(text))
-                    refuse_unless(found.is_whole || types.has(type),
-                                  "the type `" + type + "` in " + name() + " is edited", "list it with HF_TYPES(...)");
-            }
-            return text + found.text + lengths.meaning + types.meaning;
-        } else {
-            const Survey found = survey<T>();
-            bool needs_text = !std::is_empty_v<T>;
-            if constexpr (has_members && std::is_class_v<T>) {
-                const bool may_have_bit_fields =
-                    found.integers > 0 &&
-                    (HasKnownPadding<T> ? found.member_bits > bits_within<T, T>() : found.integers > 1);
-                needs_text = !found.is_whole || found.has_like_types || may_have_bit_fields;
-            } else if constexpr (std::is_class_v<T>) {
-                needs_text &= !full_name(typeid(T)).starts_with("std::");
-            }
-            refuse_unless(!needs_text || !text.empty(), "the members of " + name() + " change places",
-                          "declare them within HF_MEMBERS(...)");
-            return text + found.text;
+    // A member outside would add to the size, to the used bits or to the count. Each is known of only some classes.
+    static bool has_only_declared_data(const Survey& found) {
+        using Declared = typename T::hf_plain;
+        if constexpr (HasKnownPadding<T> && HasKnownPadding<Declared>)
+            return count_used_bits<T>() <= count_used_bits<Declared>() + found.base_bits;
+        const size_t declared = count_members<Declared>();
+        const bool is_counted = std::is_aggregate_v<T> && count_members<typename T::hf_bit_last>() == declared + 1;
+        if (is_counted) return count_members<T>() == declared + found.bases.size();
+        return alignof(T) >= alignof(Declared) &&
+               sizeof(T) < std::min(sizeof(typename T::hf_bit_first), sizeof(typename T::hf_bit_last));
+    }
+
+    static std::string describe_union() {
+        bool is_written = *hf::members<T>;
+        if constexpr (HasOwnMembers<T>) is_written = std::string_view(hf::members<T>) != T::hf_members();
+        // One more member changes nothing that the compiler shows.
+        refuse_unless(is_written, "a member of " + name() + " is edited",
+                      "make it an anonymous union within the HF_MEMBERS(...) of a struct, or a std::variant");
+        return hf::members<T>;
+    }
+
+    static std::string describe_declared_class() {
+        using Declared = typename T::hf_plain;
+        using Shown = std::conditional_t<has_members, T, Declared>;
+        const std::string text = hf::members<T>, edited = " in " + name() + " is edited";
+        const Survey found = survey<Shown>();
+        Listed lengths, types;
+        if constexpr (requires { T::hf_lengths(); }) lengths = T::hf_lengths();
+        if constexpr (requires { T::hf_types(); }) types = T::hf_types();
+        if (text == T::hf_members()) {
+            refuse_unless(has_only_declared_data(found), "a base or a member of " + name() + " is edited",
+                          std::string("declare all of its data within HF_MEMBERS(...)") +
+                              (HasKnownPadding<T> ? "" : ". If you have, hold that data in one plain struct"));
+            for (const std::string& constant : outside_constants(text))
+                refuse_unless(false, "the value of `" + constant + "`" + edited,
+                              "define its enum outside HF_MEMBERS(...), and list that with HF_ENUM(...)");
+            for (const std::string& length : named_lengths(text))
+                refuse_unless(lengths.has(length), "the length `" + length + "`" + edited,
+                              "list it with HF_LENGTHS(...)");
+            // A C array shows as its elements and an optional as its value, and an alias may stand for either.
+            const bool is_exact =
+                count_members<Shown>() == found.types.size() && found.template has_natural_layout<Shown>();
+            for (const std::string& type : named_types(text))
+                refuse_unless((found.is_whole && (is_exact || type.starts_with("std::"))) || types.has(type),
+                              "the type `" + type + "`" + edited, "list it with HF_TYPES(...)");
         }
+        return text + found.text + lengths.meaning + types.meaning;
+    }
+
+    static std::string describe_other_class() {
+        const std::string text = hf::members<T>;
+        const Survey found = survey<T>();
+        const bool is_standard = !has_members && full_name(typeid(T)).starts_with("std::");
+        const bool is_shown = found.is_whole && !found.has_like_types && found.template has_natural_layout<T>();
+        refuse_unless(std::is_empty_v<T> || is_standard || is_shown || !text.empty(),
+                      "the members of " + name() + " change places", "declare them within HF_MEMBERS(...)");
+        return text + found.text;
     }
 
     static void visit_members(auto&& visit) {
@@ -408,8 +457,12 @@ const std::string& saved_type() {
 template <class T>
 const std::string& saved_members() {
     static const std::string text = []() -> std::string {
-        if constexpr (Layout<std::remove_cv_t<T>>::is_number) return {};
-        else return Saving<std::remove_cv_t<T>>::members();
+        using U = std::remove_cv_t<T>;
+        if constexpr (!Layout<U>::is_number) return Saving<U>::members();
+        // The name of an array of arrays has only the product of their lengths.
+        else if constexpr (requires { requires Layout<typename U::value_type>::width > 1; })
+            return describe<typename U::value_type>();
+        else return {};
     }();
     return text;
 }

@@ -51,7 +51,7 @@ fn nor_does_a_type_within_a_class() {
 
 #[test]
 fn nor_does_a_type_that_the_compiler_does_not_show() {
-    for way in ["after a long array", "large", "enum", "union", "like bases", "like choices"] {
+    for way in ["after a long array", "large", "enum", "union", "enum in a class", "like bases", "like choices"] {
         assert_edit_is_refused(&IN_CPP, way);
     }
 }
@@ -59,7 +59,26 @@ fn nor_does_a_type_that_the_compiler_does_not_show() {
 #[test]
 fn nor_do_arrays_whose_lengths_are_constants() {
     assert_edit_is_refused(&IN_C, "lengths");
-    ["lengths", "widths"].into_iter().for_each(|way| assert_edit_is_refused(&IN_CPP, way));
+    for way in ["lengths", "widths", "alias of an array", "array of arrays"] {
+        assert_edit_is_refused(&IN_CPP, way);
+    }
+}
+
+#[test]
+fn nor_do_members_that_an_alignment_has_moved() {
+    ["aligned member", "aligned type"].into_iter().for_each(|way| assert_edit_is_refused(&IN_CPP, way));
+}
+
+#[test]
+#[should_panic = "the edit has passed"]
+fn known_issue_nor_does_a_struct_whose_written_text_stays() {
+    assert_edit_is_refused(&IN_CPP, "written text");
+}
+
+#[test]
+#[should_panic = "the edit has passed"]
+fn known_issue_nor_does_one_without_a_text_whose_types_stay_in_place() {
+    assert_edit_is_refused(&IN_CPP, "no text");
 }
 
 #[test]
@@ -73,7 +92,19 @@ fn a_type_whose_edits_could_not_be_seen_is_refused_in_its_first_run() {
         ("unlisted in a union", "the type `Bounds`"),
         ("unlisted length", "the length `TAILS`"),
         ("unlisted enum", "list them with HF_ENUM"),
-        ("bare union", "declare them within HF_MEMBERS"),
+        ("outside in a union", "make it an anonymous union"),
+        ("outside in a large struct", "declare all of its data within HF_MEMBERS"),
+        ("outside in a large class", "hold that data in one plain struct"),
+        ("outside with no default", "declare all of its data within HF_MEMBERS"),
+        ("outside by an optional", "declare all of its data within HF_MEMBERS"),
+        ("outside constant", "the value of `HEADS`"),
+        ("outside constant in a long struct", "define its enum outside HF_MEMBERS"),
+        ("unlisted alias", "the type `Grid`"),
+        ("unlisted after a keyword", "the type `Bounds`"),
+        ("unlisted alignment", "the length `2 * HEADS`"),
+        ("bare optional", "declare them within HF_MEMBERS"),
+        ("bare alignment", "declare them within HF_MEMBERS"),
+        ("bare union", "make it an anonymous union"),
         ("bare bits", "declare them within HF_MEMBERS"),
     ] {
         let (status, log) = fail(&mut launch(way));

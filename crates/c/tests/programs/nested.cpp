@@ -50,8 +50,60 @@ struct Widths {
     HF_LENGTHS(HEADS, TAILS)
 };
 
-union Either {
-    HF_MEMBERS(char letter; Bounds range;)
+struct Either {
+    HF_MEMBERS(union {
+        char letter;
+        Bounds range;
+    };)
+    HF_TYPES(Bounds)
+};
+
+using Grid = double[HEADS][TAILS];
+
+struct AliasOfArray {
+    HF_MEMBERS(Grid grid;)
+    HF_TYPES(Grid)
+};
+
+struct Aligned {
+    HF_MEMBERS(char stage; alignas(2 * HEADS) char flag; double weight;)
+    HF_LENGTHS(2 * HEADS)
+};
+
+struct alignas(2 * HEADS) Letters {
+    HF_MEMBERS(char all[4];)
+};
+
+struct HoldsAligned {
+    char stage;
+    Letters letters;
+    double weight;
+};
+
+struct EnumInClass {
+    enum Side { heads = HEADS, tails = TAILS };
+    HF_MEMBERS(Side side = heads;)
+
+    EnumInClass() {}
+};
+HF_ENUM(EnumInClass::Side, heads, tails);
+
+// Only its author can keep this text up to date.
+struct Theirs {
+    double SWAPPED(low, high);
+};
+
+template <>
+inline constexpr const char* hf::members<Theirs> = "double low, high;";
+
+struct Unnamed {
+#ifdef EDITED
+    double high;
+    float low;
+#else
+    double low;
+    float high;
+#endif
 };
 
 struct Low {
@@ -77,6 +129,78 @@ struct BaseOfClass : Bounds {
 struct MemberOutside {
     HF_MEMBERS(double weight; char stage;)
     char in_its_padding;
+};
+
+union OutsideUnion {
+    HF_MEMBERS(double weight;)
+    Real other;
+};
+
+// Neither compiler shows the padding of these, and clang does not show that of an optional.
+struct OutsideLarge {
+    HF_MEMBERS(double history[9000]; char stage;)
+    char in_its_padding;
+};
+
+struct BeforeLargeClass {
+    char in_its_padding;
+    HF_MEMBERS(char stage; double history[9000];)
+
+    BeforeLargeClass() : in_its_padding(), stage(), history() {}
+};
+
+struct Letter {
+    HF_MEMBERS(char code;)
+
+    explicit Letter(char of) : code(of) {}
+};
+
+struct OutsideWithoutDefault {
+    HF_MEMBERS(double history[9000]; char stage;)
+    Letter in_its_padding{'a'};
+};
+
+struct OutsideOptional {
+    HF_MEMBERS(std::optional<double> best; char stage;)
+    char in_its_padding;
+};
+
+struct OutsideConstant {
+    HF_MEMBERS(enum Side{heads = HEADS, tails = TAILS}; Side side = heads;)
+
+    OutsideConstant() {}
+};
+
+struct OutsideConstantInLong {
+    HF_MEMBERS(double history[40]; enum {heads = HEADS, tails = TAILS} side;)
+};
+
+struct UnlistedAlias {
+    HF_MEMBERS(Grid grid;)
+};
+
+struct UnlistedAfterKeyword {
+    HF_MEMBERS(double history[40]; struct Bounds range{};)
+};
+
+struct UnlistedAlignment {
+    HF_MEMBERS(char stage; alignas(2 * HEADS) char flag; double weight;)
+};
+
+struct BareAlignment {
+    int8_t stage;
+    alignas(2 * HEADS) uint8_t flag;
+    double weight;
+};
+
+struct BareOptional {
+#ifdef EDITED
+    int64_t count;
+    std::optional<double> best;
+#else
+    std::optional<int64_t> count;
+    double best;
+#endif
 };
 
 struct UnlistedType {
@@ -114,10 +238,10 @@ enum Empty : uint64_t {};
 HF_ENUM(Empty);
 
 struct Sound {
-    HF_MEMBERS(enum class Kind : uint8_t{one, other}; Kind kind = Kind::one; std::byte flags[2] = {}; Empty id{};
-               long double sum = 0; std::array<Real, HEADS + TAILS> all = {};)
+    HF_MEMBERS(enum class Kind : uint8_t{one = 'a', other = one + 1}; Kind kind = Kind::one; std::byte flags{};
+               Empty id{}; std::array<Real, HEADS + TAILS> all = {};)
 
-    Sound() {}
+    constexpr Sound() {}
 };
 
 struct LongAndSound {
@@ -131,8 +255,39 @@ struct LongAndSound {
 struct Mixed {
     char stage;
     Phase phase;
-    long double sum;
-    std::optional<double> best;
+    double sum;
+};
+
+// What the refusal of a class like BeforeLargeClass asks for.
+struct LargeData {
+    HF_MEMBERS(char stage; double history[9000]; char flag;)
+};
+
+struct LargeClass {
+    HF_MEMBERS(LargeData data = {};)
+    HF_TYPES(LargeData)
+
+    LargeClass() {}
+};
+
+// Under clang, only a constexpr constructor lets its padding show.
+struct PaddedClass {
+    HF_MEMBERS(char stage = 0; double weight = 0;)
+
+    constexpr PaddedClass() {}
+};
+
+// As a folder of an earlier release may hold one.
+union OldUnion {
+    char letter;
+    double weight;
+};
+
+template <>
+inline constexpr const char* hf::members<OldUnion> = "char letter; double weight;";
+
+struct WithOptional : Low {
+    HF_MEMBERS(std::optional<double> best; char stage;)
 };
 
 template <class... Types>
@@ -151,17 +306,36 @@ int main(int, char** arguments) {
         if (way == "lengths") save<Tosses>(world);
         if (way == "widths") save<Widths>(world);
         if (way == "union") save<Either>(world);
+        if (way == "alias of an array") save<AliasOfArray>(world);
+        if (way == "array of arrays") save<std::array<std::array<double, HEADS>, TAILS>>(world);
+        if (way == "aligned member") save<Aligned>(world);
+        if (way == "aligned type") save<HoldsAligned>(world);
+        if (way == "enum in a class") save<EnumInClass>(world);
+        if (way == "written text") save<Theirs>(world);
+        if (way == "no text") save<Unnamed>(world);
         if (way == "like bases") save<LikeBases>(world);
         if (way == "like choices") save<std::variant<SWAPPED(Low, High)>>(world);
         if (way == "base of a class") save<BaseOfClass>(world);
         if (way == "member outside") save<MemberOutside>(world);
+        if (way == "outside in a union") save<OutsideUnion>(world);
+        if (way == "outside in a large struct") save<OutsideLarge>(world);
+        if (way == "outside in a large class") save<BeforeLargeClass>(world);
+        if (way == "outside with no default") save<OutsideWithoutDefault>(world);
+        if (way == "outside by an optional") save<OutsideOptional>(world);
+        if (way == "outside constant") save<OutsideConstant>(world);
+        if (way == "outside constant in a long struct") save<OutsideConstantInLong>(world);
+        if (way == "unlisted alias") save<UnlistedAlias>(world);
+        if (way == "unlisted after a keyword") save<UnlistedAfterKeyword>(world);
+        if (way == "unlisted alignment") save<UnlistedAlignment>(world);
+        if (way == "bare optional") save<BareOptional>(world);
+        if (way == "bare alignment") save<BareAlignment>(world);
         if (way == "unlisted type") save<UnlistedType>(world);
         if (way == "unlisted in a union") save<UnlistedInUnion>(world);
         if (way == "unlisted length") save<UnlistedLength>(world);
         if (way == "unlisted enum") save<UnlistedEnum>(world);
         if (way == "bare union") save<BareUnion>(world);
         if (way == "bare bits") save<BareBits>(world);
-        if (way == "sound") save<Sound, LongAndSound, Mixed>(world);
+        if (way == "sound") save<Sound, LongAndSound, Mixed, LargeClass, PaddedClass, OldUnion, WithOptional>(world);
         world.checkpoint();
     });
 }

@@ -65,7 +65,7 @@ static void move_handles(hf::World& world) {
 
 template <class T>
 struct Tally {
-    HF_MEMBERS(T hits; uint32_t misses[2];)
+    HF_MEMBERS(T hits; uint32_t misses, ties;)
 };
 
 template <class T>
@@ -84,7 +84,7 @@ struct Renamed {
 };
 
 template <>
-inline constexpr const char* hf::members<Renamed> = "T hits; uint32_t misses[2];";
+inline constexpr const char* hf::members<Renamed> = "T hits; uint32_t misses, ties;";
 
 struct Bounds {
     HF_MEMBERS(double low, high;)
@@ -102,11 +102,9 @@ struct Derived : Bounds {
     int first, last;
 };
 
-// No two of its members have one type.
 template <class T>
 struct Search {
-    uint64_t step;
-    std::optional<T> range;
+    HF_MEMBERS(uint64_t step; std::optional<T> range;)
 };
 
 int main() {

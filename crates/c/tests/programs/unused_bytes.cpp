@@ -13,11 +13,11 @@ struct Payment {
 // By itself, the built-in of g++ 12 clears the fields that follow such an array.
 struct Ledger {
     HF_MEMBERS(char kind; Payment payments[9]; char flag; double total;)
+    HF_TYPES(Payment)
 };
 
 struct Limit {
-    std::optional<double> most;
-    char unit;
+    HF_MEMBERS(std::optional<double> most; char unit;)
 };
 
 // Looking at a struct must not run its initializers.
@@ -29,8 +29,7 @@ struct Long {
 
 // Its first member lies in the padding of its base.
 struct Search : Limit {
-    char stage = ++searches;
-    std::variant<char, double> best;
+    HF_MEMBERS(char stage = ++searches; std::variant<char, double> best;)
 };
 
 static void fill(Ledger& ledger, int stray) {
