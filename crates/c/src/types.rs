@@ -163,20 +163,24 @@ fn constants<'w>(words: &[&'w str]) -> Vec<&'w str> {
     bodies.flat_map(|body| body.split(|word| *word == ",")).filter_map(|item| item.first().copied()).collect()
 }
 
-/// The names in the lengths of arrays, the widths of bit-fields and the values of constants.
+/// The names in the lengths of arrays, the widths of bit-fields, the values of constants and alignments.
 fn names_in_expressions<'w>(words: &[&'w str]) -> impl Iterator<Item = &'w str> {
-    let mut is_in_expression = false;
-    let mut is_in_character = false;
+    let (mut is_in_value, mut is_in_character, mut open_brackets, mut previous) = (false, false, 0, "");
     words.iter().copied().filter(move |word| {
+        let follows_alignment = matches!(std::mem::replace(&mut previous, word), "_Alignas" | "alignas" | "aligned");
         match *word {
             "'" => is_in_character ^= true,
             _ if is_in_character => return false,
-            "[" | ":" | "=" => is_in_expression = true,
-            "]" | "," | ";" | "{" | "}" => is_in_expression = false,
+            "[" => open_brackets += 1,
+            "(" if follows_alignment || open_brackets > 0 => open_brackets += 1,
+            "]" | ")" if open_brackets > 0 => open_brackets -= 1,
+            ":" | "=" if open_brackets == 0 => is_in_value = true,
+            "," | ";" | "{" | "}" => is_in_value = false,
             _ => {}
         }
         let is_name = word.starts_with(|letter: char| letter.is_alphabetic() || letter == '_');
-        is_in_expression && is_name && *word != "sizeof" && !PREFIXES.contains(word)
+        let is_operator = matches!(*word, "sizeof" | "_Alignof" | "alignof" | "__alignof__");
+        (is_in_value || open_brackets > 0) && is_name && !is_operator && !PREFIXES.contains(word)
     })
 }
 
@@ -255,7 +259,14 @@ mod tests {
             let mut types = Types::default();
             types.describe("sizes", constants).and_then(|()| types.digest(outer))
         };
-        for outer in ["struct { double a[2 * N]; }", "struct { int a : N, b : 3; }", "enum { A, B = A + N }"] {
+        for outer in [
+            "struct { double a[2 * N]; }",
+            "struct { int a : N, b : 3; }",
+            "enum { A, B = A + N }",
+            "struct { char a[sizeof(int[2]) * N]; }",
+            "struct { char a; _Alignas(2 << N) char b; }",
+            "struct { char a, b __attribute__((aligned(2 << N))); }",
+        ] {
             assert_ne!(digest("enum { M, N }", outer).unwrap(), digest("enum { N, M }", outer).unwrap());
             assert!(digest("enum { M }", outer).unwrap_err().to_string().contains("`N`"), "{outer}");
         }

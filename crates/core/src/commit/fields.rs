@@ -10,10 +10,14 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::Element;
 use crate::error::require;
 
-/// A digest of the fields, variants and kinds of number that a type has asked for, as it read one value. The same type
-/// and bytes always give the same. The names of types do not count, nor do variants that the value lacks.
+/// A digest of the fields, variants, lengths and kinds of number that a type has asked for, as it read one value. The same
+/// type and bytes always give the same. The names of types do not count, nor do variants that the value lacks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Fields(u64);
+
+/// In an even digest, these stand for the lengths of the arrays, tuples and structs. `6feeafd2` left those out, and its
+/// digests are odd.
+const LENGTH_BITS: u64 = u32::MAX as u64;
 
 impl Fields {
     pub(crate) const UNKNOWN: Self = Self(0);
@@ -30,10 +34,11 @@ impl Fields {
 
     /// Reads a value that takes all the bytes.
     pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<(T, Self)> {
-        let mut tracer = Tracer { bytes: postcard::Deserializer::from_bytes(bytes), digest: 0 };
+        let mut tracer = Tracer { bytes: postcard::Deserializer::from_bytes(bytes), digest: 0, lengths: 0 };
         let value = T::deserialize(&mut tracer)?;
         match tracer.bytes.finalize()? {
-            [] => Ok((value, Self(tracer.digest | 1))),
+            [] if tracer.lengths == 0 => Ok((value, Self(tracer.digest | 1))),
+            [] => Ok((value, Self((tracer.digest & !LENGTH_BITS) | (tracer.lengths & LENGTH_BITS & !1)))),
             _ => Err(postcard::Error::DeserializeBadEncoding),
         }
     }
@@ -44,8 +49,9 @@ impl Fields {
     }
 
     pub(crate) fn check_are(self, wanted: Self, what: &dyn Display) -> crate::Result<()> {
+        let lacks_only_lengths = self.0 & 1 == 1 && wanted.0 & 1 == 0 && (self.0 ^ wanted.0) & !LENGTH_BITS == 0;
         require!(
-            self == wanted || self == Self::UNKNOWN || wanted == Self::UNKNOWN,
+            self == wanted || lacks_only_lengths || self == Self::UNKNOWN || wanted == Self::UNKNOWN,
             "{what} was saved with other fields or variants than its type has now; give it the old ones again. To \
              rename one, see \"Editing a saved struct\" in docs/state.md"
         );
@@ -57,6 +63,7 @@ impl Fields {
 struct Tracer<'de> {
     bytes: postcard::Deserializer<'de, Slice<'de>>,
     digest: u64,
+    lengths: u64,
 }
 
 impl<'de> Tracer<'de> {
@@ -117,6 +124,7 @@ impl<'de> Deserializer<'de> for &mut Tracer<'de> {
     }
 
     fn deserialize_tuple<V: Visitor<'de>>(self, left: usize, visitor: V) -> postcard::Result<V::Value> {
+        self.lengths = xxh3_64_with_seed(&(left as u64).to_le_bytes(), self.lengths ^ self.digest);
         visitor.visit_seq(Items { tracer: self, left })
     }
 
@@ -236,6 +244,7 @@ mod tests {
         struct Signed(i64);
         struct Bounds { low: f64, high: f64 }
         struct Renamed { #[serde(rename = "low")] least: f64, high: f64 }
+        struct Tosses<Heads, Tails> { heads: Heads, tails: Tails }
         struct Swapped { high: f64, low: f64 }
         enum Phase { Warm, Cold }
         enum Longer { Warm, Cold, Pair(u8, i16), Named { of: Option<String> }, More(BTreeMap<u8, Vec<Longer>>) }
@@ -255,6 +264,20 @@ mod tests {
         assert!(!comes_back_as::<f64, _>(Bounds { low: 0.0, high: 1.0 }));
         assert!(comes_back_as::<Renamed, _>(Bounds { low: 0.0, high: 1.0 }));
         assert!(comes_back_as::<Longer, _>(Phase::Cold));
+    }
+
+    #[test]
+    fn nor_with_other_lengths() {
+        assert!(!comes_back_as::<Tosses<[f64; 2], [f64; 1]>, _>(Tosses { heads: [0.0], tails: [1.0, 2.0] }));
+        assert!(!comes_back_as::<[[f64; 2]; 3], _>([[0.0; 3]; 2]));
+    }
+
+    #[test]
+    fn a_digest_without_lengths_still_holds() {
+        let words = ["low", "high", "f64", "f64"];
+        let released = Fields(words.iter().fold(0, |digest, word| xxh3_64_with_seed(word.as_bytes(), digest)) | 1);
+        assert!(released.check_are(Fields::of::<Bounds>(&[0; 16]), &"it").is_ok());
+        assert!(released.check_are(Fields::of::<Swapped>(&[0; 16]), &"it").is_err());
     }
 
     proptest! {

@@ -67,7 +67,8 @@ impl ResultType {
             "a step that is skipped has saved a result of another type than it now returns; give it the old type again"
         );
         self.fields.check_are(wanted.fields, &"the result of a step that is skipped")?;
-        *self = Self { name: self.name.max(wanted.name), fields: self.fields.max(wanted.fields) };
+        let fields = if wanted.fields == Fields::UNKNOWN { self.fields } else { wanted.fields };
+        *self = Self { name: self.name.max(wanted.name), fields };
         Ok(())
     }
 }

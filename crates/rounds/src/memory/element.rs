@@ -108,7 +108,8 @@ impl<T: Element, const N: usize> Element for [T; N] {
     const SHAPE: u64 = (T::SHAPE ^ N as u64).wrapping_mul(0x9E37_79B9_7F4A_7C15);
 
     fn fields() -> u64 {
-        T::fields()
+        // The size of an array of arrays shows only the product of their lengths.
+        if T::SHAPE == 0 { T::fields() } else { xxh3_64_with_seed(&Self::SHAPE.to_le_bytes(), T::fields()) | 1 }
     }
 }
 
@@ -165,6 +166,8 @@ mod tests {
             fields_of!({ low: [[f64; 2]; 3], high: f64 } { low, high }),
             fields_of!({ low: [[f64; 3]; 2], high: f64 } { low, high }),
             fields_of!({ low: Wrapping<i64>, high: f64, unit: PhantomData<str> } { low, high, unit }),
+            <[[f64; 2]; 3]>::fields(),
+            <[[f64; 3]; 2]>::fields(),
             fields_of!({ low: [f64; 40], high: [f64; 50] } { low, high }),
             fields_of!({ low: [f64; 50], high: [f64; 40] } { low, high }),
         ];
