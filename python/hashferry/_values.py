@@ -16,6 +16,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from hashferry._classes import places, with_places
 from hashferry._gaps import describe, zero_gaps
 from hashferry._native import InputError, digest
 
@@ -47,6 +48,8 @@ class Pickler(pickle.Pickler):
             array = value.view(value.dtype.char) if is_built_in else value
             # numpy would leave a long array within the bytes that it was read from, where it cannot be resized.
             return np.array, (_Elements(array), array.dtype)
+        if isinstance(value, type) and (its_places := places(value)):
+            return with_places, (pickle.dumps(value, PROTOCOL), "\n".join(its_places))
         # numpy 1 would give the copy of a generator fresh entropy to spawn from.
         if "numpy.random" in sys.modules:
             if type(value) is np.random.Generator:
