@@ -232,6 +232,7 @@ so the code and tests that they name may be gone.
 - [A file that the solver opens was not checked](W-a-file-that-the-solver-opens-was-not-checked.md)
 - [The tracer took a user's code for another's](W-the-tracer-took-a-users-code-for-anothers.md)
 - [An edited element read its old bytes](W-an-edited-element-read-its-old-bytes.md)
+- [Edits outside a description went unseen](W-edits-outside-a-description-went-unseen.md)
 - [`publish` repeated or dropped a line](W-publish-repeated-or-dropped-a-line.md)
 - [A resize from one rank dealt out neighbours](W-a-resize-dealt-out-neighbours.md)
 - [A port moved a step before the checkpoint](W-a-port-moved-a-step-before-the-checkpoint.md)

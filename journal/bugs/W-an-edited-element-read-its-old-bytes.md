@@ -72,6 +72,7 @@ Only the descriptions changed, which no release has stored. The names of types, 
 
 **What is only a rule, though a fix may exist.** A union's bits do not add up, so a member outside its `HF_MEMBERS` is not found. Nor is one in a struct's padding where the padding is unknown.
 An enum within the macro of a class that is not plain counts by its text alone. A C type of the user's that starts with `hf_` is taken for the library's.
+All but the last [have since been closed](W-edits-outside-a-description-went-unseen.md).
 
 **What it cost.** A line for each such type. A constant that is added to an enum now counts as an edit.
 

@@ -37,6 +37,7 @@ Any other class must have no room: one more bit, before or after its members, mu
 
 **What it cost.** More types need a line, which the first run names. Under clang, a class with padding needs a `constexpr` constructor, or its data in a plain struct. That keeps its name and layout.
 A struct around a union has another name than the union, so an old folder with a named union needs `hf::members`.
+`nested.cpp`, with over 40 saved types, compiles in 14.8 s of CPU for 13.0 s, in one run each.
 
 ## Rust and Python
 
