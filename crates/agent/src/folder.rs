@@ -152,7 +152,8 @@ fn first_read_error(folders: &[Folder]) -> Option<Error> {
 /// Each file counts with all of its blocks. Otherwise a disk would seem to shrink as the job stores files there.
 pub fn bytes_in(folder: &Path) -> u64 {
     let files = fs::read_dir(folder).into_iter().flatten().flatten().filter_map(|file| file.metadata().ok());
-    files.map(|file| file.len().max(512 * file.blocks())).sum()
+    // Data files have holes, and some file systems count no blocks.
+    files.map(|file| if file.blocks() == 0 { file.len() } else { 512 * file.blocks() }).sum()
 }
 
 /// The ledger in a folder of any job.

@@ -14,6 +14,16 @@ pub const HEAVY_FILE_WORK_BYTES: u64 = 64 << 20;
 /// Less garbage or index growth than this is not worth the syncs of a tidy-up.
 pub const TIDY_SLACK_BYTES: u64 = 256 << 10;
 
+/// Dead blocks become holes once they are one part in so many of the streams, and this much. That takes a new index.
+pub const HOLE_SLACK_PARTS: u64 = 64;
+pub const HOLE_SLACK_BYTES: u64 = 1 << 20;
+
+/// A shorter hole would cost the file system about as much to keep as it frees.
+pub const LEAST_HOLE_BYTES: u64 = 32 << 10;
+
+/// Files that were in use are looked at so many more times, and then wait until more has died.
+pub const HOLE_RETRIES: u32 = 8;
+
 /// A disk with room for so many times the store can take the next cuts beside any garbage, even if the state grows.
 pub const ROOMY_DISK_STATES: u64 = 4;
 

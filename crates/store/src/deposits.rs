@@ -77,7 +77,7 @@ impl State {
             part.deposited.remove(&edit.stream);
         }
         self.live_bytes = self.live_bytes + edit.append_bytes - dropped_bytes;
-        self.dead_bytes += dropped_bytes;
+        self.note_dead(dropped_bytes);
         Ok(())
     }
 
@@ -93,7 +93,7 @@ impl State {
                 return Err(misuse(format!("rank {} edits a stream with deposits twice in a cut", parcel.rank)));
             };
             self.live_bytes -= deposited.tail_bytes;
-            self.dead_bytes += deposited.shorten(parcel.rank, edit)?;
+            self.note_dead(deposited.shorten(parcel.rank, edit)?);
             (edit.keep, edit.append_bytes) = (0..deposited.kept_bytes, deposited.tail_bytes + edit.append_bytes);
             deposited.tail.iter().for_each(|extent| extent.segment.note_cut());
             parcel.appended.extend(segment::slice(&brought, copied_bytes..start).into_iter().chain(deposited.tail));

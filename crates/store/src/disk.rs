@@ -65,6 +65,14 @@ pub trait DiskFile: Send + Sync {
     fn read_at(&self, into: &mut [u8], offset: u64) -> io::Result<()>;
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn shorten(&self, bytes: u64) -> io::Result<()>;
+    /// The least that is worth making a hole of. `None` if it is to have none.
+    fn least_hole_bytes(&self) -> Option<u64> {
+        None
+    }
+    /// Gives back the room of a range, which reads as zeros from then on.
+    fn make_hole(&self, _range: Range<u64>) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     fn sync(&self) -> io::Result<()>;
     /// A hint for the page cache.
     fn advise(&self, _range: Range<u64>, _advice: Advice) {}
@@ -442,6 +450,14 @@ impl NamedFile {
 
     pub fn shorten(&self, bytes: u64) -> io::Result<()> {
         self.calls.others().call(&self.path, || self.current().shorten(bytes))
+    }
+
+    pub(super) fn least_hole_bytes(&self) -> Option<u64> {
+        self.calls.others().count(|| self.current().least_hole_bytes())
+    }
+
+    pub(super) fn make_hole(&self, range: Range<u64>) -> io::Result<()> {
+        self.calls.others().call(&self.path, || self.current().make_hole(range))
     }
 
     pub fn sync(&self) -> io::Result<()> {

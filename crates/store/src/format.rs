@@ -16,6 +16,9 @@ pub const FORMAT_VERSION: u32 = 1;
 
 pub const FRAME_HEADER_BYTES: usize = 8;
 
+/// More than any label takes.
+pub const LABEL_BYTES: u64 = 128;
+
 /// The first frame of every file. Its own layout never changes, so any release can tell the version.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Label {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use super::disk::{Folder, INDEX, LEDGER};
-use super::format::{Chain, Label};
+use super::format::{Chain, LABEL_BYTES, Label};
 use super::index::{Entry, IndexReader, Places, places};
 use super::inventory::Inventory;
 use super::ledger::Ledger;
@@ -34,9 +34,6 @@ const OTHER_FILES: [&str; 14] = [
     "status.json",
     "lock",
 ];
-
-/// More than any label takes.
-const LABEL_BYTES: u64 = 128;
 
 /// Whether a file with a segment's name is one of this job, or what a crash has left of one.
 pub fn is_own_segment(folder: &Folder, name: &str) -> bool {

@@ -14,6 +14,7 @@ use self::put_back::Held;
 use super::annex::Annex;
 use super::disk::{Folder, LEDGER};
 use super::garbage;
+use super::holes::DeadRanges;
 use super::index::IndexWriter;
 use super::inventory::{Inventory, Unread};
 use super::ledger::Ledger;
@@ -393,6 +394,9 @@ impl JobRunner {
         if store.is_untidy(index) {
             return self.tidy();
         }
+        if let Some(dead) = store.ranges_worth_freeing(index.snapshot_bytes) {
+            return self.free(dead);
+        }
         let written_bytes = self.written_bytes.load(Relaxed);
         if written_bytes - self.flushed_bytes > EARLY_FLUSH_BYTES {
             self.flushed_bytes = written_bytes;
@@ -411,7 +415,7 @@ impl JobRunner {
             return Ok(());
         }
         store.leave_lanes();
-        self.checkpoint().map(|()| store.finish_freeing())?;
+        self.free(store.dead_ranges()).map(|()| store.finish_freeing())?;
         if is_worth_it() && !store.has_lost_files()? && store.squeeze(free_bytes() / 2)? {
             self.checkpoint().map(|()| store.finish_freeing())?;
         }
@@ -421,9 +425,16 @@ impl JobRunner {
 
     pub fn tidy(&mut self) -> io::Result<()> {
         let Some((store, Some(_))) = &self.store else { return Ok(()) };
+        let store = store.clone();
         // It may be the first to meet a lost file, and passes over one that is known.
         store.compact().or_else(|error| if store.has_lost_files()? { store.compact() } else { Err(error) })?;
-        self.checkpoint()
+        self.free(store.dead_ranges())
+    }
+
+    /// Writes a new index, and then frees the files and the ranges that it does not name.
+    fn free(&mut self, dead: DeadRanges) -> io::Result<()> {
+        let store = self.store.as_ref().expect("a store is open").0.clone();
+        self.checkpoint().map(|()| store.free(dead))
     }
 
     fn checkpoint(&mut self) -> io::Result<()> {

@@ -20,7 +20,7 @@ impl State {
         let (bytes, part) = (parcel.bytes(), self.part(parcel.rank)?);
         if !matches!(part.late_copy, Some(LateCopy::Awaited)) {
             // The sender cannot know that an earlier attempt has left the rank here.
-            self.dead_bytes += bytes;
+            self.note_dead(bytes);
             return Ok(());
         }
         let streams = parcel.into_streams();

@@ -27,6 +27,7 @@ mod file_handle;
 mod format;
 mod garbage;
 mod history;
+mod holes;
 mod index;
 mod inventory;
 mod job_runner;

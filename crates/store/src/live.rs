@@ -85,6 +85,9 @@ pub(super) struct State {
     pub live_bytes: u64,
     /// Dropped from streams by cuts since the last tidy-up.
     pub dead_bytes: u64,
+    /// The same since the last look for holes, and how many looks have since found files in use.
+    pub unfreed_bytes: u64,
+    pub busy_looks: u32,
     /// How many segments the last tidy-up left, and whether one is under way.
     pub tidy_segments: usize,
     pub is_compacted: bool,
@@ -96,6 +99,18 @@ pub(super) struct State {
 impl State {
     pub fn part(&mut self, rank: u32) -> io::Result<&mut Part> {
         self.parts.get_mut(&rank).ok_or_else(|| not_kept(rank))
+    }
+
+    /// Those of every commit and save that it keeps.
+    pub fn all_streams(&self) -> impl Iterator<Item = &Streams> {
+        let fallbacks = self.parts.values().flat_map(|part| &part.fallback).map(|fallback| &fallback.streams);
+        let bases = self.parts.values().map(|part| &part.base);
+        self.origin.values().chain(self.leaving.values()).chain(fallbacks).chain(bases)
+    }
+
+    pub fn note_dead(&mut self, bytes: u64) {
+        self.dead_bytes += bytes;
+        self.unfreed_bytes += bytes;
     }
 
     /// Takes the points up to this one off the schedule, and returns how many they are.
@@ -332,7 +347,7 @@ impl Store {
         let state = &mut *self.state();
         for (rank, streams) in std::mem::take(&mut state.origin) {
             let is_continued = self.old_processes().is_none() && state.parts.contains_key(&rank);
-            state.dead_bytes += if is_continued { 0 } else { bytes(&streams) };
+            state.note_dead(if is_continued { 0 } else { bytes(&streams) });
         }
     }
 
@@ -341,17 +356,18 @@ impl Store {
         let state = &mut *self.state();
         let count = state.take_points(commit);
         (state.settled, state.saved) = (Some(commit), None);
-        state.dead_bytes += std::mem::take(&mut state.leaving).values().map(bytes).sum::<u64>();
+        let mut dead_bytes = std::mem::take(&mut state.leaving).values().map(bytes).sum::<u64>();
         for part in state.parts.values_mut() {
             part.late_copy = None;
-            state.dead_bytes += part.fallback.take().map_or(0, |fallback| bytes(&fallback.streams));
+            dead_bytes += part.fallback.take().map_or(0, |fallback| bytes(&fallback.streams));
             let mut bytes_in = bytes(&part.base);
             for parcel in part.pending.drain(..count.min(part.pending.len())) {
                 bytes_in += segment::length(&parcel.appended);
                 segment::apply(&mut part.base, parcel.cut, parcel.appended);
             }
-            state.dead_bytes += bytes_in - bytes(&part.base);
+            dead_bytes += bytes_in - bytes(&part.base);
         }
+        state.note_dead(dead_bytes);
     }
 
     /// A count that rises for as long as the oldest uncommitted cut is being stored or synced. Deposits and later cuts bring
@@ -394,6 +410,12 @@ impl Store {
     /// The commit or the local save at this P from which the ranks go on, if there is one.
     pub fn resumed_from(&self) -> Option<Commit> {
         self.local_save.or(self.continued_commit())
+    }
+
+    /// Whether the attempt has made a commit or a save.
+    pub(super) fn has_saved(&self) -> bool {
+        let state = self.state();
+        state.saved.or(state.settled).is_some_and(|newest| newest.epoch == self.epoch)
     }
 
     fn continued_commit(&self) -> Option<Commit> {

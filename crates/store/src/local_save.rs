@@ -136,16 +136,17 @@ impl Store {
     /// Folds the cuts up to a local save into the bases. What the last commit is made of stays.
     pub(super) fn settle_save(&self, save: Commit) -> io::Result<()> {
         let state = &mut *self.state();
-        let count = state.take_points(save);
+        let (count, mut dead_bytes) = (state.take_points(save), 0);
         for (rank, part) in &mut state.parts {
             for parcel in Vec::from_iter(part.pending.drain(..count.min(part.pending.len()))) {
                 match parcel.kind {
-                    Kind::LocalSave => state.dead_bytes += part.settle_save(parcel),
+                    Kind::LocalSave => dead_bytes += part.settle_save(parcel),
                     Kind::Mark => {}
                     _ => return Err(misuse(format!("rank {rank} saved locally before its last cut was committed"))),
                 }
             }
         }
+        state.note_dead(dead_bytes);
         state.saved = Some(save);
         Ok(())
     }

@@ -13,6 +13,10 @@ pub enum Mutation {
     SpareOrphans,
     /// Take a block of the stock for any other of the same length.
     TrustStock,
+    /// Make holes in a file while a thread reads or fills it.
+    FreeBusyFiles,
+    /// Make holes of all that the newest save does without.
+    FreeOlderStates,
     /// Take it that the file system keeps no times of birth.
     HideBirths,
     /// Take it that it has no lasting handles either.

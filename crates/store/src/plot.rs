@@ -20,6 +20,8 @@ pub struct Plot {
     shared: Option<Arc<dyn DiskFile>>,
     /// What is left of it, in that file.
     pub free: Range<u64>,
+    /// All that it has had.
+    whole: Range<u64>,
 }
 
 impl Store {
@@ -27,13 +29,19 @@ impl Store {
     pub fn plot(&self, rank: u32, expected: &Edit, caching: Caching) -> io::Result<Plot> {
         let segment = self.segment_for(self.lane_of_deposit(rank, expected, caching))?;
         let shared = segment.file.share();
-        if shared.is_none() {
-            return Ok(Plot { segment, shared, free: 0..0 });
-        }
         let bytes = expected.append_bytes.try_into().unwrap_or(u32::MAX);
-        let start = segment.reserve(bytes, BLOCK_BYTES as u64);
-        let free = start..start + u64::from(bytes);
-        segment.guard(free.end).map(|()| Plot { segment, shared, free })
+        let start = shared.as_ref().map(|_| segment.reserve(bytes, BLOCK_BYTES as u64));
+        let whole = start.map_or(0..0, |start| start..start + u64::from(bytes));
+        segment.plots().push(whole.clone());
+        let plot = Plot { segment, shared, free: whole.clone(), whole };
+        start.map_or(Ok(()), |_| plot.segment.guard(plot.whole.end)).map(|()| plot)
+    }
+}
+
+impl Drop for Plot {
+    fn drop(&mut self) {
+        let mut plots = self.segment.plots();
+        plots.iter().position(|plot| *plot == self.whole).map(|place| plots.swap_remove(place));
     }
 }
 

@@ -9,9 +9,10 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
-use rustix::fs::{Advice, fadvise, fstatfs};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, fstatfs};
 
 use super::disk::{Disk, DiskFile, FileTimes};
+use crate::bounds::LEAST_HOLE_BYTES;
 use crate::file_handle::file_handle;
 use crate::mutation::Mutation;
 use crate::remote::{RemoteFile, is_local};
@@ -160,6 +161,20 @@ impl DiskFile for File {
     fn shorten(&self, bytes: u64) -> io::Result<()> {
         // After `cp -al`, the rest of the file may be part of another folder's commit.
         if self.metadata()?.nlink() == 1 { self.set_len(bytes) } else { Ok(()) }
+    }
+
+    fn least_hole_bytes(&self) -> Option<u64> {
+        // On a network disk, a second descriptor could take an error that the first one's sync must see.
+        (is_on_local_disk(self) && !self.is_linked()).then_some(LEAST_HOLE_BYTES)
+    }
+
+    fn make_hole(&self, range: Range<u64>) -> io::Result<()> {
+        // After `cp -al`, the range may be part of another folder's commit.
+        if self.metadata()?.nlink() != 1 {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        Ok(fallocate(self, flags, range.start, range.end - range.start)?)
     }
 
     fn sync(&self) -> io::Result<()> {

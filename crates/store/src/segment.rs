@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use hashferry_control::{Caching, Cut, Edit, Piece, Places};
 use rustix::fs::Advice;
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::disk::{Folder, NamedFile};
 use super::format::{Chain, Label};
+use super::holes::total_bytes;
 use super::record::Epoch;
 
 /// Names a segment within its folder.
@@ -40,17 +41,27 @@ pub struct Segment {
     pub(super) file: NamedFile,
     end: AtomicU64,
     unsynced: AtomicBool,
+    has_been_synced: AtomicBool,
     pub(super) caching: Caching,
+    /// The ranges that ranks fill by themselves.
+    plots: Mutex<Vec<Range<u64>>>,
+    /// Those that this process has freed.
+    holes: Mutex<Vec<Range<u64>>>,
 }
 
 impl Segment {
+    fn new(id: SegmentId, file: NamedFile, end: u64, is_unsynced: bool, caching: Caching) -> Self {
+        let (has_been_synced, plots, holes) = Default::default();
+        Self { id, file, end: end.into(), unsynced: is_unsynced.into(), has_been_synced, caching, plots, holes }
+    }
+
     /// # Errors
     /// `AlreadyExists` if the number is taken.
     pub fn create(folder: &Folder, epoch: Epoch, number: u64, caching: Caching) -> io::Result<Self> {
         let id = SegmentId { epoch: epoch.counter, number };
         let mut label = Vec::new();
         Chain::default().push(&mut label, &Label::new(folder.identity, epoch));
-        let segment = Self { id, file: folder.create_new(&id.name())?, end: 0.into(), unsynced: false.into(), caching };
+        let segment = Self::new(id, folder.create_new(&id.name())?, 0, false, caching);
         segment.write_at(&label, segment.reserve(label.len() as u32, 1))?;
         Ok(segment)
     }
@@ -58,13 +69,12 @@ impl Segment {
     /// Whoever wrote the file, such as `cp`, may never have synced it.
     pub fn open(folder: &Folder, id: SegmentId) -> io::Result<Self> {
         let file = folder.open(&id.name(), false)?;
-        Ok(Self { id, end: file.bytes()?.into(), file, unsynced: true.into(), caching: Caching::WriteThrough })
+        file.bytes().map(|bytes| Self::new(id, file, bytes, true, Caching::WriteThrough))
     }
 
     /// Stands for one that could not be opened.
     pub(super) fn lost(folder: &Folder, id: SegmentId) -> Self {
-        let file = folder.lost_file(&id.name());
-        Self { id, end: 0.into(), file, unsynced: false.into(), caching: Caching::WriteThrough }
+        Self::new(id, folder.lost_file(&id.name()), 0, false, Caching::WriteThrough)
     }
 
     /// No vote rests on a file that is lost, so its errors need end nothing.
@@ -74,6 +84,25 @@ impl Segment {
 
     pub fn bytes(&self) -> u64 {
         self.end.load(SeqCst)
+    }
+
+    /// Its bytes, less the holes.
+    pub(super) fn occupied_bytes(&self) -> u64 {
+        self.bytes() - total_bytes(&self.holes())
+    }
+
+    pub(super) fn plots(&self) -> MutexGuard<'_, Vec<Range<u64>>> {
+        self.plots.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn holes(&self) -> MutexGuard<'_, Vec<Range<u64>>> {
+        self.holes.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// `None` while it may never reach the disk, since making a hole first writes out what lay there.
+    pub(super) fn least_hole_bytes(&self) -> Option<u64> {
+        let is_on_disk = self.caching != Caching::WriteBack || self.has_been_synced.load(SeqCst);
+        (is_on_disk && !self.file.is_lost()).then(|| self.file.least_hole_bytes())?
     }
 
     /// Sets aside room for a block, and returns its offset.
@@ -110,6 +139,7 @@ impl Segment {
     pub fn sync(&self) -> io::Result<()> {
         if self.unsynced.swap(false, SeqCst) {
             self.unless_lost(self.file.sync())?;
+            self.has_been_synced.store(true, SeqCst);
             if self.caching == Caching::Avoided {
                 self.file.advise(0..self.bytes(), Advice::DontNeed);
             }

@@ -84,7 +84,7 @@ impl Store {
     /// What its files take beyond its streams.
     pub(super) fn garbage_bytes(&self) -> u64 {
         let state = self.state();
-        state.segments.values().map(|segment| segment.bytes()).sum::<u64>().saturating_sub(state.live_bytes)
+        state.segments.values().map(|segment| segment.occupied_bytes()).sum::<u64>().saturating_sub(state.live_bytes)
     }
 
     /// Lets all files die that no deposits go to.
@@ -95,7 +95,7 @@ impl Store {
     /// Copies what is left of the segments with most garbage, as far as that fits in so many bytes. Returns whether there were any.
     pub(super) fn squeeze(&self, mut room_bytes: u64) -> io::Result<bool> {
         let state = self.state();
-        let with_size = |(id, bytes): (SegmentId, u64)| (id, bytes, state.segments[&id].bytes());
+        let with_size = |(id, bytes): (SegmentId, u64)| (id, bytes, state.segments[&id].occupied_bytes());
         let mut movable: Vec<_> = movable_bytes(&state).into_iter().map(with_size).collect();
         drop(state);
         movable.retain(|(_, bytes, all_bytes)| *bytes < all_bytes - all_bytes / TIGHT_GARBAGE_PARTS);
@@ -232,10 +232,8 @@ impl Store {
         let making = self.last_segment.lock().expect("no thread panics while it makes a segment");
         let mut state = self.state();
         // What a commit is made of stays, whatever the count of references says.
-        let streams = state.origin.values().chain(state.leaving.values());
-        let streams = streams.chain(state.parts.values().flat_map(|part| [&part.base, part.committed()]));
-        let needed: BTreeSet<_> =
-            streams.flat_map(|streams| streams.values().flatten()).map(|extent| extent.segment.id).collect();
+        let extents = state.all_streams().flat_map(|streams| streams.values().flatten());
+        let needed: BTreeSet<_> = extents.map(|extent| extent.segment.id).collect();
         let (unused, used): (BTreeMap<_, _>, _) = std::mem::take(&mut state.segments)
             .into_iter()
             .partition(|(id, segment)| Arc::strong_count(segment) == 1 && !needed.contains(id));

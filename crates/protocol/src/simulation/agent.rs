@@ -83,7 +83,7 @@ impl World {
     }
 
     fn work_disk(&mut self, machine: u16) -> io::Result<()> {
-        let is_tidy = self.rng.u8(..8) == 0;
+        let is_tidy = self.rng.u8(..self.jobs_per_tidy) == 0;
         let agent = self.agent(machine).expect("it lives");
         let Some((epoch, job)) = agent.jobs.pop_front().filter(|_| !agent.has_failed) else { return Ok(()) };
         let done = agent.runner.execute(epoch, job)?;

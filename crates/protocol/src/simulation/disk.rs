@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -39,6 +40,9 @@ pub struct Files {
     pub glitched_call: Option<&'static str>,
     /// A folder has been wiped or replaced, or its bytes changed, which no crash does.
     pub is_harmed: bool,
+    /// How many have been made, and the one after which its machine's fuse blows.
+    pub holes: u64,
+    pub last_hole: Option<u64>,
 }
 
 /// A folder's files as they were at one moment, by their paths within it.
@@ -332,6 +336,26 @@ impl DiskFile for MemoryFile {
             inode.durable.truncate(bytes as usize);
             Ok(())
         })
+    }
+
+    fn least_hole_bytes(&self) -> Option<u64> {
+        Some(1)
+    }
+
+    /// It reaches the disk ahead of all that is unsynced, which is the worst order.
+    fn make_hole(&self, range: Range<u64>) -> io::Result<()> {
+        self.0
+            .change("hole", |files| {
+                files.holes += 1;
+                let (times, inode) = (files.tick(), &mut files.inodes[self.1]);
+                inode.times = times;
+                for bytes in [&mut inode.cached, &mut inode.durable] {
+                    bytes.iter_mut().take(range.end as usize).skip(range.start as usize).for_each(|byte| *byte = 0);
+                }
+                Ok(files.last_hole == Some(files.holes))
+            })?
+            .then(|| *self.0.fuse.lock().unwrap() = 0);
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -26,7 +26,7 @@ impl World {
         self.locally_saved_round()
     }
 
-    fn next_start(&mut self) -> u64 {
+    pub fn next_start(&mut self) -> u64 {
         let seen = self.events.len();
         let start = |world: &World| {
             world.events[seen..]

@@ -16,6 +16,7 @@ mod faults;
 mod gaps;
 mod glitches;
 mod heirs;
+mod holes;
 mod known_stops;
 mod late_copies;
 mod layouts;

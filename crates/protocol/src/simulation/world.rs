@@ -126,6 +126,8 @@ pub struct World {
     pub work_time: Duration,
     /// With this, cuts have prices, and it says when a commit would have very much to copy.
     pub are_copies_dear: Option<fn(Duration) -> bool>,
+    /// A store is tidied after one job in so many.
+    pub jobs_per_tidy: u8,
     /// What a job that builds again must give its ranks.
     pub recap: Option<Recap>,
     pub launcher_has_recap: bool,
@@ -172,6 +174,7 @@ impl World {
             joining_time: Duration::ZERO,
             work_time: Duration::ZERO,
             are_copies_dear: None,
+            jobs_per_tidy: 8,
             recap: None,
             launcher_has_recap: false,
             ranks_keep_recap: false,

@@ -75,7 +75,8 @@ fn a_first_build_asks_for_the_disk_that_it_uses_and_finishes_on_that() {
     let trace = fs::read_to_string(scratch.path("whole-traces/0")).unwrap();
     let in_evaluation = trace.lines().position(|line| line.contains("replay inputs")).unwrap();
     assert!(rehearse(&scratch, "-n 2", "cut", in_evaluation + 1).is_none());
-    let commit_bytes = scratch.json("status --dir cut")["disk_bytes"].as_u64().unwrap();
+    let files = fs::read_dir(scratch.path("cut/machine-0")).unwrap();
+    let commit_bytes: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
     assert!(asked_bytes <= 2 * commit_bytes, "it asked for {asked_bytes}, and a commit has {commit_bytes}");
     for (folder, options) in [("state/counted", "--count count"), ("state/first", "")] {
         let mut run = mounts.start_on_leash(&format!("solve job.json -n 2 --dir {folder} --json {options}"));
