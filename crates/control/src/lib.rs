@@ -7,6 +7,7 @@
 mod address_space;
 mod adopt;
 mod board;
+pub mod code;
 mod deposits;
 mod exposure;
 pub mod heap;

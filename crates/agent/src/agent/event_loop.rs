@@ -62,6 +62,8 @@ pub struct Agent<'a> {
     mismatch: Option<(u16, Duration)>,
     /// When this attempt's ranks were started, until it is known whether they join.
     spawned: Option<Duration>,
+    /// The ranks ran, as of the last step.
+    was_running: bool,
     born: Instant,
     exit: Option<Exit>,
 }
@@ -108,6 +110,7 @@ impl<'a> Agent<'a> {
             pass: None,
             mismatch: None,
             spawned: None,
+            was_running: false,
             born: Instant::now(),
             exit: None,
             fixtures,
@@ -234,6 +237,10 @@ impl<'a> Agent<'a> {
         }
         self.mesh.iter_mut().for_each(|mesh| mesh.flush(now));
         self.status_writer.note(&self.node, now);
+        let is_running = self.node.directive().is_running();
+        if std::mem::replace(&mut self.was_running, is_running) != is_running {
+            system::shed_last_stage();
+        }
     }
 
     /// Once its disk works, and its probation is over or the job waits, the agent starts afresh. If others depend on it,

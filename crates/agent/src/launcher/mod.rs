@@ -77,7 +77,10 @@ pub fn run(
         }
     };
     site.network().map(Event::Notice).into_iter().for_each(&mut events);
-    run_site(site, listeners, requests, &mut events)
+    system::shed_last_stage();
+    let ended = run_site(site, listeners, requests, &mut events);
+    system::shed_last_stage();
+    ended
 }
 
 /// Gives each machine a loopback address of its own, so that they can be cut apart like real ones.

@@ -49,7 +49,7 @@ pub fn prepare_for_limits() {
         libc::signal(SIGXFSZ, carry_on as *const () as libc::sighandler_t);
         libc::pthread_sigmask(libc::SIG_SETMASK, &mem::zeroed(), ptr::null_mut());
     }
-    super::heap::spare_addresses();
+    super::resident::share_one_heap();
     // The hard limit of CPU time kills without warning, and `ulimit -t` sets the soft one no lower.
     if let Rlimit { current: Some(soft), maximum: Some(hard @ 2..) } = getrlimit(Resource::Cpu) {
         let warning = hard - (hard / 4).clamp(1, CPU_WARNING_SECONDS);

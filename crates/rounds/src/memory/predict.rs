@@ -135,12 +135,6 @@ impl Prediction {
         super::code::note_order();
     }
 
-    /// Has a process that is no rank map only the code that it runs, as ranks do.
-    #[doc(hidden)]
-    pub fn trim_own_code() {
-        super::code::trim_beside_ranks();
-    }
-
     /// The size of one part, or 0.
     pub fn part_bytes(&self, name: &str) -> u64 {
         self.parts.iter().find(|part| part.0 == name).map_or(0, |part| part.1)
