@@ -15,6 +15,13 @@ pub const MAX_JOURNAL_IO_THREADS: usize = 4;
 /// A rank gets one of those after so many reads or writes. Joining, one small cut and leaving take fewer.
 pub const BUSY_TURNS: u32 = 12;
 
+/// Until a rank holds this much, one thread drains the cuts of 16 such in some 50 ms. More threads would make the agent
+/// the largest process.
+pub const LEAST_RANK_BYTES_FOR_THREADS: u64 = 4 << 20;
+
+/// Those threads share a buffer of one block for each so many bytes of a rank, which makes an eighth of its size.
+pub const RANK_BYTES_PER_BUFFER: u64 = 1 << 20;
+
 /// Connections that have proved nothing yet. The oldest makes way, so idle strangers cannot shut out an agent.
 pub const MAX_STRANGERS: usize = 128;
 
@@ -151,8 +158,17 @@ pub const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 /// How often it looks at the disk's free space. On shared storage, every machine asks the same server.
 pub const FREE_SPACE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Threads that start ranks. That is mostly waiting for a core, but more only wait for each other in the kernel.
-pub const MAX_STARTERS: usize = 16;
+/// Threads that start ranks or agents. That is mostly waiting for a core, but more only wait for each other in the kernel.
+const MAX_STARTERS: usize = 16;
+
+/// Each of them lives as long as its children, so it is worth its stack only for so many.
+const LEAST_CHILDREN_PER_STARTER: usize = 16;
+
+/// How many threads start so many children. One thread starts those in turn, and each starts its children in turn, so the
+/// square root is the quickest.
+pub fn starters(children: usize) -> usize {
+    children.isqrt().min(children / LEAST_CHILDREN_PER_STARTER).clamp(1, MAX_STARTERS)
+}
 
 /// Descriptors below this, where shells put theirs, pass to a child as usual. Copying all would be quadratic.
 pub const INHERITED_FILES: i32 = 256;

@@ -300,7 +300,7 @@ mod turns {
     /// The second of two hosts, on a disk with only the first one's folder, which bears this name.
     fn second_host(dir: &Path, name: Option<&str>) -> Site {
         let (hosts, launch) = (vec!["first".into(), "second".into()], Launch::new(Vec::new(), 2, [1; 32]));
-        let site = Site { machine: 1, hosts, dir: Some(dir.into()), ..Site::alone(launch) };
+        let site = Site { machine: 1, hosts: hosts.into(), dir: Some(dir.into()), ..Site::alone(launch) };
         let folder = folder_of(&site, dir, 0);
         RealDisk::make_folder(&folder.path).unwrap();
         Ledger::default().write(&folder).unwrap();

@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use hashferry_control::{PROTOCOL_VERSION, Secret, Welcome, wire};
 use hashferry_protocol::{Config, Ident, Layout, Means, Setback, homes};
@@ -12,8 +12,9 @@ use hashferry_router::Setting;
 use hashferry_store::MAX_IO_THREADS;
 use serde::{Deserialize, Serialize};
 
-use crate::bounds::MAX_JOURNAL_IO_THREADS;
+use crate::bounds::{LEAST_RANK_BYTES_FOR_THREADS, MAX_JOURNAL_IO_THREADS};
 use crate::net::{Directory, Endpoint, Fabric, describe_network};
+use crate::ranks::IoThreads;
 use crate::system::{Cores, Cpus};
 use crate::{Launch, Pace, Placement};
 
@@ -35,7 +36,7 @@ fn number_for(thing: impl Hash) -> u64 {
 pub struct Site {
     pub launch: Launch,
     pub machine: u16,
-    pub hosts: Vec<String>,
+    pub hosts: Arc<[String]>,
     /// Where each agent was first thought to listen. `None` for a host whose name does not resolve.
     pub addresses: Vec<Option<SocketAddr>>,
     pub secret: Secret,
@@ -81,7 +82,7 @@ impl Site {
             holds_folder,
             launch,
             machine: 0,
-            hosts: vec![rustix::system::uname().nodename().to_string_lossy().into_owned()],
+            hosts: [rustix::system::uname().nodename().to_string_lossy().into_owned()].into(),
             addresses: vec![Some((Ipv4Addr::LOCALHOST, 0).into())],
             secret: Secret::random(),
             dir: None,
@@ -201,10 +202,13 @@ impl Site {
         f64::from(is_full) / self.own_cores().min(2) as f64
     }
 
-    /// The most threads that may drain this machine's ranks.
-    pub fn most_io_threads(&self) -> usize {
-        let has_journals = matches!(self.launch.pace, Pace::EveryRounds(_));
-        self.own_cores().min(if has_journals { MAX_JOURNAL_IO_THREADS } else { MAX_IO_THREADS })
+    /// Journals are cut so often that even small ranks keep several threads busy.
+    pub fn io_threads(&self) -> IoThreads {
+        let (most, least_rank_bytes) = match self.launch.pace {
+            Pace::EveryRounds(_) => (MAX_JOURNAL_IO_THREADS, 0),
+            _ => (MAX_IO_THREADS, LEAST_RANK_BYTES_FOR_THREADS),
+        };
+        IoThreads { most: self.own_cores().min(most), least_rank_bytes }
     }
 
     /// A digest of all that the machines must agree on.
@@ -265,7 +269,7 @@ impl Site {
     }
 
     pub fn directory(&self) -> Directory {
-        Directory::new(&self.addresses, self.usual_port().map(|port| (&self.hosts[..], port)))
+        Directory::new(&self.addresses, self.usual_port().map(|port| (self.hosts.clone(), port)))
     }
 
     fn ip(&self, machine: u16) -> IpAddr {

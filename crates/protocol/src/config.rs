@@ -1,5 +1,6 @@
 //! What the protocol knows of a launch.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ pub(crate) const NO_MAJORITY: &str = "the others are no majority that is sure to
 #[derive(Clone, Debug)]
 pub struct Config {
     pub machine: u16,
-    pub hosts: Vec<String>,
+    pub hosts: Arc<[String]>,
     /// The state folder, as messages call it.
     pub folder: String,
     pub processes: u32,

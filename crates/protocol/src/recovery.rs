@@ -284,7 +284,8 @@ fn name_lost_folders(config: &Config, census: &Census<'_>) -> Option<String> {
     // The ranks lay as they did when the record was made, which may have been with another P or on fewer hosts.
     let processes = record.commit.map_or(config.processes, |commit| commit.processes);
     let placed = config.placed.clone().filter(|_| processes == config.processes);
-    let then = Config { processes, placed, hosts: vec![String::new(); record.machines.into()], ..config.clone() };
+    let then =
+        Config { processes, placed, hosts: vec![String::new(); record.machines.into()].into(), ..config.clone() };
     let homes = (0..).zip(placement::homes(&then));
     let ranks: Vec<_> = homes.filter(|(_, home)| blank.binary_search(home).is_ok()).map(|(rank, _)| rank).collect();
     let (hosts, places) = (config.name_hosts(&blank), name_a_few(&here, |folder| folder.name(config)));

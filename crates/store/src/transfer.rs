@@ -23,8 +23,12 @@ impl Parcel {
         let mut writer = CutWriter::of_kind(kind, store.clone(), rank, cut);
         while writer.missing_bytes() > 0 {
             buffer.resize(writer.missing_bytes().min(BLOCK_BYTES as u64) as usize, 0);
-            from.read_exact(buffer)?;
-            writer.write(buffer)?;
+            // A connection hands over whole chunks. To fill the rest of a buffer, it would need a second one.
+            match from.read(buffer) {
+                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                count => writer.write(&buffer[..count?])?,
+            }
         }
         Ok(writer.finish())
     }

@@ -103,7 +103,7 @@ impl Attempt {
         let mut crew = Crew::new(
             number,
             (ranks, routers.clone(), trace),
-            site.most_io_threads(),
+            site.io_threads(),
             rank_listener,
             fixtures.payload.clone(),
             move |post, news| inbox.send(Input::Rank { crew: number, post, news }),

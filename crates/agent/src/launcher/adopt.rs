@@ -75,7 +75,7 @@ fn open(socket: &UnixStream) -> io::Result<(Site, Listeners, AgentAddress)> {
         AgentAddress { address: listener.local_addr()?, agent: rank_listener.name, token: rank_listener.token };
     let alone = Site::alone(launch);
     let memory_bytes = alone.memory_bytes / u64::from(settings.machines.unwrap_or(1).max(1));
-    let site = Site { machine, hosts, secret, memory_bytes, placed: Some(machine_of), ..alone };
+    let site = Site { machine, hosts: hosts.into(), secret, memory_bytes, placed: Some(machine_of), ..alone };
     Ok((site, Listeners { agents: vec![listener], ranks: Some(rank_listener.socket) }, agent_address))
 }
 

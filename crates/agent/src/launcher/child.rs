@@ -21,7 +21,7 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
 use super::inbox::Message;
-use crate::bounds::MAX_STARTERS;
+use crate::bounds::starters;
 use crate::frames::Frames;
 use crate::launcher_messages::{FromLauncher, ToLauncher};
 use crate::mailbox::{self, EventQueue, Mailbox};
@@ -59,7 +59,7 @@ impl Children {
         let parent = Arc::new(Parent { command, lifeline, hearer, hearers_registry, messages });
         let hearing = parent.clone();
         mailbox::spawn("children", move || hearing.hear(queue))?;
-        for _ in 0..count.min(MAX_STARTERS) {
+        for _ in 0..starters(count) {
             let ((mailbox, queue), parent) = (Mailbox::new()?, parent.clone());
             mailbox::spawn("orders", move || parent.run(queue))?;
             children.parents.push(mailbox);

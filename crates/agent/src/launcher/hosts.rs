@@ -66,7 +66,7 @@ pub fn join(site: &mut Site, hosts: Hosts, is_resuming: bool, events: &mut impl 
     let own_address = addresses[own].as_mut().expect("this host's name has resolved");
     own_address.set_ip(own_ips[0]);
     let agents = listen_at(&own_ips, own_address.port())?;
-    (site.machine, site.hosts, site.addresses, site.secret) = (machine, names, addresses, secret);
+    (site.machine, site.hosts, site.addresses, site.secret) = (machine, names.into(), addresses, secret);
     Ok(Listeners { agents, ranks: None })
 }
 

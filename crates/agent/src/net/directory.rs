@@ -1,6 +1,6 @@
 //! Where the other agents listen. A name may resolve late, have several addresses, or move to another.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Display;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -48,14 +48,12 @@ fn unknown(name: &str, why: impl Display) -> io::Error {
     io::Error::other(format!("cannot find the address of host {name:?}: {why}"))
 }
 
+/// What has been learnt of a machine since the launch.
 #[derive(Default)]
 struct Entry {
-    /// With the usual port. `None` if the address is fixed.
-    name: Option<(String, u16)>,
-    /// What the name gave at the launch. The port is a later one if another name gave the same.
-    first: Option<SocketAddr>,
     /// Where its agent last proved to be. That beats the name, which may be out of date.
     proved: Option<SocketAddr>,
+    /// Empty until its name has been resolved again.
     resolved: Vec<SocketAddr>,
     lookup_error: Option<String>,
     /// When the last lookup ended.
@@ -64,9 +62,25 @@ struct Entry {
 }
 
 struct State {
-    entries: Vec<Entry>,
+    /// What each name gave at the launch. The port is a later one if another name gave the same.
+    first: Vec<Option<SocketAddr>>,
+    /// With the usual port. `None` if the addresses are fixed.
+    names: Option<(Arc<[String]>, u16)>,
+    /// An agent has to do with only a few machines.
+    entries: BTreeMap<u16, Entry>,
     queue: VecDeque<u16>,
     threads: usize,
+}
+
+impl State {
+    fn proved(&self, machine: u16) -> Option<SocketAddr> {
+        self.entries.get(&machine)?.proved
+    }
+
+    fn resolved(&self, machine: u16) -> &[SocketAddr] {
+        let later = self.entries.get(&machine).map(|entry| &entry.resolved[..]).filter(|later| !later.is_empty());
+        later.unwrap_or(self.first[usize::from(machine)].as_slice())
+    }
 }
 
 /// No call waits for the resolver, which runs on threads of its own.
@@ -75,15 +89,9 @@ pub struct Directory(Arc<Mutex<State>>);
 
 impl Directory {
     /// `addresses` is what is known now. `names`, with the usual port, is where to look again.
-    pub fn new(addresses: &[Option<SocketAddr>], names: Option<(&[String], u16)>) -> Self {
-        let entry = |(machine, address): (usize, &Option<SocketAddr>)| Entry {
-            name: names.map(|(names, port)| (names[machine].clone(), port)),
-            first: *address,
-            resolved: address.iter().copied().collect(),
-            ..Entry::default()
-        };
-        let entries = addresses.iter().enumerate().map(entry).collect();
-        Self(Arc::new(Mutex::new(State { entries, queue: VecDeque::new(), threads: 0 })))
+    pub fn new(addresses: &[Option<SocketAddr>], names: Option<(Arc<[String]>, u16)>) -> Self {
+        let (entries, queue) = Default::default();
+        Self(Arc::new(Mutex::new(State { first: addresses.to_vec(), names, entries, queue, threads: 0 })))
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -101,39 +109,44 @@ impl Directory {
             self.look_up(machine);
         }
         let state = self.state();
-        let Entry { proved, resolved, lookup_error, .. } = &state.entries[usize::from(machine)];
-        let addresses = proved.iter().chain(resolved.iter().filter(|address| Some(**address) != *proved));
+        let proved = state.proved(machine);
+        let addresses = proved.iter().chain(state.resolved(machine).iter().filter(|address| Some(**address) != proved));
         let address = addresses.clone().nth(failures % addresses.count().max(1));
-        address.copied().ok_or_else(|| io::Error::other(lookup_error.as_deref().unwrap_or("its name has no address")))
+        let lookup_error = || state.entries.get(&machine)?.lookup_error.as_deref();
+        address.copied().ok_or_else(|| io::Error::other(lookup_error().unwrap_or("its name has no address")))
     }
 
     /// What a machine's name last gave.
     pub fn resolved(&self, machine: u16) -> Vec<IpAddr> {
-        self.state().entries[usize::from(machine)].resolved.iter().map(SocketAddr::ip).collect()
+        self.state().resolved(machine).iter().map(SocketAddr::ip).collect()
     }
 
     /// The machine that is listed at this address. `likeliest` settles it among several on one host.
     pub fn machine_at(&self, ip: IpAddr, likeliest: u16) -> Option<u16> {
-        let is_there = |entry: &Entry| entry.proved.iter().chain(&entry.resolved).any(|address| address.ip() == ip);
         let state = self.state();
-        let machines = (0..).zip(&state.entries).filter(|(_, entry)| is_there(entry)).map(|(machine, _)| machine);
-        machines.min_by_key(|machine| *machine != likeliest)
+        let is_there = |machine: &u16| {
+            state.proved(*machine).iter().chain(state.resolved(*machine)).any(|address| address.ip() == ip)
+        };
+        (0..state.first.len() as u16).filter(is_there).min_by_key(|machine| *machine != likeliest)
     }
 
     pub fn note_proof(&self, machine: u16, address: SocketAddr) {
-        self.state().entries[usize::from(machine)].proved = Some(address);
+        self.state().entries.entry(machine).or_default().proved = Some(address);
     }
 
     pub fn is_proved(&self, machine: u16, address: SocketAddr) -> bool {
-        self.state().entries[usize::from(machine)].proved == Some(address)
+        self.state().proved(machine) == Some(address)
     }
 
     /// Has a name resolved again, unless it just was.
     pub fn look_up(&self, machine: u16) {
         let mut state = self.state();
-        let entry = &mut state.entries[usize::from(machine)];
+        if state.names.is_none() {
+            return;
+        }
+        let entry = state.entries.entry(machine).or_default();
         let is_recent = entry.looked_up.is_some_and(|then| then.elapsed() < LOOKUP_INTERVAL);
-        if entry.name.is_none() || is_recent || std::mem::replace(&mut entry.is_queued, true) {
+        if is_recent || std::mem::replace(&mut entry.is_queued, true) {
             return;
         }
         state.queue.push_back(machine);
@@ -146,15 +159,15 @@ impl Directory {
 
     fn work_off_queue(&self) {
         let mut state = self.state();
-        while let Some(machine) = state.queue.pop_front().map(usize::from) {
-            let (name, port) = state.entries[machine].name.clone().expect("only names are queued");
+        while let Some(machine) = state.queue.pop_front() {
+            let (names, port) = state.names.clone().expect("only names are queued");
             drop(state);
-            let found = resolve(&name);
+            let found = resolve(&names[usize::from(machine)]);
             state = self.state();
-            let entry = &mut state.entries[machine];
-            (entry.is_queued, entry.looked_up) = (false, Some(Instant::now()));
             let is_unmoved = |first: &SocketAddr| found.as_ref().is_ok_and(|ips| ips.contains(&first.ip()));
-            let port = entry.first.filter(is_unmoved).map_or(port, |first| first.port());
+            let port = state.first[usize::from(machine)].filter(is_unmoved).map_or(port, |first| first.port());
+            let entry = state.entries.entry(machine).or_default();
+            (entry.is_queued, entry.looked_up) = (false, Some(Instant::now()));
             // The old addresses outlast a resolver that is down.
             let resolved = found.map(|ips| entry.resolved = ips.into_iter().map(|ip| (ip, port).into()).collect());
             entry.lookup_error = resolved.err().map(|error| error.to_string());

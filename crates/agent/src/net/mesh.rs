@@ -546,7 +546,8 @@ mod tests {
         });
         let registry = mio::Poll::new().unwrap().registry().try_clone().unwrap();
         let alone = Site::alone(Launch::new(Vec::new(), 2, [0; 32])).config();
-        let config = Config { hosts: vec!["host0".into(), "host1".into()], timeout: Duration::from_secs(1), ..alone };
+        let config =
+            Config { hosts: ["host0".into(), "host1".into()].into(), timeout: Duration::from_secs(1), ..alone };
         Mesh::new(Arc::new(config), endpoint, &[listener], registry, 0).unwrap()
     }
 

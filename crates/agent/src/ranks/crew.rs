@@ -13,12 +13,12 @@ use hashferry_control::{Board, Failure, Order, ToRank, wire};
 use hashferry_router::{Call as RouterCall, Loss, Placement, Routers};
 
 use super::output::Output;
-use super::rank_io::{self, Task};
+use super::rank_io::{self, IoThreads, Task};
 use super::rank_listener::RankListener;
 use super::session::{Call, Session, Terms};
 use super::shared::{News, Shared};
 use super::spawner::{Children, Spawner, StdioSlots};
-use crate::bounds::MAX_STARTERS;
+use crate::bounds::starters;
 use crate::identity::Check;
 use crate::mailbox::{self, Mailbox};
 use crate::outbox::Outbox;
@@ -52,7 +52,7 @@ impl Crew {
     pub fn new(
         number: u64,
         (ranks, routers, trace): (Vec<u32>, Arc<Routers>, Option<Trace>),
-        most_io_threads: usize,
+        io_threads: IoThreads,
         rank_listener: RankListener,
         payload: Arc<File>,
         take_news: impl Fn(usize, News) + Send + Sync + 'static,
@@ -74,11 +74,11 @@ impl Crew {
             stall_nanos: 0.into(),
             writing_nanos: 0.into(),
             cut_bytes: 0.into(),
-            io_threads: ranks.len().min(most_io_threads).max(1) as u64,
+            io_threads: ranks.len().min(io_threads.most).max(1) as u64,
             ranks,
             _presence,
         });
-        let rank_io = rank_io::start(shared.io_threads as usize)?;
+        let rank_io = rank_io::start(IoThreads { most: shared.io_threads as usize, ..io_threads })?;
         Ok(Self {
             shared,
             rank_listener,
@@ -102,8 +102,7 @@ impl Crew {
     ) -> io::Result<()> {
         let (lifeline, _keeps_them_alive) = Lifeline::new()?;
         let (posts, timeout) = (self.shared.ranks.len(), launch.timeout);
-        // One thread starts these in turn, and each starts its ranks in turn, so the square root is the quickest.
-        let workers = posts.isqrt().clamp(1, MAX_STARTERS);
+        let workers = starters(posts);
         let children = Mutex::new(Some(Children { _keeps_them_alive, unreaped: vec![0; posts], successes: 0 }));
         let spawner = Spawner {
             command: launch.command.clone(),

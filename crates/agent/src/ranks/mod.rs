@@ -1,5 +1,6 @@
 //! The ranks of one machine in one attempt: their processes, sockets, output and board.
 
+mod buffers;
 mod crew;
 mod disk_waits;
 mod output;
@@ -15,6 +16,7 @@ mod watch;
 
 pub use crew::{Crew, Teardown};
 pub use disk_waits::DiskWaits;
+pub use rank_io::IoThreads;
 pub use rank_listener::RankListener;
 pub use session::Terms;
 pub use shared::News;

@@ -2,14 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
-use hashferry_store::BLOCK_BYTES;
 use mio::{Interest, Token};
 
+use super::buffers::Buffers;
 use super::session::{Call, Session};
 use crate::bounds::BUSY_TURNS;
 use crate::mailbox::{self, EventQueue, Mailbox};
+use crate::system::private_bytes;
 
 pub enum Task {
     Serve(Box<Session>),
@@ -18,30 +20,49 @@ pub enum Task {
     HearOut(usize, Box<dyn FnOnce() + Send>),
 }
 
+/// How many threads may drain a machine's ranks.
+#[derive(Clone, Copy, Default)]
+pub struct IoThreads {
+    pub most: usize,
+    /// Smaller ranks stay with the first.
+    pub least_rank_bytes: u64,
+}
+
 struct IoThread {
     queue: EventQueue<Task>,
     /// Each with the turns in which it has had more to move.
     sessions: BTreeMap<usize, (Box<Session>, u32)>,
     ready: BTreeSet<usize>,
     taken: usize,
-    /// Further I/O threads, started as ranks prove busy. A job that moves little never pays for them.
+    /// The first thread passes on every call, so it has a buffer that it never waits for.
+    buffers: Arc<Buffers>,
+    helpers_buffers: Arc<Buffers>,
+    /// Further I/O threads, started as ranks prove busy and large. A job that moves little never pays for them.
     helpers: Vec<Mailbox<Task>>,
-    most_helpers: usize,
+    limits: IoThreads,
     /// The helper of each post that has one.
     handed_on: BTreeMap<usize, usize>,
 }
 
 /// Starts an I/O thread, which ends at [`Call::Abort`].
-pub fn start(most_helpers: usize) -> io::Result<Mailbox<Task>> {
+pub fn start(limits: IoThreads) -> io::Result<Mailbox<Task>> {
+    start_with(Arc::default(), limits)
+}
+
+fn start_with(buffers: Arc<Buffers>, limits: IoThreads) -> io::Result<Mailbox<Task>> {
     let (mailbox, queue) = Mailbox::new()?;
-    let (sessions, ready, helpers, handed_on) = Default::default();
-    let rank_io = IoThread { queue, sessions, ready, taken: 0, helpers, most_helpers, handed_on };
+    let (sessions, ready, helpers_buffers, helpers, handed_on) = Default::default();
+    let rank_io = IoThread { queue, sessions, ready, taken: 0, buffers, helpers_buffers, helpers, limits, handed_on };
     mailbox::spawn("rank-io", move || rank_io.run()).map(|()| mailbox)
+}
+
+/// One that cannot be seen, as from another PID namespace, may have any size.
+fn rank_bytes(pid: u32) -> u64 {
+    Some(private_bytes(pid)).filter(|bytes| *bytes > 0).unwrap_or(u64::MAX)
 }
 
 impl IoThread {
     fn run(mut self) {
-        let mut buffer = Vec::with_capacity(BLOCK_BYTES);
         loop {
             self.ready.extend(self.queue.wait((!self.ready.is_empty()).then_some(Duration::ZERO)));
             while let Ok(task) = self.queue.mail.try_recv() {
@@ -51,7 +72,7 @@ impl IoThread {
                         continue;
                     }
                     Task::HearOut(post, report) => {
-                        self.hear_out(post, report, &mut buffer);
+                        self.hear_out(post, report);
                         continue;
                     }
                     Task::Call(call) => call,
@@ -66,7 +87,7 @@ impl IoThread {
             }
             // One block for each in turn.
             for key in std::mem::take(&mut self.ready) {
-                self.serve(key, &mut buffer);
+                self.serve(key);
             }
         }
     }
@@ -83,33 +104,36 @@ impl IoThread {
         }
     }
 
-    fn serve(&mut self, key: usize, buffer: &mut Vec<u8>) {
+    fn serve(&mut self, key: usize) {
         let Some((session, turns)) = self.sessions.get_mut(&key) else { return };
-        match session.serve(buffer) {
+        let pid = session.pid;
+        match self.buffers.lend(|| rank_bytes(pid), |buffer| session.serve(buffer)) {
             None => drop(self.sessions.remove(&key)),
             Some(false) => {}
             Some(true) => {
-                *turns = turns.saturating_add(1);
+                *turns = (*turns + 1) % BUSY_TURNS;
                 self.ready.insert(key);
-                if *turns == BUSY_TURNS && self.most_helpers > 1 {
+                let IoThreads { most, least_rank_bytes } = self.limits;
+                if *turns == 0 && most > 1 && (least_rank_bytes == 0 || rank_bytes(pid) >= least_rank_bytes) {
                     self.hand_on(key);
                 }
             }
         }
     }
 
-    fn hear_out(&mut self, post: usize, report: Box<dyn FnOnce() + Send>, buffer: &mut Vec<u8>) {
+    fn hear_out(&mut self, post: usize, report: Box<dyn FnOnce() + Send>) {
         if let Some(&place) = self.handed_on.get(&post) {
             return self.helpers[place].send(Task::HearOut(post, report));
         }
-        self.sessions.retain(|_, (session, _)| session.post() != Some(post) || session.hear_out(buffer).is_some());
+        let goes_on = |session: &mut Session| self.buffers.lend(|| 0, |buffer| session.hear_out(buffer)).is_some();
+        self.sessions.retain(|_, (session, _)| session.post() != Some(post) || goes_on(session));
         report();
     }
 
     /// If no helper can be started, the rank stays here.
     fn hand_on(&mut self, key: usize) {
-        if self.helpers.len() < self.most_helpers {
-            self.helpers.extend(start(0));
+        if self.helpers.len() < self.limits.most {
+            self.helpers.extend(start_with(self.helpers_buffers.clone(), IoThreads::default()));
         }
         if let Some(place) = self.handed_on.len().checked_rem(self.helpers.len())
             && let btree_map::Entry::Occupied(mut entry) = self.sessions.entry(key)

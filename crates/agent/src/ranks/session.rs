@@ -66,7 +66,7 @@ enum Outgoing {
 pub struct Session {
     shared: Arc<Shared>,
     pub socket: UnixStream,
-    pid: u32,
+    pub pid: u32,
     /// Once it has shown the token.
     post: Option<usize>,
     terms: Option<Arc<Terms>>,

@@ -36,7 +36,7 @@ fn crew_of_one(take_news: impl Fn(usize, News) + Send + Sync + 'static) -> (Crew
     let mut crew = Crew::new(
         0,
         (vec![0], Arc::new(routers), None),
-        1,
+        super::IoThreads { most: 1, least_rank_bytes: 0 },
         rank_listener,
         Arc::new(memory_file("payload", 0).unwrap()),
         take_news,

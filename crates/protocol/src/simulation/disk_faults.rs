@@ -129,7 +129,7 @@ fn accepting_a_loss_keeps_the_newest_cut_that_is_whole() {
 fn an_inherited_folder_without_a_ledger_still_gives_its_ranks() {
     let mut world = stopped(4, |world| world.config.shared_storage = true);
     world.files.lock().unwrap().purge("job/machine-3/ledger");
-    world.config.hosts.truncate(2);
+    world.config.hosts = world.config.hosts[..2].into();
     world.agents.truncate(2);
     assert!(world.succeed(None).resumed_from_round >= 8);
 }
