@@ -1,12 +1,17 @@
 #!/usr/bin/env python3
-"""Lists the functions that ranks run, by the phases that run them, so that the linker can put those together.
+"""Lists the functions that ranks and agents run, by phase, so that the linker can put those together.
 
+    cargo build && cargo build --release
     scripts/order-code.py target/release/hashferry target/debug/hashferry > order && mv order crates/cli/code-order.txt
 
-It runs a few small jobs with a breakpoint on every function of some ranks. That needs x86-64, nm, and leave to trace
-one's own children. The list serves any processor. A function that it lacks costs a rank a page at most.
+It runs a few small jobs with a breakpoint on every function of some processes. That needs x86-64, nm, and leave to
+trace one's own children. The list serves any processor. A function that it lacks costs a process a page at most.
+
+Names leave out the hashes, which change with the compiler, the profile and the dependencies. But many instances of a
+generic function differ in nothing else. Those of the first program are listed whole, and other builds do without.
 """
 
+import argparse
 import ctypes
 import json
 import os
@@ -16,17 +21,22 @@ import signal
 import subprocess
 import sys
 import tempfile
-from collections import defaultdict
+from collections import Counter, defaultdict
+from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parent.parent / "benchmarks"))
 import shapes
 
-# A rank unmaps its code between these, and the last goes on to its end.
+# A process unmaps its code between these, and the last goes on to its end.
 REPLAYED = ["start", "build", "pruning", "start", "evaluation", "start"]
-RARE = "other jobs"
-PHASES = ["build", "pruning", "evaluation", "synthetic", "afresh", "start"]
-END_OF_PHASE = re.compile("^main$|shed_finished_code")
+AGENT = ["agent's launch", "agent's start", "agent's run", "agent's end"]
+LAUNCHER = ["agent's launch", "launcher", "agent's end"]
+RARE, RESTART = "other jobs", "agent's restart"
+RANKS_PHASES = ["build", "pruning", "evaluation", "synthetic", "afresh", "start"]
+AGENTS_PHASES = ["agent's run", "agent's start", "agent's end", "agent's launch", "launcher"]
+END_OF_PHASE = re.compile("^main$|shed_finished_code|shed_last_stage")
 
 # Until then each page brings the 64 KiB around it, so these functions lie together whatever else runs them.
 FIRST = "before main"
@@ -36,6 +46,8 @@ NAMED = ["ising-1m", "zipf-100k", "xor-100k"]
 MANY_RANKS = "-n 66 --machines 6 --commit-interval 500ms"
 FEW_RANKS = "-n 4 --machines 2 --commit-every 50"
 TRACED = {b"HASHFERRY_RANK=0", b"HASHFERRY_RANK=16", b"HASHFERRY_RANK=37"}
+# More than all link to each other. The leader and one more are traced.
+HOSTS, TRACED_AGENTS = 18, 2
 
 TRACE_ME, CONTINUE, GET_REGISTERS, SET_REGISTERS, DETACH, SET_OPTIONS = 0, 7, 12, 13, 17, 0x4200
 FOLLOW_ALL, KILL_ON_EXIT, EXEC_EVENT, ANY_THREAD = 0x1E, 0x100000, 4, 0x40000000
@@ -44,38 +56,56 @@ REGISTERS, INSTRUCTION_POINTER, BREAKPOINT = 27, 16, b"\xcc"
 ptrace = ctypes.CDLL(None).ptrace
 ptrace.argtypes = [ctypes.c_long] * 4
 
+Functions = dict[int, list[str]]
+# The address of each function that was called, and the phase.
+Calls = set[tuple[int, str]]
 
-class Rank:
-    """A traced rank, which stops at its first call of each function in each phase."""
 
-    def __init__(self, pid: int, functions: dict[int, list[str]]) -> None:
-        self.pid, self.functions, self.phase = pid, functions, -1
+@dataclass
+class Trial:
+    """A job, its options, and the phases of its ranks."""
+
+    job: shapes.Job
+    options: str
+    phases: list[str]
+    hosts: int = 1
+    # Its last host is killed at the first commit.
+    loses_host: bool = False
+
+
+class Process:
+    """A traced process, which stops at its first call of each function in each phase."""
+
+    def __init__(self, pid: int, functions: Functions, phases: list[str]) -> None:
+        self.functions, self.phases = functions, [FIRST, *phases]
         self.memory = os.open(f"/proc/{pid}/mem", os.O_RDWR)
         self.first_bytes = {address: os.pread(self.memory, 1, address) for address in functions}
         self.unwatched = list(functions)
-        self.is_between_phases = False
+        self.ending_thread: int | None = None
         self.watch_all()
 
     def watch_all(self) -> None:
         while self.unwatched:
             os.pwrite(self.memory, BREAKPOINT, self.unwatched.pop())
 
-    def step_back(self) -> int:
-        """Takes away the breakpoint at which it has stopped, and returns that address."""
+    def step_back(self, thread: int) -> tuple[int, str]:
+        """Takes away the breakpoint at which a thread has stopped, and returns that address with the phase."""
         registers = (ctypes.c_ulong * REGISTERS)()
-        ptrace(GET_REGISTERS, self.pid, 0, ctypes.addressof(registers))
+        ptrace(GET_REGISTERS, thread, 0, ctypes.addressof(registers))
         address = registers[INSTRUCTION_POINTER] = registers[INSTRUCTION_POINTER] - 1
-        ptrace(SET_REGISTERS, self.pid, 0, ctypes.addressof(registers))
+        ptrace(SET_REGISTERS, thread, 0, ctypes.addressof(registers))
         os.pwrite(self.memory, self.first_bytes[address], address)
-        if self.is_between_phases:
-            self.phase += 1
+        is_end = any(map(END_OF_PHASE.search, self.functions[address]))
+        # The thread that has ended a phase must be out of that call before it gets its breakpoint back.
+        if self.ending_thread == thread and not is_end:
+            self.phases, self.ending_thread = self.phases[1:] or self.phases, None
             self.watch_all()
         self.unwatched.append(address)
-        self.is_between_phases = any(map(END_OF_PHASE.search, self.functions[address]))
-        return int(address)
+        self.ending_thread = thread if is_end else self.ending_thread
+        return int(address), self.phases[0]
 
 
-def functions_of(binary: str) -> dict[int, list[str]]:
+def functions_of(binary: str) -> Functions:
     functions = defaultdict(list)
     for line in subprocess.check_output(["nm", "--defined-only", "--print-size", binary], text=True).splitlines():
         if match := re.fullmatch(r"(\w+) \w+ [tTwWi] (\S+)", line):
@@ -83,36 +113,104 @@ def functions_of(binary: str) -> dict[int, list[str]]:
     return functions
 
 
-def trace(command: list[str], functions: dict[int, list[str]]) -> set[tuple[int, int]]:
-    """The address and the phase of each call."""
-    if (launcher := os.fork()) == 0:
+def start_traced(command: list[str], log: Path) -> int:
+    if (pid := os.fork()) == 0:
         os.dup2(os.open(os.devnull, os.O_WRONLY), 1)
+        os.dup2(os.open(log, os.O_WRONLY | os.O_CREAT | os.O_APPEND), 2)
         ptrace(TRACE_ME, 0, 0, 0)
         os.execv(command[0], command)
-    os.waitpid(launcher, 0)
-    if ptrace(SET_OPTIONS, launcher, 0, FOLLOW_ALL | KILL_ON_EXIT) or ptrace(CONTINUE, launcher, 0, 0):
+    os.waitpid(pid, 0)
+    if ptrace(SET_OPTIONS, pid, 0, FOLLOW_ALL | KILL_ON_EXIT):
         sys.exit("this system does not let a process trace its children")
-    ranks, calls = {}, set()
-    while True:
+    return pid
+
+
+def owner(thread: int, processes: dict[int, Process]) -> Process:
+    """Until a child starts its own program, it runs in its parent's memory."""
+    ids = re.findall(r"(?:Tgid|PPid):\s*(\d+)", Path(f"/proc/{thread}/status").read_text())
+    return next(processes[pid] for pid in map(int, ids) if pid in processes)
+
+
+def trace(commands: list[list[str]], trial: Trial, functions: Functions, log: Path) -> Calls:
+    """Runs a command for each host."""
+    agent = [RESTART] if trial.phases == [RARE] else AGENT
+    launcher = agent if trial.hosts > 1 or agent == [RESTART] else LAUNCHER
+    launchers = [start_traced(command, log) for command in commands[:TRACED_AGENTS]]
+    others = [
+        subprocess.Popen(it, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) for it in commands[TRACED_AGENTS:]
+    ]
+    processes = {pid: Process(pid, functions, launcher) for pid in launchers}
+    for pid in launchers:
+        ptrace(CONTINUE, pid, 0, 0)
+    calls, agents_left, victims = set(), TRACED_AGENTS, others[-1:] if trial.loses_host else []
+    while launchers:
         pid, status = os.waitpid(-1, ANY_THREAD)
         if not os.WIFSTOPPED(status):
-            if pid == launcher:
-                return calls if status == 0 else sys.exit(f"{' '.join(command)} failed")
+            if pid in launchers and status != 0:
+                sys.exit(f"{' '.join(commands[0])} failed: {log.read_text()}")
+            launchers = [other for other in launchers if other != pid]
             continue
+        if victims and "committed" in log.read_text():
+            victims.pop().kill()
         cause, event = os.WSTOPSIG(status), status >> 16
-        if event == EXEC_EVENT and Path(f"/proc/{pid}/cmdline").read_bytes().endswith(b"\0rank\0"):
-            if TRACED.isdisjoint(Path(f"/proc/{pid}/environ").read_bytes().split(b"\0")):
+        if event == EXEC_EVENT:
+            role = Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")[1]
+            if role == b"rank" and not TRACED.isdisjoint(Path(f"/proc/{pid}/environ").read_bytes().split(b"\0")):
+                processes[pid] = Process(pid, functions, trial.phases)
+            elif role != b"agent":
                 ptrace(DETACH, pid, 0, 0)
                 continue
-            ranks[pid] = Rank(pid, functions)
+            elif (agents_left := agents_left - 1) >= 0:
+                processes[pid] = Process(pid, functions, agent[1:] or agent)
         elif cause == signal.SIGTRAP and not event:
-            calls.add((ranks[pid].step_back(), ranks[pid].phase))
+            # It may have been killed meanwhile.
+            with suppress(OSError, KeyError):
+                calls.add(owner(pid, processes).step_back(pid))
         ptrace(CONTINUE, pid, 0, 0 if cause in (signal.SIGTRAP, signal.SIGSTOP) else cause)
+    for other in others:
+        other.wait()
+    return calls
+
+
+def run(binary: str, trial: Trial, functions: Functions, port: int) -> Calls:
+    with tempfile.TemporaryDirectory() as folder:
+        Path(folder, "job.json").write_text(json.dumps(trial.job))
+        hosts = ["--hosts", ",".join(f"127.0.0.{1 + host}" for host in range(trial.hosts)), "--port", str(port)]
+        commands = [
+            [binary, "solve", f"{folder}/job.json", "--dir", f"{folder}/{host}", *trial.options.split()]
+            + ([*hosts, "--machine", str(host)] if trial.hosts > 1 else [])
+            for host in range(trial.hosts)
+        ]
+        calls = trace(commands, trial, functions, Path(folder, "log"))
+        if trial.phases == [RARE] and not trial.loses_host:
+            # This time it resumes.
+            calls |= trace(commands, trial, functions, Path(folder, "log"))
+        return calls
+
+
+def trials(binary: str) -> list[Trial]:
+    ising, zipf, xor = (json.loads(subprocess.check_output([binary, "example", name])) for name in NAMED)
+    lattice = shapes.lattice(random.Random(1), False)
+    afresh = lattice | {"gradient": False, "evaluate_at": []}
+    checked = lattice | {"check": True, "min_coefficient": 0.01, "evaluate_at": lattice["evaluate_at"] * 6}
+    usual = [(ising, REPLAYED), (lattice, REPLAYED), (afresh, ["afresh"]), (zipf, ["synthetic"]), (xor, ["synthetic"])]
+    long = ising | {"evaluate_at": ising["evaluate_at"] * 30}
+    return [
+        *(Trial(job, MANY_RANKS, phases) for job, phases in usual),
+        *(Trial(job, FEW_RANKS, [RARE]) for job in (checked, zipf)),
+        Trial(long, "-n 72", REPLAYED, HOSTS),
+        Trial(ising, "-n 72 --commit-interval 500ms --json", REPLAYED, HOSTS),
+        Trial(ising, "-n 8 --commit-interval 200ms --timeout 10s", [RARE], 4, loses_host=True),
+    ]
+
+
+def whole(symbol: str) -> str:
+    return symbol.split(".llvm.")[0]
 
 
 def pattern(symbol: str) -> str:
-    """Leaves out the hashes, which change with every build."""
-    symbol = re.sub(r"17h[0-9a-f]{16}E.*", "17h*", symbol.split(".llvm.")[0])
+    """Leaves out the hashes."""
+    symbol = re.sub(r"17h[0-9a-f]{16}E.*", "17h*", whole(symbol))
     return re.sub(r"Cs[0-9A-Za-z]{9,11}_", "Cs*_", symbol) if symbol.startswith("_R") else symbol
 
 
@@ -123,38 +221,46 @@ def members_of_libc() -> dict[str, str]:
     return {symbol: member for member, symbol in re.findall(r"(libc\.a:\S+):\w+ [TWi] (\S+)", listing)}
 
 
-def jobs(binary: str) -> list[tuple[shapes.Job, str, list[str]]]:
-    """Each with its options and its phases."""
-    ising, zipf, xor = (json.loads(subprocess.check_output([binary, "example", name])) for name in NAMED)
-    lattice = shapes.lattice(random.Random(1), False)
-    afresh = lattice | {"gradient": False, "evaluate_at": []}
-    checked = lattice | {"check": True, "min_coefficient": 0.01, "evaluate_at": lattice["evaluate_at"] * 6}
-    usual = [(ising, REPLAYED), (lattice, REPLAYED), (afresh, ["afresh"]), (zipf, ["synthetic"]), (xor, ["synthetic"])]
-    return [(job, MANY_RANKS, phases) for job, phases in usual] + [(job, FEW_RANKS, [RARE]) for job in (checked, zipf)]
+def group_of(used: set[str]) -> tuple[str, str]:
+    """What ranks use comes first, since there are more of them."""
+    if FIRST in used:
+        return FIRST, ""
+    ranks = ", ".join(phase for phase in RANKS_PHASES if phase in used) or (RARE if RARE in used else "without ranks")
+    return ranks, ", ".join(phase for phase in AGENTS_PHASES if phase in used) or (RESTART if RESTART in used else "")
+
+
+def print_groups(uses: dict[str, set[str]]) -> None:
+    groups = defaultdict(list)
+    for name, used in sorted(uses.items()):
+        groups[group_of(used)].append(name)
+    for titles, names in sorted(groups.items()):
+        print(f"# {'; '.join(filter(None, titles))}", *names, sep="\n")
 
 
 def main() -> None:
-    uses, members = defaultdict(set), members_of_libc()
-    for binary in sys.argv[1:] or sys.exit(__doc__):
-        functions = functions_of(binary)
-        for job, options, phases in jobs(binary):
-            with tempfile.TemporaryDirectory() as folder:
-                Path(folder, "job.json").write_text(json.dumps(job))
-                command = [binary, "solve", f"{folder}/job.json", "--dir", f"{folder}/state", *options.split()]
-                calls = trace(command, functions)
-                if phases == [RARE]:
-                    # This time it resumes.
-                    calls |= trace(command, functions)
-            for address, phase in calls:
-                for symbol in functions[address]:
-                    if name := pattern(symbol) if symbol.startswith(("_ZN", "_R")) else members.get(symbol):
-                        uses[name].add(FIRST if phase < 0 else phases[min(phase, len(phases) - 1)])
-    groups = defaultdict(list)
-    for name, used in sorted(uses.items()):
-        groups[FIRST if FIRST in used else ", ".join(phase for phase in PHASES if phase in used) or RARE].append(name)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("programs", nargs="+")
+    parser.add_argument("--port", type=int, default=7431, help="a free one")
+    args, members = parser.parse_args(), members_of_libc()
+    os.environ["HASHFERRY_SECRET"] = os.urandom(16).hex()
+    all_functions = [functions_of(binary) for binary in args.programs]
+    namesakes = Counter(pattern(symbol) for symbols in all_functions[0].values() for symbol in symbols)
+    sure, ambiguous = defaultdict[str, set[str]](set), defaultdict[str, set[str]](set)
+    for binary, functions in zip(args.programs, all_functions, strict=True):
+        is_first = binary == args.programs[0]
+        for address, phase in set().union(*(run(binary, it, functions, args.port) for it in trials(binary))):
+            for symbol in functions[address]:
+                name = pattern(symbol) if symbol.startswith(("_ZN", "_R")) else members.get(symbol, "")
+                if namesakes[name] > 1 and name != symbol:
+                    ambiguous[name].add(phase)
+                    name = f"{whole(symbol)}*" if is_first else ""
+                # Another build may call a function that the first has inlined wherever it runs.
+                if name:
+                    (sure if is_first or name not in namesakes else ambiguous)[name].add(phase)
     print("# Written by scripts/order-code.py.")
-    for title, names in sorted(groups.items()):
-        print(f"# {title}", *names, sep="\n")
+    print_groups(sure)
+    print("# The rest is for other builds.")
+    print_groups({name: used for name, used in ambiguous.items() if name not in sure and used - set(AGENTS_PHASES)})
 
 
 if __name__ == "__main__":
