@@ -348,6 +348,7 @@ fn steps_that_suddenly_grow_keep_the_exact_bound_and_bring_a_warning_as_they_pas
         let run = undisturbed(&[vec![step(1, 40 * MB); short_steps], vec![step(long_tenths, 40 * MB); 8]].concat());
         // The manual allows four steps, for ranks that are not in step. One rank needs only the step that it is in.
         assert!(run.most_at_risk <= 95 + long_tenths && run.most_unstated <= 1, "{short_steps}: {run:?}");
+        assert!(long_tenths > 90 || !run.was_waived, "{short_steps}: {run:?}");
         warned += usize::from(long_tenths == 90 && run.most_at_risk > 110);
     }
     assert!(warned > 0, "no step of 9 s passed the bound");

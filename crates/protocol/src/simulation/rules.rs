@@ -302,11 +302,10 @@ fn a_hung_disk_is_named_and_waited_for() {
     }
 }
 
-/// A job at the default pace, one of whose disks hangs from its first second on. If it hangs for long enough to be left
-/// out, the ranks cannot leave their machines.
-fn with_a_hung_disk(seed: u64, time: Duration, timeout: Duration) -> World {
+/// A job at the default pace, one of whose disks hangs from its first second on.
+fn with_a_hung_disk(seed: u64, time: Duration, timeout: Duration, is_anchored: bool) -> World {
     let mut world = World::new(seed, 3, 6, Pace::Timed);
-    (world.config.timeout, world.config.anchored_ranks) = (timeout, if time > millis(15_000) { 6 } else { 0 });
+    (world.config.timeout, world.config.anchored_ranks) = (timeout, if is_anchored { 6 } else { 0 });
     world.boot_all();
     world.wait(millis(1000)).unwrap();
     world.hang_disk(seed as u16 % 3, time);
@@ -327,7 +326,7 @@ fn furthest_while_waiting(world: &mut World) -> Vec<u64> {
 #[test]
 fn ranks_wait_for_a_late_commit_and_nobody_is_blamed() {
     for seed in 0..40 {
-        let mut world = with_a_hung_disk(seed, millis(12_000), TIMEOUT);
+        let mut world = with_a_hung_disk(seed, millis(12_000), TIMEOUT, false);
         world.wait(MAX_EXPOSURE).unwrap();
         let most = furthest_while_waiting(&mut world);
         world.wait(millis(2500)).unwrap();
@@ -344,31 +343,40 @@ fn ranks_wait_for_a_late_commit_and_nobody_is_blamed() {
     }
 }
 
+/// Checks that the hung disk has been called slow once, and nothing else has. Returns the other notices.
+fn notices_but_the_disks(world: &World, seed: u64) -> Vec<(Duration, &str)> {
+    let notices = world.events.iter().filter_map(|(now, listener, event)| match event {
+        Event::Notice(notice) if *listener == 1 => Some((*now, notice.as_str())),
+        _ => None,
+    });
+    let (slow, others): (Vec<_>, _) = notices.partition(|(_, notice)| notice.contains("is slow"));
+    let victim = seed % 3;
+    let named = format!("warning: rank {} on host{victim} is slow in round ", 2 * victim);
+    let is_right = |it: &str| it.starts_with(&named) && it.ends_with(": its machine has a disk that does not answer");
+    assert!(matches!(slow[..], [(_, notice)] if is_right(notice)), "{seed}: {slow:?}");
+    others
+}
+
+/// Nothing is committed before `end`, so each figure must hold until the next notice or until then.
+fn assert_waiver_is_told(notices: &[(Duration, &str)], end: Duration, seed: u64) {
+    let waivers = notices.iter().filter(|(_, notice)| notice.starts_with("warning: commits are slow"));
+    assert!(waivers.count() == 1 && notices.len() <= 5, "{seed}: {notices:?}");
+    let ends = notices.iter().skip(1).map(|(now, _)| *now).chain([end]);
+    for ((_, notice), until) in notices.iter().zip(ends) {
+        let seconds = notice.split("a crash may lose ").nth(1).and_then(|rest| rest.split(' ').next()?.parse().ok());
+        assert!(Duration::from_secs(seconds.unwrap()) >= until, "{seed}: {notices:?}");
+    }
+}
+
 #[test]
 fn ranks_do_not_wait_for_a_disk_that_would_cost_a_tenth_of_the_run() {
     for seed in 0..40 {
         // The wait becomes dear before the disk is named.
-        let mut world = with_a_hung_disk(seed, millis(60_000), millis(30_000));
+        let mut world = with_a_hung_disk(seed, millis(60_000), millis(30_000), true);
         world.wait(millis(45_000)).unwrap();
         assert_eq!((safe_points_passed(&world), world.reported_safe_point()), (vec![LAST_SAFE_POINT; 6], 0));
         assert_eq!(world.succeed(None).restarts, 0);
-        let notices: Vec<_> = (world.events.iter())
-            .filter_map(|(now, listener, event)| match event {
-                Event::Notice(notice) if *listener == 1 && !notice.contains("is slow") => Some((*now, notice)),
-                _ => None,
-            })
-            .collect();
-        assert!(
-            notices.iter().filter(|(_, notice)| notice.starts_with("warning: commits are slow")).count() == 1,
-            "{seed}"
-        );
-        // Nothing is committed until the disk wakes, so each figure must hold until the next notice or until then.
-        let ends = notices.iter().skip(1).map(|(now, _)| *now).chain([millis(60_000)]);
-        for ((_, notice), until) in notices.iter().zip(ends) {
-            let seconds =
-                notice.split("a crash may lose ").nth(1).and_then(|rest| rest.split(' ').next()?.parse().ok());
-            assert!(notices.len() <= 5 && Duration::from_secs(seconds.unwrap()) >= until, "{seed}: {notices:?}");
-        }
+        assert_waiver_is_told(&notices_but_the_disks(&world, seed), millis(60_000), seed);
     }
 }
 
@@ -376,7 +384,7 @@ fn ranks_do_not_wait_for_a_disk_that_would_cost_a_tenth_of_the_run() {
 fn a_disk_that_is_named_as_stalled_brings_no_waiver() {
     let mut bounded = 0;
     for seed in 0..40 {
-        let mut world = with_a_hung_disk(seed, millis(60_000), TIMEOUT);
+        let mut world = with_a_hung_disk(seed, millis(60_000), TIMEOUT, true);
         while !world.events.iter().any(|(.., event)| matches!(event, Event::Waiting(_))) {
             assert!(world.now < millis(30_000), "{seed}: the disk was not named");
             world.wait(millis(100)).unwrap();
@@ -391,6 +399,59 @@ fn a_disk_that_is_named_as_stalled_brings_no_waiver() {
         assert_eq!(passed == [LAST_SAFE_POINT; 6], was_waived, "{seed}");
         assert_eq!(world.succeed(None).restarts, 0);
         assert_eq!(world.was_told("commits are slow"), was_waived, "{seed}");
+        notices_but_the_disks(&world, seed);
+        bounded += usize::from(!was_waived);
+    }
+    assert!(bounded >= 39, "{bounded}");
+}
+
+/// Runs until the others take over, which the manual promises within 18 s of the hang. Calls `check` as long as the first
+/// attempt lasts. Returns when the second began.
+fn leave_a_hung_disk(world: &mut World, seed: u64, mut check: impl FnMut(&mut World)) -> Duration {
+    while world.began.len() == 1 {
+        assert!(world.now < millis(19_000), "{seed}: the host was not left out");
+        check(world);
+        world.wait(millis(100)).unwrap();
+    }
+    assert_eq!((world.succeed(None).restarts, world.began.len()), (0, 2), "{seed}");
+    assert!(world.now < millis(60_000), "{seed}: the job waited for the disk");
+    assert_eq!(world.times_told(1, &format!("host{} is left out", seed % 3)), 1, "{seed}");
+    *world.began.values().max().unwrap()
+}
+
+#[test]
+fn ranks_that_can_move_are_told_of_the_waiver_too_and_then_leave_the_disk() {
+    for seed in 0..40 {
+        let mut world = with_a_hung_disk(seed, millis(60_000), millis(30_000), false);
+        let moved = leave_a_hung_disk(&mut world, seed, |_| {});
+        let mut notices = notices_but_the_disks(&world, seed);
+        notices.retain(|(now, notice)| {
+            *now < moved && *notice != format!("committing, to move the ranks of host{}", seed % 3)
+        });
+        assert_waiver_is_told(&notices, moved, seed);
+    }
+}
+
+#[test]
+fn if_it_is_named_as_stalled_they_wait_until_they_leave_it() {
+    let mut bounded = 0;
+    for seed in 0..40 {
+        let mut world = with_a_hung_disk(seed, millis(60_000), TIMEOUT, false);
+        while !world.events.iter().any(|(.., event)| matches!(event, Event::Waiting(_))) {
+            assert!(world.began.len() == 1, "{seed}: the disk was not named");
+            world.wait(millis(100)).unwrap();
+        }
+        let was_waived = world.was_told("commits are slow");
+        world.wait((MAX_EXPOSURE + millis(1000)).saturating_sub(world.now)).unwrap();
+        let most = furthest_while_waiting(&mut world);
+        leave_a_hung_disk(&mut world, seed, |world| {
+            // The machines end their ranks one by one.
+            for rank in world.agents.iter().flatten().flat_map(|agent| &agent.crew).flat_map(|crew| &crew.ranks) {
+                assert!(was_waived || rank.passed <= most[rank.rank as usize], "{seed}: {}, {most:?}", rank.passed);
+            }
+        });
+        assert_eq!(world.was_told("commits are slow"), was_waived, "{seed}");
+        notices_but_the_disks(&world, seed);
         bounded += usize::from(!was_waived);
     }
     assert!(bounded >= 39, "{bounded}");
