@@ -164,11 +164,18 @@ impl Leader {
 
 impl Attempt {
     /// The members, and the machines that are back and could help them.
-    fn with_helpers<'a>(&self, membership: &'a Membership, now: Duration) -> (Vec<&'a Report>, Vec<Ident>) {
+    fn with_helpers<'a>(
+        &self,
+        membership: &'a Membership,
+        directive: &Directive,
+        now: Duration,
+    ) -> (Vec<&'a Report>, Vec<Ident>) {
         if !self.is_takeover() || self.config.pace == Pace::Never {
             return Default::default();
         }
         let mut here: Vec<_> = membership.fresh(now, self.config.lull()).collect();
+        // One that has been let go is heard once more, and then no longer asks to leave.
+        here.retain(|report| !directive.drained.contains(&report.from));
         here.retain(|report| {
             self.members.binary_search(&report.from).is_ok()
                 || (membership.excuse(report, now).is_none() && !self.relief.puts_off_return(report.from, now))
@@ -185,7 +192,7 @@ impl Attempt {
 
     /// Those that are back join together, unless one has waited a timeout for the others to catch up.
     fn choose_joiners(&mut self, membership: &Membership, directive: &Directive, now: Duration) -> Vec<Ident> {
-        let (_, helpers) = self.with_helpers(membership, now);
+        let (_, helpers) = self.with_helpers(membership, directive, now);
         let (slow, ready): (Vec<_>, Vec<_>) = helpers.iter().partition(|agent| directive.behind.contains(agent));
         let returns = &mut self.returns;
         returns.first_ready = (!slow.is_empty() && !ready.is_empty()).then(|| returns.first_ready.unwrap_or(now));
@@ -254,7 +261,7 @@ impl Attempt {
 
     /// Whether such a machine has caught up, and has been back for long enough to be worth a new attempt.
     fn has_help_returned(&mut self, membership: &Membership, directive: &Directive, now: Duration) -> bool {
-        let (here, helpers) = self.with_helpers(membership, now);
+        let (here, helpers) = self.with_helpers(membership, directive, now);
         let is_back = here.len() > self.members.len() && !helpers.is_empty();
         self.returns.since = is_back.then(|| self.returns.since.unwrap_or(now));
         let Some(stay) = self.returns.since.map(|since| now - since) else { return false };

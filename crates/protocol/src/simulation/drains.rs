@@ -130,6 +130,20 @@ fn a_drain_takes_one_new_attempt() {
     }
 }
 
+/// Its last report no longer asks to leave, and the leader may take some beats to learn that it has gone.
+#[test]
+fn a_drained_machine_is_not_taken_for_one_that_has_returned() {
+    for drained in [1, 2, 4] {
+        let mut world = running(5, |world| (world.config.timeout, world.hears_last_words) = (30 * TIMEOUT, true));
+        assert_eq!(world.drain(drained), Ok(()));
+        while let Some(leader) = world.agent(0) {
+            assert_eq!(leader.node.directive().catch_up, None, "{drained}");
+            world.wait(millis(20)).unwrap();
+        }
+        assert!(!world.was_told("catching up"));
+    }
+}
+
 #[test]
 fn a_drained_machine_costs_no_restart_and_may_be_destroyed_with_its_buddy() {
     for (machines, drained) in [(5, 0), (5, 1), (20, 0), (20, 7)] {
