@@ -101,17 +101,17 @@ impl Launcher {
             }
         });
         let mut error = match (ended, loss) {
-            (Ok((outcome, folder)), None) => {
+            (Ok((mut outcome, folder)), None) => {
                 self.other_input.map_or(Ok(()), |input| input.check(outcome.intake))?;
                 let is_printer = !self.shares_log || self.machine == outcome.first_machine;
-                return Ok(Finished { outcome: is_printer.then_some(outcome), folder });
+                return Ok(Finished { damage: outcome.damage.take(), outcome: is_printer.then_some(outcome), folder });
             }
             (Ok((_, folder)), Some(loss)) => Error { dir: folder.map(DefaultFolder::keep), ..loss },
             (Err(error), Some(loss)) => Error { dir: error.dir, ..loss },
             // `mpirun` and `srun` may kill all tasks if one fails. They take the job's status from the others.
             (Err(error), None) if error.kind == ErrorKind::Drained && self.shares_log => {
                 display::say(error);
-                return Ok(Finished { outcome: None, folder: None });
+                return Ok(Finished { outcome: None, folder: None, damage: None });
             }
             (Err(error), None) => error,
         };
@@ -128,13 +128,16 @@ pub struct Finished {
     /// `None` on a host that leaves the result to another.
     outcome: Option<Outcome>,
     folder: Option<DefaultFolder>,
+    /// See [`Outcome::damage`].
+    damage: Option<String>,
 }
 
 impl Finished {
     /// The default folder is removed only if `print` succeeds, and all that was printed has arrived.
     pub fn deliver(self, print: impl FnOnce(Option<Outcome>) -> Result<()>) -> Result<()> {
         let printed = print(self.outcome).and_then(|()| display::finish_printing());
-        printed.map_err(|error| Error { dir: self.folder.map(DefaultFolder::keep), ..error })
+        printed.map_err(|error| Error { dir: self.folder.map(DefaultFolder::keep), ..error })?;
+        self.damage.map_or(Ok(()), |damage| Err(crate::error::failed(damage)))
     }
 }
 

@@ -55,6 +55,8 @@ struct Attempt {
     is_syncing: bool,
     turn: u64,
     proposed: Option<Point>,
+    /// The record of that cut waits until the ranks have mended it, which a sync follows.
+    owes_record: bool,
     committed: Option<Point>,
     is_waived: bool,
     is_dear: bool,
@@ -210,6 +212,7 @@ impl Member {
             is_syncing: false,
             turn: 0,
             proposed: None,
+            owes_record: false,
             committed: None,
             is_waived: false,
             is_dear: false,
@@ -276,8 +279,13 @@ impl Member {
                 }));
                 attempt.seal_if_whole(epoch, actions);
             }
-            Done::Synced(points) => (work.vote, attempt.is_syncing) = (Some(points.clone()), false),
-            Done::Recorded(safe_point) => work.recorded = *safe_point,
+            Done::Synced(points) => {
+                (work.vote, attempt.is_syncing) = (Some(points.clone()), false);
+                attempt.proposed.take_if(|_| std::mem::take(&mut attempt.owes_record));
+            }
+            Done::Recorded(safe_point) => (work.recorded, work.is_record_damaged) = (*safe_point, false),
+            Done::RecordedDamaged(safe_point) => (work.recorded, work.is_record_damaged) = (*safe_point, true),
+            Done::Withheld => attempt.owes_record = true,
             Done::Settled(safe_point) => actions.push(Action::Crew(CrewOrder::Committed(*safe_point))),
         }
     }

@@ -26,7 +26,7 @@ pub struct Mending {
 }
 
 impl Mending {
-    /// `is_ending` says that the ranks are about to be dismissed.
+    /// `is_ending` says that the ranks are about to be dismissed, or have ended.
     pub(crate) fn step(&mut self, crews: &[&CrewView], is_ending: bool) {
         self.looks += u64::from(is_ending && !self.is_ending);
         self.is_ending = is_ending;
@@ -36,9 +36,14 @@ impl Mending {
         }
     }
 
+    /// Whether every member has taken the latest look.
+    pub(crate) fn have_looked(&self, crews: &[&CrewView]) -> bool {
+        crews.iter().filter_map(|crew| crew.only_copy).all(|copy| copy.looks >= self.looks)
+    }
+
     /// Whether every member has found its part of the commit whole, at the latest look or since.
     pub(crate) fn is_whole(&self, crews: &[&CrewView]) -> bool {
-        crews.iter().filter_map(|crew| crew.only_copy).all(|copy| copy.looks >= self.looks && !copy.is_damaged)
+        self.have_looked(crews) && !crews.iter().filter_map(|crew| crew.only_copy).any(|copy| copy.is_damaged)
     }
 }
 

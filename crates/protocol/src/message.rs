@@ -276,6 +276,8 @@ pub struct Commits {
     pub proposed: Option<Point>,
     /// Every member has written its record. It may be a local save.
     pub committed: Option<Point>,
+    /// No launch could resume that. It only lets the ranks go on, and is not reported.
+    pub is_damaged: bool,
     /// Where the ranks have gone on from.
     pub resumed_round: u64,
     pub is_resumed: bool,
@@ -389,6 +391,8 @@ pub struct Work {
     pub vote: Option<Vec<Point>>,
     /// The safe point of the last record that it wrote in this attempt.
     pub recorded: u64,
+    /// The only copy has lost bytes of that cut.
+    pub is_record_damaged: bool,
     pub crew: CrewView,
 }
 

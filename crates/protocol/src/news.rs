@@ -92,6 +92,7 @@ impl News {
         }
         if let Some(point) = directive.commits.committed
             && point.safe_point > self.committed
+            && !directive.commits.is_damaged
         {
             self.committed = point.safe_point;
             let held_time = directive.commits.held_time;

@@ -434,7 +434,7 @@ impl Pacer {
     /// Holds and releases the boards.
     pub fn step(&mut self, commits: &mut Commits, crews: &[&CrewView], is_urgent: bool, now: Duration) {
         self.measure(commits, crews, now);
-        self.urgent_from = self.urgent_from.filter(|_| is_urgent);
+        self.urgent_from = self.urgent_from.filter(|_| is_urgent && !commits.is_damaged);
         let (is_any_due, is_cheap_due) = match self.pace {
             Pace::Interval(interval) => self.due_cuts_at(interval, crews, now),
             _ => self.due_cuts(commits, crews, now),

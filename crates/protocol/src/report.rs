@@ -180,6 +180,8 @@ pub struct Outcome {
     pub agent_peak_rss_bytes: u64,
     /// What the job has read of the first host's points, or of its standard input.
     pub intake: Option<Intake>,
+    /// Why the last commit cannot be resumed. The result is still good: show it, and then fail with this.
+    pub damage: Option<String>,
 }
 
 /// The start of an input, or all of it.

@@ -1,5 +1,6 @@
 //! Carries out, in order, the disk work that the protocol asks for.
 
+mod only_copy;
 mod put_back;
 
 use std::collections::BTreeMap;
@@ -88,6 +89,10 @@ pub enum Done {
     Shed,
     Synced(Vec<Point>),
     Recorded(u64),
+    /// The record is written, so that the ranks can go on to a cut that is whole. This one is not, and must not be reported.
+    RecordedDamaged(u64),
+    /// The ranks must first mend the cut. Ask for its record again after the next `Sync`.
+    Withheld,
     Settled(u64),
 }
 
@@ -264,6 +269,18 @@ impl JobRunner {
 
     /// After an error the runner must be dropped: a second sync can report success with the data gone.
     pub fn execute(&mut self, epoch: Epoch, job: Job) -> io::Result<Done> {
+        let cut = match &job {
+            Job::Record(record, _) => record.commit,
+            Job::RecordProvisional(provisional) => Some(provisional.new),
+            _ => None,
+        };
+        match cut.zip(self.only_copy()) {
+            Some((cut, store)) => self.record_between_looks(&store, cut.safe_point, |it| it.carry_out(epoch, job)),
+            None => self.carry_out(epoch, job),
+        }
+    }
+
+    fn carry_out(&mut self, epoch: Epoch, job: Job) -> io::Result<Done> {
         Ok(match job {
             Job::Promise { founding, .. } => {
                 if !self.ledger.promise(epoch) {
@@ -306,7 +323,9 @@ impl JobRunner {
                     std::mem::take(&mut orphan.caught_up) | (std::mem::take(&mut orphan.tenure.fence_members) > 0)
                 })?;
                 self.ledger.write(&self.folder)?;
-                Done::Recorded(record.commit.map_or(0, |commit| commit.safe_point))
+                let safe_point = record.commit.map_or(0, |commit| commit.safe_point);
+                self.store.iter().for_each(|(store, _)| store.state().recorded = safe_point);
+                Done::Recorded(safe_point)
             }
             Job::RecordProvisional(provisional) => {
                 provisional.write(&self.folder, PROVISIONAL)?;

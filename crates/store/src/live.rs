@@ -75,6 +75,8 @@ pub(super) struct State {
     schedule: VecDeque<(Point, usize)>,
     /// How many of them are in the index.
     pub logged: usize,
+    /// The safe point of the last record in the ledger, if this attempt has cut there.
+    pub recorded: u64,
     pub segments: BTreeMap<SegmentId, Arc<Segment>>,
     /// Those of the index that the attempt found. They are the job's, even if their labels are damaged.
     pub once_named: Vec<SegmentId>,
@@ -113,9 +115,13 @@ impl State {
         self.unfreed_bytes += bytes;
     }
 
+    pub fn points_up_to(&self, safe_point: u64) -> impl Iterator<Item = &Point> {
+        self.schedule.iter().map(|(point, _)| point).take_while(move |point| point.safe_point <= safe_point)
+    }
+
     /// Takes the points up to this one off the schedule, and returns how many they are.
     pub fn take_points(&mut self, last: Commit) -> usize {
-        let count = self.schedule.iter().take_while(|(point, _)| point.safe_point <= last.safe_point).count();
+        let count = self.points_up_to(last.safe_point).count();
         self.schedule.drain(..count);
         self.logged = self.logged.saturating_sub(count);
         count

@@ -16,7 +16,7 @@ use crate::segment::{self, Extent, SegmentId, Streams};
 #[derive(Default)]
 pub(super) struct Losses {
     can_be_mended: AtomicBool,
-    /// How often a vote has been held back for them.
+    /// How often a vote or a record has been held back for them.
     held_votes: AtomicU64,
     /// The ranks that wait to hear whether their cut is whole.
     waiting_ranks: AtomicU64,
@@ -28,6 +28,15 @@ pub(super) struct Losses {
     lost_files: Mutex<BTreeSet<SegmentId>>,
     /// The last safe point for whose cuts the files were looked at.
     looked_at: Mutex<u64>,
+}
+
+/// A cut has bytes in a lost file.
+#[derive(PartialEq)]
+pub(super) enum Harm {
+    /// Its ranks wait there, and are asked for them.
+    CanBeMended,
+    /// They have gone on, so only a later cut can be whole.
+    Lasts,
 }
 
 fn loss_in(streams: &Streams) -> Option<io::Error> {
@@ -50,9 +59,18 @@ impl State {
         self.segments.values().find_map(|segment| segment.file.loss())
     }
 
+    /// In the state after so many of the pending cuts.
+    fn loss_after(&self, cuts: usize) -> Option<io::Error> {
+        self.parts.values().find_map(|part| loss_in(&part.after(cuts)))
+    }
+
+    /// In the commit that a launch would resume, which is the last one recorded, even before that is settled.
     fn loss_in_commit(&self) -> Option<io::Error> {
         self.any_loss()?;
-        self.origin.values().chain(self.parts.values().map(Part::committed)).find_map(loss_in)
+        match self.points_up_to(self.recorded).count() {
+            0 => self.origin.values().chain(self.parts.values().map(Part::committed)).find_map(loss_in),
+            cuts => self.loss_after(cuts),
+        }
     }
 }
 
@@ -109,7 +127,7 @@ impl Store {
     }
 
     pub(super) fn fail_unless_losses_can_be_mended(&self) -> io::Result<()> {
-        self.state().any_loss().filter(|_| !self.losses.can_be_mended.load(SeqCst)).map_or(Ok(()), Err)
+        self.state().any_loss().filter(|_| !self.can_mend_losses()).map_or(Ok(()), Err)
     }
 
     /// Looks at the files, and returns a notice if the last commit has become damaged, or whole again.
@@ -136,7 +154,7 @@ impl Store {
             return Ok(points);
         }
         for place in 0..points.len() {
-            let Some(loss) = state.parts.values().find_map(|part| loss_in(&part.after(place + 1))) else { continue };
+            let Some(loss) = state.loss_after(place + 1) else { continue };
             if points[place].is_awaited || self.losses.waiting_ranks.load(SeqCst) > 0 {
                 self.losses.held_votes.fetch_add(1, SeqCst);
                 points.truncate(place);
@@ -148,6 +166,28 @@ impl Store {
             }
         }
         Ok(points)
+    }
+
+    /// Whether the store is the only copy.
+    pub(super) fn can_mend_losses(&self) -> bool {
+        self.losses.can_be_mended.load(SeqCst)
+    }
+
+    /// What stands in the way of the record of a cut that has had its votes. This does not look at the disk.
+    ///
+    /// # Errors
+    /// If the cut is damaged for good, and would replace a whole commit.
+    pub(super) fn harm_to(&self, safe_point: u64) -> io::Result<Option<Harm>> {
+        let state = self.state();
+        let cut = state.any_loss().and_then(|_| state.points_up_to(safe_point).enumerate().last());
+        let Some((loss, point)) = cut.and_then(|(place, point)| Some((state.loss_after(place + 1)?, point))) else {
+            return Ok(None);
+        };
+        if point.is_awaited {
+            self.losses.held_votes.fetch_add(1, SeqCst);
+            return Ok(Some(Harm::CanBeMended));
+        }
+        state.loss_in_commit().map(|_| Some(Harm::Lasts)).ok_or(loss)
     }
 
     /// Whether the index must be written anew before a vote.

@@ -706,6 +706,95 @@ fn a_file_that_was_cut_short_is_noticed_though_it_has_grown_again() {
     assert!(attempt.runner.check_files().unwrap_err().to_string().contains("cut short"));
 }
 
+/// An only copy that has committed one stream, and has voted for a cut that replaces it from another file.
+struct Voted {
+    attempt: Attempt,
+    old: Arc<segment::Segment>,
+    new: Arc<segment::Segment>,
+}
+
+impl Voted {
+    fn new(dir: &Path, awaited: bool) -> Self {
+        let mut attempt = Attempt::begin(&folder_in(dir));
+        attempt.store.mend_losses();
+        attempt.write("table", &[1; 1000]);
+        attempt.commit_cuts();
+        attempt.store.leave_lanes();
+        for rank in 0..RANKS {
+            let cut = Cut { safe_point: 2, round: 0, edits: Self::edits(), awaited, obeyed: 0 };
+            Self::add(&attempt, CutWriter::new(attempt.store.clone(), rank, cut));
+        }
+        attempt.runner.execute(attempt.record.epoch, Job::Sync).unwrap();
+        let [old, new] = [0, 1].map(|cuts| attempt.store.state().parts[&0].after(cuts)["table"][0].segment.clone());
+        assert_ne!(old.id, new.id);
+        Self { attempt, old, new }
+    }
+
+    fn edits() -> Vec<Edit> {
+        vec![Edit { stream: "table".into(), keep: 0..0, append_bytes: 1000 }]
+    }
+
+    fn add(attempt: &Attempt, mut writer: CutWriter) {
+        writer.write(&[2; 1000]).unwrap();
+        attempt.store.add_cut(attempt.record.epoch, writer.finish()).unwrap();
+    }
+
+    fn record(&mut self) -> std::io::Result<Done> {
+        let Attempt { runner, record, .. } = &mut self.attempt;
+        let commit = Some(Commit { epoch: record.epoch, safe_point: 2, round: 0, processes: RANKS });
+        runner.execute(record.epoch, Job::Record(Record { commit, ..*record }, Default::default()))
+    }
+}
+
+/// What a new launch finds in the last rank.
+fn resumed_table(dir: &Path) -> Vec<u8> {
+    let extents = Attempt::begin(&folder_in(dir)).store.locate(RANKS - 1, false, "table", 0..1000).unwrap();
+    segment::read_all(&extents).unwrap()
+}
+
+#[test]
+fn a_record_waits_for_ranks_to_mend_what_was_lost_since_the_vote() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut voted = Voted::new(dir.path(), true);
+    voted.new.file.shorten(10).unwrap();
+    for rank in 0..RANKS {
+        let held_votes = voted.attempt.store.held_votes();
+        assert!(matches!(voted.record(), Ok(Done::Withheld)));
+        assert!(voted.attempt.store.held_votes() > held_votes, "the ranks are not asked");
+        Voted::add(&voted.attempt, CutWriter::of_mend(voted.attempt.store.clone(), rank, Voted::edits()));
+    }
+    assert!(matches!(voted.record(), Ok(Done::Recorded(2))));
+    assert_eq!(resumed_table(dir.path()), [2; 1000]);
+}
+
+#[test]
+fn if_they_have_gone_on_it_replaces_no_whole_commit() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut voted = Voted::new(dir.path(), false);
+    voted.new.file.shorten(10).unwrap();
+    assert!(voted.record().is_err_and(|error| error.to_string().contains("cut short")));
+    assert_eq!(resumed_table(dir.path()), [1; 1000]);
+}
+
+#[test]
+fn and_is_not_reported_if_it_replaces_a_damaged_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut voted = Voted::new(dir.path(), false);
+    [&voted.old, &voted.new].into_iter().for_each(|segment| segment.file.shorten(10).unwrap());
+    assert!(matches!(voted.record(), Ok(Done::RecordedDamaged(2))));
+}
+
+#[test]
+fn a_look_judges_the_commit_in_the_ledger_even_before_that_is_settled() {
+    for is_new_lost in [true, false] {
+        let dir = tempfile::tempdir().unwrap();
+        let mut voted = Voted::new(dir.path(), false);
+        assert!(matches!(voted.record(), Ok(Done::Recorded(2))));
+        if is_new_lost { &voted.new } else { &voted.old }.file.shorten(10).unwrap();
+        assert_eq!(voted.attempt.store.is_commit_whole().unwrap(), !is_new_lost);
+    }
+}
+
 /// Brings a stock up to date with all ranks, over a connection that breaks after so many bytes.
 fn stock_up(stock: &Arc<Stock>, (source, life): (&Attempt, u64), most_bytes: usize) -> std::io::Result<u64> {
     let (pass, mut bytes) = (stock.begin_pass(source.record.epoch), Vec::new());

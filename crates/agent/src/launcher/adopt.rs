@@ -160,8 +160,9 @@ fn run(site: Site, listeners: Listeners) -> u8 {
                 result.push(b'\n');
             }
             let printed = write_whole(io::stdout(), &result).and_then(|()| crate::make_durable(io::stdout()));
-            let Err(error) = printed else { return 0 };
-            let error = Error::new(ErrorKind::Failed, format!("cannot write the result to standard output: {error}"));
+            let unprinted = printed.err().map(|error| format!("cannot write the result to standard output: {error}"));
+            let Some(message) = unprinted.or(outcome.damage) else { return 0 };
+            let error = Error::new(ErrorKind::Failed, message);
             say_error(machine, &error, folder.map(DefaultFolder::keep).as_deref());
             error.exit_status()
         }

@@ -70,7 +70,9 @@ pub fn run_site(
         barrier.into_iter().for_each(Barrier::remove);
     }
     let error = match verdict {
-        Ok(outcome) => {
+        Ok(mut outcome) => {
+            // A default folder is about to be removed.
+            outcome.damage.take_if(|_| temporary.is_some());
             dir.iter().filter(|_| temporary.is_none()).for_each(|dir| DefaultFolder::lift_barrier(dir, timeout));
             return Ok((*outcome, temporary));
         }

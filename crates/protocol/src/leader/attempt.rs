@@ -475,8 +475,16 @@ impl Attempt {
                 }
                 Phase::Run
             }
-            Phase::Finish if crews_are(CrewStage::Exited) => {
-                return Err(Turn::End(Ok(summary::outcome(works, restarts, self.resumed_from_round))));
+            Phase::Finish => {
+                let crews: Vec<_> = works.iter().map(|(_, work)| &work.crew).collect();
+                let (mending, have_exited) = (&mut directive.commits.mending, crews_are(CrewStage::Exited));
+                mending.step(&crews, have_exited);
+                // The result does not wait for a machine or a disk that has been named.
+                let has_looked = mending.have_looked(&crews) || directive.waiting.is_some();
+                if !have_exited || !(has_looked || self.config.pace == Pace::Never) {
+                    return Err(Turn::Stay);
+                }
+                return Err(Turn::End(Ok(summary::outcome(&self.config, works, restarts, self.resumed_from_round))));
             }
             _ => return Err(Turn::Stay),
         })
@@ -762,7 +770,8 @@ impl Attempt {
             return Ok(());
         }
         commits.committed = commits.proposed;
-        commits.committed.inspect(|point| self.note_commit(*point, works, directive));
+        commits.is_damaged = works.iter().any(|(_, work)| work.is_record_damaged);
+        commits.committed.filter(|_| !commits.is_damaged).inspect(|point| self.note_commit(*point, works, directive));
         let commits = &mut directive.commits;
         let votes = || works.iter().filter_map(|(_, work)| work.vote.as_ref());
         let common = votes().map(|vote| vote.last()).min_by_key(|point| point.map(|point| point.safe_point)).flatten();

@@ -44,7 +44,17 @@ pub fn router_places(layout: &Layout, works: &[(&Report, &Work)]) -> Arc<Vec<u16
     Arc::new(if router_places.iter().all(|place| *place == 0) { Vec::new() } else { router_places })
 }
 
-pub fn outcome(works: &[(&Report, &Work)], restarts: u32, resumed_from_round: u64) -> Box<Outcome> {
+/// Why a job that has finished must not pass for a success.
+fn damage(config: &Config, works: &[(&Report, &Work)]) -> Option<String> {
+    let (report, _) = works.iter().find(|(_, work)| work.crew.only_copy.is_some_and(|copy| copy.is_damaged))?;
+    Some(format!(
+        "the job has finished, but its only copy has lost bytes in {}, so its folder cannot be resumed. Its result \
+         does not depend on those. To run it again, give a new --dir",
+        config.name_folder(report)
+    ))
+}
+
+pub fn outcome(config: &Config, works: &[(&Report, &Work)], restarts: u32, resumed_from_round: u64) -> Box<Outcome> {
     let crews = || works.iter().map(|(_, work)| &work.crew);
     let all: Vec<_> = crews().flat_map(|crew| crew.stats.iter()).collect();
     let combine = |pick: fn(&[u64]) -> u64| {
@@ -74,6 +84,7 @@ pub fn outcome(works: &[(&Report, &Work)], restarts: u32, resumed_from_round: u6
         max: combine(|sorted| sorted[sorted.len() - 1]),
         median: combine(|sorted| sorted[sorted.len() / 2]),
         sum: combine(|sorted| sorted.iter().sum()),
+        damage: damage(config, works),
         restarts,
         resumed_from_round,
         disk_bytes: crews().map(|crew| crew.disk_bytes).sum(),

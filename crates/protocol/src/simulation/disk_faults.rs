@@ -1,7 +1,7 @@
 //! Reads that fail, files that vanish or were never synced, and how far `--accept-loss` goes back.
 
 use super::rules::{running, stopped};
-use super::world::{TIMEOUT, World, folder_of};
+use super::world::{TIMEOUT, World, folder_of, millis};
 use crate::{ErrorKind, OnlyCopy, Pace};
 
 fn fail_reads(world: &World, start: &str, count: u32) {
@@ -235,6 +235,23 @@ fn a_ruined_data_file_goes_once_its_ranks_are_fetched_again() {
     world.succeed(None);
     let left = world.files.lock().unwrap().contents();
     assert!(!ruined.is_empty() && ruined.keys().all(|path| !left.contains_key(path)));
+}
+
+#[test]
+fn a_job_ends_only_after_a_last_look_at_every_only_copy() {
+    for is_damaged in [false, true] {
+        let mut world = World::new(1, 3, 3, Pace::Timed);
+        world.boot_all();
+        world.wait(millis(500)).unwrap();
+        world.view(2).unwrap().only_copy = Some(OnlyCopy::default());
+        let looks = |world: &World| world.agents[2].as_ref().map(|it| it.node.directive().commits.mending.looks);
+        assert!(world.run_until(600 * TIMEOUT, |world| looks(world) != Some(0)).unwrap());
+        world.wait(TIMEOUT / 2).unwrap();
+        assert!(world.endings.is_empty(), "{:?}", world.endings);
+        world.view(2).unwrap().only_copy = Some(OnlyCopy { looks: 1, lost_files: 1, is_damaged });
+        let damage = world.succeed(None).damage;
+        assert_eq!(damage.is_some_and(|damage| damage.contains("job/machine-2")), is_damaged);
+    }
 }
 
 #[test]

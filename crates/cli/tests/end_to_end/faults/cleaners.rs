@@ -199,6 +199,57 @@ fn a_stop_saves_again_what_an_only_copy_has_just_lost() {
     }
 }
 
+/// Commits a table, and waits for the file `go`. It then makes a few rounds, which a journal can hold, and ends.
+fn end_soon_after_a_commit(world: &mut hashferry::World) -> hashferry::Result<()> {
+    use hashferry::{Combine, Records};
+    let table = vec![7u8; 1 << 20];
+    let step = |world: &mut hashferry::World| {
+        world.open_round(Records::fixed(&[0], &[1u32], 1), Combine::No, |_| Ok(()))?;
+        world.safe_point(|save| _ = save.rewrite("table", &table))
+    };
+    if world.is_resumed() {
+        assert!(world.restore::<u8>("table")?[..] == table);
+    } else {
+        step(world)?;
+        world.commit(|save| _ = save.rewrite("table", &table))?;
+    }
+    fs::write("committed", "")?;
+    while !fs::exists("go")? {
+        std::thread::sleep(std::time::Duration::from_millis(5));
+    }
+    for _ in 0..20 {
+        step(world)?;
+        std::thread::sleep(std::time::Duration::from_millis(5));
+    }
+    world.publish(b"the answer")
+}
+
+#[test]
+fn no_commit_is_reported_and_no_job_succeeds_until_that_is_saved_again() {
+    let name = "cleaners::no_commit_is_reported_and_no_job_succeeds_until_that_is_saved_again";
+    let program = solver(name, end_soon_after_a_commit);
+    let shared = "--machines 2 --shared-storage";
+    for (options, is_noticed_first) in [("--commit-every 1", true), ("", true), ("", false), (shared, false)] {
+        let (scratch, command) = (Scratch::new(), format!("run -n 2 {options} --dir state {program}"));
+        let mut run = scratch.start(&command);
+        run.wait_for("a commit", |_| scratch.path("committed").exists().then_some(()));
+        cut_short(&scratch, "data-");
+        run.wait_for_log(if is_noticed_first { "cut short" } else { "" });
+        scratch.write("go", "");
+        let ended = run.finish();
+        assert!(ended.stdout.contains("the answer"), "{}", ended.stderr);
+        // On a slow machine, an image falls due before the end.
+        if ended.stderr.contains("has been saved again") {
+            ended.expect(0, &[]);
+            scratch.run(&command).expect(0, &[]);
+            continue;
+        }
+        let since = ended.stderr.split_once("cut short").map_or("", |(_, since)| since);
+        assert!(!since.contains("committed round"), "{}", ended.stderr);
+        ended.expect(1, &["the job has finished, but", "machine-0"]);
+    }
+}
+
 #[test]
 fn a_served_job_saves_again_what_its_only_copy_has_lost() {
     let scratch = Scratch::new();
