@@ -10,7 +10,7 @@ from pathlib import Path
 from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTERM, SIGUSR1
 
 from launch import Process, is_alive, send
-from record import RESTART, logged, of_kind
+from record import ONLY_HALF, RESTART, logged, of_kind
 from trial import PATIENCE_S, TIMEOUT_S, Stuck, Trial
 
 SHORT_S = TIMEOUT_S / 3
@@ -253,6 +253,24 @@ def any_damage(trial: Trial, machine: int) -> tuple[str, Callable[[], None]]:
     return f"{how} machine-{machine}", lambda: damage(trial.folder / "disk/state" / f"machine-{machine}", how, draw)
 
 
+def vouch_for_half(trial: Trial, seen: int) -> None:
+    """A damaged folder of two may leave only half with a vote. If the job says so, one launch gets `--take-over`."""
+
+    def is_refused() -> bool:
+        return bool(logged(trial.recorder.events[seen:], ONLY_HALF))
+
+    if trial.machines == 2 and not trial.settle(unless=is_refused):
+        trial.finish(1)
+        trial.start(more="--take-over")
+        trial.settle()
+        announce(trial, "stop, to go on without --take-over", trial.launch.processes(), [])
+        pids = [process.pid for process in trial.launch.processes()]
+        trial.launch.launcher.send_signal(SIGTERM)
+        trial.finish(75)
+        wait_for_death(pids)
+        trial.start()
+
+
 def reboot_damaged(trial: Trial) -> None:
     machine, victims = any_machine(trial)
     name, do_damage = any_damage(trial, machine)
@@ -262,6 +280,8 @@ def reboot_damaged(trial: Trial) -> None:
         send([victim.pid for victim in victims], SIGKILL)
         wait_for_death([victim.pid for victim in victims])
         do_damage()
+        seen = len(trial.recorder.events)
+    vouch_for_half(trial, seen)
 
 
 def kill_everything(trial: Trial) -> None:
@@ -272,7 +292,10 @@ def kill_everything(trial: Trial) -> None:
     trial.finish(-SIGKILL)
     if is_damaged:
         do_damage()
+    seen = len(trial.recorder.events)
     trial.start()
+    if is_damaged:
+        vouch_for_half(trial, seen)
 
 
 def ask_to_stop(trial: Trial) -> None:
@@ -303,7 +326,6 @@ def run(trial: Trial, seconds: float, is_timed: bool) -> None:
     deck += [fill_disk] * 3 * trial.has_small_disk
     deck = [fault for fault in deck if trial.machines > 1 or fault not in NEED_TWO_MACHINES]
     faults = [*NAMED, keep_busy] if is_timed else deck * int(seconds)
-    trial.has_damage = not is_timed
     try:
         trial.prepare()
         trial.start()

@@ -22,6 +22,7 @@ WAITING = re.compile(r"\] waiting: (rank .*)")
 WAITED = re.compile(r"\] the ranks waited ([\d.]+) s for a commit")
 WAIVER = re.compile(r"\] warning: commits are slow.* a crash may lose (\d+) s")
 DEADLOCK = re.compile(r"(rank \d+ on \S+ is deadlocked.*)")
+ONLY_HALF = re.compile(r"error: (only half) of the job's folders have a vote")
 FULL_DISK = re.compile(r"error: .*(machine-\d).*disk/state/.*No space left")
 CULPRIT = re.compile(r"rank (\d+) on machine-(\d+) is (dead|stopped|cut off|absent|deadlocked|stalled) in round (\d+)")
 

@@ -6,6 +6,7 @@ import os
 import random
 import shutil
 import time
+from collections.abc import Iterable
 from pathlib import Path
 from signal import SIGKILL
 
@@ -38,7 +39,7 @@ from case import Case
 from connections import established
 from faults import competing, filtering, suspended
 from launch import Launch, send
-from record import COMMIT, RESTART, RESUME, Recorder, logged
+from record import COMMIT, ONLY_HALF, RESTART, RESUME, Recorder, logged
 from trial import TIMEOUT_S, Stuck
 
 FAULTS_A_JOB = 5
@@ -88,9 +89,11 @@ def traced(case: Case) -> None:
 
 def hosts(case: Case) -> None:
     names = case.any_hosts()
-    # One wiped folder of two is half of them.
-    more = " --take-over" * (len(names) == 2)
-    launches = [case.start_host(names, machine, f"--dir host-{machine}{more}") for machine in range(len(names))]
+
+    def start(machines: Iterable[int], more: str = "") -> list[Launch]:
+        return [case.start_host(names, machine, f"--dir host-{machine} {more}") for machine in machines]
+
+    launches = start(range(len(names)))
     victim = case.random.randrange(len(names))
     case.wait_for_commit(launches[victim])
     if case.outlasts_a_delay(launches[victim]):
@@ -100,13 +103,23 @@ def hosts(case: Case) -> None:
         # Of three or more, the rest can take over, and then they finish without it.
         if len(names) == 2 or case.random.random() < 0.6:
             time.sleep(case.random.uniform(0, TIMEOUT_S / 3))
-            returned = case.start_host(names, victim, f"--dir host-{victim}{more}")
+            returned = start([victim])
+            if len(names) == 2:
+                # One wiped folder of two is half of them. Only after their refusal do the hosts get the user's word.
+                case.wait("the other host's exit", launches[0].has_ended)
+                if launches[0].launcher.returncode == 0:
+                    case.finish(launches)
+                    launches = start([1 - victim])
+                case.finish(launches + returned, 1)
+                if not logged(case.recorder.events[seen:], ONLY_HALF):
+                    raise Stuck("the hosts ended without saying that only half of the folders have a vote")
+                case.finish(start(range(2), "--take-over"))
+                return
             case.finish(launches)
-            launches = [returned]
+            launches = returned
             # If the kill came too late to stop the others, they finished without it. It waits until they are back.
             if not logged(case.recorder.events[seen:], RESUME):
-                others = [k for k in range(len(names)) if k != victim]
-                launches += [case.start_host(names, k, f"--dir host-{k}{more}") for k in others]
+                launches += start(machine for machine in range(len(names)) if machine != victim)
     case.finish(launches)
 
 

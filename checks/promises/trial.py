@@ -43,8 +43,6 @@ class Trial:
         self.program, self.arguments, self.is_edited = binaries / "witness", list[str](), False
         # A quick trial may share its cores, so it judges no time limit.
         self.is_quick = False
-        # Whether its faults may damage a folder.
-        self.has_damage = False
 
     def describe(self) -> dict[str, Any]:
         sizes = {"processes": self.processes, "machines": self.machines, "pace": self.pace, "steps": self.steps}
@@ -74,8 +72,6 @@ class Trial:
     def start(self, max_restarts: int = 1000, more: str = "") -> None:
         options = f"--dir disk/state --machines {self.machines} --timeout {self.timeout_s}s"
         options += f" --max-restarts {max_restarts} {more}"
-        # One damaged folder of two is half of them.
-        options += " --take-over" * (self.machines == 2 and self.has_damage)
         options += f" --commit-every {self.pace}" if self.pace else ""
         self.launch = Launch(self.command(options, "."), self.folder, self.recorder)
 
@@ -103,12 +99,15 @@ class Trial:
     def shows_progress(self, events: list[Event]) -> bool:
         return bool(logged(events, COMMIT))
 
-    def wait_for_progress(self) -> None:
+    def wait_for_progress(self, unless: Callable[[], bool] = lambda: False) -> None:
         seen = len(self.recorder.events)
-        self.wait("progress", lambda: self.shows_progress(self.recorder.events[seen:]))
+        self.wait("progress", lambda: unless() or self.shows_progress(self.recorder.events[seen:]))
 
-    def settle(self) -> None:
-        """Waits until every machine takes part again, so that the job can afford to lose any one."""
+    def settle(self, unless: Callable[[], bool] = lambda: False) -> bool:
+        """Waits until every machine takes part again, so that the job can afford to lose any one.
+
+        Returns False if `unless` comes true first.
+        """
 
         def whole_set() -> list[int]:
             ranks = self.launch.ranks()
@@ -116,11 +115,13 @@ class Trial:
             return [rank.pid for rank in ranks] if is_whole else []
 
         while True:
-            self.wait("ranks on every machine", whole_set)
+            self.wait("ranks on every machine", lambda: unless() or whole_set())
             before = whole_set()
-            self.wait_for_progress()
+            self.wait_for_progress(unless)
+            if unless():
+                return False
             if before and before == whole_set():
-                return
+                return True
 
 
 class PointsTrial(Trial):
