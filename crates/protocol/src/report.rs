@@ -184,6 +184,16 @@ pub struct Outcome {
     pub damage: Option<String>,
 }
 
+impl Outcome {
+    /// The text for [`Self::damage`].
+    pub fn damage_in(folder: &str) -> String {
+        format!(
+            "the job has finished, but its only copy has lost bytes in {folder}, so its folder cannot be resumed. Its \
+             result does not depend on those. To run it again, give a new --dir"
+        )
+    }
+}
+
 /// The start of an input, or all of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Intake {

@@ -55,6 +55,12 @@ impl Legacy {
         legacy
     }
 
+    /// The thread looks at the files as it ends, which is after the leader's verdict.
+    pub fn damage(fixtures: &Fixtures) -> Option<String> {
+        let legacy = fixtures.legacy.lock().ok()?;
+        Some(crate::Outcome::damage_in(&legacy.runner.as_ref()?.damaged_folder()?.display().to_string()))
+    }
+
     /// Call when no agent follows. A cleaner may have emptied the folder just before the end.
     pub fn put_back(fixtures: &Fixtures) -> io::Result<()> {
         let (site, is_stranded) = (&fixtures.site, fixtures.legacy.lock().is_ok_and(|legacy| legacy.is_stranded));

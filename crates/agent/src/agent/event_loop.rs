@@ -774,7 +774,7 @@ impl<'a> Agent<'a> {
         wait.saturating_sub(self.disk_thread.stall_detector.silence(self.born.elapsed()))
     }
 
-    fn finish(mut self, exit: Exit) -> Exit {
+    fn finish(mut self, mut exit: Exit) -> Exit {
         self.pass = None;
         self.dismiss(match &exit {
             Exit::End(Ending { verdict: Err(error), .. }) => error.to_string(),
@@ -792,6 +792,9 @@ impl<'a> Agent<'a> {
         let patience = self.less_disk_silence(self.config.timeout);
         self.last_crew.inspect(|crew| crew.wait(patience));
         self.disk_thread.finish(self.config.timeout, self.born);
+        if let Exit::End(Ending { verdict: Ok(outcome), .. }) = &mut exit {
+            outcome.damage = outcome.damage.take().or_else(|| super::disk_thread::Legacy::damage(self.fixtures));
+        }
         exit
     }
 }

@@ -44,16 +44,6 @@ pub fn router_places(layout: &Layout, works: &[(&Report, &Work)]) -> Arc<Vec<u16
     Arc::new(if router_places.iter().all(|place| *place == 0) { Vec::new() } else { router_places })
 }
 
-/// Why a job that has finished must not pass for a success.
-fn damage(config: &Config, works: &[(&Report, &Work)]) -> Option<String> {
-    let (report, _) = works.iter().find(|(_, work)| work.crew.only_copy.is_some_and(|copy| copy.is_damaged))?;
-    Some(format!(
-        "the job has finished, but its only copy has lost bytes in {}, so its folder cannot be resumed. Its result \
-         does not depend on those. To run it again, give a new --dir",
-        config.name_folder(report)
-    ))
-}
-
 pub fn outcome(config: &Config, works: &[(&Report, &Work)], restarts: u32, resumed_from_round: u64) -> Box<Outcome> {
     let crews = || works.iter().map(|(_, work)| &work.crew);
     let all: Vec<_> = crews().flat_map(|crew| crew.stats.iter()).collect();
@@ -77,6 +67,7 @@ pub fn outcome(config: &Config, works: &[(&Report, &Work)], restarts: u32, resum
             rounds: field(|stats| stats.rounds),
         }
     };
+    let damaged = works.iter().find(|(_, work)| work.crew.only_copy.is_some_and(|copy| copy.is_damaged));
     Box::new(Outcome {
         result: crews().find_map(|crew| crew.result.as_deref().cloned()),
         intake: crews().find_map(|crew| crew.intake),
@@ -84,7 +75,7 @@ pub fn outcome(config: &Config, works: &[(&Report, &Work)], restarts: u32, resum
         max: combine(|sorted| sorted[sorted.len() - 1]),
         median: combine(|sorted| sorted[sorted.len() / 2]),
         sum: combine(|sorted| sorted.iter().sum()),
-        damage: damage(config, works),
+        damage: damaged.map(|(report, _)| Outcome::damage_in(&config.name_folder(report))),
         restarts,
         resumed_from_round,
         disk_bytes: crews().map(|crew| crew.disk_bytes).sum(),

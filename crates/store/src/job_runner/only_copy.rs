@@ -1,6 +1,7 @@
 //! Records a commit that has no second copy. Its files may have been cut short since the vote.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
 use super::{Done, JobRunner};
@@ -10,6 +11,11 @@ use crate::losses::Harm;
 impl JobRunner {
     pub(super) fn only_copy(&self) -> Option<Arc<Store>> {
         self.store.as_ref().map(|(store, _)| store.clone()).filter(|store| store.can_mend_losses())
+    }
+
+    /// The folder, if the last look has found its only copy of the commit damaged.
+    pub fn damaged_folder(&self) -> Option<&Path> {
+        self.only_copy().filter(|store| store.known_losses().1).map(|_| &*self.folder.path)
     }
 
     /// The first look spares the commit that the record would replace. The second decides what is reported.
