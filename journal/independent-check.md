@@ -557,3 +557,13 @@ The whole check ran once more in the same way, so this seed was no longer fresh.
 
 A model that wrote none of the code also recorded 228 trials under load, with 1,277 kills, 132 pauses, 279 cuts and 511 power cuts. It checked 10,410 answers and 4,377 starts. No value was wrong, and no commit or answered step was lost.
 One launcher ended needlessly after a cleaner, which is a known bug too. [Some promises are weaker](weaker-promises.md) than they were.
+
+## Three tests made strict again
+
+| test | was | is |
+| --- | --- | --- |
+| two machines in `checks/promises` | `--take-over` from the first launch, so a wrong refusal of sound folders would pass. | It is given only after damage, once the job has exited with 1 and said that only half have a vote. The trials then stop that launch, and go on without it. |
+| the hung disks in `simulation/rules.rs` | Notices of slow hosts were dropped unread, and both long hangs had anchored ranks. | Exactly one such notice must name the hung disk. Both hangs also run with ranks that can move, which must keep the same bounds, and leave the disk within 18 s. |
+| sudden long steps in `pace_tests.rs` | Nothing was asked about a waiver. | Steps of 9 s must bring none. |
+
+The product passed all three unchanged.

@@ -46,4 +46,6 @@ The order was then read from the code, and the paragraph above has it partly wro
 What follows the look is the vote, the write and sync of the commit's record, and the report.
 
 A look after the record's sync could not save the folder. The record has replaced the earlier one by then, and a cut of the only copy may take bytes of both. It could only turn a right answer with status 0 into a failure,
-and a cut just after that look would end as before. Any last look has a time after it. A second copy is what covers that time. Nothing was changed, and the one run is still not traced.
+and a cut just after that look would end as before. Any last look has a time after it. A second copy is what covers that time. Nothing was changed then.
+
+**That was wrong.** The run was [traced later](L18-a-job-succeeded-on-a-damaged-commit.md), and further looks did close it.
