@@ -82,6 +82,7 @@ so the code and tests that they name may be gone.
 - [A second task under `srun` lost its points](L-a-second-task-lost-its-points.md)
 - [Refusals left their default folders](L17-refusals-left-their-default-folders.md)
 - [A deleted file cost a running host its vote](L18-a-deleted-file-cost-a-running-host-its-vote.md)
+- [A job reported commits, and succeeded, on a damaged only copy](L18-a-job-succeeded-on-a-damaged-commit.md)
 - [A resized job ended on a damaged commit](L18-a-resized-job-ended-on-a-damaged-commit.md)
 - [A waiting job did not save again what its only copy had lost](L18-a-waiting-job-did-not-save-again-what-it-had-lost.md)
 - [Routine looks hid a disk that hung](H-routine-looks-hid-a-disk-that-hung.md)
@@ -344,6 +345,7 @@ so the code and tests that they name may be gone.
 - [Resetting the first host's links named a sound host](H13-resetting-the-first-hosts-links-named-a-sound-host.md)
 - [A leader that got no large packets started another attempt](H14-a-deaf-leader-started-another-attempt.md)
 - [A drain ended the job](H15-a-drain-ended-the-job.md)
+- [A drained host was said to be catching up](H15-a-drained-host-was-catching-up.md)
 - [A new job was accepted on its spares](H15-a-new-job-was-accepted-on-its-spares.md)
 - [A sound line was refused in a take-over](H15-a-sound-line-was-refused-in-a-take-over.md)
 - [One unfit member stopped a job that had a layout](H15-one-unfit-member-stopped-a-job-that-had-a-layout.md)
