@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 /// The longest message. The largest real ones are results and address lists. A job at all its limits has one of about 550 MiB.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 30;
 
-const MAX_FILES: usize = 5;
+const MAX_FILES: usize = 6;
 
 /// How long, and how often, to try to send files while too many others are on their way.
 const FILES_PATIENCE: Duration = Duration::from_secs(20);
@@ -46,7 +46,7 @@ pub fn receive<T: DeserializeOwned>(mut from: impl Read) -> io::Result<T> {
     postcard::from_bytes(&body).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }
 
-/// Sends one byte that carries up to five open files.
+/// Sends one byte that carries up to six open files.
 pub fn send_files(socket: impl AsFd, files: &[BorrowedFd<'_>]) -> io::Result<()> {
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_FILES))];
     let mut control = SendAncillaryBuffer::new(&mut space);

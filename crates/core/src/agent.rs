@@ -103,10 +103,10 @@ impl Agent {
             let _ = write_all(&socket, &[&wire::encode(&ToAgent::Ready)]);
             message = wire::receive(&socket).map_err(gone)?;
         }
-        match (message, <[File; 5]>::try_from(files)) {
-            (ToRank::Welcome(welcome), Ok([board, payload, requests, rings, doorbell])) => {
+        match (message, <[File; 6]>::try_from(files)) {
+            (ToRank::Welcome(welcome), Ok([board, payload, requests, rings, doorbell, boxes])) => {
                 let (post, port) =
-                    (Post::open(&board, welcome.post)?, Port::open([rings, doorbell], welcome.post as usize)?);
+                    (Post::open(&board, welcome.post)?, Port::open([rings, doorbell, boxes], welcome.post as usize)?);
                 let requests = RequestFile { file: Arc::new(requests), is_own_to_write: welcome.post == 0 && rank > 0 };
                 let line = Arc::new(Line { socket, writing: Mutex::default() });
                 let code = NEW_CODE_CHECK.get().filter(|_| welcome.lists_code).map(|new| Mutex::new(new()));

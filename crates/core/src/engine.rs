@@ -8,7 +8,7 @@
 //! | refuse a call, or do work that must not be left half done | [`require!`], [`all_or_fail`], [`steps_after_check`], [`fetch_without_change`] |
 //! | have ranks that differ in its options refused | [`World::expect_alike`] |
 //! | learn its room, and say how its size stands | [`admission`], [`admission_mut`], [`all_have_margin`], [`show_building`] |
-//! | send bytes in [posts](World::post), and have values follow them | [`PostedRoute`], [`put_number`], [`age_posts`], [`trim_posts`], [`hand`] |
+//! | send bytes in [posts](World::post), and have values follow them | [`post_with`], [`finish_post`], [`landing_buffer`], [`PostedRoute`], [`put_number`], [`age_posts`], [`trim_posts`], [`hand`] |
 //! | keep lists of its own in a layer | [`retain_with_notes`], [`prepare_replay`], [`incomplete_layers`], [`drop_layers`] |
 //! | own the job's safe points | [`own_safe_points`], [`safe_point`], [`cheap_safe_point`], [`commit`], [`commits`], [`commits_mut`], [`ORIGIN_REGION`], [`save_work`], [`is_too_dear_to_save`], [`saved_for_first`] |
 //! | keep its bulk on disk when memory is short | [`Shelf`], [`Charges`], [`pack_layer`], [`replay_packed_layer`] |
@@ -42,7 +42,9 @@ pub use crate::vector::bounds;
 pub use crate::world::packed_layers::{
     has_part_in, pack_layer, replay_opposed_layers, replay_packed_layer, show_packed_layers,
 };
-use crate::{Direction, Ends, Layer, Plain, Post, Result, Route, Save, Saved, Value, World};
+use crate::{
+    Buffer, Delivery, Direction, Ends, Layer, Plain, Post, PostOptions, Result, Route, Save, Saved, Value, World,
+};
 
 /// The room that this rank has, and the verdict on the job's size.
 pub fn admission(world: &World) -> &Admission {
@@ -69,15 +71,19 @@ pub fn follows_old_journal(world: &World) -> bool {
     world.rounds.follows_old_journal()
 }
 
-/// Like [`post`](World::post), where most bytes stay within runs of so many ranks. Their lanes then take no more exchanges than even
-/// ones do, and a rank may be sent up to four posts' worth more at once.
-pub fn post_nearby<'a>(world: &'a mut World, sizes: &mut [u32], has_more: bool, ranks: u32) -> Result<Post<'a>> {
-    world.rounds.post(sizes, has_more, ranks)
+/// Like [`post`](World::post), with sums and maxima that ride on it, and a say in which lanes leave at once.
+pub fn post_with<'a>(world: &'a mut World, sizes: &mut [u32], options: PostOptions<'_>) -> Result<Post<'a>> {
+    world.rounds.post(sizes, options)
 }
 
-/// Like [`post`](World::post), in one exchange however uneven the lanes are. The caller must know that no rank is flooded.
-pub fn post_at_once<'a>(world: &'a mut World, sizes: &mut [u32], has_more: bool) -> Result<Post<'a>> {
-    world.rounds.post_within(sizes, has_more, &|_| usize::MAX)
+/// Waits for the older of the posts that this rank has [begun](Post::begin). All ranks must begin and finish in the same order.
+pub fn finish_post(world: &mut World) -> Result<Delivery<'_>> {
+    world.rounds.finish_post()
+}
+
+/// An empty buffer in whose memory posts can [land](Post::land_in) at any P. A rank can have about twenty.
+pub fn landing_buffer<T: Plain>(world: &World) -> Buffer<T> {
+    world.rounds.links.within_reach(Buffer::new(world.budget()))
 }
 
 /// Frees the memory of posts that none has used since the last call.

@@ -36,7 +36,7 @@ pub use layer::{Ends, Entries, Home, Layer, OpenLayer, Replay, Suspended};
 pub use memory::{Budget, Buffer, Element, Plain, Prediction, Reservation, ShelfNeed, Sizes, Traffic};
 #[doc(hidden)]
 pub use printing::print_line_by_line;
-pub use round::{Arrivals, Combine, Direction, Post, Records, RoundKind, Route, Summand, Value};
+pub use round::{Arrivals, Combine, Delivery, Direction, Post, PostOptions, Records, RoundKind, Route, Summand, Value};
 pub use serving::{Letter, SharedRequests};
 pub use state::{
     Cells, Column, Declared, Digest, Keys, Kind, Loan, LoopEnd, Outcome, Part, Replicated, Single, Source, Variable,

@@ -72,8 +72,9 @@ pub fn worlds(size: u32, options: Options<'_>) -> Result<Vec<World>> {
     let payload = memory_file("hashferry-payload", 0)?;
     payload.write_all_at(options.payload, 0)?;
     let join = |rank: u32| {
-        let [rings, doorbell] = routers.files(rank as usize).map(|file| file.try_clone_to_owned().map(File::from));
-        let port = Port::open([rings?, doorbell?], rank as usize)?;
+        let [rings, doorbell, boxes] =
+            routers.files(rank as usize).map(|file| file.try_clone_to_owned().map(File::from));
+        let port = Port::open([rings?, doorbell?, boxes?], rank as usize)?;
         let budget = Budget::new(options.memory_bytes.unwrap_or(u64::MAX));
         let mut links = Links::new((rank, size), port, may_poll, None, &budget);
         links.routers = Some(routers.clone());

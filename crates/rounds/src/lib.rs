@@ -17,7 +17,7 @@ pub use error::{Error, Result};
 pub use layer::{Ends, Entries, Home, Layer, OpenLayer, Replay, Suspended};
 pub use memory::{Budget, Buffer, Plain, Prediction, Reservation, ShelfNeed, Sizes, Traffic};
 pub use owner::{LinearHash, first_hash, mixing_hash, owner};
-pub use round::{Arrivals, Combine, Direction, Post, Records, RoundKind, Route, Summand, Value};
+pub use round::{Arrivals, Combine, Delivery, Direction, Post, PostOptions, Records, RoundKind, Route, Summand, Value};
 pub use table::Table;
 pub use vector::prefetch;
 

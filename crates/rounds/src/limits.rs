@@ -57,6 +57,9 @@ pub const MAX_DIRECT_POST_PROCESSES: u32 = 32;
 /// The largest post of one rank. The offsets of its lanes then fit 32 bits.
 pub const MAX_POST_BYTES: usize = 1 << 31;
 
+/// The most sums and maxima of a post. Each router sends them to each of its neighbours.
+pub const MAX_RIDERS: usize = 256;
+
 /// A smaller post is given the room of one of this size, so that small traffic takes one exchange however uneven it is.
 const LEAST_POST_BYTES: usize = 256 << 10;
 
@@ -92,7 +95,7 @@ pub const LANE_AHEAD_BYTES: usize = 192;
 /// One stored layer in this many is indexed, so the index costs a byte a layer.
 pub const INDEX_STRIDE: usize = 16;
 
-/// The copies of a rank's frame in a spread that its router and the kernel's sockets hold together.
+/// The copies of a rank's frame in a spread that its router holds if the rank has no boxes. Otherwise it holds none.
 pub const ROUTER_COPIES: usize = 2;
 
 /// What a rank holds for each frame of an exchange, besides its payload.

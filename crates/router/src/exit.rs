@@ -3,13 +3,12 @@
 //! A router sends its own ranks' frames on any rail. Their bytes are then in its core's cache, and they need not wait for
 //! a core on which another rank computes. Nobody waits for the socket either: whoever is writing takes on what others add.
 
-use std::io::IoSlice;
+use std::io::{ErrorKind, IoSlice};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, fence};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
-use rustix::io::Errno;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 use socket2::Socket;
 
@@ -95,11 +94,15 @@ impl Writer {
     fn write(&mut self) -> bool {
         let mut has_moved = false;
         while let Some(socket) = self.socket.as_ref().filter(|_| self.outgoing.bytes() > 0) {
-            let queue = self.outgoing.ready();
-            let slices: Vec<_> = queue.slices().take(MOST_SLICES).map(IoSlice::new).collect();
-            match sendmsg(socket, &slices, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL) {
-                Ok(count) => queue.advance(count),
-                Err(Errno::AGAIN) => break,
+            let written = self.outgoing.ready().and_then(|queue| {
+                let slices: Vec<_> = queue.slices().take(MOST_SLICES).map(IoSlice::new).collect();
+                let count = sendmsg(socket, &slices, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)?;
+                queue.advance(count);
+                Ok(())
+            });
+            match written {
+                Ok(()) => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 // The router that reads the link then finds it closed, and reports that.
                 Err(_) => drop(self.socket.take().map(|socket| socket.shutdown(std::net::Shutdown::Both))),
             }

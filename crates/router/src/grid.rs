@@ -16,7 +16,7 @@ pub struct Grid {
 pub struct GridStage {
     rank: u32,
     size: u32,
-    stride: u32,
+    pub(crate) stride: u32,
     /// The digits run from 0, which stays here, up to this.
     pub radix: u32,
 }

@@ -6,8 +6,8 @@
 //! through the rings. A router offers two services:
 //!
 //! - A *frame* goes from one rank to another, in order, and is handed over when its receiver asks for it.
-//! - In a *spread*, every rank posts segments for any others, and gets those for itself in order of source. It costs
-//!   one message to each neighbour.
+//! - In a *spread*, every rank posts segments for any others, and reads those for itself in order of source. A small
+//!   one costs one message to each neighbour. A large one goes from box to box, and routers hold little of it.
 //!
 //! What a rank receives does not depend on where ranks run, or on timing.
 
@@ -21,6 +21,7 @@ mod limits;
 mod machine;
 mod placement;
 mod polling;
+mod runs;
 mod shared;
 mod socket;
 mod switch;
@@ -35,4 +36,5 @@ pub use limits::{
 pub use machine::{Call, Loss, Routers, Setting};
 pub use placement::Placement;
 pub use polling::Polling;
-pub use shared::{Boxes, Port, Reasons, SharedBox, Tally};
+pub use runs::{Merged, Runs};
+pub use shared::{Boxes, Port, Reasons, SharedBox, Tally, may_have_boxes};

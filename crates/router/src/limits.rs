@@ -43,7 +43,12 @@ pub fn shared_bytes(processes: u32) -> usize {
     }
 }
 
-/// The most for the ring to its router, if so many ranks of a machine queue for cores. It is what each of 512 has anyway.
+/// The most for the ring to its router, if large frames stay in boxes. The agent maps those of all its ranks.
+pub fn boxed_port_bytes(processes: u32) -> usize {
+    ((16 << 20) / processes as usize).clamp(16 << 10, 128 << 10)
+}
+
+/// The same if there are no boxes, and so many ranks of a machine queue for cores. It is what each of 512 has anyway.
 pub fn crowded_port_bytes(ranks: usize) -> usize {
     ((2 << 20) / ranks).max(128 << 10)
 }
@@ -90,11 +95,12 @@ impl Credit {
 /// Once a router owes a rank one part in so many of that, it repays it with the next frame that goes its way.
 pub const ENCLOSED_CREDIT_PARTS: u32 = 8;
 
-/// A rank's boxes: its six buffers for frames, as many while those are replaced, and a few that a failure has left.
-pub const BOXES: usize = 16;
+/// A rank's boxes: its six buffers for frames, as many while those are replaced, an engine's few, and some that a failure
+/// has left.
+pub const BOXES: usize = 32;
 
 /// The room for one box in the shared file. It only has to exceed any rank's memory. Tests make it small.
-pub const BOX_BYTES: u64 = if cfg!(test) { 1 << 17 } else { 1 << 40 };
+pub const BOX_BYTES: u64 = if cfg!(test) { 1 << 20 } else { 1 << 40 };
 
 /// A smaller frame is copied through the ring, which costs less than keeping count of a loan. Tests make it tiny.
 pub const LENT_BYTES: usize = if cfg!(test) { 30 } else { 4 << 10 };
@@ -115,44 +121,66 @@ pub const USED_MAIL_PIECES: usize = 4;
 pub const UNRETURNED_KIB: u32 = 512;
 
 /// A frame travels in pieces of at most this size.
-pub const PIECE_BYTES: usize = 128 << 10;
+pub const PIECE_BYTES: usize = 64 << 10;
 
-/// What a router reads from a socket at once, unless it knows where the bytes belong.
-pub const READ_BYTES: usize = 128 << 10;
+/// Copying so many bytes costs about as much as a system call. So a write of this size gains nothing by lingering.
+pub const BULKY_BYTES: usize = 24 << 10;
 
-/// Copying so many bytes costs about as much as a system call. So a body of this size is read straight to its place,
-/// and such a share of a spread stays in its sender's box. Tests make it tiny.
-pub const BULKY_BYTES: usize = if cfg!(test) { 150 } else { 24 << 10 };
+/// What is fetched and sealed before it is written. A link whose socket is full holds that much.
+pub const SEALED_AHEAD_BYTES: usize = if cfg!(test) { 1000 } else { 120 << 10 };
 
-/// What is read beyond such a body, in order to find the head of the next.
-pub const LOOK_AHEAD_BYTES: usize = 1 << 10;
+/// A parcel travels in parts of up to this size. Each link may be in the middle of one. Tests make them tiny.
+pub const PARCEL_PART_BYTES: usize = if cfg!(test) { 400 } else { 8 << 10 };
 
-/// What is sealed before it is written. It must still be in the second-level cache by then.
-pub const SEALED_AHEAD_BYTES: usize = if cfg!(test) { 1000 } else { 256 << 10 };
+/// The most that is put into a part at once, so a longer segment travels in slices. Four fill a part.
+pub const BUNDLE_BYTES: usize = PARCEL_PART_BYTES / 4 - if cfg!(test) { 0 } else { 32 };
 
-/// A parcel leaves in parts of this size, each of which the kernel passes down as one burst. Tests make them tiny.
-pub const PARCEL_PART_BYTES: usize = if cfg!(test) { 700 } else { 58 << 10 };
+/// What is packed for one link before it is written. The kernel passes that down in two full bursts. Tests make it tiny.
+pub const BURST_BYTES: usize = if cfg!(test) { 900 } else { 114 << 10 };
 
-/// The most that is copied into a part at once, so a longer segment travels in slices. Parts are then all of one size and
-/// nearly full. Parts of any size left a third of a router's heap in holes.
-pub const BUNDLE_BYTES: usize = PARCEL_PART_BYTES / 8;
+/// The places from which a router can read a frame of a spread. There is one for each way out of the widest hop.
+pub const MARKS: usize = if cfg!(test) { 8 } else { MAX_UNRELAYED_MACHINES as usize };
 
-/// A router reads no rank while more than this of its parts wait for the machine's other routers, which may lack a core.
-pub const HANDED_BYTES: usize = 4 * PARCEL_PART_BYTES;
-
-/// A relay keeps so many emptied parts to fill again. It fills about one for each that it empties.
-pub const EMPTIED_PARTS: usize = 2;
-
-/// What a router that has packed so much for a hop of this radix may send to one relay unasked. Even traffic never needs more.
-pub fn unasked_bytes(packed_bytes: usize, radix: u32) -> usize {
-    2 * (packed_bytes / radix as usize + PARCEL_PART_BYTES)
+/// What one router may hold of spreads, however large they are.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Allowance {
+    /// What all of its sources together may send before it is ready. A spread within this costs no further message.
+    pub early_bytes: usize,
+    /// What may wait to share a message. A relay's messages have about twice its share of this for each way out.
+    pub open_bytes: usize,
+    /// It adds no more to the links of a hop while they have yet to take this much.
+    pub backlog_bytes: usize,
+    /// What may wait to be written to its ranks' boxes.
+    pub inbox_bytes: usize,
+    /// What it reads at once from a box or a socket.
+    pub read_bytes: usize,
 }
 
-/// A relay calls for further parts while it holds less than this. That fills a round trip of 300 µs at 25 Gbit/s.
-pub const RELAYED_BYTES: usize = 16 * PARCEL_PART_BYTES;
+impl Allowance {
+    /// A machine's routers share one, down to a floor. One that serves 16 ranks has a whole one in any case.
+    pub fn fitted(processes: u32, routers: u32, rails: u32) -> Self {
+        let share = |bytes: usize, least_bytes: usize| {
+            let for_ranks = bytes * (processes / routers) as usize / 16;
+            (bytes / rails as usize).max(for_ranks).clamp(least_bytes, bytes)
+        };
+        Self {
+            // Like a rank, it falls with P.
+            early_bytes: share(((512 << 20) / processes as usize).clamp(384 << 10, 1 << 20), 64 << 10),
+            open_bytes: share(320 << 10, 64 << 10),
+            backlog_bytes: share(128 << 10, 32 << 10),
+            inbox_bytes: share(192 << 10, 16 << 10),
+            read_bytes: share(64 << 10, 32 << 10),
+        }
+    }
 
-/// A rank's result of a spread is kept in parts of this size, which fill the holes that a parcel's leave in the heap.
-pub const RESULT_PART_BYTES: usize = PARCEL_PART_BYTES / 8 - 32;
+    /// What may wait for each of so many ranks.
+    pub fn staged_bytes(&self, ranks: usize) -> usize {
+        (self.inbox_bytes / ranks).clamp(2 * BUNDLE_BYTES, self.read_bytes)
+    }
+}
+
+/// Another router may have emptied a full socket of this one's, which brings no event. So it looks again after this.
+pub const BACKLOG_CHECK: Duration = Duration::from_millis(1);
 
 /// On a socket, a record shorter than this is copied to share a seal with others, which costs less than a seal of its
 /// own. Tests make all three tiny.

@@ -17,7 +17,7 @@ use socket2::Socket;
 
 use crate::dispatch::Volleys;
 use crate::exit::Exit;
-use crate::limits::{Credit, MAX_ROUTER_LINKS, MAX_ROUTERS, RANKS_PER_ROUTER};
+use crate::limits::{Allowance, Credit, MAX_ROUTER_LINKS, MAX_ROUTERS, RANKS_PER_ROUTER};
 use crate::placement::rail_of;
 use crate::shared::{Bells, Layout, Lender, Owner, Reasons};
 use crate::switch::{Record, Switch};
@@ -93,9 +93,9 @@ pub(crate) struct Desk {
 }
 
 impl Desk {
-    /// What the kernel has had no room for, on all of its links.
-    pub fn backlog_bytes(&self) -> usize {
-        self.exits.get().into_iter().flatten().map(|(_, exit)| exit.backlog_bytes()).sum()
+    /// In the order of their links.
+    pub fn exits(&self) -> impl Iterator<Item = &Exit> {
+        self.exits.get().into_iter().flatten().map(|(_, exit)| exit)
     }
 
     pub fn exit_to(&self, router: u32) -> &Exit {
@@ -161,7 +161,9 @@ impl Common {
 /// The routers of one machine in one attempt. They stop when this is dropped.
 pub struct Routers {
     common: Arc<Common>,
-    file: Arc<File>,
+    file: File,
+    /// By place. Empty if ranks have none.
+    boxes: Vec<Arc<File>>,
     unstarted: Mutex<Vec<Receiver<Handed>>>,
     /// Each with the machine at its other end, unless that is this one.
     sockets: Mutex<Vec<(Option<u16>, Arc<Socket>)>>,
@@ -185,18 +187,18 @@ impl Routers {
         }
         if !is_alone || layout.paired_ranks().is_empty() {
             let least = (1 + usize::from(!may_pair)).min(ranks.len().max(1));
-            let affordable = spare_files / u64::from(2 + processes.min(MAX_ROUTER_LINKS));
+            let affordable = spare_files / u64::from(3 + processes.min(MAX_ROUTER_LINKS));
             let wanted = if may_poll { ranks.len() } else { ranks.len().div_ceil(RANKS_PER_ROUTER).min(cores) };
             layout.places = wanted.min(affordable as usize).clamp(least, MAX_ROUTERS);
-            // Where ranks queue for cores, boxes gain little, and their pages would swell the agent's resident size.
-            if processes > 1 && (may_poll || !may_pair) {
-                layout.add_boxes();
+            if processes > 1 {
+                layout.add_boxes(processes);
             }
         }
-        let file = Arc::new(layout.create()?);
+        let (file, mut boxes) = (layout.create()?, Vec::new());
         let (mut doorbells, mut desks, mut unstarted) = (Vec::new(), Vec::new(), Vec::new());
         for _ in 0..layout.places {
             doorbells.push(Arc::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?.into()));
+            boxes.extend(layout.create_boxes()?.map(Arc::new));
             let (tray, receiver) = channel();
             let (steps, is_beat_due, silent, exits) = Default::default();
             desks.push(Desk {
@@ -229,6 +231,7 @@ impl Routers {
         Ok(Self {
             common,
             file,
+            boxes,
             unstarted: unstarted.into(),
             sockets: Mutex::default(),
             resending: Mutex::default(),
@@ -238,8 +241,10 @@ impl Routers {
     }
 
     /// What the rank at a post needs to [open](crate::Port::open) its port.
-    pub fn files(&self, post: usize) -> [BorrowedFd<'_>; 2] {
-        [self.file.as_fd(), self.common.doorbells[self.common.layout.place_of(post)].as_fd()]
+    pub fn files(&self, post: usize) -> [BorrowedFd<'_>; 3] {
+        let place = self.common.layout.place_of(post);
+        let boxes = self.boxes.get(place).map_or(&self.file, |boxes| boxes);
+        [&self.file, &self.common.doorbells[place], boxes].map(File::as_fd)
     }
 
     /// Which router would serve a post, if every machine had as many as this one.
@@ -256,7 +261,7 @@ impl Routers {
         let Common { layout, bells, doorbells, .. } = &*self.common;
         let place = layout.place_of(post);
         let owner = Owner { bells: bells.clone(), post, place, doorbell: doorbells[place].clone() };
-        Lender::new(owner, layout.boxes_offset(post).map(|offset| (self.file.clone(), offset)))
+        Lender::new(owner, layout.boxes_offset(post).map(|offset| (self.boxes[place].clone(), offset)))
     }
 
     /// Starts the threads, and links them to each other. Returns the links that are left for the caller to open.
@@ -275,6 +280,7 @@ impl Routers {
         self.common.bells.machine_starts().store(placement.machine_starts(), SeqCst);
         let credit = Credit::fitted(placement.ranks(), placement.rails, self.least_room_bytes);
         self.common.bells.credit_bytes().store(credit.sure_bytes, SeqCst);
+        let allowance = Allowance::fitted(placement.ranks(), placement.routers.len() as u32, placement.rails);
         self.placement.get_or_init(|| placement.clone());
         self.common.rails.get_or_init(|| placement.rails as usize);
         for ((router, _), desk) in own.clone().zip(&self.common.desks) {
@@ -284,7 +290,7 @@ impl Routers {
         }
         for ((router, seat), tray) in own.zip(unstarted) {
             let lenders = self.common.posts_of(seat.rail.into()).map(|post| self.lender(post)).collect();
-            let mut switch = Switch::new(placement.clone(), router, credit, lenders);
+            let mut switch = Switch::new(placement.clone(), router, (credit, allowance), lenders);
             switch.outlets.legs = legs.take();
             for &other_router in switch.outlets.neighbours.iter().filter(|&&other| other > router) {
                 let other = placement.routers[other_router as usize];

@@ -71,12 +71,14 @@ impl Placement {
         ranks.map(|rank| u64::from(machine(rank) != machine(rank - 1)) << rank).sum()
     }
 
-    /// A router's hops on the grid with the fewest, and on a narrower one.
+    /// A router's hops on the grid with the fewest, and on a narrower one. The longest strides come first, so that each way
+    /// out of the first hop between machines leads to consecutive ranks.
     pub(crate) fn grids(&self, router: u32) -> [Vec<RouterStage>; 2] {
         let stages = |unit: u32, count: u32, radix| {
             let own = router / unit % count;
-            let stage = move |stage: GridStage| RouterStage { stage, first: router - own * unit, unit, count };
-            Grid::new(own, count, radix).stages().map(stage)
+            let stages = Vec::from_iter(Grid::new(own, count, radix).stages()).into_iter().rev().enumerate();
+            let first = router - own * unit;
+            stages.map(move |(index, stage)| RouterStage { stage, first, unit, count, is_first: index == 0 })
         };
         let machines = self.routers.len() as u32 / self.rails;
         self.radices
@@ -101,6 +103,8 @@ pub(crate) struct RouterStage {
     first: u32,
     unit: u32,
     count: u32,
+    /// Among the stages of those routers.
+    pub is_first: bool,
 }
 
 impl RouterStage {
@@ -111,6 +115,11 @@ impl RouterStage {
     #[inline]
     pub fn digit(&self, goal: u32) -> u32 {
         self.stage.digit(goal / self.unit % self.count)
+    }
+
+    /// This stage's digit of the greatest distance between two routers.
+    pub fn greatest_digit(&self) -> u32 {
+        (self.count - 1) / self.stage.stride % self.radix()
     }
 
     pub fn target(&self, digit: u32) -> u32 {

@@ -1,8 +1,8 @@
 //! A router's thread, which joins its switch to rings and sockets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
-use std::io::{self, IoSliceMut};
+use std::io;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use hashferry_control::seal::Damaged;
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
 use rustix::io::Errno;
-use rustix::net::{RecvAncillaryBuffer, RecvFlags, recvmsg};
+use rustix::net::{RecvFlags, recv};
 use socket2::Socket;
 
 use crate::Polling;
@@ -24,7 +24,7 @@ use crate::dispatch::Dispatch;
 use crate::doze::Doze;
 use crate::escort::Escort;
 use crate::limits::{
-    HANDED_BYTES, HELD_BYTES, LONGEST_HOLD, QUIET_HOLD, READ_BYTES, ROUTER_POLL_TIME, SILENT_BEATS, UNRETURNED_KIB,
+    BACKLOG_CHECK, HELD_BYTES, LONGEST_HOLD, QUIET_HOLD, ROUTER_POLL_TIME, SILENT_BEATS, UNRETURNED_KIB,
 };
 use crate::machine::{Common, Desk, Handed, Loss};
 use crate::shared::{Peal, Reasons, Ring};
@@ -36,6 +36,8 @@ const DOORBELL: u64 = u64::MAX;
 struct Link {
     /// The rail at its other end, if records are handed to it with no socket.
     rail: Option<usize>,
+    /// Those that it has handed over, and that there is no room for yet.
+    handed: VecDeque<Record>,
     /// `None` until it is open, and once it has broken.
     socket: Option<Arc<Socket>>,
     is_readable: bool,
@@ -57,6 +59,10 @@ pub(crate) struct Router {
     rings: Vec<Ring>,
     links: Vec<Link>,
     tray: Receiver<Handed>,
+    /// Some link has records that wait for room.
+    has_handed: bool,
+    /// The switch has been shown backlogs.
+    has_backlogs: bool,
     epoll: OwnedFd,
     /// When the first and the last of the frames came that wait for others.
     hold: Option<(Instant, Instant)>,
@@ -100,6 +106,8 @@ impl Router {
             rings,
             links,
             tray,
+            has_handed: false,
+            has_backlogs: false,
             epoll,
             hold: None,
             dispatch,
@@ -129,12 +137,15 @@ impl Router {
         let mut escort = (common.is_tight && self.posts.len() == 1).then(Escort::new).flatten();
         while !common.bells.router(places.start).has_left() {
             self.dispatch.is_polling = tally.polling_core().is_some();
+            self.note_backlogs(desk);
             let was_handed = self.empty_tray()?;
             if desk.is_beat_due.load(Relaxed) {
                 self.beat(desk);
             }
             let has_heard = self.read_links(&mut buffer) | was_handed;
             let has_read = self.read_ranks()?;
+            self.note_backlogs(desk);
+            let has_spread = self.switch.advance_spread()?;
             // The last router of a spread has its own result at once. Its ranks would take the core while others wait.
             let has_hurried = self.switch.outlets.is_urgent && {
                 self.release_held(true);
@@ -145,8 +156,8 @@ impl Router {
             // Ranks that will take this router's core are woken after its writes.
             let peal = peal.filter(|_| self.doze.is_some());
             let patience = self.release_held(has_heard | has_read);
-            let has_sent = self.write_links() | self.switch.give_turns(|| desk.backlog_bytes());
-            let has_moved = has_sent | has_heard | has_read | has_written;
+            let has_sent = self.write_links();
+            let has_moved = has_sent | has_spread | has_heard | has_read | has_written;
             drop(peal);
             follow_releases(&common, self.posts.clone(), &mut self.released_kib[0]);
             if has_moved {
@@ -169,7 +180,9 @@ impl Router {
                 is_armed = true;
                 continue;
             }
-            let timeout = if has_moved { Some(Duration::ZERO) } else { patience.or(self.dispatch.patience()) };
+            let shares_backlog = common.may_poll && self.switch.outlets.backlog_bytes.iter().any(|&bytes| bytes > 0);
+            let patience = patience.or(self.dispatch.patience()).or(shares_backlog.then_some(BACKLOG_CHECK));
+            let timeout = if has_moved { Some(Duration::ZERO) } else { patience };
             if !has_moved || self.links.iter().any(|link| link.rail.is_none()) {
                 self.poll(&mut events, timeout)?;
             }
@@ -221,22 +234,52 @@ impl Router {
                 Handed::Socket(neighbour, socket) => self.adopt(neighbour, socket)?,
                 Handed::Record(neighbour, record) => {
                     let link = self.switch.outlets.link_to(neighbour);
-                    self.note_taken(link, &record);
-                    self.switch.take_record(link, record)?;
+                    self.links[link].handed.push_back(record);
+                    self.take_handed(link)?;
                 }
             }
             has_news = true;
         }
+        if std::mem::take(&mut self.has_handed) {
+            for link in 0..self.links.len() {
+                has_news |= self.take_handed(link)?;
+            }
+        }
         Ok(has_news)
     }
 
-    /// Lets the router that has handed a part over read its ranks again.
+    /// Takes what another router of this machine has handed over, as far as there is room. Returns whether there was any.
+    fn take_handed(&mut self, link: usize) -> io::Result<bool> {
+        let mut has_taken = false;
+        while !self.links[link].handed.is_empty() && self.switch.may_read(link) {
+            let record = self.links[link].handed.pop_front().expect("it is not empty");
+            self.note_taken(link, &record);
+            self.switch.take_record(link, record)?;
+            has_taken = true;
+        }
+        self.has_handed |= !self.links[link].handed.is_empty();
+        Ok(has_taken)
+    }
+
+    /// Lets the router that has handed a part over go on.
     fn note_taken(&self, link: usize, record: &Record) {
         if let Some(rail) = self.links[link].rail.filter(|_| record.head().is_parcel()) {
             let before = self.common.desks[rail].handed_bytes.fetch_sub(record.front.len(), SeqCst);
-            if before > HANDED_BYTES && before - record.front.len() <= HANDED_BYTES {
+            if (before - record.front.len()..before).contains(&self.switch.allowance.backlog_bytes) {
                 fence(SeqCst);
                 self.common.wake(rail);
+            }
+        }
+    }
+
+    /// Shows the switch what its links have yet to take.
+    fn note_backlogs(&mut self, desk: &Desk) {
+        let (is_spreading, outlets) = (self.switch.is_spreading(), &mut self.switch.outlets);
+        if std::mem::replace(&mut self.has_backlogs, is_spreading) || is_spreading {
+            outlets.handed_bytes = desk.handed_bytes.load(SeqCst);
+            let sockets = outlets.backlog_bytes.iter_mut().zip(&self.links).filter(|(_, link)| link.rail.is_none());
+            for ((bytes, _), exit) in sockets.zip(desk.exits()) {
+                *bytes = if is_spreading { exit.backlog_bytes() } else { 0 };
             }
         }
     }
@@ -270,10 +313,11 @@ impl Router {
         desk.is_beat_due.store(false, Relaxed);
         // Other rails may have freed this one's parts after it had returned its pages.
         follow_releases(&self.common, 0..self.common.layout.posts, &mut self.released_kib[1]);
-        let (outlets, mut silent) = (&mut self.switch.outlets, BTreeMap::new());
+        let (outlets, mut silent) = (&self.switch.outlets, BTreeMap::new());
         for (index, link) in self.links.iter_mut().enumerate().filter(|(_, link)| link.is_confirmed) {
             let Some(machine) = link.socket.as_ref().and(outlets.machine_over(index)) else { continue };
-            link.silent_beats = link.silent_beats.saturating_add(1);
+            let is_unread = link.is_readable && !self.switch.may_read(index);
+            link.silent_beats = link.silent_beats.saturating_add((!is_unread).into());
             silent.extend((link.silent_beats > SILENT_BEATS).then_some((index, machine)));
             desk.exit_to(outlets.neighbours[index]).beat();
         }
@@ -298,18 +342,17 @@ impl Router {
             else {
                 continue;
             };
-            if buffer.is_empty() {
-                *buffer = vec![0; READ_BYTES];
+            if !self.switch.may_read(index) {
+                continue;
             }
-            let (room, more) =
-                if *is_damaged { (&mut [][..], READ_BYTES) } else { self.switch.from_links[index].room() };
-            let room_bytes = room.len();
-            let read = receive(socket, room, &mut buffer[..more]);
-            let (count, placed) = read.map_or((0, 0), |count| (count, count.min(room_bytes)));
+            buffer.clear();
+            buffer.reserve_exact(self.switch.allowance.read_bytes);
+            let read = recv(&*socket, spare_capacity(buffer), RecvFlags::empty()).map(|(count, _)| count);
+            let count = read.unwrap_or(0);
             let outcome = match read {
                 Ok(0) => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the other end closed it")),
                 Ok(_) if *is_damaged => Ok(false),
-                Ok(_) => self.switch.read_link(index, placed, &buffer[..count - placed]),
+                Ok(_) => self.switch.read_link(index, buffer),
                 Err(Errno::AGAIN) => Ok(false),
                 Err(errno) => Err(errno.into()),
             };
@@ -319,7 +362,7 @@ impl Router {
                 self.dispatch.note_due((self.rail, neighbour));
             }
             // A short read has emptied the socket, and more would bring a new edge.
-            *is_readable = count == room_bytes + more || (*is_ending && count > 0);
+            *is_readable = count == buffer.capacity() || (*is_ending && count > 0);
             if count > 0 && std::mem::take(silent_beats) > SILENT_BEATS {
                 self.common.desks[self.rail].silent.lock().expect("nobody panics with it locked").remove(&index);
             }
@@ -336,16 +379,14 @@ impl Router {
 
     /// Returns whether there was any news.
     fn read_ranks(&mut self) -> io::Result<bool> {
-        // Posts stay with their ranks while the machine's other routers are behind.
-        let (mut has_read, is_ahead) = (false, self.common.desks[self.rail].handed_bytes.load(SeqCst) > HANDED_BYTES);
+        let mut has_read = false;
         for (port, (ring, post)) in self.rings.iter_mut().zip(self.posts.clone()).enumerate() {
             let bell = self.common.bells.rank(post);
             let (has_left, mut is_read) = (bell.has_left(), false);
             has_read |= self.switch.resume(port)?;
             // What is there lies in two stretches at most.
             for _ in 0..2 {
-                let count =
-                    if is_ahead || ring.available() == 0 { 0 } else { self.switch.read_rank(port, ring.peek())? };
+                let count = if ring.available() == 0 { 0 } else { self.switch.read_rank(port, ring.peek())? };
                 if count == 0 {
                     break;
                 }
@@ -475,10 +516,4 @@ fn follow_releases(common: &Common, posts: Range<usize>, seen_kib: &mut u32) {
         *seen_kib = kib;
         drop(ThreadHeap::own());
     }
-}
-
-/// Fills `room` first, and then `buffer`.
-fn receive(socket: &Socket, room: &mut [u8], buffer: &mut [u8]) -> Result<usize, Errno> {
-    let slices = &mut [IoSliceMut::new(room), IoSliceMut::new(buffer)];
-    recvmsg(socket, slices, &mut RecvAncillaryBuffer::default(), RecvFlags::empty()).map(|message| message.bytes)
 }

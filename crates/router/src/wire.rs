@@ -5,13 +5,13 @@ use std::ops::Range;
 
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::limits::{BATCHED_RECORD_BYTES, LONE_RECORD_BYTES, MOST_RESERVED_BYTES, SHEAF_BYTES};
+use crate::limits::{BATCHED_RECORD_BYTES, LONE_RECORD_BYTES, MARKS, MOST_RESERVED_BYTES, SHEAF_BYTES};
 
 /// The partner of a spread.
 pub const EVERYONE: u32 = u32::MAX;
 
 /// A rank's frame in a spread starts with so many bytes on which all must agree. It gets back another's that differ, if
-/// any do. Then come the length of the rest as a `u64`, the [`Maxima`], and the segments.
+/// any do. Then come the length of the rest as a `u64`, the [`Maxima`], any [`Riders`], and the segments.
 pub const TERMS_BYTES: usize = 32;
 
 /// Every frame starts with its terms, and the length of its payload as a `u64`.
@@ -117,12 +117,75 @@ pub struct Landed {
     pub header: [u8; FRAME_HEADER_BYTES],
     /// Where its payload starts, in the room of a [`Kind::WantWithin`].
     pub offset: u64,
-    /// How much of the payload is there. What a spread had no room for follows through the ring.
+    /// The size of the payload.
     pub bytes: u64,
 }
 
 /// Numbers that each rank adds to a spread. It gets back the largest of each.
 pub type Maxima = [u32; 4];
+
+/// How many `u64` follow the maxima: some that are summed over all ranks, and then some of which each gets the largest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Riders {
+    /// Sums wrap around.
+    pub sums: u16,
+    /// These come on top of the [`Maxima`].
+    pub maxima: u16,
+}
+
+impl Riders {
+    /// The bytes of a payload that come before its segments.
+    pub fn front_bytes(self) -> usize {
+        size_of::<Maxima>() + size_of::<u64>() * (usize::from(self.sums) + usize::from(self.maxima))
+    }
+
+    /// As the `number` of a head.
+    pub fn number(self) -> u32 {
+        zerocopy::transmute!(self)
+    }
+}
+
+/// A place in a frame's segments from which they can be read.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C, packed)]
+pub struct Mark {
+    pub(crate) offset: u64,
+    /// The rank from which the next gap counts.
+    pub(crate) next_rank: u32,
+}
+
+/// Where the segments start for each of some evenly spaced ranks, and those after it.
+pub type Marks = [Mark; MARKS];
+
+/// A power of two, so that marks mostly fall where machines change.
+pub(crate) fn ranks_per_mark(ranks: u32) -> usize {
+    (ranks as usize).next_power_of_two().div_ceil(MARKS)
+}
+
+/// The marks of a frame's segments, in a job of so many ranks.
+pub fn marks(all: &[u8], ranks: u32) -> Marks {
+    let (mut segments, step) = (Segments::new(all, ranks), ranks_per_mark(ranks));
+    std::array::from_fn(|mark| {
+        let mut ahead = segments;
+        while ahead.next().is_some_and(|(rank, _)| (rank as usize) < mark * step) {
+            segments = ahead;
+        }
+        Mark { offset: (all.len() - segments.rest.len()) as u64, next_rank: segments.next_rank as u32 }
+    })
+}
+
+/// A rank's frame of a spread that stays in its box until it has the result.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct LentPost {
+    /// Its start.
+    pub header: [u8; FRAME_HEADER_BYTES],
+    /// The rest.
+    pub payload: Span,
+    /// Those of its segments.
+    pub marks: Marks,
+}
 
 /// What a record is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -135,14 +198,14 @@ pub enum Kind {
     Piece,
     /// The part that ends a frame.
     LastPiece,
-    /// To a rank: part of its frame of a spread or a sheaf. `from` is the rank whose terms it starts with.
+    /// To a rank: its result of a spread, which has [runs](crate::Runs), or a sheaf. `from` is the rank whose terms it starts with.
     Spread,
     /// Between routers: the ranks of router `from` have taken `number` bytes of what rank `to` has sent them.
     Credit,
-    /// Between routers: part of one's share of hop `number` of a spread, on grid `to`.
+    /// Between routers: part of one's parcel in hop `number` of the spread that is numbered `from`.
     PartOfParcel,
-    /// The part that ends it.
-    LastOfParcel,
+    /// The end of that parcel, with what its sender has heard of all ranks.
+    EndOfParcel,
     /// Rank `from` has left, after `number` spreads.
     Gone,
     /// From a rank: a frame for `to` that is [`Lent`] until its [tally](crate::Tally) counts it as returned.
@@ -160,12 +223,12 @@ pub enum Kind {
     Sheaf,
     /// From a rank: a wish for the next frames of several ranks, given as a sheaf with no payloads. It gets them as one.
     WantSheaf,
-    /// To a relay: a part of `from` bytes waits for its turn in hop `number`, on grid `to`.
-    AskTurn,
-    /// From that relay: it has room for the oldest such part.
-    Turn,
-    /// That part.
-    PartInTurn,
+    /// Between routers: spread `from` is large, and the sender can take a parcel of any size in hop `number`.
+    Ready,
+    /// From a rank: its whole frame of a spread. `number` stands for its [`Riders`].
+    Post,
+    /// The same as a [`LentPost`].
+    LendPost,
     /// Between routers: rank `from` lacks the credit for the `number` bytes that remain of its frame for rank `to`.
     AskCredit,
     /// The answer of router `from`: rank `to` has its full credit for that frame, or for good if `number` is 1.
@@ -207,7 +270,7 @@ impl Head {
             Spread,
             Credit,
             PartOfParcel,
-            LastOfParcel,
+            EndOfParcel,
             Gone,
             Lend,
             Give,
@@ -216,9 +279,9 @@ impl Head {
             Landed,
             Sheaf,
             WantSheaf,
-            AskTurn,
-            Turn,
-            PartInTurn,
+            Ready,
+            Post,
+            LendPost,
             AskCredit,
             Grant,
         ]
@@ -229,7 +292,7 @@ impl Head {
     /// Whether it belongs to a spread, and is for the router at the link's other end.
     pub(crate) fn is_parcel(&self) -> bool {
         use Kind::*;
-        matches!(self.kind(), Some(PartOfParcel | LastOfParcel | AskTurn | Turn | PartInTurn))
+        matches!(self.kind(), Some(PartOfParcel | EndOfParcel | Ready))
     }
 
     pub(crate) fn is_piece(&self) -> bool {

@@ -516,10 +516,17 @@ impl Session {
             Some(post) => {
                 self.post = Some(post);
                 shared.pids[post].store(self.pid, Relaxed);
-                let [rings, doorbell] = shared.routers.files(post);
+                let [rings, doorbell, boxes] = shared.routers.files(post);
                 wire::send_files(
                     &self.socket,
-                    &[shared.board.file().as_fd(), shared.payload.as_fd(), shared.requests.as_fd(), rings, doorbell],
+                    &[
+                        shared.board.file().as_fd(),
+                        shared.payload.as_fd(),
+                        shared.requests.as_fd(),
+                        rings,
+                        doorbell,
+                        boxes,
+                    ],
                 )?;
                 shared.tell(post, News::Joined(fingerprint));
                 return Ok(());

@@ -77,7 +77,7 @@ pub fn main(arguments: &[String]) -> io::Result<()> {
         rank,
         fingerprint,
     }))?;
-    let [board, payload, requests, ..]: [File; 5] = wire::receive_files(&socket)?.try_into().unwrap();
+    let [board, payload, requests, ..]: [File; 6] = wire::receive_files(&socket)?.try_into().unwrap();
     let mut script = vec![0; payload.metadata()?.len() as usize];
     payload.read_exact_at(&mut script, 0)?;
     let mut puppet = Puppet { socket, requests, rank, script: wire::receive(&script[..])?, saved_round: 0, obeyed: 0 };

@@ -2,7 +2,7 @@
 
 use crate::error::require;
 use crate::limits::MAX_RADIX;
-use crate::{Arrivals, Buffer, Combine, Post, Records, Result, RoundKind, Route, Value, World};
+use crate::{Arrivals, Buffer, Combine, Post, PostOptions, Records, Result, RoundKind, Route, Value, World};
 
 impl World {
     /// Sends records to their owners, whoever those are. All ranks must call it.
@@ -86,7 +86,7 @@ impl World {
     /// # }).unwrap();
     /// ```
     pub fn post(&mut self, sizes: &mut [u32], has_more: bool) -> Result<Post<'_>> {
-        self.rounds.post(sizes, has_more, self.size())
+        self.rounds.post(sizes, PostOptions { has_more, ..PostOptions::default() })
     }
 
     /// The rounds since the job began or was last resized. Replays count; reductions and broadcasts do not.

@@ -4,7 +4,7 @@
 //! bytes of its tag.
 
 use hashferry_core::engine::{number_bytes, put_number, take_number};
-use hashferry_core::{Budget, Buffer, Error, Plain, Result, World, engine, prefetch};
+use hashferry_core::{Budget, Buffer, Error, Plain, PostOptions, Result, World, engine, prefetch};
 use hashferry_packed::bits::{load, low_bits};
 use multiversion::multiversion;
 
@@ -114,7 +114,8 @@ impl Exchange {
     ) -> Result<bool> {
         measure(self, cargo, &cargo.mail.unsent.notices[notices.clone()]);
         let is_lean = is_lean(world.size());
-        let mut post = engine::post_nearby(world, &mut self.cursors, has_more, cargo.packing.ranks_of_a_home())?;
+        let options = PostOptions { has_more, nearby: cargo.packing.ranks_of_a_home(), ..PostOptions::default() };
+        let mut post = engine::post_with(world, &mut self.cursors, options)?;
         let awaited = cargo.mail.asked.len();
         write_mail(self, cargo.mail, cargo.packing, notices.clone(), post.frame())?;
         write_rows(self, cargo.terms, post.frame());

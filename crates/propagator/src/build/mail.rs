@@ -3,7 +3,7 @@
 //! No value depends on an answer. So notices ride with the next stage's terms, and their answers with the pass after.
 //! A term has at most one notice in a stage's passes, so their order does not matter.
 
-use hashferry_core::{Budget, Buffer, Result, Save, World};
+use hashferry_core::{Budget, Buffer, Result, Save, World, engine};
 use hashferry_packed::bits::{Six, to_six};
 
 use super::exchange::malformed;
@@ -131,7 +131,8 @@ impl Inbox {
 impl Mail {
     pub fn new(world: &World, width: Width) -> Result<Self> {
         let budget = world.budget();
-        let unsent = Unsent::new(budget, width);
+        // Passes land in the notices' memory while that is idle.
+        let unsent = Unsent { notices: engine::landing_buffer(world), ..Unsent::new(budget, width) };
         let (asked, owed) = (Buffer::new(budget), Buffer::new(budget));
         Ok(Self { unsent, asked, owed, askers: Buffer::new(budget), zeros: Zeros::new(world)?, inbox: Inbox::new() })
     }

@@ -1,7 +1,7 @@
 //! The one round of a stage. It takes requests to earlier visits, and tells later inputs where their values come from.
 
-use hashferry_core::engine::{PostedRoute, post_at_once};
-use hashferry_core::{Budget, Buffer, Error, Result, Route, World};
+use hashferry_core::engine::{PostedRoute, post_with};
+use hashferry_core::{Budget, Buffer, Error, PostOptions, Result, Route, World};
 use zerocopy::IntoBytes;
 
 use super::lane::{Counts, Inputs, Lane, LaneWriter, Widths};
@@ -50,21 +50,24 @@ pub fn run(
         let room = room - inputs.visits.len() * widths.own_bytes;
         rest = rest.end..others.ranks.len().min(rest.end + room / size_of::<Request>());
         route.start_pass(owners);
-        let vote = route.vote();
+        let votes = [route.vote().into()];
         let heads = size_lanes(&route, [inputs.ranks, &others.ranks[rest.clone()]], widths, &mut cursors);
 
         let has_more = !share(&exits.ranks, pass + 1).is_empty()
             || !inputs_left.visits.is_empty()
             || rest.end < others.ranks.len();
         // A rank is sent no more than a request for each of its visits, and a slot for each of its inputs.
-        let mut post = post_at_once(world, &mut cursors, has_more)?;
+        let options = PostOptions { has_more, prompt_bytes: usize::MAX, maxima: &votes, ..PostOptions::default() };
+        let mut post = post_with(world, &mut cursors, options)?;
         let mut writer = LaneWriter { widths, frame: post.frame(), cursors: &mut cursors };
         heads.into_iter().for_each(|(rank, counts)| writer.head(rank, counts));
         writer.slots(owners, slots);
         writer.own(inputs);
         rest.clone().for_each(|other| writer.put(others.ranks[other], others.requests[other].as_bytes()));
 
-        let (has_more, most) = post.send_with_most(vote, |source, lane| {
+        let mut delivery = post.exchange()?;
+        let (has_more, most) = (delivery.has_more(), delivery.maxima()[0] as u32);
+        delivery.read(|source, lane| {
             let lane =
                 Lane::read(lane).ok_or_else(|| Error::Malformed(format!("rank {source} sent a malformed lane")))?;
             let slots = lane.slots();

@@ -1,6 +1,6 @@
 //! One pass of a stage's kept groups, from the ranks that recorded them to those that will replay them.
 
-use hashferry_core::{Budget, Buffer, Result, World, engine};
+use hashferry_core::{Budget, Buffer, PostOptions, Result, World, engine};
 use hashferry_packed::bits::mix;
 use hashferry_packed::ways::Fork;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -109,7 +109,8 @@ impl Parcels {
         let mut cursors = vec![0; world.size() as usize];
         self.labels.iter().for_each(|label| cursors[label.wish.rank as usize] += label.bytes);
         // The placement has shared them out evenly, or they are few.
-        let mut post = engine::post_at_once(world, &mut cursors, self.has_more)?;
+        let options = PostOptions { has_more: self.has_more, prompt_bytes: usize::MAX, ..PostOptions::default() };
+        let mut post = engine::post_with(world, &mut cursors, options)?;
         let (frame, mut rest) = (post.frame(), &self.bytes[..]);
         for label in self.labels.iter() {
             let (cursor, parcel);

@@ -10,7 +10,7 @@
 use std::ops::Range;
 
 use hashferry_router::Port;
-use hashferry_router::wire::SheafLane;
+use hashferry_router::wire::{EVERYONE, Riders, SheafLane};
 
 use super::frame::{HEADER_BYTES, Header, Transfer};
 use super::wait::Patience;
@@ -48,6 +48,14 @@ impl Links {
         self.exchanges += 1;
         self.sends.clear();
         self.receives.clear();
+    }
+
+    /// Describes a spread of a frame in the outgoing buffer. The incoming one must be empty.
+    pub fn begin_spread(&mut self, label: Label, riders: Riders, frame: Range<usize>) {
+        self.begin(label);
+        self.routed.riders = riders;
+        self.send(EVERYONE, frame);
+        self.receive_unsized(EVERYONE);
     }
 
     /// Adds a piece of the outgoing buffer to the frame for `partner`.

@@ -30,7 +30,7 @@ use self::shared::SharedMarks;
 pub use self::supervisor::Supervisor;
 use self::trace::Tracer;
 use crate::limits::{FRAME_STATE_BYTES, MAX_LANES, ROUTER_COPIES};
-use crate::memory::{Budget, Buffer, Reservation};
+use crate::memory::{Budget, Buffer, Plain, Reservation};
 use crate::{Error, Result};
 
 /// This rank's side of its exchanges. How the frames travel is the port's business.
@@ -65,7 +65,7 @@ pub struct Links {
     /// `None` unless small frames are being [bound](sheaves).
     sheaf_lanes: Option<Vec<SheafLane>>,
     routed: Routed,
-    /// What this rank's largest spread takes in its router and in the kernel.
+    /// What this rank's largest spread takes in its router, if it has no boxes.
     router_share: Reservation,
     /// What the lists of the exchange with the most frames take. They never shrink.
     frame_state: Reservation,
@@ -120,7 +120,11 @@ impl Links {
 
     /// A buffer for frames, which the routers can reach if this machine's ranks have boxes.
     pub fn frame_buffer(&self, budget: &Budget) -> Buffer<u8> {
-        let buffer = Buffer::named(budget, "a round's frames");
+        self.within_reach(Buffer::named(budget, "a round's frames"))
+    }
+
+    /// Moves a buffer that has no memory yet into a box, if one is free.
+    pub fn within_reach<T: Plain>(&self, buffer: Buffer<T>) -> Buffer<T> {
         match self.port.boxes().and_then(|boxes| boxes.take()) {
             Some(shared) => buffer.in_box(shared),
             None => buffer,

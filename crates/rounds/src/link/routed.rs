@@ -4,7 +4,9 @@
 //! only its place. Likewise a wish offers a place in a box, and the router either fills that or uses the ring.
 
 use hashferry_router::LENT_BYTES;
-use hashferry_router::wire::{EVERYONE, HEAD_BYTES, Head, Kind, Landed, Lent, SheafLane, Span, TERMS_BYTES};
+use hashferry_router::wire::{
+    EVERYONE, HEAD_BYTES, Head, Kind, Landed, Lent, LentPost, Riders, SheafLane, Span, TERMS_BYTES, marks,
+};
 use zerocopy::{FromZeros, IntoBytes};
 
 use super::Links;
@@ -44,6 +46,8 @@ pub(super) struct Routed {
     pub is_lending: bool,
     pub is_giving: bool,
     pub awaits_all_loans: bool,
+    /// Those of the spread under way.
+    pub riders: Riders,
 }
 
 impl Routed {
@@ -96,20 +100,22 @@ impl Links {
         if sends.any(|send| routed.is_giving || send.payload_bytes() >= LENT_BYTES) {
             routed.outbox = boxes.span_from(outgoing.as_ptr());
         }
-        // The router may touch only the pages that the budget has paid for.
-        let paid_bytes = incoming.charged_bytes();
+        // The router may touch only the pages that the budget has paid for. But it would have to hold what a spread brings
+        // beyond those, so that goes into the box as well, and is charged when it has come.
+        let is_spread = receives.clone().any(|one| one.partner == EVERYONE);
+        let paid_bytes = if is_spread { u64::MAX } else { incoming.charged_bytes() };
         let has_room = receives.clone().any(|one| !one.sized) && paid_bytes >= (incoming.len() + LENT_BYTES) as u64;
         let is_offered = has_room || receives.any(|receive| receive.payload_bytes() >= LENT_BYTES);
-        let inbox = is_offered.then(|| boxes.span_from(incoming.as_ptr())).flatten();
-        routed.inboxes[usize::from(self.due.is_some())] =
-            inbox.map(|all| Span { bytes: all.bytes.min(paid_bytes), ..all });
+        let inbox =
+            incoming.box_span().filter(|_| is_offered).map(|all| Span { bytes: all.bytes.min(paid_bytes), ..all });
+        routed.inboxes[usize::from(self.due.is_some())] = inbox;
         if has_room && inbox.is_some() {
             routed.room_start = Some(incoming.len());
             self.port.tally().clear_room();
         }
-        if routed.outbox.or(inbox).is_some() {
+        for span in routed.outbox.into_iter().chain(inbox) {
             routed.is_lending = true;
-            boxes.set_lent(true);
+            boxes.lend(span);
         }
     }
 
@@ -136,7 +142,7 @@ impl Links {
         let routed = &mut self.routed;
         if let Some(boxes) = self.port.boxes().filter(|_| std::mem::take(&mut routed.is_lending)) {
             (routed.outbox, routed.inboxes, routed.room_start) = Default::default();
-            boxes.set_lent(false);
+            boxes.end_loans();
         }
     }
 
@@ -207,6 +213,17 @@ impl Links {
             let sheaf = (send.header, lanes_of(send, &self.sheaf_lanes));
             routed.push_sheaf(Kind::Sheaf, [self.rank, send.partner, 0], sheaf, &outgoing[send.pieces[0].clone()]);
             send.moved = send.bytes();
+        } else if send.partner == EVERYONE {
+            let (frame, number) = (&send.pieces[0], routed.riders.number());
+            if let Some(outbox) = routed.outbox {
+                let marks = marks(&outgoing[frame.start + routed.riders.front_bytes()..frame.end], self.size);
+                let post = LentPost { header: zerocopy::transmute!(send.header), payload: outbox.part(frame), marks };
+                routed.push(Kind::LendPost, [self.rank, EVERYONE, number], post.as_bytes());
+                send.moved = send.bytes();
+            } else {
+                routed.heads.extend(Head::new(Kind::Post, self.rank, EVERYONE, number, send.bytes()).as_bytes());
+                routed.is_copying = true;
+            }
         } else if let Some(outbox) = routed.outbox.filter(|_| routed.is_giving || send.payload_bytes() >= LENT_BYTES) {
             let lent = Lent { header: zerocopy::transmute!(send.header), place: send.place_in(outbox) };
             let kind = if routed.is_giving { Kind::Give } else { Kind::Lend };

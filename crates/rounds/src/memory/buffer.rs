@@ -6,6 +6,7 @@ use std::{fmt, io};
 
 use hashferry_control::address_space_bytes;
 use hashferry_router::SharedBox;
+use hashferry_router::wire::Span;
 use rustix::param::page_size;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -78,6 +79,11 @@ impl<T: Plain> Buffer<T> {
     /// Moves a buffer that has no memory yet into a box.
     pub(crate) fn in_box(self, shared: SharedBox) -> Self {
         Self { room: Room { pages: Pages::in_box(shared), ..self.room }, ..self }
+    }
+
+    /// How routers know the box that it lies in, if it does.
+    pub(crate) fn box_span(&self) -> Option<Span> {
+        self.room.pages.box_span()
     }
 
     /// Sets the length without writing. New elements hold zero, or whatever the buffer held there before.
@@ -269,7 +275,7 @@ impl Buffer<u8> {
     pub(crate) fn give_up_first(&mut self, bytes: usize) {
         if bytes > UNTRIMMED_BYTES && !self.room.huge {
             // Pages that stay do no harm.
-            let _ = self.room.pages.discard_private_to(bytes / page_size() * page_size());
+            let _ = self.room.pages.discard_to(bytes / page_size() * page_size());
         }
     }
 

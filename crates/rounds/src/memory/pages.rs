@@ -8,6 +8,7 @@ use std::slice;
 
 use hashferry_control::mapping::{Advice, advise, map_private, remap, unmap};
 use hashferry_router::SharedBox;
+use hashferry_router::wire::Span;
 
 use super::{Plain, peak};
 
@@ -43,6 +44,10 @@ impl Pages {
         self.bytes
     }
 
+    pub fn box_span(&self) -> Option<Span> {
+        self.shared.as_deref().map(SharedBox::span)
+    }
+
     /// Keeps the contents, up to the new size. New pages read as zero.
     pub fn resize(&mut self, bytes: usize) -> io::Result<()> {
         if bytes == 0 && self.shared.is_none() {
@@ -67,19 +72,19 @@ impl Pages {
         assert!(offset <= self.bytes);
         peak::before_unmapping();
         if let Some(shared) = &mut self.shared {
-            return shared.free_from(offset);
+            return shared.free(offset..usize::MAX);
         }
         // SAFETY: the range lies in the mapping, and `&mut self` rules out borrows of it.
         unsafe { advise(self.start.add(offset), self.bytes - offset, Advice::Discard) }
     }
 
-    /// The same for those before an offset, unless they are in a box.
-    pub fn discard_private_to(&mut self, offset: usize) -> io::Result<()> {
+    /// The same for those before an offset.
+    pub fn discard_to(&mut self, offset: usize) -> io::Result<()> {
         assert!(offset <= self.bytes);
-        if self.shared.is_some() {
-            return Ok(());
-        }
         peak::before_unmapping();
+        if let Some(shared) = &mut self.shared {
+            return shared.free(0..offset);
+        }
         // SAFETY: the range lies in the mapping, and `&mut self` rules out borrows of it.
         unsafe { advise(self.start, offset, Advice::Discard) }
     }

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use bytesize::ByteSize;
-use hashferry_router::{MAX_PAIRED_RANKS, shared_bytes};
+use hashferry_router::{MAX_PAIRED_RANKS, may_have_boxes, shared_bytes};
 use rustix::param::page_size;
 use serde::{Deserialize, Serialize};
 
@@ -410,7 +410,7 @@ impl Sizes {
         }
         // The frames that go out, and those that come in.
         total += buffers(if processes > 1 || value > 0.0 { 2.0 } else { 1.0 }, frame);
-        total += if is_spread { ROUTER_COPIES as f64 * frame } else { 0.0 };
+        total += if is_spread && !may_have_boxes() { ROUTER_COPIES as f64 * frame } else { 0.0 };
         (total * MARGIN + Prediction::page_ends_bytes(BUFFERS) as f64) as u64
     }
 }

@@ -29,7 +29,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::build::BuildScratch;
 pub use self::mover::Direction;
 pub(crate) use self::mover::Mover;
-pub use self::post::Post;
+use self::post::Pass;
+pub use self::post::{Delivery, Post, PostOptions};
 pub use self::posted::PostedRoute;
 pub use self::records::{Arrivals, Combine, Records, RoundKind};
 pub use self::route::Route;
@@ -61,6 +62,8 @@ pub struct Rounds {
     /// All ranks run the same build of the program, so they can compare the ids of types.
     pub has_one_build: bool,
     pub(crate) mover: Mover,
+    /// The posts that have been begun and not finished, oldest first.
+    posts: Vec<Pass>,
     build: BuildScratch,
     /// The last round of the journal that this attempt resumed from.
     journal_end: u64,
@@ -79,6 +82,7 @@ impl Rounds {
             radix: AUTOMATIC_RADIX,
             direct_shifts: DirectShifts::default(),
             has_one_build: true,
+            posts: Vec::new(),
             build: BuildScratch::new(budget),
             journal_end: 0,
             at_first: Some(Box::new(at_first)),
@@ -147,6 +151,7 @@ impl Rounds {
         // This makes a suspended replay fail, in place of finding its values gone.
         self.links.exchanges += 1;
         self.links.release_router_share();
+        self.posts.clear();
         self.build = BuildScratch::new(&self.budget);
         self.mover = Mover::new(&self.budget, &self.links);
     }

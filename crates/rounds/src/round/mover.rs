@@ -6,10 +6,11 @@ use std::mem;
 use std::ops::Range;
 use std::time::Instant;
 
+use hashferry_router::wire::Riders;
 use zerocopy::IntoBytes;
 
 use super::route::{Hop, Lane, Pass, Way};
-use super::segments::{self, FrameWriter, News};
+use super::segments::{self, Carrier, FrameWriter, News};
 use super::sort::Lanes;
 use super::stream::{Position, Stream};
 use super::{Rounds, Route, Value, ValueKind};
@@ -58,7 +59,7 @@ pub(crate) struct Mover {
     pub outgoing: Buffer<u8>,
     pub(super) incoming: Buffer<u8>,
     /// The values of all passes, forward and backward, when there are several.
-    waiting: [Buffer<u8>; 2],
+    pub(super) waiting: [Buffer<u8>; 2],
     kind: ValueKind,
     direction: Direction,
     round: u64,
@@ -393,7 +394,7 @@ impl Mover {
         }
         mem::swap(frames, &mut self.outgoing);
         frames.clear();
-        segments::begin(links, label, self.windows[0].clone());
+        links.begin_spread(label, Riders::default(), self.windows[0].clone());
         Ok(())
     }
 
@@ -406,9 +407,10 @@ impl Mover {
         };
         for (place, window) in self.windows.iter().zip(0..) {
             if window > 0 {
-                segments::begin(links, label, place.clone());
+                links.begin_spread(label, Riders::default(), place.clone());
             }
-            let (news, mut arrived) = segments::complete(links, &self.outgoing, frame)?;
+            let landing = Carrier::Spread.complete(links, Riders::default(), &self.outgoing, frame)?;
+            let (news, mut arrived) = (landing.news, landing.segments.read(frame, links.size));
             let (values, mut is_sound) = (&mut self.incoming[..], true);
             each_remote(lanes, rank, bytes, start, |from, piece| {
                 match (from.window == window).then(|| arrived.next()) {

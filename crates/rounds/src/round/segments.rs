@@ -1,8 +1,9 @@
-//! A rank's frames in a spread, which hold the maxima and then a segment for each partner.
+//! A rank's frames in a spread, which hold the news, any riders, and then a segment for each partner.
 
 use std::ops::Range;
 
-use hashferry_router::wire::{EVERYONE, MAX_NUMBER_BYTES, Maxima, SegmentWriter, Segments, number_bytes, put_number};
+use hashferry_router::wire::{MAX_NUMBER_BYTES, Maxima, Riders, SegmentWriter, Segments, number_bytes, put_number};
+use hashferry_router::{Merged, Runs};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::error::require;
@@ -42,8 +43,19 @@ pub(super) struct FrameWriter<'a> {
 impl<'a> FrameWriter<'a> {
     /// Makes room for at most so many segments, with so many bytes in all.
     pub fn new(buffer: &'a mut Buffer<u8>, news: News, segments: usize, bytes: usize) -> Result<Self> {
+        Self::with_riders(buffer, (news, &[]), segments, bytes)
+    }
+
+    /// The same for a frame with sums, and then maxima.
+    pub fn with_riders(
+        buffer: &'a mut Buffer<u8>,
+        (news, riders): (News, &[&[u64]]),
+        segments: usize,
+        bytes: usize,
+    ) -> Result<Self> {
         let start = buffer.len();
         buffer.extend_from_slice(news.as_bytes())?;
+        riders.iter().try_for_each(|words| buffer.extend_from_slice(words.as_bytes()))?;
         let frame = start..buffer.len();
         // A gap between ranks takes three bytes at most, and a length seldom more.
         buffer.extend_by(bytes + 6 * segments + MAX_NUMBER_BYTES * (bytes >> 21))?;
@@ -75,13 +87,6 @@ impl<'a> FrameWriter<'a> {
     }
 }
 
-/// Describes a spread, whose incoming frame is appended to the incoming buffer.
-pub(super) fn begin(links: &mut Links, label: Label, frame: Range<usize>) {
-    links.begin(label);
-    links.send(EVERYONE, frame);
-    links.receive_unsized(EVERYONE);
-}
-
 /// How the segments of a frame reach their ranks.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Carrier {
@@ -96,7 +101,7 @@ impl Carrier {
         if processes <= MAX_DIRECT_POST_PROCESSES { Self::Direct } else { Self::Spread }
     }
 
-    /// Sends all of `outgoing`, which is one frame.
+    /// Sends all of `outgoing`, which is one frame with no riders.
     pub fn exchange<'a>(
         self,
         links: &mut Links,
@@ -104,66 +109,111 @@ impl Carrier {
         outgoing: &[u8],
         incoming: &'a mut Buffer<u8>,
     ) -> Result<(News, Arrived<'a>)> {
-        if self == Self::Direct {
-            return exchange_directly(links, label, outgoing, incoming);
+        self.describe(links, (label, Riders::default()), outgoing)?;
+        let landing = self.complete(links, Riders::default(), outgoing, incoming)?;
+        Ok((landing.news, landing.segments.read(incoming, links.size)))
+    }
+
+    /// Describes the exchange of all of `outgoing` to the links.
+    pub fn describe(self, links: &mut Links, (label, riders): (Label, Riders), outgoing: &[u8]) -> Result<()> {
+        if self == Self::Spread {
+            links.begin_spread(label, riders, 0..outgoing.len());
+            return Ok(());
         }
-        begin(links, label, 0..outgoing.len());
-        complete(links, outgoing, incoming)
+        let (rank, size) = (links.rank, links.size);
+        let mut segments = Segments::new(&outgoing[riders.front_bytes()..], size);
+        links.begin(label);
+        for partner in (0..size).filter(|&partner| partner != rank) {
+            links.send(partner, 0..riders.front_bytes());
+            links.receive_unsized(partner);
+        }
+        while let Some((partner, bytes)) = segments.next() {
+            let end = outgoing.len() - segments.rest.len();
+            links.send(partner, end - bytes.len()..end);
+        }
+        require!(segments.rest.is_empty(), "rank {rank} has written between the lanes of a post");
+        Ok(())
+    }
+
+    /// Completes the exchange that has been described. What arrives replaces the contents of `incoming`.
+    pub fn complete(
+        self,
+        links: &mut Links,
+        riders: Riders,
+        outgoing: &[u8],
+        incoming: &mut Buffer<u8>,
+    ) -> Result<Landing> {
+        incoming.clear();
+        links.complete(outgoing, incoming)?;
+        if self == Self::Spread {
+            if incoming.box_span().is_none() {
+                links.charge_router_for(outgoing.len().max(incoming.len()))?;
+            }
+            let (news, words) = read_front(incoming, riders)?;
+            let start = riders.front_bytes();
+            let runs = Runs::find(&incoming[start..], links.size).ok_or_else(malformed)?;
+            return Ok(Landing { news, riders: words.collect(), segments: Places::Spread { start, runs } });
+        }
+        let (mut news, words) = read_front(outgoing, riders)?;
+        let (mut known, mut lanes) = (Vec::from_iter(words), Vec::with_capacity(links.size as usize));
+        for (source, frame) in links.received() {
+            let (theirs, words) = read_front(&incoming[frame.clone()], riders)?;
+            news = news.max(theirs);
+            for (index, (known, word)) in known.iter_mut().zip(words).enumerate() {
+                *known = if index < riders.sums.into() { known.wrapping_add(word) } else { word.max(*known) };
+            }
+            let lane = frame.start + riders.front_bytes()..frame.end;
+            lanes.extend((!lane.is_empty()).then_some((source, lane)));
+        }
+        Ok(Landing { news, riders: known, segments: Places::Direct(lanes) })
     }
 }
 
-fn exchange_directly<'a>(
-    links: &mut Links,
-    label: Label,
-    outgoing: &[u8],
-    incoming: &'a mut Buffer<u8>,
-) -> Result<(News, Arrived<'a>)> {
-    let (rank, size) = (links.rank, links.size);
-    let (mut news, rest) = News::read_from_prefix(outgoing).map_err(|_| malformed())?;
-    let mut segments = Segments::new(rest, size);
-    links.begin(label);
-    for partner in (0..size).filter(|&partner| partner != rank) {
-        links.send(partner, 0..size_of::<News>());
-        links.receive_unsized(partner);
-    }
-    while let Some((partner, bytes)) = segments.next() {
-        let end = outgoing.len() - segments.rest.len();
-        links.send(partner, end - bytes.len()..end);
-    }
-    require!(segments.rest.is_empty(), "rank {rank} has written between the lanes of a post");
-    incoming.clear();
-    links.complete(outgoing, incoming)?;
-    let mut lanes = Vec::with_capacity(size as usize);
-    for (source, frame) in links.received() {
-        let (theirs, bytes) = News::read_from_prefix(&incoming[frame]).map_err(|_| malformed())?;
-        news = news.max(theirs);
-        lanes.extend((!bytes.is_empty()).then_some((source, bytes)));
-    }
-    Ok((news, Arrived::Direct(lanes.into_iter())))
+fn read_front(frame: &[u8], riders: Riders) -> Result<(News, impl Iterator<Item = u64>)> {
+    let front = frame.get(..riders.front_bytes()).and_then(|front| News::read_from_prefix(front).ok());
+    let (news, words) = front.ok_or_else(malformed)?;
+    Ok((news, words.as_chunks().0.iter().map(|word| u64::from_ne_bytes(*word))))
 }
 
-pub(super) fn complete<'a>(
-    links: &mut Links,
-    outgoing: &[u8],
-    incoming: &'a mut Buffer<u8>,
-) -> Result<(News, Arrived<'a>)> {
-    incoming.clear();
-    links.complete(outgoing, incoming)?;
-    links.charge_router_for(outgoing.len().max(incoming.len()))?;
-    let (news, bytes) = News::read_from_prefix(incoming).map_err(|_| malformed())?;
-    Ok((news, Arrived::Spread(Segments::new(bytes, links.size))))
+/// What an exchange has brought.
+pub(super) struct Landing {
+    pub news: News,
+    /// The sums, and then the maxima.
+    pub riders: Vec<u64>,
+    pub segments: Places,
+}
+
+/// Where the segments lie in the incoming buffer.
+pub(super) enum Places {
+    Spread { start: usize, runs: Runs },
+    Direct(Vec<(u32, Range<usize>)>),
+}
+
+impl Default for Places {
+    fn default() -> Self {
+        Self::Direct(Vec::new())
+    }
+}
+
+impl Places {
+    pub fn read(self, incoming: &[u8], processes: u32) -> Arrived<'_> {
+        match self {
+            Self::Spread { start, runs } => Arrived::Spread(runs.merge(&incoming[start..], processes)),
+            Self::Direct(lanes) => Arrived::Direct(lanes.into_iter(), incoming),
+        }
+    }
 }
 
 /// The segments that have come for this rank, in order of source.
 #[derive(Clone)]
 pub(super) enum Arrived<'a> {
-    Spread(Segments<'a>),
-    Direct(std::vec::IntoIter<(u32, &'a [u8])>),
+    Spread(Merged<'a>),
+    Direct(std::vec::IntoIter<(u32, Range<usize>)>, &'a [u8]),
 }
 
 impl<'a> Arrived<'a> {
     pub fn none() -> Self {
-        Self::Spread(Segments::new(&[], 0))
+        Places::default().read(&[], 0)
     }
 
     /// The bytes of the next segment, which must be from this rank.
@@ -172,12 +222,8 @@ impl<'a> Arrived<'a> {
         self.next().filter(|(rank, _)| *rank == source).map(|(_, bytes)| bytes).ok_or_else(malformed)
     }
 
-    pub fn expect_end(self) -> Result<()> {
-        let is_at_end = match self {
-            Self::Spread(segments) => segments.rest.is_empty(),
-            Self::Direct(lanes) => lanes.len() == 0,
-        };
-        if is_at_end { Ok(()) } else { Err(malformed()) }
+    pub fn expect_end(mut self) -> Result<()> {
+        self.next().map_or(Ok(()), |_| Err(malformed()))
     }
 }
 
@@ -188,7 +234,7 @@ impl<'a> Iterator for Arrived<'a> {
     fn next(&mut self) -> Option<Self::Item> {
         match self {
             Self::Spread(segments) => segments.next(),
-            Self::Direct(lanes) => lanes.next(),
+            Self::Direct(lanes, all) => lanes.next().map(|(source, lane)| (source, &all[lane])),
         }
     }
 }

@@ -1,6 +1,7 @@
-//! A rank's boxes: buffers that lie in the shared file, so that routers can send from them and receive into them.
+//! A rank's boxes: buffers that lie in a shared file, so that routers can send from them and receive into them.
 //!
-//! Each box has a stretch of the file that is far larger than any buffer. Only the pages that are written exist.
+//! Each box has a stretch of the file that is far larger than any buffer. Only the pages that are written exist. Each
+//! router's ranks have a file of their own, since the kernel lets only one thread write to a file at a time.
 #![allow(unsafe_code)]
 
 use std::fs::File;
@@ -8,15 +9,22 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::ptr::NonNull;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use hashferry_control::address_space_bytes;
 use hashferry_control::mapping::{Advice, advise, map_shared, remap, unmap};
 use rustix::fs::{FallocateFlags, fallocate};
+use rustix::process::{Resource, getrlimit};
 
 use crate::limits::{BOX_BYTES, BOXES};
 use crate::wire::Span;
+
+/// Whether this process's limits allow boxes. Some count the addresses or the length of file that boxes leave unused.
+pub fn may_have_boxes() -> bool {
+    getrlimit(Resource::Fsize).current.is_none() && address_space_bytes().is_none()
+}
 
 /// All the boxes of one rank.
 pub struct Boxes {
@@ -24,14 +32,16 @@ pub struct Boxes {
     offset: u64,
     /// A forked child shares the pages, and must not free them.
     process: u32,
-    is_lent: AtomicBool,
+    /// A bit for each box that routers may be using.
+    lent: AtomicU32,
     /// The addresses of each box that is in use.
     mapped: Mutex<[Option<Range<usize>>; BOXES]>,
 }
 
 impl Boxes {
     pub(super) fn new(file: File, offset: u64) -> Arc<Self> {
-        Arc::new(Self { file, offset, process: std::process::id(), is_lent: false.into(), mapped: Mutex::default() })
+        const { assert!(BOXES <= u32::BITS as usize) };
+        Arc::new(Self { file, offset, process: std::process::id(), lent: 0.into(), mapped: Mutex::default() })
     }
 
     /// An empty box, unless all are in use.
@@ -51,13 +61,18 @@ impl Boxes {
         })
     }
 
-    /// Says whether routers may be using the boxes. No page is freed meanwhile, or a partner could be sent zeros.
-    pub fn set_lent(&self, is_lent: bool) {
-        self.is_lent.store(is_lent, Relaxed);
+    /// Says that routers may be using a span's box. None of its pages is freed meanwhile, or a partner could be sent zeros.
+    pub fn lend(&self, span: Span) {
+        self.lent.fetch_or(1 << (span.start / BOX_BYTES), Relaxed);
     }
 
-    fn may_free(&self) -> bool {
-        !self.is_lent.load(Relaxed) && self.process == std::process::id()
+    /// Says that they use none any more.
+    pub fn end_loans(&self) {
+        self.lent.store(0, Relaxed);
+    }
+
+    fn may_free(&self, index: usize) -> bool {
+        self.lent.load(Relaxed) >> index & 1 == 0 && self.process == std::process::id()
     }
 
     fn mapped(&self) -> MutexGuard<'_, [Option<Range<usize>>; BOXES]> {
@@ -83,7 +98,7 @@ impl SharedBox {
         if bytes as u64 > BOX_BYTES {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
-        self.free_from(bytes)?;
+        self.free(bytes..usize::MAX)?;
         let start = match (self.mapping, bytes) {
             (None, 0) => None,
             (None, _) => {
@@ -106,13 +121,19 @@ impl SharedBox {
         Ok(start)
     }
 
-    /// Frees the pages from an offset on. Their addresses stay.
-    pub fn free_from(&mut self, offset: usize) -> io::Result<()> {
-        if let Some((_, bytes)) = self.mapping.filter(|&(_, bytes)| offset < bytes && self.boxes.may_free()) {
+    /// Frees the pages of a range, as far as it is mapped. Their addresses stay.
+    pub fn free(&mut self, Range { start, end }: Range<usize>) -> io::Result<()> {
+        let end = self.mapping.map_or(0, |(_, bytes)| bytes.min(end));
+        if start < end && self.boxes.may_free(self.index) {
             let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            fallocate(&self.boxes.file, hole, self.offset() + offset as u64, (bytes - offset) as u64)?;
+            fallocate(&self.boxes.file, hole, self.offset() + start as u64, (end - start) as u64)?;
         }
         Ok(())
+    }
+
+    /// How routers know all of it, mapped or not.
+    pub fn span(&self) -> Span {
+        Span { start: self.index as u64 * BOX_BYTES, bytes: BOX_BYTES }
     }
 
     fn offset(&self) -> u64 {
@@ -123,7 +144,7 @@ impl SharedBox {
 impl Drop for SharedBox {
     /// A box that routers may still be using is never taken again.
     fn drop(&mut self) {
-        if self.resize(0).is_ok() && self.boxes.may_free() {
+        if self.resize(0).is_ok() && self.boxes.may_free(self.index) {
             self.boxes.mapped()[self.index] = None;
         }
     }

@@ -1,6 +1,5 @@
 //! Where everything lies in a machine's shared file: this description and the routers' bells, the ranks' bells, a ring
-//! between each rank and its router, perhaps one for each pair of ranks, and perhaps each rank's boxes. Ranks are
-//! numbered by *post* here.
+//! between each rank and its router, and perhaps one for each pair of ranks. Ranks are numbered by *post* here.
 
 use std::fs::File;
 use std::io;
@@ -8,14 +7,15 @@ use std::num::NonZeroU32;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use hashferry_control::{SharedMemory, address_space_bytes, memory_file};
+use hashferry_control::{SharedMemory, memory_file};
 use rustix::param::page_size;
 use rustix::process::{Resource, getrlimit};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
-use super::{Bell, Ring, Tally};
+use super::{Bell, Ring, Tally, may_have_boxes};
 use crate::limits::{
-    BOX_BYTES, BOXES, LEAST_PORT_BYTES, MAX_PAIRED_RANKS, MAX_ROUTERS, crowded_port_bytes, shared_bytes,
+    BOX_BYTES, BOXES, LEAST_PORT_BYTES, MAX_PAIRED_RANKS, MAX_ROUTERS, boxed_port_bytes, crowded_port_bytes,
+    shared_bytes,
 };
 
 /// A cache line, so that the bells of all paired ranks share a page.
@@ -34,8 +34,8 @@ pub(crate) struct Layout {
     pub posts: usize,
     /// The routers that this machine would like. One serves several places if another machine has fewer.
     pub places: usize,
-    /// 0 if ranks have no boxes.
-    boxes_offset: u64,
+    /// 1 if ranks have boxes.
+    has_boxes: u64,
     port_bytes: usize,
     /// 0 if ranks have no rings between them.
     pair_bytes: usize,
@@ -76,7 +76,7 @@ impl Layout {
         let mut paired_ranks = [0; MAX_PAIRED_RANKS];
         paired_ranks.iter_mut().zip(ranks).for_each(|(place, rank)| *place = *rank);
         let port_bytes = whole_pages(total_bytes - pair_bytes * posts.saturating_sub(1)).max(page_size());
-        Self { posts, places: 1, boxes_offset: 0, port_bytes, pair_bytes, paired_ranks }
+        Self { posts, places: 1, has_boxes: 0, port_bytes, pair_bytes, paired_ranks }
     }
 
     /// For ranks that queue for cores. Their agent maps all of their rings to it, and a round soon touches every page.
@@ -84,20 +84,26 @@ impl Layout {
         self.port_bytes = self.port_bytes.min(crowded_port_bytes(self.posts).next_multiple_of(page_size()));
     }
 
-    /// Gives the ranks boxes, unless a limit counts the addresses or the length of file that they leave unused.
-    pub fn add_boxes(&mut self) {
-        if getrlimit(Resource::Fsize).current.is_none() && address_space_bytes().is_none() {
-            self.boxes_offset = self.file_bytes().next_multiple_of(BOX_BYTES);
+    /// Gives the ranks boxes, if their limits allow that.
+    pub fn add_boxes(&mut self, processes: u32) {
+        if may_have_boxes() {
+            let port_bytes = boxed_port_bytes(processes).next_multiple_of(page_size());
+            (self.has_boxes, self.port_bytes) = (1, self.port_bytes.min(port_bytes));
         }
     }
 
-    /// Where a rank's boxes start, if it has any.
+    /// Where a rank's boxes start in the file of its place, if it has any.
     pub fn boxes_offset(&self, post: usize) -> Option<u64> {
-        (self.boxes_offset > 0).then(|| self.boxes_offset + (post * BOXES) as u64 * BOX_BYTES)
+        (self.has_boxes > 0).then(|| (post * BOXES) as u64 * BOX_BYTES)
+    }
+
+    /// A file for the boxes of one place, if there are any.
+    pub fn create_boxes(&self) -> io::Result<Option<File>> {
+        self.boxes_offset(self.posts).map(|bytes| memory_file("hashferry-boxes", bytes)).transpose()
     }
 
     fn file_bytes(&self) -> u64 {
-        self.boxes_offset(self.posts).unwrap_or(self.pair_offset(0, self.paired_ranks().len()) as u64)
+        self.pair_offset(0, self.paired_ranks().len()) as u64
     }
 
     pub fn create(&self) -> io::Result<File> {

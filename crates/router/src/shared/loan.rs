@@ -1,17 +1,16 @@
 //! A rank's [boxes](super::boxes), as routers see them.
-#![allow(unsafe_code)]
+//!
+//! Routers read and write them through their file. Mapped, the frames of all ranks would be resident in the agent too.
 
 use std::fs::File;
-use std::ops::{Deref, Range};
-use std::ptr::NonNull;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::Ordering::{Acquire, SeqCst};
 use std::sync::atomic::fence;
 use std::sync::{Arc, Weak};
-use std::{io, slice};
 
-use hashferry_control::SharedMemory;
-use hashferry_control::mapping::{Advice, advise};
-use rustix::param::page_size;
+use rustix::buffer::spare_capacity;
 
 use super::{Bells, Reasons, Tally};
 use crate::limits::{BOX_BYTES, BOXES};
@@ -26,17 +25,16 @@ pub(crate) struct Owner {
     pub doorbell: Arc<File>,
 }
 
-/// Maps as much of one rank's boxes as that rank has named.
+/// Finds what one rank names of its boxes.
 pub(crate) struct Lender {
     owner: Arc<Owner>,
     /// With where the boxes start. `None` if ranks have none.
     file: Option<(Arc<File>, u64)>,
-    mapped: [Option<Stretch>; BOXES],
 }
 
 impl Lender {
     pub fn new(owner: Owner, file: Option<(Arc<File>, u64)>) -> Self {
-        Self { owner: Arc::new(owner), file, mapped: Default::default() }
+        Self { owner: Arc::new(owner), file }
     }
 
     pub fn tally(&self) -> Tally<'_> {
@@ -44,19 +42,10 @@ impl Lender {
     }
 
     /// Fails unless the span lies within one of this rank's boxes.
-    pub fn stretch(&mut self, Span { start, bytes }: Span) -> io::Result<Stretch> {
-        let (index, start) = (start / BOX_BYTES, start % BOX_BYTES);
-        let end = start.checked_add(bytes).filter(|&end| end <= BOX_BYTES).ok_or_else(malformed)? as usize;
-        let ((file, offset), mapped) =
-            self.file.as_ref().zip(self.mapped.get_mut(index as usize)).ok_or_else(malformed)?;
-        let whole = match mapped {
-            Some(whole) if end <= whole.len() => whole,
-            // The old mapping lasts as long as its loans.
-            _ => {
-                mapped.insert(Stretch::map(file, offset + index * BOX_BYTES, end.next_power_of_two().max(page_size()))?)
-            }
-        };
-        Ok(whole.part(start as usize..end))
+    pub fn stretch(&self, Span { start, bytes }: Span) -> io::Result<Stretch> {
+        let is_inside = start / BOX_BYTES < BOXES as u64 && bytes <= BOX_BYTES - start % BOX_BYTES;
+        let (file, offset) = self.file.as_ref().filter(|_| is_inside).ok_or_else(malformed)?;
+        Ok(Stretch { file: file.clone(), start: offset + start, bytes: bytes as usize })
     }
 
     /// Stands for one frame that the rank has lent. If it `wakes_router`, that router too hears when it comes back.
@@ -68,41 +57,55 @@ impl Lender {
 /// Some bytes of a box. Their rank leaves them alone until it is told that routers are done with them.
 #[derive(Clone)]
 pub(crate) struct Stretch {
-    memory: Arc<SharedMemory>,
-    range: Range<usize>,
+    file: Arc<File>,
+    start: u64,
+    bytes: usize,
 }
 
 impl Stretch {
-    fn map(file: &File, offset: u64, bytes: usize) -> io::Result<Self> {
-        let memory = SharedMemory::map(file, offset, bytes)?;
-        // SAFETY: this advice leaves the contents alone.
-        let _ = NonNull::new(memory.as_ptr()).map(|start| unsafe { advise(start, bytes, Advice::NotHuge) });
-        Ok(Self { memory: Arc::new(memory), range: 0..bytes })
+    pub fn len(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes == 0
     }
 
     pub fn part(&self, range: Range<usize>) -> Self {
-        assert!(range.start <= range.end && range.end <= self.len());
-        Self { memory: self.memory.clone(), range: self.range.start + range.start..self.range.start + range.end }
+        assert!(range.start <= range.end && range.end <= self.bytes);
+        Self { file: self.file.clone(), start: self.start + range.start as u64, bytes: range.len() }
     }
 
     /// Leaves out the first bytes.
     pub fn skip(&mut self, bytes: usize) {
-        assert!(bytes <= self.len());
-        self.range.start += bytes;
+        assert!(bytes <= self.bytes);
+        (self.start, self.bytes) = (self.start + bytes as u64, self.bytes - bytes);
     }
 
-    pub fn bytes_mut(&mut self) -> &mut [u8] {
-        // SAFETY: the range lies in the mapping, and a rank names no byte for two uses at once.
-        unsafe { slice::from_raw_parts_mut(self.memory.as_ptr().add(self.range.start), self.range.len()) }
+    pub fn read(&self, offset: usize, into: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(into, self.place_of(offset, into.len())?)
     }
-}
 
-impl Deref for Stretch {
-    type Target = [u8];
+    /// Appends all of it.
+    pub fn append_to(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
+        let (start, end) = (bytes.len(), bytes.len() + self.bytes);
+        bytes.reserve_exact(self.bytes);
+        // Zeroing the room first would cost half as much as the copy.
+        if self.bytes > 0 && bytes.capacity() == end {
+            rustix::io::retry_on_intr(|| rustix::io::pread(&self.file, spare_capacity(bytes), self.start))?;
+        }
+        let filled = bytes.len();
+        bytes.resize(end, 0);
+        self.read(filled - start, &mut bytes[filled..])
+    }
 
-    fn deref(&self) -> &[u8] {
-        // SAFETY: as in `bytes_mut`.
-        unsafe { slice::from_raw_parts(self.memory.as_ptr().add(self.range.start), self.range.len()) }
+    pub fn write(&self, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, self.place_of(offset, bytes.len())?)
+    }
+
+    fn place_of(&self, offset: usize, bytes: usize) -> io::Result<u64> {
+        let is_inside = offset.checked_add(bytes).is_some_and(|end| end <= self.bytes);
+        is_inside.then_some(self.start + offset as u64).ok_or_else(malformed)
     }
 }
 
@@ -130,7 +133,7 @@ impl Drop for Receipt {
     }
 }
 
-/// Bytes that travel from where they lie.
+/// Bytes that stay where they lie until it is their turn to travel.
 #[derive(Clone)]
 pub(crate) struct Loan {
     pub bytes: Stretch,
@@ -139,9 +142,10 @@ pub(crate) struct Loan {
 }
 
 impl Loan {
-    /// The loan of some of these very bytes.
-    pub fn part(&self, bytes: &[u8]) -> Self {
-        let start = bytes.as_ptr().addr() - self.bytes.as_ptr().addr();
-        Self { bytes: self.bytes.part(start..start + bytes.len()), receipt: self.receipt.clone() }
+    /// Splits off the loan of its first bytes.
+    pub fn take(&mut self, bytes: usize) -> Self {
+        let first = Self { bytes: self.bytes.part(0..bytes), receipt: self.receipt.clone() };
+        self.bytes.skip(bytes);
+        first
     }
 }

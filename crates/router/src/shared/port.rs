@@ -27,7 +27,7 @@ pub struct Port {
 
 impl Port {
     /// Opens a post, with the files from [`Routers::files`](crate::Routers::files).
-    pub fn open([file, doorbell]: [File; 2], post: usize) -> io::Result<Self> {
+    pub fn open([file, doorbell, boxes]: [File; 3], post: usize) -> io::Result<Self> {
         let layout = Layout::read(&file)?;
         let paired_ranks = layout.paired_ranks().to_vec();
         let posts = if paired_ranks.is_empty() { post..post + 1 } else { 0..layout.posts };
@@ -35,7 +35,7 @@ impl Port {
             if other == post { layout.port_ring(&file, post, true) } else { layout.pair_ring(&file, post, other) }
         };
         let (rings, bells) = (posts.clone().map(ring).collect::<io::Result<_>>()?, layout.bells(&file, posts)?);
-        let (place, boxes) = (layout.place_of(post), layout.boxes_offset(post).map(|offset| Boxes::new(file, offset)));
+        let (place, boxes) = (layout.place_of(post), layout.boxes_offset(post).map(|offset| Boxes::new(boxes, offset)));
         Ok(Self { post, posts: layout.posts, place, paired_ranks, rings, bells, doorbell, boxes, written: 0, read: 0 })
     }
 

@@ -16,7 +16,6 @@ use super::sheaves::SmallFrame;
 use super::spare::Spare;
 use super::{Outlets, Record, defaults};
 use crate::limits::{Credit, ENCLOSED_CREDIT_PARTS, PIECE_BYTES, SHEAF_BYTES, USED_MAIL, USED_MAIL_PIECES};
-use crate::shared::Stretch;
 use crate::wire::{Head, Kind, Sheaf, malformed, take};
 
 /// What one rank has sent to this router's, and has not been credited for.
@@ -257,39 +256,18 @@ impl Frames {
         Ok(taken_bytes)
     }
 
-    /// Where in its receiver's box a piece belongs, if that is known.
-    pub fn place_of(&self, port: usize, piece: Head) -> Option<Stretch> {
-        let Way::Landing(landing) = &self.mail[port].get(&piece.from)?.wishes.front()?.way else { return None };
-        landing.place_of(piece.bytes as usize)
-    }
-
-    /// Like [`receive`](Self::receive), for a piece that is in [its place](Self::place_of).
-    pub fn note_landed(&mut self, outlets: &mut Outlets, port: usize, piece: Head) -> io::Result<()> {
-        self.note_debt(piece.from, piece.bytes)?;
-        // The wish is gone if its rank has left meanwhile.
-        if let Some(mail) = self.mail[port].get_mut(&piece.from) {
-            let Some(Wish { way: Way::Landing(landing), .. }) = mail.wishes.front_mut() else {
-                return Err(malformed());
-            };
-            landing.skip(piece.bytes as usize)?;
-            mail.note_piece(outlets, port, piece)?;
-            self.tidy(outlets, port, piece.from);
-        }
-        self.give_credit(outlets, piece.from, piece.bytes as u32);
-        Ok(())
-    }
-
     /// Moves early pieces to their receiver's [spare](super::spare) room. Returns whether it has moved any.
-    pub fn park(&mut self, outlets: &mut Outlets, port: usize) -> bool {
-        let spare = &mut self.spares[port];
+    pub fn park(&mut self, outlets: &mut Outlets, port: usize) -> io::Result<bool> {
+        let (spare, mut parked) = (&mut self.spares[port], Vec::new());
         if !spare.has_news || !spare.has_room() {
-            return false;
+            return Ok(false);
         }
-        let parked = self.mail[port].iter_mut().map(|(&sender, mail)| (sender, spare.park(&mut mail.pieces)));
-        let parked: Vec<_> = parked.filter(|&(_, bytes)| bytes > 0).collect();
+        for (&sender, mail) in &mut self.mail[port] {
+            parked.extend(Some((sender, spare.park(&mut mail.pieces)?)).filter(|&(_, bytes)| bytes > 0));
+        }
         spare.has_news = !spare.has_room();
         parked.iter().for_each(|&(sender, bytes)| self.give_credit(outlets, sender, bytes));
-        !parked.is_empty()
+        Ok(!parked.is_empty())
     }
 
     /// Refuses wishes that can no longer come true, and forgets a pair of ranks with nothing between them.
@@ -310,7 +288,7 @@ impl Frames {
     /// A record has left this router for its rank.
     pub fn note_taken(&mut self, outlets: &mut Outlets, record: &Record) {
         let head = record.head();
-        if head.is_piece() && !record.is_parked() {
+        if head.is_piece() && !record.is_parked {
             self.give_credit(outlets, head.from, head.bytes as u32);
         }
     }

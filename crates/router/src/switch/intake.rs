@@ -6,10 +6,13 @@ use std::io;
 use zerocopy::FromBytes;
 
 use super::landing::Offer;
+use super::spread::Frame;
 use super::{Record, Switch};
 use crate::limits::{MAX_WAITING_LOANS, SHEAF_BYTES};
 use crate::shared::Loan;
-use crate::wire::{EVERYONE, FRAME_HEADER_BYTES, HEAD_BYTES, Head, Kind, Lent, Place, Sheaf, Span, malformed, take};
+use crate::wire::{
+    EVERYONE, FRAME_HEADER_BYTES, HEAD_BYTES, Head, Kind, Lent, LentPost, Place, Sheaf, Span, malformed, take,
+};
 
 /// How far a rank's stream has been read.
 #[derive(Default)]
@@ -18,6 +21,8 @@ pub(super) struct Intake {
     start: Vec<u8>,
     /// The frame that is coming through the ring, with the bytes that it still lacks.
     frame: Option<Head>,
+    /// What has come of it, if it is for a spread.
+    post: Vec<u8>,
     /// If that is a whole sheaf, which waits for credit: its lanes that have left.
     sent_lanes: Option<usize>,
     /// Lent frames that wait for credit.
@@ -60,11 +65,20 @@ impl Switch {
             };
             let part = &bytes[..bytes.len().min(frame.bytes as usize)];
             let copy = |head: Head| Record::copied(head, &part[..head.bytes as usize]);
-            let taken = match frame.to {
-                _ if !intake.lent.is_empty() => Ok(0),
-                EVERYONE => spread.post(outlets, port, part, frame.bytes as usize).map(|()| part.len()),
-                to => frames.send(outlets, (port, to), part.len(), frame.bytes as usize, copy),
-            }?;
+            if frame.kind() == Some(Kind::Post) {
+                intake.post.extend_from_slice(take(&mut bytes, part.len()));
+                frame.bytes -= part.len() as u64;
+                if let Some(head) = intake.frame.take_if(|frame| frame.bytes == 0) {
+                    let (source, post) =
+                        ((outlets.ranks[port], outlets.placement.ranks()), std::mem::take(&mut intake.post));
+                    spread.post(outlets, port, Frame::copied(source, zerocopy::transmute!(head.number), post)?)?;
+                }
+                continue;
+            }
+            let taken = match intake.lent.is_empty() {
+                true => frames.send(outlets, (port, frame.to), part.len(), frame.bytes as usize, copy)?,
+                false => 0,
+            };
             if taken == 0 {
                 break;
             }
@@ -83,16 +97,21 @@ impl Switch {
         }
         let head = Head::of(&intake.start);
         let kind = head.kind().ok_or_else(malformed)?;
-        let descriptor_bytes = if kind == Kind::Frame { 0 } else { head.bytes };
+        let descriptor_bytes = if matches!(kind, Kind::Frame | Kind::Post) { 0 } else { head.bytes };
         if descriptor_bytes > SHEAF_BYTES as u64 {
             return Err(malformed());
         }
         if !intake.gather(HEAD_BYTES + descriptor_bytes as usize, bytes) {
             return Ok(());
         }
-        let lender = &mut outlets.lenders[port];
+        let lender = &outlets.lenders[port];
         match kind {
-            Kind::Frame if head.bytes > 0 => intake.frame = Some(head),
+            Kind::Frame | Kind::Post if head.bytes > 0 => intake.frame = Some(head),
+            Kind::LendPost => {
+                let post: LentPost = descriptor(&intake.start)?;
+                let (riders, payload) = (zerocopy::transmute!(head.number), lender.stretch(post.payload)?);
+                spread.post(outlets, port, Frame::lent(outlets.ranks[port], riders, &post, payload)?)?;
+            }
             Kind::Lend | Kind::Give => {
                 let lent = descriptor(&intake.start)?;
                 self.lend(port, head, lent)?;
@@ -119,20 +138,14 @@ impl Switch {
     }
 
     fn lend(&mut self, port: usize, head: Head, Lent { header, place: [first, second] }: Lent) -> io::Result<()> {
-        let (lender, is_gift) = (&mut self.outlets.lenders[port], head.kind() == Some(Kind::Give));
+        let (lender, is_gift) = (&self.outlets.lenders[port], head.kind() == Some(Kind::Give));
         let (stretches, receipt) = ([lender.stretch(first)?, lender.stretch(second)?], lender.receipt(is_gift));
         for room in stretches.iter().filter(|_| is_gift) {
             self.frames.spares[port].give(*header.first_chunk().expect("it starts with the terms"), &receipt, room);
         }
         let payload = stretches.map(|bytes| Loan { bytes, receipt: Some(receipt.clone()) });
-        match head.to {
-            EVERYONE if second.bytes > 0 => Err(malformed()),
-            EVERYONE => self.spread.post_lent(&mut self.outlets, port, &header, &payload[0]),
-            to => {
-                self.intakes[port].lent.push_back(LentFrame { to, header, sent_of_header: 0, payload });
-                self.send_lent(port).map(drop)
-            }
-        }
+        self.intakes[port].lent.push_back(LentFrame { to: head.to, header, sent_of_header: 0, payload });
+        self.send_lent(port).map(drop)
     }
 
     /// Sends as much of a rank's sheaf as its credit allows, once its lent frames have left. Returns whether that was anything.
@@ -161,10 +174,9 @@ impl Switch {
             let missing = header.len() + payload[0].bytes.len() + payload[1].bytes.len();
             let loan = &mut payload[usize::from(payload[0].bytes.is_empty())];
             let count = if header.is_empty() {
-                let lend = |head: Head| Record::lent(head, loan.part(&loan.bytes[..head.bytes as usize]));
-                frames
-                    .send(outlets, (port, *to), loan.bytes.len(), missing, lend)
-                    .inspect(|&sent| loan.bytes.skip(sent))
+                let most = loan.bytes.len();
+                let lend = |head: Head| Record::lent(head, loan.take(head.bytes as usize));
+                frames.send(outlets, (port, *to), most, missing, lend)
             } else {
                 let copy = |head: Head| Record::copied(head, &header[..head.bytes as usize]);
                 frames.send(outlets, (port, *to), header.len(), missing, copy).inspect(|sent| *sent_of_header += sent)

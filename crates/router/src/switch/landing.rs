@@ -39,26 +39,10 @@ impl Landing {
         Some(Self { room, notice: Landed { header, offset, bytes } })
     }
 
-    fn next(&self) -> usize {
-        usize::from(self.room[0].is_empty())
-    }
-
-    /// Where the next bytes belong, if that is one stretch.
-    pub fn place_of(&self, bytes: usize) -> Option<Stretch> {
-        let room = &self.room[self.next()];
-        (bytes <= room.len()).then(|| room.part(0..bytes))
-    }
-
-    /// Notes that so many bytes have been put in [their place](Self::place_of).
-    pub fn skip(&mut self, bytes: usize) -> io::Result<()> {
-        let room = &mut self.room[self.next()];
-        (bytes <= room.len()).then(|| room.skip(bytes)).ok_or_else(malformed)
-    }
-
     pub fn copy(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         for room in &mut self.room {
             let part = take(&mut bytes, room.len());
-            room.bytes_mut()[..part.len()].copy_from_slice(part);
+            room.write(0, part)?;
             room.skip(part.len());
         }
         if bytes.is_empty() { Ok(()) } else { Err(malformed()) }
@@ -67,6 +51,10 @@ impl Landing {
     /// What tells the rank that the frame which it calls `number` is there.
     pub fn finish(&self, Head { from, to, .. }: Head, number: u32) -> io::Result<Record> {
         let head = Head::new(Kind::Landed, from, to, number, size_of::<Landed>());
-        self.room[self.next()].is_empty().then(|| Record::copied(head, self.notice.as_bytes())).ok_or_else(malformed)
+        self.room
+            .iter()
+            .all(Stretch::is_empty)
+            .then(|| Record::copied(head, self.notice.as_bytes()))
+            .ok_or_else(malformed)
     }
 }

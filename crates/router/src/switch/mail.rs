@@ -38,10 +38,12 @@ impl Wish {
 
     /// Passes a piece on to the rank. Returns whether it has left the router.
     fn grant(&mut self, outlets: &mut Outlets, port: usize, mut piece: Record) -> io::Result<bool> {
+        // One that was parked stays in its box until the ring has room for it.
+        if matches!(self.way, Way::Ring) { piece.return_loan() } else { piece.load() }?;
         if let Way::Sheaf(frame) = &mut self.way {
             return collect(outlets, port, frame, &piece).map(|()| true);
         }
-        let [mut front, tail] = piece.body();
+        let mut front = piece.body();
         self.way = match std::mem::replace(&mut self.way, Way::Ring) {
             Way::Offered(offer) => match Landing::begin(*offer, front, outlets.lenders[port].tally()) {
                 Some(landing) => {
@@ -53,12 +55,11 @@ impl Wish {
             way => way,
         };
         if let Way::Landing(landing) = &mut self.way {
-            return landing.copy(front).and_then(|()| landing.copy(tail)).map(|()| true);
+            return landing.copy(front).map(|()| true);
         }
         let mut head = piece.head();
         head.number = self.number;
         head.rewrite(&mut piece.front);
-        piece.return_loan();
         outlets.to_ranks[port].push(piece);
         Ok(false)
     }
@@ -66,7 +67,7 @@ impl Wish {
 
 impl Mail {
     /// Ends the wish if this piece has ended its frame.
-    pub fn note_piece(&mut self, outlets: &mut Outlets, port: usize, head: Head) -> io::Result<()> {
+    fn note_piece(&mut self, outlets: &mut Outlets, port: usize, head: Head) -> io::Result<()> {
         if head.kind() == Some(Kind::LastPiece)
             && let Some(Wish { number, way: Way::Landing(landing) }) = self.wishes.pop_front()
         {
@@ -77,9 +78,9 @@ impl Mail {
 
     /// Passes a piece on if it is wanted, and else keeps it. Returns the bytes that are now to be credited for.
     pub fn take(&mut self, outlets: &mut Outlets, port: usize, mut piece: Record) -> io::Result<u32> {
-        let (head, is_parked) = (piece.head(), piece.is_parked());
+        let (head, is_parked) = (piece.head(), piece.is_parked);
         let Some(wish) = self.wishes.front_mut() else {
-            piece.return_loan();
+            piece.return_loan()?;
             self.pieces.push_back(piece);
             return Ok(0);
         };
@@ -95,7 +96,7 @@ fn collect(outlets: &mut Outlets, port: usize, frame: &mut Vec<u8>, piece: &Reco
     let slot = sheaves[port].slot_of(head.from).ok_or_else(malformed)?;
     // One that is too long is refused, so its start will do.
     if frame.len() <= SHEAF_BYTES {
-        piece.body().iter().for_each(|bytes| frame.extend_from_slice(bytes));
+        frame.extend_from_slice(piece.body());
     }
     if head.kind() == Some(Kind::LastPiece) {
         let (header, payload) = frame.split_at_checked(FRAME_HEADER_BYTES).ok_or_else(malformed)?;

@@ -1,14 +1,11 @@
 //! What a router does, without sockets, rings or a clock: bytes go in, and bytes come out.
 
-mod bundle;
-mod choice;
 mod frames;
 mod grants;
 mod incoming;
 mod intake;
 mod landing;
 mod mail;
-mod outcome;
 mod outgoing;
 mod queue;
 mod record;
@@ -17,7 +14,6 @@ mod sheaves;
 mod simulation;
 mod spare;
 mod spread;
-mod turns;
 
 use std::io;
 use std::sync::Arc;
@@ -25,14 +21,14 @@ use std::sync::Arc;
 use hashferry_control::trace::LegKind;
 
 use self::frames::Frames;
-use self::incoming::{Arrival, Incoming};
+use self::incoming::Incoming;
 use self::intake::Intake;
 pub(crate) use self::outgoing::Outgoing;
 pub(crate) use self::queue::Queue;
 pub(crate) use self::record::Record;
 use self::sheaves::Sheaves;
 use self::spread::Spread;
-use crate::limits::Credit;
+use crate::limits::{Allowance, Credit};
 use crate::shared::Lender;
 use crate::wire::{Head, Kind, Sheaf, malformed};
 use crate::{Legs, Placement};
@@ -50,6 +46,10 @@ pub(crate) struct Outlets {
     sheaves: Vec<Sheaves>,
     pub to_ranks: Vec<Queue>,
     pub to_links: Vec<Queue>,
+    /// By link: what its socket has had no room for. It is kept up to date while a spread is under way.
+    pub backlog_bytes: Vec<usize>,
+    /// The same for the parts that the machine's other routers have yet to take.
+    pub handed_bytes: usize,
     /// The link that leads toward each router.
     next_links: Vec<u16>,
     /// Records for this router itself, which are yet to be looked at.
@@ -57,6 +57,8 @@ pub(crate) struct Outlets {
     /// Some record for a link gains nothing by waiting for others.
     pub is_urgent: bool,
     pub legs: Option<Arc<Legs>>,
+    #[cfg(test)]
+    bug: Option<spread::Bug>,
 }
 
 impl Outlets {
@@ -138,16 +140,22 @@ pub(crate) struct Switch {
     presences: Vec<Presence>,
     written: Vec<Written>,
     /// By link.
-    pub from_links: Vec<Incoming>,
+    from_links: Vec<Incoming>,
     /// Empty between calls.
-    arrivals: Vec<Arrival>,
+    arrivals: Vec<Record>,
     frames: Frames,
     spread: Spread,
+    pub allowance: Allowance,
 }
 
 impl Switch {
     /// `lenders` has one for each of the router's ranks.
-    pub fn new(placement: Arc<Placement>, router: u32, credit: Credit, lenders: Vec<Lender>) -> Self {
+    pub fn new(
+        placement: Arc<Placement>,
+        router: u32,
+        (credit, allowance): (Credit, Allowance),
+        lenders: Vec<Lender>,
+    ) -> Self {
         let served = (0..).zip(&placement.router_of).filter(|(_, server)| **server == router);
         let (ranks, neighbours): (Vec<u32>, _) = (served.map(|(rank, _)| rank).collect(), placement.neighbours(router));
         let grids = placement.grids(router);
@@ -162,9 +170,13 @@ impl Switch {
             next_links: (0..placement.routers.len() as u32).map(next_link).collect(),
             to_ranks: defaults(ranks.len()),
             to_links: defaults(neighbours.len()),
+            backlog_bytes: defaults(neighbours.len()),
+            handed_bytes: 0,
             arrived: Vec::new(),
             is_urgent: false,
             legs: None,
+            #[cfg(test)]
+            bug: None,
             placement,
             router,
             ranks,
@@ -177,50 +189,39 @@ impl Switch {
             from_links: defaults(outlets.neighbours.len()),
             arrivals: Vec::new(),
             frames: Frames::new(&outlets, credit),
-            spread: Spread::new(&outlets, grids),
+            spread: Spread::new(&outlets, grids, allowance),
+            allowance,
             outlets,
         }
     }
 
     /// Goes on with what a rank has handed over, as far as credit and room now allow. Returns whether anything moved.
     pub fn resume(&mut self, port: usize) -> io::Result<bool> {
-        let has_moved = self.send_lent(port)? | self.send_sheaf(port)? | self.frames.park(&mut self.outlets, port);
+        let has_moved = self.send_lent(port)? | self.send_sheaf(port)? | self.frames.park(&mut self.outlets, port)?;
         self.settle().map(|()| has_moved)
     }
 
-    /// Takes what has come over a socket: `placed` bytes in the link's [room](Incoming::room), and then `bytes`. Returns
-    /// whether that was more than beats.
-    pub fn read_link(&mut self, link: usize, placed: usize, mut bytes: &[u8]) -> io::Result<bool> {
-        let (mut arrivals, mut has_news) = (std::mem::take(&mut self.arrivals), placed > 0);
-        self.from_links[link].fill(placed, &mut arrivals)?;
-        loop {
-            arrivals.drain(..).try_for_each(|arrival| self.take_arrival(link, arrival))?;
-            if bytes.is_empty() {
-                self.arrivals = arrivals;
-                return Ok(has_news);
-            }
-            let Self { outlets, from_links, frames, .. } = self;
-            let place_of = |head: Head| frames.place_of(outlets.port_of(head.to).filter(|_| head.is_piece())?, head);
-            has_news |= from_links[link].take(&mut bytes, place_of, &mut arrivals)?;
-        }
+    /// Whether to read a link now. If not, it must be asked again once other links have been written.
+    pub fn may_read(&self, link: usize) -> bool {
+        self.spread.may_read(&self.outlets, link)
     }
 
-    fn take_arrival(&mut self, link: usize, arrival: Arrival) -> io::Result<()> {
-        match arrival {
-            Arrival::Record(record) => self.take_record(link, record),
-            Arrival::Landed(piece) => {
-                let port = self.outlets.port_of(piece.to).expect("it had a place");
-                self.frames.note_landed(&mut self.outlets, port, piece)?;
-                self.settle()
-            }
+    /// Takes what has come over a socket. Returns whether that was more than beats.
+    pub fn read_link(&mut self, link: usize, mut bytes: &[u8]) -> io::Result<bool> {
+        let (mut arrivals, mut has_news) = (std::mem::take(&mut self.arrivals), false);
+        while !bytes.is_empty() {
+            has_news |= self.from_links[link].take(&mut bytes, &mut arrivals)?;
+            arrivals.drain(..).try_for_each(|record| self.take_record(link, record))?;
         }
+        self.arrivals = arrivals;
+        Ok(has_news)
     }
 
     /// Takes a record from the router at a link's other end.
     pub fn take_record(&mut self, link: usize, record: Record) -> io::Result<()> {
         let head = record.head();
         if head.is_parcel() {
-            return self.spread.take_part(&mut self.outlets, link, record);
+            return self.spread.take(&mut self.outlets, link, record);
         }
         self.outlets.forward(self.outlets.router_of(head.to)?, record);
         self.settle()
@@ -229,7 +230,7 @@ impl Switch {
     /// Offers a rank's bytes to `write` until that takes no more. Returns whether it took any.
     pub fn write_rank(&mut self, port: usize, mut write: impl FnMut(&[u8]) -> usize) -> io::Result<bool> {
         let mut has_moved = false;
-        while let Some(count) = self.outlets.to_ranks[port].front().map(&mut write).filter(|&count| count > 0) {
+        while let Some(count) = self.outlets.to_ranks[port].front()?.map(&mut write).filter(|&count| count > 0) {
             (self.written[port].has_any, has_moved) = (true, true);
             if let Some(record) = self.outlets.to_ranks[port].advance_front(count) {
                 let (head, written) = (record.head(), &mut self.written[port]);
@@ -267,10 +268,14 @@ impl Switch {
         self.settle().map(|()| true)
     }
 
-    /// Calls for the parts that wait for their [turns] here. `backlog_bytes` gives what the sockets have yet to take.
-    /// Returns whether it has called for any.
-    pub fn give_turns(&mut self, backlog_bytes: impl FnOnce() -> usize) -> bool {
-        self.spread.turns.has_asks() && self.spread.turns.call(&mut self.outlets, backlog_bytes())
+    /// Goes on with the spread, up to about one write's worth. Returns whether anything moved.
+    pub fn advance_spread(&mut self) -> io::Result<bool> {
+        self.spread.advance(&mut self.outlets)
+    }
+
+    /// Whether all of this router's ranks have posted, and wait for their results.
+    pub fn is_spreading(&self) -> bool {
+        self.spread.is_under_way()
     }
 
     /// A rank that the spread under way is waiting for, or else the first rank of a router that it is waiting for.

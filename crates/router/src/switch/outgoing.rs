@@ -3,6 +3,8 @@
 //! Small records share a chunk. A *lone* one ends that chunk with its head, and its body is the next chunk. The reader
 //! then knows for sure where the body belongs before it has come.
 
+use std::io;
+
 use hashferry_control::seal::{Chain, SEAL_BYTES};
 
 use super::{Queue, Record};
@@ -30,26 +32,26 @@ impl Outgoing {
     }
 
     /// The start of that, as it goes on a socket. Sealing brings it into the cache, where the kernel then finds it.
-    pub fn ready(&mut self) -> &mut Queue {
+    pub fn ready(&mut self) -> io::Result<&mut Queue> {
         while self.sealed.bytes() < SEALED_AHEAD_BYTES
-            && let Some(record) = self.unsealed.pop()
+            && let Some(mut record) = self.unsealed.pop()
         {
+            record.load()?;
             if record.head().is_lone() {
                 self.seal_alone(record);
             } else {
-                let parts = record.slices().into_iter().flat_map(|slice| slice.chunks(BATCH_BYTES));
-                parts.for_each(|part| self.add_to_batch(part));
+                record.front.chunks(BATCH_BYTES).for_each(|part| self.add_to_batch(part));
             }
         }
         self.close_batch();
-        &mut self.sealed
+        Ok(&mut self.sealed)
     }
 
     /// The body's seal takes the place of the head's second half, and the batch's last bytes that of the first.
     fn seal_alone(&mut self, mut record: Record) {
         self.add_to_batch(&record.front[..HEAD_BYTES]);
         self.seal_batch();
-        self.batch.extend(self.chain.seal(record.body()));
+        self.batch.extend(self.chain.seal([record.body()]));
         let kept = self.batch.len() - HEAD_BYTES;
         record.front[..HEAD_BYTES].copy_from_slice(&self.batch[kept..]);
         self.batch.truncate(kept);

@@ -1,9 +1,9 @@
 //! Records that wait to be written.
 
 use std::collections::VecDeque;
+use std::io;
 
 use super::Record;
-use crate::wire::take;
 
 #[derive(Default)]
 pub(crate) struct Queue {
@@ -25,17 +25,15 @@ impl Queue {
         self.bytes
     }
 
-    pub fn front(&self) -> Option<&[u8]> {
-        self.slices().next()
+    /// What is yet to be written of the first record.
+    pub fn front(&mut self) -> io::Result<Option<&[u8]>> {
+        self.records.front_mut().map(|first| first.load().map(|()| &first.front[self.written..])).transpose()
     }
 
+    /// The same for all, which must have been loaded.
     pub fn slices(&self) -> impl Iterator<Item = &[u8]> {
         let mut written = self.written;
-        let unwritten = self.records.iter().flat_map(Record::slices).map(move |mut slice| {
-            written -= take(&mut slice, written).len();
-            slice
-        });
-        unwritten.filter(|slice| !slice.is_empty())
+        self.records.iter().map(move |record| &record.front[std::mem::take(&mut written)..])
     }
 
     /// Notes that part of the first record has been written, and returns the record if that ends it.

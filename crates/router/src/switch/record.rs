@@ -1,5 +1,9 @@
 //! A record as routers hold it.
 
+use std::io;
+
+use zerocopy::IntoBytes;
+
 use crate::shared::Loan;
 use crate::wire::{HEAD_BYTES, Head};
 
@@ -8,11 +12,13 @@ pub(crate) struct Record {
     pub front: Vec<u8>,
     /// The rest, which lies in a rank's box.
     pub tail: Option<Loan>,
+    /// It has waited in its receiver's [spare](super::spare) room, and has been credited for.
+    pub is_parked: bool,
 }
 
 impl Record {
     pub fn lent(head: Head, tail: Loan) -> Self {
-        Self { front: zerocopy::IntoBytes::as_bytes(&head).to_vec(), tail: Some(tail) }
+        Self { front: head.as_bytes().to_vec(), is_parked: tail.receipt.is_none(), tail: Some(tail) }
     }
 
     pub fn copied(head: Head, bytes: &[u8]) -> Self {
@@ -25,38 +31,30 @@ impl Record {
         Head::of(&self.front)
     }
 
-    /// All of it.
-    pub fn slices(&self) -> [&[u8]; 2] {
-        [&self.front, self.tail.as_ref().map_or(&[], |tail| &tail.bytes)]
-    }
-
-    /// What follows the head.
-    pub fn body(&self) -> [&[u8]; 2] {
-        let [front, tail] = self.slices();
-        [&front[HEAD_BYTES..], tail]
+    /// What follows the head, as far as the router holds it.
+    pub fn body(&self) -> &[u8] {
+        &self.front[HEAD_BYTES..]
     }
 
     pub fn bytes(&self) -> usize {
-        self.slices().iter().map(|slice| slice.len()).sum()
+        self.front.len() + self.tail.as_ref().map_or(0, |tail| tail.bytes.len())
+    }
+
+    /// Fetches the tail, which returns that part of its loan.
+    #[inline]
+    pub fn load(&mut self) -> io::Result<()> {
+        self.tail.take().map_or(Ok(()), |tail| tail.bytes.append_to(&mut self.front))
     }
 
     /// Copies what is lent, so that its rank need not wait for whoever takes this record.
-    pub fn return_loan(&mut self) {
-        if let Some(tail) = self.tail.take_if(|tail| tail.receipt.is_some()) {
-            self.front.reserve_exact(tail.bytes.len());
-            self.front.extend_from_slice(&tail.bytes);
-        }
-    }
-
-    /// Whether it waits in its receiver's [spare](super::spare) room, and has been credited for.
-    pub fn is_parked(&self) -> bool {
-        self.tail.as_ref().is_some_and(|tail| tail.receipt.is_none())
+    pub fn return_loan(&mut self) -> io::Result<()> {
+        if self.is_parked { Ok(()) } else { self.load() }
     }
 }
 
 impl From<Vec<u8>> for Record {
     fn from(front: Vec<u8>) -> Self {
-        Self { front, tail: None }
+        Self { front, tail: None, is_parked: false }
     }
 }
 

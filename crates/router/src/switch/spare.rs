@@ -5,6 +5,7 @@
 //! and neither the rank nor the router holds more than it would have.
 
 use std::collections::VecDeque;
+use std::io;
 use std::sync::{Arc, Weak};
 
 use super::Record;
@@ -34,20 +35,20 @@ impl Spare {
     }
 
     /// Parks what it can of one sender's pieces, of which the first starts a frame. Returns how many bytes that was.
-    pub fn park(&mut self, pieces: &mut VecDeque<Record>) -> u32 {
+    pub fn park(&mut self, pieces: &mut VecDeque<Record>) -> io::Result<u32> {
         let (mut parked_bytes, mut is_of_replay) = (0, None);
         for _ in 0..pieces.len() {
             let piece = pieces.pop_front().expect("each is put back");
-            let may_park = is_of_replay == Some(true) && !piece.is_parked() && self.has_room();
-            is_of_replay = is_of_replay.or_else(|| Some(piece.body()[0].starts_with(&self.terms)));
+            let may_park = is_of_replay == Some(true) && !piece.is_parked && self.has_room();
+            is_of_replay = is_of_replay.or_else(|| Some(piece.body().starts_with(&self.terms)));
             is_of_replay.take_if(|_| piece.head().kind() == Some(Kind::LastPiece));
-            if may_park { parked_bytes += self.park_one(&piece, pieces) } else { pieces.push_back(piece) }
+            if may_park { parked_bytes += self.park_one(&piece, pieces)? } else { pieces.push_back(piece) }
         }
-        parked_bytes
+        Ok(parked_bytes)
     }
 
-    fn park_one(&mut self, piece: &Record, pieces: &mut VecDeque<Record>) -> u32 {
-        let (whole, [mut rest, _]) = (piece.head(), piece.body());
+    fn park_one(&mut self, piece: &Record, pieces: &mut VecDeque<Record>) -> io::Result<u32> {
+        let (whole, mut rest) = (piece.head(), piece.body());
         let head = |bytes: usize, is_end: bool| {
             let kind = whole.kind().filter(|_| is_end).unwrap_or(Kind::Piece);
             Head::new(kind, whole.from, whole.to, 0, bytes)
@@ -55,7 +56,7 @@ impl Spare {
         while !rest.is_empty() && self.has_room() {
             let room = &mut self.gifts[0].1;
             let part = take(&mut rest, room.len());
-            room.bytes_mut()[..part.len()].copy_from_slice(part);
+            room.write(0, part)?;
             let loan = Loan { bytes: room.part(0..part.len()), receipt: None };
             pieces.push_back(Record::lent(head(part.len(), rest.is_empty()), loan));
             room.skip(part.len());
@@ -64,6 +65,6 @@ impl Spare {
             }
         }
         pieces.extend((!rest.is_empty()).then(|| Record::copied(head(rest.len(), true), rest)));
-        (whole.bytes - rest.len() as u64) as u32
+        Ok((whole.bytes - rest.len() as u64) as u32)
     }
 }

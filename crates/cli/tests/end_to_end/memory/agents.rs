@@ -26,25 +26,26 @@ fn the_largest_process_falls_at_each_doubling() {
     let scratch = Scratch::new();
     scratch.write("job.json", scratch.run("example ising-10m").stdout);
     let sizes = [8, 16, 32].map(|machines| largest_kib(&scratch, machines).0);
-    let falls = |from: usize, to: usize| 10 * sizes[from] >= 11 * sizes[to];
-    assert!(falls(0, 1) && falls(0, 2), "in KiB: {sizes:?}");
-    // An expected failure, which shows in only some runs.
-    if !falls(1, 2) {
-        eprintln!("known_issue: the last doubling gains under a tenth, in KiB: {sizes:?}");
-    }
+    // Agents are at their floor here, which the next test holds them to.
+    assert!(sizes[0] > sizes[2] && sizes[0] <= 13 << 10, "in KiB: {sizes:?}");
 }
 
-/// Each rank sends 1 MiB in a pass, and pays for two copies in its agent. The 16 MiB that are set aside cover the rest.
+/// A pass is 16 MiB on a machine of 16 ranks, and 2 MiB with one rank a machine, where relays pass it on.
 #[test]
-fn an_agent_takes_less_than_two_copies_of_what_its_ranks_send() {
+fn an_agent_holds_no_pass() {
     let scratch = Scratch::new();
-    let mut job = scratch.run("example ising-200k").json();
-    (job["max_weight"], job["min_coefficient"], job["evaluate_at"]) =
-        (13.into(), 1e-4.into(), Value::Array(Vec::new()));
-    scratch.write("job.json", job.to_string());
-    let result = scratch.run("solve job.json --json -n 80 --machines 5 --memory 14MiB --no-commit").json();
-    let kib = result["agent_peak_rss_bytes"].as_u64().unwrap() >> 10;
-    assert!(kib <= 40 << 10, "the agent takes {kib} KiB");
+    for (processes, machines, terms) in [(80, 5, 5_000_000), (67, 67, 4_000_000)] {
+        let [idle_kib, busy_kib] = [1000, terms].map(|terms| {
+            scratch.write("job.json", synthetic("uniform", terms, 2, 1).to_string());
+            let result =
+                scratch.run(&format!("solve job.json --json -n {processes} --machines {machines} --no-commit")).json();
+            result["agent_peak_rss_bytes"].as_u64().unwrap() >> 10
+        });
+        assert!(
+            busy_kib <= idle_kib + 2560,
+            "on {machines} machines, {busy_kib} KiB beside {idle_kib} with no traffic"
+        );
+    }
 }
 
 #[test]

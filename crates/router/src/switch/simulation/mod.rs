@@ -3,6 +3,7 @@
 //! Every run follows from its seed, which a failure prints.
 
 mod rank;
+mod spreads;
 mod tests;
 
 use std::sync::Arc;
@@ -10,13 +11,24 @@ use std::sync::Arc;
 use fastrand::Rng;
 
 use self::rank::{Exchange, Rank};
+use super::spread::Bug;
 use super::{Frames, Outgoing, Queue, Switch};
 use crate::Placement;
-use crate::limits::Credit;
+use crate::limits::{Allowance, BUNDLE_BYTES, Credit};
 use crate::shared::{Layout, Lender, Owner};
+use crate::wire::Kind;
 
 /// Just enough for a sheaf, or for two.
 const CREDITS_BYTES: [u32; 2] = [crate::limits::SHEAF_BYTES as u32, 400];
+
+/// A few parts of each kind.
+const ALLOWANCE: Allowance = Allowance {
+    early_bytes: 2000,
+    open_bytes: 1500,
+    backlog_bytes: 800,
+    inbox_bytes: 600,
+    read_bytes: 3 * BUNDLE_BYTES,
+};
 
 struct World {
     rng: Rng,
@@ -36,8 +48,12 @@ struct World {
     /// The bits that have passed between machines, and which of them is to be flipped.
     crossed_bits: usize,
     flipped_bit: Option<usize>,
-    /// The most that one router has had waiting for its links.
-    most_queued_bytes: usize,
+    /// A router and its link, which moves nothing for now.
+    cut: Option<(usize, usize)>,
+    /// The most that one router has held of spreads, and for its links.
+    most_held_bytes: usize,
+    /// The records of spreads that routers have sent: parts, ends, and words of readiness.
+    sent: [usize; 3],
 }
 
 impl World {
@@ -67,7 +83,12 @@ impl World {
         let (lender, credit_bytes) = (lenders(placement.ranks()), CREDITS_BYTES[rng.usize(..2)]);
         let switch = |router| {
             let served = ranks.clone().filter(|&rank| placement.router_of[rank as usize] == router);
-            Switch::new(placement.clone(), router, Credit::even(credit_bytes), served.map(&lender).collect())
+            Switch::new(
+                placement.clone(),
+                router,
+                (Credit::even(credit_bytes), ALLOWANCE),
+                served.map(&lender).collect(),
+            )
         };
         Self {
             exchanges,
@@ -80,7 +101,9 @@ impl World {
             damage_one_in: None,
             crossed_bits: 0,
             flipped_bit: None,
-            most_queued_bytes: 0,
+            cut: None,
+            most_held_bytes: 0,
+            sent: [0; 3],
             placement,
             rng,
         }
@@ -90,6 +113,11 @@ impl World {
     fn with_scarce_credit(mut self, sure_bytes: u32, trusted_senders: usize) -> Self {
         let credit = Credit { sure_bytes, full_bytes: self.credit_bytes, trusted_senders };
         self.switches.iter_mut().for_each(|switch| switch.frames = Frames::new(&switch.outlets, credit));
+        self
+    }
+
+    fn with_bug(mut self, bug: Option<Bug>) -> Self {
+        self.switches.iter_mut().for_each(|switch| switch.outlets.bug = bug);
         self
     }
 
@@ -105,8 +133,8 @@ impl World {
                 for link in 0..self.switches[router].outlets.neighbours.len() {
                     has_moved |= self.rng.f32() < taken && self.step_link(router, link)?;
                 }
-                has_moved |=
-                    self.switches[router].give_turns(|| self.sockets[router].iter().map(Outgoing::bytes).sum());
+                self.note_backlogs(router);
+                has_moved |= self.rng.f32() < taken && self.switches[router].advance_spread()?;
             }
             if is_still && !has_moved {
                 return Ok(());
@@ -121,25 +149,40 @@ impl World {
         }
     }
 
+    fn note_backlogs(&mut self, router: usize) {
+        let Switch { outlets, spread, .. } = &mut self.switches[router];
+        outlets.backlog_bytes = self.sockets[router].iter().map(Outgoing::bytes).collect();
+        let queued = outlets.to_links.iter().map(Queue::bytes).chain(outlets.backlog_bytes.iter().copied());
+        self.most_held_bytes = self.most_held_bytes.max(queued.sum::<usize>() + spread.held_bytes());
+    }
+
     fn step_link(&mut self, router: usize, link: usize) -> std::io::Result<bool> {
-        let waiting_bytes = self.switches[router].spread.turns.waiting_bytes();
-        let outlets = &mut self.switches[router].outlets;
-        let (sockets, other) = (&mut self.sockets[router], outlets.neighbours[link] as usize);
-        let queued_bytes: usize =
-            outlets.to_links.iter().map(Queue::bytes).chain(sockets.iter().map(Outgoing::bytes)).sum();
-        self.most_queued_bytes = self.most_queued_bytes.max(queued_bytes + waiting_bytes);
+        let other = self.switches[router].outlets.neighbours[link] as usize;
+        let back = self.switches[other].outlets.link_to(router as u32);
+        self.note_backlogs(other);
+        let is_open = self.cut != Some((router, link)) && self.switches[other].may_read(back);
+        let (outlets, sockets) = (&mut self.switches[router].outlets, &mut self.sockets[router]);
         if !self.is_tcp && outlets.machine_over(link).is_none() {
-            let Some(record) = outlets.to_links[link].pop() else { return Ok(false) };
+            let Some(record) = is_open.then(|| outlets.to_links[link].pop()).flatten() else { return Ok(false) };
             if let Some(parallel) = outlets.parallel_link(record.head()).filter(|_| self.shares_sockets) {
                 let next = outlets.neighbours[parallel] + other as u32 - router as u32;
                 self.sockets[other][self.switches[other].outlets.link_to(next)].unsealed.push(record);
                 return Ok(true);
             }
-            let back = self.switches[other].outlets.link_to(router as u32);
             return self.switches[other].take_record(back, record).map(|()| true);
         }
-        std::iter::from_fn(|| outlets.to_links[link].pop()).for_each(|record| sockets[link].unsealed.push(record));
-        let queue = sockets[link].ready();
+        while let Some(record) = outlets.to_links[link].pop() {
+            let kinds = [Kind::PartOfParcel, Kind::EndOfParcel, Kind::Ready].map(Some);
+            self.sent
+                .iter_mut()
+                .zip(kinds)
+                .for_each(|(count, kind)| *count += usize::from(record.head().kind() == kind));
+            sockets[link].unsealed.push(record);
+        }
+        if !is_open {
+            return Ok(false);
+        }
+        let queue = sockets[link].ready()?;
         let mut bytes: Vec<u8> = queue.slices().flatten().take(self.rng.usize(1..600)).copied().collect();
         queue.advance(bytes.len());
         if outlets.machine_over(link).is_some() {
@@ -148,17 +191,14 @@ impl World {
             self.crossed_bits += 8 * bytes.len();
         }
         self.damage(&mut bytes);
-        let back = self.switches[other].outlets.link_to(router as u32);
-        let (room, _) = self.switches[other].from_links[back].room();
-        let placed = room.len().min(bytes.len());
-        room[..placed].copy_from_slice(&bytes[..placed]);
-        self.switches[other].read_link(back, placed, &bytes[placed..]).map(|_| !bytes.is_empty())
+        self.switches[other].read_link(back, &bytes).map(|_| !bytes.is_empty())
     }
 
     fn step_rank(&mut self, number: usize) -> std::io::Result<bool> {
         let (rank, mut has_moved) = (&mut self.ranks[number], false);
         let is_active = !rank.is_paused && !rank.has_left && rank.mourns.is_none();
-        if let Some(exchange) = self.exchanges.get(rank.begun).filter(|_| is_active && rank.is_between_exchanges()) {
+        let may_begin = is_active && rank.late_for != Some(rank.begun);
+        if let Some(exchange) = self.exchanges.get(rank.begun).filter(|_| may_begin && rank.is_between_exchanges()) {
             rank.begin(exchange, self.placement.ranks(), &mut self.rng);
             has_moved = true;
         }
@@ -205,9 +245,9 @@ impl World {
 /// Gives a view of any rank's boxes. One file serves all machines here.
 fn lenders(ranks: u32) -> impl Fn(u32) -> Lender {
     let mut layout = Layout::new(ranks, &Vec::from_iter(0..ranks), false).unwrap();
-    layout.add_boxes();
-    let file = Arc::new(layout.create().unwrap());
-    let bells = Arc::new(layout.bells(&file, 0..ranks as usize).unwrap());
+    layout.add_boxes(ranks);
+    let file = Arc::new(layout.create_boxes().unwrap().unwrap());
+    let bells = Arc::new(layout.bells(&layout.create().unwrap(), 0..ranks as usize).unwrap());
     move |rank| {
         // No bell is ever armed, so any file will do as a doorbell.
         let owner = Owner { bells: bells.clone(), post: rank as usize, place: 0, doorbell: file.clone() };

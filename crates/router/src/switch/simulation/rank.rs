@@ -5,17 +5,20 @@ use std::collections::VecDeque;
 use fastrand::Rng;
 use zerocopy::{FromBytes, IntoBytes};
 
+use crate::Runs;
 use crate::limits::{BOX_BYTES, SHEAF_BYTES};
 use crate::shared::Lender;
 use crate::wire::{
-    EVERYONE, FRAME_HEADER_BYTES, HEAD_BYTES, Head, Kind, Landed, Lent, Place, SegmentWriter, SheafLane, Span,
-    TERMS_BYTES, frame_header,
+    EVERYONE, FRAME_HEADER_BYTES, HEAD_BYTES, Head, Kind, Landed, Lent, LentPost, Place, Riders, SegmentWriter,
+    SheafLane, Span, TERMS_BYTES, frame_header, marks,
 };
 
 const OUTBOX: usize = 0;
 const INBOX: usize = 1;
 /// For frames of unknown size.
 const ROOM: u64 = 2 * BOX_BYTES;
+
+const RIDERS: Riders = Riders { sums: 2, maxima: 1 };
 
 /// One exchange of all ranks: each message's sender, receiver and bytes, in that order.
 pub struct Exchange {
@@ -59,10 +62,14 @@ struct Due {
 
 pub struct Rank {
     number: u32,
+    /// Those of the job, while it is in a spread.
+    spread_ranks: Option<u32>,
     pub boxes: Lender,
     pub habit: Habit,
     /// The exchanges that it has begun.
     pub begun: usize,
+    /// The exchange that it is late for, and does not begin.
+    pub late_for: Option<usize>,
     pub unwritten: VecDeque<u8>,
     /// What it has written, and its router has not read.
     pub ring: Vec<u8>,
@@ -91,9 +98,11 @@ impl Rank {
         let habit = Habit::Draws;
         Self {
             number,
+            spread_ranks: None,
             boxes,
             habit,
             begun,
+            late_for: None,
             unwritten,
             ring,
             unread: Vec::new(),
@@ -126,17 +135,20 @@ impl Rank {
         };
         let (sent, due): (Vec<_>, Vec<_>) = match exchange.is_spread {
             true => {
-                (vec![frame((EVERYONE, &segments(rank, sent)))], vec![frame((EVERYONE, &segments(ranks - 1, due)))])
+                let [sent, due] = [segments(front(rank..rank + 1), sent), segments(front(0..ranks), due)];
+                (vec![frame((EVERYONE, &sent))], vec![frame((EVERYONE, &due))])
             }
             false => (sent.map(frame).collect(), due.map(frame).collect()),
         };
-        self.bytes_at(Span { start: 0, bytes: self.used_bytes[OUTBOX] }).bytes_mut().fill(0xEE);
+        self.write(Span { start: 0, bytes: self.used_bytes[OUTBOX] }, &vec![0xEE; self.used_bytes[OUTBOX] as usize]);
+        self.spread_ranks = exchange.is_spread.then_some(ranks);
         (self.begun, self.used_bytes, self.due) = (self.begun + 1, [0, 0], Vec::new());
         self.boxes.tally().clear_room();
 
         let gives =
             !exchange.is_spread && (self.habit == Habit::Gives || self.habit == Habit::Draws && rng.u8(..4) == 0);
-        let (room, mut wishes, mut sends) = (Span { start: ROOM, bytes: rng.u64(..1500) }, Vec::new(), Vec::new());
+        let room = Span { start: ROOM, bytes: if exchange.is_spread { BOX_BYTES } else { rng.u64(..1500) } };
+        let (mut wishes, mut sends) = (Vec::new(), Vec::new());
         let may_bind = self.habit == Habit::Draws && !exchange.is_spread && !gives;
         let (mut due, mut sent) = (&due[..], &sent[..]);
         let may_bind_wishes = may_bind && due.is_sorted_by(|one, next| one.0 < next.0);
@@ -201,18 +213,22 @@ impl Rank {
 
     fn send(&mut self, to: u32, frame: &[u8], gives: bool, rng: &mut Rng) -> Vec<u8> {
         let rank = self.number;
-        let record = |kind, body: &[u8]| [Head::new(kind, rank, to, 0, body.len()).as_bytes(), body].concat();
+        let number = self.spread_ranks.map_or(0, |_| RIDERS.number());
+        let record = |kind, body: &[u8]| [Head::new(kind, rank, to, number, body.len()).as_bytes(), body].concat();
         if !gives && !self.uses_box(rng) {
-            return record(Kind::Frame, frame);
+            return record(if to == EVERYONE { Kind::Post } else { Kind::Frame }, frame);
         }
         let (&header, payload) = frame.split_first_chunk().unwrap();
         let mut place = self.take_place(OUTBOX, payload.len(), rng);
-        if to == EVERYONE {
-            (place[0].bytes, place[1].bytes) = (payload.len() as u64, 0);
+        if let Some(ranks) = self.spread_ranks {
+            place[0].bytes = payload.len() as u64;
+            self.write(place[0], payload);
+            let post = LentPost { header, payload: place[0], marks: marks(&payload[RIDERS.front_bytes()..], ranks) };
+            return record(Kind::LendPost, post.as_bytes());
         }
         let (first, second) = payload.split_at(place[0].bytes as usize);
-        self.bytes_at(place[0]).bytes_mut().copy_from_slice(first);
-        self.bytes_at(place[1]).bytes_mut().copy_from_slice(second);
+        self.write(place[0], first);
+        self.write(place[1], second);
         self.lent += 1;
         record(if gives { Kind::Give } else { Kind::Lend }, Lent { header, place }.as_bytes())
     }
@@ -225,8 +241,8 @@ impl Rank {
         [Span { start, bytes: first }, Span { start: start + first + 3, bytes: bytes - first }]
     }
 
-    fn bytes_at(&mut self, span: Span) -> crate::shared::Stretch {
-        self.boxes.stretch(span).unwrap()
+    fn write(&self, span: Span, bytes: &[u8]) {
+        self.boxes.stretch(span).unwrap().write(0, bytes).unwrap();
     }
 
     pub fn fall_asleep_if(&mut self, is_tired: bool) {
@@ -252,7 +268,11 @@ impl Rank {
                 let spans =
                     self.due[head.number as usize].place.map_or(vec![Span { start: ROOM + offset, bytes }], Vec::from);
                 got = header.to_vec();
-                spans.into_iter().for_each(|span| got.extend(&*self.bytes_at(span)));
+                spans.into_iter().for_each(|span| self.boxes.stretch(span).unwrap().append_to(&mut got).unwrap());
+            }
+            if let Some(ranks) = self.spread_ranks {
+                got = in_order(&got, ranks);
+                assert_eq!(got.len(), self.due[0].bytes.len());
             }
             let due: Vec<u8> = self.due[head.number as usize].bytes.drain(..got.len()).collect();
             assert_eq!(due, got);
@@ -265,11 +285,26 @@ impl Rank {
     }
 }
 
-fn segments<'a>(maximum: u32, segments: impl Iterator<Item = (u32, &'a Vec<u8>)>) -> Vec<u8> {
-    let (mut body, mut writer) = ([0, maximum, 0, 0].as_bytes().to_vec(), SegmentWriter::default());
+/// What comes before the segments, once these ranks have added theirs. Each rank has a bit of its own in one sum.
+fn front(ranks: std::ops::Range<u32>) -> Vec<u8> {
+    let bits = ranks.clone().map(|rank| 1u64 << (rank % 64)).fold(0, u64::wrapping_add);
+    [[0, ranks.end, 0, 0].as_bytes(), [ranks.len() as u64, bits, u64::from(ranks.end) << 32].as_bytes()].concat()
+}
+
+fn segments(mut body: Vec<u8>, segments: impl Iterator<Item = (u32, impl AsRef<[u8]>)>) -> Vec<u8> {
+    let mut writer = SegmentWriter::default();
     for (rank, bytes) in segments {
-        writer.start(rank, bytes.len(), |byte| body.push(byte));
-        body.extend(bytes);
+        writer.start(rank, bytes.as_ref().len(), |byte| body.push(byte));
+        body.extend(bytes.as_ref());
     }
     body
+}
+
+/// The result of a spread, as if it had come in one run.
+fn in_order(result: &[u8], ranks: u32) -> Vec<u8> {
+    let (header, payload) = result.split_at(FRAME_HEADER_BYTES);
+    let (terms, (front, rest)) = (header.first_chunk().unwrap(), payload.split_at(RIDERS.front_bytes()));
+    assert_eq!(header, frame_header(terms, payload.len()));
+    let payload = segments(front.to_vec(), Runs::find(rest, ranks).unwrap().merge(rest, ranks));
+    [&frame_header(terms, payload.len()), &payload[..]].concat()
 }

@@ -7,7 +7,7 @@ use zerocopy::IntoBytes;
 use super::rank::{Exchange, Habit};
 use super::{World, lenders};
 use crate::Placement;
-use crate::limits::{BOX_BYTES, BOXES, PARCEL_PART_BYTES};
+use crate::limits::{BOX_BYTES, BOXES};
 use crate::wire::{FRAME_HEADER_BYTES, Head, Kind, Span};
 
 #[test]
@@ -129,65 +129,6 @@ fn lose_a_rank(mut world: World, seed: u64) {
     assert!((0..world.ranks.len()).all(|rank| world.has_finished(rank) || world.ranks[rank].has_left));
 }
 
-/// The most that one of 256 routers queues, in units of what each rank sends and gets.
-fn passes_at_the_fullest_router(radix: u32, owner: fn(u32) -> u32) -> usize {
-    const PASS_BYTES: usize = 4000;
-    let placement = Placement::new((0..256).map(|machine| (machine, 0))).with_radices([radix; 2]);
-    let pairs = (0..256).map(|from| (from, owner(from))).filter(|(from, to)| from != to);
-    let messages = pairs.map(|(from, to)| (from, to, vec![9; PASS_BYTES])).collect();
-    let mut world = World::with(Rng::with_seed(1), Arc::new(placement), vec![Exchange { is_spread: true, messages }]);
-    world.run().unwrap();
-    assert!((0..256).all(|rank| world.has_finished(rank)));
-    world.most_queued_bytes / PASS_BYTES
-}
-
-#[test]
-fn a_relay_holds_little_when_its_row_sends_to_one_column() {
-    for radix in [16, 8, 4] {
-        let shifted = passes_at_the_fullest_router(radix, |from| from ^ 17);
-        assert!(shifted < 8, "{shifted} passes, though no two meet");
-        let transposed = passes_at_the_fullest_router(radix, |from| from % 16 * 16 + from / 16);
-        assert!(transposed < 8, "a relay holds its row's traffic: {transposed} passes at radix {radix}");
-    }
-}
-
-#[test]
-fn a_router_whose_rank_is_late_passes_parts_on_and_gets_long_segments_in_slices() {
-    let placement = Placement::new((0..16).map(|rank| (rank / 4, rank % 4)));
-    let pairs = (0..16).flat_map(|from| (0..16).map(move |to| (from, to))).filter(|(from, to)| from / 4 != to / 4);
-    let messages = pairs.map(|(from, to)| (from, to, vec![9; 20_000])).collect();
-    let mut world = World::with(Rng::with_seed(1), Arc::new(placement), vec![Exchange { is_spread: true, messages }]);
-    world.ranks.iter_mut().for_each(|rank| rank.habit = Habit::Copies);
-    world.ranks[0].is_paused = true;
-    world.run().unwrap();
-    let held = |hop| world.switches[0].spread.held_parts(hop).collect::<Vec<_>>();
-    assert_eq!(held(0).len(), 3, "only the last part from each other rail is not passed on");
-    assert!(held(1).len() > 300 && held(1).iter().all(|&bytes| bytes <= PARCEL_PART_BYTES));
-    world.ranks[0].is_paused = false;
-    world.run().unwrap();
-    assert!((0..16).all(|rank| world.has_finished(rank)));
-}
-
-#[test]
-fn parts_that_wait_for_their_turns_arrive_in_their_own_spread() {
-    for seed in 0..150 {
-        let mut world = World::new(seed, 1 + seed as u32 % 2);
-        for exchange in world.exchanges.iter_mut().filter(|exchange| exchange.is_spread) {
-            let one_in = [3, 20, u32::MAX][world.rng.usize(..3)];
-            for (.., bytes) in &mut exchange.messages {
-                let added_bytes = if world.rng.u32(..one_in) == 0 { world.rng.usize(..8000) } else { 0 };
-                bytes.extend((0..added_bytes).map(|_| world.rng.u8(..)));
-            }
-        }
-        let paused = world.rng.usize(..world.ranks.len());
-        for is_paused in [true, false] {
-            world.ranks[paused].is_paused = is_paused;
-            world.run().unwrap();
-        }
-        assert!((0..world.ranks.len()).all(|rank| world.has_finished(rank)));
-    }
-}
-
 /// The ranks compare each byte that they get with what was sent.
 #[test]
 fn a_bit_that_flips_between_machines_is_found_and_reaches_no_rank() {
@@ -234,8 +175,9 @@ fn nonsense_from_a_router_or_a_rank_is_refused_without_a_panic() {
                 std::iter::repeat_with(|| edgy_number(rng).to_ne_bytes()).flatten().take(bytes).collect();
             match is_from_rank {
                 true => switch.read_rank(0, &[head, body].concat()).map(drop),
-                false => switch.read_link(0, 0, &[chain.chunk(&head), chain.chunk(&body)].concat()).map(drop),
+                false => switch.read_link(0, &[chain.chunk(&head), chain.chunk(&body)].concat()).map(drop),
             }?;
+            switch.advance_spread()?;
             switch.resume(0).and_then(|_| switch.write_rank(0, <[u8]>::len)).map(drop)
         });
         refused += u32::from(outcome.is_err());
@@ -251,7 +193,7 @@ fn edgy_number(rng: &mut Rng) -> u64 {
 
 #[test]
 fn a_span_is_taken_only_if_it_lies_in_one_box_of_its_own_rank() {
-    let (mut rng, mut lender) = (Rng::with_seed(5), lenders(3)(1));
+    let (mut rng, lender) = (Rng::with_seed(5), lenders(3)(1));
     for _ in 0..100_000 {
         let span @ Span { start, bytes } = Span { start: edgy_number(&mut rng), bytes: edgy_number(&mut rng) };
         let is_inside = start / BOX_BYTES < BOXES as u64 && bytes <= BOX_BYTES - start % BOX_BYTES;

@@ -5,8 +5,7 @@
 
 use std::io;
 
-use super::{Outlets, Record};
-use crate::shared::Loan;
+use crate::Placement;
 use crate::wire::{MAX_NUMBER_BYTES, Segments, malformed, put_number, take_number};
 
 /// The most that comes before a bundle's bytes.
@@ -24,13 +23,11 @@ pub(super) struct Bundle<'a> {
     /// In a slice, the next rank is the owner, and the rest is no more than its bytes.
     pub segments: Segments<'a>,
     pub slice: Option<Slice>,
-    /// The loan in which the segments lie, if they do.
-    pub loan: Option<&'a Loan>,
 }
 
 impl<'a> Bundle<'a> {
     #[inline]
-    pub fn write_numbers(&self, to: &mut Vec<u8>, ranks: u32) {
+    pub fn write(&self, to: &mut Vec<u8>, ranks: u32) {
         let source = self.source as usize + self.slice.map_or(0, |_| ranks as usize);
         for number in [source, self.segments.next_rank, self.segments.rest.len()] {
             put_number(number, |byte| to.push(byte));
@@ -38,31 +35,30 @@ impl<'a> Bundle<'a> {
         if let Some(Slice { start, segment_bytes }) = self.slice {
             [start, segment_bytes].into_iter().for_each(|number| put_number(number, |byte| to.push(byte)));
         }
+        to.extend_from_slice(self.segments.rest);
     }
 
-    /// Reads the bundle that starts at an offset in a part, and moves that on to the next.
+    /// Takes the bundle from the front of some bytes.
     #[inline]
-    pub fn read(part: &'a Record, offset: &mut usize, ranks: u32) -> Option<Self> {
-        let bytes = &mut &part.front[*offset..];
+    pub fn read(bytes: &mut &'a [u8], ranks: u32) -> Option<Self> {
         let (mut source, next_rank, length) = (take_number(bytes)?, take_number(bytes)?, take_number(bytes)?);
         let mut slice = None;
         if source >= ranks as usize {
             source = Some(source - ranks as usize).filter(|source| next_rank.max(*source) < ranks as usize)?;
             slice = Some(Slice { start: take_number(bytes)?, segment_bytes: take_number(bytes)? });
         }
-        let loan = part.tail.as_ref().filter(|_| bytes.is_empty());
-        let mut segments = Segments::new(loan.map(|loan| &*loan.bytes).or_else(|| bytes.split_off(..length))?, ranks);
-        (segments.next_rank, *offset) = (next_rank, part.front.len() - bytes.len());
-        Some(Self { source: source as u32, segments, slice, loan })
+        let mut segments = Segments::new(bytes.split_off(..length)?, ranks);
+        segments.next_rank = next_rank;
+        Some(Self { source: source as u32, segments, slice })
     }
 
     /// The router that it is for.
     #[inline]
-    pub fn router(&self, outlets: &Outlets) -> io::Result<u32> {
+    pub fn router(&self, placement: &Placement) -> io::Result<u32> {
         let rank = match self.slice {
             Some(_) => self.segments.next_rank,
-            None => { self.segments }.next().ok_or_else(malformed)?.0 as usize,
+            None => { self.segments }.start().ok_or_else(malformed)?.0 as usize,
         };
-        Ok(outlets.placement.router_of[rank])
+        Ok(placement.router_of[rank])
     }
 }
