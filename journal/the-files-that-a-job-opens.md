@@ -43,7 +43,7 @@ Thirty forms of change were each made between two launches, with relative and wi
 | a prototype of 120 lines, on one rank | 28 | 8 |
 | this | 28 | 7 |
 
-The two that pass are an empty flag and a new name in a listing. The four refused jobs read a log that their wrapper adds to, overwrite an old result that an argument names, choose code by their cache at a later launch, or update an old cache. Each needs `--output`.
+The two that passed were an empty flag and a new name in a listing. The four refused jobs read a log that their wrapper adds to, overwrite an old result that an argument names, choose code by their cache at a later launch, or update an old cache. Each needs `--output`.
 
 ## What the trace could not replace
 
@@ -58,7 +58,7 @@ The prototype had one rank and no `--accept-changes`. These parts stayed or are 
 
 ## What stays unseen
 
-- **Empty flags and listings.** The prototype held every look to its outcome. But jobs poll for a `STOP` or `pause` file, and so do the scripts that test this very check. So an empty file counts as none, and one that comes while the job runs is a signal until it is read.
+- **Flags that are polled for, and listings where results or logs lie.** Other flags and listings were [closed later](bugs/W-names-flags-and-scripts-went-unseen.md), which also shows why these stay.
 - **The job's own data while it runs.** A rank may write through a descriptor that it opened long ago, and another host's writes are not in this host's logs. So a change within an attempt is refused only for code and decks, and on one host for files of earlier attempts.
 - **A 32-bit program, and `io_uring`,** whose opens the filter does not stop.
 - **A swap within microseconds,** between the tracer's look and the open, if it is undone before the next vote.

@@ -30,7 +30,7 @@ or if Python reads it, it has no zero byte, and it does not start as JSON, XML o
 | Count text in `.git` or `/etc` too. | Python's libraries read `HEAD` and `mime.types`, which change for other reasons. |
 | Bring back Python's audit hook. | It would be exact, but it runs at every audited event of every rank. It was not built. |
 
-The rule is a guess, and errs both ways. A script that starts with `[` passes, and a Python tool that reads and then rewrites old plain text in `.cache` needs `--output`. It costs a `stat`, an open and a read for each read in a cache, which was not timed.
+The rule was a guess, erred both ways, and has [made way for the hook](W-names-flags-and-scripts-went-unseen.md). A script that starts with `[` passes, and a Python tool that reads and then rewrites old plain text in `.cache` needs `--output`. It costs a `stat`, an open and a read for each read in a cache, which was not timed.
 
 **A swapped folder with no tracer.** The check of the folders and links on an input's way had gone with the other guesses from times. It is back, only under `--inputs-named`.
 It used to excuse every FUSE folder with no time of birth as an overlay's new copy. Now the table of mounts must show an overlay. That part has no test, and was not run on FUSE.

@@ -1,22 +1,113 @@
-"""Tells a rank's tracer of each import that fails. Python finds that from its cache of folders, with no system call.
+"""Tells a rank's tracer what no system call shows: which imports fail, which files are run, and what a listing is for.
 
-`hashferry.pth` loads this as a rank starts. It lies outside the package, so that it brings in no NumPy.
+`hashferry.pth` loads this as a rank or its child starts. It lies outside the package, so that it brings in no NumPy.
 """
 
+import os
 import sys
 
-# A program may put a mock in the place of `os.access`.
+# A program may put mocks in their places.
+from os import fsdecode
 from posix import F_OK, access
+from posixpath import normpath, split
+
+# `typing` is slow to import.
+TYPE_CHECKING = False
+if TYPE_CHECKING:
+    from collections.abc import Callable
+
+_STANDARD_LIBRARY = split(os.__file__)[0] + "/"
+# The tracer has the same one.
+_PRIME = (1 << 56) - 5
+# These list the folders of the search path, and pass over all but modules and their metadata.
+_SEEKERS = {
+    "_frozen_importlib_external",
+    "importlib._bootstrap_external",
+    "importlib.metadata",
+    "importlib_metadata",
+    "pkg_resources",
+    "site",
+}
+_last_opened: object = None
+# That of a `glob` which is about to list this folder.
+_patterns: dict[str, str] = {}
+
+
+def _tell(kind: str, text: str) -> None:
+    try:  # noqa: SIM105 (`contextlib` is slow to import)
+        access(f"/dev/null/hashferry/{kind}/{text}", F_OK)
+    except ValueError:
+        pass
+
+
+def _tell_of_file(kind: str, path: str) -> None:
+    _tell(kind, path if path.startswith("/") else f"proc/self/cwd/{path}")
+
+
+def _as_text(path: object) -> str | None:
+    return fsdecode(path) if isinstance(path, str | bytes | os.PathLike) else None
+
+
+def _hear_run(file: object) -> None:
+    if (path := _as_text(file)) and not path.startswith(("<", _STANDARD_LIBRARY)) and "-packages/" not in path:
+        _tell_of_file("runs", path)
+
+
+def _hear_open(file: object, *_: object) -> None:
+    global _last_opened
+    _last_opened = file if isinstance(file, str) else None
+
+
+def _hear_compile(source: object, name: object) -> None:
+    """The code of `exec(open(path).read())` does not know its file. `ast.literal_eval` has no name, and runs none."""
+    if isinstance(source, bytes) and name != "<unknown>" and "-packages/" not in str(name):
+        text = source.replace(b"\r", b"\n").replace(b"\n", b"")
+        _tell("compiles", f"{len(source)}/{int.from_bytes(text, 'big') % _PRIME}")
+
+
+def _hear_glob(whole: object) -> None:
+    folder, pattern = split(_as_text(whole) or "")
+    if set(pattern) & set("*?[") and not set(folder) & set("*?["):
+        _patterns[normpath(folder)] = pattern
+
+
+def _hear_listing(folder: object) -> None:
+    caller = sys._getframe(1).f_back
+    module = str(caller and caller.f_globals.get("__name__"))
+    path = "." if folder is None else _as_text(folder)
+    if path is not None and module not in _SEEKERS:
+        _tell_of_file("lists", f"{path or '.'}/{_patterns.pop(normpath(path), '*')}")
+
+
+def _hear(event: str, arguments: tuple[object, ...]) -> None:
+    # At the interpreter's end, this module may have been emptied.
+    if _HEARERS and event in _HEARERS:
+        _HEARERS[event](*arguments)
+
+
+_HEARERS: "dict[str, Callable[..., None]]" = {
+    "exec": lambda code: _hear_run(getattr(code, "co_filename", None)),
+    "compile": _hear_compile,
+    # Bytecode has the name of its source, and not that of the file from which it has come.
+    "cpython.run_file": _hear_run,
+    "open": _hear_open,
+    "marshal.load": lambda: _hear_run(_last_opened),
+    "glob.glob": lambda whole, *_: _hear_glob(whole),
+    "pathlib.Path.glob": lambda folder, pattern: _hear_glob(f"{folder}/{pattern}"),
+    "os.listdir": _hear_listing,
+    "os.scandir": _hear_listing,
+}
 
 
 class _LastFinder:
-    """Python asks it only for what no other finder has."""
+    """Python asks it only for what no other finder has. It finds that from its cache of folders, with no call."""
 
     def find_spec(self, name: str, path: object = None, target: object = None) -> None:
         if not isinstance(sys.meta_path[-1], _LastFinder):
             sys.meta_path.append(_LastFinder())
         elif sys.meta_path[-1] is self and all(part.isidentifier() for part in name.split(".")):
-            access(f"/dev/null/hashferry/misses/{name}", F_OK)
+            _tell("misses", name)
 
 
+sys.addaudithook(_hear)
 sys.meta_path.append(_LastFinder())

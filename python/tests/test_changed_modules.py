@@ -885,6 +885,16 @@ def outsider() -> Iterator[Callable[[str], str]]:
         shell.wait()
 
 
+def test_a_restart_may_not_choose_other_code_by_a_file_that_is_not_the_jobs(outsider: Callable[[str], str]) -> None:
+    write({"tuning.py": ""})
+    add_lines("os.path.exists('flag') and __import__('tuning')")
+    crash = f"'tuning' in sys.modules or ({outsider('touch flag')}, os.kill(os.getpid(), 9))"
+    later = f"world.checkpoint(); world.rank or {crash}"
+    write({"solver.py": Path("solver.py").read_text().replace("world.checkpoint()", later)})
+    ended = launch()
+    assert ended.returncode == 2 and "the module tuning is new to the job" in ended.stderr, ended.stderr
+
+
 OWN_SCRIPT = """import runpy
 def make(text, mode='w'): open('own.py', mode).write(f'FACTOR = {text}\\n')
 def run(): runpy.run_path('own.py')
@@ -1180,16 +1190,6 @@ def test_a_job_goes_on_if_its_files_keep_their_bytes(line: str) -> None:
     write({"deck": "1"})
     add_lines(in_the_step=f"world.rank or os.system('{line}')")
     should_end_with(0, launch("--input deck"))
-
-
-@known_issue
-def test_a_restart_may_not_choose_other_code_by_a_file_that_is_not_the_jobs() -> None:
-    write({"tuning.py": ""})
-    add_lines("os.path.exists('flag') and __import__('tuning')")
-    crash = "os.path.exists('flag') or (os.system('touch flag'), os.kill(os.getpid(), 9))"
-    later = f"world.checkpoint(); world.rank or {crash}"
-    write({"solver.py": Path("solver.py").read_text().replace("world.checkpoint()", later)})
-    should_end_with(2, launch())
 
 
 @known_issue

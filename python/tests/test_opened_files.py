@@ -4,6 +4,7 @@ import os
 import shutil
 import subprocess
 import sys
+import tempfile
 from pathlib import Path
 
 import pytest
@@ -11,7 +12,7 @@ import pytest
 import hashferry
 
 SOLVER = """
-import glob, os, signal, subprocess, sys, tempfile, time
+import glob, os, pathlib, runpy, signal, subprocess, sys, tempfile, time
 import hashferry
 
 read, shell = lambda path: open(path).read(), subprocess.getoutput
@@ -27,7 +28,7 @@ PYTHON = f"{sys.executable} -B solver.py"
 @pytest.fixture(autouse=True)
 def project(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
-    shell("echo 1 > deck; echo 7 > other; echo deck > index; ln -s deck link; mkdir case")
+    shell("echo 1 > deck; echo 7 > other; echo deck > index; ln -s deck link; mkdir case; touch blank")
 
 
 def shell(line: str) -> None:
@@ -62,6 +63,14 @@ def expect(status: int, text: str = "", options: str = "-n1", **variables: str) 
             "echo 2 > more",
             "more, which the job has looked for, has appeared",
         ),
+        ("os.path.exists('flag')", "touch flag", "flag, which the job has looked for, has appeared"),
+        ("os.path.exists('blank')", "rm blank", "blank, which the job has looked for, is gone"),
+        ("open('blank', 'r+').read()", "echo 2 > blank", "blank, which the job has looked for, has changed its size"),
+        ("glob.glob('case/*')", "cp deck case", "case/*, which the job has listed, has gained case/deck"),
+        ("glob.glob('d*')", "touch deck2", "has gained deck2"),
+        ("list(pathlib.Path().glob('*er'))", "rm other", "*er, which the job has listed, has lost a name"),
+        ("list(os.walk('case'))", "mkdir case/more", "has gained case/more"),
+        ("shell('ls case')", "cp deck case", "has gained case/deck"),
         ("exec('try: import tuning\\nexcept ImportError: pass')", "touch tuning.py", "the origin of the module tuning"),
         ("open('defaults', 'w').write('1'), read('defaults')", "echo 2 > defaults", "since the job wrote and read it"),
     ],
@@ -144,6 +153,8 @@ def test_code_in_a_cache_is_checked_and_so_is_what_a_link_leads_to(make: str, st
     ("data", "step"),
     [
         ("{}", "read('.cache/data')"),
+        ("hits", "read('.cache/data'), exec('hats = 1'), eval('1234')"),
+        ("[1]", "__import__('ast').literal_eval(read('.cache/data'))"),
         ("\\200", "open('.cache/data', 'rb').read()"),
         ("a\\0", "read('.cache/data')"),
         ("hits", "shell('cat .cache/data')"),
@@ -156,15 +167,47 @@ def test_a_tool_may_read_its_data_in_a_cache_and_then_write_it(data: str, step: 
         expect(0)
 
 
-@pytest.mark.parametrize("folder", ["/var/lib", "/etc"])
-def test_code_among_the_systems_data_is_checked(folder: str) -> None:
+RUNS = ["runpy.run_path('{}')", "exec(read('{}'))", "subprocess.run([sys.executable, '{}'], check=True)"]
+
+
+@pytest.mark.parametrize("run", RUNS)
+@pytest.mark.parametrize("path", [".cache/rules", ".git/rules", "__pycache__/rules"])
+def test_what_python_runs_among_a_tools_data_is_checked(path: str, run: str) -> None:
+    prepare(run.format(path))
+    for value, status in [(1, 0), (1, 0), (2, 2)]:
+        shell(f"mkdir -p {Path(path).parent}; printf '[{value}]\\r\\n' > {path}")
+        expect(status, "rules has changed" * bool(status))
+
+
+@pytest.mark.parametrize("run", RUNS[::2])
+@pytest.mark.parametrize("source", ["rm model.py", "echo 0 > model.py"])
+def test_so_is_bytecode_that_it_runs_straight_from_its_cache(source: str, run: str) -> None:
+    cache = f"__pycache__/model.{sys.implementation.cache_tag}.pyc"
+    prepare(run.format(cache))
+    for value, status in [(1, 0), (2, 2)]:
+        shell(f"echo X={value} > model.py; {sys.executable} -m py_compile model.py; {source}")
+        for _ in range(2):
+            expect(status, ".pyc has changed" * bool(status))
+
+
+@pytest.mark.parametrize(
+    ("folder", "name", "start"),
+    [
+        ("/var/lib", "model.py", "sys.path.append('/var/lib'); import model"),
+        ("/etc", "model.py", "sys.path.append('/etc'); import model"),
+        ("/etc", "rules", "runpy.run_path('/etc/rules')"),
+        ("/var/lib", "rules", "exec(read('/var/lib/rules'))"),
+    ],
+)
+def test_code_among_the_systems_data_is_checked(folder: str, name: str, start: str) -> None:
     mount = f"mount --bind case {folder}"
     if subprocess.getstatusoutput(f"unshare -rm {mount}")[0]:
         pytest.skip("a folder in the place of the system's, which needs user namespaces")
-    prepare(start=f"sys.path.append('{folder}'); import model")
+    own = f"open(own := '{folder}/own', 'w').write(str(os.getpid())); runpy.run_path(own)"
+    prepare(start=f"{own}; {start}")
     Path("job").write_text(f"exec unshare -rm sh -c '{mount}; exec {PYTHON}'")
     for value, status in [(1, 0), (1, 0), (2, 2)]:
-        shell(f"echo {value} > case/model.py")
+        shell(f"echo {value} > case/{name}")
         expect(status, "has changed" * bool(status))
 
 
@@ -210,6 +253,10 @@ def test_a_rank_may_not_start_from_another_file() -> None:
         "(log := open('log', 'a', 1)).write('1\\n'), read('log'), log.write('2\\n'), read('log')",
         "(db := os.open('db', os.O_RDWR | os.O_CREAT)), read('db'), os.write(db, b'%d' % time.time_ns()), read('db')",
         "os.path.exists('result') or open('result', 'w').write('1')",
+        "open('blank', 'a+').write('1'), read('blank')",
+        "os.listdir('case'), os.mkdir(f'case/{time.time_ns()}')",
+        "[os.remove(old) for old in glob.glob('oth*')]",
+        "os.path.exists('blank') and os.remove('blank')",
     ],
 )
 def test_a_jobs_own_files_stop_nothing(step: str) -> None:
@@ -264,17 +311,93 @@ def test_a_file_that_a_step_has_missed_may_not_be_read_by_a_later_one() -> None:
         expect(2, "more has changed while the job ran")
 
 
-def test_an_empty_file_is_a_signal() -> None:
-    prepare("os.path.exists('pause')")
+@pytest.mark.parametrize(("where", "looks"), [("start", 1), ("step", 2), ("then", 1)])
+def test_an_empty_file_is_a_signal_if_the_job_looks_for_it_again(where: str, looks: int) -> None:
+    prepare(
+        **{where: f"[os.path.exists('pause') for _ in range({looks})]" + "; world.checkpoint()" * (where == "then")}
+    )
     for line in [":", "touch pause", "rm pause"]:
         shell(line)
         expect(0)
 
 
+@pytest.mark.parametrize(
+    "late",
+    ["open('blank', 'r+').write('1')", "os.mkdir('case/new')", "os.remove('case/old')", "os.rename('other', 'case/a')"],
+)
+def test_what_the_job_has_done_to_a_name_after_its_last_commit_stops_nothing(late: str) -> None:
+    shell("touch case/old")
+    prepare("os.listdir('case'), open('blank', 'r+'), os.path.exists('case/old')", then=f"{late}; os._exit(1)")
+    expect(1, options="-n1 --max-restarts=0")
+    expect(1, "resumed", options="-n1 --max-restarts=0")
+
+
+@pytest.mark.parametrize(
+    ("step", "change"),
+    [
+        ("os.listdir(), shell('ls')", "touch slurm-2.out"),
+        ("glob.glob('case/*.dat')", "touch case/plot.png"),
+        ("os.listdir('case')", "touch case/.deck.swp"),
+        ("shell(f'PYTHONPATH=case {sys.executable} -c pass')", "touch case/notes"),
+        ("os.listdir('case'), open('case/result', 'w')", "touch case/plot.png"),
+        ("sys.path.append('case'), list(__import__('importlib.metadata').metadata.distributions())", "touch case/a"),
+        ("sys.path.append('case'), __import__('importlib.util').util.find_spec('none')", "touch case/notes"),
+    ],
+)
+def test_a_name_may_come_where_no_listing_has_chosen_inputs(step: str, change: str) -> None:
+    prepare(step)
+    expect(0)
+    shell(change)
+    expect(0)
+
+
+@pytest.mark.parametrize(
+    ("wrapper", "step"),
+    [
+        ("cd $CASE", "read('deck')"),
+        ("cd $CASE/inner", "read('../deck')"),
+        ("export PATH=$PWD/$CASE:$PATH", "shell('tool')"),
+        ("export LD_LIBRARY_PATH=$PWD/$CASE", "__import__('ctypes').CDLL('libown.so')"),
+    ],
+)
+def test_a_wrapper_may_not_lead_a_finished_step_to_another_file(wrapper: str, step: str) -> None:
+    words = Path("/proc/self/maps").read_text().split()
+    library = next(word for word in words if "/libm.so" in word or "/libm-" in word)
+    prepare(step)
+    Path("job").write_text(f"{wrapper}; exec {sys.executable} -B {Path.cwd()}/solver.py")
+    for case, value, status in [("a", 1, 0), ("b", 1, 0), ("c", 2, 2)]:
+        shell(f"mkdir -p {case}/inner; cd {case}; echo {value} > deck; echo echo {value} > tool; chmod +x tool")
+        shell(f"cat {library} {case}/deck > {case}/libown.so")
+        expect(status, "would now be found in place of a/" * bool(status), CASE=case)
+    expect(0, options="-n1 --accept-changes", CASE="c")
+    expect(0, CASE="c")
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [("model.py", "model/__init__.py"), ("model.py", "model.abi3.so"), ("case/model/__init__.py", "model.py")],
+)
+def test_nor_may_another_form_of_its_module_hide_one(old: str, new: str) -> None:
+    prepare("__import__('model')", start="sys.path.append('case')")
+    for path, status in [(Path(old), 0), (Path(new), 2)]:
+        path.parent.mkdir(exist_ok=True)
+        path.write_text(str(status))
+        expect(status, f"{new} has changed" * bool(status))
+
+
+def test_memory_that_processes_share_is_no_input() -> None:
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as memory:
+        shell(f"echo 1 > {memory.name}")
+        opened = f"__import__('_posixshmem').shm_open('{Path(memory.name).name}', os.O_RDWR)"
+        prepare(start=f"os.write({opened}, b'%d' % os.getpid())")
+        for _ in range(2):
+            expect(0)
+
+
 def test_a_project_may_be_staged_in_another_place_at_each_launch() -> None:
-    prepare(start="read(os.environ['STAGE'] + '/deck')")
+    prepare("os.listdir(stage), os.path.exists(f'{stage}/flag')", "stage = os.environ['STAGE']; read(f'{stage}/deck')")
     for stage, deck, status in [("a", 1, 0), ("b", 1, 0), ("c", 2, 2)]:
-        shell(f"rm -rf case/*; mkdir case/{stage}; echo {deck} > case/{stage}/deck")
+        shell(f"rm -rf case/*; mkdir case/{stage}; echo {deck} > case/{stage}/deck; touch case/{stage}/flag")
         expect(status, STAGE=f"case/{stage}")
 
 
@@ -337,9 +460,14 @@ def finish() -> None:
 
 @known_issue
 @pytest.mark.parametrize(
-    ("step", "change"), [("os.path.exists('flag')", "touch flag"), ("glob.glob('case/*')", "cp deck case")]
+    ("step", "change"),
+    [
+        ("[os.path.exists('flag') for _ in range(2)]", "touch flag"),
+        ("len(os.listdir())", "cp deck more"),
+        ("len(os.listdir('case')), open('case/result', 'w')", "cp deck case"),
+    ],
 )
-def test_a_name_that_a_finished_step_has_only_counted_is_checked(step: str, change: str) -> None:
+def test_a_name_that_passes_for_a_signal_or_a_result_is_checked(step: str, change: str) -> None:
     prepare(step)
     finish()
     shell(change)
@@ -355,31 +483,37 @@ def test_a_file_that_only_a_lost_folder_knew_to_be_the_jobs_own_stops_nothing() 
 
 
 @known_issue
-@pytest.mark.parametrize("path", [".cache/rules", ".git/rules", "__pycache__/rules"])
-def test_a_script_that_passes_for_a_tools_data_is_checked(path: str) -> None:
-    prepare(f"__import__('runpy').run_path('{path}')")
-    shell(f"mkdir {Path(path).parent}; echo [1] > {path}")
+def test_an_input_that_passes_for_a_tools_data_is_checked() -> None:
+    prepare("read('.cache/deck')")
+    shell("mkdir .cache; cp deck .cache")
     finish()
-    shell(f"echo [2] > {path}")
+    shell("echo 2 > .cache/deck")
     expect(2)
 
 
 @known_issue
-def test_an_empty_file_that_is_opened_for_both_is_checked() -> None:
-    prepare(start="open('blank', 'r+').read()")
-    shell("touch blank")
-    finish()
-    shell("echo 2 > blank")
-    expect(2)
+def test_a_deck_in_memory_is_checked_though_it_is_opened_for_both() -> None:
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as deck:
+        prepare(f"open('{deck.name}', 'r+').read()")
+        shell(f"echo 1 > {deck.name}")
+        finish()
+        shell(f"echo 2 > {deck.name}")
+        expect(2)
 
 
 @known_issue
-def test_a_wrapper_may_not_lead_a_finished_step_to_another_file() -> None:
-    shell("mkdir new; cp other new/deck; cp deck case")
-    prepare("read('deck')")
-    Path("job").write_text(f"cd ${{CASE:-case}}; exec {sys.executable} -B ../solver.py")
+def test_a_variable_may_not_lead_a_finished_step_to_another_file() -> None:
+    prepare("read(os.getenv('DECK', 'deck'))")
     finish()
-    expect(2, CASE="new")
+    expect(2, DECK="other")
+
+
+@known_issue
+def test_a_listed_folder_may_gain_a_name_that_the_job_passes_over() -> None:
+    prepare("[name for name in os.listdir('case') if name.endswith('.dat')]")
+    finish()
+    shell("touch case/notes")
+    expect(0)
 
 
 @known_issue

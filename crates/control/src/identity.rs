@@ -63,6 +63,19 @@ pub enum Hint {
     Searches(PathBuf),
     /// Its interpreter has found no module of this name.
     Misses(String),
+    /// Its interpreter runs this file.
+    Runs(PathBuf),
+    /// Its interpreter compiles a text.
+    Compiles {
+        /// The text's length.
+        bytes: u64,
+        /// That of the text as one number, without its line ends, by the prime that `python/startup` has.
+        remainder: u64,
+    },
+    /// It lists a folder, for the names that fit the pattern at the end of this path.
+    Lists(PathBuf),
+    /// The names of its interpreter's compiled modules end so.
+    Suffix(String),
     /// It will put a file at this absolute path after a commit, which must know that the file is the job's own.
     Writes(PathBuf),
     /// All that it has opened so far belongs to its start.
@@ -77,9 +90,14 @@ const HINTS: &str = "/dev/null/hashferry";
 impl Hint {
     /// From the calling thread.
     pub fn give(&self) {
+        let whole = |kind: &str, path: &Path| Path::new(kind).join(path.strip_prefix("/").unwrap_or(path));
         let end = match self {
-            Self::Searches(folder) => Path::new("searches").join(folder.strip_prefix("/").unwrap_or(folder)),
-            Self::Writes(file) => Path::new("writes").join(file.strip_prefix("/").unwrap_or(file)),
+            Self::Searches(folder) => whole("searches", folder),
+            Self::Writes(file) => whole("writes", file),
+            Self::Runs(file) => whole("runs", file),
+            Self::Lists(pattern) => whole("lists", pattern),
+            Self::Compiles { bytes, remainder } => format!("compiles/{bytes}/{remainder}").into(),
+            Self::Suffix(suffix) => Path::new("suffix").join(suffix),
             Self::Misses(name) => Path::new("misses").join(name),
             Self::Joins => "joins".into(),
             Self::IsAgent => "agent".into(),
@@ -94,6 +112,13 @@ impl Hint {
             "searches" => Some(Self::Searches(Path::new("/").join(steps.as_path()))),
             "writes" => Some(Self::Writes(Path::new("/").join(steps.as_path()))),
             "misses" => Some(Self::Misses(steps.as_path().to_string_lossy().into())),
+            "runs" => Some(Self::Runs(Path::new("/").join(steps.as_path()))),
+            "lists" => Some(Self::Lists(Path::new("/").join(steps.as_path()))),
+            "compiles" => {
+                let mut number = || steps.next()?.to_str()?.parse().ok();
+                Some(Self::Compiles { bytes: number()?, remainder: number()? })
+            }
+            "suffix" => Some(Self::Suffix(steps.as_path().to_string_lossy().into())),
             "joins" => Some(Self::Joins),
             "agent" => Some(Self::IsAgent),
             _ => None,

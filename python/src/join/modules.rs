@@ -24,6 +24,8 @@ pub fn show_modules(py: Python<'_>) -> PyResult<()> {
     let folders = py.import("sys")?.getattr("path")?.try_iter()?.filter_map(|folder| folder.ok()?.extract().ok());
     let folders = folders.filter_map(|folder: PathBuf| std::path::absolute(Path::new(".").join(folder)).ok());
     folders.for_each(|folder| Hint::Searches(folder).give());
+    let suffixes = py.import("importlib.machinery")?.getattr("EXTENSION_SUFFIXES")?.extract::<Vec<String>>()?;
+    suffixes.into_iter().for_each(|suffix| Hint::Suffix(suffix).give());
     World::check_code_with(|| {
         let mut specs = HashMap::new();
         Box::new(move || match Python::attach(|py| stale_cache_among_new(py, &mut specs)) {

@@ -17,14 +17,14 @@ pub fn mark(text: impl AsRef<OsStr>) -> Mark {
 }
 
 /// About a file that is not on the list. Of all notes of one path, the latest counts.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Note {
     /// A Unix time.
     pub time: Duration,
     pub fact: Fact,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Fact {
     /// The job has written it, and then read these bytes on this machine.
     Held {
@@ -33,8 +33,17 @@ pub enum Fact {
     },
     /// The job has only looked at it. With the mark of its real path.
     Size {
-        bytes: u64,
+        /// `None` if it was not there.
+        bytes: Option<u64>,
         real: Mark,
+        /// The first rank to look, if none has done so twice, or before it joined. The job then does not poll for it.
+        once_by: Option<u32>,
+    },
+    /// The path ends in a pattern, which these names have fitted on this machine.
+    Names {
+        /// Of each name and of its real path, sorted.
+        marks: Vec<(Mark, Mark)>,
+        machine: u16,
     },
     Free,
 }
@@ -48,6 +57,15 @@ pub struct Handed {
     /// The solver's arguments.
     pub words: Vec<Mark>,
     pub decks: Vec<Deck>,
+    pub roots: Option<Roots>,
+}
+
+/// The folders from which a rank finds files by short names, as it joins.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Roots {
+    pub folder: OsString,
+    /// Those of each variable that is searched.
+    pub searched: Vec<Vec<OsString>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use hashferry_control::{Stamp, wire};
 use serde::{Deserialize, Serialize};
 
 use super::hashing::stamp_of;
+use super::opens::is_installed;
 use super::{ABSENT, Entry, Name};
 
 /// Where a rank has loaded a file from.
@@ -36,17 +37,37 @@ impl Place {
 
 /// The folders in which a rank's interpreter looks for modules when it joins.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
-pub struct SearchPath(pub Vec<PathBuf>);
+pub struct SearchPath {
+    pub folders: Vec<PathBuf>,
+    /// The ends of the names of its compiled modules.
+    pub suffixes: Vec<String>,
+}
 
 impl SearchPath {
-    /// The first file with this end. `reach` turns a rank's path into the agent's.
+    /// The first file with this end, or that hides a module with it. `reach` turns a rank's path into the agent's.
     pub fn find(&self, end: &Path, reach: impl Fn(&Path) -> PathBuf) -> io::Result<Option<(PathBuf, Stamp)>> {
         let look = |path: PathBuf| Ok(stamp_of(&reach(&path))?.map(|stamp| (path, stamp)));
-        self.0.iter().find_map(|folder| look(folder.join(end)).transpose()).transpose()
+        let forms = self.forms_of(end);
+        // An installer leaves one form of each module, and there are thousands.
+        let forms_in = |folder: &Path| if is_installed(&folder.join("")) { vec![end.into()] } else { forms.clone() };
+        let mut paths = self.folders.iter().flat_map(|folder| forms_in(folder).into_iter().map(|end| folder.join(end)));
+        paths.find_map(|path| look(path).transpose()).transpose()
+    }
+
+    /// Within one folder, Python takes a package first, then a compiled module, and then a source.
+    fn forms_of(&self, end: &Path) -> Vec<PathBuf> {
+        let suffixes = || self.suffixes.iter().map(String::as_str).chain([".py"]);
+        let Some(stem) = suffixes().find_map(|suffix| end.to_str()?.strip_suffix(suffix)) else {
+            return vec![end.into()];
+        };
+        let stem = stem.strip_suffix("/__init__").unwrap_or(stem);
+        let stems = [format!("{stem}/__init__"), stem.into()];
+        stems.iter().flat_map(|stem| suffixes().map(move |suffix| format!("{stem}{suffix}").into())).collect()
     }
 
     pub fn shortest_end<'a>(&self, path: &'a Path) -> Option<&'a Path> {
-        let ends = self.0.iter().filter_map(|folder| path.strip_prefix(folder).ok()).filter(|end| end.is_relative());
+        let ends =
+            self.folders.iter().filter_map(|folder| path.strip_prefix(folder).ok()).filter(|end| end.is_relative());
         ends.min_by_key(|end| end.as_os_str().len())
     }
 

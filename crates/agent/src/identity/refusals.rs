@@ -100,11 +100,28 @@ impl Refusals<'_> {
         self.here(format_args!("ranks have loaded different files as {name}. If that is meant, name each with {input}"))
     }
 
-    pub fn looked_at(&self, path: &Path, is_new: bool) -> Error {
-        let (output, what) = (self.0.name_list("output"), if is_new { "has appeared" } else { "has changed its size" });
+    /// With the sizes that it had and has, where it is there.
+    pub fn looked_at(&self, path: &Path, sizes: [Option<u64>; 2]) -> Error {
+        let output = self.0.name_list("output");
+        let what = match sizes {
+            [None, _] => "has appeared",
+            [_, None] => "is gone",
+            _ => "has changed its size",
+        };
         self.changed(format_args!(
             "{}, which the job has looked for, {what} (if the answer does not depend on it, name it with {output})",
             path.display()
+        ))
+    }
+
+    /// `pattern` has its folder in front.
+    pub fn listed(&self, pattern: &Path, gain: Option<&Path>) -> Error {
+        let output = self.0.name_list("output");
+        let what = gain.map_or("lost a name".into(), |file| format!("gained {}", file.display()));
+        self.changed(format_args!(
+            "{}, which the job has listed, has {what} (if the answer does not depend on it, name that file or its folder \
+             with {output})",
+            pattern.display()
         ))
     }
 

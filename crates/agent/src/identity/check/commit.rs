@@ -213,8 +213,10 @@ impl Check {
                 Item::Stdin(taken) => _ = state.inherited_stdin.get_or_insert(taken),
                 Item::Handed(rank, handed) => _ = state.committed_decks.entry(rank).or_insert(handed),
                 Item::Note(path, note) => {
-                    let latest = state.committed_notes.entry(path.into()).or_insert(note);
-                    *latest = if note.time > latest.time { note } else { *latest };
+                    let latest = state.committed_notes.entry(path.into()).or_insert_with(|| note.clone());
+                    if note.time > latest.time {
+                        *latest = note;
+                    }
                 }
                 Item::Given(rank, given) if !state.committed_decks.contains_key(&rank) => {
                     state.committed_decks.insert(rank, given.handed());

@@ -100,11 +100,15 @@ impl Check {
             }
         }
         let words = invocation.arguments.iter().map(mark).collect();
-        rank.handed = Handed { processes: self.config.processes, machine: Some(self.config.machine), words, decks };
+        let (processes, machine) = (self.config.processes, Some(self.config.machine));
+        rank.handed = Handed { processes, machine, words, decks, roots: Some(self.roots_of(rank, &invocation)) };
         match old {
             Some(old) if state.accepted.is_some() => rank.handed.inherit_needs(&old),
             Some(old) => {
-                let compared = self.compare_decks(state, rank, &old, &offered);
+                let compared = self.compare_decks(state, rank, &old, &offered).and_then(|()| {
+                    let roots = old.roots.as_ref().zip(rank.handed.roots.as_ref());
+                    roots.map_or(Ok(()), |(old, new)| self.compare_roots(state, old, new))
+                });
                 compared.map_err(|refusal| self.unless_moved(state, rank.number, refusal))?;
             }
             // A finished step may have read any of them.

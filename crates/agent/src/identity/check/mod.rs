@@ -3,9 +3,11 @@
 mod commit;
 mod decks;
 mod files;
+mod listings;
 mod own;
 mod ranks;
 mod reads;
+mod roots;
 mod unloaded;
 mod watch;
 
@@ -169,6 +171,8 @@ struct State {
     saved_notes: HashSet<Mark>,
     /// The files that have come or gone while the ranks looked.
     signals: HashSet<Mark>,
+    /// Older empty files that ranks have opened to write too, each by its real path and by the one that its note has.
+    blanks: HashMap<PathBuf, PathBuf>,
     inherited_stdin: Option<Taken>,
     saved_stdin: Option<Taken>,
     final_stdin: Option<Taken>,
@@ -320,6 +324,7 @@ impl Check {
             return Ok(());
         }
         self.check_own_files(&mut state, true)?;
+        self.check_flags(&state)?;
         state.final_stdin = self.taken_stdin()?;
         drop(state);
         self.check_inputs()?;

@@ -47,9 +47,27 @@ impl State {
         }
     }
 
-    fn add_note(&mut self, path: &Path, fact: Fact, bond: Bond) {
-        let old = self.notes.insert(path.into(), (Note { time: unix_time(), fact }, bond));
-        if old.is_none_or(|(old, _)| old.fact != fact) || matches!(fact, Fact::Held { .. }) {
+    pub(super) fn fact(&self, path: &Path) -> Option<&Fact> {
+        self.notes.get(path).map(|(note, _)| &note.fact)
+    }
+
+    fn inherited_facts(&self) -> impl Iterator<Item = (&PathBuf, &Fact)> {
+        self.notes.iter().filter(|(_, (_, bond))| *bond == Bond::Inherited).map(|(path, (note, _))| (path, &note.fact))
+    }
+
+    pub(super) fn may_note(&self, path: &Path) -> bool {
+        self.notes.len() < MOST_NOTES && !self.notes.contains_key(path) && !self.signals.contains(&mark(path))
+    }
+
+    pub(super) fn note_signal(&mut self, path: &Path) {
+        self.forget_note(path);
+        self.signals.insert(mark(path));
+    }
+
+    pub(super) fn add_note(&mut self, path: &Path, fact: Fact, bond: Bond) {
+        let is_news = self.fact(path) != Some(&fact) || matches!(fact, Fact::Held { .. });
+        self.notes.insert(path.into(), (Note { time: unix_time(), fact }, bond));
+        if is_news {
             self.unsaved_notes.insert(path.into());
         }
     }
@@ -60,7 +78,7 @@ impl State {
             let note = match self.notes.get(&path) {
                 Some((note, _)) => {
                     self.saved_notes.insert(mark(&path));
-                    Some(*note)
+                    Some(note.clone())
                 }
                 None => self.saved_notes.remove(&mark(&path)).then(|| Note { time: unix_time(), fact: Fact::Free }),
             };
@@ -87,7 +105,7 @@ impl Check {
         self.is_marked(state, mark(path)) || state.formerly_made.contains(&former::mark(path))
     }
 
-    fn is_marked(&self, state: &State, mark: Mark) -> bool {
+    pub(super) fn is_marked(&self, state: &State, mark: Mark) -> bool {
         state.made.contains_key(&mark)
             || state.writes.contains_key(&mark)
             || self.committed().contains_key(&Name::Made(mark))
@@ -136,19 +154,58 @@ impl Check {
         if !is_wrappers && !rank.is_done {
             rank.drop_deck(path);
         }
-        let is_new = state.made.insert(mark, is_wrappers).is_none();
-        if (is_new && state.writes.len() < MOST_KEPT_WRITES) || state.notes.contains_key(path) {
+        if state.notes.contains_key(path) {
             state.writes.insert(mark, unix_time());
             state.has_new_writes = true;
         }
-        if is_new && !rank.is_done && state.made.len() <= MOST_SHARED_WRITES / self.config.hosts.len() {
+        self.claim(state, mark, !rank.is_done);
+        state.made.insert(mark, is_wrappers);
+        state.forget_note(path);
+        Ok(())
+    }
+
+    /// Keeps the mark of the job's work for later attempts, and may tell other hosts of it.
+    pub(super) fn claim(&self, state: &mut State, mark: Mark, is_told: bool) {
+        if state.made.insert(mark, false).is_some() {
+            return;
+        }
+        if state.writes.len() < MOST_KEPT_WRITES {
+            state.writes.insert(mark, unix_time());
+            state.has_new_writes = true;
+        }
+        if is_told && state.made.len() <= MOST_SHARED_WRITES / self.config.hosts.len() {
             let entry = Entry { name: Name::Made(mark), digest: ABSENT };
             // Another host may be waiting for it, so it goes ahead of this host's list.
             (self.tell_leader)(vec![entry.clone()]);
             state.add(entry, None);
         }
-        state.forget_note(path);
+    }
+
+    /// The open of an empty file does not show whether it is to be read or written. It is a look until the file grows.
+    pub(super) fn note_blank(
+        &self,
+        state: &mut State,
+        rank: &mut Rank,
+        program: u32,
+        file: &Named,
+    ) -> Result<(), Error> {
+        let real = self.shorten(file.real.as_ref());
+        if rank.is_wrapper(program) || rank.is_done || self.is_own(state, real) || state.blanks.len() >= MOST_NOTES {
+            return self.note_write(state, rank, program, real, None);
+        }
+        self.note_look(state, rank, program, file, Some(0), true);
+        state.blanks.insert(real.into(), self.path_of(state, file));
         Ok(())
+    }
+
+    pub(super) fn claim_filled_blanks(&self, state: &mut State, is_told: bool) {
+        let is_filled = |real: &PathBuf, _: &mut PathBuf| self.size_of(real).is_ok_and(|bytes| bytes > Some(0));
+        for (real, path) in Vec::from_iter(state.blanks.extract_if(is_filled)) {
+            if !state.is_input(&real) {
+                self.claim(state, mark(real), is_told);
+                state.forget_note(&path);
+            }
+        }
     }
 
     /// A commit cannot tell of what the job has written after it, so a file beside the commits does.
@@ -256,7 +313,11 @@ impl Check {
                 Fact::Free => continue,
                 _ if is_written => continue,
                 // Each host may have a file of its own there.
-                Fact::Held { machine, .. } if self.is_takeover && *machine != self.config.machine => continue,
+                Fact::Held { machine, .. } | Fact::Names { machine, .. }
+                    if self.is_takeover && *machine != self.config.machine =>
+                {
+                    continue;
+                }
                 Fact::Held { digest, .. } => {
                     // Earlier releases had another digest, and no times.
                     let is_former = || time.is_zero() && former::digest_of(&path).is_ok_and(|now| now == *digest);
@@ -265,7 +326,11 @@ impl Check {
                     }
                 }
                 Fact::Size { bytes, .. } if state.accepted.is_some() => *bytes = self.size_of(&path)?,
-                Fact::Size { .. } => {}
+                Fact::Names { .. } if state.accepted.is_some() => match self.names_fact(state, &path)? {
+                    Some(now) => fact = now,
+                    None => continue,
+                },
+                Fact::Size { .. } | Fact::Names { .. } => {}
             }
             state.unsaved_notes.insert(path.clone());
             state.notes.insert(path, (Note { time, fact }, Bond::Inherited));
@@ -274,7 +339,15 @@ impl Check {
     }
 
     /// A file that comes, goes or grows while the job runs is a signal to it, unless the job reads it.
-    pub(super) fn note_look(&self, state: &mut State, rank: &mut Rank, program: u32, file: &Named, bytes: u64) {
+    pub(super) fn note_look(
+        &self,
+        state: &mut State,
+        rank: &mut Rank,
+        program: u32,
+        file: &Named,
+        bytes: Option<u64>,
+        is_again: bool,
+    ) {
         let (path, real) = (self.path_of(state, file), self.shorten(file.real.as_ref()));
         if program >= rank.solver && state.is_wrappers(real) {
             rank.note_deck_size(real);
@@ -282,45 +355,82 @@ impl Check {
         if self.is_own(state, real) || state.is_input(&path) || self.is_launchs_own(file.real.as_ref()) {
             return;
         }
-        match state.notes.get(&path) {
-            Some((Note { fact: Fact::Size { bytes: old, .. }, .. }, _)) if *old != bytes && state.has_started => {
-                state.forget_note(&path);
-                state.signals.insert(mark(&path));
+        let once_by = (!is_again && !rank.is_starting()).then_some(rank.number);
+        let Some(&(Note { fact: Fact::Size { bytes: old, real: old_real, once_by: first }, .. }, bond)) =
+            state.notes.get(&path)
+        else {
+            if state.may_note(&path) {
+                state.add_note(&path, Fact::Size { bytes, real: mark(real), once_by }, Bond::Looked);
             }
-            None if state.notes.len() < MOST_NOTES && !state.signals.contains(&mark(&path)) => {
-                state.add_note(&path, Fact::Size { bytes, real: mark(real) }, Bond::Looked);
-            }
-            _ => {}
+            return;
+        };
+        if old != bytes && state.has_started {
+            return state.note_signal(&path);
+        }
+        if old != bytes && bond == Bond::Inherited {
+            rank.has_other_cues |= !self.is_renamed(state, mark(real)) && !self.inputs.is_output(&path);
+        }
+        if first.is_some() && (once_by.is_none() || bond == Bond::Inherited) {
+            state.add_note(&path, Fact::Size { bytes: old, real: old_real, once_by: None }, bond);
         }
     }
 
     /// A rank reads an input. An earlier step may have gone another way, if it found no such file, or another.
     pub(super) fn end_looks(&self, state: &mut State, path: &Path, bytes: u64) -> Result<(), Error> {
         let had_other_size =
-            |(note, _): &(Note, Bond)| matches!(note.fact, Fact::Size { bytes: old, .. } if old != bytes);
+            |(note, _): &(Note, Bond)| matches!(note.fact, Fact::Size { bytes: old, .. } if old.unwrap_or(0) != bytes);
         let has_changed = state.notes.get(path).is_some_and(had_other_size) || state.signals.contains(&mark(path));
         state.forget_note(path);
         if has_changed && bytes > 0 && state.has_started { Err(self.refuse().edited(path)) } else { Ok(()) }
     }
 
     /// Between two launches, a file that the job has only looked at may not appear or change its size. An empty one may
-    /// be a signal, and counts as none.
+    /// be a signal, which only the job's end shows.
     pub(super) fn check_sizes(&self, state: &State) -> Result<(), Error> {
-        for (path, (note, bond)) in state.notes.iter().filter(|_| !state.is_own_commit) {
-            if let (Fact::Size { bytes, real }, Bond::Inherited) = (note.fact, bond)
-                && !self.is_marked(state, real)
-                && ![0, bytes].contains(&self.size_of(path)?)
-                && !self.inputs.is_output(path)
-                && !self.is_launchs_own(&self.working_folder.join(path))
-            {
-                return Err(self.refuse().looked_at(path, bytes == 0));
+        for (path, fact) in state.inherited_facts().filter(|_| !state.is_own_commit) {
+            match *fact {
+                Fact::Size { bytes, real, .. } if !self.is_marked(state, real) => {
+                    self.check_look(path, bytes, |now| now > Some(0))?;
+                }
+                Fact::Names { ref marks, .. } => self.check_listing(state, path, marks)?,
+                _ => {}
             }
         }
         Ok(())
     }
 
-    fn size_of(&self, path: &Path) -> Result<u64, Error> {
+    /// Call at the job's end. An empty file that no rank has looked for again was a finished step's input, and no signal.
+    pub(super) fn check_flags(&self, state: &State) -> Result<(), Error> {
+        let is_later_launch = self.memory.first_commit.get().is_some_and(Option::is_some);
+        for (path, fact) in state.inherited_facts().filter(|_| is_later_launch) {
+            if let Fact::Size { bytes: bytes @ (None | Some(0)), real, once_by: Some(rank) } = *fact
+                && state.ranks.get(&rank).is_some_and(Rank::is_watched)
+                && !self.is_marked(state, real)
+                && !self.is_renamed(state, real)
+            {
+                self.check_look(path, bytes, |_| self.has_folder(path))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_look(
+        &self,
+        path: &Path,
+        bytes: Option<u64>,
+        counts: impl FnOnce(Option<u64>) -> bool,
+    ) -> Result<(), Error> {
+        let now = self.size_of(path)?;
+        let is_excused = || self.inputs.is_output(path) || self.is_launchs_own(&self.working_folder.join(path));
+        if now == bytes || !counts(now) || is_excused() {
+            Ok(())
+        } else {
+            Err(self.refuse().looked_at(path, [bytes, now]))
+        }
+    }
+
+    fn size_of(&self, path: &Path) -> Result<Option<u64>, Error> {
         let is_file = self.folder.counted(|| path.is_file());
-        Ok(self.stamp_of(path)?.filter(|_| is_file).map_or(0, |stamp| stamp.bytes))
+        Ok(self.stamp_of(path)?.filter(|_| is_file).map(|stamp| stamp.bytes))
     }
 }

@@ -42,6 +42,8 @@ pub struct Rank {
     pub handed: Handed,
     /// The files of wrappers at which it has looked before it joined.
     pub sized: Vec<PathBuf>,
+    /// Whether a look at its start has found something else than the commit's, by no work of the job's.
+    pub has_other_cues: bool,
     /// Whether a cut has what it has been handed.
     pub is_saved: bool,
     pub is_done: bool,
@@ -84,12 +86,13 @@ impl Check {
 
     pub(super) fn meet(&self, pid: u32, number: u32) -> Result<Rank, Error> {
         let log = Log::of(pid).map_err(|error| self.refuse().unreadable("a rank's log".as_ref(), &error))?;
-        let (mut rank, mut folders) = (Rank { number, pid, ..Rank::default() }, Vec::new());
+        let (mut rank, mut search_path) = (Rank { number, pid, ..Rank::default() }, SearchPath::default());
         for (Record { program, what, .. }, _) in log.iter().flat_map(Log::records) {
             match what {
-                What::Searches(folder) => folders.push(self.shorten(folder.as_ref()).to_owned()),
+                What::Searches(folder) => search_path.folders.push(self.shorten(folder.as_ref()).to_owned()),
+                What::Suffix(suffix) => search_path.suffixes.push(suffix),
                 What::Joins => {
-                    (rank.solver, rank.search_path) = (program, SearchPath(mem::take(&mut folders)));
+                    (rank.solver, rank.search_path) = (program, mem::take(&mut search_path));
                     rank.joins_ahead += 1;
                 }
                 _ => {}
@@ -100,7 +103,8 @@ impl Check {
         let invocation = system::Invocation::of(pid);
         let script = invocation.arguments.iter().map(Path::new).find(|word| word.extension() == Some("py".as_ref()));
         let script = script.and_then(|script| Some(invocation.folder.as_ref()?.join(script)));
-        let script = script.filter(|_| !rank.search_path.0.is_empty()).map(|path| (self.reach(Some(pid), &path), path));
+        let script =
+            script.filter(|_| !rank.search_path.folders.is_empty()).map(|path| (self.reach(Some(pid), &path), path));
         let executable = (executable.clone(), self.look(&executable, || executable.read_link())?);
         for (reach, path) in [executable].into_iter().chain(script) {
             rank.programs.extend(self.stamp_of(&reach)?.map(|stamp| (path, stamp)));
@@ -144,7 +148,7 @@ impl Check {
 
     /// Lists all that the ranks have opened by now, and offers that to the leader. A refusal stands.
     pub(super) fn catch_up(&self, state: &mut State) -> Result<(), Error> {
-        if state.has_started && state.ranks.values().any(Rank::has_news) {
+        if state.has_started && (state.ranks.values().any(Rank::has_news) || !state.blanks.is_empty()) {
             let verdict = self.with_ranks(state, |state, ranks| self.read_logs(state, ranks));
             state.refusal = state.refusal.take().or(verdict.err());
             self.offer(state);
@@ -165,7 +169,7 @@ impl Check {
 
     /// A write is logged before it happens. So whatever a read of before now depends on is in some log by now.
     fn read_logs(&self, state: &mut State, ranks: &mut BTreeMap<u32, Rank>) -> Result<(), Error> {
-        let now = opens::now();
+        let (now, is_running) = (opens::now(), ranks.values().all(|rank| !rank.is_done));
         let mut logs: Vec<_> = (ranks.values_mut().filter(|rank| rank.has_news()))
             .filter_map(|rank| Some((rank.log.as_ref()?.records().peekable(), rank)))
             .collect();
@@ -181,7 +185,9 @@ impl Check {
             let (record, end) = records.next().expect("it has been peeked at");
             rank.log.iter_mut().for_each(|log| log.skip_to(end));
             // The next launch must know what has been written, even after a refusal.
-            if verdict.is_ok() || matches!(record.what, What::Wrote(..) | What::Moved(_)) {
+            if verdict.is_ok()
+                || matches!(record.what, What::Wrote(..) | What::Moved(_) | What::Renamed(_) | What::Blank(_))
+            {
                 verdict = verdict.and(self.take(state, rank, record));
             }
             places.push(place);
@@ -189,6 +195,7 @@ impl Check {
         let kept_bytes = self.config.placed.as_ref().map_or(0, |_| KEPT_FOR_NEXT_JOB);
         let read = logs.iter_mut().flat_map(|(_, rank)| &mut rank.log);
         read.filter(|_| !self.is_preview).for_each(|log| log.free(kept_bytes));
+        self.claim_filled_blanks(state, is_running);
         self.keep_writes(state);
         verdict
     }
@@ -209,11 +216,18 @@ impl Check {
                 }
                 state.links.insert(path.into(), rank.is_wrapper(program));
             }
+            What::Renamed(path) => self.note_name(state, rank, self.shorten(path.as_ref())),
+            What::Blank(file) => self.note_blank(state, rank, program, &file)?,
             What::Joins => rank.joins_ahead = rank.joins_ahead.saturating_sub(1),
             // No commit and no result follows from it.
             _ if rank.is_done => {}
             What::Read(seen) => self.note_read(state, rank, program, seen)?,
-            What::Looked { file, bytes } => self.note_look(state, rank, program, &file, bytes),
+            What::Looked { file, bytes, is_again } => self.note_look(state, rank, program, &file, bytes, is_again),
+            // A wrapper lists it again at each start, and what it makes of that is checked.
+            What::Listed(file) if !rank.is_wrapper(program) => {
+                let pattern = self.path_of(state, &file);
+                self.note_listing(state, &pattern)?;
+            }
             What::Missed(kind, name) if program == rank.solver => rank.names.miss(kind, name),
             What::Failed(None, _) if self.must_be_watched() => return Err(self.refuse().unwatched()),
             What::Failed(Some(path), number) if !self.inputs.is_output(path.as_ref()) => {

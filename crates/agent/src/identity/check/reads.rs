@@ -94,6 +94,9 @@ impl Check {
         };
         let is_found_first = code.as_ref().is_some_and(|code| rank.names.is_first(code));
         let is_output = self.inputs.is_output(&path);
+        if seen.stamp.bytes > 0 && state.blanks.contains_key(real) {
+            self.claim_filled_blanks(state, true);
+        }
         if !state.is_input(&path) && self.is_own_by_now(state, real, &seen) {
             if is_output {
                 return Ok(());
@@ -251,7 +254,7 @@ impl Check {
     /// Only the job itself can then have given the rank a reason to start in another way, such as a cache.
     fn is_restart_of(&self, state: &State, rank: &Rank) -> bool {
         let old = state.committed_decks.get(&rank.number);
-        state.is_own_commit && old.is_some_and(|old| old.machine == Some(self.config.machine))
+        state.is_own_commit && !rank.has_other_cues && old.is_some_and(|old| old.machine == Some(self.config.machine))
     }
 
     /// Lists without reports have no scripts, so only its time can show that one is what the finished steps have run.

@@ -72,7 +72,7 @@ impl Check {
         let ends = [stem.join("__init__.py"), stem.with_extension("py")];
         for (search_path, pid) in &state.search_paths {
             let has = |path: PathBuf| self.folder.counted(|| self.reach(Some(*pid), &path).is_file());
-            let mut paths = search_path.0.iter().flat_map(|folder| ends.iter().map(|end| folder.join(end)));
+            let mut paths = search_path.folders.iter().flat_map(|folder| ends.iter().map(|end| folder.join(end)));
             if let Some(path) = paths.find(|path| has(path.clone()))
                 && !is_of_python_or_hashferry(&path, has)
                 && !self.is_own(state, &path)
@@ -168,7 +168,10 @@ impl Check {
             for end in imports::named_in(&String::from_utf8_lossy(&source), package) {
                 let sought = Place { path: end.clone().into(), is_in_container, searched: Some(end.clone().into()) };
                 let Some((place, _)) = self.find(state, GONE, &sought)? else { continue };
-                if !self.inputs.is_output(place.path.as_ref())
+                // A package hides a module of its name, and is found by its own end too.
+                let found = Path::new(&place.path);
+                if (found.ends_with(&end) || found.extension().is_none_or(|end| end != "py"))
+                    && !self.inputs.is_output(found)
                     && !end.starts_with("hashferry")
                     && seen.insert(place.path.clone().into())
                 {

@@ -4,7 +4,7 @@ use std::ffi::{c_int, c_long};
 use std::io;
 use std::path::{Component, Path, PathBuf};
 
-use libc::{O_ACCMODE, O_CREAT, O_DIRECTORY, O_EXCL, O_PATH, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
+use libc::{O_ACCMODE, O_CREAT, O_DIRECTORY, O_EXCL, O_NONBLOCK, O_PATH, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
 
 use crate::system::ptrace::{self, Trap};
 
@@ -24,6 +24,8 @@ enum Form {
     /// A rename or a hard link.
     Move(At, At),
     Link(At),
+    /// It makes a folder, or removes anything.
+    Name(At),
 }
 
 const AT: At = (Some(0), 1);
@@ -42,6 +44,8 @@ const CALLS: &[(c_long, Form)] = &[
     (libc::SYS_renameat2, Form::Move(AT, (Some(2), 3))),
     (libc::SYS_linkat, Form::Move(AT, (Some(2), 3))),
     (libc::SYS_symlinkat, Form::Link((Some(1), 2))),
+    (libc::SYS_mkdirat, Form::Name(AT)),
+    (libc::SYS_unlinkat, Form::Name(AT)),
 ];
 
 /// Those that newer processors never had.
@@ -56,6 +60,9 @@ const OLDER_CALLS: &[(c_long, Form)] = &[
     (libc::SYS_renameat, Form::Move(AT, (Some(2), 3))),
     (libc::SYS_link, Form::Move(FIRST, (None, 1))),
     (libc::SYS_symlink, Form::Link((None, 1))),
+    (libc::SYS_mkdir, Form::Name(FIRST)),
+    (libc::SYS_rmdir, Form::Name(FIRST)),
+    (libc::SYS_unlink, Form::Name(FIRST)),
 ];
 /// This is `renameat`, which the `libc` crate names only for some C libraries.
 #[cfg(target_arch = "aarch64")]
@@ -126,10 +133,21 @@ pub enum Call {
     Write(Target, OldBytes),
     Move(Target, Target),
     Link(Target),
+    Name(Target),
+    List(Target),
 }
 
 impl Call {
-    /// That at which the thread has stopped. `None` if it concerns no file's bytes.
+    /// Those that it makes or removes without writing a file.
+    pub fn names(&self) -> Vec<Target> {
+        match self {
+            Self::Move(from, to) => vec![from.clone(), to.clone()],
+            Self::Link(name) | Self::Name(name) => vec![name.clone()],
+            _ => Vec::new(),
+        }
+    }
+
+    /// That at which the thread has stopped. `None` if it concerns no file's bytes or name.
     pub fn of(thread: u32) -> io::Result<Option<Self>> {
         let (number, arguments) = ptrace::call_of(thread)?;
         let Some(&(_, form)) = CALLS.iter().chain(OLDER_CALLS).find(|call| call.0 == number) else { return Ok(None) };
@@ -149,8 +167,11 @@ impl Call {
             Form::Write(at) => return Ok(Some(Self::Write(target(at)?, OldBytes::Drops))),
             Form::Move(from, to) => return Ok(Some(Self::Move(target(from)?, target(to)?))),
             Form::Link(at) => return Ok(Some(Self::Link(target(at)?))),
+            Form::Name(at) => return Ok(Some(Self::Name(target(at)?))),
         };
         Ok(Some(match flags & O_ACCMODE {
+            // Only `opendir` adds this flag. Others open a folder to sync it, or to go on from there.
+            O_RDONLY if flags & (O_DIRECTORY | O_NONBLOCK) == O_DIRECTORY | O_NONBLOCK => Self::List(target(at)?),
             _ if flags & O_DIRECTORY != 0 => return Ok(None),
             _ if flags & O_PATH != 0 => Self::Look(target(at)?),
             _ if flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL => Self::Write(target(at)?, OldBytes::Fails),

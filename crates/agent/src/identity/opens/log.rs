@@ -45,11 +45,19 @@ pub struct Record {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum What {
     Read(Seen),
-    /// It has asked for the file's size, or has not found it. No file has 0 bytes.
+    /// It has asked for the file's size, or has not found it.
     Looked {
         file: Named,
-        bytes: u64,
+        bytes: Option<u64>,
+        /// Only the first two looks that find the same are logged.
+        is_again: bool,
     },
+    /// It has opened an empty file to read and to write.
+    Blank(Named),
+    /// Its path is a folder's, and ends in a pattern.
+    Listed(Named),
+    /// It makes or removes this name, which has no link on its way.
+    Renamed(OsString),
     /// These three have paths with no link on the way. A script that keeps its old bytes has their digest.
     Wrote(OsString, Option<Digest>),
     /// Each file's old and new path, of one file or of all in a folder. A draft and a file with no name have no old one.
@@ -59,6 +67,8 @@ pub enum What {
     Missed(CodeKind, String),
     /// The next folder in which its interpreter looks for modules.
     Searches(OsString),
+    /// The next end that the names of that interpreter's compiled modules may have.
+    Suffix(String),
     /// It is about to join a job.
     Joins,
     /// An agent has freed the log from here up to that place.

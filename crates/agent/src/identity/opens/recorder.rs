@@ -1,7 +1,7 @@
 //! Looks at the file of each call while its thread waits, and logs what is new.
 
-use std::collections::{HashMap, HashSet};
-use std::ffi::OsString;
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::hash::{BuildHasher, Hash};
 use std::io::{self, Read};
@@ -15,9 +15,7 @@ use rustix::fs::{Access, Mode, OFlags, access};
 
 use super::calls::{Call, OldBytes, Target};
 use super::log::{Named, Seen, Use, What, Writer};
-use super::whose::{
-    Owners, is_code, is_draft, is_installed, is_of_python_or_hashferry, library_name, sources_of, starts_like_code,
-};
+use super::whose::{Owners, is_code, is_draft, is_installed, is_of_python_or_hashferry, library_name, sources_of};
 use crate::identity::Digest;
 use crate::identity::hashing::{is_unsettled, patiently, shorten, shows_absence};
 use crate::system::ptrace::{self, Stop};
@@ -25,8 +23,11 @@ use crate::system::ptrace::{self, Stop};
 /// A larger file is not hashed here, since each rank of a host would do that.
 pub const HASHED_BYTES: u64 = 4 << 20;
 
-/// So much of a file in a cache is read, to tell code from data.
-const START_BYTES: u64 = 512;
+/// So many of the latest files that Python has read, and that did not count, are held against the texts that it compiles.
+const MOST_PASSED: usize = 64;
+
+/// `python/startup` takes a text's remainder by this prime.
+const PRIME: u64 = (1 << 56) - 5;
 
 /// When so many files are known, all are forgotten, and are logged again at their next use.
 const MOST_KNOWN: usize = 1 << 14;
@@ -41,6 +42,10 @@ pub struct Recorder {
     known: HashMap<u64, u64>,
     /// The folders in which Python has sought an `__init__`, as it does only for a package.
     packages: HashSet<PathBuf>,
+    /// The programs that are Python, or have it built in.
+    pythons: HashSet<u32>,
+    /// Each with its size.
+    passed: VecDeque<(Target, u64)>,
     /// The thread that waits, and its program.
     thread: u32,
     program: u32,
@@ -56,6 +61,8 @@ impl Recorder {
             programs_run: 0,
             known: HashMap::new(),
             packages: HashSet::new(),
+            pythons: HashSet::new(),
+            passed: VecDeque::new(),
             thread: pid,
             program: 0,
         }
@@ -75,8 +82,8 @@ impl Recorder {
             program = program.and(Some(self.programs_run));
         }
         self.programs.insert(thread, program);
-        let call = match (stop, program) {
-            (Stop::Started(child), _) => {
+        let call = match (&stop, program) {
+            (&Stop::Started(child), _) => {
                 self.programs.entry(child).or_insert(program);
                 return Ok(());
             }
@@ -86,6 +93,13 @@ impl Recorder {
             _ => Call::of(thread),
         };
         (self.thread, self.program) = (thread, program.unwrap_or_default());
+        if let Ok(Some(Call::Run(file) | Call::Read(file))) = &call {
+            let start = if matches!(stop, Stop::Exec) { "python" } else { "libpython3" };
+            let is_python =
+                file.path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(start.as_bytes()));
+            self.pythons.extend(is_python.then_some(self.program));
+        }
+        let names = call.iter().flatten().flat_map(Call::names).collect::<Vec<_>>();
         let what = match call {
             Ok(call) => call.and_then(|call| self.look_into(call)),
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied && self.is_new(self.program, "hidden") => {
@@ -94,7 +108,8 @@ impl Recorder {
             // The thread has been killed, or its call is about to fail.
             Err(_) => None,
         };
-        what.map_or(Ok(()), |what| self.log.add(self.program, what))
+        let names = Vec::from_iter(names.iter().filter_map(|name| self.new_name(name).ok()?).map(What::Renamed));
+        what.into_iter().chain(names).try_for_each(|what| self.log.add(self.program, what))
     }
 
     fn look_into(&mut self, call: Call) -> Option<What> {
@@ -110,14 +125,14 @@ impl Recorder {
             Call::Move(from, to) => (to, self.rename(from, to)),
             Call::Link(target) if target.reach.symlink_metadata().is_ok_and(|old| !old.is_symlink()) => return None,
             Call::Link(target) => (target, self.new_name(target).map(|real| real.map(What::Linked))),
+            // Python lists the folders that it imports from, so it tells of its other listings itself.
+            Call::List(folder) if !self.pythons.contains(&self.program) => (folder, self.list(folder, "*".as_ref())),
+            Call::List(_) | Call::Name(_) => return None,
         };
         outcome.unwrap_or_else(|error| {
-            let number = error.raw_os_error().unwrap_or(libc::EIO);
             // Python's cache stands for its source.
             let sources = sources_of(&target.path).unwrap_or_else(|| vec![target.path.clone()]);
-            let is_users = sources.iter().any(|path| self.owners.may_be_users(path));
-            let counts = !shows_absence(&error) && number != libc::ESRCH && is_users;
-            counts.then(|| What::Failed(Some(target.path.clone().into()), number))
+            failure(target, &error).filter(|_| sources.iter().any(|path| self.owners.may_be_users(path)))
         })
     }
 
@@ -132,6 +147,16 @@ impl Recorder {
             Hint::Writes(path) => {
                 let real = Target::new(self.thread, libc::AT_FDCWD, &path).and_then(|target| real_name(&target));
                 Some(What::Wrote(real.unwrap_or(path).into(), None))
+            }
+            Hint::Suffix(suffix) => Some(What::Suffix(suffix)),
+            Hint::Runs(path) => {
+                let script = Target::new(self.thread, libc::AT_FDCWD, &path).ok()?;
+                self.run_script(&script).unwrap_or_else(|error| failure(&script, &error))
+            }
+            Hint::Compiles { bytes, remainder } => self.find_script(bytes, remainder),
+            Hint::Lists(path) => {
+                let folder = Target::new(self.thread, libc::AT_FDCWD, path.parent()?).ok()?;
+                self.list(&folder, path.file_name()?).unwrap_or_else(|error| failure(&folder, &error))
             }
             Hint::Misses(name) => self.miss(CodeKind::Module, name),
             Hint::IsAgent => self.programs.insert(self.thread, None).and(None),
@@ -156,19 +181,35 @@ impl Recorder {
     fn look(&mut self, target: &Target) -> io::Result<Option<What>> {
         if target.path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"__init__.")) {
             self.packages.extend(target.path.parent().map(Into::into));
+            self.pythons.insert(self.program);
         }
-        if is_installed(&target.path) || self.owners.is_tools_data(&target.path) || !self.is_users(&target.path) {
+        if !self.counts_looks_at(&target.path) {
             return Ok(None);
         }
         let bytes = match file_at(&target.reach)? {
             Some(file) if !file.is_file() => return Ok(None),
-            file => file.map_or(0, |file| file.len()),
+            file => file.map(|file| file.len()),
         };
-        if !self.is_new((self.program, "look", &target.path), bytes) {
+        let is_again = !self.is_new((self.program, "look", &target.path), bytes);
+        if is_again && !self.is_new((self.program, "again", &target.path), bytes) {
             return Ok(None);
         }
         let real = real_path(&target.reach).or_else(|_| real_name(target)).unwrap_or_else(|_| target.path.clone());
-        Ok(self.owners.may_be_users(&real).then(|| What::Looked { file: named(target, real), bytes }))
+        Ok(self.owners.may_be_users(&real).then(|| What::Looked { file: named(target, real), bytes, is_again }))
+    }
+
+    fn counts_looks_at(&mut self, path: &Path) -> bool {
+        !is_installed(&path.join("")) && !self.owners.is_tools_data(path) && self.is_users(path)
+    }
+
+    fn list(&mut self, folder: &Target, pattern: &OsStr) -> io::Result<Option<What>> {
+        if !self.counts_looks_at(&folder.path.join("*")) {
+            return Ok(None);
+        }
+        let (stamp, path) = (file_at(&folder.reach)?.map(Stamp::from), folder.path.join(pattern));
+        let real = real_path(&folder.reach).unwrap_or_else(|_| folder.path.clone()).join(pattern);
+        let is_new = self.owners.may_be_users(&real) && self.is_new((self.program, "list", &path), stamp);
+        Ok(is_new.then(|| What::Listed(named(&Target { path, ..folder.clone() }, real))))
     }
 
     /// Python seeks a module's cache before it reads the source, and then may not read that at all.
@@ -191,9 +232,11 @@ impl Recorder {
 
     fn read(&mut self, target: &Target, how: Use) -> io::Result<Option<What>> {
         // Any other path may be a link to a file of the user's.
-        if ["/proc", "/sys"].iter().any(|folder| target.path.starts_with(folder))
-            || (how != Use::Run && self.owners.is_tools_data(&target.path) && !self.is_cached_code(target)?)
-        {
+        if ["/proc", "/sys"].iter().any(|folder| target.path.starts_with(folder)) {
+            return Ok(None);
+        }
+        if how != Use::Run && self.owners.is_tools_data(&target.path) && !is_program(&target.reach)? {
+            self.pass_over(target);
             return Ok(None);
         }
         let real = match patiently(|| real_path(&target.reach)) {
@@ -202,12 +245,17 @@ impl Recorder {
         };
         let module = self.module_at(&target.path, how);
         if !self.is_users(&real) {
+            self.pass_over(target);
             return Ok(match (module, library_name(&target.path)) {
                 (Some(name), _) if !name.contains('.') => self.miss(CodeKind::Module, name),
                 (None, Some(name)) if self.owners.is_systems(&real) => self.miss(CodeKind::Library, name),
                 _ => None,
             });
         }
+        self.see(target, real, how, module)
+    }
+
+    fn see(&mut self, target: &Target, real: PathBuf, how: Use, module: Option<String>) -> io::Result<Option<What>> {
         if !patiently(|| target.reach.metadata())?.is_file() {
             return Ok(None);
         }
@@ -223,26 +271,53 @@ impl Recorder {
         Ok(Some(What::Read(Seen { file: named(target, real), how, module, stamp, links, digest, is_unsettled })))
     }
 
-    /// Python's tools read the text in `.git` too, which changes with each commit.
-    fn is_cached_code(&self, target: &Target) -> io::Result<bool> {
-        if target.path.iter().any(|folder| folder == ".git")
-            || !file_at(&target.reach)?.is_some_and(|file| file.is_file())
+    /// Python may yet run a file that has been taken for a tool's or the system's data.
+    fn pass_over(&mut self, target: &Target) {
+        if self.pythons.contains(&self.program)
+            && self.may_be_script(&target.path)
+            && let Some(file) = target.reach.metadata().ok().filter(fs::Metadata::is_file)
         {
-            return Ok(false);
+            self.passed.truncate(MOST_PASSED - 1);
+            self.passed.push_front((target.clone(), file.len()));
         }
-        let start = patiently(|| {
-            let mut start = Vec::new();
-            File::open(&target.reach)?.take(START_BYTES).read_to_end(&mut start).map(|_| start)
-        })?;
-        let is_python =
-            |program: PathBuf| program.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"python"));
-        Ok(starts_like_code(&start, || fs::read_link(format!("/proc/{}/exe", self.thread)).is_ok_and(is_python)))
+    }
+
+    /// Among those files, by its text. Python may have made each line's end shorter.
+    fn find_script(&mut self, bytes: u64, remainder: u64) -> Option<What> {
+        let add =
+            |rest: u64, byte: &u8| if b"\r\n".contains(byte) { rest } else { (rest << 8 | u64::from(*byte)) % PRIME };
+        let fitting = self.passed.iter().filter(|(_, size)| bytes > 0 && (bytes..=2 * bytes).contains(size));
+        for old in Vec::from_iter(fitting.map(|(old, _)| old.clone())) {
+            // The thread may have left its working folder since.
+            let script = Target { reach: Target::new(self.thread, libc::AT_FDCWD, &old.path).ok()?.reach, ..old };
+            let outcome = match patiently(|| fs::read(&script.reach)) {
+                Ok(text) if text.iter().fold(0, add) == remainder => self.run_script(&script),
+                other => other.map(|_| None),
+            };
+            if let Some(what) = outcome.unwrap_or_else(|error| failure(&script, &error)) {
+                return Some(what);
+            }
+        }
+        None
+    }
+
+    /// Python runs it. One that has counted as it was opened is not logged again.
+    fn run_script(&mut self, script: &Target) -> io::Result<Option<What>> {
+        let real = patiently(|| real_path(&script.reach))?;
+        let has_counted =
+            !self.owners.is_tools_data(&script.path) && sources_of(&script.path).is_none() && self.is_users(&real);
+        if has_counted || !self.may_be_script(&real) { Ok(None) } else { self.see(script, real, Use::Read, None) }
     }
 
     /// Fortran opens every file so. Processes also share memory that way, which is no input.
     fn update(&mut self, target: &Target, may_be_new: bool) -> io::Result<Option<What>> {
         match file_at(&target.reach)? {
-            Some(file) if file.len() > 0 && !target.path.starts_with("/dev/shm") => self.read(target, Use::Update),
+            Some(_) if target.path.starts_with("/dev/shm") => self.write(target, OldBytes::Drops),
+            Some(file) if file.len() > 0 => self.read(target, Use::Update),
+            Some(file) if file.is_file() && self.counts_looks_at(&target.path) => {
+                let real = real_path(&target.reach)?;
+                Ok(self.owners.may_be_users(&real).then(|| What::Blank(named(target, real))))
+            }
             None if !may_be_new => self.look(target),
             _ => self.write(target, OldBytes::Drops),
         }
@@ -250,7 +325,7 @@ impl Recorder {
 
     /// It is logged before it happens, so a call that is sure to fail must not be.
     fn write(&mut self, target: &Target, old_bytes: OldBytes) -> io::Result<Option<What>> {
-        if !self.owners.may_be_users(&target.path) {
+        if !self.owners.may_be_script(&target.path) {
             return Ok(None);
         }
         let may_write = || old_bytes != OldBytes::Fails && access(&target.reach, Access::WRITE_OK).is_ok();
@@ -282,7 +357,7 @@ impl Recorder {
 
     /// The real path of a name that a call is about to make, if that is the user's and can be made.
     fn new_name(&mut self, target: &Target) -> io::Result<Option<OsString>> {
-        if !self.owners.may_be_users(&target.path) {
+        if !self.owners.may_be_script(&target.path) {
             return Ok(None);
         }
         if access(target.reach.with_file_name("."), Access::WRITE_OK).is_err() {
@@ -295,6 +370,10 @@ impl Recorder {
 
     fn is_users(&mut self, path: &Path) -> bool {
         self.owners.may_be_users(path) && !is_of_python_or_hashferry(path, |sign| self.has(sign))
+    }
+
+    fn may_be_script(&mut self, path: &Path) -> bool {
+        self.owners.may_be_script(path) && !is_of_python_or_hashferry(path, |sign| self.has(sign))
     }
 
     fn has(&mut self, sign: PathBuf) -> bool {
@@ -310,6 +389,24 @@ impl Recorder {
         let [key, value] = [self.known.hasher().hash_one(key), self.known.hasher().hash_one(value)];
         self.known.insert(key, value) != Some(value)
     }
+}
+
+/// `None` if the error only shows that the file or the thread is gone.
+fn failure(target: &Target, error: &io::Error) -> Option<What> {
+    let number = error.raw_os_error().unwrap_or(libc::EIO);
+    (!shows_absence(error) && number != libc::ESRCH).then(|| What::Failed(Some(target.path.clone().into()), number))
+}
+
+/// Whether it starts as the files do that the kernel runs.
+fn is_program(reach: &Path) -> io::Result<bool> {
+    if !file_at(reach)?.is_some_and(|file| file.is_file()) {
+        return Ok(false);
+    }
+    let start = patiently(|| {
+        let mut start = Vec::new();
+        File::open(reach)?.take(4).read_to_end(&mut start).map(|_| start)
+    })?;
+    Ok(start.starts_with(b"\x7fELF") || start.starts_with(b"#!"))
 }
 
 fn named(target: &Target, real: PathBuf) -> Named {

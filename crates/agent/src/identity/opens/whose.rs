@@ -11,16 +11,18 @@ const SYSTEM_FOLDERS: &str = "/bin /boot /dev /etc /lib /lib32 /lib64 /proc /run
 const USERS_FOLDERS: [&str; 2] = ["/dev/shm", "/run/media"];
 /// Users keep code among the system's data there, as in a service's home or below `/run/user`.
 const MIXED_FOLDERS: [&str; 4] = ["/etc", "/run", "/usr/share", "/var"];
+/// Not even what Python runs from there is the user's.
+const CLOSED_FOLDERS: [&str; 7] = ["/dev", "/lib", "/lib64", "/proc", "/sys", "/usr/lib", "/usr/lib64"];
 /// Debian's `sitecustomize.py` lies in a folder whose path starts so.
 const PYTHONS_SETTINGS: &[u8] = b"/etc/python";
 
 /// Tools read and rewrite their data there, as `git describe --dirty` does when a solver asks for its own version.
-const TOOLS_FOLDERS: [&str; 2] = [".cache", ".git"];
+const TOOLS_FOLDERS: [&str; 3] = [".cache", ".git", "__pycache__"];
 /// The ends of the files from which Python imports, but for libraries.
 const MODULES_ENDS: [&str; 6] = ["py", "pyc", "zip", "pyz", "egg", "whl"];
 
 /// Parts of the paths of hashferry's own code, of Python's and its installers' files, and of files with no name.
-const OTHERS_PARTS: [&str; 11] = [
+const OTHERS_PARTS: [&str; 10] = [
     "/libhashferry.so",
     "/libhashferry_c.so",
     "/libhashferry_native.so",
@@ -30,7 +32,6 @@ const OTHERS_PARTS: [&str; 11] = [
     "/pyvenv.cfg",
     ".dist-info/",
     ".egg-info/",
-    "/__pycache__/",
     "/memfd:",
 ];
 
@@ -90,9 +91,17 @@ impl Owners {
 
     /// As far as its path shows.
     pub fn may_be_users(&self, path: &Path) -> bool {
+        !self.is_systems(path) && self.may_be_script(path)
+    }
+
+    /// Whether it counts once Python has run it, though it may lie among the system's data.
+    pub fn may_be_script(&self, path: &Path) -> bool {
         let text = path.to_string_lossy();
+        let is_closed = CLOSED_FOLDERS.iter().any(|folder| path.starts_with(folder))
+            || path.as_os_str().as_bytes().starts_with(PYTHONS_SETTINGS);
+        let is_systems = is_closed && self.is_systems(path);
         path.is_absolute()
-            && !self.is_systems(path)
+            && !is_systems
             && !OTHERS_PARTS.iter().any(|part| text.contains(part))
             && !is_draft(path)
             && !text.ends_with("/hashferry")
@@ -106,13 +115,6 @@ impl Owners {
             && !is_code(path)
             && !is_loadable(path)
     }
-}
-
-/// Whether a file with this start may be code, whatever its name. Python runs any text, but its tools keep their data
-/// as JSON, XML or pickles.
-pub fn starts_like_code(start: &[u8], is_read_by_python: impl FnOnce() -> bool) -> bool {
-    let is_script = start.first().is_some_and(|first| !b"{[<\x80".contains(first)) && !start.contains(&0);
-    start.starts_with(b"\x7fELF") || start.starts_with(b"#!") || (is_script && is_read_by_python())
 }
 
 /// Whether it is part of Python's own library or of hashferry's package. `has` tells whether a file is there.
