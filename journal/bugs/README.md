@@ -232,6 +232,7 @@ so the code and tests that they name may be gone.
 - [A resize guessed what state meant](W24-a-resize-guessed-what-state-meant.md)
 - [A file that the solver opens was not checked](W-a-file-that-the-solver-opens-was-not-checked.md)
 - [The tracer took a user's code for another's](W-the-tracer-took-a-users-code-for-anothers.md)
+- [Names, flags and scripts went unseen](W-names-flags-and-scripts-went-unseen.md)
 - [An edited element read its old bytes](W-an-edited-element-read-its-old-bytes.md)
 - [Edits outside a description went unseen](W-edits-outside-a-description-went-unseen.md)
 - [`publish` repeated or dropped a line](W-publish-repeated-or-dropped-a-line.md)
