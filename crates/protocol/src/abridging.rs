@@ -5,41 +5,45 @@
 
 use std::sync::Arc;
 
-use crate::Gossip;
 use crate::message::{Directive, Phase};
+use crate::{Common, Gossip, Pool};
 
 /// What one end of a link knows of the last whole directive that went one way.
 #[derive(Default)]
-pub struct LastPhase(Option<Phase>);
+pub struct LastPhase(Option<Common<Phase>>);
+
+/// Lets all of an agent's links share one copy of each phase.
+pub type Phases = Pool<Phase>;
 
 impl LastPhase {
     /// What to send in place of `gossip`, if anything.
-    pub fn abridge(&mut self, gossip: &Gossip) -> Option<Gossip> {
+    pub fn abridge(&mut self, gossip: &Gossip, phases: &mut Phases) -> Option<Gossip> {
         let Gossip::Directive(directive) = gossip else { return None };
-        if self.0.as_ref() != Some(&directive.phase) {
-            self.note(&directive.phase);
+        if self.0.as_deref() != Some(&directive.phase) {
+            self.note(&directive.phase, phases);
             return None;
         }
         Some(Gossip::Abridged(Arc::new(Directive { phase: Phase::Gather, ..Directive::clone(directive) })))
     }
 
     /// What the sender meant.
-    pub fn restore(&mut self, gossip: Gossip) -> Gossip {
+    pub fn restore(&mut self, gossip: Gossip, phases: &mut Phases) -> Gossip {
         match (gossip, &self.0) {
             (Gossip::Abridged(mut directive), Some(phase)) => {
                 Arc::make_mut(&mut directive).phase.clone_from(phase);
                 Gossip::Directive(directive)
             }
             (Gossip::Directive(directive), _) => {
-                self.note(&directive.phase);
+                self.note(&directive.phase, phases);
                 Gossip::Directive(directive)
             }
             (other, _) => other,
         }
     }
 
-    fn note(&mut self, phase: &Phase) {
-        self.0 = matches!(phase, Phase::Muster(..) | Phase::Prepare(_) | Phase::Start(_)).then(|| phase.clone());
+    fn note(&mut self, phase: &Phase, phases: &mut Phases) {
+        self.0 = matches!(phase, Phase::Muster(..) | Phase::Prepare(_) | Phase::Start(_)).then(|| phase.clone().into());
+        self.0.iter_mut().for_each(|phase| phases.share(phase));
     }
 }
 
@@ -57,7 +61,7 @@ mod tests {
             Phase::Prepare(Arc::new(vec![2])),
             Phase::Start(Arc::default()),
         ];
-        let mut last = 0;
+        let (mut last, mut pool) = (0, Phases::default());
         for serial in 0..200 {
             let choice = rng.usize(..phases.len());
             let whole = Gossip::Directive(Arc::new(Directive {
@@ -65,9 +69,9 @@ mod tests {
                 phase: phases[choice].clone(),
                 ..Directive::default()
             }));
-            let abridged = sender.abridge(&whole);
+            let abridged = sender.abridge(&whole, &mut pool);
             assert_eq!(abridged.is_some(), std::mem::replace(&mut last, choice) == choice && choice > 0);
-            assert_eq!(receiver.restore(abridged.unwrap_or(whole.clone())), whole);
+            assert_eq!(receiver.restore(abridged.unwrap_or(whole.clone()), &mut pool), whole);
         }
     }
 }

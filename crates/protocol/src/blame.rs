@@ -108,8 +108,8 @@ pub struct Diagnosis {
     cut_off: Option<(u16, Duration)>,
     /// How many ranks had joined, and since when.
     joined: (u32, Duration),
-    /// When each rank was first heard to have finished.
-    finished: BTreeMap<u32, Duration>,
+    /// How many have finished before others, and since when.
+    finished: (usize, Duration),
 }
 
 impl Diagnosis {
@@ -122,7 +122,7 @@ impl Diagnosis {
             last_short_handed: now,
             cut_off: None,
             joined: (0, now),
-            finished: BTreeMap::new(),
+            finished: (0, now),
         }
     }
 
@@ -130,10 +130,8 @@ impl Diagnosis {
         if let Some(finding) = scene.death() {
             return Some(finding);
         }
-        if is_beat {
-            for &rank in scene.works.iter().flat_map(|(_, work)| work.crew.early.iter()) {
-                self.finished.entry(rank).or_insert(scene.now);
-            }
+        if let Some(finished) = is_beat.then(|| scene.finished().count()).filter(|count| *count != self.finished.0) {
+            self.finished = (finished, scene.now);
         }
         let silent = self.silent_machine(scene);
         if let Some((culprit, silence)) = &silent {
@@ -166,7 +164,7 @@ impl Diagnosis {
         // After its own pause, a leader holds reports from before it beside reports from after it.
         let calm_since = self.last_suspect.max(scene.membership.woke.unwrap_or_default());
         let is_calm = is_beat && scene.now - calm_since >= scene.config.timeout + SYMPTOM_GRACE;
-        if is_calm && let Some(culprit) = scene.deadlock(&self.finished) {
+        if is_calm && let Some(culprit) = scene.deadlock(self.finished.1) {
             return Some(Finding::Guilty(culprit, true));
         }
         // A long sync on a slow disk looks the same, and a restart would only queue behind it, so this ends no attempt.

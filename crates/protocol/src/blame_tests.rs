@@ -10,6 +10,7 @@ use super::membership::Membership;
 use super::message::{Report, Work};
 use super::*;
 use crate::simulation::config;
+use crate::{CrewState, RankList};
 
 /// A leader of machines that run a rank each.
 struct Leader {
@@ -70,11 +71,11 @@ impl Leader {
 }
 
 fn waiting(rank: u32, on: u32, age: Duration) -> CrewView {
-    CrewView { stuck: Arc::new(vec![Stuck { rank, on, age }]), ..CrewView::default() }
+    CrewView { stuck: RankList::from_iter([Stuck { rank, on, age }]), ..CrewView::default() }
 }
 
 fn finished(rank: u32) -> CrewView {
-    CrewView { early: Arc::new(vec![rank]), ..CrewView::default() }
+    CrewView { early: RankList::from_iter([rank]), ..CrewView::default() }
 }
 
 #[test]
@@ -104,7 +105,7 @@ fn a_leader_that_was_paused_makes_no_cycle_of_an_old_report_and_a_new_one() {
 fn a_wait_for_a_rank_that_is_held_back_is_a_deadlock_only_from_short_of_the_cut() {
     let verdict = |safe_point| {
         let mut leader = Leader::after_a_long_wait();
-        let held_back = Arc::new(vec![HeldBack { rank: 0, safe_point: 9, age: leader.now }]);
+        let held_back = RankList::from_iter([HeldBack { rank: 0, safe_point: 9, age: leader.now }]);
         let ahead = CrewView { held_back, last_cut: 5, rearmost: Some((9, 0)), ..CrewView::default() };
         leader.beat([ahead, CrewView { rearmost: Some((safe_point, 1)), ..waiting(1, 0, leader.now) }])
     };
@@ -116,7 +117,7 @@ fn a_wait_for_a_rank_that_is_held_back_is_a_deadlock_only_from_short_of_the_cut(
 fn a_wait_for_a_rank_that_is_not_served_is_a_deadlock_only_from_short_of_its_cut() {
     let is_named = |safe_point| {
         let mut leader = Leader::after_a_long_wait();
-        let unserved = vec![Unserved { rank: 0, cut: 5, age: leader.now }];
+        let unserved = RankList::from_iter([Unserved { rank: 0, cut: 5, age: leader.now }]);
         let ahead = CrewView { unserved, last_cut: 9, rearmost: Some((9, 0)), ..CrewView::default() };
         leader.beat([ahead, CrewView { rearmost: Some((safe_point, 1)), ..waiting(1, 0, leader.now) }]).is_some()
     };
@@ -126,8 +127,9 @@ fn a_wait_for_a_rank_that_is_not_served_is_a_deadlock_only_from_short_of_its_cut
 #[test]
 fn a_rank_that_joins_within_a_lull_of_the_others_is_not_mentioned() {
     let (mut leader, crew) = (Leader::new(), CrewView::default);
-    let verdicts =
-        [(); 5].map(|()| leader.beat([CrewView { joined: 1, ..crew() }, CrewView { missing: Some(1), ..crew() }]));
+    let verdicts = [(); 5].map(|()| {
+        leader.beat([CrewState { joined: 1, ..CrewState::default() }.into(), CrewView { missing: Some(1), ..crew() }])
+    });
     assert_eq!(verdicts.map(|verdict| verdict.is_some()), [false, false, false, false, true]);
 }
 
@@ -174,7 +176,7 @@ fn the_machine_that_has_lost_all_its_links_is_named() {
         let crews = [0, 1, 2, 3, 4].map(|machine| {
             let blamed = if machine == victim { (victim + 1) % 5 } else { victim };
             let symptom = Some(leader.config.culprit(blamed.into(), blamed, 1, Fault::CutOff, blamed.to_string()));
-            CrewView { symptom, ..CrewView::default() }
+            CrewView::from(CrewState { symptom, ..CrewState::default() })
         });
         assert_eq!((0..20).find_map(|_| leader.beat(crews.clone())), Some(victim.to_string()));
     }

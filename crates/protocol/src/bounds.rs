@@ -170,6 +170,10 @@ pub const NOTABLE_HOLD: Duration = Duration::from_millis(100);
 /// How fast a fast disk stores what the ranks' memory has gained. A commit that is slower by that guess starts earlier.
 pub const ASSUMED_BYTES_PER_SECOND: f64 = 2e9;
 
+/// A report is compared with so many others before it gets memory of its own. Machines differ by the last directive that
+/// they have heard, by how far a commit has come, and by their numbers of ranks.
+pub const MAX_POOLED: usize = 16;
+
 /// How many waits `status` shows.
 pub const MAX_SHOWN_WAITS: usize = 32;
 

@@ -13,18 +13,28 @@ use crate::mutation::Mutation;
 pub struct Folder<'a> {
     pub reader: u16,
     pub seat: &'a Seat,
+    job_dir: &'a str,
 }
 
 impl Folder<'_> {
+    /// The number in its name.
+    pub fn machine(&self) -> u16 {
+        self.seat.inherited.unwrap_or(self.reader)
+    }
+
+    pub fn path(&self) -> String {
+        hashferry_store::Folder::path_of(self.job_dir.as_ref(), self.machine()).display().to_string()
+    }
+
     pub fn name(&self, config: &Config) -> String {
-        format!("{} on {}", self.seat.path, config.host(self.reader))
+        format!("{} on {}", self.path(), config.host(self.reader))
     }
 }
 
 pub fn folders<'a>(reports: &[&'a Report]) -> impl Iterator<Item = Folder<'a>> {
-    reports
-        .iter()
-        .flat_map(|&report| report.standing.seats.iter().map(|seat| Folder { reader: report.from.machine, seat }))
+    reports.iter().flat_map(|&report| {
+        report.standing.seats.iter().map(|seat| Folder { reader: report.from.machine, seat, job_dir: &report.job_dir })
+    })
 }
 
 /// The folder with the newest record. One without history is passed over if another run has some, or is more likely
@@ -117,9 +127,10 @@ impl<'a> Census<'a> {
         };
         // Any other folder was left by a launch on more machines, and the job has done without it since. A launch on
         // more that made no commit may have renamed one.
-        let is_listed = |Folder { seat, .. }: &Folder<'_>| {
-            let was_renamed = seat.record.is_some_and(|own| own.machines == machines && seat.machine >= machines);
-            seat.machine < machines.max(config.machines()) || was_renamed
+        let is_listed = |folder: &Folder<'_>| {
+            let was_renamed =
+                folder.seat.record.is_some_and(|own| own.machines == machines && folder.machine() >= machines);
+            folder.machine() < machines.max(config.machines()) || was_renamed
         };
         let listed = folders(reports).filter(is_listed);
         Some(Self {
@@ -143,7 +154,7 @@ impl<'a> Census<'a> {
     /// one more to do that with folders that are not all watched.
     pub fn votes_added_by(&self, is_counted: impl Fn(u16) -> bool) -> usize {
         let mut added = self.voters();
-        added.retain(|folder| folder.reader == folder.seat.machine && is_counted(folder.reader));
+        added.retain(|folder| folder.seat.inherited.is_none() && is_counted(folder.reader));
         let warm = added.iter().filter(|folder| folder.seat.is_warm).count();
         warm.max(added.len().saturating_sub(usize::from(self.record.machines % 2)))
     }
@@ -203,8 +214,7 @@ impl<'a> Census<'a> {
 
     /// The machines whose own folders have no vote.
     pub fn newcomers(&self) -> Vec<u16> {
-        let is_new =
-            |(folder, worth): &&(Folder<'_>, Worth)| folder.reader == folder.seat.machine && *worth != Worth::Sound;
+        let is_new = |(folder, worth): &&(Folder<'_>, Worth)| folder.seat.inherited.is_none() && *worth != Worth::Sound;
         self.folders.iter().filter(is_new).map(|(folder, _)| folder.reader).collect()
     }
 

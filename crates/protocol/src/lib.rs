@@ -28,6 +28,7 @@ mod blame_tests;
 mod bounds;
 mod catch_up;
 mod census;
+mod common;
 mod config;
 mod copies;
 mod credit;
@@ -51,6 +52,7 @@ mod placement;
 #[cfg(test)]
 mod placement_tests;
 mod price;
+mod rank_list;
 mod recovery;
 mod report;
 mod roll_call;
@@ -65,25 +67,30 @@ mod strangers;
 mod strides;
 #[cfg(test)]
 mod tests;
+mod totals;
 mod waiver;
 
-pub use abridging::LastPhase;
+pub use abridging::{LastPhase, Phases};
 pub use action::{Action, CrewOrder};
 pub use agreement::{ListCopy, ListTail, Offer};
 pub use blame::JOINING_ADVICE;
 pub use bounds::{PROBATION_TIMEOUTS, STRAIN_SPAN, SYMPTOM_GRACE, stop_patience};
 pub use catch_up::{PassEnd, Wants};
+pub use common::{Common, Pool};
 pub use config::{Arrangement, Config, Pace, Rebuild};
 use config::{NO_MAJORITY, name_a_few};
 pub use entry::{CodeKind, Digest, Entry, Name};
 pub use layout::{Layout, neighbours};
 pub use mending::{Mending, OnlyCopy};
 pub use message::{
-    CrewStage, CrewView, Ending, Farewell, Gossip, HeldBack, Ident, Setback, Stuck, Surveyed, Unserved, Verdict,
+    CrewStage, CrewState, CrewView, Ending, Farewell, Gossip, HeldBack, Ident, Setback, Stuck, Surveyed, Unserved,
+    Verdict,
 };
 pub use node::Node;
 pub use placement::{Means, homes};
 pub use price::Price;
+pub use rank_list::{OfRank, RankList};
 pub use report::{Culprit, Error, ErrorKind, Event, Fault, Intake, Outcome, Progress, State, Status};
 pub use roll_call::RollCall;
 pub use strain::Strain;
+pub use totals::Totals;

@@ -10,7 +10,7 @@ use hashferry_store::{Commit, Done, Epoch, Job, LocalSave, Point, Provisional, R
 use super::catch_up::CatchUp;
 use super::layout::Layout;
 use super::message::{
-    Commits, CrewStage, CrewView, Directive, Ending, Ident, Loan, Phase, Report, Setback, Stage, Work,
+    Commits, CrewStage, CrewView, Directive, Ending, Ident, Loan, MachineState, Phase, Report, Setback, Stage, Work,
 };
 use super::{Action, Config, CrewOrder};
 use crate::mutation::Mutation;
@@ -65,7 +65,8 @@ struct Attempt {
 
 impl Member {
     pub fn new(config: Arc<Config>, from: Ident, standing: Standing, setback: Option<Setback>) -> Self {
-        let report = Report { from, standing, setback, means: config.means, ..Report::default() };
+        let (job_dir, state) = (config.folder.clone().into(), MachineState { standing, setback, ..Default::default() });
+        let report = Report { from, means: config.means, job_dir, state: state.into(), ..Report::default() };
         Self {
             config,
             report,
@@ -268,8 +269,8 @@ impl Member {
                     .filter(|rank| inventory.borrowed.binary_search(rank).is_err())
                     .collect();
                 let ranks = Arc::new(inventory.parts.keys().copied().collect());
-                work.found = attempt.surveying.map(|commit| ((commit, attempt.provisional), ranks));
-                (work.findings, work.is_unchecked) = (inventory.findings.clone(), inventory.is_unchecked);
+                work.found = attempt.surveying.map(|commit| ((commit, attempt.provisional).into(), ranks));
+                (work.findings, work.is_unchecked) = (inventory.findings.clone().into(), inventory.is_unchecked);
             }
             Done::Opened(_) => {
                 actions.extend(attempt.fetches.iter().map(|(&from, ranks)| Action::Fetch {

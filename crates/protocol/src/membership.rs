@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashferry_store::Epoch;
+use hashferry_store::{Epoch, Findings};
 
+use super::common::Pool;
 use super::health::{Health, Sickness};
 use super::layout::Layout;
-use super::message::{Ident, Report, Work};
+use super::message::{CrewState, Ident, MachineState, Report, Surveyed, Work};
+use super::mutation::Mutation;
 use super::patience::is_notable;
 
 pub struct Entry {
@@ -45,6 +47,29 @@ pub struct Membership {
     pub enrolled: BTreeMap<u16, Duration>,
     /// The leader has found the job idle and well, and nothing has changed since.
     pub is_quiet: bool,
+    pools: Pools,
+}
+
+/// For each part of a report that machines may have in common.
+#[derive(Default)]
+struct Pools {
+    job_dirs: Pool<String>,
+    machines: Pool<MachineState>,
+    surveys: Pool<Surveyed>,
+    findings: Pool<Findings>,
+    crews: Pool<CrewState>,
+}
+
+impl Pools {
+    fn share(&mut self, report: &mut Report) {
+        self.job_dirs.share(&mut report.job_dir);
+        self.machines.share(&mut report.state);
+        if let Some(work) = &mut report.work {
+            work.found.iter_mut().for_each(|(surveyed, _)| self.surveys.share(surveyed));
+            self.findings.share(&mut work.findings);
+            self.crews.share(&mut work.crew.state);
+        }
+    }
 }
 
 impl Membership {
@@ -64,10 +89,14 @@ impl Membership {
             unsteady: Vec::new(),
             enrolled: BTreeMap::new(),
             is_quiet: false,
+            pools: Pools::default(),
         }
     }
 
-    pub fn hear(&mut self, report: Arc<Report>, now: Duration) {
+    pub fn hear(&mut self, mut report: Arc<Report>, now: Duration) {
+        if !Mutation::ShareNothing.is_active() {
+            self.pools.share(Arc::make_mut(&mut report));
+        }
         let agent = report.from;
         self.was_missed |= !report.leader_silence.is_zero();
         let last = self.entries.get_mut(&agent.machine).filter(|_| self.is_quiet);

@@ -49,9 +49,9 @@ impl Mending {
 
 #[test]
 fn an_end_waits_for_a_new_look_and_for_what_that_finds() {
-    let crew = |looks, lost_files, is_damaged| CrewView {
-        only_copy: Some(OnlyCopy { looks, lost_files, is_damaged }),
-        ..CrewView::default()
+    let crew = |looks, lost_files, is_damaged| {
+        let only_copy = Some(OnlyCopy { looks, lost_files, is_damaged });
+        CrewView::from(crate::CrewState { only_copy, ..Default::default() })
     };
     let (mut mending, sound) = (Mending::default(), crew(1, 0, false));
     let seen = [crew(0, 0, false), crew(1, 2, true), crew(1, 2, false), crew(1, 3, false)].map(|other| {

@@ -1,10 +1,11 @@
 //! What agents tell each other.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashferry_control::{Forecast, Order, Stats};
+use hashferry_control::{Forecast, Order};
 use hashferry_store::{Adoption, Commit, Epoch, Findings, FoundRecap, Lineage, Point, Recap, Stake, Standing};
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +16,7 @@ use crate::agreement::{ListTail, Offer};
 use crate::alike::CutDigests;
 use crate::catch_up::{CatchUp, Lag};
 use crate::mutation::Mutation;
-use crate::{Culprit, Error, Mending, OnlyCopy, Outcome, Progress, RollCall, Strain};
+use crate::{Common, Culprit, Error, Mending, OfRank, OnlyCopy, Outcome, Progress, RankList, RollCall, Strain, Totals};
 
 /// One life of one machine's agent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -299,15 +300,47 @@ pub struct Commits {
     pub mending: Mending,
 }
 
-/// Everything that one machine has done and seen.
+/// Everything that one machine has done and seen. The leader keeps the last of each machine, so only what differs
+/// between them belongs here. The fields of `state` read as its own.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub from: Ident,
     pub serial: u64,
     /// The leader that it follows, and the serial of the newest directive that it has acted on.
     pub heard: (Ident, u64),
-    pub standing: Standing,
     pub means: Means,
+    /// What it has for ranks now, while the leader asks. Its means are those of the launch.
+    pub present_room_bytes: Option<u64>,
+    /// Machines that it needs and cannot hear directly, with how long that has lasted.
+    pub unreachable: Vec<(u16, Duration)>,
+    /// For how long it has missed its leader while it heard other machines. It stays for about a beat after that.
+    pub leader_silence: Duration,
+    /// How often its agent has been paused for long enough to seem silent.
+    pub pauses: u32,
+    pub work: Option<Work>,
+    /// Its `--dir`.
+    pub job_dir: Common<String>,
+    pub state: Common<MachineState>,
+}
+
+impl Deref for Report {
+    type Target = MachineState;
+
+    fn deref(&self) -> &MachineState {
+        &self.state
+    }
+}
+
+impl DerefMut for Report {
+    fn deref_mut(&mut self) -> &mut MachineState {
+        &mut self.state
+    }
+}
+
+/// The part of a [`Report`] that machines have in common while all is well.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MachineState {
+    pub standing: Standing,
     pub setback: Option<Setback>,
     /// As of its last attempt.
     pub experience: Experience,
@@ -324,8 +357,6 @@ pub struct Report {
     pub wants_stop: bool,
     /// The user has asked that the job go on without this machine.
     pub wants_to_leave: bool,
-    /// What it has for ranks now, while the leader asks. Its means are those of the launch.
-    pub present_room_bytes: Option<u64>,
     /// As of the last attempt that it has heard of, so that they outlive a leader.
     pub drained: BTreeSet<Ident>,
     /// Its own, so that they outlive a leader.
@@ -338,28 +369,21 @@ pub struct Report {
     pub disk_works_again: bool,
     /// That disk works again, and its agent waits for a moment between two attempts to start afresh.
     pub wants_fresh_start: bool,
-    /// Machines that it needs and cannot hear directly, with how long that has lasted.
-    pub unreachable: Vec<(u16, Duration)>,
     /// Machines whose last word to it was a refusal.
     pub refusals: BTreeMap<u16, Error>,
     /// For how long its disk has left a call unanswered, once that is over a lull.
     pub disk_silence: Duration,
-    /// For how long it has missed its leader while it heard other machines. It stays for about a beat after that.
-    pub leader_silence: Duration,
-    /// How often its agent has been paused for long enough to seem silent.
-    pub pauses: u32,
     /// Its launcher's, while the job lacks ranks.
     pub recap: Option<Recap>,
     /// While the leader asks for it.
     pub whole_line: Option<Lineage>,
-    pub work: Option<Work>,
     pub loan: Option<Box<Loan>>,
 }
 
 impl Report {
     /// Where its machine keeps its state. Each host may have its own `--dir`.
-    pub fn folder(&self) -> &str {
-        self.standing.seats.first().map_or("its folder", |seat| &seat.path)
+    pub fn folder(&self) -> String {
+        crate::census::folders(&[self]).next().map_or("its folder".into(), |own| own.path())
     }
 }
 
@@ -381,8 +405,8 @@ pub struct Work {
     pub epoch: Epoch,
     pub stage: Stage,
     /// What it last surveyed, and the ranks that it found whole.
-    pub found: Option<(Surveyed, Arc<Vec<u32>>)>,
-    pub findings: Findings,
+    pub found: Option<(Common<Surveyed>, Arc<Vec<u32>>)>,
+    pub findings: Common<Findings>,
     /// It has taken some of its copies on trust, and has yet to read them. Until then it does not vote.
     pub is_unchecked: bool,
     /// Those of its folders, from the promise until the adoption, each with the attempt that built again.
@@ -448,20 +472,29 @@ pub struct Unserved {
     pub age: Duration,
 }
 
-/// What an agent sees of its ranks.
+impl OfRank for Stuck {
+    fn of_next(self) -> Self {
+        Self { rank: self.rank.of_next(), ..self }
+    }
+}
+
+impl OfRank for HeldBack {
+    fn of_next(self) -> Self {
+        Self { rank: self.rank.of_next(), ..self }
+    }
+}
+
+impl OfRank for Unserved {
+    fn of_next(self) -> Self {
+        Self { rank: self.rank.of_next(), ..self }
+    }
+}
+
+/// What an agent sees of its ranks. As in a [`Report`], only figures that differ between machines belong here.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CrewView {
-    pub stage: CrewStage,
-    pub joined: u32,
-    /// Ranks that exited with success and never joined.
-    pub bystanders: u32,
     /// A rank that has not joined.
     pub missing: Option<u32>,
-    pub fingerprint: Option<[u8; 32]>,
-    /// What it has for the job's list of files.
-    pub offer: Offer,
-    /// In rank order, once all are ready.
-    pub router_places: Arc<Vec<u16>>,
     /// The turn of the last hold, and the furthest safe point that it found.
     pub held: (u64, u64),
     /// The furthest safe point at which a rank has begun to cut, as of the last sample.
@@ -483,6 +516,62 @@ pub struct CrewView {
     pub deposit_time: Duration,
     /// The bytes a second that its disk takes from one thread. It is measured once [`Self::needs_write_speed`].
     pub write_speed: Option<u64>,
+    /// The memory of all its ranks, going by the last sample.
+    pub private_bytes: u64,
+    /// The most memory that a rank was admitted on, or has charged for a request.
+    pub need_bytes: u64,
+    /// Once the ranks take requests, the longest that one has taken.
+    pub longest_request: Option<Duration>,
+    pub progress: Option<Progress>,
+    pub stuck: RankList<Stuck>,
+    pub held_back: RankList<HeldBack>,
+    pub unserved: RankList<Unserved>,
+    /// The earliest safe point that is a rank's last, and that rank.
+    pub rearmost: Option<(u64, u32)>,
+    /// Ranks that are done while others are not.
+    pub early: RankList<u32>,
+    /// For how long a rank has been in one call on the state folder.
+    pub disk_wait: Option<Duration>,
+    /// Once all are done.
+    pub totals: Option<Box<Totals>>,
+    pub disk_bytes: u64,
+    pub agent_peak_rss_bytes: u64,
+    pub strain: Strain,
+    pub state: Common<CrewState>,
+}
+
+impl Deref for CrewView {
+    type Target = CrewState;
+
+    fn deref(&self) -> &CrewState {
+        &self.state
+    }
+}
+
+impl DerefMut for CrewView {
+    fn deref_mut(&mut self) -> &mut CrewState {
+        &mut self.state
+    }
+}
+
+impl From<CrewState> for CrewView {
+    fn from(state: CrewState) -> Self {
+        Self { state: state.into(), ..Self::default() }
+    }
+}
+
+/// The part of a [`CrewView`] that machines have in common while all is well.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CrewState {
+    pub stage: CrewStage,
+    pub joined: u32,
+    /// Ranks that exited with success and never joined.
+    pub bystanders: u32,
+    pub fingerprint: Option<[u8; 32]>,
+    /// What it has for the job's list of files.
+    pub offer: Offer,
+    /// In rank order, once all are ready.
+    pub router_places: Arc<Vec<u16>>,
     pub is_measuring_write_speed: bool,
     /// One more cut would take the room on the disk that later commits need.
     pub is_disk_tight: bool,
@@ -493,8 +582,6 @@ pub struct CrewView {
     /// A cut might leave the build no room to finish, so a stop or a move does without one.
     pub bars_cuts: bool,
     pub is_building: bool,
-    /// The memory of all its ranks, going by the last sample.
-    pub private_bytes: u64,
     /// Rank 0 waits for a request, and there is none.
     pub is_idle: bool,
     /// The last safe point that it had passed when it asked.
@@ -507,10 +594,6 @@ pub struct CrewView {
     pub trial_until: u64,
     /// The need on which they were admitted then.
     pub admitted_bytes: Option<u64>,
-    /// The most memory that a rank was admitted on, or has charged for a request.
-    pub need_bytes: u64,
-    /// Once the ranks take requests, the longest that one has taken.
-    pub longest_request: Option<Duration>,
     /// They have found no finished points of the job file in their commit.
     pub has_no_results: bool,
     /// Up to this one, their cuts are to leave the commit of the old P in place.
@@ -518,20 +601,10 @@ pub struct CrewView {
     /// The solver passes no safe point twice, so each commit is progress.
     pub has_steps: bool,
     pub cut_digests: CutDigests,
-    pub progress: Option<Progress>,
-    pub stuck: Arc<Vec<Stuck>>,
-    pub held_back: Arc<Vec<HeldBack>>,
-    pub unserved: Vec<Unserved>,
-    /// The earliest safe point that is a rank's last, and that rank.
-    pub rearmost: Option<(u64, u32)>,
-    /// Ranks that are done while others are not.
-    pub early: Arc<Vec<u32>>,
     /// A rank that has ended, and whether by its own doing.
     pub dead: Option<(Culprit, bool)>,
     /// A rank that is suspended, or else one that a disk holds up, and for how long.
     pub stopped: Option<(Culprit, Duration)>,
-    /// For how long a rank has been in one call on the state folder.
-    pub disk_wait: Option<Duration>,
     /// A broken link or copy, which is the culprit only if nothing else explains it.
     pub symptom: Option<Culprit>,
     /// The machines whose bytes have arrived damaged.
@@ -541,13 +614,8 @@ pub struct CrewView {
     pub failed_after: Option<u64>,
     /// The request that it was working on, and what ran out.
     pub refused_request: Option<(u64, String)>,
-    /// Once all are done.
-    pub stats: Arc<Vec<Stats>>,
     pub result: Option<Arc<Vec<u8>>>,
-    pub disk_bytes: u64,
-    pub agent_peak_rss_bytes: u64,
     pub intake: Option<crate::Intake>,
-    pub strain: Strain,
     pub roll_call: RollCall,
     pub only_copy: Option<OnlyCopy>,
 }

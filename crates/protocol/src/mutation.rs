@@ -41,6 +41,8 @@ pub enum Mutation {
     SkipTrifles,
     /// Clear a machine's account whenever its cut heals.
     ForgetHealedCuts,
+    /// Keep all of each machine's report apart.
+    ShareNothing,
     /// One of the store's.
     #[cfg(test)]
     Store(StoreMutation),

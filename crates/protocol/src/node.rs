@@ -109,6 +109,12 @@ impl Node {
         self.news.epoch
     }
 
+    /// Those that it keeps as the leader.
+    #[cfg(test)]
+    pub fn reports(&self) -> impl Iterator<Item = &Report> {
+        self.leader.iter().flat_map(|leader| leader.membership.entries.values()).map(|entry| &*entry.report)
+    }
+
     /// Whether it leads, and lets reports with no news wait for its next beat.
     pub fn is_resting(&self) -> bool {
         self.leader.as_ref().is_some_and(|leader| leader.membership.is_quiet)

@@ -1,6 +1,5 @@
 //! The pacer against a model of one rank whose cuts take time by their size. Times are in tenths of a second.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_control::{Exposure, Forecast, Level, MAX_EXPOSURE};
@@ -9,6 +8,7 @@ use hashferry_store::Point;
 use super::message::{Commits, CrewView, Experience, HeldBack};
 use super::pace::{LossWarnings, Pacer};
 use crate::mutation::{Mutation, plant};
+use crate::{CrewState, RankList};
 use crate::{Pace, Price};
 
 const MB: u64 = 1_000_000;
@@ -105,7 +105,7 @@ fn run(mut pacer: Pacer, steps: &[Step], is_near_budget: bool) -> Run {
         let committed = commits.committed.map_or(0, |point| point.safe_point);
         let has_arrived = step_tenths == step.tenths;
         let waits = has_arrived && exposure.must_wait(committed, order, obeyed) && !commits.is_waived;
-        crew.held_back = Arc::new(Vec::from_iter(waits.then_some(HeldBack { rank: 0, safe_point, age: time(0) })));
+        crew.held_back = RankList::from_iter(waits.then_some(HeldBack { rank: 0, safe_point, age: time(0) }));
         if has_arrived && !waits {
             crew.uncopied_bytes += step.deposited_bytes;
             let Forecast { any_cut_bytes, cheap_cut_bytes, .. } = &mut crew.forecast;
@@ -206,7 +206,7 @@ fn a_rank_that_waits_again_right_after_a_late_commit_soon_gets_an_order() {
         match now {
             150 => crew.last_cut = 1,
             300 => commits.committed = Some(Point { safe_point: 1, obeyed: 1, ..Point::default() }),
-            301 => crew.held_back = Arc::new(vec![HeldBack { rank: 0, safe_point: 2, age: time(0) }]),
+            301 => crew.held_back = RankList::from_iter([HeldBack { rank: 0, safe_point: 2, age: time(0) }]),
             _ => {}
         }
         crew.held = (commits.turn, crew.last_cut);
@@ -251,7 +251,12 @@ fn a_cut_that_one_step_has_made_dear_is_declined_and_made_once_it_is_paid_for() 
 fn no_cut_is_ordered_while_a_disk_is_being_timed() {
     let (mut pacer, mut commits) = (Pacer::new(Pace::Timed, Duration::ZERO), Commits::default());
     for (is_measuring_write_speed, turn) in [(true, 0), (false, 1)] {
-        pacer.step(&mut commits, &[&CrewView { is_measuring_write_speed, ..CrewView::default() }], false, time(85));
+        pacer.step(
+            &mut commits,
+            &[&CrewView::from(CrewState { is_measuring_write_speed, ..CrewState::default() })],
+            false,
+            time(85),
+        );
         assert_eq!(commits.turn, turn);
     }
 }

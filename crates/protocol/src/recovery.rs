@@ -150,7 +150,7 @@ fn name_copies(config: &Config, census: &Census<'_>) -> Option<String> {
 }
 
 fn name_unread(config: &Config, reports: &[&Report]) -> Option<String> {
-    census::folders(reports).find_map(|Folder { reader, seat }| {
+    census::folders(reports).find_map(|Folder { reader, seat, .. }| {
         let (host, error) = (config.host(reader), seat.unread.as_ref()?);
         Some(format!("on {host}, a part of a ledger that may hold the last commit could not be read ({error})"))
     })
@@ -276,8 +276,8 @@ fn name_lost_folders(config: &Config, census: &Census<'_>) -> Option<String> {
     let lost = usize::from(record.machines).checked_sub(kept).filter(|lost| *lost > 0)?;
     let what = format!("{lost} of the job's {} machines have lost their folders", record.machines);
     let mut here = census.those(Worth::Blank);
-    here.retain(|folder| folder.seat.machine < record.machines.min(config.machines()));
-    let blank: Vec<_> = here.iter().map(|folder| folder.seat.machine).collect();
+    here.retain(|folder| folder.machine() < record.machines.min(config.machines()));
+    let blank: Vec<_> = here.iter().map(|folder| folder.machine()).collect();
     if blank.is_empty() {
         return Some(what);
     }

@@ -166,7 +166,7 @@ pub struct Outcome {
     pub first_machine: u16,
     /// Each field's largest value over the ranks.
     pub max: Stats,
-    /// Each field's median.
+    /// Each field's [median](crate::Totals::median).
     pub median: Stats,
     /// Each field's sum.
     pub sum: Stats,

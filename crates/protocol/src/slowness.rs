@@ -139,7 +139,8 @@ impl Payoff {
 
 #[derive(Default)]
 pub struct Slowness {
-    pub accounts: BTreeMap<u16, Account>,
+    /// Boxed, since a map that is filled in order leaves half of its room unused.
+    pub accounts: BTreeMap<u16, Box<Account>>,
     pub payoff: Payoff,
     /// What the fullest machine held when ranks last moved, for any reason, and how long that took.
     pub last_move: Option<(u64, Duration)>,
@@ -183,9 +184,9 @@ impl Slowness {
             let account = self.accounts.entry(machine).or_default();
             let is_member = look.members.binary_search(&machine).is_ok();
             if std::mem::replace(&mut account.life, life) != life {
-                *account = Account { life, ..Account::default() };
+                **account = Account { life, ..Account::default() };
             } else if !is_member {
-                *account =
+                **account =
                     Account { life, standstills: std::mem::take(&mut account.standstills), ..Account::default() };
             }
             let holdup = account.standstills.excuse(report, holdups.remove(&machine), look.now);
@@ -221,7 +222,7 @@ impl Slowness {
     /// A new leader knows only this of its predecessor.
     pub fn note_silent_leader(&mut self, Ident { machine, life }: Ident, silence: Duration, now: Duration) {
         let standstills = Standstills::after_silence(silence, now);
-        self.accounts.insert(machine, Account { life, standstills, ..Account::default() });
+        self.accounts.insert(machine, Box::new(Account { life, standstills, ..Account::default() }));
     }
 
     /// Whether a machine outside the attempt has lately been silent more than once, and far more than the members.

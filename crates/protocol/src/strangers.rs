@@ -190,7 +190,7 @@ pub fn check(config: &Config, reports: &[&Report]) -> Result<(), Error> {
     let Some(&(_, clash)) = strangers.first() else { return Ok(()) };
     let strangers: Vec<_> = strangers.into_iter().map(|(folder, _)| folder).collect();
     let is_other = |folder: &Folder<'_>| {
-        folder.seat.has_history() && strangers.iter().all(|stranger| stranger.seat.machine != folder.seat.machine)
+        folder.seat.has_history() && strangers.iter().all(|stranger| stranger.machine() != folder.machine())
     };
     let others: Vec<_> = census::folders(reports).filter(is_other).collect();
     let remedy =

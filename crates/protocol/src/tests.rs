@@ -1,7 +1,6 @@
 //! The protocol's pure functions. The rest is tested by the simulation.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_control::Exposure;
@@ -11,6 +10,7 @@ use super::message::Commits;
 use super::pace::Pacer;
 use super::*;
 use crate::Progress;
+use crate::{CrewState, RankList};
 
 #[test]
 fn a_thousand_machines_have_few_links_and_short_paths() {
@@ -104,7 +104,7 @@ fn a_rank_that_is_held_back_short_of_a_cheap_cut_is_sent_on() {
         crew.last_cut = if tenths < 50 { 0 } else { 50 };
         if tenths == 100 {
             assert_eq!((commits.order.number, commits.order.any_from), (1, u64::MAX));
-            crew.held_back = Arc::new(vec![HeldBack { rank: 1, safe_point: 48, age: Duration::ZERO }]);
+            crew.held_back = RankList::from_iter([HeldBack { rank: 1, safe_point: 48, age: Duration::ZERO }]);
         }
         crew.held = (commits.turn, tenths);
         pacer.step(&mut commits, &[&crew], false, Duration::from_millis(100 * tenths));
@@ -131,7 +131,7 @@ fn bounded_run(latency_tenths: impl Fn(u64) -> u64, is_at_fault: bool) -> Vec<(b
             exposure.note_cut(tenths);
         }
         crew.held = (commits.turn, tenths);
-        crew.held_back = Arc::new(Vec::from_iter(waits.then_some(HeldBack { rank: 0, safe_point: tenths, age: now })));
+        crew.held_back = RankList::from_iter(waits.then_some(HeldBack { rank: 0, safe_point: tenths, age: now }));
         pacer.note_fault(is_at_fault, now);
         pacer.step(&mut commits, &[&crew], false, now);
         (commits.is_waived, waits)
@@ -174,7 +174,12 @@ fn waiting_for_a_culprit_brings_no_waiver() {
 fn only_waiting_for_a_request_is_idle_time() {
     let (mut pacer, mut commits) = (Pacer::new(Pace::Timed, Duration::ZERO), Commits::default());
     for (seconds, is_idle) in [(1, false), (2, true), (30, true), (42, false), (50, false)] {
-        pacer.step(&mut commits, &[&CrewView { is_idle, ..CrewView::default() }], false, Duration::from_secs(seconds));
+        pacer.step(
+            &mut commits,
+            &[&CrewView::from(CrewState { is_idle, ..CrewState::default() })],
+            false,
+            Duration::from_secs(seconds),
+        );
     }
     assert_eq!(pacer.idle_time(), Duration::from_secs(40));
 }

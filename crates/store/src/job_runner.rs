@@ -240,8 +240,7 @@ impl JobRunner {
 
     pub fn standing(&self) -> Standing {
         let seat = |(&machine, ledger): (&u16, &Ledger)| Seat {
-            machine,
-            path: self.folder.sibling(machine).path.display().to_string(),
+            inherited: (machine != self.machine).then_some(machine),
             promised: ledger.promised.counter,
             record: ledger.record,
             lineage: ledger.lineage.clone(),

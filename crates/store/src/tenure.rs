@@ -74,9 +74,8 @@ pub struct Adoption {
 /// What one folder's ledger says.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Seat {
-    /// The number in the folder's name.
-    pub machine: u16,
-    pub path: String,
+    /// The number in the folder's name, unless that is its reader's own. So machines that agree have equal seats.
+    pub inherited: Option<u16>,
     /// The highest epoch counter promised.
     pub promised: u64,
     pub record: Option<Record>,

@@ -185,7 +185,7 @@ impl Attempt {
             CrewOrder::Hold(turn) => view.held = (turn, crew.hold()),
             CrewOrder::Release(order) => crew.release(order),
             CrewOrder::Committed(safe_point) => {
-                view.held_back = Arc::default();
+                view.held_back = Default::default();
                 crew.committed(safe_point);
             }
             CrewOrder::Waive(is_given) => crew.show_waiver(is_given),

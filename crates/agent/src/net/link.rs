@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hashferry_control::seal::{Chain, ChunkReader};
 use hashferry_control::wire;
-use hashferry_protocol::{Gossip, Ident, LastPhase};
+use hashferry_protocol::{Gossip, Ident, LastPhase, Phases};
 use mio::net::TcpStream;
 use socket2::SockRef;
 
@@ -117,9 +117,11 @@ impl Link {
     }
 
     /// A shorter message that says the same on this link, if there is one.
-    pub fn abridge(&mut self, gossip: &Gossip) -> Option<Gossip> {
+    pub fn abridge(&mut self, gossip: &Gossip, phases: &mut Phases) -> Option<Gossip> {
         // One that still waits is about to be replaced, and may be the one with the phase.
-        self.sent_phase.abridge(gossip).filter(|_| self.waiting.iter().all(|(topic, _)| *topic != Topic::Directive))
+        self.sent_phase
+            .abridge(gossip, phases)
+            .filter(|_| self.waiting.iter().all(|(topic, _)| *topic != Topic::Directive))
     }
 
     pub fn queue(&mut self, topic: Topic, frame: Arc<[u8]>) {
@@ -175,7 +177,12 @@ impl Link {
     ///
     /// One that is still coming counts as a beat, or says so if it is long. The kernel tells only when the end of a read
     /// arrived, so only a message that ends one has that time.
-    pub fn receive(&mut self, now: Duration, mut deliver: impl FnMut(Gossip, Option<Duration>)) -> io::Result<bool> {
+    pub fn receive(
+        &mut self,
+        now: Duration,
+        phases: &mut Phases,
+        mut deliver: impl FnMut(Gossip, Option<Duration>),
+    ) -> io::Result<bool> {
         let mut buffer = [0; 16 << 10];
         let (count, arrived) = match system::read_stamped(&self.stream, &mut buffer) {
             Ok((0, _)) => return Err(io::ErrorKind::UnexpectedEof.into()),
@@ -184,14 +191,14 @@ impl Link {
         };
         let mut bytes = &buffer[..count];
         while let Some(body) = self.chunks.take(&mut bytes)? {
-            self.take_chunk(&body, now, |gossip| deliver(gossip, arrived.filter(|_| bytes.is_empty())))?;
+            self.take_chunk(&body, now, phases, |gossip| deliver(gossip, arrived.filter(|_| bytes.is_empty())))?;
         }
         Ok(true)
     }
 
     /// Hands over all that has come.
-    pub fn drain(&mut self, now: Duration, mut deliver: impl FnMut(Gossip)) -> io::Result<()> {
-        while self.receive(now, |gossip, _| deliver(gossip))? {}
+    pub fn drain(&mut self, now: Duration, phases: &mut Phases, mut deliver: impl FnMut(Gossip)) -> io::Result<()> {
+        while self.receive(now, phases, |gossip, _| deliver(gossip))? {}
         Ok(())
     }
 
@@ -202,7 +209,13 @@ impl Link {
         let _ = self.flush();
     }
 
-    fn take_chunk(&mut self, mut bytes: &[u8], now: Duration, mut deliver: impl FnMut(Gossip)) -> io::Result<()> {
+    fn take_chunk(
+        &mut self,
+        mut bytes: &[u8],
+        now: Duration,
+        phases: &mut Phases,
+        mut deliver: impl FnMut(Gossip),
+    ) -> io::Result<()> {
         (self.heard, self.has_spoken) = (now, true);
         while !bytes.is_empty() {
             let whole = self.frames.take(&mut bytes, wire::MAX_MESSAGE_BYTES)?;
@@ -210,7 +223,7 @@ impl Link {
                 self.awaits_long_message = Some(now);
             }
             let is_long = self.frames.partial_bytes() > LONG_MESSAGE_BYTES;
-            let whole = whole.map(|gossip| self.heard_phase.restore(gossip));
+            let whole = whole.map(|gossip| self.heard_phase.restore(gossip, phases));
             deliver(whole.unwrap_or(if is_long { Gossip::Coming } else { Gossip::Beat }));
         }
         Ok(())

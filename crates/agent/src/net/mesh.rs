@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hashferry_control::seal::Damaged;
 use hashferry_control::wire;
-use hashferry_protocol::{Config, Gossip, Ident, neighbours};
+use hashferry_protocol::{Config, Gossip, Ident, Phases, neighbours};
 use mio::{Interest, Registry, Token};
 
 use super::failed_calls::FailedCalls;
@@ -76,6 +76,7 @@ pub struct Mesh {
     garbled: BTreeSet<u16>,
     /// A flood sends one message on many links.
     last_encoded: Option<(Gossip, Arc<[u8]>)>,
+    phases: Phases,
     next_padding: Duration,
     pub next_tending: Duration,
     pub arrivals: Vec<Arrival>,
@@ -109,6 +110,7 @@ impl Mesh {
             unflushed: BTreeSet::new(),
             garbled: BTreeSet::new(),
             last_encoded: None,
+            phases: Phases::default(),
             next_padding: Duration::ZERO,
             next_tending: Duration::ZERO,
             arrivals: Vec::new(),
@@ -326,13 +328,13 @@ impl Mesh {
                 Some(greeting) => self.admit(token, greeting, now).and_then(|()| self.try_serve(token, now)),
                 None => Ok(false),
             },
-            &mut Standing::Refusing(machine) => link.receive(now, |gossip, _| {
+            &mut Standing::Refusing(machine) => link.receive(now, &mut self.phases, |gossip, _| {
                 let is_refusal = matches!(gossip, Gossip::Refusal(_));
                 self.arrivals.extend(is_refusal.then_some(Arrival::Gossip(machine, gossip)));
             }),
             &mut Standing::Proved(Ident { machine, .. }) => {
                 let mut ping = None;
-                let received = link.receive(now, |gossip, arrived| {
+                let received = link.receive(now, &mut self.phases, |gossip, arrived| {
                     match (&gossip, arrived) {
                         (&Gossip::Ping(sent), Some(arrived)) => ping = Some((sent, arrived)),
                         (&Gossip::Echo(sent), Some(arrived)) => self.arrivals.push(Arrival::RoundTrip(RoundTrip {
@@ -420,7 +422,8 @@ impl Mesh {
     /// Queues a message for [`Mesh::flush`], or drops it if there is no link.
     pub fn send(&mut self, machine: u16, gossip: Gossip) {
         let Some(token) = self.peers.get(&machine).and_then(|peer| peer.link) else { return };
-        let gossip = self.links.get_mut(&token).and_then(|link| link.abridge(&gossip)).unwrap_or(gossip);
+        let gossip =
+            self.links.get_mut(&token).and_then(|link| link.abridge(&gossip, &mut self.phases)).unwrap_or(gossip);
         let is_same = |(last, _): &(Gossip, _)| matches!((last, &gossip), (Gossip::Directive(last), Gossip::Directive(new)) if Arc::ptr_eq(last, new));
         let frame =
             self.last_encoded.take().filter(is_same).map_or_else(|| wire::encode(&gossip).into(), |(_, frame)| frame);
@@ -469,7 +472,7 @@ impl Mesh {
             let sent =
                 link.flush().and_then(|is_all| if is_all { link.stream.shutdown(Shutdown::Write) } else { Ok(()) });
             // Silence is judged after reading, or this agent's own stall would look like that of every other.
-            let read = link.drain(now, |gossip| {
+            let read = link.drain(now, &mut self.phases, |gossip| {
                 self.garbled.extend((gossip == Gossip::Garbled && last_words.is_some()).then_some(machine));
             });
             sent.and(read).is_ok() && (now - link.heard <= lull || link.is_awaited(now, timeout))

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hashferry_control::seal::Damaged;
 use hashferry_control::{Failure, Stats};
-use hashferry_protocol::{Config, CrewStage, CrewView, Layout, SYMPTOM_GRACE};
+use hashferry_protocol::{Config, CrewStage, CrewView, Layout, RankList, SYMPTOM_GRACE, Totals};
 
 use super::crew::Crew;
 use super::shared::News;
@@ -68,7 +68,7 @@ impl Tally {
         match stage {
             CrewStage::Joined => (view.joined, view.missing) = (self.stages.len() as u32, None),
             CrewStage::Ready => view.router_places = Arc::new(self.router_places.clone()),
-            CrewStage::Done => view.stats = Arc::new(self.stats.clone()),
+            CrewStage::Done => view.totals = Some(Box::new(Totals::of_ranks(&self.stats))),
             CrewStage::Spawned | CrewStage::Exited => {}
         }
     }
@@ -104,11 +104,12 @@ impl Tally {
     /// Returns the news that is not about the ranks' health.
     pub fn note(&mut self, crew: &Crew, post: usize, news: News, view: &mut CrewView, now: Duration) -> Option<News> {
         let (rank, host) = (crew.shared.ranks.get(post).copied().unwrap_or(0), self.config.host(self.config.machine));
+        let known_fingerprint = view.fingerprint;
         let mut fail = |kind, message: String| {
             view.failure.get_or_insert(Error::new(kind, format!("rank {rank} on {host}: {message}")));
         };
         match news {
-            News::Joined(fingerprint) if view.fingerprint.is_some_and(|others| others != fingerprint) => {
+            News::Joined(fingerprint) if known_fingerprint.is_some_and(|others| others != fingerprint) => {
                 fail(
                     ErrorKind::Usage,
                     "its fingerprint is not that of the other ranks, so they run different jobs".into(),
@@ -213,9 +214,9 @@ impl Tally {
     pub fn look(&mut self, crew: &Crew, view: &mut CrewView, now: Duration) {
         let sighting = self.watch.look(crew, now);
         (view.private_bytes, view.forecast) = (sighting.private_bytes, sighting.forecast);
-        (view.progress, view.stuck) = (sighting.progress, Arc::new(sighting.stuck));
-        (view.held_back, view.rearmost) = (Arc::new(sighting.held_back), sighting.rearmost);
-        view.unserved = sighting.unserved;
+        (view.progress, view.stuck) = (sighting.progress, RankList::from_iter(sighting.stuck));
+        (view.held_back, view.rearmost) = (RankList::from_iter(sighting.held_back), sighting.rearmost);
+        view.unserved = RankList::from_iter(sighting.unserved);
         view.stopped = sighting
             .suspended
             .map(|(post, age)| (self.culprit(crew, post, Fault::Stopped, "its process is suspended".into()), age));
@@ -228,7 +229,7 @@ impl Tally {
         };
         (view.joined, view.missing) =
             (self.reached[CrewStage::Joined as usize] as u32, self.bystander.or(ranks_at(CrewStage::Spawned).next()));
-        view.early = Arc::new(ranks_at(CrewStage::Done).collect());
+        view.early = ranks_at(CrewStage::Done).collect();
         self.hung_up = self.hung_up.or(sighting.ended.filter(|_| !self.is_released).map(|post| (post, now)));
         if let Some((post, _)) = self.hung_up.filter(|(_, since)| now - *since >= SYMPTOM_GRACE / 2) {
             self.bury_hung_up(crew, post, view);

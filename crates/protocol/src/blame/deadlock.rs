@@ -20,12 +20,23 @@ type Waits = BTreeMap<u32, u32>;
 const MAX_NAMED_RANKS: usize = 8;
 
 impl Scene<'_> {
-    /// `finished` says when each rank was first heard to have finished.
-    pub(super) fn deadlock(&self, finished: &BTreeMap<u32, Duration>) -> Option<Culprit> {
-        let (timeout, waits_for_a_cut) = (self.config.timeout, self.waits_for_a_cut());
-        let stuck = self.works.iter().flat_map(|(_, work)| work.crew.stuck.iter()).filter(|stuck| stuck.age >= timeout);
-        let waits: Waits = stuck.map(|stuck| (stuck.rank, stuck.on)).chain(waits_for_a_cut.clone()).collect();
-        let has_finished = |rank| finished.get(&rank).is_some_and(|since| self.now - *since >= timeout);
+    pub(super) fn finished(&self) -> impl Iterator<Item = u32> {
+        self.works.iter().flat_map(|(_, work)| work.crew.early.iter())
+    }
+
+    /// `last_finish` is when a rank was last heard to have finished.
+    pub(super) fn deadlock(&self, last_finish: Duration) -> Option<Culprit> {
+        let timeout = self.config.timeout;
+        let finished = || self.finished().filter(|_| self.now - last_finish >= timeout);
+        let stuck =
+            || self.works.iter().flat_map(|(_, work)| work.crew.stuck.iter()).filter(|stuck| stuck.age >= timeout);
+        // While one rank computes for long, all others may wait. To list them would take the leader's memory.
+        if stuck().count() + self.waits_for_a_cut().count() + finished().count() < self.config.processes as usize {
+            return None;
+        }
+        let (finished, waits_for_a_cut) = (BTreeSet::from_iter(finished()), Waits::from_iter(self.waits_for_a_cut()));
+        let waits: Waits = stuck().map(|stuck| (stuck.rank, stuck.on)).chain(waits_for_a_cut.clone()).collect();
+        let has_finished = |rank| finished.contains(&rank);
         if !(0..self.config.processes).all(|rank| waits.contains_key(&rank) || has_finished(rank)) {
             return None;
         }
@@ -46,15 +57,15 @@ impl Scene<'_> {
     }
 
     /// The ranks that wait for the commit of a cut, each with a rank that has yet to make that cut.
-    fn waits_for_a_cut(&self) -> Waits {
+    fn waits_for_a_cut(&self) -> impl Iterator<Item = (u32, u32)> {
         let crews = || self.works.iter().map(|(_, work)| &work.crew);
-        let Some((safe_point, rearmost)) = crews().filter_map(|crew| crew.rearmost).min() else { return Waits::new() };
+        let (safe_point, rearmost) = crews().filter_map(|crew| crew.rearmost).min().unwrap_or((u64::MAX, 0));
         let newest = crews().map(|crew| crew.last_cut).max().unwrap_or(0);
-        let held_back = crews().flat_map(|crew| crew.held_back.iter()).filter(|held| held.safe_point > newest);
-        let unserved = crews().flat_map(|crew| &crew.unserved).map(|it| (it.rank, it.cut, it.age));
-        let waits = held_back.map(|held| (held.rank, newest, held.age)).chain(unserved);
-        let hopeless = waits.filter(|(_, cut, age)| safe_point < *cut && *age >= self.config.timeout);
-        hopeless.map(|(rank, ..)| (rank, rearmost)).collect()
+        let held_back = crews().flat_map(|crew| crew.held_back.iter()).filter(move |held| held.safe_point > newest);
+        let unserved = crews().flat_map(|crew| crew.unserved.iter()).map(|it| (it.rank, it.cut, it.age));
+        let waits = held_back.map(move |held| (held.rank, newest, held.age)).chain(unserved);
+        let hopeless = waits.filter(move |(_, cut, age)| safe_point < *cut && *age >= self.config.timeout);
+        hopeless.map(move |(rank, ..)| (rank, rearmost))
     }
 }
 

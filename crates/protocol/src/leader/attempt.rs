@@ -418,7 +418,7 @@ impl Attempt {
             Phase::Survey { commit, provisional, ref absent, ref lenders, wants_recap }
                 if works
                     .iter()
-                    .all(|(_, work)| work.found.as_ref().is_some_and(|found| found.0 == (commit, provisional))) =>
+                    .all(|(_, work)| work.found.as_ref().is_some_and(|found| *found.0 == (commit, provisional))) =>
             {
                 if *lenders != self.lenders
                     && recovery::sources(survey::to_fetch(commit, provisional), works, &[]).is_err()

@@ -3,11 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hashferry_control::Stats;
-
 use crate::bounds::MAX_SHOWN_WAITS;
 use crate::message::{Directive, Report, Work};
-use crate::{Config, Error, ErrorKind, Layout, Outcome, Progress};
+use crate::{Config, Error, ErrorKind, Layout, Outcome, Progress, Totals};
 
 pub fn update_progress(directive: &mut Directive, works: &[(&Report, &Work)]) {
     let crews = || works.iter().map(|(_, work)| &work.crew);
@@ -46,35 +44,16 @@ pub fn router_places(layout: &Layout, works: &[(&Report, &Work)]) -> Arc<Vec<u16
 
 pub fn outcome(config: &Config, works: &[(&Report, &Work)], restarts: u32, resumed_from_round: u64) -> Box<Outcome> {
     let crews = || works.iter().map(|(_, work)| &work.crew);
-    let all: Vec<_> = crews().flat_map(|crew| crew.stats.iter()).collect();
-    let combine = |pick: fn(&[u64]) -> u64| {
-        let field = |get: fn(&Stats) -> u64| {
-            let mut values: Vec<_> = all.iter().copied().map(get).collect();
-            values.sort_unstable();
-            if values.is_empty() { 0 } else { pick(&values) }
-        };
-        Stats {
-            peak_rss_bytes: field(|stats| stats.peak_rss_bytes),
-            exact_peak_rss_bytes: field(|stats| stats.exact_peak_rss_bytes),
-            private_bytes: field(|stats| stats.private_bytes),
-            shared_bytes: field(|stats| stats.shared_bytes),
-            routing_bytes: field(|stats| stats.routing_bytes),
-            local_bytes: field(|stats| stats.local_bytes),
-            traffic_bytes: field(|stats| stats.traffic_bytes),
-            messages: field(|stats| stats.messages),
-            links: field(|stats| stats.links),
-            socket_bytes: field(|stats| stats.socket_bytes),
-            rounds: field(|stats| stats.rounds),
-        }
-    };
+    let Totals { max, median, sum, .. } =
+        Totals::of_parts(&Vec::from_iter(crews().flat_map(|crew| crew.totals.as_deref())));
     let damaged = works.iter().find(|(_, work)| work.crew.only_copy.is_some_and(|copy| copy.is_damaged));
     Box::new(Outcome {
         result: crews().find_map(|crew| crew.result.as_deref().cloned()),
         intake: crews().find_map(|crew| crew.intake),
         first_machine: works.iter().map(|(report, _)| report.from.machine).min().unwrap_or(0),
-        max: combine(|sorted| sorted[sorted.len() - 1]),
-        median: combine(|sorted| sorted[sorted.len() / 2]),
-        sum: combine(|sorted| sorted.iter().sum()),
+        max,
+        median,
+        sum,
         damage: damaged.map(|(report, _)| Outcome::damage_in(&config.name_folder(report))),
         restarts,
         resumed_from_round,

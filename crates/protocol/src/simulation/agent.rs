@@ -109,8 +109,8 @@ impl World {
         let order = (!crew.is_held).then_some(crew.order);
         let order = if every.is_some() { order } else { rank.look(order, crew.committed, crew.is_waived, now) };
         let held = HeldBack { rank: rank.rank, safe_point: rank.passed + 1, age: Duration::ZERO };
-        let others = view.held_back.iter().copied().filter(|other| other.rank != held.rank);
-        view.held_back = Arc::new(others.chain(rank.is_held_back.then_some(held)).collect());
+        let others = view.held_back.iter().filter(|other| other.rank != held.rank);
+        view.held_back = others.chain(rank.is_held_back.then_some(held)).collect();
         let (deposit, cut) = (rank.work(&store)?, rank.step(&store, order, every)?);
         if let Some(are_copies_dear) = are_copies_dear.filter(|_| buddy.is_some()) {
             show_prices(view, cut.as_ref(), are_copies_dear(now));
@@ -306,7 +306,7 @@ impl World {
             }
             CrewOrder::Release(order) => (crew.is_held, crew.order) = (false, order),
             CrewOrder::Committed(LAST_SAFE_POINT) => view.stage = CrewStage::Done,
-            CrewOrder::Committed(safe_point) => (crew.committed, view.held_back) = (safe_point, Arc::default()),
+            CrewOrder::Committed(safe_point) => (crew.committed, view.held_back) = (safe_point, Default::default()),
             CrewOrder::Waive(is_given) => crew.is_waived = is_given,
             CrewOrder::Finish => self.soon(machine, Due::Crew(epoch, CrewStage::Exited)),
             _ => {}

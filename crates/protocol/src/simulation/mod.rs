@@ -35,6 +35,7 @@ mod returns;
 mod rules;
 mod schedules;
 mod second_chances;
+mod sharing;
 mod sickness;
 mod slowness;
 mod votes;
