@@ -128,6 +128,9 @@ pub const LOCAL_SAVE_PARTS: u32 = 6;
 /// work they are made at any cost.
 pub const LONGEST_UNCOPIED: Duration = Duration::from_secs(15 * 60);
 
+/// A save is fetched only onto a disk that has one part in so many more free, for the next one.
+pub const SAVE_GROWTH_PARTS: u64 = 4;
+
 /// Nobody knows how long the next step will take, so any safe point will do once a cut costs this small a share.
 pub const RUN_PER_TRIFLING_STALL: u32 = 100;
 

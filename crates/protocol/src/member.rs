@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashferry_control::Level;
-use hashferry_store::{Commit, Done, Epoch, Job, LocalSave, Point, Provisional, Record, Standing};
+use hashferry_store::{Commit, Done, Epoch, Job, Point, Record, Resumed, Standing};
 
 use super::catch_up::CatchUp;
 use super::layout::Layout;
@@ -40,8 +39,8 @@ struct Attempt {
     /// A step of recovery is under way.
     is_busy: bool,
     surveying: Option<Commit>,
-    /// The provisional commit or the local save that was surveyed with it.
-    provisional: Option<Commit>,
+    /// The save that was surveyed with it.
+    save: Option<Commit>,
     /// The ranks of the commit that are whole in its own folder.
     owned: BTreeSet<u32>,
     adopted: Option<Record>,
@@ -176,8 +175,8 @@ impl Member {
     fn lend(&mut self, directive: &Directive, actions: &mut Vec<Action>) {
         let present = self.report.loan.as_ref().map(|loan| loan.survey);
         let wanted = match &directive.phase {
-            Phase::Survey { commit, provisional, lenders, .. } if lenders.contains(&self.report.from) => {
-                directive.epoch.map(|epoch| (epoch, (*commit, *provisional)))
+            Phase::Survey { commit, save, lenders, .. } if lenders.contains(&self.report.from) => {
+                directive.epoch.map(|epoch| (epoch, (*commit, *save)))
             }
             Phase::Survey { .. } | Phase::Adopt(_) | Phase::Prepare(_) => {
                 present.filter(|(epoch, _)| Some(*epoch) == directive.epoch)
@@ -203,7 +202,7 @@ impl Member {
             kept,
             is_busy: false,
             surveying: None,
-            provisional: None,
+            save: None,
             owned: BTreeSet::new(),
             adopted: None,
             fetches: BTreeMap::new(),
@@ -269,7 +268,7 @@ impl Member {
                     .filter(|rank| inventory.borrowed.binary_search(rank).is_err())
                     .collect();
                 let ranks = Arc::new(inventory.parts.keys().copied().collect());
-                work.found = attempt.surveying.map(|commit| ((commit, attempt.provisional).into(), ranks));
+                work.found = attempt.surveying.map(|commit| ((commit, attempt.save).into(), ranks));
                 (work.findings, work.is_unchecked) = (inventory.findings.clone().into(), inventory.is_unchecked);
             }
             Done::Opened(_) => {
@@ -374,16 +373,16 @@ impl Attempt {
             (Phase::Promise { founding, newest }, Stage::Entered) if work.crew.stage >= CrewStage::Joined => {
                 Job::Promise { founding: *founding, newest: *newest }
             }
-            (Phase::Survey { commit, provisional, absent, wants_recap, .. }, Stage::Promised)
-                if (self.surveying, self.provisional) != (Some(*commit), *provisional) =>
+            (Phase::Survey { commit, save, absent, wants_recap, .. }, Stage::Promised)
+                if (self.surveying, self.save) != (Some(*commit), *save) =>
             {
-                (self.surveying, self.provisional) = (Some(*commit), *provisional);
+                (self.surveying, self.save) = (Some(*commit), *save);
                 let members = &self.layout.members;
                 let is_ours = |machine: &u16| members[usize::from(*machine) % members.len()] == config.machine;
                 let absent = absent.iter().copied().filter(is_ours).collect();
                 Job::Survey {
                     commit: *commit,
-                    provisional: *provisional,
+                    save: *save,
                     absent,
                     looks_back: config.accept_loss,
                     wants_recap: *wants_recap,
@@ -440,13 +439,12 @@ impl Attempt {
         // A late copy would send those again.
         let stocked = catch_up.map(CatchUp::sources).unwrap_or_default();
         let recorded = self.surveying.map_or(0, |commit| commit.processes);
-        let beside = self.provisional.filter(|_| sources.len() > recorded as usize);
-        let (local_save, provisional) = if recorded == config.processes { (beside, None) } else { (None, beside) };
+        let save = self.save.filter(|_| sources.len() > recorded as usize).map(|at| {
+            let has_copies = recorded != config.processes;
+            Resumed { at, ranks: if has_copies { self.kept.clone() } else { self.layout.ranks_of(config.machine) } }
+        });
         let mut stands_in = false;
         for (rank, &source) in (0u32..).zip(sources) {
-            if rank >= recorded && local_save.is_some() && source != config.machine {
-                continue;
-            }
             if rank < recorded && !stocked.contains_key(&rank) && self.may_copy_late(config, rank, source) {
                 stands_in |= source == config.machine;
                 if self.layout.machine_of[rank as usize] != config.machine {
@@ -454,15 +452,18 @@ impl Attempt {
                 }
                 self.late_copies.push(rank);
             }
-            // After a change of P, an old rank goes to the new one of the same remainder.
-            let heir = rank.checked_sub(recorded).unwrap_or(rank % config.processes);
-            if !self.owned.contains(&rank) && self.kept.binary_search(&heir).is_ok() {
+            let is_wanted = match save.as_ref().zip(rank.checked_sub(recorded)) {
+                Some((save, rank)) => save.ranks.binary_search(&rank).is_ok(),
+                // After a change of P, an old rank goes to the new one of the same remainder.
+                None => self.kept.binary_search(&(rank % config.processes)).is_ok(),
+            };
+            if is_wanted && !self.owned.contains(&rank) {
                 self.fetches.entry(source).or_default().push(rank);
             }
         }
-        self.must_shed = self.has_surplus(config) && !stands_in;
-        let local_save = local_save.map(|at| LocalSave { at, ranks: self.layout.ranks_of(config.machine) });
-        Job::Open { processes: config.processes, provisional, local_save }
+        // Beneath a save, the commit's ranks stay where they are.
+        self.must_shed = self.has_surplus(config) && !stands_in && save.is_none();
+        Job::Open { processes: config.processes, save }
     }
 
     /// When a machine is lost, all wait for the one that has its ranks. So that sends each only to its heir, and itself
@@ -506,11 +507,7 @@ impl Attempt {
         if std::mem::replace(&mut self.committed, commits.committed) != commits.committed
             && let Some(point) = commits.committed
         {
-            let job = match point.level {
-                Level::LocalSave => Job::SettleLocalSave,
-                Level::Commit if point.safe_point <= commits.provisional_until => Job::SettleProvisional,
-                Level::Commit => Job::Settle,
-            };
+            let job = if commits.is_save(point) { Job::SettleSave } else { Job::Settle };
             actions.push(Action::Disk(epoch, job(commit_at(point, epoch, processes))));
         }
     }
@@ -538,13 +535,12 @@ impl Attempt {
         }
         self.settle(epoch, config.processes, &commits, actions);
         if std::mem::replace(&mut self.proposed, commits.proposed) != commits.proposed {
-            let is_local = commits.proposed.is_some_and(|point| point.level == Level::LocalSave);
-            let job = match (adopted.commit, commits.proposed.map(commit)) {
-                (_, Some(save)) if is_local => Job::RecordLocalSave(save),
-                (Some(old), Some(new)) if new.safe_point <= commits.provisional_until => {
-                    Job::RecordProvisional(Provisional { old, new })
+            let job = match commits.proposed.map(|point| (commits.is_save(point), commit(point))) {
+                Some((true, save)) => Job::RecordSave(save),
+                cut => {
+                    let record = Record { commit: cut.map(|(_, at)| at), machines: config.machines(), ..adopted };
+                    Job::Record(record, directive.stake)
                 }
-                (_, commit) => Job::Record(Record { commit, machines: config.machines(), ..adopted }, directive.stake),
             };
             actions.push(Action::Disk(epoch, job));
         }

@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashferry_control::{Forecast, Order};
+use hashferry_control::{Forecast, Level, Order};
 use hashferry_store::{Adoption, Commit, Epoch, Findings, FoundRecap, Lineage, Point, Recap, Stake, Standing};
 use serde::{Deserialize, Serialize};
 
@@ -164,6 +164,8 @@ pub struct Directive {
     pub slow: Vec<Culprit>,
     /// The leader is one of those, and another is to take its place.
     pub has_resigned: bool,
+    /// The agents that a move has left out at a save. They hand their ranks over to the next attempt that runs.
+    pub movers: Vec<Ident>,
     pub catch_up: Option<Arc<CatchUp>>,
     /// The agents that have yet to catch up, and are members only if the job needs them.
     pub behind: BTreeSet<Ident>,
@@ -236,15 +238,15 @@ pub enum Phase {
     Muster(Vec<Ident>, Arc<Layout>),
     Promise {
         founding: bool,
-        /// The commit that the attempt means to go on from, unless a provisional one may take its place.
+        /// The commit that the attempt means to go on from, unless a save may take its place.
         newest: Option<Commit>,
     },
     Survey {
         commit: Commit,
         /// The job is to build again from that commit's recap.
         wants_recap: bool,
-        /// A provisional commit or a local save beside it, at this launch's P. Each that a member names has its turn, until one is whole.
-        provisional: Option<Commit>,
+        /// A save beside it, at this launch's P. Each that a member names has its turn, until one is whole.
+        save: Option<Commit>,
         /// Machines whose folders the members read for them, on shared storage.
         absent: Vec<u16>,
         /// Agents that are left out, and are asked for the ranks that the members have proved to lack.
@@ -252,7 +254,7 @@ pub enum Phase {
     },
     Adopt(Arc<Adoption>),
     /// Fetch what is missing. This gives a machine that has it for each rank of the commit, and then for each of the
-    /// provisional one, if that is whole.
+    /// save, if that is whole.
     Prepare(#[serde(with = "crate::runs")] Arc<Vec<u16>>),
     /// Every member has stored the fence, so the folders that had no vote get one. It is left out if there are none.
     Enrol,
@@ -298,6 +300,13 @@ pub struct Commits {
     pub idle_time: Duration,
     pub roll_call: RollCall,
     pub mending: Mending,
+}
+
+impl Commits {
+    /// Whether a cut gets no record.
+    pub fn is_save(&self, point: Point) -> bool {
+        point.level == Level::LocalSave || point.safe_point <= self.provisional_until
+    }
 }
 
 /// Everything that one machine has done and seen. The leader keeps the last of each machine, so only what differs
@@ -396,7 +405,7 @@ pub struct Loan {
     pub ranks: Option<Arc<Vec<u32>>>,
 }
 
-/// A commit, and the provisional one that a survey looks for beside it.
+/// A commit, and the save that a survey looks for beside it.
 pub type Surveyed = (Commit, Option<Commit>);
 
 /// A member's part in an attempt.

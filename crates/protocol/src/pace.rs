@@ -23,6 +23,14 @@ use crate::bounds::{
 use crate::mutation::Mutation;
 use crate::{Pace, Progress};
 
+/// What is wanted now, whatever it costs.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Need {
+    /// A save will do, if second copies are dear.
+    Cut,
+    Commit,
+}
+
 pub struct Pacer {
     pace: Pace,
     /// When the state was that a crash would go back to.
@@ -66,7 +74,8 @@ pub struct Pacer {
     forced_latency: Duration,
     /// The solver's first word of its progress in this attempt, and its newest, each with when it came.
     progress: Option<[(Progress, Duration); 2]>,
-    /// The first safe point after a commit became urgent.
+    need: Option<Need>,
+    /// The first safe point after that arose.
     urgent_from: Option<u64>,
     held: Stopwatch,
     /// Since when a rank has waited with no cut under way.
@@ -148,6 +157,7 @@ impl Pacer {
             was_forced: false,
             forced_latency: Duration::ZERO,
             progress: None,
+            need: None,
             urgent_from: None,
             held: Stopwatch::default(),
             stranded_since: None,
@@ -261,9 +271,15 @@ impl Pacer {
         self.cutting_since.is_some()
     }
 
-    /// Whether all that was done before the commit became urgent is committed.
+    /// Whether saves stand in for commits.
+    pub fn are_copies_dear(&self) -> bool {
+        self.local_price.is_some()
+    }
+
+    /// Whether all that was done before the need arose is as safe as that asks.
     pub fn has_caught_up(&self) -> bool {
-        self.level == Level::Commit && self.urgent_from.is_some_and(|safe_point| self.committed >= safe_point)
+        (self.level == Level::Commit || self.need == Some(Need::Cut))
+            && self.urgent_from.is_some_and(|safe_point| self.committed >= safe_point)
     }
 
     /// Whether the job is set to end before it has more to lose than a crash may cost. Its last commit is then enough.
@@ -432,8 +448,10 @@ impl Pacer {
     }
 
     /// Holds and releases the boards.
-    pub fn step(&mut self, commits: &mut Commits, crews: &[&CrewView], is_urgent: bool, now: Duration) {
+    pub fn step(&mut self, commits: &mut Commits, crews: &[&CrewView], need: Option<Need>, now: Duration) {
         self.measure(commits, crews, now);
+        let is_urgent = need.is_some();
+        self.need = need;
         self.urgent_from = self.urgent_from.filter(|_| is_urgent && !commits.is_damaged);
         let (is_any_due, is_cheap_due) = match self.pace {
             Pace::Interval(interval) => self.due_cuts_at(interval, crews, now),
@@ -453,8 +471,8 @@ impl Pacer {
         let is_worth_any_cost = self.pace != Pace::Timed || (self.is_due_after_failure(now) && !self.minds_cost);
         let is_forced = is_urgent || is_overdue || is_awaited || goal.is_some() || is_worth_any_cost;
         let (prices, most_cost) = (self.prices, self.most_cost(is_any_due, crews, now));
-        let any_level =
-            if self.local_price.is_some() && !is_urgent && !is_overdue { Level::LocalSave } else { Level::Commit };
+        let needs_commit = need == Some(Need::Commit) || is_overdue;
+        let any_level = if self.are_copies_dear() && !needs_commit { Level::LocalSave } else { Level::Commit };
         let (is_obeyed, cheap_level) = (is_order_done(commits, crews), self.cheap_cut(crews).0);
         let most_bytes = |order: Order| {
             let level = if order.any_from == u64::MAX { order.cheap_level } else { order.any_level };

@@ -144,7 +144,7 @@ fn run(mut pacer: Pacer, steps: &[Step], is_near_budget: bool) -> Run {
         for _ in 0..2 {
             crew.held = (commits.turn, passed as u64);
             pacer.note_fault(false, time(now));
-            pacer.step(&mut commits, &[&crew], false, time(now));
+            pacer.step(&mut commits, &[&crew], None, time(now));
         }
         run.was_waived |= commits.is_waived;
         run.warnings.extend(warnings.next(&pacer, commits.is_waived, time(now)));
@@ -211,7 +211,7 @@ fn a_rank_that_waits_again_right_after_a_late_commit_soon_gets_an_order() {
         }
         crew.held = (commits.turn, crew.last_cut);
         pacer.note_fault((10..300).contains(&now), time(now));
-        pacer.step(&mut commits, &[&crew], false, time(now));
+        pacer.step(&mut commits, &[&crew], None, time(now));
         commits.order.number == 2 && commits.order.any_from == 2
     });
     assert!(second_order.is_some_and(|now| (305..315).contains(&now)), "{second_order:?}");
@@ -254,7 +254,7 @@ fn no_cut_is_ordered_while_a_disk_is_being_timed() {
         pacer.step(
             &mut commits,
             &[&CrewView::from(CrewState { is_measuring_write_speed, ..CrewState::default() })],
-            false,
+            None,
             time(85),
         );
         assert_eq!(commits.turn, turn);
@@ -452,7 +452,7 @@ fn a_cut_that_is_ordered_far_ahead_does_not_lift_the_wait() {
     for (tenths, any_from, must_wait) in [(1, 1000, true), (95, 8, false)] {
         for _ in 0..2 {
             let crew = CrewView { held: (commits.turn, 7), ..CrewView::default() };
-            pacer.step(&mut commits, &[&crew], false, time(tenths));
+            pacer.step(&mut commits, &[&crew], None, time(tenths));
         }
         assert_eq!((commits.order.any_from, exposure.must_wait(0, commits.order, 0)), (any_from, must_wait));
     }

@@ -118,7 +118,7 @@ pub fn place(config: &Config, members: &BTreeMap<u16, Means>, sharing: Sharing) 
 }
 
 /// The layout in which these members run the ranks as given.
-pub fn with_copies(config: &Config, members: &BTreeMap<u16, Means>, machine_of: Vec<u16>, sharing: Sharing) -> Layout {
+fn with_copies(config: &Config, members: &BTreeMap<u16, Means>, machine_of: Vec<u16>, sharing: Sharing) -> Layout {
     let mut loads: BTreeMap<_, _> = members.keys().map(|member| (*member, 0)).collect();
     machine_of.iter().for_each(|machine| *loads.entry(*machine).or_default() += 1);
     let has_copies = config.pace != Pace::Never && !config.shared_storage;

@@ -37,7 +37,7 @@ fn commit_seconds(private_bytes: u64, stall: Duration) -> Vec<u64> {
             crew.stall += stall;
             seconds.push(tenths / 10);
         }
-        pacer.step(&mut commits, &[&crew], false, Duration::from_millis(100 * tenths));
+        pacer.step(&mut commits, &[&crew], None, Duration::from_millis(100 * tenths));
     }
     seconds
 }
@@ -68,7 +68,7 @@ fn a_cheap_commit_does_not_make_the_next_dear_one_late() {
             at_risk.push(tenths - std::mem::replace(&mut safe_since, crew.last_cut));
         }
         crew.held = (commits.turn, tenths);
-        pacer.step(&mut commits, &[&crew], false, Duration::from_millis(100 * tenths));
+        pacer.step(&mut commits, &[&crew], None, Duration::from_millis(100 * tenths));
     }
     assert!(at_risk.len() > 20 && at_risk[1..].iter().all(|tenths| *tenths <= 100), "{at_risk:?}");
 }
@@ -90,7 +90,7 @@ fn after_a_commit_that_outlasts_the_bound_the_ranks_run_their_full_time() {
             committed = tenths;
         }
         crew.held = (commits.turn, tenths);
-        pacer.step(&mut commits, &[&crew], false, Duration::from_millis(100 * tenths));
+        pacer.step(&mut commits, &[&crew], None, Duration::from_millis(100 * tenths));
     }
     assert!(runs.len() > 5 && runs.iter().all(|tenths| (75..=95).contains(tenths)), "{runs:?}");
 }
@@ -107,7 +107,7 @@ fn a_rank_that_is_held_back_short_of_a_cheap_cut_is_sent_on() {
             crew.held_back = RankList::from_iter([HeldBack { rank: 1, safe_point: 48, age: Duration::ZERO }]);
         }
         crew.held = (commits.turn, tenths);
-        pacer.step(&mut commits, &[&crew], false, Duration::from_millis(100 * tenths));
+        pacer.step(&mut commits, &[&crew], None, Duration::from_millis(100 * tenths));
     }
     assert!(commits.order.number == 1 && commits.order.any_from < u64::MAX && commits.turn.is_multiple_of(2));
 }
@@ -133,7 +133,7 @@ fn bounded_run(latency_tenths: impl Fn(u64) -> u64, is_at_fault: bool) -> Vec<(b
         crew.held = (commits.turn, tenths);
         crew.held_back = RankList::from_iter(waits.then_some(HeldBack { rank: 0, safe_point: tenths, age: now }));
         pacer.note_fault(is_at_fault, now);
-        pacer.step(&mut commits, &[&crew], false, now);
+        pacer.step(&mut commits, &[&crew], None, now);
         (commits.is_waived, waits)
     };
     (1..20_000).map(tenth).collect()
@@ -177,7 +177,7 @@ fn only_waiting_for_a_request_is_idle_time() {
         pacer.step(
             &mut commits,
             &[&CrewView::from(CrewState { is_idle, ..CrewState::default() })],
-            false,
+            None,
             Duration::from_secs(seconds),
         );
     }
@@ -190,7 +190,7 @@ fn first_order_tenths(percent_done: impl Fn(u64) -> u64) -> Option<u64> {
     (1..120).take_while(|tenths| percent_done(*tenths) < 100).find(|&tenths| {
         let progress = Some(Progress { work_done: percent_done(tenths), work_total: 100, ..Progress::default() });
         let crew = CrewView { progress, ..CrewView::default() };
-        pacer.step(&mut commits, &[&crew], false, Duration::from_millis(100 * tenths));
+        pacer.step(&mut commits, &[&crew], None, Duration::from_millis(100 * tenths));
         commits.turn > 0
     })
 }
@@ -223,7 +223,7 @@ fn first_cut_after_failure(life_tenths: u64, latency_tenths: u64, failures_in_a_
             commits.committed = Some(Point { safe_point: crew.last_cut, obeyed, ..Point::default() });
         }
         crew.held = (commits.turn, tenths);
-        pacer.step(&mut commits, &[&crew], false, time(tenths));
+        pacer.step(&mut commits, &[&crew], None, time(tenths));
     }
     let (mut next, mut commits, mut crew) =
         (Pacer::new(Pace::Timed, Duration::ZERO), Commits::default(), CrewView::default());
@@ -231,7 +231,7 @@ fn first_cut_after_failure(life_tenths: u64, latency_tenths: u64, failures_in_a_
     let is_ordered = |tenths: &u64| {
         for _ in 0..4 {
             crew.held = (commits.turn, *tenths);
-            next.step(&mut commits, &[&crew], false, time(*tenths));
+            next.step(&mut commits, &[&crew], None, time(*tenths));
         }
         commits.order.number > 0 && commits.order.any_from < u64::MAX
     };

@@ -9,8 +9,8 @@ use hashferry_control::{Cut, Edit};
 use super::disk::Folder;
 use super::history::{History, Moment};
 use super::live::Store;
-use super::provisional::number_beside;
 use super::record::Commit;
+use super::save::number_beside;
 use super::segment::{Extent, read_all};
 
 /// No stream of the library begins with a zero byte.
@@ -55,7 +55,7 @@ impl Store {
     /// That commit, and the annexes of the ranks that are kept here. Call between the fetches and the seal.
     pub(super) fn annexes(&self) -> (Option<Commit>, Vec<Annex>) {
         let Some(old) = self.started_from else { return (None, Vec::new()) };
-        let (commit, first) = self.provisional.or(self.local_save).map_or((old, 0), |new| (new, number_beside(old, 0)));
+        let (commit, first) = self.save.as_ref().map_or((old, 0), |save| (save.at, number_beside(old, 0)));
         let state = self.state();
         let ranks = state.origin.range(first..first + commit.processes);
         let annexes = ranks.map(|(number, streams)| Annex {

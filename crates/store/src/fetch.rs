@@ -1,6 +1,7 @@
 //! How the ranks of the starting commit reach a machine that lacks them.
 //!
 //! Each travels as a cut. That keeps the blocks which the machine has in [stock](crate::stock), and appends the rest.
+//! A rank of a save also keeps what it shares with the commit, which its new machine has or fetches too.
 
 use std::io::{self, Read, Write};
 use std::ops::Range;
@@ -8,9 +9,9 @@ use std::sync::Arc;
 
 use hashferry_control::wire;
 
+use crate::fallback::difference;
 use crate::inventory::Inventory;
-use crate::live::{Store, misuse};
-use crate::local_save::difference;
+use crate::live::{State, Store, misuse};
 use crate::parcel::{Kind, Parcel, without_point};
 use crate::segment::{self, Extent, Streams};
 use crate::stock::{BlockName, Request, Stock};
@@ -18,17 +19,50 @@ use crate::stock::{BlockName, Request, Stock};
 /// The streams that the cut starts from, as the parts that they use of stocked blocks.
 type Stocked = Vec<(String, Vec<(BlockName, Range<u32>)>)>;
 
+/// A rank of a save, as a cut from the same rank of the commit. In each stream, the stocked pieces follow that rank's bytes.
+pub(super) struct Difference {
+    committed_rank: u32,
+    stocked: Streams,
+    parcel: Parcel,
+}
+
+fn followed_by(mut streams: Streams, more: Streams) -> Streams {
+    more.into_iter().for_each(|(stream, extents)| streams.entry(stream).or_default().extend(extents));
+    streams
+}
+
+impl State {
+    fn apply_differences(&mut self) {
+        let origin = &mut self.origin;
+        let ready: Vec<_> = self.differences.extract_if(.., |it| origin.contains_key(&it.committed_rank)).collect();
+        for Difference { committed_rank, stocked, parcel } in ready {
+            let mut streams = followed_by(origin[&committed_rank].clone(), stocked);
+            segment::apply(&mut streams, parcel.cut, parcel.appended);
+            origin.insert(parcel.rank, streams);
+        }
+    }
+}
+
 impl Inventory {
+    /// The names of a borrowed rank's blocks are another folder's.
+    fn is_own(&self, rank: u32) -> bool {
+        self.parts.contains_key(&rank) && self.borrowed.binary_search(&rank).is_err()
+    }
+
+    /// The rank of the commit that a rank of the save has come from, if both lie in this folder.
+    fn committed_rank(&self, number: u32) -> Option<u32> {
+        let is_same_size = self.save.is_some_and(|save| save.processes == self.processes);
+        number.checked_sub(self.processes).filter(|rank| is_same_size && self.is_own(number) && self.is_own(*rank))
+    }
+
     /// `life` is that of this machine's agent.
     pub fn send(&self, life: u64, request: &Request, to: &mut impl Write) -> io::Result<()> {
         let mut buffer = Vec::new();
         for &rank in &request.ranks {
             let streams =
                 self.parts.get(&rank).ok_or_else(|| misuse(format!("rank {rank} is not in this inventory")))?;
-            // The names of a borrowed rank's blocks are another folder's.
-            let is_own = self.borrowed.binary_search(&rank).is_err();
             let (mut held, mut stocked) = (Streams::new(), Stocked::new());
-            for (stream, extents) in streams.iter().filter(|_| is_own) {
+            for (stream, extents) in streams.iter().filter(|_| self.is_own(rank)) {
                 let with_name = |extent: &Extent| {
                     Some((extent.clone(), (request.held_for(life, BlockName::of(extent))?, extent.block.used.clone())))
                 };
@@ -38,8 +72,10 @@ impl Inventory {
                     stocked.push((stream.clone(), pieces));
                 }
             }
-            let (edits, appended) = difference(&held, streams);
-            to.write_all(&wire::encode(&stocked))?;
+            let committed_rank = self.committed_rank(rank);
+            let committed = committed_rank.map(|rank| self.parts[&rank].clone()).unwrap_or_default();
+            let (edits, appended) = difference(&followed_by(committed, held), streams);
+            to.write_all(&wire::encode(&(committed_rank, stocked)))?;
             Parcel { kind: Kind::Whole, rank, cut: without_point(edits), appended }.send(to, &mut buffer)?;
         }
         to.flush()
@@ -67,10 +103,18 @@ impl Store {
     pub fn fetch(self: &Arc<Self>, source: u16, request: &Request, from: &mut impl Read) -> io::Result<()> {
         let mut buffer = Vec::new();
         for _ in &request.ranks {
-            let mut streams = self.find_stocked(source, wire::receive(&mut *from)?)?;
-            let Parcel { rank, cut, appended, .. } = Parcel::receive(from, self, &mut buffer)?;
-            segment::apply(&mut streams, cut, appended);
-            self.state().origin.insert(rank, streams);
+            let (committed_rank, stocked) = wire::receive(&mut *from)?;
+            let mut stocked = self.find_stocked(source, stocked)?;
+            let parcel = Parcel::receive(from, self, &mut buffer)?;
+            let state = &mut *self.state();
+            match committed_rank {
+                Some(committed_rank) => state.differences.push(Difference { committed_rank, stocked, parcel }),
+                None => {
+                    segment::apply(&mut stocked, parcel.cut, parcel.appended);
+                    state.origin.insert(parcel.rank, stocked);
+                }
+            }
+            state.apply_differences();
         }
         Ok(())
     }

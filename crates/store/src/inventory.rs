@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use super::disk::Folder;
 use super::error::{is_limit, proves_damage};
 use super::history::{History, Moment};
-use super::provisional::{has_dropped, number_beside};
 use super::recap::Recap;
 use super::record::Commit;
+use super::save::{has_dropped, number_beside};
 use super::segment::{self, Extent, Streams};
 use super::shares::in_shares;
 use crate::bounds::{EARLY_FLUSH_BYTES, MAX_VERIFIERS};
@@ -22,6 +22,8 @@ use crate::bounds::{EARLY_FLUSH_BYTES, MAX_VERIFIERS};
 pub struct Inventory {
     /// The commit's.
     pub processes: u32,
+    /// That which was looked for beside it. Its ranks are [numbered on](number_beside).
+    pub save: Option<Commit>,
     pub parts: BTreeMap<u32, Streams>,
     /// Those of them that lie in another machine's folder, in order.
     pub borrowed: Vec<u32>,
@@ -39,10 +41,13 @@ pub struct Findings {
     pub unread: Option<Unread>,
     /// For those ranks, the newest earlier commit at which each is whole. Only `look_back` finds them.
     pub older: Vec<(u32, Commit)>,
-    /// Like `unread`, in the search for a provisional commit.
-    pub unread_provisional: Option<Unread>,
-    /// The folder shows that a later attempt went on without that commit. It is not taken from borrowed folders.
-    pub has_dropped_provisional: bool,
+    /// Like `unread`, in the search for a save.
+    pub unread_save: Option<Unread>,
+    /// The folder shows that a later attempt went on without that save. It is not taken from borrowed folders.
+    pub has_dropped_save: bool,
+    /// The mean size of the save's ranks that it has found, and what its disk has free.
+    pub saved_rank_bytes: u64,
+    pub free_bytes: u64,
     /// A whole rank keeps the commit's recap.
     pub has_recap: bool,
     /// That one, if it was asked for.
@@ -98,11 +103,13 @@ impl Inventory {
         inventory
     }
 
-    /// Adds the ranks that are whole at a provisional commit. Damage costs only the resize's work, and is not named.
-    pub fn look_beside(&mut self, folder: &Folder, old: Commit, provisional: Commit) {
-        let Self { mut parts, findings, .. } = Self::find(folder, provisional, self.is_unchecked);
-        self.findings.unread_provisional = findings.unread;
-        self.findings.has_dropped_provisional = has_dropped(folder, provisional).unwrap_or(false);
+    /// Adds the ranks that are whole at a save. Damage costs only the work since the commit, and is not named.
+    pub fn look_beside(&mut self, folder: &Folder, old: Commit, save: Commit) {
+        let Self { mut parts, findings, .. } = Self::find(folder, save, self.is_unchecked);
+        self.findings.unread_save = findings.unread;
+        self.findings.has_dropped_save = has_dropped(folder, save).unwrap_or(false);
+        let bytes: u64 = parts.values().flat_map(Streams::values).map(|extents| segment::length(extents)).sum();
+        (self.save, self.findings.saved_rank_bytes) = (Some(save), bytes / parts.len().max(1) as u64);
         // A store counts the references to each file, so there must be only one segment for it.
         let known = self.parts.values().flat_map(Streams::values).flatten();
         let known: BTreeMap<_, _> = known.map(|extent| (extent.segment.id, extent.segment.clone())).collect();
@@ -112,10 +119,10 @@ impl Inventory {
         self.parts.extend(parts.into_iter().map(|(rank, streams)| (number_beside(old, rank), streams)));
     }
 
-    /// What a folder can hand over of a commit, and of a provisional one beside it.
-    pub fn to_lend(folder: &Folder, (commit, provisional): (Commit, Option<Commit>)) -> Self {
+    /// What a folder can hand over of a commit, and of a save beside it.
+    pub fn to_lend(folder: &Folder, (commit, save): (Commit, Option<Commit>)) -> Self {
         let mut inventory = Self::survey(folder, commit);
-        provisional.inspect(|provisional| inventory.look_beside(folder, commit, *provisional));
+        save.inspect(|save| inventory.look_beside(folder, commit, *save));
         inventory
     }
 
@@ -148,13 +155,12 @@ impl Inventory {
             });
         }
         self.borrowed.sort_unstable();
-        let Findings { damage, unread, older, unread_provisional, has_dropped_provisional: _, has_recap, recap } =
-            other.findings;
+        let Findings { damage, unread, older, unread_save, has_recap, recap, .. } = other.findings;
         self.findings.has_recap |= has_recap;
         self.findings.recap = self.findings.recap.take().or(recap);
         self.findings.damage.extend(damage);
         self.findings.unread = self.findings.unread.take().or(unread);
-        self.findings.unread_provisional = self.findings.unread_provisional.take().or(unread_provisional);
+        self.findings.unread_save = self.findings.unread_save.take().or(unread_save);
         self.findings.older.extend(older);
     }
 

@@ -21,11 +21,10 @@ use super::inventory::{Inventory, Unread};
 use super::ledger::Ledger;
 use super::lineage::Lineage;
 use super::live::{Point, Store};
-use super::local_save::LocalSave;
 use super::origin::Origin;
-use super::provisional::{LOCAL_SAVE, PROVISIONAL, Provisional, number_beside};
 use super::recap::{self, FoundRecap, RECAP};
 use super::record::{Commit, Epoch, Record};
+use super::save::{LOCAL_SAVE, PROVISIONAL, Resumed, Save};
 use super::segment::SegmentId;
 use super::stake::Stake;
 use super::stock::Stock;
@@ -33,21 +32,19 @@ use super::tenure::{Adoption, Seat, Tenure};
 use crate::bounds::{EARLY_FLUSH_BYTES, ROOMY_DISK_STATES, SIBLINGS_READ, TIDY_SLACK_BYTES, TIGHT_SLACK_PARTS};
 use crate::mutation::Mutation;
 
-/// A step of an attempt that needs the disk. They come in this order, the last seven many times.
+/// A step of an attempt that needs the disk. They come in this order, the last five many times.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Job {
     /// Refuse older epochs from now on. `founding` means that all machines are there and none knows of a record.
     /// A solver's files are first held against the `newest` commit.
     Promise { founding: bool, newest: Option<Commit> },
     /// Find which ranks are whole at a commit, here and in the folders of some absent machines. With
-    /// `looks_back`, also find where the other ranks were last whole. The same for the ranks of a provisional commit,
-    /// or of a local save.
-    Survey { commit: Commit, provisional: Option<Commit>, absent: Vec<u16>, looks_back: bool, wants_recap: bool },
+    /// `looks_back`, also find where the other ranks were last whole. The same for the ranks of a save.
+    Survey { commit: Commit, save: Option<Commit>, absent: Vec<u16>, looks_back: bool, wants_recap: bool },
     /// Write the record with which the attempt starts.
     Adopt(Arc<Adoption>),
-    /// Open a store, into which the missing ranks can be fetched. The ranks go on from a provisional commit or a local save,
-    /// if one is given.
-    Open { processes: u32, provisional: Option<Commit>, local_save: Option<LocalSave> },
+    /// Open a store, into which the missing ranks can be fetched. The ranks go on from the save, if one is given.
+    Open { processes: u32, save: Option<Resumed> },
     /// Make the store durable, and take the cuts of these ranks.
     Seal { ranks: Vec<u32> },
     /// Give the folder a vote in a list of so many machines, if it has none.
@@ -61,14 +58,10 @@ pub enum Job {
     Record(Record, Stake),
     /// A commit has been reported, so what it replaces may go.
     Settle(Commit),
-    /// Like `Record`, but the ledger stays at the commit of the old P.
-    RecordProvisional(Provisional),
-    /// Like `Settle`, but that commit stays too.
-    SettleProvisional(Commit),
     /// Like `Record`, but the ledger stays at the last commit.
-    RecordLocalSave(Commit),
+    RecordSave(Commit),
     /// Like `Settle`, but that commit stays too.
-    SettleLocalSave(Commit),
+    SettleSave(Commit),
 }
 
 /// The result of the [`Job`] of the same name.
@@ -102,13 +95,12 @@ pub struct Standing {
     /// The highest epoch counter promised.
     pub promised: u64,
     pub record: Option<Record>,
-    pub provisional: Option<Provisional>,
+    /// The last that it has noted.
+    pub save: Option<Save>,
     /// Those that the folders name which it has inherited.
-    pub inherited_provisionals: Vec<Provisional>,
-    /// Why a file that would name one could not be read.
+    pub inherited_saves: Vec<Save>,
+    /// Why a file that would name the work of a resize could not be read.
     pub unread_name: Option<Box<Unread>>,
-    /// The last that it has noted, with the commit that this stands beside.
-    pub local_save: Option<Box<Provisional>>,
     /// Its own folder, and those that it has inherited.
     pub seats: Vec<Seat>,
     /// That of the newest of those. It travels only if the leader asks for it.
@@ -134,14 +126,13 @@ pub struct JobRunner {
     ledger: Ledger,
     /// The last promise that is known to have reached the folder.
     stored_promise: Epoch,
-    provisional: Result<Option<Provisional>, Unread>,
-    /// A name that cannot be read costs at most the work since the commit.
-    local_save: Option<Provisional>,
+    save: Option<Save>,
+    unread_name: Option<Unread>,
     /// The ledgers of the folders left by a launch on more machines, which this machine answers for.
     orphans: BTreeMap<u16, Ledger>,
     /// All such folders. One that has lost its ledger may still hold ranks.
     inherited: Vec<u16>,
-    inherited_provisionals: Result<Vec<Provisional>, Unread>,
+    inherited_saves: Vec<(Option<Save>, Option<Unread>)>,
     whole_line: Lineage,
     lost_history: Option<String>,
     /// The last that this runner has made.
@@ -156,6 +147,8 @@ pub struct JobRunner {
     store: Option<(Arc<Store>, Option<IndexWriter>)>,
     held: Held,
     pub stock: Arc<Stock>,
+    /// This machine's share of what its disk has free. A survey reports it.
+    pub free_bytes: u64,
     /// For the job's log.
     notices: Vec<String>,
     written_bytes: Arc<AtomicU64>,
@@ -198,13 +191,13 @@ impl JobRunner {
         let newest = orphans.iter().filter(|(_, orphan)| orphan.record > ledger.record).max_by_key(|(_, it)| it.record);
         let (number, newest) = newest.unwrap_or((&machine, &ledger));
         let whole_line = newest.lineage.with_past(&Lineage::read(&folder.sibling(*number)));
-        let names =
-            inherited.iter().filter_map(|other| Provisional::read(&folder.sibling(*other), PROVISIONAL).transpose());
+        let (save, unread_name) = Save::newest_in(&folder);
         Ok((
             Self {
-                provisional: Provisional::read(&folder, PROVISIONAL).map_err(|error| Unread::from(&error)),
-                inherited_provisionals: names.collect::<io::Result<_>>().map_err(|error| Unread::from(&error)),
-                local_save: Provisional::read(&folder, LOCAL_SAVE).unwrap_or_default(),
+                save,
+                unread_name,
+                inherited_saves: inherited.iter().map(|other| Save::newest_in(&folder.sibling(*other))).collect(),
+                free_bytes: u64::MAX,
                 stock: Stock::new(folder.clone(), written_bytes.clone()),
                 folder,
                 machine,
@@ -252,13 +245,13 @@ impl JobRunner {
             is_warm: machine == self.machine && (self.adoption.is_some() || self.was_watched),
         };
         let seats: Vec<_> = [(&self.machine, &self.ledger)].into_iter().chain(&self.orphans).map(seat).collect();
+        let inherited_unread = || self.inherited_saves.iter().find_map(|(_, unread)| unread.clone());
         Standing {
             promised: seats.iter().map(|seat| seat.promised).max().unwrap_or(0),
             record: seats.iter().filter_map(|seat| seat.record).max(),
-            provisional: self.provisional.as_ref().ok().copied().flatten(),
-            inherited_provisionals: self.inherited_provisionals.clone().unwrap_or_default(),
-            unread_name: self.provisional.clone().err().or(self.inherited_provisionals.clone().err()).map(Box::new),
-            local_save: self.local_save.map(Box::new),
+            save: self.save,
+            inherited_saves: self.inherited_saves.iter().filter_map(|(save, _)| *save).collect(),
+            unread_name: self.unread_name.clone().or_else(inherited_unread).map(Box::new),
             seats,
             whole_line: self.whole_line.clone(),
             line_excess: self.whole_line.excess(),
@@ -270,7 +263,7 @@ impl JobRunner {
     pub fn execute(&mut self, epoch: Epoch, job: Job) -> io::Result<Done> {
         let cut = match &job {
             Job::Record(record, _) => record.commit,
-            Job::RecordProvisional(provisional) => Some(provisional.new),
+            Job::RecordSave(save) => Some(*save),
             _ => None,
         };
         match cut.zip(self.only_copy()) {
@@ -297,8 +290,8 @@ impl JobRunner {
                 self.change_orphans(|orphan| orphan.promise(epoch))?;
                 Done::Promised(self.read_recaps())
             }
-            Job::Survey { commit, provisional, absent, looks_back, wants_recap } => {
-                Done::Surveyed(Arc::new(self.survey(commit, provisional, &absent, [looks_back, wants_recap])))
+            Job::Survey { commit, save, absent, looks_back, wants_recap } => {
+                Done::Surveyed(Arc::new(self.survey(commit, save, &absent, [looks_back, wants_recap])))
             }
             Job::Adopt(adoption) if !self.ledger.accept(adoption.record) => Done::Refused,
             Job::Record(record, _) if !self.ledger.accept(record) => Done::Refused,
@@ -326,19 +319,8 @@ impl JobRunner {
                 self.store.iter().for_each(|(store, _)| store.state().recorded = safe_point);
                 Done::Recorded(safe_point)
             }
-            Job::RecordProvisional(provisional) => {
-                provisional.write(&self.folder, PROVISIONAL)?;
-                self.provisional = Ok(Some(provisional));
-                Done::Recorded(provisional.new.safe_point)
-            }
-            Job::RecordLocalSave(new) => {
-                let old = self.ledger.record.and_then(|record| record.commit).expect("a local save follows a commit");
-                self.local_save.insert(Provisional { old, new }).write(&self.folder, LOCAL_SAVE)?;
-                Done::Recorded(new.safe_point)
-            }
-            Job::Open { processes, provisional, local_save } => {
-                Done::Opened(self.open_store(epoch, processes, provisional, local_save)?)
-            }
+            Job::RecordSave(new) => self.name_save(new).map(|()| Done::Recorded(new.safe_point))?,
+            Job::Open { processes, save } => Done::Opened(self.open_store(epoch, processes, save)?),
             Job::Seal { ranks } => self.seal(&ranks).map(|is_checked| Done::Sealed { is_checked })?,
             Job::Enrol { machines } => self.enrol(machines).map(|()| Done::Enrolled)?,
             Job::Shed { is_room_short } => {
@@ -349,15 +331,28 @@ impl JobRunner {
             }
             Job::Sync => Done::Synced(self.sync()?),
             Job::Settle(commit) => self.settle(commit).map(|()| Done::Settled(commit.safe_point))?,
-            Job::SettleLocalSave(save) => {
-                self.store.iter().try_for_each(|(store, _)| store.settle_save(save))?;
+            Job::SettleSave(save) => {
+                match &self.store {
+                    Some((store, _)) if self.save.is_some_and(|named| named.is_resize()) => {
+                        store.settle_beside_origin(save)
+                    }
+                    Some((store, _)) => store.settle_local_save(save)?,
+                    None => {}
+                }
                 Done::Settled(save.safe_point)
             }
-            Job::SettleProvisional(commit) => {
-                self.store.as_ref().inspect(|(store, _)| store.settle_beside_origin(commit));
-                Done::Settled(commit.safe_point)
-            }
         })
+    }
+
+    fn name_save(&mut self, new: Commit) -> io::Result<()> {
+        let old = self.ledger.record.and_then(|record| record.commit).expect("a save follows a commit");
+        let save = Save { old, new };
+        if self.save != Some(save) || (save.is_resize() && self.unread_name.is_some()) {
+            save.write(&self.folder)?;
+            self.save = Some(save);
+            self.unread_name.take_if(|_| save.is_resize());
+        }
+        Ok(())
     }
 
     fn read_recaps(&self) -> Vec<(u64, FoundRecap)> {
@@ -381,17 +376,16 @@ impl JobRunner {
         }
         self.ledger.note_reported(commit, &self.folder)?;
         self.remove_orphans()?;
-        if self.local_save.take().is_some() {
-            // One that stays names an older commit, and is passed over.
-            let _ = self.folder.remove(LOCAL_SAVE);
+        if self.save.take().is_none() & self.unread_name.take().is_none() {
+            return Ok(());
         }
-        // After a failed listing, the file may never have been there.
-        if std::mem::replace(&mut self.provisional, Ok(None)) != Ok(None)
-            && let Err(error) = self.folder.remove(PROVISIONAL)
-            && error.kind() != io::ErrorKind::NotFound
-        {
-            return Err(error);
-        }
+        // One that stays names an older commit, and is passed over.
+        let _ = self.folder.remove(LOCAL_SAVE);
+        // But a launch would wait for this one, if it cannot be read.
+        self.folder.remove(PROVISIONAL).or_else(|error| match error.kind() {
+            io::ErrorKind::NotFound => Ok(()),
+            _ => Err(error),
+        })?;
         Ok(())
     }
 
@@ -465,12 +459,12 @@ impl JobRunner {
     fn survey(
         &mut self,
         commit: Commit,
-        provisional: Option<Commit>,
+        save: Option<Commit>,
         absent: &[u16],
         [looks_back, wants_recap]: [bool; 2],
     ) -> Inventory {
         // Whatever gives up work for what a survey finds must rest on a full one.
-        let is_resize = provisional.is_some_and(|new| new.processes != commit.processes);
+        let is_resize = save.is_some_and(|new| new.processes != commit.processes);
         let trusts_index = self.trusted.take() == Some(commit) && !(looks_back || wants_recap || is_resize);
         let survey = |folder: &Folder, trusts_index| {
             let mut inventory = Inventory::find(folder, commit, trusts_index);
@@ -478,7 +472,7 @@ impl JobRunner {
             if looks_back {
                 inventory.look_back(folder, commit);
             }
-            provisional.inspect(|provisional| inventory.look_beside(folder, commit, *provisional));
+            save.inspect(|save| inventory.look_beside(folder, commit, *save));
             inventory
         };
         // The survey finds out whatever could not be put back.
@@ -488,6 +482,7 @@ impl JobRunner {
             self.surveyed = survey(&self.folder, false);
         }
         let mut all = self.surveyed.clone();
+        all.findings.free_bytes = self.free_bytes;
         let is_inherited_by_absent =
             |other: &u16| absent.iter().any(|heir| Folder::inherits(*heir, self.machines, *other));
         let mut theirs =
@@ -501,13 +496,7 @@ impl JobRunner {
         all
     }
 
-    fn open_store(
-        &mut self,
-        epoch: Epoch,
-        processes: u32,
-        provisional: Option<Commit>,
-        local_save: Option<LocalSave>,
-    ) -> io::Result<Arc<Store>> {
+    fn open_store(&mut self, epoch: Epoch, processes: u32, save: Option<Resumed>) -> io::Result<Arc<Store>> {
         let commit = self.ledger.record.and_then(|record| record.commit);
         self.ledger.reported = commit;
         if let Some(adoption) = self.adoption.as_ref().filter(|adoption| adoption.moves_fence) {
@@ -515,21 +504,10 @@ impl JobRunner {
             self.ledger.write(&self.folder)?;
         }
         // Perhaps only one machine has noted it, and the seal drops any other that the file here names.
-        if let Some(provisional) = commit.zip(provisional).map(|(old, new)| Provisional { old, new })
-            && self.provisional != Ok(Some(provisional))
-        {
-            provisional.write(&self.folder, PROVISIONAL)?;
-            self.provisional = Ok(Some(provisional));
-        }
-        let mut origin = commit.map(|_| std::mem::take(&mut self.surveyed.parts)).unwrap_or_default();
-        if let Some((old, LocalSave { ranks, .. })) = commit.zip(local_save.as_ref()) {
-            // A rank that runs elsewhere will send its difference from the commit.
-            let is_run_here = |rank: u32| ranks.binary_search(&rank).is_ok();
-            origin.retain(|number, _| number.checked_sub(number_beside(old, 0)).is_none_or(is_run_here));
-        }
-        let starts = [commit, provisional, local_save.map(|save| save.at)];
+        save.iter().try_for_each(|save| self.name_save(save.at))?;
+        let origin = commit.map(|_| std::mem::take(&mut self.surveyed.parts)).unwrap_or_default();
         let (folder, written_bytes) = (self.folder.clone(), self.written_bytes.clone());
-        let store = Store::new(folder, epoch, processes, starts, origin, written_bytes);
+        let store = Store::new(folder, epoch, processes, (commit, save), origin, written_bytes);
         if self.surveyed.is_unchecked {
             let files = store.segments();
             store.state().take_on_trust(files.iter().map(|segment| segment.id));
@@ -627,7 +605,7 @@ impl JobRunner {
     /// Once this launch has a commit of its own, the folders of machines that it does not have are garbage.
     fn remove_orphans(&mut self) -> io::Result<()> {
         self.orphans.clear();
-        self.inherited_provisionals = Ok(Vec::new());
+        self.inherited_saves.clear();
         std::mem::take(&mut self.inherited)
             .into_iter()
             .try_for_each(|machine| garbage::empty(&self.folder.sibling(machine)))

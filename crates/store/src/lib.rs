@@ -9,6 +9,7 @@
 //! | [`Inventory`], [`Findings`] | what a machine has of a commit, and whether it is whole |
 //! | [`Stock`], [`Pass`], [`Request`] | blocks that are copied from a running job, so that the next attempt need not fetch them |
 //! | [`Ledger`], [`Record`], [`Commit`], [`Epoch`] | a machine's promises, and the last commit that it knows |
+//! | [`Save`], [`Resumed`] | a cut beside that commit, which no record names |
 //! | [`Folder`], [`Disk`], [`RealDisk`] | the files, behind a trait so that a simulation can lose writes |
 //! | [`at`], [`is_disk_error`], [`is_full`], [`is_limit`] | errors that name their file |
 //!
@@ -22,6 +23,7 @@ mod cut_writer;
 mod deposits;
 mod disk;
 mod error;
+mod fallback;
 mod fetch;
 mod file_handle;
 mod format;
@@ -36,19 +38,18 @@ mod late_copy;
 mod ledger;
 mod lineage;
 mod live;
-mod local_save;
 mod losses;
 mod mutation;
 mod origin;
 mod parcel;
 mod plot;
-mod provisional;
 #[cfg(any(test, feature = "simulation"))]
 mod random_streams;
 mod real_disk;
 mod recap;
 mod record;
 mod remote;
+mod save;
 mod segment;
 mod shares;
 mod shrinkage;
@@ -75,14 +76,13 @@ pub use job_runner::{Done, Job, JobRunner, Standing};
 pub use ledger::Ledger;
 pub use lineage::Lineage;
 pub use live::{Point, Store, misuse, uneven_safe_points};
-pub use local_save::LocalSave;
 pub use parcel::{Kind, Parcel};
 pub use plot::Plot;
-pub use provisional::{Provisional, number_beside};
 pub use real_disk::{NoDisk, RealDisk};
 pub use recap::{FoundRecap, Recap};
 pub use record::{Commit, Epoch, Record};
 pub use remote::{RemoteFiles, is_local};
+pub use save::{Resumed, Save, number_beside};
 pub use segment::{Extent, places};
 pub use stake::{Results, Stake};
 pub use stall_detector::StallDetector;

@@ -13,18 +13,19 @@ use serde::{Deserialize, Serialize};
 
 use super::annex::ANNEX;
 use super::disk::Folder;
+use super::fallback::Fallback;
 use super::index::{Entry, places};
 use super::lanes::Lane;
 use super::late_copy::LateCopy;
-use super::local_save::Fallback;
 use super::losses::Losses;
 use super::parcel::{Kind, Parcel};
-use super::provisional::number_beside;
 use super::record::{Commit, Epoch};
+use super::save::{Resumed, number_beside};
 use super::segment::{self, Block, Extent, Segment, SegmentId, Streams};
 use crate::bounds::{HEAVY_FILE_WORK_BYTES, MAX_IO_THREADS};
 use crate::check::Trust;
 use crate::deposits::Deposited;
+use crate::fetch::Difference;
 use crate::mutation::Mutation;
 use crate::shares::in_shares;
 use crate::stock::Held;
@@ -60,11 +61,13 @@ pub(super) struct Part {
 pub(super) struct State {
     /// Ranks as they were at the commit that the attempt started from, kept until it has made its own.
     pub origin: BTreeMap<u32, Streams>,
-    /// The same for the ranks of the provisional commit that it goes on from, if other machines are to keep them. Until
-    /// the attempt's first commit, those may not have stored them.
+    /// The same for the ranks of the save that it goes on from, if other machines are to hold them. Until the attempt's first
+    /// cut is settled, those may not have stored them.
     pub leaving: BTreeMap<u32, Streams>,
     /// The blocks of the stock, by the machine that they came from, until all ranks are fetched.
     pub stocked: BTreeMap<u16, Held<Extent>>,
+    /// Ranks of a save that have been fetched as differences, until their ranks of the commit are here too.
+    pub differences: Vec<Difference>,
     pub parts: BTreeMap<u32, Part>,
     pub trust: Trust,
     /// The commit that the parts' bases are at.
@@ -119,6 +122,11 @@ impl State {
         self.schedule.iter().map(|(point, _)| point).take_while(move |point| point.safe_point <= safe_point)
     }
 
+    /// Returns their bytes.
+    pub fn drop_leaving(&mut self) -> u64 {
+        std::mem::take(&mut self.leaving).values().map(bytes).sum()
+    }
+
     /// Takes the points up to this one off the schedule, and returns how many they are.
     pub fn take_points(&mut self, last: Commit) -> usize {
         let count = self.points_up_to(last.safe_point).count();
@@ -142,10 +150,8 @@ pub struct Store {
     pub(super) processes: u32,
     /// The commit that the attempt started from.
     pub started_from: Option<Commit>,
-    /// If that is of another P: the provisional commit from which the ranks go on instead.
-    pub provisional: Option<Commit>,
-    /// If it is of this P: the local save from which they do.
-    pub local_save: Option<Commit>,
+    /// The save beside it from which the ranks go on, if they do.
+    pub save: Option<Resumed>,
     state: Mutex<State>,
     /// The last number given to a segment. It is held while one is made, and the state is not, since a disk may hang.
     pub(super) last_segment: Mutex<u64>,
@@ -177,7 +183,7 @@ impl Store {
         folder: Folder,
         epoch: Epoch,
         processes: u32,
-        [started_from, provisional, local_save]: [Option<Commit>; 3],
+        (started_from, save): (Option<Commit>, Option<Resumed>),
         origin: BTreeMap<u32, Streams>,
         written_bytes: Arc<AtomicU64>,
     ) -> Self {
@@ -192,8 +198,7 @@ impl Store {
             epoch,
             processes,
             started_from,
-            provisional,
-            local_save,
+            save,
             state,
             last_segment: Mutex::default(),
             freeing: Mutex::default(),
@@ -209,18 +214,20 @@ impl Store {
     /// Starts to take the cuts of these ranks.
     pub(super) fn admit(&self, ranks: &[u32]) {
         let state = &mut *self.state();
-        (state.settled, state.saved) = (self.continued_commit(), self.local_save);
+        (state.settled, state.saved) = (self.continued_commit(), self.local_save());
         state.stocked.clear();
         let first_beside = self.started_from.map_or(0, |old| number_beside(old, 0));
         let mut beside = state.origin.split_off(&first_beside);
         for &rank in ranks {
-            let base = match self.provisional {
-                Some(_) => beside.remove(&(first_beside + rank)),
+            let is_held = self.save.as_ref().is_some_and(|save| save.ranks.binary_search(&rank).is_ok());
+            let mut saved = is_held.then(|| beside.remove(&(first_beside + rank))).flatten();
+            let base = match self.resize() {
+                Some(_) => saved.take(),
                 None => state.settled.and(state.origin.get(&rank).cloned()),
             };
             let late_copy = (base.is_none() && state.settled.is_some()).then_some(LateCopy::Awaited);
             let (mut base, mut fallback) = (base.unwrap_or_default(), None);
-            if let Some(saved) = self.local_save.and_then(|_| beside.remove(&(first_beside + rank))) {
+            if let Some(saved) = saved {
                 (fallback, base) = (Some(Fallback::new(base, &saved)), saved);
             }
             let lengths = segment::lengths(&base);
@@ -228,7 +235,7 @@ impl Store {
             state.parts.insert(rank, Part { base, fallback, lengths, late_copy, ..Part::default() });
         }
         state.list_unchecked();
-        if self.provisional.is_some() {
+        if self.save.is_some() && !Mutation::DropMovedSave.is_active() {
             state.leaving = beside.into_iter().map(|(number, streams)| (number - first_beside, streams)).collect();
         }
     }
@@ -357,12 +364,12 @@ impl Store {
         }
     }
 
-    /// The same for a provisional commit, which does not replace the one that the attempt started from.
+    /// The same for the save of a resize, which does not replace the commit that the attempt started from.
     pub(super) fn settle_beside_origin(&self, commit: Commit) {
         let state = &mut *self.state();
         let count = state.take_points(commit);
         (state.settled, state.saved) = (Some(commit), None);
-        let mut dead_bytes = std::mem::take(&mut state.leaving).values().map(bytes).sum::<u64>();
+        let mut dead_bytes = state.drop_leaving();
         for part in state.parts.values_mut() {
             part.late_copy = None;
             dead_bytes += part.fallback.take().map_or(0, |fallback| bytes(&fallback.streams));
@@ -413,9 +420,19 @@ impl Store {
         self.started_from.map(|commit| commit.processes).filter(|old| *old != self.processes)
     }
 
-    /// The commit or the local save at this P from which the ranks go on, if there is one.
+    /// The save that the ranks go on from, if it is of a resize.
+    pub(super) fn resize(&self) -> Option<Commit> {
+        self.old_processes().and(self.save.as_ref()).map(|save| save.at)
+    }
+
+    /// The same if it is not.
+    fn local_save(&self) -> Option<Commit> {
+        self.save.as_ref().map(|save| save.at).filter(|_| self.old_processes().is_none())
+    }
+
+    /// The commit or the save at this P from which the ranks go on, if there is one.
     pub fn resumed_from(&self) -> Option<Commit> {
-        self.local_save.or(self.continued_commit())
+        self.local_save().or(self.continued_commit())
     }
 
     /// Whether the attempt has made a commit or a save.
@@ -425,20 +442,20 @@ impl Store {
     }
 
     fn continued_commit(&self) -> Option<Commit> {
-        self.provisional.or(self.started_from.filter(|commit| commit.processes == self.processes))
+        self.resize().or(self.started_from.filter(|commit| commit.processes == self.processes))
     }
 
     /// The P of the ranks that they inherit from, if they do.
     pub fn inherited_processes(&self) -> Option<u32> {
-        self.old_processes().filter(|_| self.provisional.is_none())
+        self.old_processes().filter(|_| self.save.is_none())
     }
 
     /// What a rank resumes from. With `inherited`, a rank of the starting commit, whose P was another.
     pub fn resume(&self, rank: u32, inherited: bool) -> Option<Resume> {
         let commit = if inherited { self.old_processes().and(self.started_from) } else { self.resumed_from() }?;
-        let (state, is_provisional) = (self.state(), self.provisional.is_some());
-        let is_beside = is_provisional || self.local_save.is_some();
-        let streams = if is_beside && !inherited { &state.parts.get(&rank)?.base } else { state.origin.get(&rank)? };
+        let (state, is_provisional) = (self.state(), self.resize().is_some());
+        let is_of_save = self.save.is_some() && !inherited;
+        let streams = if is_of_save { &state.parts.get(&rank)?.base } else { state.origin.get(&rank)? };
         let streams = streams.iter().filter(|(name, _)| *name != ANNEX);
         let streams = streams.map(|(name, extents)| (name.clone(), segment::length(extents))).collect();
         Some(Resume { safe_point: commit.safe_point, round: commit.round, streams, is_provisional })

@@ -13,6 +13,8 @@ pub enum Mutation {
     SpareOrphans,
     /// Take a block of the stock for any other of the same length.
     TrustStock,
+    /// Give up a rank of a save as soon as another machine is to run it.
+    DropMovedSave,
     /// Make holes in a file while a thread reads or fills it.
     FreeBusyFiles,
     /// Make holes of all that the newest save does without.

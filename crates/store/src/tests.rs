@@ -55,7 +55,7 @@ impl Attempt {
         };
         let survey = commit.map(|commit| Job::Survey {
             commit,
-            provisional: None,
+            save: None,
             absent: Vec::new(),
             looks_back: false,
             wants_recap: false,
@@ -66,9 +66,7 @@ impl Attempt {
         {
             runner.execute(epoch, job).unwrap();
         }
-        let Done::Opened(store) =
-            runner.execute(epoch, Job::Open { processes: RANKS, provisional: None, local_save: None }).unwrap()
-        else {
+        let Done::Opened(store) = runner.execute(epoch, Job::Open { processes: RANKS, save: None }).unwrap() else {
             unreachable!()
         };
         runner.execute(epoch, Job::Seal { ranks: (0..RANKS).collect() }).unwrap();
@@ -113,7 +111,7 @@ impl Attempt {
 
     fn settle_local_save(&mut self) {
         let save = Commit { epoch: self.record.epoch, safe_point: self.safe_point, round: 0, processes: RANKS };
-        for job in [Job::Sync, Job::RecordLocalSave(save), Job::SettleLocalSave(save)] {
+        for job in [Job::Sync, Job::RecordSave(save), Job::SettleSave(save)] {
             self.runner.execute(save.epoch, job).unwrap();
         }
         self.runner.look_after().unwrap();
@@ -216,13 +214,17 @@ fn a_file_that_the_old_commit_shares_with_a_provisional_one_outlives_that() {
         };
         runner.execute(epoch, Job::Promise { founding: true, newest: None }).unwrap();
         let survey =
-            Job::Survey { commit: old, provisional, absent: Vec::new(), looks_back: false, wants_recap: false };
+            Job::Survey { commit: old, save: provisional, absent: Vec::new(), looks_back: false, wants_recap: false };
         let Done::Surveyed(found) = runner.execute(epoch, survey).unwrap() else { unreachable!() };
         assert!(counter == 1 || found.parts.contains_key(&0), "{:?}", found.findings);
         drop(found);
         runner.execute(epoch, Job::Adopt(Arc::new(adoption))).unwrap();
-        let Done::Opened(store) =
-            runner.execute(epoch, Job::Open { processes: RANKS, provisional, local_save: None }).unwrap()
+        let Done::Opened(store) = runner
+            .execute(
+                epoch,
+                Job::Open { processes: RANKS, save: provisional.map(|at| Resumed { at, ranks: (0..RANKS).collect() }) },
+            )
+            .unwrap()
         else {
             unreachable!()
         };
@@ -235,7 +237,7 @@ fn a_file_that_the_old_commit_shares_with_a_provisional_one_outlives_that() {
         let mut attempt = Attempt { runner, store, record, safe_point: counter };
         attempt.write("new", b"a provisional one");
         let new = Commit { epoch, safe_point: attempt.safe_point, round: 0, processes: RANKS };
-        for job in [Job::Sync, Job::RecordProvisional(Provisional { old, new }), Job::SettleProvisional(new)] {
+        for job in [Job::Sync, Job::RecordSave(new), Job::SettleSave(new)] {
             attempt.runner.execute(epoch, job).unwrap();
         }
         attempt.runner.tidy().unwrap();
@@ -824,7 +826,7 @@ fn a_stock_follows_a_running_store_in_bounded_room_and_spares_the_fetch_its_byte
             assert!(bytes_in(&folder) < 3 * source.store.live_bytes() + (4 << 20), "{}", bytes_in(&folder));
         }
         let commit = source.commit(&mut contents, 1, 100, &mut rng);
-        let open = Job::Open { processes: RANKS, provisional: None, local_save: None };
+        let open = Job::Open { processes: RANKS, save: None };
         let Done::Opened(store) = runner.execute(Epoch { counter: 2, id: 9 }, open).unwrap() else { unreachable!() };
         let (request, mut bytes) = (store.request(1, (0..RANKS).collect()), Vec::new());
         Inventory::survey(&other_folder, commit).send(life_at_the_fetch, &request, &mut bytes).unwrap();

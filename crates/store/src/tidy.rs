@@ -212,8 +212,8 @@ impl Store {
         let origins =
             origin_ranks.iter().map(|&rank| Entry::whole(rank, self.started_from, false, &self.state().origin[&rank]));
         let leaving_ranks: Vec<_> = self.state().leaving.keys().copied().collect();
-        let leaving =
-            leaving_ranks.iter().map(|&rank| Entry::whole(rank, self.provisional, false, &self.state().leaving[&rank]));
+        let save = self.save.as_ref().map(|save| save.at);
+        let leaving = leaving_ranks.iter().map(|&rank| Entry::whole(rank, save, false, &self.state().leaving[&rank]));
         let parts = self.ranks().into_iter().flat_map(|rank| {
             let state = self.state();
             let (part, at) = (&state.parts[&rank], settled.filter(|_| state.parts[&rank].late_copy.is_none()));

@@ -384,6 +384,7 @@ impl Worker {
             }
             self.next_look = Instant::now();
             self.look_at_space();
+            self.runner.free_bytes = free_bytes_at(&self.folder) / self.disk_sharers;
             self.folder_bytes.store(self.folder.counted(|| crate::folder::bytes_in(&self.folder.path)), Relaxed);
         }
         if let (Job::Survey { absent, looks_back: true, .. }, Some(folders)) = (&mut job, &self.newer_folders) {

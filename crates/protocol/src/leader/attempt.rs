@@ -8,7 +8,7 @@ use hashferry_store::{Adoption, Commit, Epoch, Point, Record, uneven_safe_points
 
 use super::Loans;
 use super::going_back::{Leave, RecapFrom};
-use super::returns::{self, Returns};
+use super::returns::{self, Change, Returns};
 use super::slow::Relief;
 use super::stop::{self, Stop};
 use super::survey::{self, Beside, Judgement};
@@ -18,8 +18,8 @@ use crate::blame::{self, Diagnosis, Finding, Scene};
 use crate::bounds::{ASSUMED_BYTES_PER_SECOND, REPEATED_SAFE_POINTS, RESTART_PASSES, stop_patience};
 use crate::layout::Layout;
 use crate::membership::Membership;
-use crate::message::{CrewStage, CrewView, Directive, Ident, Phase, Report, Setback, Stage, Surveyed, Verdict, Work};
-use crate::pace::{LossWarnings, Pacer, fullest_bytes};
+use crate::message::{CrewStage, CrewView, Directive, Ident, Phase, Report, Setback, Stage, Verdict, Work};
+use crate::pace::{LossWarnings, Need, Pacer, fullest_bytes};
 use crate::recovery::{self, Ruling};
 use crate::{Config, Error, ErrorKind, Fault, Pace, strangers};
 
@@ -40,8 +40,6 @@ pub enum Turn {
     Regroup,
     /// The same, with no ranks or copies on this member, for this reason.
     StandAside(u16, String),
-    /// The same, with each rank on the machine that has its local save.
-    FollowSave(Vec<u16>),
     /// As a signal has asked.
     Stop,
     End(Verdict),
@@ -85,9 +83,6 @@ pub struct Attempt {
     pub sick: Vec<Ident>,
     /// The job has another layout to fall back on.
     pub is_move: bool,
-    /// This one serves only to commit a local save.
-    pub is_stopgap: bool,
-    pub may_follow_save: bool,
     pub may_avoid_cuts: bool,
     /// Enough is known of the memory to try an attempt without the members that ask to leave.
     pub may_let_go: bool,
@@ -97,8 +92,8 @@ pub struct Attempt {
     fingerprint: [u8; 32],
     /// Where each rank of the adopted commit can be had.
     sources: Arc<Vec<u16>>,
-    /// The provisional commit or the local save beside it, from which the ranks go on.
-    provisional: Option<Commit>,
+    /// The save beside it, from which the ranks go on.
+    save: Option<Commit>,
     /// Why the newest commit is given up, if it is.
     pub loss: Option<String>,
     /// What to build again from, if the commit proves to lack ranks.
@@ -149,15 +144,13 @@ impl Attempt {
             used_lenders: Vec::new(),
             sick: Vec::new(),
             is_move: false,
-            is_stopgap: false,
-            may_follow_save: false,
             may_avoid_cuts: false,
             may_let_go: false,
             idle_since: None,
             began: now,
             fingerprint: [0; 32],
             sources: Arc::default(),
-            provisional: None,
+            save: None,
             loss: None,
             recap,
             has_fallback: false,
@@ -196,6 +189,10 @@ impl Attempt {
     /// Whether a cut lies beyond all that a solver may do over again each time that it resumes.
     pub fn is_surely_new(&self, point: Point) -> bool {
         point.safe_point > self.resumed_from_safe_point + REPEATED_SAFE_POINTS
+    }
+
+    pub fn makes_saves(&self) -> bool {
+        self.pacer.are_copies_dear()
     }
 
     pub fn is_takeover(&self) -> bool {
@@ -245,7 +242,7 @@ impl Attempt {
         let newest_save = |old: Option<Commit>| survey::named_beside(&self.config, old?, &works).max();
         if wants_stop
             && let Ok(Phase::Adopt(adoption)) = &next
-            && (self.provisional.is_none() || self.provisional < newest_save(adoption.record.commit))
+            && (self.save.is_none() || self.save < newest_save(adoption.record.commit))
         {
             directive.notices.clear();
             return Turn::Stop;
@@ -415,26 +412,24 @@ impl Attempt {
                 }
                 self.resume_from(commit, works, directive)?
             }
-            Phase::Survey { commit, provisional, ref absent, ref lenders, wants_recap }
+            Phase::Survey { commit, save, ref absent, ref lenders, wants_recap }
                 if works
                     .iter()
-                    .all(|(_, work)| work.found.as_ref().is_some_and(|found| *found.0 == (commit, provisional))) =>
+                    .all(|(_, work)| work.found.as_ref().is_some_and(|found| *found.0 == (commit, save))) =>
             {
-                if *lenders != self.lenders
-                    && recovery::sources(survey::to_fetch(commit, provisional), works, &[]).is_err()
-                {
+                if *lenders != self.lenders && recovery::sources(survey::to_fetch(commit, save), works, &[]).is_err() {
                     return Ok(Phase::Survey {
                         wants_recap,
                         commit,
-                        provisional,
+                        save,
                         absent: absent.clone(),
                         lenders: self.lenders.clone(),
                     });
                 }
-                let loans = self.loans(lenders, (commit, provisional), membership).ok_or(Turn::Stay)?;
+                let loans = self.loans(lenders, (commit, save), membership).ok_or(Turn::Stay)?;
                 self.review_rebuild(membership, now);
-                self.check_layout((commit, provisional), works, &loans, membership, now)?;
-                self.judge_survey(commit, provisional, works, &loans, directive)?
+                self.check_layout(commit, works, &loans, membership, now)?;
+                self.judge_survey(commit, save, works, &loans, directive)?
             }
             Phase::Adopt(ref adoption) if have(Stage::Adopted) => {
                 self.has_newcomers = !adoption.newcomers.is_empty();
@@ -455,6 +450,7 @@ impl Attempt {
             }
             Phase::Start(_) if have(Stage::Started) => {
                 (self.pacer, self.start_time) = (Pacer::new(self.config.pace, now), Some(now - self.began));
+                directive.movers.clear();
                 self.pacer.prices = directive.experience.prices;
                 directive.refused_request.take().inspect(|(id, _)| directive.experience.refused = Some(*id));
                 self.pacer.inherit_local_saves(directive.experience.locally_saved_time);
@@ -491,10 +487,10 @@ impl Attempt {
     }
 
     fn start_from(&mut self, recorded: Option<Commit>, directive: &mut Directive) {
-        let commit = self.provisional.or(recorded);
+        let commit = self.save.or(recorded);
         let fallback = recorded.filter(|recorded| recorded.processes == self.config.processes);
         self.has_fallback = fallback.is_some();
-        match fallback.zip(self.provisional) {
+        match fallback.zip(self.save) {
             Some((Commit { round, .. }, save)) => {
                 directive
                     .notices
@@ -550,10 +546,10 @@ impl Attempt {
         Ok(Phase::Adopt(Arc::new(Adoption { recap: recap.transpose()?, stake: directive.stake, ..adoption })))
     }
 
-    fn survey(&self, commit: Commit, provisional: Option<Commit>) -> Phase {
+    fn survey(&self, commit: Commit, save: Option<Commit>) -> Phase {
         let absent = if self.config.shared_storage { self.away() } else { Vec::new() };
         let wants_recap = matches!(self.recap, Some(RecapFrom::Commit));
-        Phase::Survey { commit, provisional, absent, lenders: Vec::new(), wants_recap }
+        Phase::Survey { commit, save, absent, lenders: Vec::new(), wants_recap }
     }
 
     pub fn adoption(&self, commit: Option<Commit>, works: &Works<'_>) -> Adoption {
@@ -563,23 +559,20 @@ impl Attempt {
     /// Ends the attempt, before it has changed any folder, if the survey shows that another layout would do better.
     fn check_layout(
         &self,
-        (commit, provisional): Surveyed,
+        commit: Commit,
         works: &Works<'_>,
         loans: &Loans,
         membership: &Membership,
         now: Duration,
     ) -> Result<(), Turn> {
         let Ok(sources) = recovery::sources(commit, works, loans) else { return Ok(()) };
-        let has_save = self.may_follow_save && provisional.is_some_and(|save| save.processes == commit.processes);
-        let holders = has_save.then(|| survey::holders_of_save(&self.config, &self.layout, commit, works)).flatten();
-        let follow = holders.filter(|holders| *holders != self.layout.machine_of).map(Turn::FollowSave);
-        self.find_cut_borrower(&sources, membership, now).filter(|_| self.may_avoid_cuts).or(follow).map_or(Ok(()), Err)
+        self.find_cut_borrower(&sources, membership, now).filter(|_| self.may_avoid_cuts).map_or(Ok(()), Err)
     }
 
     fn judge_survey(
         &mut self,
         commit: Commit,
-        provisional: Option<Commit>,
+        save: Option<Commit>,
         works: &Works<'_>,
         loans: &Loans,
         directive: &mut Directive,
@@ -590,13 +583,12 @@ impl Attempt {
         match survey::judge(&self.config, &self.layout, commit, works, loans) {
             Judgement::Whole { mut sources, notices } => {
                 returns::prefer_stocked_sources(&mut sources, works, directive);
-                let beside = || {
-                    provisional.map(|new| survey::judge_beside(&self.config, &self.layout, commit, new, works, loans))
-                };
+                let beside =
+                    || save.map(|new| survey::judge_beside(&self.config, &self.layout, commit, new, works, loans));
                 match survey::judge_names(&self.config, &self.layout, commit, works).or_else(beside) {
                     Some(Beside::Whole(more)) => {
                         sources.extend(more);
-                        self.provisional = provisional;
+                        self.save = save;
                     }
                     Some(Beside::Wait(why)) => return Err(Turn::TooFew(why)),
                     Some(Beside::End(error)) => return Err(Turn::End(Err(error))),
@@ -616,8 +608,8 @@ impl Attempt {
                 self.sources = Arc::new(sources);
                 self.relief.note_survey(&self.layout, works);
                 self.tell_loss(Some(commit), directive);
-                let provisional = self.provisional.filter(|new| new.processes != commit.processes);
-                Ok(Phase::Adopt(Arc::new(Adoption { provisional, ..self.adoption(Some(commit), works) })))
+                let resize = self.save.filter(|new| new.processes != commit.processes);
+                Ok(Phase::Adopt(Arc::new(Adoption { provisional: resize, ..self.adoption(Some(commit), works) })))
             }
             Judgement::Wait(why) | Judgement::Lost(why) if can_rebuild => {
                 self.leave_commit((commit, why), Leave::Rebuild, works, directive)
@@ -657,7 +649,11 @@ impl Attempt {
         let new_members = self.why_change_members((membership, works), directive, is_answer, now);
         let change = new_members.or_else(|| self.why_regroup(membership, now)).filter(|_| !wants_stop);
         let is_urgent = wants_stop || change.is_some();
-        if let Some(notice) = change.filter(|notice| !directive.notices.contains(notice)) {
+        // The next attempt can fetch a save, but not from a machine that has gone.
+        let may_save = !wants_stop && directive.catch_up.as_ref().is_none_or(|order| order.leavers.is_empty());
+        let verb = if may_save && self.makes_saves() { "saving" } else { "committing" };
+        let notice = change.map(|Change { cause, aim }| format!("{cause}{verb}, to {aim}"));
+        if let Some(notice) = notice.filter(|notice| !directive.notices.contains(notice)) {
             directive.notices.push(notice);
         }
         let is_checked = directive.commits.is_checked;
@@ -674,7 +670,9 @@ impl Attempt {
             && membership.fresh(now, self.config.lull()).any(|it| it.wants_to_leave);
         // A local save has its room already, and must still get its second copies.
         let is_barred = crews.iter().any(|crew| crew.bars_cuts) && !self.has_local_save(directive);
-        self.pacer.step(&mut directive.commits, &crews, (is_urgent || is_awaited) && !is_barred, now);
+        let need = if may_save && !is_awaited { Need::Cut } else { Need::Commit };
+        let need = ((is_urgent || is_awaited) && !is_barred).then_some(need);
+        self.pacer.step(&mut directive.commits, &crews, need, now);
         directive.experience.gain = self.pacer.gain();
         directive.experience.locally_saved_time = self.pacer.locally_saved_time();
         if is_beat {
@@ -701,13 +699,19 @@ impl Attempt {
         Err(match is_urgent && (is_safe || is_overdue) {
             true if wants_stop => Turn::Stop,
             // A new attempt forgets this one's commits, so the last of them is announced first.
-            true if directive.commits.committed == committed_before => Turn::Regroup,
+            true if directive.commits.committed == committed_before => {
+                if self.has_local_save(directive) {
+                    directive.movers =
+                        self.members.iter().copied().filter(|it| self.relief.moves(it.machine)).collect();
+                }
+                Turn::Regroup
+            }
             _ => Turn::Stay,
         })
     }
 
     fn has_local_save(&self, directive: &Directive) -> bool {
-        let is_resumed_from_one = self.provisional.is_some() && self.has_fallback;
+        let is_resumed_from_one = self.save.is_some() && self.has_fallback;
         directive.commits.committed.map_or(is_resumed_from_one, |point| point.level == Level::LocalSave)
     }
 
@@ -802,12 +806,11 @@ impl Attempt {
         Ok(())
     }
 
-    /// Why else the ranks should be laid out anew from the next commit on.
-    fn why_regroup(&self, membership: &Membership, now: Duration) -> Option<String> {
+    /// Why else the ranks should be laid out anew from the next cut on.
+    fn why_regroup(&self, membership: &Membership, now: Duration) -> Option<Change> {
         let is_mended = membership.fresh(now, self.config.lull()).any(|report| report.wants_fresh_start);
         (is_mended || self.has_sick_member_recovered(membership, now))
-            .then(|| returns::RETURNED.into())
-            .or_else(|| self.is_stopgap.then(|| "committing the local save, to share out the ranks anew".into()))
+            .then(Change::of_return)
             .or_else(|| self.relief.why_regroup(&self.config, membership, now))
     }
 }

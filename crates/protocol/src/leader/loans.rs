@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Attempt, Leader, Turn};
+use crate::bounds::LEAST_PATIENCE;
 use crate::membership::Membership;
 use crate::message::{Directive, Ident, Phase, Report, Setback, Surveyed, Work};
 use crate::{Culprit, Fault, blame, recovery};
@@ -29,9 +30,11 @@ impl Leader {
     /// Those that may hand over ranks to these members. Machines that are left out for a cut are the last resort, since
     /// the cut's other end then stands idle too.
     pub(super) fn lenders_to(&self, members: &[Ident], now: Duration) -> Vec<Ident> {
-        let heard = self.membership.fresh(now, self.config.lull()).map(|report| report.from);
+        let lull = self.config.lull();
+        let heard = self.membership.fresh(now, lull).map(|report| report.from);
         let cut_off = heard.filter(|agent| self.asks_cut_off && self.cut_since.contains_key(&agent.machine));
-        let lenders: BTreeSet<_> = cut_off.chain(self.lenders.iter().copied()).collect();
+        let movers = self.membership.fresh(now, lull).map(|it| it.from).filter(|it| self.directive.movers.contains(it));
+        let lenders: BTreeSet<_> = cut_off.chain(movers).chain(self.lenders.iter().copied()).collect();
         lenders.into_iter().filter(|lender| !members.contains(lender)).collect()
     }
 
@@ -80,7 +83,7 @@ impl Attempt {
         &self,
         membership: &Membership,
         works: &[(&Report, &Work)],
-        directive: &Directive,
+        directive: &mut Directive,
         now: Duration,
     ) -> Option<Turn> {
         let awaited = match &directive.phase {
@@ -96,7 +99,11 @@ impl Attempt {
         let stands_by = |lender: &Ident| {
             membership.fresh(now, config.timeout).any(|report| report.from == *lender && is_willing(report))
         };
-        if !awaited.iter().all(stands_by) {
+        // A slow machine gets as long for its save as that work would take to do again.
+        let is_late = now - self.began > directive.experience.locally_saved_time.max(LEAST_PATIENCE)
+            && awaited.iter().any(|lender| directive.movers.contains(lender));
+        if is_late || !awaited.iter().all(stands_by) {
+            directive.movers.clear();
             return Some(Turn::Regroup);
         }
         // A silence may date from an earlier attempt, and each is to wait a timeout of its own.

@@ -131,6 +131,7 @@ impl Leader {
     /// Takes the place of the leader of `last`, who was last heard at `heard`, and did without the machines `away`.
     pub fn succeed(&mut self, last: &Directive, heard: Duration, away: Vec<u16>) {
         (self.directive.progress, self.directive.stake) = (last.progress, last.stake);
+        self.directive.movers.clone_from(&last.movers);
         self.membership.predecessor = Some((last.leader, heard));
         (self.missed, self.directive.catch_up) = (away, last.catch_up.clone());
         if self.since - heard > self.config.lull() {
@@ -209,7 +210,6 @@ impl Leader {
             Some(Turn::StandAside(machine, why)) => {
                 self.seating.must_borrow_across_cuts = !self.seating.stand_aside(&self.config, machine, why);
             }
-            Some(Turn::FollowSave(holders)) => self.follow_save(holders),
             None => {}
         }
         self.gather_anew(serial, now);
@@ -218,7 +218,6 @@ impl Leader {
     fn gather_anew(&mut self, serial: u64, now: Duration) {
         if let Some(attempt) = self.attempt.take() {
             attempt.sick.iter().for_each(|agent| _ = self.seating.bystanders.remove(&agent.machine));
-            self.seating.saved.take_if(|_| attempt.is_stopgap && attempt.carries_the_job);
             // Machines that have fallen silent together are given up together, unless it is this one that is cut off.
             let silent = self.membership.silent(&attempt.layout, now, self.config.lull());
             let are_lost = self.config.can_do_without(&attempt.layout, &silent, self.directive.reserves);
@@ -379,6 +378,8 @@ impl Leader {
         self.note_failure(&setback.culprit, now);
         self.note_broken_line();
         self.directive.excuse_first_fault(&setback);
+        // A save is not worth a second failure.
+        self.directive.movers.retain(|agent| agent.machine != setback.culprit.machine);
         let is_last = setback.count.saturating_sub(self.directive.experience.forgiven) > self.config.max_restarts;
         if is_last {
             let kind = if setback.is_crash { ErrorKind::Failed } else { ErrorKind::Resumable };
@@ -430,7 +431,6 @@ impl Leader {
         if attempt.away().is_empty()
             && attempt.relief.lightened.is_empty()
             && self.seating.bystanders.is_empty()
-            && self.seating.saved.is_none()
             && attempt.layout.machine_of != homes(&self.config)
         {
             directive.notices.push("a host is too small for an equal share, so the ranks go by free memory".into());
@@ -703,10 +703,7 @@ impl Leader {
             Ok(layout) => Attempt::new(self.config.clone(), epoch, members, layout, recap, now),
             Err(refusal) => return Turn::End(Err(refusal)),
         };
-        attempt.is_move =
-            self.seating.saved.is_some() || self.proven_layout.as_ref().is_some_and(|proven| *proven != attempt.layout);
-        attempt.is_stopgap = self.seating.saved.is_some() && self.seating.is_saved_crowded;
-        attempt.may_follow_save = !self.seating.has_tried_saved && self.seating.bystanders.is_empty();
+        attempt.is_move = self.proven_layout.as_ref().is_some_and(|proven| *proven != attempt.layout);
         (attempt.sick, attempt.may_avoid_cuts) = (sick, !self.seating.must_borrow_across_cuts);
         Turn::Begin(Box::new(attempt))
     }

@@ -16,7 +16,21 @@ use crate::mutation::Mutation;
 use crate::recovery::{self, Ruling};
 use crate::{Config, Layout, Pace, blame};
 
-pub const RETURNED: &str = "a machine has returned; committing, to give it its ranks again";
+/// Why the ranks are to be laid out anew, as the log says it on either side of "committing".
+pub struct Change {
+    pub cause: String,
+    pub aim: String,
+}
+
+impl Change {
+    pub fn to(aim: String) -> Self {
+        Self { cause: String::new(), aim }
+    }
+
+    pub fn of_return() -> Self {
+        Self { cause: "a machine has returned; ".into(), aim: "give it its ranks again".into() }
+    }
+}
 
 /// What an attempt knows of the machines that join it, or are to join the next.
 #[derive(Default)]
@@ -54,10 +68,11 @@ fn has_caught_up(order: &CatchUp, agent: &Ident, membership: &Membership) -> boo
 }
 
 /// What a machine keeps in the next layout and not in this one. A rank's runner has its newest bytes, but only a member
-/// of the next attempt can send it the rest.
-fn wants_of(machine: u16, layout: &Layout, next: &Layout) -> Wants {
-    let (kept, mut wants) = (layout.kept_by(machine), Wants::new());
-    for rank in next.kept_by(machine).into_iter().filter(|rank| kept.binary_search(rank).is_err()) {
+/// of the next attempt can send it the rest. Of a save, a machine holds only the ranks that it runs.
+fn wants_of(machine: u16, layout: &Layout, next: &Layout, is_save: bool) -> Wants {
+    let held_by = if is_save { Layout::ranks_of } else { Layout::kept_by };
+    let (held, mut wants) = (held_by(layout, machine), Wants::new());
+    for rank in held_by(next, machine).into_iter().filter(|rank| held.binary_search(rank).is_err()) {
         let runner = layout.machine_of[rank as usize];
         let source = if next.members.binary_search(&runner).is_ok() { Some(runner) } else { layout.buddy(runner) };
         source.into_iter().for_each(|source| wants.entry(source).or_default().push(rank));
@@ -107,7 +122,10 @@ impl Leader {
             let is_small = self.membership.works(&members, epoch).all(|(_, it)| it.crew.stored_bytes < LARGE_CUT_BYTES);
             let is_worth_it = self.config.is_majority(all.len()) && !(is_small && joiners.is_empty());
             let next = is_worth_it.then(|| self.foresee_layout(&all, now)).flatten();
-            let wants = next.iter().flat_map(|next| all.iter().map(|it| (*it, wants_of(it.machine, &layout, next))));
+            let is_building = self.membership.works(&members, epoch).any(|(_, work)| work.crew.is_building);
+            let is_save = is_building && leavers.is_empty() && !self.directive.experience.locally_saved_time.is_zero();
+            let wants_in = |next, agent: &Ident| (*agent, wants_of(agent.machine, &layout, next, is_save));
+            let wants = next.iter().flat_map(|next| all.iter().map(move |agent| wants_in(next, agent)));
             let wants = wants.filter(|(_, wants)| !wants.is_empty()).collect();
             self.directive.catch_up = Some(Arc::new(CatchUp { id, joiners, leavers, wants }));
         }
@@ -231,7 +249,7 @@ impl Attempt {
         directive: &Directive,
         is_answer: bool,
         now: Duration,
-    ) -> Option<String> {
+    ) -> Option<Change> {
         let leaver = self.free_leaver(membership, directive);
         let is_due = self.has_help_returned(membership, directive, now) || leaver.is_some();
         let (returns, beat) = (&mut self.returns, self.config.beat());
@@ -253,9 +271,10 @@ impl Attempt {
         }
         Some(match leaver {
             Some(agent) => {
-                format!("{} asks to leave; committing, to go on without it", self.config.host(agent.machine))
+                let cause = format!("{} asks to leave; ", self.config.host(agent.machine));
+                Change { cause, aim: "go on without it".into() }
             }
-            None => RETURNED.into(),
+            None => Change::of_return(),
         })
     }
 

@@ -41,8 +41,7 @@ impl Leader {
         // A drain goes by the job's peak, which no attempt need show in time.
         let is_drain = self.directive.asks_for_room
             && members.iter().all(|member| !self.membership.entries[&member.machine].report.wants_to_leave)
-            && members.len() < self.config.hosts.len()
-            && self.seating.saved.is_none();
+            && members.len() < self.config.hosts.len();
         let mut peak_bytes = 0;
         if is_drain {
             (means, peak_bytes) = (self.lower_for_a_drain(means), self.directive.stake.need_bytes);
@@ -50,7 +49,6 @@ impl Leader {
         let need_bytes = need_bytes(&means);
         let mut layout = self.seating.place(&self.config, &means, self.sharing(means.len()));
         if tightest_bytes(&layout, &means) < need_bytes.max(peak_bytes) {
-            self.seating.saved = None;
             layout = self.by_room(&means);
         }
         if tightest_bytes(&layout, &means) < need_bytes && self.call_on_spares(&means) {
@@ -73,10 +71,7 @@ impl Leader {
         }
         let is_unforeseen = |home: Layout| layout.machine_of != home.machine_of || layout.buddies != home.buddies;
         if is_first_verdict && is_unforeseen(Layout::home(&self.config)) {
-            match self.check_disks(&layout, &means) {
-                Err(_) if self.seating.saved.take().is_some() => return self.lay_out(members, now),
-                verdict => verdict?,
-            }
+            self.check_disks(&layout, &means)?;
         }
         Ok(layout)
     }
@@ -167,13 +162,11 @@ impl Leader {
         let has_sick = !attempt.sick.is_empty();
         // A request is refused only if no machine could give it more.
         let refused_request = self.directive.refused_request.take_if(|_| is_request_refused);
-        let has_followed_save = self.seating.saved.take().is_some();
         let by_room = self.by_room(&means);
         // An heir may also be short of disk or files, and any wider spread can mend that.
         let helps =
             tightest_bytes(&by_room, &means) > tightest_bytes(&layout, &means) || (is_crowded && by_room != *layout);
-        if has_followed_save
-            || (self.sharing(means.len()) == Sharing::ByCores && helps)
+        if (self.sharing(means.len()) == Sharing::ByCores && helps)
             || (!is_request_refused && self.call_on_spares(&means))
         {
             self.most_crowded = self.most_crowded.max(means.len());

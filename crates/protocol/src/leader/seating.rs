@@ -8,7 +8,7 @@ use super::{Attempt, Leader};
 use crate::health::Sickness;
 use crate::membership::Membership;
 use crate::message::{Ident, Work};
-use crate::placement::{Sharing, less_noise, place, with_copies};
+use crate::placement::{Sharing, place};
 use crate::{Config, Layout, Means};
 
 /// It holds for one group of members, and is forgotten when they change.
@@ -23,20 +23,12 @@ pub struct Seating {
     pub needs_sick: bool,
     /// The job has outgrown its workers, and would stop if the spares stayed idle.
     pub uses_spares: bool,
-    /// Where the ranks of a local save lie. They stay there unless that fails.
-    pub saved: Option<Vec<u16>>,
-    pub has_tried_saved: bool,
-    /// They have less memory there, so they stay only until their commit.
-    pub is_saved_crowded: bool,
     /// Too many members are cut from a lender for all to stand aside.
     pub must_borrow_across_cuts: bool,
 }
 
 impl Seating {
     pub fn place(&self, config: &Config, members: &BTreeMap<u16, Means>, sharing: Sharing) -> Layout {
-        if let Some(machine_of) = &self.saved {
-            return with_copies(config, members, machine_of.clone(), sharing);
-        }
         let mut able = members.clone();
         able.retain(|machine, _| !self.bystanders.contains_key(machine));
         if sharing == Sharing::ByRoom && !self.uses_spares {
@@ -57,7 +49,6 @@ impl Seating {
             && !self.bystanders.contains_key(&machine);
         if may_go {
             self.bystanders.insert(machine, why);
-            self.saved = None;
         }
         may_go
     }
@@ -84,18 +75,6 @@ impl Leader {
     /// Whether a sick machine's rank has died there too, and the job has made no progress since.
     pub(super) fn is_in_doubt(&self, agent: Ident, now: Duration) -> bool {
         self.directive.failures_in_a_row() > 0 && self.membership.health.is_in_doubt(agent, &self.config, now)
-    }
-
-    /// The next attempt is to run each rank on the machine that has its local save.
-    pub(super) fn follow_save(&mut self, holders: Vec<u16>) {
-        let Some(attempt) = &self.attempt else { return };
-        let means = self.means_of(&attempt.members);
-        let least_share = |layout: &Layout| {
-            layout.loads().iter().map(|(machine, load)| means[machine].room_bytes / u64::from(*load)).min()
-        };
-        (self.seating.saved, self.seating.has_tried_saved) = (Some(holders), true);
-        let saved = self.seating.place(&self.config, &means, Sharing::ByCores);
-        self.seating.is_saved_crowded = least_share(&saved) < least_share(&attempt.layout).map(less_noise);
     }
 
     /// Whether the ranks have done nothing but wait for requests, on a line from the reader that was broken meanwhile.

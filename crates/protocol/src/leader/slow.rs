@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::returns::Change;
 use super::{Attempt, Leader, Turn};
 use crate::bounds::{MAX_SLOW_MACHINES, MOVE_COMMIT_PATIENCE, PROBATION_TIMEOUTS};
 use crate::health::Sickness;
@@ -189,7 +190,9 @@ impl Leader {
     /// its own to a new buddy. Second copies share their cores with the ranks, so an earlier move may show a better speed.
     fn price_of_a_move(&mut self, attempt: &mut Attempt) -> Duration {
         let crews = self.membership.works(&attempt.members, attempt.epoch).map(|(_, work)| &work.crew);
-        let bytes = crews.map(|crew| crew.stored_bytes + crew.uncopied_bytes).max().unwrap_or(0);
+        // Where a save will do, nothing is copied first.
+        let commits = u64::from(!attempt.makes_saves());
+        let bytes = crews.map(|crew| crew.stored_bytes + commits * crew.uncopied_bytes).max().unwrap_or(0);
         let (restart, relief) = (attempt.restart_cost().unwrap_or_default(), &mut attempt.relief);
         if bytes > 0 && std::mem::take(&mut relief.has_moved_ranks) {
             self.slowness.last_move = Some((bytes, restart));
@@ -293,13 +296,17 @@ impl Relief {
         agents.contains(&agent) && now - *since < self.price.saturating_mul(PROBATION_TIMEOUTS)
     }
 
-    /// Why the ranks should be laid out anew from the next commit on.
-    pub fn why_regroup(&self, config: &Config, membership: &Membership, now: Duration) -> Option<String> {
+    /// Why the ranks should be laid out anew from the next cut on.
+    pub fn why_regroup(&self, config: &Config, membership: &Membership, now: Duration) -> Option<Change> {
         if let Some((machines, _)) = &self.moving {
-            return Some(format!("committing, to move the ranks of {}", config.name_hosts(machines)));
+            return Some(Change::to(format!("move the ranks of {}", config.name_hosts(machines))));
         }
         let served = self.lightened.iter().find(|machine| membership.slowness_of(**machine, now).is_none())?;
-        Some(format!("committing, to try {} with its own ranks again", config.host(*served)))
+        Some(Change::to(format!("try {} with its own ranks again", config.host(*served))))
+    }
+
+    pub fn moves(&self, machine: u16) -> bool {
+        self.moving.as_ref().is_some_and(|(machines, _)| machines.contains(&machine))
     }
 
     /// Whether a move has waited long enough for a commit. If another machine holds that up, it is dealt with first.

@@ -8,8 +8,8 @@ use crate::{Config, Pace};
 /// Whether a machine has a local save beyond the last commit. A stop then waits for the ranks to start, and to commit it.
 pub fn has_uncopied_work(config: &Config, report: &Report) -> bool {
     let commit = report.standing.record.and_then(|record| record.commit);
-    let save = report.standing.local_save.as_ref().filter(|_| config.pace != Pace::Never);
-    save.is_some_and(|save| Some(save.old) == commit && save.new.processes == config.processes)
+    let save = report.standing.save.filter(|_| config.pace != Pace::Never);
+    save.is_some_and(|save| Some(save.old) == commit && !save.is_resize() && save.new.processes == config.processes)
 }
 
 /// The last sign of life since a signal.

@@ -3,6 +3,7 @@
 use hashferry_store::{Commit, Unread, number_beside};
 
 use super::Loans;
+use crate::bounds::SAVE_GROWTH_PARTS;
 use crate::layout::Layout;
 use crate::message::{Report, Work};
 use crate::{Config, Error, ErrorKind, recovery};
@@ -31,7 +32,7 @@ pub enum Judgement {
     End(Error),
 }
 
-/// The same for a provisional commit, once the recorded one has proved whole.
+/// The same for a save, once the commit has proved whole.
 pub enum Beside {
     /// Each rank is whole on the machine given for it.
     Whole(Vec<u16>),
@@ -115,11 +116,10 @@ fn places_to_look(config: &Config, commit: Commit, works: &[(&Report, &Work)]) -
     doubtful.take(MOST_NAMED).map(|(report, _)| config.name_folder(report)).collect()
 }
 
-/// The provisional commits or the local saves at this launch's P that members know to stand beside `old`.
+/// The saves at this launch's P that members know to stand beside `old`.
 pub fn named_beside(config: &Config, old: Commit, works: &[(&Report, &Work)]) -> impl Iterator<Item = Commit> {
-    let standings = works.iter().map(|(report, _)| &report.standing);
-    let known = standings
-        .flat_map(|it| it.provisional.iter().chain(it.local_save.as_deref()).chain(&it.inherited_provisionals));
+    let known =
+        works.iter().flat_map(|(report, _)| report.standing.save.iter().chain(&report.standing.inherited_saves));
     known.filter(move |one| one.old == old && one.new.processes == config.processes).map(|one| one.new)
 }
 
@@ -134,7 +134,7 @@ pub fn judge_names(config: &Config, layout: &Layout, old: Commit, works: &[(&Rep
         let is_member = standing.record.is_some_and(|record| record.epoch == newest);
         let start = standing.seats.first().and_then(|seat| seat.tenure.provisional).filter(|_| is_member);
         let has_nothing_to_miss = is_member && newest == old.epoch;
-        let has_newest_name = standing.provisional.is_some_and(|it| it.new.epoch == newest || Some(it.new) == start);
+        let has_newest_name = standing.save.is_some_and(|it| it.new.epoch == newest || Some(it.new) == start);
         standing.unread_name.is_none() && (has_newest_name || has_nothing_to_miss)
     });
     let in_doubt = standings().filter(|standing| standing.record.is_some() && standing.unread_name.is_some());
@@ -148,60 +148,48 @@ pub fn judge_names(config: &Config, layout: &Layout, old: Commit, works: &[(&Rep
     })
 }
 
-/// Whether each rank's part is on the machine that is to run it.
-fn is_local_save_whole(layout: &Layout, old: Commit, works: &[(&Report, &Work)]) -> bool {
+/// The commit, with the ranks of a save numbered after its own.
+pub fn to_fetch(old: Commit, save: Option<Commit>) -> Commit {
+    Commit { processes: number_beside(old, save.map_or(0, |new| new.processes)), ..old }
+}
+
+/// Whether each member has the room for the ranks of a save that it would run and lacks, and for their next one.
+fn has_room(layout: &Layout, old: Commit, works: &[(&Report, &Work)]) -> bool {
+    let rank_bytes = works.iter().map(|(_, work)| work.findings.saved_rank_bytes).max().unwrap_or(0);
     works.iter().all(|(report, work)| {
-        let has = |rank| work.found.iter().any(|(_, found)| found.binary_search(&number_beside(old, rank)).is_ok());
-        layout.ranks_of(report.from.machine).into_iter().all(has)
+        let lacks =
+            |rank: &u32| work.found.iter().all(|(_, found)| found.binary_search(&number_beside(old, *rank)).is_err());
+        let bytes = layout.ranks_of(report.from.machine).into_iter().filter(lacks).count() as u64 * rank_bytes;
+        bytes + bytes / SAVE_GROWTH_PARTS <= work.findings.free_bytes
     })
 }
 
-/// Where each rank of a local save lies, if that is whole. An attempt in any other layout would drop it.
-pub fn holders_of_save(config: &Config, layout: &Layout, old: Commit, works: &[(&Report, &Work)]) -> Option<Vec<u16>> {
-    let mut holders = vec![None; layout.machine_of.len()];
-    for (report, work) in works {
-        let numbers = work.found.iter().flat_map(|(_, found)| found.iter());
-        for rank in numbers.filter_map(|number| number.checked_sub(number_beside(old, 0))) {
-            *holders.get_mut(rank as usize)? = Some(report.from.machine);
-        }
-    }
-    let holders: Vec<_> = holders.into_iter().collect::<Option<_>>()?;
-    let mut anchored = holders.iter().zip(&layout.machine_of).take(config.anchored_ranks as usize);
-    anchored.all(|(holder, runner)| holder == runner).then_some(holders)
-}
-
-/// The commit, with the ranks of a resize's work numbered after its own. A local save is never fetched.
-pub fn to_fetch(old: Commit, beside: Option<Commit>) -> Commit {
-    let resized = beside.filter(|new| new.processes != old.processes);
-    Commit { processes: number_beside(old, resized.map_or(0, |new| new.processes)), ..old }
-}
-
-/// Judges a provisional commit. To go on from any other drops its ranks, so that takes proof that it is gone. A local save
-/// was never said to outlast a machine, and is not waited for.
+/// To go on from anything else drops a save's ranks. For a resize's work, that takes proof that it is gone. Any other save was
+/// never said to outlast a machine, and is not waited for.
 pub fn judge_beside(
     config: &Config,
     layout: &Layout,
     old: Commit,
-    provisional: Commit,
+    save: Commit,
     works: &[(&Report, &Work)],
     loans: &Loans,
 ) -> Beside {
-    let gone = Beside::Gone { next: named_beside(config, old, works).filter(|other| *other < provisional).max() };
-    if provisional.processes == old.processes {
-        return if is_local_save_whole(layout, old, works) { Beside::Whole(layout.machine_of.to_vec()) } else { gone };
-    }
-    let missing: Vec<_> = match recovery::sources(to_fetch(old, Some(provisional)), works, loans) {
+    let gone = Beside::Gone { next: named_beside(config, old, works).filter(|other| *other < save).max() };
+    let is_resize = save.processes != old.processes;
+    let missing: Vec<_> = match recovery::sources(to_fetch(old, Some(save)), works, loans) {
+        _ if !is_resize && !has_room(layout, old, works) => return gone,
         Ok(mut sources) => return Beside::Whole(sources.split_off(old.processes as usize)),
+        Err(_) if !is_resize => return gone,
         Err(missing) => missing.iter().filter_map(|number| number.checked_sub(old.processes)).collect(),
     };
-    if works.iter().any(|(_, work)| work.findings.has_dropped_provisional) {
+    if works.iter().any(|(_, work)| work.findings.has_dropped_save) {
         return gone;
     }
-    let ranks = format!("{} at round {}", recovery::name_ranks(&missing), provisional.round);
-    let unread = first_unread(config, works, |_, work| work.findings.unread_provisional.as_ref());
+    let ranks = format!("{} at round {}", recovery::name_ranks(&missing), save.round);
+    let unread = first_unread(config, works, |_, work| work.findings.unread_save.as_ref());
     let is_some_away = layout.members.len() < config.hosts.len();
     // If the members hold none of its ranks, only its name is left.
-    if is_some_away && (unread.is_some() || missing.len() < provisional.processes as usize) {
+    if is_some_away && (unread.is_some() || missing.len() < save.processes as usize) {
         return Beside::Wait(why_wait(&ranks, unread));
     }
     unread.map_or(gone, |unread| Beside::End(unreadable(&format!("the resize's work of {ranks}"), unread, GIVE_UP)))

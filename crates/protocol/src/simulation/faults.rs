@@ -174,6 +174,13 @@ impl World {
             .collect()
     }
 
+    /// What one machine's user has been told, for the message of a test that fails.
+    pub fn log(&self, listener: u16) -> String {
+        let told =
+            self.events.iter().filter(|(_, machine, it)| *machine == listener && !matches!(it, Event::Progress(_)));
+        told.map(|(time, _, event)| format!("{time:.2?} {event:?}\n")).collect()
+    }
+
     pub fn was_told(&self, words: &str) -> bool {
         self.events.iter().any(|(_, _, event)| matches!(event, Event::Notice(notice) if notice.contains(words)))
     }

@@ -20,10 +20,14 @@ impl World {
     }
 
     /// Returns at the moment when one is reported.
-    fn save_more(&mut self, rounds: u64) -> u64 {
+    pub fn save_more(&mut self, rounds: u64) -> u64 {
         let goal = self.locally_saved_round().max(self.reported_safe_point()) + rounds;
         assert!(self.run_until(millis(20_000), |world| world.locally_saved_round() >= goal).unwrap());
         self.locally_saved_round()
+    }
+
+    pub fn has_started_since(&self, seen_events: usize) -> bool {
+        self.events[seen_events..].iter().any(|(.., event)| matches!(event, Event::Started { .. }))
     }
 
     pub fn next_start(&mut self) -> u64 {
@@ -236,24 +240,6 @@ fn a_crash_during_a_drain_keeps_the_local_save() {
 }
 
 #[test]
-fn a_machine_that_returns_gets_its_ranks_only_once_the_others_local_save_is_committed() {
-    for seed in 0..10 {
-        let mut world = World::new(seed, MACHINES, 8, Pace::Timed);
-        world.are_copies_dear = Some(|_| true);
-        world.boot_all();
-        world.commit_more(1);
-        world.lose_power(2);
-        world.next_start();
-        let saved = world.save_more(4);
-        world.black_out();
-        world.boot_all();
-        assert_eq!(world.next_start(), saved, "seed {seed}");
-        let is_home = |world: &World| world.layout(2).is_some_and(|layout| layout.ranks_of(2) == [4, 5]);
-        assert!(world.run_until(20 * TIMEOUT, is_home).unwrap() && world.next_start() > saved, "seed {seed}");
-    }
-}
-
-#[test]
 fn a_stop_does_not_go_back_to_an_older_local_save() {
     for seed in 0..20 {
         let (mut world, ..) = saved(seed, TIMEOUT);
@@ -267,6 +253,6 @@ fn a_stop_does_not_go_back_to_an_older_local_save() {
         world.boot_all();
         world.agents[0].as_mut().unwrap().node.stop();
         world.wait(20 * TIMEOUT).unwrap();
-        assert!(!world.events[seen..].iter().any(|(.., event)| matches!(event, Event::Started { .. })), "seed {seed}");
+        assert!(!world.has_started_since(seen), "seed {seed}");
     }
 }

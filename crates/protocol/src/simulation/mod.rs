@@ -22,6 +22,7 @@ mod late_copies;
 mod layouts;
 mod loans;
 mod local_saves;
+mod moved_saves;
 mod moves;
 mod neighbours;
 mod noisy_fleet;

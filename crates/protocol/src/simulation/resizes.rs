@@ -82,7 +82,7 @@ fn a_trial_survives_a_power_cut_while_its_ranks_move() {
 fn with_a_lone_note(seed: u64, shared_storage: bool) -> (World, u16, u64) {
     let noted = |world: &World| -> Vec<_> {
         let runners = world.agents.iter().flatten().map(|agent| &agent.runner);
-        runners.map(|runner| runner.standing().provisional.map(|provisional| provisional.new)).collect()
+        runners.map(|runner| runner.standing().save.map(|save| save.new)).collect()
     };
     let mut world = stopped(3, |world| {
         world.rng.seed(seed);

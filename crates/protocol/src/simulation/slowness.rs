@@ -36,7 +36,7 @@ const WAITING: Strain = Strain {
     ..WELL
 };
 
-const CPU: Strain = Strain { longest_run: 0.04, total_run: 0.09, disk_busy: 0.3, round_trip_seconds: 0.05, ..WELL };
+pub const CPU: Strain = Strain { longest_run: 0.04, total_run: 0.09, disk_busy: 0.3, round_trip_seconds: 0.05, ..WELL };
 const LINK: Strain = Strain { round_trip_seconds: 0.02, ..WAITING };
 const LOSS: Strain = Strain { resent: 0.3, ..LINK };
 const DISK: Strain = Strain { disk_busy: 0.95, ..WAITING };
@@ -61,7 +61,7 @@ pub fn long_job(machines: u16, step: Duration, adjust: impl FnOnce(&mut World)) 
 
 impl World {
     /// For so long, these machines show these strains, and the others wait for any of them that is a member.
-    fn strain(&mut self, time: Duration, slow: &[(u16, Strain)]) -> Checked {
+    pub fn strain(&mut self, time: Duration, slow: &[(u16, Strain)]) -> Checked {
         let until = self.now + time;
         while self.now < until {
             for agent in self.agents.iter_mut().flatten() {

@@ -10,7 +10,6 @@ use crate::garbage;
 use crate::index::IndexWriter;
 use crate::inventory::Inventory;
 use crate::ledger::Ledger;
-use crate::provisional::{LOCAL_SAVE, PROVISIONAL};
 use crate::recap::{self, RECAP};
 use crate::segment::{Segment, Streams};
 use crate::tenure::Seat;
@@ -104,13 +103,10 @@ impl JobRunner {
 
     fn put_back_small_files(&mut self) -> io::Result<()> {
         let Some(adoption) = &self.adoption else { return Ok(()) };
-        for (name, content) in [(PROVISIONAL, self.provisional.clone().unwrap_or(None)), (LOCAL_SAVE, self.local_save)]
+        if let Some(save) = self.save
+            && self.folder.lacks(save.file_name())?
         {
-            if let Some(content) = content
-                && self.folder.lacks(name)?
-            {
-                content.write(&self.folder, name)?;
-            }
+            save.write(&self.folder)?;
         }
         if let Some(recap) = adoption.recap.as_ref().filter(|_| self.ledger.reported.is_none())
             && self.folder.lacks(RECAP)?

@@ -1,7 +1,6 @@
-//! Cuts that stay on their ranks' own machines, because second copies would cost too much.
+//! What a rank keeps of its commit beneath a [save](crate::save) that has one copy.
 //!
-//! No record names a *local save*. The ledger stays at the last commit, of which both copies stay too, and a file beside it
-//! names the save. A buddy gets only a *mark* in its place, and with the next commit the difference from the last.
+//! A buddy gets only a *mark* in place of such a save, and with the next commit the difference from the last.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,14 +11,6 @@ use crate::live::{Part, Store, misuse};
 use crate::parcel::{Kind, Parcel};
 use crate::record::Commit;
 use crate::segment::{self, Extent, Streams};
-
-/// What an attempt goes on from, in place of the recorded commit.
-#[derive(Clone, Debug, PartialEq)]
-pub struct LocalSave {
-    pub at: Commit,
-    /// Those that this machine runs, in order.
-    pub ranks: Vec<u32>,
-}
 
 /// What a rank keeps while its base is at a local save.
 pub(super) struct Fallback {
@@ -134,9 +125,9 @@ impl Store {
     }
 
     /// Folds the cuts up to a local save into the bases. What the last commit is made of stays.
-    pub(super) fn settle_save(&self, save: Commit) -> io::Result<()> {
+    pub(super) fn settle_local_save(&self, save: Commit) -> io::Result<()> {
         let state = &mut *self.state();
-        let (count, mut dead_bytes) = (state.take_points(save), 0);
+        let (count, mut dead_bytes) = (state.take_points(save), state.drop_leaving());
         for (rank, part) in &mut state.parts {
             for parcel in Vec::from_iter(part.pending.drain(..count.min(part.pending.len()))) {
                 match parcel.kind {

@@ -1,0 +1,98 @@
+//! Cuts that no record names.
+//!
+//! A *save* stands beside the last commit, which stays whole in both of its copies. A small file names the newest. If that file
+//! or any of its ranks is lost, so is only the work since the commit.
+//!
+//! | a save | is made | copies |
+//! | --- | --- | --- |
+//! | at the commit's P | where second copies would cost too much | one, on the machine that runs the rank |
+//! | at another P | by a resize, until the job is known to fit. A launch at any other P goes on from the commit | two |
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+use super::disk::Folder;
+use super::error::proves_damage;
+use super::format::Chain;
+use super::index::{Entry, IndexReader};
+use super::inventory::Unread;
+use super::record::Commit;
+
+/// The files that name a save at another P, and one at the same.
+pub const PROVISIONAL: &str = "provisional";
+pub const LOCAL_SAVE: &str = "local-save";
+
+/// More than the file ever takes.
+const MOST_BYTES: u64 = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Save {
+    /// The recorded commit that it stands beside.
+    pub old: Commit,
+    /// Every member of its attempt has voted for it.
+    pub new: Commit,
+}
+
+/// The save that an attempt goes on from.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Resumed {
+    pub at: Commit,
+    /// Those of its ranks that this machine is to hold, in order.
+    pub ranks: Vec<u32>,
+}
+
+impl Save {
+    pub fn is_resize(&self) -> bool {
+        self.old.processes != self.new.processes
+    }
+
+    pub(super) fn file_name(&self) -> &'static str {
+        if self.is_resize() { PROVISIONAL } else { LOCAL_SAVE }
+    }
+
+    /// The newest that a folder names, since making one drops all others. Only a resize's work is waited for if its name
+    /// cannot be read, so only that error is returned.
+    pub(super) fn newest_in(folder: &Folder) -> (Option<Self>, Option<Unread>) {
+        let (resize, local) = (Self::read(folder, PROVISIONAL), Self::read(folder, LOCAL_SAVE));
+        let unread = resize.as_ref().err().map(Unread::from);
+        ([resize, local].into_iter().flatten().flatten().max_by_key(|save| save.new), unread)
+    }
+
+    /// `None` if the file is missing or damaged. One that merely cannot be read may be the only name of saved work.
+    fn read(folder: &Folder, name: &str) -> io::Result<Option<Self>> {
+        let read = || {
+            let Some(file) = folder.find(name)? else { return Ok(None) };
+            let mut bytes = vec![0; file.bytes()?.min(MOST_BYTES) as usize];
+            file.read_at(&mut bytes, 0)?;
+            Chain::default().pop(&mut &bytes[..]).map(Some).ok_or_else(|| file.damage("it fails its checksum"))
+        };
+        let unless_damaged = |error| if proves_damage(&error) { Ok(None) } else { Err(error) };
+        read().or_else(|error| unless_damaged(error).and_then(|_| read())).or_else(unless_damaged)
+    }
+
+    pub(super) fn write(&self, folder: &Folder) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        Chain::default().push(&mut bytes, self);
+        folder.replace(self.file_name(), |file| file.write_at(&bytes, 0)).map(drop)
+    }
+}
+
+/// Whether the folder's index is of a later attempt than the one that made a save, and its ranks go on from
+/// something else. That attempt has passed the save over, or has replaced it with one of its own.
+pub(super) fn has_dropped(folder: &Folder, save: Commit) -> io::Result<bool> {
+    let (mut index, label) = IndexReader::open(folder)?;
+    if label.epoch.counter > save.epoch.counter {
+        while let Some(entry) = index.next()? {
+            if let Entry::Whole { at, continued: true, .. } = entry {
+                return Ok(at != Some(save));
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// In surveys and fetches, the ranks of a save are numbered on from those of its commit.
+pub fn number_beside(old: Commit, rank: u32) -> u32 {
+    old.processes + rank
+}
