@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use super::blocks::BLOCK_BYTES;
-use super::cut::Occasion;
+use super::safe_point::Occasion;
 use super::save::Region;
 use super::{Commits, Save, blocks};
 use crate::Result;

@@ -1,0 +1,63 @@
+//! When a save stands in for a commit whose second copies are too dear.
+
+use super::{Pacer, cheap_bytes, forecast, uncopied_bytes};
+use crate::Pace;
+use crate::bounds::{LEAST_EARLY_INTERVAL, LOCAL_SAVE_PARTS, LONGEST_UNCOPIED, LOSS_TARGET, RUN_PER_LOCAL_STALL};
+use crate::message::CrewView;
+use crate::price::Price;
+use hashferry_control::Level;
+use std::time::Duration;
+
+impl Pacer {
+    /// The attempt goes on from a local save that lies so far beyond the last commit.
+    pub fn inherit_local_saves(&mut self, time: Duration) {
+        self.locally_saved_time = time;
+    }
+
+    /// What a lost machine would cost, besides what a crash would.
+    pub fn locally_saved_time(&self) -> Duration {
+        self.locally_saved_time
+    }
+
+    /// Whether saves stand in for commits.
+    pub fn are_copies_dear(&self) -> bool {
+        self.local_price.is_some()
+    }
+
+    /// That of the cut which would be made at an ordinary safe point.
+    pub(super) fn next_price(&self) -> Price {
+        self.local_price.unwrap_or(self.price)
+    }
+
+    pub(super) fn is_local_save_paid_for(&self, Price { cost, .. }: Price, crews: &[&CrewView], now: Duration) -> bool {
+        let age = now - self.safe_since;
+        let work = (now - self.began).saturating_sub(self.idle.total).max(self.locally_saved_time + age);
+        // Such work, like an evaluation, ends in a cut that makes this one useless.
+        let is_in_pieces = self.was_awaited || forecast(crews).cheap_cut_bytes.is_some();
+        let is_lasting = !is_in_pieces || crews.iter().any(|crew| crew.is_building);
+        let is_much = is_lasting && age >= LOSS_TARGET / 2 && LOCAL_SAVE_PARTS * age >= work;
+        self.credit.covers(cost) && (is_much || age >= (RUN_PER_LOCAL_STALL * cost).max(LEAST_EARLY_INTERVAL))
+    }
+
+    pub(super) fn are_copies_overdue(&self, now: Duration) -> bool {
+        !self.locally_saved_time.is_zero() && self.locally_saved_time + (now - self.safe_since) >= LONGEST_UNCOPIED
+    }
+
+    /// The price of a local save of so many bytes, if that spares most of what their commit would cost.
+    pub(super) fn local_price(&self, bytes: u64, commit: Price) -> Option<Price> {
+        let price = self.prices.at(Level::LocalSave, bytes, 0);
+        (self.pace == Pace::Timed && self.may_save_locally && 2 * price.cost < commit.cost).then_some(price)
+    }
+
+    /// The cut that would be made at a cheap safe point.
+    pub(super) fn cheap_cut(&self, crews: &[&CrewView]) -> (Level, Price) {
+        let commit = self.cheap_commit_price(crews);
+        let local = self.local_price(cheap_bytes(crews), commit);
+        let local = local.filter(|_| self.local_price.is_some() && !self.credit.covers(commit.cost));
+        local.map_or((Level::Commit, commit), |price| (Level::LocalSave, price))
+    }
+
+    pub(super) fn cheap_commit_price(&self, crews: &[&CrewView]) -> Price {
+        self.prices.at(Level::Commit, cheap_bytes(crews), uncopied_bytes(crews))
+    }
+}
