@@ -258,6 +258,17 @@ struct Mixed {
     double sum;
 };
 
+struct Extended {
+    char stage;
+    long double sum;
+};
+
+struct ClassWithBytes {
+    HF_MEMBERS(std::byte flags[2] = {}; long double sum = 0;)
+
+    constexpr ClassWithBytes() {}
+};
+
 // What the refusal of a class like BeforeLargeClass asks for.
 struct LargeData {
     HF_MEMBERS(char stage; double history[9000]; char flag;)
@@ -336,6 +347,7 @@ int main(int, char** arguments) {
         if (way == "bare union") save<BareUnion>(world);
         if (way == "bare bits") save<BareBits>(world);
         if (way == "sound") save<Sound, LongAndSound, Mixed, LargeClass, PaddedClass, OldUnion, WithOptional>(world);
+        if (way == "sound") save<Extended, ClassWithBytes>(world);
         world.checkpoint();
     });
 }
