@@ -45,7 +45,7 @@ RUNNERS = {
     "crowds": steps.run,
 }
 # These judge how soon a fault is named, so they run with no other trial beside them.
-ALONE = ("frames", "timed", "takeover", "named_hosts", "named_flips", "named_ailments")
+ALONE = ("frames", "timed", "takeover", "named_hosts", "named_flips", "named_ailments", "named_clients")
 # With these short trials, `--quick` takes a minute or two on two cores. None judges how soon a fault is named.
 QUICK = ["edited", "points", "replays", "stages", "tight", "backups", "circuits", "steps", "grown", "short_memory"]
 QUICK += ["few_flips", "two_of_five", "bars", "writes"]

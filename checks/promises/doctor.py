@@ -46,6 +46,7 @@ FLIPS = ("flipped", "few_flips", "named_flips")
 # With the statement that their answers are judged under.
 FLEETS = dict.fromkeys((*FLIPS, "bad_link"), 55) | {"neighbours": 57, "two_of_five": 57, "racks": 58}
 FLEETS |= {"spares": 59, "left_out": 60, "drained": 64, "slow_hosts": 65, "slow_reader": 65, "lost_pair": 66}
+FLEETS |= {"clients": 87, "named_clients": 87}
 SICK = dict.fromkeys(("full_host", "dying_ranks", "sick_reader"), 60) | {"tried_again": 81}
 DOUBLE = dict.fromkeys(("two_strangers", "two_partners", "two_with_reader", "slow_and_sick"), 79)
 DOUBLE |= dict.fromkeys(("busy_keeper", "lossy_keeper", "slow_keeper"), 80)

@@ -14,6 +14,7 @@ import ailments
 import backups
 import bars
 import budgets
+import clients
 import costs
 import flips
 import growth
@@ -407,6 +408,8 @@ SCENARIOS = {
     "bad_link": (flips.shape, flips.bad_link),
     "neighbours": (neighbours.shape, neighbours.neighbours),
     "two_of_five": (lambda draw: neighbours.shape(draw, fewest=5), neighbours.two_of_five),
+    "clients": (lambda draw: neighbours.shape(draw, fewest=5), clients.clients),
+    "named_clients": (lambda draw: neighbours.shape(draw, fewest=5), clients.named_clients),
     "racks": (neighbours.shape, neighbours.racks),
     "drained": (neighbours.shape, neighbours.drained),
     "spares": (neighbours.shape, neighbours.spares),

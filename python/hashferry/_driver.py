@@ -144,7 +144,8 @@ class PauliJob:
     """
 
     summary: dict[str, Any] | None
-    """Once the job is closed, what `hashferry solve --json` prints: times, memory, restarts and so on."""
+    """Once the job is closed, what `hashferry solve --json` prints: times, memory, restarts and so on.
+    A client has only the count of its `lines`."""
 
     _expected_warnings: tuple[str, ...] = ()
 
@@ -162,9 +163,37 @@ class PauliJob:
     ) -> None:
         named = {"memory": memory, "max_restarts": max_restarts, "machines": machines}
         given = solve_options(processes, dir, timeout, options, named)
+        self._start(job, ["solve", "--points=-", "--json", "--tidy", *given])
+
+    @classmethod
+    def connect(
+        cls,
+        job: str | os.PathLike[str] | Mapping[str, Any],
+        hosts: str | Iterable[str] = "127.0.0.1",
+        *,
+        port: int | None = None,
+        secret_file: str | os.PathLike[str] | None = None,
+        timeout: float | None = None,
+    ) -> "PauliJob":
+        """Becomes a client of a job that runs under `hashferry solve --serve`. Closing it leaves that job running.
+
+        One of its `hosts` is enough. The secret is in `secret_file`, or else in the variable HASHFERRY_SECRET. A call
+        outlasts the loss of any host, and raises `JobError` if the job stops or no host answers for `timeout` seconds.
+        Once another client has built elsewhere, points raise `ValueError` until this one calls `rebuild`.
+        """
+        named = {
+            "hosts": hosts if isinstance(hosts, str) else ",".join(hosts),
+            "port": port,
+            "secret_file": None if secret_file is None else os.fspath(secret_file),
+            "timeout": in_milliseconds(timeout),
+        }
+        client = cls.__new__(cls)
+        client._start(job, ["ask", "--json", *as_options(named)])
+        return client
+
+    def _start(self, job: str | os.PathLike[str] | Mapping[str, Any], arguments: Sequence[str]) -> None:
         self._standing, self.summary, self._guard = Standing(), None, guard_of(job)
         check_fields(job)
-        arguments = ["solve", "--points=-", "--json", "--tidy", *given]
         self._has_refused = False
         self._told_doubts: dict[str, int] = {}
         self._launcher = launch(job, arguments, self._standing.note, (*LOGGED_DOUBTS, *self._expected_warnings))
@@ -173,7 +202,7 @@ class PauliJob:
         self._standing.begin(ready)
         self._shape = (len(ready["parameters"]),)
         if "warning" in ready:
-            warnings.warn(ready["warning"], stacklevel=2)
+            warnings.warn(ready["warning"], stacklevel=3)
 
     def _settled(self) -> Standing:
         self._launcher.settle()
@@ -359,10 +388,18 @@ def solve_options(
     named = {
         "processes": processes,
         "dir": None if dir is None else os.fspath(dir),
-        "timeout": None if timeout is None else f"{round(timeout * 1000)}ms",
+        "timeout": in_milliseconds(timeout),
         **named,
     }
-    return [*(f"--{name.replace('_', '-')}={value}" for name, value in named.items() if value is not None), *options]
+    return [*as_options(named), *options]
+
+
+def in_milliseconds(seconds: float | None) -> str | None:
+    return None if seconds is None else f"{round(seconds * 1000)}ms"
+
+
+def as_options(named: Mapping[str, object]) -> list[str]:
+    return [f"--{name.replace('_', '-')}={value}" for name, value in named.items() if value is not None]
 
 
 def launch(

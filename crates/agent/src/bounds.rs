@@ -185,13 +185,32 @@ pub const SPAWN_STACK_BYTES: usize = 64 << 10;
 /// How far a file server's clock may be ahead. A file from further in the future does not show when it was written.
 pub const FILE_CLOCK_LEAD: Duration = Duration::from_secs(300);
 
-/// The requests that rank 0 is shown at a time, so that it can answer them in one pass.
-pub const REQUESTS_AT_ONCE: usize = 8;
-
-/// The launcher reads no further request while those without an answer take this much, or this part of the free memory.
+/// A client reads no further request while those without an answer take this much, or this part of the free memory.
 /// Rank 0 is shown half as much at a time, unless the first alone has more.
 pub const WAITING_REQUEST_BYTES: u64 = 16 << 20;
 pub const WAITING_REQUEST_PARTS: u64 = 64;
+
+/// The connections of clients that one agent takes. Each costs a descriptor or two, and 1 KiB while it is idle.
+pub const MAX_CLIENTS: usize = 128;
+
+/// What a client on another machine may have at the desk, unless one request alone has more. Eight points of 16,000
+/// parameters can then share a pass while eight more are on their way.
+pub const CLIENT_SHARED_BYTES: u64 = 2 << 20;
+
+/// One such request may take this part of the free memory, since it is held several times over.
+pub const CLIENT_REQUEST_PARTS: u64 = 8;
+
+/// A client's bytes are sealed and read in pieces of this size, and so many are read before others get their turn.
+pub const CLIENT_CHUNK_BYTES: usize = 16 << 10;
+pub const CLIENT_READS_AT_ONCE: usize = 16;
+
+/// A client that has lost rank 0 calls another host after this pause, which doubles up to half of the longest. One whose
+/// replies are only overdue takes the longest.
+pub const CLIENT_FIRST_PAUSE: Duration = Duration::from_millis(20);
+pub const CLIENT_LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+/// The unanswered calls that it keeps. At three for each pause, a slow host has over 5 s for its handshake.
+pub const MAX_CLIENT_CALLS: usize = 32;
 
 /// The newest exchanges that each machine's timeline keeps. A file then stays under about 120 MB.
 pub fn traced_exchanges(machines: usize) -> usize {

@@ -70,6 +70,10 @@ pub struct Launch {
     pub resize: bool,
     /// Whether the job makes its state again if both copies of a rank are lost.
     pub rebuild: Rebuild,
+    /// With this, the job answers [clients](crate::ask) until it is signalled.
+    pub entrance: Option<Entrance>,
+    /// A digest of this host's requests, if they come from a file. A host with the first one's may stand in for that.
+    pub points_file: Option<u64>,
     /// Kept up to date by whoever makes the requests.
     #[serde(skip)]
     pub recap: RecapSource,
@@ -115,6 +119,8 @@ impl Launch {
             take_over: false,
             resize: false,
             rebuild: Rebuild::Never,
+            entrance: None,
+            points_file: None,
             recap: RecapSource::default(),
             intake: Arc::default(),
             trace: None,
@@ -125,6 +131,15 @@ impl Launch {
     pub fn needs_default_folder(&self) -> bool {
         self.dir.is_none() && self.pace != Pace::Never
     }
+}
+
+/// Where a job's clients call. Unless it is placed on [`Hosts`], which have their own, that is on loopback.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entrance {
+    /// The port on which every agent listens.
+    pub port: u16,
+    /// What every client must prove that it knows.
+    pub secret: Secret,
 }
 
 /// One host's part in the verdict on a job's memory and disk, which takes the room of all hosts.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hashferry_protocol::Ending;
+use hashferry_protocol::{Ask, Ending, ToClient, Whereabouts};
 use serde::{Deserialize, Serialize};
 
 use crate::Event;
@@ -11,18 +11,10 @@ use crate::Event;
 #[derive(Serialize, Deserialize)]
 pub enum ToLauncher {
     Event(Event),
-    /// Rank 0 is here, and waits for a request. Attempts go by their counters, and `origin` made the state that this one resumed.
-    WantsRequest {
-        attempt: u64,
-        origin: u64,
-        /// The digest of the recap that it has built again from, if any.
-        recap: Option<[u8; 32]>,
-    },
-    /// It wants to know at once whether any waits.
-    PeeksAtRequests {
-        attempt: u64,
-    },
-    Answer(u64, Vec<u8>),
+    /// Rank 0 runs here, and the launcher is its client.
+    Desk(ToClient),
+    /// An attempt has begun. If the launcher is its reader, and rank 0 runs on another host, this is where.
+    MustCall(Option<Whereabouts>),
     /// The job may build again. It says so at each beat, until it has the recap.
     WantsRecap {
         origin: u64,
@@ -38,11 +30,7 @@ pub enum ToLauncher {
 /// From a launcher to its agent.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum FromLauncher {
-    Request(Option<hashferry_control::Requests>),
-    HasRequests {
-        attempt: u64,
-        has_any: bool,
-    },
+    Ask(Ask),
     Recap(hashferry_store::Recap),
     /// A line of the input has been answered since so many attempts failed.
     Replied {

@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | [`Launch`], [`Inputs`], [`run`], [`serve_child`] | what to run and where, and the calls that run it |
 //! | [`watch`], [`serve_tracer`] | a solver whose opens are recorded, and its tracer |
+//! | [`Entrance`], [`Service`], [`ask`] | a job that takes clients, and one of those |
 //! | [`Event`], [`Outcome`], [`Error`] | what a launch tells its caller |
 //! | [`status`], [`glance`], [`committed_size`], [`drain`] | calls about a job, from outside it |
 //! | [`Room`], [`DiskWatch`], [`blame`] | what a host has room for, and which of its limits has been reached |
@@ -14,6 +15,7 @@
 mod agent;
 mod any_path;
 mod bounds;
+mod clients;
 mod disk_watch;
 mod drain;
 mod folder;
@@ -36,6 +38,7 @@ mod system;
 mod trace;
 
 pub use bounds::open_files_needed;
+pub use clients::{Service, ask};
 pub use disk_watch::DiskWatch;
 pub use drain::drain;
 pub use folder::{committed_size, glance, status};
@@ -44,7 +47,7 @@ pub use hashferry_protocol::{
     Arrangement, Culprit, Error, ErrorKind, Event, Fault, Intake, Outcome, Pace, Progress, Rebuild, State, Status,
 };
 pub use identity::{Inputs, TRACER_ROLE, serve_tracer, watch};
-pub use launch::{Hosts, Launch, Placement, Reckoning};
+pub use launch::{Entrance, Hosts, Launch, Placement, Reckoning};
 pub use launcher::{
     Barrier, DefaultFolder, exit_on_early_signals, make_room_for_files, run, serve_child, tell_refusal,
 };

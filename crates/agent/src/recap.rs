@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use hashferry_control::Requests;
+use hashferry_protocol::Bytes;
 use hashferry_store::Recap;
 
 /// For [`Rebuild::WithRecap`](crate::Rebuild): requests that give new ranks all that the answered ones have left in the
@@ -90,6 +90,10 @@ fn digest(requests: &[Vec<u8>]) -> [u8; 32] {
 }
 
 impl Recapping {
+    pub fn is_under_way(&self) -> bool {
+        self.answered < self.requests.len()
+    }
+
     pub fn digest(&self) -> Option<[u8; 32]> {
         (!self.requests.is_empty()).then(|| *self.digest.get_or_init(|| digest(&self.requests)))
     }
@@ -99,9 +103,9 @@ impl Recapping {
     }
 
     /// The one that has no answer yet. Its id is above those of any launcher.
-    pub fn due(&self) -> Option<Requests> {
+    pub fn due(&self) -> Option<(u64, Bytes)> {
         let request = self.requests.get(self.answered)?;
-        Some((u64::MAX - (self.requests.len() - self.answered) as u64, vec![request.clone()]))
+        Some((u64::MAX - (self.requests.len() - self.answered) as u64, request.clone().into()))
     }
 }
 

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 
 use hashferry_control::{PROTOCOL_VERSION, Secret, Welcome, wire};
-use hashferry_protocol::{Config, Ident, Layout, Means, Setback, homes};
+use hashferry_protocol::{Config, Ident, Layout, Means, Roster, Setback, homes};
 use hashferry_router::Setting;
 use hashferry_store::MAX_IO_THREADS;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,8 @@ use crate::{Launch, Pace, Placement};
 
 /// Of what agents and routers say to each other. Hosts that differ in it form no job.
 const GOSSIP_VERSION: u32 = 9;
+
+const RELEASE: (&str, u32, u32) = (env!("CARGO_PKG_VERSION"), PROTOCOL_VERSION, GOSSIP_VERSION);
 
 /// Containers on one host have the same.
 static HOST_NUMBER: LazyLock<u64> = LazyLock::new(|| {
@@ -63,7 +65,7 @@ pub struct Site {
     pub has_committed: bool,
     /// The launch made a commit of its own before this agent started. If all agents died, only the launcher knows that.
     pub follows_own_commit: bool,
-    /// Machine 0's launcher has requests for rank 0.
+    /// Rank 0 gets requests, from a launcher or from clients.
     pub takes_requests: bool,
 }
 
@@ -131,7 +133,8 @@ impl Site {
             },
             anchored_ranks: self.anchored_ranks(),
             placed,
-            reader: (self.takes_requests && !self.shares_launcher()).then_some(0),
+            has_reader: self.takes_requests && self.launch.entrance.is_none() && !self.shares_launcher(),
+            points_file: self.launch.points_file,
         }
     }
 
@@ -147,11 +150,6 @@ impl Site {
     /// Whether one launcher hears all the agents, so that only the one in charge should speak of the job.
     pub fn shares_launcher(&self) -> bool {
         matches!(self.launch.placement, Placement::Machines { .. })
-    }
-
-    /// Whether the job takes requests, and this machine's launcher is not the one that reads them.
-    pub fn lacks_requests(&self) -> bool {
-        self.takes_requests && self.machine > 0 && !self.shares_launcher()
     }
 
     fn own_cores(&self) -> usize {
@@ -214,9 +212,8 @@ impl Site {
     /// A digest of all that the machines must agree on.
     pub fn terms(&self) -> [u8; 32] {
         let Launch { identity, processes, timeout, pace, shared_storage, tcp_only, .. } = self.launch;
-        let release = (env!("CARGO_PKG_VERSION"), PROTOCOL_VERSION, GOSSIP_VERSION);
         blake3::hash(&wire::encode(&(
-            release,
+            RELEASE,
             identity,
             processes,
             &self.hosts,
@@ -225,11 +222,25 @@ impl Site {
             pace,
             shared_storage,
             tcp_only,
-            self.takes_requests,
+            (self.takes_requests, self.launch.entrance.is_some()),
             self.launch.trace.is_some(),
             self.launch.inputs.as_ref().map(|inputs| &inputs.listing),
         )))
         .into()
+    }
+
+    /// The same for a client, which need know neither the hosts nor the settings.
+    pub fn client_terms(identity: [u8; 32]) -> [u8; 32] {
+        blake3::hash(&wire::encode(&(RELEASE, identity))).into()
+    }
+
+    /// What clients are told of the hosts.
+    pub fn roster(&self, directory: &Directory) -> Roster {
+        Roster {
+            addresses: (0..self.hosts.len() as u16).map(|machine| directory.address(machine)).collect(),
+            names: self.usual_port().map(|port| (self.hosts.clone(), port)),
+            beat: self.config().beat(),
+        }
     }
 
     /// The key to this machine's listener, when the ranks have to work it out for themselves.

@@ -28,6 +28,8 @@ pub struct Arguments {
 pub enum Command {
     /// Solve a job file on P processes
     Solve(Solve),
+    /// Have a job that serves answer the lines of standard input, as --points does
+    Ask(Ask),
     /// Run your own solver on P processes
     Run(Run),
     /// Run one rank of a solver that joins inside MPI, and record the files that it opens
@@ -54,11 +56,14 @@ pub struct Solve {
     /// Build a pauli job, then answer each line of FILE (- for standard input), a JSON list of parameters
     #[arg(long, value_name = "FILE")]
     pub points: Option<PathBuf>,
+    /// Build a pauli job, then answer the clients of `hashferry ask` at --port until a signal stops it
+    #[arg(long, conflicts_with_all = ["points", "no_commit"])]
+    pub serve: bool,
     /// Keep a pauli job's exact size in FILE, so that later launches at this P need not count it again
     #[arg(long, value_name = "FILE")]
     pub count: Option<PathBuf>,
     /// Run a pauli job at ever finer cut-offs, down to its own, and answer with the finest that fits the budget
-    #[arg(long, conflicts_with_all = ["points", "count"])]
+    #[arg(long, conflicts_with_all = ["points", "serve", "count"])]
     pub fit: bool,
     /// With --fit, begin no cut-off that is expected to end after so much work in all, such as 10min
     #[arg(long, value_name = "TIME", value_parser = time, requires = "fit")]
@@ -68,6 +73,38 @@ pub struct Solve {
     pub tidy: bool,
     #[command(flatten)]
     pub options: Options,
+}
+
+impl Solve {
+    /// Whether the job answers lines, and not the points of its file.
+    pub fn takes_lines(&self) -> bool {
+        self.points.is_some() || self.serve
+    }
+}
+
+#[derive(Args)]
+pub struct Ask {
+    /// The job file that is served
+    #[arg(value_name = "JOB.json")]
+    pub job: PathBuf,
+    /// Some of the job's hosts, such as a,b or node[01-16]; any one names the rest [default: 127.0.0.1]
+    #[arg(long, value_name = "A,B,...", conflicts_with = "hostfile")]
+    pub hosts: Option<String>,
+    /// The same from a file, one host a line
+    #[arg(long, value_name = "FILE")]
+    pub hostfile: Option<PathBuf>,
+    /// The job's port [default: 7431]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    pub port: Option<u16>,
+    /// The job's secret [default: the variable HASHFERRY_SECRET]
+    #[arg(long, value_name = "FILE")]
+    pub secret_file: Option<PathBuf>,
+    /// How long to go on calling while no host answers, such as 5min [default: 30s]
+    #[arg(long, value_name = "TIME", value_parser = time)]
+    pub timeout: Option<Duration>,
+    /// End with one more JSON object, which counts the lines
+    #[arg(long)]
+    pub json: bool,
 }
 
 #[derive(Args)]
@@ -253,7 +290,7 @@ pub struct ClusterOptions {
     /// Keep each process on cores of its own; for hosts that run nothing else
     #[arg(long)]
     pub bind: bool,
-    /// The job's secret, which several hosts need [default: the variable HASHFERRY_SECRET]
+    /// The job's secret, which several hosts and --serve need [default: the variable HASHFERRY_SECRET]
     #[arg(long, value_name = "FILE")]
     pub secret_file: Option<PathBuf>,
     /// Act as M machines on this one, each with an agent and a folder DIR/machine-K

@@ -26,6 +26,12 @@ pub fn watch(path: &Path, timeout: Duration) -> Option<DiskWatch> {
     path.is_file().then_some(watch)
 }
 
+/// Whether it is a regular file that can be opened again for the same bytes.
+pub fn is_named_file(path: &Path, timeout: Duration) -> bool {
+    let _watch = watch(path, timeout);
+    !is_standard(path) && path.is_file()
+}
+
 /// Whether this is one of the names of standard input.
 pub fn is_standard(path: &Path) -> bool {
     ["-", "/dev/stdin", "/dev/fd/0", "/proc/self/fd/0"].map(Path::new).contains(&path)

@@ -67,6 +67,7 @@ impl Launcher {
             take_over: commits.take_over,
             resize: commits.resize,
             trace: options.trace.clone(),
+            entrance: cluster.is_served.then(|| cluster.entrance()).transpose()?,
             ..defaults
         };
         let machine = if let Placement::Hosts(hosts) = &launch.placement { hosts.machine } else { 0 };

@@ -30,9 +30,7 @@ pub use deposits::{BLOCK_BYTES, Caching, deposit_allowance};
 pub use exposure::{Exposure, MAX_EXPOSURE};
 pub use identity::{Hint, Listing, Stamp, path_from};
 pub use limit::limit_behind;
-pub use message::{
-    Budgets, Cut, Edit, Failure, Piece, Places, Requests, Resume, Sizing, Stats, ToAgent, ToRank, Welcome,
-};
+pub use message::{Budgets, Cut, Edit, Failure, Piece, Places, Resume, Sizing, Stats, ToAgent, ToRank, Welcome};
 pub use secret::{Secret, random_bytes};
 pub use shared::{SharedMemory, memory_file};
 pub use step::{Step, Task};

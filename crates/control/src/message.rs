@@ -14,10 +14,6 @@ use serde::{Deserialize, Serialize};
 use crate::Caching;
 use crate::trace::Exchange;
 
-/// The id of a request, and its bytes with those of a few that follow it, whose ids count up. An id is never used twice
-/// in one state folder.
-pub type Requests = (u64, Vec<Vec<u8>>);
-
 /// From a rank to its agent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToAgent {

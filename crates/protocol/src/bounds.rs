@@ -259,3 +259,19 @@ pub const STATE_GROWTH: u64 = 8;
 /// Members that lack disk or files are left without ranks, one attempt after another. Beyond so many, the trouble may not
 /// be theirs, so the search lasts only for [`PROBATION_TIMEOUTS`], which the job would otherwise spend waiting.
 pub const FEW_BYSTANDERS: usize = 4;
+
+/// The requests that rank 0 is shown at a time, so that it can answer them in one pass.
+pub const REQUESTS_AT_ONCE: usize = 8;
+
+/// What one client may have at the desk: a pass that is under way, and the next.
+pub const REQUESTS_PER_CLIENT: usize = 2 * REQUESTS_AT_ONCE;
+
+/// Once a desk keeps this much that a client has not said it has, that client gets no further pass. Below that, the
+/// client says so only with its next request.
+pub const KEPT_REPLY_BYTES: u64 = 64 << 10;
+
+/// How long a client whose link has closed keeps its replies and its turn. One that lives calls again at once.
+pub const SEAT_GRACE: Duration = Duration::from_secs(3);
+
+/// A refusal that has been forgotten costs one more restart, if its client was away for so many others.
+pub const KEPT_REFUSALS: usize = 16;

@@ -34,8 +34,10 @@ pub struct Config {
     pub placed: Option<Vec<u16>>,
     /// So many ranks, from 0 on, may need what only their own machine has. They leave it only if it is away.
     pub anchored_ranks: u32,
-    /// The machine that alone can pass requests on to rank 0. It need not be a member for that.
-    pub reader: Option<u16>,
+    /// One host's launcher is the only client, and the job ends with its input. That host need not be a member.
+    pub has_reader: bool,
+    /// A digest of this host's input, if that is a file that it could read in another's place.
+    pub points_file: Option<u64>,
 }
 
 impl Config {
@@ -59,11 +61,6 @@ impl Config {
 
     pub(crate) fn is_majority(&self, count: usize) -> bool {
         2 * count > self.hosts.len()
-    }
-
-    /// Why the job could never go on once a machine has gone.
-    pub(crate) fn why_needed(&self, machine: u16) -> Option<&'static str> {
-        (Some(machine) == self.reader).then_some("it reads the points").or(self.why_all_are_needed())
     }
 
     /// Why no attempt can leave a machine out, even if its launcher stays.
@@ -137,7 +134,7 @@ pub enum Rebuild {
     IfQuick,
     /// Its answers have been given, so it only has to build.
     Always,
-    /// The same, but the ranks also need a recap of earlier requests from machine 0's launcher.
+    /// The same, but the ranks also need a recap of earlier requests from the reader's launcher or the commit.
     WithRecap,
 }
 

@@ -172,8 +172,8 @@ fn blame(mut links: BTreeSet<DamagedLink>, config: &Config) -> Vec<Ident> {
             let (count, has_sent) = counts.entry(end).or_default();
             (*count, *has_sent) = (*count + 1, *has_sent || is_sender);
         }
-        counts.retain(|end, _| config.why_needed(end.machine).is_none());
-        let (agent, _) = counts.into_iter().max_by_key(|(_, count)| *count)?;
+        let (agent, _) =
+            counts.into_iter().max_by_key(|(_, count)| *count).filter(|_| config.why_all_are_needed().is_none())?;
         links.retain(|link| !link.ends().contains(&agent));
         Some(agent)
     };

@@ -12,6 +12,7 @@
 //! | [`Action`], [`CrewOrder`] | what it wants done |
 //! | [`Layout`], [`homes`], [`neighbours`] | where ranks and their copies go, and which agents are linked |
 //! | [`Entry`], [`ListCopy`], [`Offer`] | the list of a job's files, on which hosts must agree |
+//! | [`Backlog`], [`Desk`], [`Ask`], [`ToClient`] | a client, the agent that runs rank 0, and what they say |
 //! | [`Event`], [`Outcome`], [`Error`], [`Status`] | what the user is told |
 //!
 //! This crate serves `hashferry-agent`, and its interface may change in any release. Its tests run the real protocol and
@@ -57,6 +58,7 @@ mod recovery;
 mod report;
 mod roll_call;
 mod runs;
+mod serving;
 #[cfg(test)]
 mod simulation;
 mod slowness;
@@ -92,5 +94,9 @@ pub use price::Price;
 pub use rank_list::{OfRank, RankList};
 pub use report::{Culprit, Error, ErrorKind, Event, Fault, Intake, Outcome, Progress, State, Status};
 pub use roll_call::RollCall;
+pub use serving::{
+    Allowance, Ask, Backlog, Bytes, Desk, Link, Opening, Refusals, Roles, Roster, Session, Shown, ToClient,
+    Whereabouts, Wish,
+};
 pub use strain::Strain;
 pub use totals::Totals;

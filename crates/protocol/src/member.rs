@@ -64,7 +64,8 @@ struct Attempt {
 
 impl Member {
     pub fn new(config: Arc<Config>, from: Ident, standing: Standing, setback: Option<Setback>) -> Self {
-        let (job_dir, state) = (config.folder.clone().into(), MachineState { standing, setback, ..Default::default() });
+        let state = MachineState { standing, setback, points_file: config.points_file, ..Default::default() };
+        let job_dir = config.folder.clone().into();
         let report = Report { from, means: config.means, job_dir, state: state.into(), ..Report::default() };
         Self {
             config,

@@ -102,6 +102,8 @@ pub struct Experience {
     pub refused: Option<u64>,
     /// The need on which the ranks were last admitted.
     pub admitted_bytes: Option<u64>,
+    /// The first host's [`Report::points_file`], once that host has been heard.
+    pub first_points_file: Option<Option<u64>>,
 }
 
 /// The agents that a directive speaks to, besides those that have been in an attempt with its leader. A machine that
@@ -142,6 +144,8 @@ pub struct Directive {
     /// The attempt under way.
     pub epoch: Option<Epoch>,
     pub phase: Phase,
+    /// Of that attempt, or else of the last.
+    pub roles: crate::Roles,
     pub commits: Commits,
     /// The end of the job's list of files, until every member has it.
     pub list: ListTail,
@@ -355,6 +359,8 @@ pub struct MachineState {
     pub experience: Experience,
     /// How many attempts had failed when its launcher last answered a line.
     pub failures_before_reply: u32,
+    /// See [`Config::points_file`].
+    pub points_file: Option<u64>,
     /// The counter of the last epoch that it entered.
     pub last_epoch: u64,
     /// The same for the last in which it got as far as starting its ranks.
@@ -595,10 +601,8 @@ pub struct CrewState {
     pub is_idle: bool,
     /// The last safe point that it had passed when it asked.
     pub asked_after: u64,
-    /// None can come, since the host that reads them is out of reach.
-    pub lacks_requests: bool,
-    /// That host has still been heard on its line after rank 0 had waited for a timeout.
-    pub has_line_lasted: bool,
+    /// It runs here, and the reader is not heard.
+    pub lacks_reader: bool,
     /// Up to this safe point, the ranks are finding out whether the job fits.
     pub trial_until: u64,
     /// The need on which they were admitted then.

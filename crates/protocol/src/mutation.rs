@@ -19,8 +19,6 @@ pub enum Mutation {
     TrustHalf,
     /// Wait for a silent member as if the machines on probation had no votes.
     OverlookProbationers,
-    /// Put a silent link down to its far end, even if the reader at the near one is known to be slow.
-    BlameFarEnd,
     /// Count a folder that another has replaced.
     SkipFence,
     /// End the job for a disk's error, whatever a later look has found.
@@ -43,6 +41,12 @@ pub enum Mutation {
     ForgetHealedCuts,
     /// Keep all of each machine's report apart.
     ShareNothing,
+    /// Take a request that is sent again for a new one.
+    TakeRepeats,
+    /// Do not send replies again on a client's new link.
+    DeliverOnce,
+    /// Let a host stand in for the reader, though its file differs.
+    ReadAnyFile,
     /// One of the store's.
     #[cfg(test)]
     Store(StoreMutation),

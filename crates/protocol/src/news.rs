@@ -18,6 +18,7 @@ pub struct News {
     born: Duration,
     restarts: u32,
     refused_request: Option<(u64, String)>,
+    reader: u16,
     waiting: Option<(u32, Fault)>,
     progress: Progress,
     pub epoch: Option<Epoch>,
@@ -52,6 +53,18 @@ impl News {
             && let Some((id, cause)) = self.refused_request.clone()
         {
             tell(Event::TooLarge { id, cause });
+        }
+        let reader = directive.roles.reader;
+        if directive.epoch.is_some() && std::mem::replace(&mut self.reader, reader) != reader {
+            let (first, heir) = (config.host(0), config.host(reader));
+            tell(Event::Notice(match reader {
+                0 => format!("{first} reads the points again"),
+                _ => format!(
+                    "warning: {first} is away, so {heir} reads its own copy of the points. It prints all replies, from \
+                     the first line on, once it has the last"
+                ),
+            }));
+            tell(Event::Reading(reader == config.machine));
         }
         if directive.slow != self.slow {
             let new = directive.slow.iter().filter(|culprit| !self.slow.contains(culprit));

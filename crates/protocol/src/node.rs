@@ -204,21 +204,13 @@ impl Node {
         self.member.report.failures_before_reply = failures;
     }
 
-    /// Whether the leader of this machine's attempt has lately heard the machine that reads the requests.
-    pub fn is_reader_heard(&self) -> bool {
-        self.config.reader.zip(self.member.layout()).is_some_and(|(reader, layout)| {
-            layout.members.contains(&reader)
-                || self.directive.audience.agents.iter().any(|agent| agent.machine == reader)
-        })
-    }
-
     pub fn standing(&self) -> &Standing {
         &self.member.report.standing
     }
 
     /// Whether the job waits for [`Node::give_recap`].
     pub fn wants_recap(&self) -> bool {
-        self.directive.lacks_ranks && self.me.machine == 0 && self.member.report.recap.is_none()
+        self.directive.lacks_ranks && self.member.report.recap.is_none()
     }
 
     pub fn give_recap(&mut self, recap: Recap) {

@@ -99,11 +99,6 @@ impl Config {
     /// Whether an attempt's other members could go on without these, and lose little. If not, ending it gains nothing.
     /// `reserves` are the machines outside it that would help with their votes.
     pub(super) fn can_do_without(&self, layout: &Layout, lost: &[u16], reserves: usize) -> bool {
-        self.can_leave_out(layout, lost, reserves) && self.reader.is_none_or(|reader| !lost.contains(&reader))
-    }
-
-    /// The same for machines that can still pass on requests.
-    pub(super) fn can_leave_out(&self, layout: &Layout, lost: &[u16], reserves: usize) -> bool {
         let is_needed = |machine: &u16| layout.buddy(*machine).is_some_and(|buddy| lost.contains(&buddy));
         self.placed.is_none()
             && self.pace != Pace::Never

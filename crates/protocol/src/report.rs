@@ -69,6 +69,8 @@ pub enum Event {
     },
     /// An attempt is about to take its first request, with so much memory.
     Serving(hashferry_control::Budgets),
+    /// Whether this host makes the requests from now on. The first does, unless it is away.
+    Reading(bool),
 }
 
 /// Where the job is.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hashferry_control::{Secret, ToRank, Welcome};
-use hashferry_protocol::{Config, CrewOrder, CrewStage, CrewView, Layout, ListCopy, Mending, OnlyCopy, Price};
+use hashferry_control::{Budgets, Secret, ToRank, Welcome};
+use hashferry_protocol::{Config, CrewOrder, CrewStage, CrewView, Layout, ListCopy, Mending, OnlyCopy, Opening, Price};
 use hashferry_router::Routers;
 use hashferry_store::{Epoch, Folder, Inventory, Job, ROOMY_DISK_STATES, Store};
 use mio::unix::SourceFd;
@@ -19,14 +19,20 @@ use super::input::Input;
 use crate::bounds::{LEAST_UNFORESEEN_CUT_BYTES, UNFORESEEN_CUT_BYTES, open_files_needed};
 use crate::identity::Check;
 use crate::launcher_messages::ToLauncher;
-use crate::net::{Copier, Endpoint, Line, Routes, Stocking};
+use crate::net::{Copier, Endpoint, Routes, Stocking};
 use crate::ranks::{Crew, DiskWaits, News, RankListener, Tally, Teardown, Terms};
 use crate::recap::Recapping;
 use crate::site::Site;
 use crate::trace::Trace;
-use crate::{Culprit, Error, ErrorKind, Event, Fault, system};
+use crate::{Culprit, Error, ErrorKind, Event, Fault, Intake, system};
 
 pub const RANK_LISTENER_TOKEN: usize = 0;
+
+pub enum Noted {
+    News(News),
+    /// For the user.
+    Event(Event),
+}
 
 pub struct Attempt {
     pub epoch: Epoch,
@@ -51,6 +57,10 @@ pub struct Attempt {
     recapping: Recapping,
     /// The counter of the attempt that made the state which it goes on from.
     origin: u64,
+    /// Those with which rank 0 takes requests.
+    budgets: Option<Budgets>,
+    /// What the reader has read, once it has finished.
+    pub intake: Option<Intake>,
     /// The first write to the folder, while it waits for the preview of so many ranks.
     held_job: Option<(Job, usize)>,
 }
@@ -141,6 +151,8 @@ impl Attempt {
             mending: Mending::default(),
             recapping: Recapping::default(),
             origin: 0,
+            budgets: None,
+            intake: None,
             held_job,
         })
     }
@@ -196,7 +208,7 @@ impl Attempt {
                 crew.say(&ToRank::Release);
                 view.result = fixtures.result.clone().filter(|(of, _)| *of == crew.number()).map(|(_, result)| result);
                 let stdin = || self.check.as_ref()?.final_stdin().map(Into::into);
-                view.intake = fixtures.site.launch.intake.get().copied().or_else(stdin);
+                view.intake = self.intake.or(fixtures.site.launch.intake.get().copied()).or_else(stdin);
                 (view.disk_bytes, view.agent_peak_rss_bytes) =
                     (fixtures.written_bytes.load(Relaxed), system::peak_rss_bytes(std::process::id()));
                 self.tally.release(crew, view);
@@ -205,30 +217,31 @@ impl Attempt {
         }
     }
 
-    /// Returns the news that only the agent's loop can act on.
+    /// Returns what only the agent's loop can act on.
     pub fn note(
         &mut self,
         post: usize,
         news: News,
-        (fixtures, to_reader): (&mut Fixtures, Option<&Line>),
+        fixtures: &mut Fixtures,
         view: &mut CrewView,
         now: Duration,
-    ) -> Option<News> {
+    ) -> Option<Noted> {
         let news = self.tally.note(&self.crew, post, news, view, now);
         // The job cannot go on without any part of a recap.
         view.refused_request.take_if(|(id, _)| self.recapping.has_id(*id));
-        let up = match news? {
-            News::WantsRequest if self.recapping.due().is_some() => {
-                self.crew.request(self.recapping.due());
+        let event = match news? {
+            News::WantsRequest if self.recapping.is_under_way() => {
+                let (id, request) = self.recapping.due()?;
+                self.crew.request(Some((id, &[request])));
                 return None;
             }
-            News::Answered(..) if self.recapping.due().is_some() => {
+            News::Answered(..) if self.recapping.is_under_way() => {
                 self.recapping.answered += 1;
                 return None;
             }
             News::Published(result) => {
                 let (_, result) = fixtures.result.insert((self.crew.number(), Arc::new(result)));
-                ToLauncher::Event(Event::Published(result.to_vec()))
+                Event::Published(result.to_vec())
             }
             News::Notice(notice) => {
                 // New ranks do not know what the user has been warned of.
@@ -238,10 +251,9 @@ impl Attempt {
                 {
                     return None;
                 }
-                ToLauncher::Event(Event::Notice(notice))
+                Event::Notice(notice)
             }
-            News::Answered(id, bytes) => ToLauncher::Answer(*fixtures.last_answered.insert(id), bytes),
-            News::Sizing(sizing) => ToLauncher::Event(super::sizing::note(sizing, view, &mut fixtures.site)?),
+            News::Sizing(sizing) => super::sizing::note(sizing, view, &mut fixtures.site)?,
             News::Refused(error) => {
                 self.refuse(error, &fixtures.site, view);
                 return None;
@@ -254,28 +266,24 @@ impl Attempt {
                 view.roll_call.asked += 1;
                 return None;
             }
-            // A launcher on another host is not asked.
-            News::PeeksAtRequests if !fixtures.site.takes_requests || to_reader.is_some() => {
-                self.crew.answer_peek(false);
-                return None;
-            }
-            News::PeeksAtRequests => {
-                let _ = fixtures.outbox.send(ToLauncher::PeeksAtRequests { attempt: self.epoch.counter });
-                return None;
-            }
-            News::WantsRequest => {
-                view.is_idle = true;
-                ToLauncher::WantsRequest {
-                    attempt: self.epoch.counter,
-                    origin: self.origin,
-                    recap: self.recapping.digest(),
-                }
-            }
-            other => return Some(other),
+            other => return Some(Noted::News(other)),
         };
-        to_reader.inspect(|line| line.send(&up));
-        let _ = fixtures.outbox.send(up);
-        None
+        if let Event::Serving(budgets) = event {
+            self.budgets = Some(budgets);
+        }
+        Some(Noted::Event(event))
+    }
+
+    /// What clients must know of it, once rank 0 takes requests.
+    pub fn opening(&self, fixtures: &Fixtures) -> Opening {
+        Opening {
+            attempt: self.epoch.counter,
+            origin: self.origin,
+            recap: self.recapping.digest(),
+            budgets: self.budgets,
+            published: fixtures.result.clone().filter(|(of, _)| *of == self.crew.number()).map(|(_, result)| result),
+            ..Opening::default()
+        }
     }
 
     pub fn preview(&mut self, job: Job, check: Arc<Check>) {

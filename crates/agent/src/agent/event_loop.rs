@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod check;
+mod clients;
 
 use std::io;
 use std::net::TcpListener;
@@ -9,23 +10,23 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use hashferry_control::random_bytes;
 use hashferry_control::seal::Damaged;
-use hashferry_control::{Requests, random_bytes};
 use hashferry_protocol::{
     Action, Config, CrewOrder, CrewStage, CrewView, Ending, Gossip, Ident, JOINING_ADVICE, Layout, Node, Setback,
     stop_patience,
 };
 use hashferry_store::{Done, Epoch, Standing, is_disk_error};
 
-use super::attempt::{Attempt, RANK_LISTENER_TOKEN};
+use super::attempt::{Attempt, Noted, RANK_LISTENER_TOKEN};
 use super::disk_thread::DiskThread;
 use super::failed_disk::FailedDisk;
 use super::fixtures::Fixtures;
 use super::input::Input;
 use super::loan::Loan;
-use super::relay::{Relay, Relayed};
 use super::status_writer::StatusWriter;
 use crate::bounds::{FAREWELL, MAX_EXPLAINED_MACHINES, NAPS_PER_BEAT, disk_patience, pause_between_steps};
+use crate::clients::{FIRST_CLIENT_TOKEN, Reception};
 use crate::drain::DrainListener;
 use crate::launcher_messages::{FromLauncher, ToLauncher};
 use crate::mailbox::EventQueue;
@@ -51,7 +52,7 @@ pub struct Agent<'a> {
     disk_thread: DiskThread,
     status_writer: StatusWriter,
     drain_listener: Option<DrainListener>,
-    relay: Relay,
+    reception: Reception,
     failed_disk: Option<FailedDisk>,
     loan: Option<Loan>,
     /// The pass over its stock that is under way.
@@ -101,7 +102,7 @@ impl<'a> Agent<'a> {
             mesh: (!listeners.is_empty()).then(mesh).transpose()?,
             status_writer,
             drain_listener: DrainListener::open(site),
-            relay: Relay::new(config.clone(), fixtures.inbox.clone()),
+            reception: Reception::default(),
             node,
             attempt: None,
             last_crew: None,
@@ -138,7 +139,8 @@ impl<'a> Agent<'a> {
                 .fold(self.node.next_beat(), Duration::min);
             let time_left = due.saturating_sub(self.born.elapsed());
             // Waking is most of what a report costs, so the leader of an idle job lets them gather.
-            let nap = self.node.is_resting().then(|| time_left.min(self.config.beat() / NAPS_PER_BEAT));
+            let may_nap = self.node.is_resting() && !self.reception.has_connections();
+            let nap = may_nap.then(|| time_left.min(self.config.beat() / NAPS_PER_BEAT));
             let first = nap.filter(|_| self.mesh.is_some()).and_then(|nap| self.queue.mail.recv_timeout(nap).ok());
             let next_step = due.min(self.born.elapsed() + pause_between_steps(self.config.machines()));
             let mut has_only_reports = self.wait(first, due);
@@ -163,6 +165,11 @@ impl<'a> Agent<'a> {
             has_other = true;
         }
         for token in ready.into_iter().filter(|token| *token != RANK_LISTENER_TOKEN) {
+            if token >= FIRST_CLIENT_TOKEN {
+                self.reception.serve(token, self.queue.registry(), now);
+                has_other = true;
+                continue;
+            }
             let mut has_more = true;
             while has_more {
                 has_more = self.mesh.as_mut().is_some_and(|mesh| mesh.serve(token, now));
@@ -207,7 +214,7 @@ impl<'a> Agent<'a> {
                 self.fixtures.site.forgiven = forgiven;
                 let _ = self.fixtures.outbox.send(ToLauncher::Forgiven(forgiven));
             }
-            self.relay.line().inspect(|line| line.beat());
+            self.reception.beat(self.config.timeout, now);
             self.loan.iter().for_each(Loan::beat);
             if self.drain_listener.as_mut().is_some_and(DrainListener::has_news) {
                 self.ask_to_leave();
@@ -222,7 +229,7 @@ impl<'a> Agent<'a> {
         let mut has_more = true;
         while has_more && self.exit.is_none() {
             self.take_arrivals(now);
-            self.tend_relay(now);
+            self.follow_roles(now);
             self.follow_list();
             self.current()
                 .into_iter()
@@ -233,8 +240,10 @@ impl<'a> Agent<'a> {
             let actions = self.node.step(now);
             has_more = actions.iter().any(|action| matches!(action, Action::Crew(_)));
             actions.into_iter().for_each(|action| self.act(action));
-            has_more |= self.follow_list() | self.answer_roll_call() | self.follow_mending();
+            has_more |= self.follow_list() | self.answer_roll_call() | self.follow_mending() | self.show_requests(now);
         }
+        self.follow_roles(now);
+        self.deliver_replies(now);
         self.mesh.iter_mut().for_each(|mesh| mesh.flush(now));
         self.status_writer.note(&self.node, now);
         let is_running = self.node.directive().is_running();
@@ -247,7 +256,7 @@ impl<'a> Agent<'a> {
     /// that would end their attempt, so it asks first.
     fn watch_failed_disk(&mut self, now: Duration) {
         let Some(disk) = &mut self.failed_disk else { return };
-        let (works, is_needed) = (disk.works(), self.node.is_in_charge() || self.relay.line().is_some());
+        let (works, is_needed) = (disk.works(), self.node.is_in_charge());
         self.node.note_look_at_disk(works);
         if works
             && (self.node.is_short_of_machines() || (now >= disk.probation_end && self.loan.is_none()))
@@ -314,43 +323,9 @@ impl<'a> Agent<'a> {
             && self.node.crew(attempt.epoch).is_some_and(|view| std::mem::take(&mut view.is_idle));
         if must_commit {
             attempt.mending.lost_files = asked.lost_files;
-            attempt.crew.request(Some((0, Vec::new())));
+            attempt.crew.request(Some((0, &[])));
         }
         must_commit
-    }
-
-    fn tend_relay(&mut self, now: Duration) {
-        let Some(epoch) = self.node.directive().epoch else { return };
-        if let Err(error) = self.relay.follow(epoch, now) {
-            self.fail_to("the points cannot be passed on", &error);
-        }
-        if let Some(view) = self.node.crew(epoch) {
-            view.has_line_lasted |= self.relay.has_lasted(epoch, view.is_idle);
-        }
-        let is_served =
-            !self.fixtures.site.lacks_requests() || (self.relay.is_open(epoch) && self.node.is_reader_heard());
-        match self.current().filter(|(attempt, view, _)| attempt.epoch == epoch && view.is_idle && !is_served) {
-            // To wait for a reader that is a member already would mend nothing.
-            Some((attempt, view, fixtures)) if attempt.layout.members[0] == 0 => {
-                let (round, detail) =
-                    (view.progress.unwrap_or_default().round, "the link that brings it the points broke");
-                view.symptom.get_or_insert_with(|| {
-                    fixtures.site.config().culprit(0, fixtures.site.machine, round, Fault::CutOff, detail)
-                });
-            }
-            Some((_, view, _)) => view.lacks_requests = true,
-            None => {}
-        }
-    }
-
-    fn give_requests(&mut self, requests: Option<Requests>) {
-        // An answer to a question of an earlier attempt can bring a request twice.
-        if let Some((attempt, view, fixtures)) = self.current()
-            && requests.as_ref().is_none_or(|(id, _)| Some(*id) != fixtures.last_answered)
-            && std::mem::take(&mut view.is_idle)
-        {
-            attempt.crew.request(requests);
-        }
     }
 
     /// Gives a deadline to the waits that the protocol cannot see.
@@ -478,13 +453,6 @@ impl<'a> Agent<'a> {
             Action::DropStock => self.disk_thread.drop_stock(),
             Action::Crew(CrewOrder::Spawn(epoch, layout)) => {
                 self.spawned = self.config.placed.is_none().then(|| self.born.elapsed());
-                if self.fixtures.site.lacks_requests() && layout.machine_of[0] == self.config.machine {
-                    // The last answer may have been lost with its line.
-                    self.fixtures.last_answered = None;
-                    if let Err(error) = self.relay.call(self.endpoint.clone(), epoch) {
-                        self.fail_to("the points cannot be asked for", &error);
-                    }
-                }
                 let (agent, last_crew) =
                     ((&self.config, &self.endpoint, &self.disk_thread.folder), self.last_crew.take());
                 match Attempt::begin(self.fixtures, agent, (epoch, layout), last_crew, self.queue.registry()) {
@@ -505,6 +473,9 @@ impl<'a> Agent<'a> {
                 {
                     self.explain(detail, Some(*machine).filter(|machine| *machine != self.config.machine));
                 }
+                if let Event::TooLarge { id, cause } = &event {
+                    self.reception.refusals.note(*id, cause.clone());
+                }
                 self.fixtures.site.has_committed |=
                     matches!(event, Event::Committed { .. } | Event::Started { round: 1.. });
                 if self.node.is_in_charge() || self.node.is_leader_late() || !self.fixtures.site.shares_launcher() {
@@ -515,6 +486,9 @@ impl<'a> Agent<'a> {
             Action::End(mut ending) => {
                 if let Err(Error { kind: ErrorKind::Resumable, message, .. }) = &mut ending.verdict {
                     self.explain(message, None);
+                }
+                if let (Err(error), true) = (&ending.verdict, ending.has_quorum) {
+                    self.reception.say_last(error);
                 }
                 // The culprit must be written down before the ranks hear of it: `mpirun` kills everything once one exits.
                 let patience = self.less_disk_silence(stop_patience(self.config.timeout) / 2);
@@ -539,6 +513,7 @@ impl<'a> Agent<'a> {
     }
 
     fn dismiss(&mut self, reason: String) {
+        self.close_desk();
         if let Some(attempt) = self.attempt.take() {
             self.last_crew = Some(attempt.end(reason));
         }
@@ -591,7 +566,7 @@ impl<'a> Agent<'a> {
                 (Purpose::Route { epoch, from_router, to_place }, Some(attempt)) if epoch == attempt.epoch => {
                     attempt.routes.answer(to_place, from_router, greeting.from.machine, stream);
                 }
-                (Purpose::Relay(epoch), _) => self.relay.note_caller(epoch, stream, now),
+                (Purpose::Client | Purpose::Through, _) => self.admit_client(&greeting, stream, now),
                 (Purpose::Probe, _) => _ = Probe::answer(stream, self.config.timeout),
                 (Purpose::Fetch(epoch), Some(attempt)) if epoch == attempt.epoch => {
                     attempt.copier.serve_fetch(greeting.from.machine, stream, attempt.inventory.clone());
@@ -644,18 +619,7 @@ impl<'a> Agent<'a> {
             }
             Input::Launcher(FromLauncher::Replied { restarts }) => self.node.note_reply(restarts),
             Input::Launcher(FromLauncher::Recap(recap)) => self.node.give_recap(recap),
-            Input::Launcher(FromLauncher::Request(requests)) => match self.relay.line() {
-                Some(line) => line.send(&requests),
-                None => self.give_requests(requests),
-            },
-            Input::Launcher(FromLauncher::HasRequests { attempt: counter, has_any }) => {
-                let attempt = self.attempt.iter().filter(|attempt| attempt.epoch.counter == counter);
-                attempt.for_each(|attempt| attempt.crew.answer_peek(has_any));
-            }
-            Input::Relayed(epoch, _) if !self.relay.is_open(epoch) => {}
-            Input::Relayed(_, Relayed::Requests(requests)) => self.give_requests(requests),
-            Input::Relayed(_, Relayed::ForLauncher(message)) => _ = self.fixtures.outbox.send(message),
-            Input::Relayed(_, Relayed::End) => self.relay.close(),
+            Input::Launcher(FromLauncher::Ask(ask)) => self.reception.hear_launcher(ask),
             Input::Disk { life, .. } if life != self.endpoint.me.life => {}
             Input::Disk { result: Err(error), .. } => self.suffer(&error, self.config.machine),
             Input::Disk { result: Ok((epoch, done, standing)), .. } => {
@@ -708,18 +672,23 @@ impl<'a> Agent<'a> {
                     return;
                 };
                 let Some(view) = self.node.crew(attempt.epoch) else { return };
-                match (attempt.epoch, attempt.note(post, news, (self.fixtures, self.relay.line()), view, now)) {
-                    (epoch, Some(News::CutsAreReady)) => self.take(Input::CutsAreReady(epoch), now),
-                    (epoch, Some(News::Previewed)) => {
+                let news = match attempt.note(post, news, self.fixtures, view, now) {
+                    Some(Noted::News(news)) => news,
+                    Some(Noted::Event(event)) => return self.tell_of_rank_0(event),
+                    None => return,
+                };
+                match (attempt.epoch, news) {
+                    (epoch, News::CutsAreReady) => self.take(Input::CutsAreReady(epoch), now),
+                    (epoch, News::Previewed) => {
                         if let Some(job) = attempt.note_previewed() {
                             self.disk_thread.send(epoch, job, None);
                         }
                     }
-                    (_, Some(News::Broke(error))) if is_disk_error(&error) => {
+                    (_, News::Broke(error)) if is_disk_error(&error) => {
                         self.suffer_in_attempt(&error, self.config.machine)
                     }
-                    (_, Some(News::Broke(error))) => self.fail(ErrorKind::Failed, &error),
-                    _ => {}
+                    (_, News::Broke(error)) => self.fail(ErrorKind::Failed, &error),
+                    (_, news) => self.hear_rank_0(news, now),
                 }
             }
             Input::WriteSpeed(speed) => self.disk_thread.write_speed = Some(speed),

@@ -36,7 +36,6 @@ pub struct Fixtures {
     pub identity: Arc<identity::Memory>,
     /// With the number of the crew that has published it. A later crew gets from its commit all that counts.
     pub result: Option<(u64, Arc<Vec<u8>>)>,
-    pub last_answered: Option<u64>,
     pub legacy: Arc<Mutex<Legacy>>,
     pub crews_made: u64,
     pub disk_failures: DiskFailures,

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use hashferry_protocol::{Entry, Surveyed};
 use hashferry_store::{Done, Epoch, Inventory, Job, Standing};
 
-use super::relay::Relayed;
 use crate::Error;
 use crate::identity::Check;
 use crate::launcher_messages::FromLauncher;
@@ -49,7 +48,6 @@ pub enum Input {
         number: u64,
         result: io::Result<u64>,
     },
-    Relayed(Epoch, Relayed),
     CutsAreReady(Epoch),
     Fetched(Epoch, u16),
     CopyFailed(Epoch, u16, io::Error),

@@ -8,7 +8,6 @@ mod fixtures;
 mod gauge;
 mod input;
 mod loan;
-mod relay;
 mod sizing;
 mod status_writer;
 
@@ -81,7 +80,6 @@ fn try_serve(mut site: Site, listeners: Listeners, orders: Receiver<FromLauncher
             written_bytes,
             free_bytes: Arc::new(free_bytes.into()),
             result: None,
-            last_answered: None,
             legacy: Arc::default(),
             crews_made: 0,
             disk_failures: Default::default(),

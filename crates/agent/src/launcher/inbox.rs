@@ -6,6 +6,7 @@ use std::process::ExitStatus;
 use signal_hook::consts::SIGINT;
 use signal_hook::iterator::{Handle, Signals};
 
+use crate::clients::Heard;
 use crate::launcher_messages::{FromLauncher, ToLauncher};
 use crate::{mailbox, system};
 
@@ -16,6 +17,8 @@ pub enum Message {
     Ended(usize, Option<ExitStatus>),
     /// `None` when no more will come.
     Request(Option<Vec<u8>>),
+    /// From the caller with this number.
+    Called(u64, Heard),
     /// A line that took several requests has its reply.
     Replied,
     Signal(FromLauncher),

@@ -10,7 +10,6 @@ mod hosts;
 mod inbox;
 mod last_resort;
 mod refusal;
-mod requests;
 mod run_site;
 mod supervisor;
 
@@ -36,8 +35,8 @@ use crate::{DiskWatch, Error, ErrorKind, Event, Launch, Outcome, Pace, Placement
 /// Runs a job to its end, restarts included, and calls `events` on this thread meanwhile. Beside the outcome comes
 /// the folder that it has made, if the launch named none.
 ///
-/// `requests` feeds rank 0 until its sender is dropped. Of several hosts, all or none must give one. Only machine 0's
-/// is read, so the job waits for that machine whenever rank 0 needs a request.
+/// `requests` feeds rank 0 until its sender is dropped. Of several hosts, all or none must give one. Machine 0's is
+/// read, and another's only after [`Event::Reading`]. A launch with an [`Entrance`](crate::Entrance) gives none.
 /// This handles the process's [`stop_signals`](crate::stop_signals). If the process is stuck after one of them, during
 /// this call or later, it exits with 75.
 pub fn run(
@@ -62,14 +61,15 @@ pub fn run(
         identity::keep_stdin()
             .map_err(|error| system::blame("cannot keep standard input", &error, ErrorKind::Failed))?;
     }
-    let mut site = Site { takes_requests: requests.is_some(), ..Site::alone(launch) };
+    let mut site = Site { takes_requests: requests.is_some() || launch.entrance.is_some(), ..Site::alone(launch) };
     let dir = site.launch.dir.as_deref().filter(|_| site.launch.pace != Pace::Never);
     let watch = DiskWatch::over(dir, site.launch.timeout);
     let is_resuming = dir.map(|dir| folder::check_job(dir, site.launch.identity)).transpose();
     let is_resuming = is_resuming.map_err(|error| folder_error(&error))?;
     drop(watch);
     let listeners = match site.launch.placement.clone() {
-        Placement::OneMachine => vec![Listeners::default()],
+        Placement::OneMachine if site.launch.entrance.is_none() => vec![Listeners::default()],
+        Placement::OneMachine => listen_on_loopback(&mut site, 1).map_err(usage)?,
         Placement::Machines { count, .. } => act_as_machines(&mut site, count).map_err(usage)?,
         Placement::Hosts(hosts) => {
             choose_interfaces(&site.launch.interfaces).map_err(usage)?;
@@ -88,10 +88,17 @@ fn act_as_machines(site: &mut Site, count: u16) -> io::Result<Vec<Listeners>> {
     if count == 0 {
         return Err(io::Error::other("a launch needs at least one machine"));
     }
-    let address =
-        |machine: u16| SocketAddr::from((Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + u32::from(machine)), 0));
-    let listeners = (0..count).map(|machine| listen(address(machine))).collect::<io::Result<Vec<_>>>()?;
     site.hosts = (0..count).map(|machine| format!("machine-{machine}")).collect();
+    listen_on_loopback(site, count)
+}
+
+fn listen_on_loopback(site: &mut Site, count: u16) -> io::Result<Vec<Listeners>> {
+    let port = site.launch.entrance.as_ref().map_or(0, |entrance| entrance.port);
+    site.launch.entrance.iter().for_each(|entrance| site.secret = entrance.secret.clone());
+    let address = |machine: u16| {
+        SocketAddr::from((Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + u32::from(machine)), port))
+    };
+    let listeners = (0..count).map(|machine| listen(address(machine))).collect::<io::Result<Vec<_>>>()?;
     site.addresses = listeners.iter().map(|listener| listener.local_addr().map(Some)).collect::<io::Result<_>>()?;
     Ok(listeners.into_iter().map(|listener| Listeners { agents: vec![listener], ranks: None }).collect())
 }

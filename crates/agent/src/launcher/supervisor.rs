@@ -8,14 +8,14 @@ use std::sync::mpsc::{Receiver, SyncSender, channel, sync_channel};
 use std::time::Instant;
 
 use hashferry_control::wire;
-use hashferry_protocol::{Ending, Layout, Setback, Verdict};
+use hashferry_protocol::{Ending, Layout, Setback, ToClient, Verdict, Whereabouts};
 
 use super::child::Children;
 use super::inbox::{Message, watch_signals};
 use super::last_resort;
-use super::requests::Queue;
 use crate::agent::{self, Listeners};
 use crate::bounds::{FAREWELL, MAX_QUEUED_LINES};
+use crate::clients::{Caller, Client, Heard, Route};
 use crate::launcher_messages::{FromLauncher, Sink, ToLauncher};
 use crate::site::Site;
 use crate::system::{self, Lifeline};
@@ -53,7 +53,12 @@ pub struct Supervisor<'a> {
     /// `None` if the one agent runs in this process.
     children: Option<Children>,
     agents: Vec<AgentHandle>,
-    requests: Queue,
+    /// Until this host is to read them.
+    requests: Option<Receiver<Vec<u8>>>,
+    client: Client,
+    /// While it reads them, and rank 0 runs on another host.
+    caller: Option<Caller>,
+    callers_made: u64,
     restarts: u32,
     round: u64,
     awaited: Awaited,
@@ -78,7 +83,8 @@ impl<'a> Supervisor<'a> {
         let notices = urgent.clone();
         let explain =
             move |signal| drop(notices.send(Message::Agent(0, ToLauncher::Event(system::explain_signal(signal)))));
-        let pass_on = move |signal| drop(urgent.send(Message::Signal(signal)).map(|()| waker.try_send(Message::Wake)));
+        let pass_on =
+            move |signal| _ = urgent.send(Message::Signal(signal)).is_ok() && waker.try_send(Message::Wake).is_ok();
         let signals = watch_signals(explain, pass_on).map_err(failure)?;
         last_resort::hand_over();
         let replies = messages.clone();
@@ -97,7 +103,10 @@ impl<'a> Supervisor<'a> {
                 .into_iter()
                 .map(|listeners| AgentHandle { listeners, orders: None, has_spoken_last: false, deaths: 0 })
                 .collect(),
-            requests: Queue::new(),
+            requests,
+            client: Client::new(),
+            caller: None,
+            callers_made: 0,
             restarts: 0,
             round: 0,
             awaited: Awaited::default(),
@@ -106,7 +115,9 @@ impl<'a> Supervisor<'a> {
             deadline: None,
             site,
         };
-        supervisor.read_requests(requests).map_err(failure)?;
+        if supervisor.site.machine == 0 {
+            supervisor.read_requests().map_err(failure)?;
+        }
         supervisor.start().map_err(failure)?;
         let mut keeps_them_alive = Some(keeps_them_alive);
         while supervisor.agents.iter().any(|handle| handle.orders.is_some()) {
@@ -128,16 +139,61 @@ impl<'a> Supervisor<'a> {
             .map_or_else(|| Err(Error::new(ErrorKind::Resumable, "every agent has died")), |ending| ending.verdict)
     }
 
-    fn read_requests(&mut self, requests: Option<Receiver<Vec<u8>>>) -> io::Result<()> {
-        let Some(requests) = requests else {
-            self.requests.push(None);
+    fn read_requests(&mut self) -> io::Result<()> {
+        let (Some(requests), messages) = (self.requests.take(), self.messages.clone()) else { return Ok(()) };
+        self.client.fill_from(requests, move |request| messages.send(Message::Request(request)).is_ok())
+    }
+
+    fn call(&mut self, desk: Option<Whereabouts>) -> io::Result<()> {
+        let Some(desk) = desk else {
+            self.caller = None;
+            self.hear_desk(Route::Caller, ToClient::Closed);
             return Ok(());
         };
-        if self.site.lacks_requests() {
-            return Ok(());
+        if self.caller.is_none() {
+            self.callers_made += 1;
+            let (site, number, messages) = (&self.site, self.callers_made, self.messages.clone());
+            let hear = move |heard| drop(messages.send(Message::Called(number, heard)));
+            self.caller =
+                Some(Caller::start((site.secret.clone(), site.terms(), Some(site.machine)), site.directory(), hear)?);
         }
-        let messages = self.messages.clone();
-        self.requests.fill_from(requests, move |request| messages.send(Message::Request(request)).is_ok())
+        self.caller.iter().for_each(|caller| caller.hint(desk));
+        Ok(())
+    }
+
+    fn hear_desk(&mut self, route: Route, word: ToClient) {
+        if let ToClient::Open(opening) = &word {
+            self.site.launch.recap.note_attempt(opening.attempt, opening.origin, opening.recap);
+        }
+        self.client.hear(route, word).into_iter().for_each(|event| self.pass_on_from_desk(event));
+    }
+
+    fn pass_on_from_desk(&mut self, event: Event) {
+        let Event::Answer(_) = event else { return (self.events)(event) };
+        self.site.launch.recap.note_answer();
+        (self.events)(event);
+        if self.site.launch.rebuild != crate::Rebuild::WithRecap {
+            self.note_reply();
+        }
+        last_resort::note_life();
+    }
+
+    fn send_requests(&mut self) {
+        while let Some(refusal) = self.client.refuse_oversized() {
+            (self.events)(refusal);
+        }
+        // A line of a job that grows takes many requests, and the stop's commit may need the next one's safe point.
+        let is_within_line =
+            self.site.launch.rebuild == crate::Rebuild::WithRecap && self.client.backlog.oldest().is_some();
+        if !self.is_stopping || is_within_line {
+            self.client.speak(|route, ask| match (route, &self.caller) {
+                (Route::Agent(place), _) => {
+                    self.agents[place].orders.iter().zip([ask]).for_each(|(orders, ask)| orders(FromLauncher::Ask(ask)))
+                }
+                (Route::Caller, Some(caller)) => caller.send(ask),
+                (Route::Caller, None) => {}
+            });
+        }
     }
 
     fn start(&mut self) -> io::Result<()> {
@@ -183,6 +239,9 @@ impl<'a> Supervisor<'a> {
         match message {
             Message::Agent(_, ToLauncher::Event(event)) => {
                 let is_line = matches!(event, Event::Output { .. });
+                if event == Event::Reading(true) {
+                    self.read_requests()?;
+                }
                 self.pass_on(event);
                 if is_line {
                     last_resort::note_life();
@@ -190,31 +249,17 @@ impl<'a> Supervisor<'a> {
                 // An agent that still has lines to deliver is not stuck, however long their reader takes.
                 self.deadline = self.deadline.map(|_| Instant::now() + 2 * FAREWELL);
             }
-            Message::Agent(place, ToLauncher::WantsRequest { attempt, origin, recap }) => {
-                self.site.launch.recap.note_attempt(attempt, origin, recap);
-                self.requests.note_asker(place);
+            Message::Agent(place, ToLauncher::Desk(word)) => self.hear_desk(Route::Agent(place), word),
+            Message::Agent(_, ToLauncher::MustCall(desk)) => self.call(desk)?,
+            Message::Called(number, Heard::Word(word)) if number == self.callers_made && self.caller.is_some() => {
+                self.hear_desk(Route::Caller, word)
             }
-            Message::Agent(place, ToLauncher::PeeksAtRequests { attempt }) => {
-                let has_any = !self.requests.is_empty();
-                self.agents[place]
-                    .orders
-                    .iter()
-                    .for_each(|orders| orders(FromLauncher::HasRequests { attempt, has_any }));
-            }
+            // Its own agent tells of the job's troubles.
+            Message::Called(..) => {}
             Message::Agent(_, ToLauncher::Forgiven(failures)) if failures > self.site.forgiven => {
                 self.forgive(failures)
             }
             Message::Agent(_, ToLauncher::Forgiven(_)) => {}
-            Message::Agent(_, ToLauncher::Answer(id, answer)) => {
-                if self.requests.settle(id) {
-                    self.site.launch.recap.note_answer();
-                    (self.events)(Event::Answer(answer));
-                    if self.site.launch.rebuild != crate::Rebuild::WithRecap {
-                        self.note_reply();
-                    }
-                    last_resort::note_life();
-                }
-            }
             Message::Agent(place, ToLauncher::WantsRecap { origin }) => {
                 if let Some((orders, recap)) =
                     self.agents[place].orders.as_ref().zip(self.site.launch.recap.get(origin))
@@ -231,7 +276,8 @@ impl<'a> Supervisor<'a> {
                     self.deadline = Some(Instant::now() + FAREWELL / 4);
                 }
             }
-            Message::Request(request) => self.requests.push(request),
+            Message::Request(Some(request)) => self.client.backlog.push(request),
+            Message::Request(None) => self.client.backlog.close(self.site.launch.intake.get().copied()),
             Message::Signal(FromLauncher::Interrupt) => {
                 self.order(&FromLauncher::Interrupt);
                 self.conclude(Ending {
@@ -247,15 +293,7 @@ impl<'a> Supervisor<'a> {
             Message::Wake => {}
             Message::Ended(place, status) => self.bury(place, status)?,
         }
-        // A line of a job that grows takes many requests, and the stop's commit may need the next one's safe point.
-        if !self.is_stopping
-            || (self.site.launch.rebuild == crate::Rebuild::WithRecap && self.requests.oldest().is_some())
-        {
-            for orders in self.requests.take_askers().into_iter().filter_map(|place| self.agents[place].orders.as_ref())
-            {
-                orders(FromLauncher::Request(self.requests.oldest()));
-            }
-        }
+        self.send_requests();
         Ok(())
     }
 
@@ -284,7 +322,7 @@ impl<'a> Supervisor<'a> {
             // When the machines split evenly, both halves tell of it.
             Event::Restarting { restarts, .. } if restarts <= self.restarts => return,
             Event::Restarting { restarts, .. } => self.restarts = restarts,
-            Event::TooLarge { id, .. } if !self.requests.settle(id) => return,
+            Event::TooLarge { id, ref cause } if self.client.settle(id, Err(cause.clone())).is_none() => return,
             Event::Progress(progress) => self.round = progress.round,
             Event::Committed { round, .. } | Event::Started { round: round @ 1.. } => {
                 (self.site.has_committed, self.round) = (true, round)
@@ -307,6 +345,7 @@ impl<'a> Supervisor<'a> {
     }
 
     fn bury(&mut self, place: usize, status: Option<ExitStatus>) -> io::Result<()> {
+        self.hear_desk(Route::Agent(place), ToClient::Closed);
         let handle = &mut self.agents[place];
         (handle.orders, handle.deaths) = (None, handle.deaths + 1);
         if handle.has_spoken_last || self.deadline.is_some() {

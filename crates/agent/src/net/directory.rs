@@ -98,6 +98,10 @@ impl Directory {
         self.0.lock().expect("no thread panics with the directory locked")
     }
 
+    pub fn len(&self) -> usize {
+        self.state().first.len()
+    }
+
     /// The likeliest address of a machine's agent.
     pub fn address(&self, machine: u16) -> Option<SocketAddr> {
         self.address_to_try(machine, 0).ok()

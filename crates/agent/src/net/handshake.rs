@@ -36,6 +36,9 @@ const SIGNED_GREETING_BYTES: usize = GREETING_BYTES + 32;
 const MARK: &[u8] = b"hashferry";
 const BLANK_GREETING: [u8; SIGNED_GREETING_BYTES] = [0; SIGNED_GREETING_BYTES];
 
+/// No machine has this number. A client dials it, since it need not know which host it calls.
+pub const ANY_MACHINE: u16 = u16::MAX;
+
 type Nonce = [u8; NONCE_BYTES];
 
 /// Who an agent is, and what it wants.
@@ -67,12 +70,14 @@ pub enum Purpose {
     Refusal,
     /// To ask where the other side listens on its chosen interfaces.
     Doors,
-    /// To get requests for rank 0 from the machine that reads them.
-    Relay(Epoch),
+    /// To have requests answered, or to learn which host does that.
+    Client,
     /// To see whether a way works, or to time it.
     Probe,
     /// To ask a running attempt for the blocks that a stock lacks.
     Stock(Epoch),
+    /// To be joined to that host, for a client that cannot reach it.
+    Through,
 }
 
 impl Purpose {
@@ -105,6 +110,18 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
+    /// That of a client, which listens nowhere.
+    pub fn of_client(me: Ident, terms: [u8; 32], secret: Secret) -> Self {
+        let (address, directory) = (([0; 4], 0).into(), Directory::new(&[], None));
+        let (ips, fabric, waits, damage) = Default::default();
+        Self { me, terms, secret, address, ips, directory, fabric, waits, damage }
+    }
+
+    /// A call that does not block, and has no handshake yet.
+    pub fn begin_plain_call(&self, address: SocketAddr) -> io::Result<mio::net::TcpStream> {
+        begin_to_connect(socket_between(source_for(&self.ips, address.ip()), address)?, address)
+    }
+
     /// A socket for a call, and its handshake. It calls from an address on which this agent listens, if one is of the
     /// same family, and tells the other side to call back there.
     pub fn prepare_call(&self, machine: u16, address: SocketAddr, purpose: Purpose) -> io::Result<(Socket, Handshake)> {
@@ -390,10 +407,16 @@ impl Handshake {
 
     fn verify(&self, endpoint: &Endpoint, signed_greeting: &[u8], other_nonce: Nonce) -> io::Result<Greeting> {
         let (greeting, proof) = signed_greeting.split_last_chunk().expect("a signed greeting's worth has come");
-        let (side, reader) = ([u8::from(self.dialled.is_none())], endpoint.me.machine.to_le_bytes());
-        let is_proved = endpoint.secret.verify(&[&side, &reader, &self.own_nonce, &other_nonce, greeting], proof);
-        let greeting = is_proved.then(|| postcard::from_bytes::<Greeting>(greeting).ok()).flatten();
-        let is_expected = |greeting: &Greeting| self.dialled.is_none_or(|machine| machine == greeting.from.machine);
+        let side = [u8::from(self.dialled.is_none())];
+        let proved_for = |reader: u16| {
+            let signed = [&side[..], &reader.to_le_bytes(), &self.own_nonce, &other_nonce, greeting];
+            endpoint.secret.verify(&signed, proof).then(|| postcard::from_bytes::<Greeting>(greeting).ok())?
+        };
+        let is_client = |greeting: &Greeting| matches!(greeting.purpose, Purpose::Client | Purpose::Through);
+        let greeting = proved_for(endpoint.me.machine).or_else(|| proved_for(ANY_MACHINE).filter(is_client));
+        let is_expected = |greeting: &Greeting| {
+            self.dialled.is_none_or(|machine| [greeting.from.machine, ANY_MACHINE].contains(&machine))
+        };
         Ok(greeting.filter(is_expected).ok_or(io::ErrorKind::PermissionDenied)?)
     }
 
@@ -530,5 +553,6 @@ mod tests {
         assert_eq!(meet(&dialler, 1, &endpoint(1, b"right")).unwrap().unwrap().from, dialler.me);
         assert!(meet(&dialler, 1, &endpoint(1, b"wrong")).is_err());
         assert!(meet(&dialler, 2, &endpoint(1, b"right")).is_err());
+        assert!(meet(&dialler, ANY_MACHINE, &endpoint(1, b"right")).is_err(), "only a client may call any machine");
     }
 }

@@ -28,7 +28,7 @@ pub enum Arrival {
     RoundTrip(RoundTrip),
     /// This agent's port refuses connections, or another agent has taken its place.
     Gone(Ident),
-    /// A connection for copies.
+    /// A connection for copies, or of a client.
     Bulk(Greeting, TcpStream),
     /// A machine that knows the secret, but runs another job.
     Mismatch(u16),
@@ -364,7 +364,12 @@ impl Mesh {
     fn admit(&mut self, token: usize, greeting: Greeting, now: Duration) -> io::Result<()> {
         let Ident { machine, life } = greeting.from;
         let mut link = self.links.remove(&token).expect("the link has just been served");
-        if greeting.terms != self.endpoint.terms || machine >= self.config.machines() || machine == self.config.machine
+        if matches!(greeting.purpose, Purpose::Client | Purpose::Through) {
+            self.registry.deregister(&mut link.stream)?;
+            self.arrivals.push(Arrival::Bulk(greeting, link.stream.into()));
+        } else if greeting.terms != self.endpoint.terms
+            || machine >= self.config.machines()
+            || machine == self.config.machine
         {
             // A caller's number is one of its own job's list. It may only be looking for a host that it has lost.
             let listed = link.dialled.or_else(|| self.endpoint.directory.machine_at(greeting.address.ip(), machine));

@@ -23,8 +23,6 @@ enum Kind {
     Link,
     /// One that is being opened, and is tried anew at each beat.
     Call,
-    /// One to a machine that need be no member, so its silence is no cut.
-    Line,
 }
 
 /// One connection's waiting. Only one thread may begin and end it. If it is dropped during a silence, its clock runs
@@ -110,11 +108,6 @@ impl Waits {
         self.add(machine, Kind::Call, "a new connection", 0, Duration::ZERO)
     }
 
-    /// The same for one whose silence counts only for [`backed_off`](Self::backed_off).
-    pub fn watch_line(&self, machine: u16) -> Arc<Wait> {
-        self.add(machine, Kind::Line, "the points", 0, Duration::ZERO)
-    }
-
     /// The same for a wait that has already lasted so many beats.
     pub fn watch_begun(&self, machine: u16, what: &str, beats: u32) -> Arc<Wait> {
         let beat = locked(&self.clocks).beat;
@@ -144,7 +137,7 @@ impl Waits {
             if is_kept && has_lasted && clock.silence >= BEATS_BEFORE_A_TRIAL * beat {
                 silent.insert(clock.wait.machine);
             }
-            if is_kept && has_lasted && clock.kind != Kind::Line {
+            if is_kept && has_lasted {
                 let longest = longest.entry(clock.wait.machine).or_default();
                 *longest = clock.silence.max(*longest);
             }
@@ -274,7 +267,6 @@ mod tests {
     fn a_connection_has_backed_off_only_if_it_stays_silent_after_a_long_cut_has_healed() {
         for (kind, cut, recovers, is_named) in [
             (Kind::Link, 9, false, true),
-            (Kind::Line, 9, false, true),
             (Kind::Link, 9, true, false),
             (Kind::Call, 9, false, false),
             (Kind::Link, 0, false, false),
@@ -284,7 +276,8 @@ mod tests {
             let wait = agent.waits.add(3, kind, "a test", 0, Duration::ZERO);
             wait.begin();
             for _ in 0..cut {
-                assert!((agent.beat(false) == 0 || kind != Kind::Line) && agent.waits.backed_off().is_none());
+                agent.beat(false);
+                assert!(agent.waits.backed_off().is_none());
             }
             agent.beats::<2>(true);
             assert_eq!(agent.waits.backed_off(), None);

@@ -185,8 +185,8 @@ impl Crew {
         self.call(Call::Say(wire::encode(message).into()));
     }
 
-    pub fn request(&self, request: Option<hashferry_control::Requests>) {
-        let written = request.iter().flat_map(|(_, waiting)| waiting).try_fold(0, |start, bytes| {
+    pub fn request(&self, request: Option<(u64, &[hashferry_protocol::Bytes])>) {
+        let written = request.iter().flat_map(|(_, waiting)| *waiting).try_fold(0, |start, bytes| {
             self.shared.requests.write_all_at(bytes, start).map(|()| start + bytes.len() as u64)
         });
         let lengths = request.map(|(id, waiting)| (id, waiting.iter().map(|bytes| bytes.len() as u64).collect()));

@@ -5,14 +5,15 @@ mod names;
 mod other_input;
 mod starter;
 
+use std::cell::OnceCell;
 use std::collections::HashSet;
 use std::net::IpAddr;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use hashferry_agent::{Arrangement, ErrorKind, Hosts, Launch, Placement, blame, is_own, resolve_all};
+use hashferry_agent::{Arrangement, Entrance, ErrorKind, Hosts, Launch, Placement, blame, is_own, resolve_all};
 use hashferry_control::Secret;
 use hashferry_control::env::SECRET as SECRET_VARIABLE;
 
@@ -20,7 +21,10 @@ use crate::args::Options;
 use crate::error::{Result, usage};
 use crate::{AGENT_ROLE, input, launch, limits};
 pub use other_input::{OtherInput, whole_intake};
+pub use starter::DEFAULT_PORT;
 use starter::Task;
+
+use self::host_file::HostFile;
 
 /// The machines that the options and the environment name.
 pub struct Cluster<'a> {
@@ -33,6 +37,10 @@ pub struct Cluster<'a> {
     task: Option<Task>,
     /// This host's number, if the names are Slurm's.
     node: Option<usize>,
+    /// Clients are to call it, so even one host listens under its name.
+    pub is_served: bool,
+    /// Its file may be a pipe, which can be read only once.
+    secret: OnceCell<Secret>,
 }
 
 impl<'a> Cluster<'a> {
@@ -41,13 +49,8 @@ impl<'a> Cluster<'a> {
         let task = Task::find().filter(|_| given.machines.is_none());
         let (mut node, mut left_out) = (None, HashSet::new());
         let mut arrangement = Arrangement { racks: Vec::new(), spares: given.spares.unwrap_or(0) };
-        let names = if let Some(list) = &given.hosts {
-            names::from_list(list).map_err(|cause| usage(format!("--hosts: {cause}")))?
-        } else if let Some(path) = &given.hostfile {
-            let text = String::from_utf8(input::small_file(path, launch::timeout(options))?);
-            let text = text.map_err(|_| "the text is not UTF-8; save it in that encoding".to_string());
-            let file = text.and_then(|text| host_file::read(&text));
-            let file = file.map_err(|cause| usage(format!("{}: {cause}", path.display())))?;
+        let listed = listed_hosts(given.hosts.as_deref(), given.hostfile.as_deref(), launch::timeout(options))?;
+        let names = if let Some(file) = listed {
             (left_out, arrangement.racks) = (file.left_out, file.racks);
             file.names
         } else if let Some((list, number)) = task.as_ref().and_then(Task::nodes) {
@@ -56,7 +59,8 @@ impl<'a> Cluster<'a> {
         } else {
             Vec::new()
         };
-        let cluster = Self { options, names, left_out, arrangement, task, node };
+        let cluster =
+            Self { options, names, left_out, arrangement, task, node, is_served: false, secret: OnceCell::new() };
         cluster.check()?;
         Ok(cluster)
     }
@@ -130,11 +134,11 @@ impl<'a> Cluster<'a> {
         self.check_is_not_left_out()?;
         Ok(match self.options.cluster.machines {
             Some(count) => Placement::Machines { count, agent_command: launch::own_command(AGENT_ROLE) },
-            None if self.hosts() == 1 => Placement::OneMachine,
+            None if self.names.len() <= usize::from(!self.is_served) => Placement::OneMachine,
             None => Placement::Hosts(Hosts {
-                secret: self.secret()?,
+                secret: self.entrance()?.secret,
                 machine: self.machine()? as u16,
-                port: self.options.cluster.port.unwrap_or_else(starter::default_port),
+                port: self.port(),
                 names: self.names.clone(),
                 rack: self.task.as_ref().filter(|_| self.arrangement.racks.is_empty()).and_then(Task::rack),
             }),
@@ -190,21 +194,46 @@ impl<'a> Cluster<'a> {
         }
     }
 
-    fn secret(&self) -> Result<Secret> {
-        let (source, bytes) = match (&self.options.cluster.secret_file, std::env::var_os(SECRET_VARIABLE)) {
-            (Some(path), _) => (path.display().to_string(), input::small_file(path, launch::timeout(self.options))?),
-            (None, Some(text)) => (SECRET_VARIABLE.into(), text.into_vec()),
-            (None, None) => {
-                return Err(usage(format!(
-                    "a job on several hosts needs a secret: give every host the same --secret-file, or the same \
-                     {SECRET_VARIABLE}. To make one: (umask 077; head -c 32 /dev/urandom | base64 > secret)"
-                )));
-            }
-        };
-        match bytes.trim_ascii() {
-            text if text.len() >= limits::SECRET_MIN_BYTES => Ok(Secret::from_text(text)),
-            _ => Err(usage(format!("the secret in {source} is shorter than {} bytes", limits::SECRET_MIN_BYTES))),
+    fn port(&self) -> u16 {
+        self.options.cluster.port.unwrap_or_else(starter::default_port)
+    }
+
+    pub fn entrance(&self) -> Result<Entrance> {
+        let secret = self.secret.get().cloned();
+        let read = || self::secret(self.options.cluster.secret_file.as_deref(), launch::timeout(self.options));
+        let secret = secret.map_or_else(read, Ok)?;
+        Ok(Entrance { port: self.port(), secret: self.secret.get_or_init(|| secret).clone() })
+    }
+}
+
+/// Those of `--hosts` or `--hostfile`, if either is given.
+pub fn listed_hosts(list: Option<&str>, path: Option<&Path>, timeout: Duration) -> Result<Option<HostFile>> {
+    if let Some(list) = list {
+        let names = names::from_list(list).map_err(|cause| usage(format!("--hosts: {cause}")))?;
+        return Ok(Some(HostFile { names, left_out: HashSet::new(), racks: Vec::new() }));
+    }
+    let Some(path) = path else { return Ok(None) };
+    let text = String::from_utf8(input::small_file(path, timeout)?);
+    let text = text.map_err(|_| "the text is not UTF-8; save it in that encoding".to_string());
+    let file = text.and_then(|text| host_file::read(&text));
+    file.map(Some).map_err(|cause| usage(format!("{}: {cause}", path.display())))
+}
+
+/// From this file, or else from the environment.
+pub fn secret(path: Option<&Path>, timeout: Duration) -> Result<Secret> {
+    let (source, bytes) = match (path, std::env::var_os(SECRET_VARIABLE)) {
+        (Some(path), _) => (path.display().to_string(), input::small_file(path, timeout)?),
+        (None, Some(text)) => (SECRET_VARIABLE.into(), text.into_vec()),
+        (None, None) => {
+            return Err(usage(format!(
+                "a job on several hosts, or with clients, needs a secret: give each the same --secret-file, or the \
+                 same {SECRET_VARIABLE}. To make one: (umask 077; head -c 32 /dev/urandom | base64 > secret)"
+            )));
         }
+    };
+    match bytes.trim_ascii() {
+        text if text.len() >= limits::SECRET_MIN_BYTES => Ok(Secret::from_text(text)),
+        _ => Err(usage(format!("the secret in {source} is shorter than {} bytes", limits::SECRET_MIN_BYTES))),
     }
 }
 

@@ -36,7 +36,7 @@ impl fmt::Display for Starter {
 }
 
 /// Below the range that Linux hands out to outgoing connections.
-const DEFAULT_PORT: u16 = 7431;
+pub const DEFAULT_PORT: u16 = 7431;
 const SLURM_PORTS: std::ops::Range<u16> = 20_000..30_000;
 /// Large, so that a step misses the jobs numbered next to its own, and prime to the range, so that no two steps meet.
 const PORTS_BETWEEN_STEPS: u64 = 3821;

@@ -1,5 +1,6 @@
 //! One module for each command.
 
+mod ask;
 mod drain;
 mod estimate;
 mod example;
@@ -11,6 +12,7 @@ mod solve;
 mod status;
 mod test_resume;
 
+pub use ask::ask;
 pub use drain::drain;
 pub use example::example;
 pub use plan::plan;

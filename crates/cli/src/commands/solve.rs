@@ -37,9 +37,10 @@ impl Report for Solved {
 pub fn solve(arguments: &Solve) -> Result<()> {
     let (launched, options) = (Instant::now(), &arguments.options);
     let job = read_job(arguments)?;
-    let cluster = Cluster::new(options)?;
+    let mut cluster = Cluster::new(options)?;
+    cluster.is_served = arguments.serve;
     let mut launcher = Launcher::new(options, &cluster, launch::own_command(RANK_ROLE), job.fingerprint())?;
-    let mode = Mode { serve: arguments.points.is_some(), ..Mode::default() };
+    let mode = Mode { serve: arguments.takes_lines(), ..Mode::default() };
     launcher.launch.rebuild = match &job {
         Job::Pauli(job) if mode.serve && job.additions.method == Method::Afresh => Rebuild::WithRecap,
         _ if mode.serve => Rebuild::Always,
@@ -51,7 +52,7 @@ pub fn solve(arguments: &Solve) -> Result<()> {
     if launcher.launch.rebuild == Rebuild::WithRecap {
         launcher.launch.barred_by = Some(Barrier::key(&launcher.launch.identity));
     }
-    let (server, requests) = Server::start(arguments, &job, &cluster, &launcher)?.unzip();
+    let (server, requests) = Server::start(arguments, &job, &cluster, &mut launcher)?.unzip();
     if launcher.machine > 0 {
         check_has_no_driver(arguments, &cluster, &launcher)?;
         launcher.other_input = arguments.points.as_deref().map(|path| cluster.other_input(Some(path))).transpose()?;
@@ -68,8 +69,11 @@ pub fn solve(arguments: &Solve) -> Result<()> {
     drop(watch);
     let mut admission = Admission::begin(job, mode, setting, saved, &mut launcher.launch)?;
 
-    let mut loading = None;
+    let (mut loading, mut port) = (None, launcher.launch.entrance.as_ref().map(|entrance| entrance.port));
     let finished = launcher.run(requests, |event| {
+        if let Some(port) = port.take_if(|_| matches!(event, Event::Serving(_))) {
+            say(format_args!("serving clients at port {port}"));
+        }
         if let Event::Started { .. } = event {
             loading.get_or_insert(launched.elapsed().as_secs_f64());
         }
@@ -130,6 +134,10 @@ fn check_has_no_driver(arguments: &Solve, cluster: &Cluster<'_>, launcher: &Laun
 
 fn read_job(arguments: &Solve) -> Result<Job> {
     let mut job = input::job(&arguments.job, Some(launch::timeout(&arguments.options)))?;
+    if arguments.takes_lines() && !matches!(job, Job::Pauli(_)) {
+        let option = if arguments.serve { "--serve" } else { "--points" };
+        return Err(usage(format!("{option} needs a pauli job, which {} is not", arguments.job.display())));
+    }
     if arguments.fit {
         let Job::Pauli(job) = &mut job else {
             return Err(usage(format!("--fit needs a pauli job, which {} is not", arguments.job.display())));

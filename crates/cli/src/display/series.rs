@@ -52,10 +52,10 @@ impl Series {
         if arguments.fit {
             return None;
         }
-        let outlet = match (&arguments.points, arguments.options.json) {
-            (Some(_), _) => Outlet::Message,
-            (None, true) => Outlet::Json,
-            (None, false) => Outlet::Text,
+        let outlet = match (arguments.takes_lines(), arguments.options.json) {
+            (true, _) => Outlet::Message,
+            (false, true) => Outlet::Json,
+            (false, false) => Outlet::Text,
         };
         Some(Self {
             gates: job.additions.values_of_last.clone(),

@@ -117,3 +117,70 @@ fn a_result_outlasts_the_agent_that_was_given_it() {
         assert_eq!(run(options).expect(0, &[]).stdout, "the answer of 2 ranks\n", "{options}");
     }
 }
+
+/// Three hosts that each have a file of these lines, and what an undisturbed job replies to them.
+fn hosts_with_a_file(scratch: &Scratch, port: &Port, changes: Value, lines: &[&str]) -> ([Running; 3], String) {
+    scratch.vary("ising-ring.json", "job.json", changes);
+    scratch.write("points", lines.repeat(30).join("\n"));
+    let expected = scratch.run("solve job.json -n 3 --points points --no-commit").expect(0, &[]).stdout;
+    let hosts = [0, 1, 2].map(|machine| {
+        let place = format!("--hosts 127.0.0.[21-23] --port {port} --machine {machine} --dir disk-{machine}");
+        let arguments = format!("solve job.json -n 3 --points points --timeout 3s {place}");
+        Running::start_on_leash(&mut scratch.command_after(SECRET, &arguments))
+    });
+    (hosts, expected)
+}
+
+/// Lets all hosts move on until one of them has got so far.
+fn run_until(hosts: &mut [Running], has_come: impl Fn(&Running) -> bool) {
+    while !hosts.iter().any(&has_come) {
+        for host in &mut *hosts {
+            let mut looks = 0..;
+            host.wait_for("a moment", |_| (looks.next() > Some(0)).then_some(()));
+        }
+    }
+}
+
+const BUILD: &str = r#"{"build": [0.3, 0.4]}"#;
+const STEP: &str = r#"{"grow": [{"pauli": "X0 Y1", "angle": 0.3}], "at": "start"}"#;
+
+fn gradient_and_growth() -> [(Value, Vec<&'static str>); 2] {
+    let growth = json!({"gradient": false, "min_coefficient": 1e-2});
+    [(json!({}), vec![POINT, "[0.5, 0.6]", BUILD, "[1]"]), (growth, vec![STEP, POINT])]
+}
+
+#[test]
+fn a_file_that_every_host_has_is_answered_whole_without_the_first() {
+    for (changes, lines) in gradient_and_growth() {
+        let (scratch, port) = (Scratch::new(), Port::claim());
+        let (mut hosts, expected) = hosts_with_a_file(&scratch, &port, changes, &lines);
+        run_until(&mut hosts, |host| host.stdout().lines().count() > 5);
+        let [first, mut second, mut third] = hosts;
+        first.kill_all();
+        [&mut second, &mut third].into_iter().for_each(Running::let_go);
+        let replies = second.finish().expect(0, &["127.0.0.22 reads its own copy of the points"]).stdout;
+        // The first line of a job that grows has the steps that it found.
+        assert!(replies.lines().skip(1).eq(expected.lines().skip(1)), "{replies}");
+        assert_eq!(third.finish().expect(0, &[]).stdout, "");
+    }
+}
+
+#[test]
+fn the_first_host_prints_all_replies_if_it_comes_back_and_its_stand_in_none() {
+    for (changes, lines) in gradient_and_growth() {
+        let (scratch, port) = (Scratch::new(), Port::claim());
+        let (mut hosts, expected) = hosts_with_a_file(&scratch, &port, changes, &lines);
+        run_until(&mut hosts, |host| host.stdout().lines().count() > 5);
+        hosts[0].launcher().signal(Signal::STOP);
+        let has_overtaken = |host: &Running| {
+            host.stderr()
+                .split_once("in place of the first")
+                .is_some_and(|(_, log)| log.matches("committed").count() > 12)
+        };
+        run_until(&mut hosts[1..], has_overtaken);
+        hosts[0].launcher().signal(Signal::CONT);
+        run_until(&mut hosts, |host| host.stderr().contains("reads the points again"));
+        hosts.iter_mut().for_each(Running::let_go);
+        assert_eq!(hosts.map(|host| host.finish().expect(0, &[]).stdout), [&expected, "", ""]);
+    }
+}

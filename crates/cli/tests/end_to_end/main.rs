@@ -5,6 +5,7 @@ mod answers;
 mod bad_input;
 mod budget;
 mod changed_input;
+mod clients;
 mod cluster;
 mod cores;
 mod declared_state;

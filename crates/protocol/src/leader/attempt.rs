@@ -311,9 +311,6 @@ impl Attempt {
         }
         let count = directive.setback.as_ref().map_or(0, |setback| setback.count) + 1;
         let round = directive.progress.round;
-        if works.iter().any(|(_, work)| work.crew.lacks_requests) {
-            return Some(self.miss_the_reader(membership, (count, round), now));
-        }
         let patience = directive.patience(config);
         let scene = Scene {
             config,
@@ -357,17 +354,6 @@ impl Attempt {
     fn is_crowded(&self, Report { from, means, .. }: &Report) -> bool {
         let [own, all] = [&Layout::home(&self.config), &self.layout].map(|it| it.ranks_of(from.machine).len() as u32);
         own > 0 && means.budget_bytes(all) < means.budget_bytes(own)
-    }
-
-    /// The reader is to get its ranks back. If it cannot run them, it is called again.
-    fn miss_the_reader(&self, membership: &Membership, (count, round): (u32, u64), now: Duration) -> Turn {
-        let config = &*self.config;
-        let reader = membership.fresh(now, config.lull()).find(|report| Some(report.from.machine) == config.reader);
-        if reader.is_none_or(|reader| !membership.cannot_run_ranks(reader, now)) {
-            return Turn::TooFew(format!("only {} reads the points", config.host(0)));
-        }
-        let culprit = config.culprit(0, 0, round, Fault::CutOff, "the link that passes on the points broke");
-        Turn::Fail(Setback { count, culprit, is_crash: false })
     }
 
     /// The phase that follows, if every member has finished this one.

@@ -27,11 +27,11 @@ pub enum RecapFrom {
 }
 
 impl Attempt {
-    /// Withdraws the leader's leave to build again if a machine has come back, or the reader has gone, since that was given.
+    /// Withdraws the leader's leave to build again if a machine has come back since that was given.
     pub(super) fn review_rebuild(&mut self, membership: &Membership, now: Duration) {
         let mut able = membership.fresh(now, self.config.lull()).filter(|it| !membership.cannot_run_ranks(it, now));
         let has_returned = able.any(|report| self.members.binary_search(&report.from).is_err());
-        self.recap.take_if(|_| has_returned || !self.config.is_reader_there(membership, now));
+        self.recap.take_if(|_| has_returned);
     }
 
     /// The only way from a commit that the members have agreed on to anything earlier. `why` says what it lacks.

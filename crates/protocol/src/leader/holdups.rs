@@ -58,11 +58,7 @@ impl Leader {
         let Some(layout) = &self.last_layout else { return BTreeMap::new() };
         let suspicion = |machine| {
             let account = self.slowness.accounts.get(&machine)?;
-            let (report, is_needed) = (&membership.entries[&machine].report, Some(machine) == config.reader);
-            // The reader is spared, unless it is known to be slow. A choked link starves one connection after another.
-            let is_slow = self.directive.slow.iter().any(|culprit| culprit.machine == machine);
-            let is_slow_reader = is_needed && is_slow && !Mutation::BlameFarEnd.is_active();
-            Some((is_slow_reader, account.standstills.suspicion(report, is_needed, lull, now)))
+            Some(account.standstills.suspicion(&membership.entries[&machine].report, lull, now))
         };
         let mut holdups = holdups::find(config, membership, &layout.members, suspicion, now);
         let is_blind = span > lull || !config.is_majority(membership.fresh(now, lull).count());
@@ -88,7 +84,7 @@ impl Leader {
             lull,
             allowance: self.allowance(now),
         };
-        let can_do_without = |all: &[u16]| config.can_leave_out(layout, all, self.sound_reserves);
+        let can_do_without = |all: &[u16]| config.can_do_without(layout, all, self.sound_reserves);
         let holdups = self.slowness.note_holdups(reports(), holdups, can_do_without, &look);
         let is_unsteady = |it: &&Report| self.slowness.is_unsteady(it.from.machine);
         let outsiders = reports().filter(|report| layout.members.binary_search(&report.from.machine).is_err());
@@ -173,7 +169,6 @@ impl Leader {
         let mut rest = self.members_and(attempt, |report| self.membership.excuse(report, now).is_none(), now);
         rest.retain(|report| report.from.machine != machine);
         self.restarts_left() > 0
-            && Some(machine) != self.config.reader
             && self.membership.slowness_of(machine, now).is_none()
             && matches!(recovery::rule(&self.config, &rest), Ruling::Resume(_))
             && self.may_leave_out(attempt, machine, now)

@@ -117,7 +117,9 @@ impl Leader {
                     && !attempt.layout.members.contains(&agent.machine)
             };
             let has_waited = now - *self.leavers_since.entry(agent).or_insert(now) >= self.config.timeout;
-            let farewell = self.config.why_needed(agent.machine).map(Err).or(verdict.filter(|verdict| match verdict {
+            let is_reader = self.config.has_reader && [0, self.directive.roles.reader].contains(&agent.machine);
+            let why_needed = is_reader.then_some("it reads the points").or(self.config.why_all_are_needed());
+            let farewell = why_needed.map(Err).or(verdict.filter(|verdict| match verdict {
                 Ok(()) => self.attempt.as_ref().is_some_and(is_needless),
                 Err(why) => *why != STILL_COUNTING || has_waited,
             }));

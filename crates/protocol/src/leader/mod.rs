@@ -6,6 +6,7 @@ mod holdups;
 mod leaving;
 mod loans;
 mod racks;
+mod readers;
 mod rebuild;
 mod returns;
 mod room;
@@ -34,7 +35,7 @@ use super::recovery::{self, Ruling};
 use super::slowness::Slowness;
 use super::{Config, blame, census, strangers};
 use crate::bounds::{PROBATION_TIMEOUTS, back_off};
-use crate::{Culprit, Error, ErrorKind, Fault};
+use crate::{Culprit, Error, ErrorKind, Fault, Roles};
 
 pub struct Leader {
     config: Arc<Config>,
@@ -89,6 +90,8 @@ pub struct Leader {
     refused_since: Option<Duration>,
     /// When it last woke from a pause, and the serial of its first directive after that.
     waking: Option<(Duration, u64)>,
+    /// Since when rank 0 has waited for a reader that does not call, in this attempt or an earlier one.
+    reader_missed_since: Option<Duration>,
 }
 
 impl Leader {
@@ -125,6 +128,7 @@ impl Leader {
             restarts_before: 0,
             refused_since: None,
             waking: None,
+            reader_missed_since: None,
         }
     }
 
@@ -185,6 +189,7 @@ impl Leader {
             None if must_wait => Turn::Stay,
             None => self.gather(now, is_beat),
         };
+        let turn = if matches!(turn, Turn::Stay) && !wants_stop { self.watch_reader(is_beat, now) } else { turn };
         self.note_stake(is_beat);
         if self.carries_the_job() && !carried_the_job {
             self.note_proven_layout();
@@ -324,8 +329,9 @@ impl Leader {
         }
         self.directive.probations = self.membership.health.sentences(now);
         let experience = &mut self.directive.experience;
-        let answered = self.membership.entries.get(&0).map_or(0, |entry| entry.report.failures_before_reply);
-        experience.forgiven = experience.forgiven.max(answered);
+        let answered = [self.directive.roles.reader, self.directive.roles.desk]
+            .map(|machine| self.membership.entries.get(&machine).map_or(0, |entry| entry.report.failures_before_reply));
+        experience.forgiven = answered.into_iter().fold(experience.forgiven, u32::max);
         if self.last_counter == 0 {
             self.directive.drained.extend(self.membership.entries.values().flat_map(|entry| &entry.report.drained));
             for earlier in self.membership.entries.values().map(|entry| entry.report.experience) {
@@ -372,11 +378,10 @@ impl Leader {
     fn suffer(&mut self, setback: Setback, now: Duration) -> bool {
         let last_commit = self.attempt.as_ref().zip(self.directive.commits.committed);
         let may_repeat = setback.is_crash && last_commit.is_some_and(|(attempt, point)| !attempt.is_surely_new(point));
-        if may_repeat || self.has_waited_in_vain() {
+        if may_repeat {
             self.directive.experience.forgiven = self.forgiven_before;
         }
         self.note_failure(&setback.culprit, now);
-        self.note_broken_line();
         self.directive.excuse_first_fault(&setback);
         // A save is not worth a second failure.
         self.directive.movers.retain(|agent| agent.machine != setback.culprit.machine);
@@ -426,7 +431,11 @@ impl Leader {
         self.note_slow_members(&mut attempt, now);
         self.note_newcomers(&mut attempt, now);
         attempt.lenders = self.lenders_to(&attempt.members, now);
+        let roles = Roles { desk: attempt.layout.machine_of[0], reader: self.choose_reader(None, now) };
         let directive = &mut self.directive;
+        if std::mem::replace(&mut directive.roles, roles).reader != roles.reader {
+            self.reader_missed_since = None;
+        }
         directive.excuses.extend(self.seating.bystanders.clone().into_iter().filter(|(_, why)| !why.is_empty()));
         if attempt.away().is_empty()
             && attempt.relief.lightened.is_empty()
@@ -607,7 +616,7 @@ impl Leader {
         let cuts = blame::cuts(&all_heard);
         let mut ends: BTreeSet<_> = cuts.iter().flat_map(|&(one, other, _)| [one, other]).collect();
         let is_one_pair = ends.len() == 2;
-        ends.retain(|end| !cut_off.contains(end) && Some(*end) != config.reader);
+        ends.retain(|end| !cut_off.contains(end));
         if let Some(other_end) = ends.pop_first().filter(|_| is_one_pair) {
             let rest: Vec<_> = all_heard.iter().copied().filter(|report| report.from.machine != other_end).collect();
             if can_resume(&rest) && self.why_too_few(&rest).is_none() {
@@ -638,7 +647,7 @@ impl Leader {
             let is_sick = self.membership.cannot_run_ranks(report, now) || self.is_in_doubt(report.from, now);
             // A rank may have died on the sound end.
             let record = (self.last_given_up(machine), Some(machine) == suspect);
-            (!was_missed, partners, Some(machine) != self.config.reader, is_sick, !is_warm, record)
+            (!was_missed, partners, is_sick, !is_warm, record)
         };
         while let Some(machine) = blame::most_cut(&blame::cuts(here), blame) {
             here.retain(|report| report.from.machine != machine);

@@ -7,7 +7,6 @@ use hashferry_store::{Recap, Results};
 
 use super::Leader;
 use super::going_back::RecapFrom;
-use crate::membership::Membership;
 use crate::message::{Directive, Report};
 use crate::placement::{need_bytes, tightest_bytes};
 use crate::{Config, Means, Rebuild};
@@ -30,18 +29,13 @@ impl Config {
         };
         is_allowed && self.machines() > 1 && !self.shared_storage
     }
-
-    /// Without it, a new build could answer nothing.
-    pub(super) fn is_reader_there(&self, membership: &Membership, now: Duration) -> bool {
-        self.reader.is_none_or(|reader| membership.fresh(now, self.lull()).any(|report| report.from.machine == reader))
-    }
 }
 
 impl Leader {
     /// What these machines would build again from, if they lack ranks and may give the others up.
     pub(super) fn recap_to_rebuild(&self, here: &[&Report], now: Duration) -> Option<RecapFrom> {
         let config = &*self.config;
-        if !self.directive.lacks_ranks || here.is_empty() || !config.is_reader_there(&self.membership, now) {
+        if !self.directive.lacks_ranks || here.is_empty() {
             return None;
         }
         let means = self.means_of(&Vec::from_iter(here.iter().map(|report| report.from)));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::{Attempt, Leader};
 use crate::health::Sickness;
 use crate::membership::Membership;
-use crate::message::{Ident, Work};
+use crate::message::Ident;
 use crate::placement::{Sharing, place};
 use crate::{Config, Layout, Means};
 
@@ -75,27 +75,6 @@ impl Leader {
     /// Whether a sick machine's rank has died there too, and the job has made no progress since.
     pub(super) fn is_in_doubt(&self, agent: Ident, now: Duration) -> bool {
         self.directive.failures_in_a_row() > 0 && self.membership.health.is_in_doubt(agent, &self.config, now)
-    }
-
-    /// Whether the ranks have done nothing but wait for requests, on a line from the reader that was broken meanwhile.
-    pub(super) fn has_waited_in_vain(&self) -> bool {
-        let (Some(attempt), commits) = (&self.attempt, &self.directive.commits) else { return false };
-        commits.committed.is_none_or(|point| point.round <= commits.resumed_round)
-            && self.membership.works(&attempt.members, attempt.epoch).any(|(report, Work { crew, .. })| {
-                let is_relayed = self.config.reader.is_some_and(|reader| reader != report.from.machine);
-                let has_broken = crew.lacks_requests || (is_relayed && crew.is_idle && crew.symptom.is_some());
-                has_broken && !crew.has_line_lasted
-            })
-    }
-
-    /// If the line from a reader that is left out breaks twice, another machine is to run rank 0.
-    pub(super) fn note_broken_line(&mut self) {
-        let Some(attempt) = self.attempt.as_ref().filter(|_| self.directive.failures_in_a_row() > 0) else { return };
-        let mut works = self.membership.works(&attempt.members, attempt.epoch);
-        if let Some((report, _)) = works.find(|(_, work)| work.crew.lacks_requests) {
-            let why = format!("it cannot reach {}, which reads the points", self.config.host(0));
-            self.seating.stand_aside(&self.config, report.from.machine, why);
-        }
     }
 }
 

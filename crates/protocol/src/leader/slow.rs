@@ -214,7 +214,7 @@ impl Leader {
         }
         let all = self.means_of(&attempt.members);
         let mut rest = self.means_to_use(&attempt.members, now);
-        let sickness = if config.can_leave_out(layout, &[machine], self.sound_reserves) {
+        let sickness = if config.can_do_without(layout, &[machine], self.sound_reserves) {
             rest.remove(&machine);
             Sickness::Slow
         } else {

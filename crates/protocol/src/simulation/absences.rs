@@ -21,8 +21,6 @@ pub struct Absences {
     start: Option<(Epoch, Duration)>,
     /// What that took for the work which a new build would do again.
     work_time: Duration,
-    /// When the reader was last with a majority.
-    reader_seen: Duration,
     checked: BTreeSet<Epoch>,
 }
 
@@ -48,9 +46,6 @@ impl World {
         let Some(majority) = self.majority() else { return };
         for machine in self.all().filter(|machine| !majority.contains(machine)) {
             *self.absences.missed.entry(machine).or_default() += time.min(self.config.beat());
-        }
-        if self.config.reader.is_none_or(|reader| majority.contains(&reader)) {
-            self.absences.reader_seen = self.now;
         }
     }
 
@@ -99,7 +94,6 @@ impl World {
         let room_bytes: u64 = layout.members.iter().map(|machine| self.config_of(*machine).means.room_bytes).sum();
         let faults = [
             (room_bytes < config.processes.into(), "it cannot fit"),
-            (self.now - self.absences.reader_seen > 2 * slack, "its reader is away"),
             (layout.away(config.machines()).iter().any(is_late), "no majority has waited as long as the work took"),
         ];
         faults

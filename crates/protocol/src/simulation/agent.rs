@@ -25,7 +25,7 @@ impl World {
     }
 
     pub fn handle(&mut self, machine: u16, due: Due) -> io::Result<()> {
-        let (now, recap) = (self.now, self.recap.clone().filter(|_| self.launcher_has_recap));
+        let (now, recap) = (self.now, self.recap.clone().filter(|_| self.launcher_has_recap && machine == 0));
         let room_bytes = self.present_rooms.get(&machine).copied().unwrap_or(u64::MAX);
         let agent = self.agent(machine).expect("it was looked up just now");
         if agent.node.wants_room() && agent.node.directive().is_running() {

@@ -41,20 +41,6 @@ fn machines_that_are_heard_but_cut_apart_are_not_called_absent() {
 }
 
 #[test]
-fn rank_0_moves_if_its_machine_is_cut_from_a_reader_that_is_left_out() {
-    let mut world = running(5, |world| (world.config.max_restarts, world.config.reader) = (4, Some(0)));
-    world.fill_disk(0);
-    assert!(world.run_until(5 * TIMEOUT, |world| world.members(4) == Some(vec![1, 2, 3, 4])).unwrap());
-    let heir = world.layout(4).unwrap().machine_of[0];
-    while let Some(agent) = world.agent(heir) {
-        let crew = agent.crew.as_ref().filter(|crew| crew.layout.machine_of[0] == heir);
-        crew.and_then(|crew| agent.node.crew(crew.epoch)).into_iter().for_each(|view| view.lacks_requests = true);
-        world.wait(millis(10)).unwrap();
-    }
-    assert_eq!(world.verdict().unwrap().unwrap().restarts, 2);
-}
-
-#[test]
 fn the_other_end_of_a_cut_is_left_out_if_one_has_the_only_copy() {
     let mut world = running(6, |world| world.config.max_restarts = 6);
     // Machine 5 alone has its ranks then, and is to copy them to machine 0.
@@ -62,17 +48,6 @@ fn the_other_end_of_a_cut_is_left_out_if_one_has_the_only_copy() {
     world.kill(2);
     assert!(world.run_until(5 * TIMEOUT, |world| world.members(5) == Some(vec![1, 3, 4, 5])).unwrap());
     assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8);
-}
-
-#[test]
-fn the_host_that_reads_the_points_is_not_the_one_left_out() {
-    let mut world = running(3, |world| world.config.reader = Some(0));
-    world.cut_apart(0, 1);
-    world.commit_more(3);
-    world.kill_rank(0);
-    world.wait(millis(100)).unwrap();
-    world.commit_more(3);
-    assert_eq!(world.members(2), Some(vec![0, 2]));
 }
 
 #[test]
@@ -224,35 +199,4 @@ fn an_agent_that_says_why_it_ends_is_quoted() {
         let told = Vec::from_iter(told.map(|(_, culprit)| (culprit.machine, culprit.detail.clone())));
         assert_eq!(told, [(machine, "its folder has failed".into())], "seed {seed}");
     }
-}
-
-/// The line from a reader that is left out breaks twenty times, each after a long wait for requests.
-fn break_the_line_again_and_again(has_lasted: bool) -> World {
-    let mut world = running(3, |world| (world.config.reader, world.config.max_restarts) = (Some(0), 3));
-    (world.work_time, world.config.pace) = (1000 * TIMEOUT, crate::Pace::EveryRounds(100));
-    world.agent(0).unwrap().node.lose_disk(crate::Error::new(ErrorKind::Resumable, "its disk is full"));
-    for _ in 0..20 {
-        world.wait(3 * TIMEOUT).unwrap();
-        let Some(layout) = world.layout(1).filter(|_| world.endings.is_empty()) else { break };
-        for has_broken in [false, true] {
-            let node = &mut world.agent(layout.machine_of[0]).unwrap().node;
-            let view = node.crew(node.directive().epoch.unwrap()).unwrap();
-            (view.is_idle, view.lacks_requests, view.has_line_lasted) = (true, has_broken, has_lasted);
-            world.wait(2 * TIMEOUT).unwrap();
-        }
-    }
-    world
-}
-
-#[test]
-fn breaks_of_a_line_that_has_worked_for_a_timeout_do_not_add_up() {
-    let world = break_the_line_again_and_again(true);
-    assert_eq!((&world.endings[..], world.restarts_told(1).len()), (&[][..], 20));
-}
-
-#[test]
-fn a_wait_on_a_line_that_never_opens_is_no_progress() {
-    let world = break_the_line_again_and_again(false);
-    let (_, ending) = world.endings.first().expect("the job restarts for ever");
-    assert!(ending.verdict.as_ref().is_err_and(|error| error.message.contains("passes on the points")), "{ending:?}");
 }

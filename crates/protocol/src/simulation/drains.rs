@@ -163,7 +163,7 @@ fn one_that_the_job_needs_hears_why_and_keeps_its_ranks() {
     type Adjust = fn(&mut World);
     let cases: [(u16, Adjust, &str); 3] = [
         (2, |_| {}, "no majority"),
-        (4, |world| world.config.reader = Some(0), "reads the points"),
+        (4, |world| world.config.has_reader = true, "reads the points"),
         (4, |world| world.config.means.room_bytes = 2, "too little memory"),
     ];
     for (machines, adjust, why) in cases {

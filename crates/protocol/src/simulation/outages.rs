@@ -204,12 +204,11 @@ fn a_needless_take_over_is_not_repeated() {
 #[test]
 fn a_silence_that_the_others_cannot_carry_is_waited_out_for_the_timeout() {
     type Adjust = fn(&mut World);
-    let cases: [(u16, &[u16], Adjust); 7] = [
+    let cases: [(u16, &[u16], Adjust); 6] = [
         (2, &[0], |_| {}),
         (2, &[1], |_| {}),
         (4, &[1, 2], |_| {}),
         (5, &[1, 3], |_| {}),
-        (3, &[0], |world| world.config.reader = Some(0)),
         (3, &[0], |world| world.config.max_restarts = 0),
         (3, &[2], |world| world.config.placed = Some(vec![0, 1, 2])),
     ];

@@ -118,16 +118,6 @@ fn an_outage_is_no_time_waited_for_those_whose_links_come_back_last() {
 }
 
 #[test]
-fn a_job_that_serves_waits_for_its_reader() {
-    let mut world = running(6, |world| {
-        of_kind(Rebuild::Always)(world);
-        world.config.reader = Some(0);
-    });
-    [0, 3].into_iter().for_each(|machine| world.pause(machine, 5 * TIMEOUT));
-    assert!(world.verdict().unwrap().unwrap().resumed_from_round >= 8);
-}
-
-#[test]
 fn it_waits_as_long_as_its_build_took_but_builds_rather_than_ends() {
     for (step_time, least_wait) in [(TIMEOUT, 3 * TIMEOUT), (2 * TIMEOUT, 5 * TIMEOUT)] {
         let mut world = running(6, |world| {
@@ -300,7 +290,7 @@ fn run_rebuilds(seed: u64) -> Checked {
     let mut world = World::new(rng.u64(..), machines, rng.u32(5..14), Pace::EveryRounds(rng.u64(1..6)));
     of_kind([Rebuild::IfQuick, Rebuild::Always, Rebuild::WithRecap][rng.usize(..3)])(&mut world);
     (world.config.max_restarts, world.loss_percent) = (1000, [0, 0, 5][rng.usize(..3)]);
-    world.config.reader = (world.config.rebuild != Rebuild::IfQuick && seed % 2 == 1).then_some(0);
+    world.config.has_reader = world.config.rebuild != Rebuild::IfQuick && seed % 2 == 1;
     if world.config.rebuild == Rebuild::WithRecap && seed % 4 < 2 {
         with_stored_recap(&mut world);
     }

@@ -123,7 +123,7 @@ fn a_take_over_gets_past_six_heirs_without_disk() {
 fn the_others_go_on_at_once_without_a_machine_whose_disk_is_full() {
     for (machines, sick) in [(3, 0), (3, 2), (4, 1), (20, 0), (20, 7)] {
         let mut world =
-            running(machines, |world| (world.config.timeout, world.config.reader) = (30 * TIMEOUT, Some(0)));
+            running(machines, |world| (world.config.timeout, world.config.has_reader) = (30 * TIMEOUT, true));
         world.fill_disk(sick);
         let goal = world.reported_safe_point() + 3;
         assert!(world.run_until(millis(1500), |world| world.reported_safe_point() >= goal).unwrap());
@@ -190,24 +190,6 @@ fn nor_does_it_end_the_job_as_their_links_heal() {
 }
 
 #[test]
-fn a_reader_whose_disk_is_full_is_called_again_if_its_line_breaks() {
-    for pause in [Duration::ZERO, 3 * TIMEOUT] {
-        let mut world = running(5, |world| (world.config.max_restarts, world.config.reader) = (10, Some(0)));
-        world.work_time = millis(500);
-        // Another machine leads from here on.
-        world.pause(0, 2 * TIMEOUT);
-        world.fill_disk(0);
-        world.wait(5 * TIMEOUT).unwrap();
-        assert!(world.agent(0).unwrap().has_failed && world.agent(1).unwrap().node.is_in_charge());
-        world.pause(0, pause);
-        world.wait(TIMEOUT).unwrap();
-        let heir = world.agent(1).unwrap();
-        heir.node.crew(heir.crew.as_ref().unwrap().epoch).unwrap().lacks_requests = true;
-        world.verdict().unwrap().unwrap();
-    }
-}
-
-#[test]
 fn a_machine_that_keeps_failing_to_look_at_the_solvers_files_is_left_out() {
     let mut world = running(4, default_restarts);
     while world.endings.is_empty() {
@@ -224,7 +206,7 @@ fn a_machine_that_keeps_failing_to_look_at_the_solvers_files_is_left_out() {
 #[test]
 fn machines_whose_ranks_keep_dying_are_left_out() {
     for sick in [&[0][..], &[3], &[0, 4]] {
-        let mut world = running(7, |world| (world.config.max_restarts, world.config.reader) = (10, Some(0)));
+        let mut world = running(7, |world| (world.config.max_restarts, world.config.has_reader) = (10, true));
         world.crash_ranks(8 * TIMEOUT, |_, machine| sick.contains(&machine));
         assert!(sick.iter().all(|machine| world.was_told(&format!("host{machine} is left out"))));
         assert_eq!(world.verdict().unwrap().unwrap().restarts, 3 * sick.len() as u32);
@@ -313,17 +295,17 @@ fn a_machine_that_the_job_needs_is_tried_until_the_restarts_are_used_up() {
 #[test]
 fn a_machine_whose_links_keep_damaging_bytes_is_left_out() {
     type IsBad = fn(u16, u16) -> bool;
-    let cases: [(u16, Option<u16>, IsBad, &[u16]); 6] = [
-        (3, None, |from, _| from == 0, &[0]),
-        (3, None, |_, to| to == 2, &[2]),
-        (7, None, |from, to| from == 3 || to == 3, &[3]),
-        (5, None, |from, to| (from, to) == (1, 4), &[1]),
-        (5, Some(0), |from, to| (from, to) == (0, 4), &[4]),
-        (7, None, |from, to| from == 1 || to == 5, &[1, 5]),
+    let cases: [(u16, bool, IsBad, &[u16]); 6] = [
+        (3, false, |from, _| from == 0, &[0]),
+        (3, false, |_, to| to == 2, &[2]),
+        (7, false, |from, to| from == 3 || to == 3, &[3]),
+        (5, false, |from, to| (from, to) == (1, 4), &[1]),
+        (5, true, |from, to| (from, to) == (0, 4), &[0]),
+        (7, false, |from, to| from == 1 || to == 5, &[1, 5]),
     ];
-    for (machines, reader, is_bad, sick) in cases {
+    for (machines, has_reader, is_bad, sick) in cases {
         let mut world = running(machines, |world| {
-            (world.config.max_restarts, world.config.reader, world.config.timeout) = (10, reader, 30 * TIMEOUT);
+            (world.config.max_restarts, world.config.has_reader, world.config.timeout) = (10, has_reader, 30 * TIMEOUT);
         });
         world.damage_bytes(is_bad);
         assert!(world.verdict().unwrap().unwrap().restarts <= 3 + 2 * sick.len() as u32);
@@ -367,7 +349,7 @@ fn faults_do_not_add_up_if_the_job_waits_for_requests_for_a_timeout_between_them
 #[test]
 fn a_leader_or_a_reader_whose_disk_works_again_gets_its_ranks_back_with_no_restart() {
     for (machines, sick, seed) in [(3, 0, 1), (3, 2, 2), (5, 0, 3), (20, 0, 4)] {
-        let mut world = running(machines, |world| (world.config.reader, _) = (Some(0), world.rng.seed(seed)));
+        let mut world = running(machines, |world| (world.config.has_reader, _) = (true, world.rng.seed(seed)));
         world.work_time = millis(300);
         world.fill_disk(sick);
         world.commit_more(3);

@@ -7,7 +7,6 @@ use fastrand::Rng;
 use super::schedules::assert_all_pass;
 use super::world::{Checked, TIMEOUT, World, millis};
 use crate::bounds::{MAX_SLOW_MACHINES, PROBATION_TIMEOUTS};
-use crate::mutation::{Mutation, plant};
 use crate::price::Price;
 use crate::{Event, Fault, Pace, Strain};
 
@@ -94,7 +93,7 @@ impl World {
 fn a_slow_machine_is_named_with_its_cause_and_then_left_out() {
     for (machines, slow) in [(3, 2), (6, 0), (6, 5), (20, 0), (20, 7)] {
         for (strain, cause) in CAUSES.into_iter().chain([(PAUSES, "suspended 90% of the time")]) {
-            let mut world = long_job(machines, seconds(3), |world| world.config.reader = Some(0));
+            let mut world = long_job(machines, seconds(3), |world| world.config.has_reader = true);
             world.strain(seconds(10), &[(slow, strain)]).unwrap();
             let named = &world.agent(1).unwrap().node.directive().slow;
             assert!(matches!(&named[..], [it] if (it.machine, it.fault) == (slow, Fault::Slow)), "{named:?}");
@@ -214,11 +213,10 @@ fn a_link_that_falls_silent_is_put_down_to_the_end_that_loses_packets() {
     }
 }
 
-/// The job would rather lose any other machine than the one that reads the points, but that would mend nothing here.
 #[test]
 fn or_to_a_reader_that_is_known_to_be_slow() {
     let outcome = |partner: u16| {
-        let mut world = long_job(7, seconds(5), |world| world.config.reader = Some(0));
+        let mut world = long_job(7, seconds(5), |world| world.config.has_reader = true);
         world.strain(seconds(7), &[(0, LINK)]).unwrap();
         world.cuts.extend([(0, partner), (partner, 0)]);
         world.strain(seconds(7), &[(0, LINK)]).unwrap();
@@ -226,11 +224,7 @@ fn or_to_a_reader_that_is_known_to_be_slow() {
         world.strain(seconds(15), &[(0, LINK)]).unwrap();
         (world.layout(1).unwrap().away(7), world.restarts_told(1).len())
     };
-    plant(Some(Mutation::BlameFarEnd));
-    let planted = Vec::from_iter((1..7).map(outcome));
-    plant(None);
-    assert_eq!(Vec::from_iter((1..7).map(outcome)), vec![(vec![0], 0); 6], "with the bug: {planted:?}");
-    assert!(planted.iter().any(|(_, restarts)| *restarts > 0), "{planted:?}");
+    assert_eq!(Vec::from_iter((1..7).map(outcome)), vec![(vec![0], 0); 6]);
 }
 
 #[test]

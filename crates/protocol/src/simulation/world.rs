@@ -50,7 +50,8 @@ pub fn config(machines: u16, processes: u32, pace: Pace) -> Config {
         means: Means { cores: 1, room_bytes: 1000, ..Means::default() },
         anchored_ranks: 0,
         placed: None,
-        reader: None,
+        has_reader: false,
+        points_file: None,
     }
 }
 
@@ -103,6 +104,8 @@ pub struct World {
     pub config: Config,
     /// The machines whose room is not that of `config`.
     pub rooms: BTreeMap<u16, u64>,
+    /// The digests of the files of points that machines have.
+    pub points_files: BTreeMap<u16, u64>,
     /// Those where other programs have taken some of it since the launch.
     pub present_rooms: BTreeMap<u16, u64>,
     /// Those that lack the open files for more than so many ranks.
@@ -161,6 +164,7 @@ impl World {
             now: Duration::ZERO,
             config: config(machines, processes, pace),
             rooms: BTreeMap::new(),
+            points_files: BTreeMap::new(),
             present_rooms: BTreeMap::new(),
             most_ranks: BTreeMap::new(),
             starved: BTreeSet::new(),
@@ -229,7 +233,8 @@ impl World {
     pub fn config_of(&self, machine: u16) -> Config {
         let room_bytes = self.rooms.get(&machine).copied().unwrap_or(self.config.means.room_bytes);
         let rack = self.own_racks.get(usize::from(machine)).copied();
-        Config { machine, means: Means { room_bytes, rack, ..self.config.means }, ..self.config.clone() }
+        let points_file = self.points_files.get(&machine).copied();
+        Config { machine, points_file, means: Means { room_bytes, rack, ..self.config.means }, ..self.config.clone() }
     }
 
     pub fn boot(&mut self, machine: u16) {

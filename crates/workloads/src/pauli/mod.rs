@@ -31,7 +31,7 @@ use hashferry::{Result, World};
 use self::afresh::Reader;
 use self::circuit::Payload;
 pub use self::circuit::{payload, set_mode};
-pub use self::serving::Asker;
+pub use self::serving::{Asker, Rejection};
 pub use self::session::*;
 pub use self::sizing::{COUNT_FORMAT, Count, Sizer};
 use crate::job::Method;
@@ -68,7 +68,7 @@ fn answer(world: &mut World) -> Result<Option<Answer>> {
         (Method::Replayed, false) => replayed::solve(world, &payload, propagator, None),
         (_, false) => session::solve(world, &payload, &reader, propagator, None),
         (Method::Afresh, true) => session::serve(world, &reader, propagator),
-        (_, true) => serving::serve(world, &header, &reader, propagator),
+        (_, true) => serving::serve(world, &payload, &reader, propagator),
     }
     .map(Some)
 }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use hashferry::{Error, Evaluations, Gathering, Letter, Point, Result, SharedRequests, World};
+use hashferry::{Evaluations, Gathering, Letter, Point, Result, SharedRequests, World};
 
 use super::Found;
 use super::results::{write_expectation, write_fresh};
@@ -38,22 +38,26 @@ impl Request {
     }
 }
 
-/// A request's point, and where the rest of it lies.
-pub fn decode(shared: &SharedRequests, place: &Range<u64>) -> Result<(Point<'static>, Range<u64>)> {
+/// A request's point, and where the rest of it lies. `None` if it is malformed.
+pub fn decode(shared: &SharedRequests, place: &Range<u64>) -> Result<Option<(Point<'static>, Range<u64>)>> {
     let (mut count, start) = ([0; 8], place.start + 8);
+    if start > place.end {
+        return Ok(None);
+    }
     shared.file.read_exact_at(&mut count, place.start)?;
     let count = u64::from_le_bytes(count);
     let end = count.saturating_mul(8).saturating_add(start);
     if end > place.end {
-        return Err(Error::Input("a request does not decode".into()));
+        return Ok(None);
     }
-    Ok((Point::in_file(shared.file.clone(), start, count as usize)?, end..place.end))
+    Ok(Some((Point::in_file(shared.file.clone(), start, count as usize)?, end..place.end)))
 }
 
-/// Gives every rank the oldest request, and its id. See [`World::share_requests_or_commit`].
+/// Gives every rank the oldest request, and its id. One that is malformed comes empty. See
+/// [`World::share_requests_or_commit`].
 pub fn next_request(world: &mut World, commit: impl FnMut(&mut World) -> Result<()>) -> Result<Option<(u64, Request)>> {
     let Some(shared) = world.share_requests_or_commit(1, commit)? else { return Ok(None) };
-    let (point, place) = decode(&shared, &shared.places[0])?;
+    let (point, place) = decode(&shared, &shared.places[0])?.unwrap_or((Vec::new().into(), 0..0));
     let mut growth = vec![0; (place.end - place.start) as usize];
     shared.file.read_exact_at(&mut growth, place.start)?;
     Ok(Some((shared.first_id, Request { point, growth })))

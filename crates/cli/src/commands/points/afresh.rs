@@ -193,7 +193,9 @@ impl Server {
         let is_new_step = dialogue.name_step(line).is_some_and(|(_, is_new)| is_new);
         if is_new_step && !has_room_for(BYTES_PER_BYTE_OF_STEP * line.len() as u64) && PauliJob::is_step(line) {
             dialogue.skip_step();
-            return Ok(pauli::Reply::TooLarge("the first host has too little free memory to keep another step".into()));
+            return Ok(pauli::Reply::TooLarge(
+                "the host that reads the lines has too little free memory to keep another step".into(),
+            ));
         }
         if self.replies().kept.is_none() {
             return dialogue.reply(line, next);

@@ -5,11 +5,13 @@ use std::path::PathBuf;
 use std::sync::mpsc::Sender;
 
 use hashferry_workloads::job::JobError;
+use hashferry_workloads::pauli::Rejection;
 use serde::Serialize;
 
 use super::afresh;
 use super::kept::{KeptAnswers, Outcome};
 use super::lines::Ticket;
+use super::stand_in::Spool;
 use crate::display::{Evaluation, json, print, say};
 use crate::error::{Error, ErrorKind, Result, budget, failed, usage};
 
@@ -49,6 +51,11 @@ pub enum Reply {
         error: String,
         out_of_memory: bool,
     },
+    /// The same, since it is for a build that the job no longer has.
+    Replaced {
+        error: String,
+        replaced: bool,
+    },
 }
 
 /// Turns what the ranks say into a reply.
@@ -57,7 +64,12 @@ pub type Reader = fn(&[u8]) -> postcard::Result<Reply>;
 impl Reply {
     pub fn read(reader: Reader, line: usize, outcome: Outcome<'_>) -> Self {
         let unreadable = |error| Self::Failure { error: format!("rank 0 gave no readable answer: {error}") };
-        outcome.map_or_else(|cause| Self::too_large(line, cause), |answer| reader(answer).unwrap_or_else(unreadable))
+        match outcome.map(|answer| (answer, Rejection::of(answer))) {
+            Ok((answer, None)) => reader(answer).unwrap_or_else(unreadable),
+            Ok((_, Some(why @ Rejection::Replaced))) => Self::Replaced { error: why.to_string(), replaced: true },
+            Ok((_, Some(why))) => Self::Failure { error: why.to_string() },
+            Err(cause) => Self::too_large(line, cause),
+        }
     }
 
     pub fn ready([terms, pairs]: [u64; 2], parameters: Vec<f64>, growth: Option<afresh::Growth>) -> Self {
@@ -87,13 +99,15 @@ pub struct Replies {
     /// The job's own point, until the line that says the build is ready has given it.
     pub unannounced: Option<Vec<f64>>,
     pub queue: VecDeque<(Place, Ticket)>,
-    /// Takes the ranks' answers in a job with no gradient, which waits for each.
+    /// Takes the ranks' answers while the thread that reads waits for each, as it does in a job with no gradient.
     pub dialogue: Option<Sender<Vec<u8>>>,
     /// The answers to the points of a regular file.
     pub kept: Option<KeptAnswers>,
-    /// The last line that the ranks were asked has outgrown the budget.
-    pub was_too_large: bool,
-    /// How many have, and the first one's error.
+    /// Where replies go for now, if this host stands in for the first.
+    pub spool: Option<Spool>,
+    /// The last line that the ranks were asked has made a build.
+    pub has_built: bool,
+    /// How many lines have outgrown the budget, and the first one's error.
     pub too_large: Option<(u64, String)>,
     /// The input has ended without going on from a step that did not fit.
     pub lacks_step: bool,
@@ -105,6 +119,8 @@ pub struct Replies {
     pub broken: Option<Error>,
     /// Why a reply could not be printed. No later one is, and the job stops.
     pub loss: Option<Error>,
+    /// Another host reads the points.
+    pub is_relieved: bool,
     /// The input may hold more points.
     pub is_reading: bool,
     /// It is a regular file, which the same command would read again.
@@ -136,7 +152,11 @@ impl Replies {
             if let (Reply::Answer { error_seconds, .. }, Some(sum)) = (reply, &mut self.error_seconds) {
                 *sum += error_seconds;
             }
-            if let Err(error) = print(json(reply)) {
+            let printed = match &mut self.spool {
+                Some(spool) => spool.add(json(reply)),
+                None => print(json(reply)),
+            };
+            if let Err(error) = printed {
                 self.loss.get_or_insert(error);
             }
             self.queue.pop_front();
@@ -165,7 +185,7 @@ impl Replies {
             kept.keep(request, answer);
         }
         let reply = Reply::read(read, number, answer);
-        self.was_too_large = answer.is_err();
+        self.has_built = matches!(reply, Reply::Built { .. });
         self.count_if_bad(&reply, number);
         self.queue[index].0 = Place::Settled(reply);
     }
@@ -177,7 +197,7 @@ impl Replies {
     fn count_if_bad(&mut self, reply: &Reply, number: usize) {
         let mistake = match reply {
             Reply::Refusal { error } => usage(error),
-            Reply::Failure { error } => failed(format!("line {number}: {error}")),
+            Reply::Failure { error } | Reply::Replaced { error, .. } => failed(format!("line {number}: {error}")),
             Reply::TooLarge { error, .. } => {
                 let (count, first) = self.too_large.get_or_insert_with(|| (0, error.clone()));
                 *count += 1;
@@ -201,7 +221,8 @@ impl Replies {
             return Err(error);
         }
         if self.is_reading || self.unannounced.is_some() || !self.queue.is_empty() {
-            let message = "the ranks finished before this host had an answer to every point".into();
+            let heir = if self.is_relieved { "; the host that stood in for it has printed them all" } else { "" };
+            let message = format!("the ranks finished before this host had an answer to every point{heir}");
             return Err(Error { kind: ErrorKind::Resumable, message, dir: None });
         }
         // A driver has read its errors, and has done without those lines. A file cannot.

@@ -4,6 +4,7 @@
 mod batch;
 mod catching_up;
 mod cleaners;
+mod clients;
 mod cuts;
 mod damaged_bytes;
 mod deadlocks;

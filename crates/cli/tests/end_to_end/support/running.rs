@@ -57,6 +57,10 @@ impl Running {
         text[..text.rfind('\n').map_or(0, |end| end + 1)].into()
     }
 
+    pub fn stdout(&self) -> String {
+        self.log("stdout")
+    }
+
     pub fn stderr(&self) -> String {
         self.log("stderr")
     }

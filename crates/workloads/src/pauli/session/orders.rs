@@ -119,4 +119,6 @@ pub enum Report {
     Missing,
     /// From the launcher itself: the order has outgrown the budget, and the ranks are back at their last commit.
     TooLarge(String),
+    /// The order does not decode.
+    Malformed,
 }

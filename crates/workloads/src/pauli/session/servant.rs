@@ -1,10 +1,11 @@
 //! The ranks' side of a dialogue.
 
-use hashferry::{Circuit, Error, Point, Propagator, Result, Summary, World, engine};
+use hashferry::{Circuit, Point, Propagator, Result, Summary, World, engine};
 
 use super::orders::{After, Found, NOTES_AT_ONCE, Order, Part, Report, Whole};
 use super::steps::{COUNTS_BYTES, last_counts};
 use crate::answer::Answer;
+use crate::pauli::Rejection;
 use crate::pauli::afresh::Reader;
 use crate::pauli::operator::Draft;
 use crate::pauli::requests::{Request, next_request};
@@ -22,6 +23,10 @@ pub struct Servant<'a> {
     last_counts: Option<[u64; 2]>,
     /// The last order may have left half a note, which no commit must hold.
     is_within_notes: bool,
+    /// The length of the notes when the terms were last read.
+    whole_notes_bytes: u64,
+    /// The id that the next order has, if it comes from the client of the last.
+    next_id: u64,
 }
 
 /// Carries out orders until there are no more. The answer has the counts of the circuit as it has grown.
@@ -29,12 +34,17 @@ pub fn serve(world: &mut World, reader: &Reader, propagator: Propagator<Strings>
     let mut servant = Servant::new(reader, propagator);
     servant.take_up_recap(world)?;
     while let Some((id, request)) = next_request(world, |world| servant.save_again(world))? {
+        servant.note_id(world, id)?;
         let report = servant.obey(world, request)?;
         if servant.last_counts.is_some() {
             break;
         }
         if world.rank() == 0 {
-            world.answer(id, &postcard::to_stdvec(&report).expect("plain data serialises"))?;
+            let answer = match report {
+                Report::Malformed => Rejection::Malformed.bytes().into(),
+                report => postcard::to_stdvec(&report).expect("plain data serialises"),
+            };
+            world.answer(id, &answer)?;
         }
     }
     let mut propagator = servant.propagator;
@@ -56,7 +66,16 @@ impl<'a> Servant<'a> {
         propagator.begin_serving();
         let mut own = Whole { gain: 1.0, all_zeros_ask: false };
         propagator.expect_parts(own.gain, |strings| own.all_zeros_ask = strings.all_zeros_ask);
-        Self { reader, propagator, unkept: None, own, last_counts: None, is_within_notes: false }
+        Self {
+            reader,
+            propagator,
+            unkept: None,
+            own,
+            last_counts: None,
+            is_within_notes: false,
+            whole_notes_bytes: 0,
+            next_id: 0,
+        }
     }
 
     /// A folder that has been resized, or that had no recap, gets one from its notes.
@@ -92,11 +111,21 @@ impl<'a> Servant<'a> {
         if self.is_within_notes { Ok(()) } else { self.propagator.commit(world) }
     }
 
+    /// Only the client that has read the terms may keep their answer. Another knows older notes, and would write over
+    /// the steps that it has missed. And half a note must not be left for it to find.
+    pub fn note_id(&mut self, world: &mut World, id: u64) -> Result<()> {
+        let is_same_client = std::mem::replace(&mut self.next_id, id.wrapping_add(1)) == id;
+        if !is_same_client && self.unkept.take().is_some() && std::mem::take(&mut self.is_within_notes) {
+            self.write_notes(world, self.whole_notes_bytes, Vec::new())?;
+        }
+        Ok(())
+    }
+
     pub fn obey(&mut self, world: &mut World, Request { point, growth }: Request) -> Result<Report> {
-        let order = postcard::from_bytes(&growth);
+        let Ok(order) = postcard::from_bytes(&growth) else { return Ok(Report::Malformed) };
         drop(growth);
-        self.is_within_notes = matches!(order, Ok(Order::Keep { is_last: false, .. } | Order::Restore { .. }));
-        match order.map_err(|error| Error::Malformed(format!("an order does not decode: {error}")))? {
+        self.is_within_notes = matches!(order, Order::Keep { is_last: false, .. } | Order::Restore { .. });
+        match order {
             Order::Recall { start } => {
                 let bytes = self.propagator.read_notes(world, start, NOTES_AT_ONCE)?;
                 Ok(Report::Notes {
@@ -114,6 +143,10 @@ impl<'a> Servant<'a> {
             }
             Order::Keep { start, .. } if self.unkept.is_none() || start > self.propagator.notes_bytes() => {
                 Ok(Report::Missing)
+            }
+            // The client has found that they are this very record, whose commit a restart had hidden.
+            Order::Keep { start, bytes, is_last: false } if start + bytes.len() as u64 <= self.whole_notes_bytes => {
+                Ok(Report::Done)
             }
             Order::Keep { start, bytes, is_last } => {
                 self.write_notes(world, start, bytes)?;
@@ -197,7 +230,7 @@ impl<'a> Servant<'a> {
         check_line(world)?;
         let (propagation, draft) = self.reader.read(world, &mut self.propagator)?;
         let (draft, operator) = draft.unzip();
-        self.unkept = Some(draft);
+        (self.unkept, self.whole_notes_bytes) = (Some(draft), self.propagator.notes_bytes());
         note_own_points_done(world)?;
         let found = Found { operator, ..self.reader.complete(propagation)? };
         Ok(Report::Read { found, notes_bytes: self.propagator.notes_bytes() })

@@ -34,7 +34,7 @@ pub fn converse(job: &PauliJob, lines: &[Value], processes: u32, losses: &[usize
         let mut ask = |request: Vec<u8>| {
             let is_lost = losses.contains(&sizes.len());
             sizes.push(request.len());
-            ranks(request, is_lost)
+            ranks((sizes.len() as u64, request), is_lost)
         };
         let mut dialogue = Dialogue::begin(job.clone(), Input::default(), &mut ask, &drop).unwrap();
         dialogue.standing(false).unwrap();
@@ -43,12 +43,12 @@ pub fn converse(job: &PauliJob, lines: &[Value], processes: u32, losses: &[usize
     (replies, sizes)
 }
 
-/// They take a request, and whether to start anew before it.
-type Ranks<'a> = &'a dyn Fn(Vec<u8>, bool) -> Option<Vec<u8>>;
+/// They take a request with its id, and whether to start anew before it.
+type Ranks<'a> = &'a dyn Fn((u64, Vec<u8>), bool) -> Option<Vec<u8>>;
 
 fn with_ranks<T>(job: &PauliJob, processes: u32, launcher: impl FnOnce(Ranks<'_>) -> T) -> T {
     let payload = crate::payload(&Job::Pauli(job.clone()), Mode::default());
-    let ((requests, taken), (reports, given)) = (channel::<Option<Vec<u8>>>(), channel());
+    let ((requests, taken), (reports, given)) = (channel::<Option<(u64, Vec<u8>)>>(), channel());
     let taken = Mutex::new(taken);
     // Returns whether to start again.
     let serve = |world: &mut World| {
@@ -59,7 +59,8 @@ fn with_ranks<T>(job: &PauliJob, processes: u32, launcher: impl FnOnce(Ranks<'_>
         loop {
             let request = (world.rank() == 0).then(|| taken.lock().unwrap().recv().ok()).flatten();
             let request = world.broadcast_value(&request)?;
-            let Some(Some(bytes)) = request else { return Ok(request.is_some()) };
+            let Some(Some((id, bytes))) = request else { return Ok(request.is_some()) };
+            servant.note_id(world, id)?;
             let report = servant.obey(world, Request::decode(&bytes))?;
             if world.rank() == 0 {
                 reports.send(Some(postcard::to_stdvec(&report).unwrap())).unwrap();
@@ -183,7 +184,11 @@ fn a_launcher_that_returns_keeps_the_steps_of_its_stand_in() {
     let (grown, grow) = (job(&json!({}), &[rotation(5)]), |seed| json!({"grow": [rotation(seed)]}));
     for line in [json!([0.1, 0.2]), grow(78), grow(3), json!({"steps": 3}), json!({"steps": 4})] {
         with_ranks(&grown, 2, |ranks| {
-            let [mut first, mut second, mut third] = [|request| ranks(request, false); 3];
+            let client = |first_id| {
+                let mut ids = first_id..;
+                move |request| ranks((ids.next()?, request), false)
+            };
+            let [mut first, mut second, mut third] = [1000, 2000, 3000].map(client);
             let begin = |ask| Dialogue::begin(grown.clone(), Input::default(), ask, &drop).unwrap();
             let reply = |to: &mut Dialogue<'_>, line: &Value| to.reply(line.to_string().as_bytes(), None).unwrap();
             let mut cut_off = begin(&mut first);
@@ -214,8 +219,9 @@ fn the_ranks_hold_no_step_that_was_refused() {
         with_ranks(&grown, 2, |ranks| {
             let mut numbers = 0..;
             let mut ask = |request| {
-                let report = ranks(request, false);
-                if numbers.next() == Some(refused) { Some(Dialogue::too_large("a buffer".into())) } else { report }
+                let number = numbers.next()?;
+                let report = ranks((number as u64, request), false);
+                if number == refused { Some(Dialogue::too_large("a buffer".into())) } else { report }
             };
             let mut dialogue = Dialogue::begin(grown.clone(), Input::default(), &mut ask, &drop).unwrap();
             dialogue.standing(false).unwrap();
@@ -272,4 +278,40 @@ fn a_long_scan_stops_adding_to_the_notes() {
     let points: Vec<_> = (0..40).map(|number| json!([number, 0])).collect();
     let (_, sizes) = converse(&job(&json!({"pool": pool, "errors": false}), &[rotation(5)]), &points, 2, &[]);
     assert!((64 << 10..72 << 10).contains(&sizes.iter().sum::<usize>()), "{sizes:?}");
+}
+
+/// One client is held up before each of its requests in turn. Meanwhile another adds a step of its own and is lost, before
+/// each of its own in turn.
+#[test]
+fn a_client_that_has_lost_its_turn_writes_over_no_step_and_leaves_no_half_of_one() {
+    let grown = job(&json!({"max_weight": 2, "min_coefficient": 1e-9}), &[rotation(5)]);
+    let step = |angle: f64, gates| {
+        json!({"grow": vec![json!({"pauli": "X2 Y3", "angle": angle}); gates], "at": "start"}).to_string().into_bytes()
+    };
+    let (own, others) = (step(0.01, 2500), [step(0.02, 1), step(0.03, 2500)]);
+    for (held, lost) in (0..12).flat_map(|held| (0..14).map(move |lost| (held, lost))) {
+        with_ranks(&grown, 1, |ranks| {
+            let converse = |first_id: u64, lines: &[&[u8]], before: &mut dyn FnMut(u64) -> bool| {
+                let mut sent = 0..;
+                let mut ask = |request| {
+                    sent.next().filter(|it| before(*it)).and_then(|it| ranks((first_id + it, request), false))
+                };
+                let mut dialogue = Dialogue::begin(grown.clone(), Input::default(), &mut ask, &drop).ok()?;
+                let steps = dialogue.standing(false).ok()?.steps;
+                dialogue.reply(json!({"steps": steps}).to_string().as_bytes(), None).ok()?;
+                let replies = lines.iter().map_while(|line| dialogue.reply(line, None).ok());
+                Some((steps, replies.filter(|reply| matches!(reply, Reply::Found(..))).count()))
+            };
+            let mut confirmed = 0;
+            let mut interrupt = |request| {
+                if request == held {
+                    confirmed =
+                        converse(2000, &[&others[0], &others[1]], &mut |it| it < lost).map_or(0, |(_, added)| added);
+                }
+                true
+            };
+            let (_, added) = converse(1000, &[&own], &mut interrupt).unwrap();
+            assert_eq!(converse(3000, &[], &mut |_| true), Some((confirmed + added, 0)), "{held} {lost}");
+        });
+    }
 }

@@ -1,0 +1,168 @@
+//! A client's requests, from their source to their replies. They are read no faster than they are answered.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+
+use hashferry_control::random_bytes;
+use hashferry_protocol::{Ask, Backlog, Bytes, Session, ToClient};
+
+use crate::{Event, mailbox, read_ahead_bytes};
+
+/// What a request takes while it waits, with its place in the queue and the allocator's share.
+fn held_bytes(request: &[u8]) -> usize {
+    request.len() + 96
+}
+
+/// The way to a desk.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Route {
+    /// The launcher's own agent at this place.
+    Agent(usize),
+    Caller,
+}
+
+pub struct Client {
+    pub backlog: Backlog,
+    sessions: BTreeMap<Route, Session>,
+    /// Tells the thread that reads how many bytes each reply has freed.
+    freed: Option<Sender<usize>>,
+}
+
+impl Client {
+    pub fn new() -> Self {
+        Self { backlog: Backlog::new(u64::from_le_bytes(random_bytes())), sessions: BTreeMap::new(), freed: None }
+    }
+
+    /// Starts a thread that offers what is to be put in the backlog, and then `None`, unless `offer` says that nobody listens.
+    pub fn fill_from(
+        &mut self,
+        source: Receiver<Vec<u8>>,
+        offer: impl Fn(Option<Vec<u8>>) -> bool + Send + 'static,
+    ) -> io::Result<()> {
+        let (sender, freed) = channel();
+        self.freed = Some(sender);
+        mailbox::spawn("requests", move || {
+            let mut bytes = 0;
+            for request in source {
+                bytes += held_bytes(&request);
+                if !offer(Some(request)) {
+                    return;
+                }
+                bytes -= freed.try_iter().sum::<usize>();
+                while bytes >= read_ahead_bytes() {
+                    let Ok(fewer) = freed.recv() else { return };
+                    bytes -= fewer;
+                }
+            }
+            offer(None);
+        })
+    }
+
+    /// Returns what is news in a desk's word. Each request gets one [`Event::Answer`] or [`Event::TooLarge`].
+    pub fn hear(&mut self, route: Route, word: ToClient) -> Vec<Event> {
+        match word {
+            ToClient::Open(opening) => {
+                self.sessions.insert(route, Session::new(&opening));
+                let published = opening.published.map(|bytes| Event::Published(Arc::unwrap_or_clone(bytes)));
+                return published.into_iter().chain(opening.budgets.map(Event::Serving)).collect();
+            }
+            ToClient::Closed => _ = self.sessions.remove(&route),
+            ToClient::Busy if self.backlog.note_busy() => {
+                return vec![Event::Notice("the job takes one client at a time, and another has it; waiting".into())];
+            }
+            ToClient::Reply(id, reply) => return Vec::from_iter(self.settle(id, reply)),
+            ToClient::Told(event) => return vec![event],
+            ToClient::Busy | ToClient::End(_) | ToClient::Hosts(_) | ToClient::DeskIs(_) => {}
+        }
+        Vec::new()
+    }
+
+    /// `None` for a repeat.
+    pub fn settle(&mut self, id: u64, reply: Result<Bytes, String>) -> Option<Event> {
+        let request = self.backlog.settle(id, reply.as_ref().map_or(0, |answer| answer.len()))?;
+        let _ = self.freed.as_ref().map(|freed| freed.send(held_bytes(&request)));
+        Some(
+            reply.map_or_else(
+                |cause| Event::TooLarge { id, cause },
+                |answer| Event::Answer(Arc::unwrap_or_clone(answer)),
+            ),
+        )
+    }
+
+    /// Refuses the oldest request, if no desk would take it.
+    pub fn refuse_oversized(&mut self) -> Option<Event> {
+        let mut reasons = self.sessions.values().map(|session| self.backlog.why_oversized(session));
+        let why = reasons.next()?.filter(|_| reasons.all(|why| why.is_some()))?;
+        self.settle(self.backlog.oldest()?, Err(why))
+    }
+
+    /// Tells each desk what it has yet to hear.
+    pub fn speak(&mut self, mut send: impl FnMut(Route, Ask)) {
+        for (route, session) in &mut self.sessions {
+            std::iter::from_fn(|| self.backlog.next_ask(session)).for_each(|ask| send(*route, ask));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hashferry_protocol::{Allowance, Opening, Wish};
+
+    use super::*;
+
+    fn open(client: &mut Client, place: usize, allowance: Allowance) {
+        client.hear(Route::Agent(place), ToClient::Open(Box::new(Opening { allowance, ..Opening::default() })));
+    }
+
+    #[test]
+    fn long_requests_are_read_and_sent_within_their_bounds_and_in_order() {
+        const BYTES: usize = 3 << 20;
+        let ((source, requests), (offers, offered), mut client) = (channel(), channel(), Client::new());
+        (0..20).for_each(|number| source.send(vec![number; BYTES]).unwrap());
+        drop(source);
+        client.fill_from(requests, move |request| offers.send(request).is_ok()).unwrap();
+        open(&mut client, 0, Allowance { shared_bytes: 8 << 20, most_bytes: u64::MAX });
+        let (mut read, mut sent) = (0, Vec::new());
+        for number in 0..20 {
+            let needed = offered.iter().take((number + 3_usize).min(20).saturating_sub(read));
+            for request in needed.chain(offered.try_iter()).flatten() {
+                client.backlog.push(request);
+                read += 1;
+            }
+            assert!((read - number) * BYTES < read_ahead_bytes() + BYTES);
+            client.speak(|_, ask| {
+                sent.extend(if let Wish::Request(id, it) = ask.wish { Some((id, it[0])) } else { None })
+            });
+            assert_eq!((sent[number].1, sent.len()), (number as u8, 20.min(number + 2)));
+            let mut is_news = |id| client.settle(id, Ok(Bytes::default())).is_some();
+            assert!(!is_news(sent[number].0 + 1) && is_news(sent[number].0) && !is_news(sent[number].0));
+        }
+    }
+
+    #[test]
+    fn an_agent_that_opens_late_takes_no_request_from_another() {
+        let (mut client, mut places) = (Client::new(), Vec::new());
+        [1, 0].into_iter().for_each(|place| open(&mut client, place, Allowance { shared_bytes: 9, most_bytes: 9 }));
+        client.backlog.push(vec![1]);
+        client.speak(|route, ask| places.push((route == Route::Agent(1), matches!(ask.wish, Wish::Request(..)))));
+        assert_eq!(places, [(false, true), (true, true)]);
+    }
+
+    #[test]
+    fn a_request_that_the_desk_would_not_take_is_refused_in_its_turn() {
+        let (mut client, mut sent) = (Client::new(), Vec::new());
+        [1, 10, 2].into_iter().for_each(|bytes| client.backlog.push(vec![0; bytes]));
+        assert_eq!(client.refuse_oversized(), None);
+        open(&mut client, 0, Allowance { shared_bytes: 99, most_bytes: 9 });
+        let mut speak = |client: &mut Client| client.speak(|_, ask| sent.push(ask.wish));
+        speak(&mut client);
+        assert_eq!(client.refuse_oversized(), None);
+        let first = client.backlog.oldest().unwrap();
+        client.settle(first, Ok(Bytes::default()));
+        assert!(matches!(client.refuse_oversized(), Some(Event::TooLarge { cause, .. }) if cause.contains("10 bytes")));
+        speak(&mut client);
+        assert_eq!(sent, [Wish::Request(first, vec![0].into()), Wish::Request(first + 2, vec![0; 2].into())]);
+    }
+}

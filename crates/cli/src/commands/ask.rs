@@ -1,0 +1,51 @@
+//! `hashferry ask`: the lines of `--points`, for a job that serves.
+
+use hashferry_agent::{Event, Launch, Service};
+use hashferry_workloads::Job;
+use serde::Serialize;
+
+use super::points::Server;
+use crate::args::Ask;
+use crate::display::{finish_printing, print_json, say};
+use crate::error::{Result, usage};
+use crate::{cluster, input};
+
+#[derive(Serialize)]
+struct Summary {
+    lines: u64,
+}
+
+pub fn ask(arguments: &Ask) -> Result<()> {
+    if input::is_standard(&arguments.job) {
+        return Err(usage("the job and the points cannot both come from standard input"));
+    }
+    let timeout = arguments.timeout.unwrap_or(Launch::TIMEOUT);
+    let hosts = cluster::listed_hosts(arguments.hosts.as_deref(), arguments.hostfile.as_deref(), timeout)?;
+    let secret = cluster::secret(arguments.secret_file.as_deref(), timeout)?;
+    let job = input::job(&arguments.job, None)?;
+    let service = Service {
+        hosts: hosts.map_or_else(|| vec!["127.0.0.1".into()], |listed| listed.names),
+        port: arguments.port.unwrap_or(cluster::DEFAULT_PORT),
+        secret,
+        identity: job.fingerprint(),
+        timeout,
+    };
+    let Job::Pauli(job) = job else {
+        return Err(usage(format!("`ask` needs a pauli job, which {} is not", arguments.job.display())));
+    };
+    let (server, requests) = Server::share(job, timeout)?;
+    let asked = hashferry_agent::ask(service, requests, |event| match event {
+        Event::Notice(notice) => {
+            say(notice);
+            Ok(())
+        }
+        event => server.observe(&event),
+    });
+    asked.map_err(|error| server.explain(error))?;
+    let lines = server.lines();
+    server.finish()?;
+    if arguments.json {
+        print_json(&Summary { lines })?;
+    }
+    finish_printing()
+}

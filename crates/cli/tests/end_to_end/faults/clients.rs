@@ -1,0 +1,170 @@
+//! Clients stream lines to four hosts, while each host in turn fails.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use super::namespace::{Namespace, both_ways, from};
+use super::rebuilds::STEP;
+use super::{TIMEOUT, kill_everything, signal_all};
+use crate::support::{Running, Scratch};
+
+const HOSTS: u16 = 4;
+
+/// Calls from loopback have this address, so no host has it.
+const PLACE: &str = "--hosts 127.0.0.[2-5] --secret-file secret";
+
+/// The number by which [`Namespace::cut`] knows the clients. The hosts follow.
+const CLIENTS: u16 = 0;
+
+struct Service<'a> {
+    hosts: Vec<Option<Running>>,
+    clients: Vec<Running>,
+    undisturbed: Running,
+    network: &'a Namespace<'a>,
+    lines: usize,
+    line: fn(usize) -> String,
+}
+
+fn point(number: usize) -> String {
+    format!("[0.{number}, 0.5]")
+}
+
+fn scratch(changes: Value) -> Scratch {
+    let scratch = Scratch::new();
+    scratch.vary("ising-ring.json", "job.json", changes);
+    scratch.write("secret", "a secret of the tests");
+    scratch
+}
+
+impl<'a> Service<'a> {
+    /// Each client is given only the first host.
+    fn start(network: &'a Namespace<'a>, clients: usize, line: fn(usize) -> String) -> Self {
+        let undisturbed = network.start("solve job.json -n 4 --points - --no-commit");
+        let client = |_| network.start("ask job.json --hosts 127.0.0.2 --secret-file secret --timeout 3min");
+        let (hosts, clients) = ((0..HOSTS).map(|_| None).collect(), (0..clients).map(client).collect());
+        let mut service = Self { hosts, clients, undisturbed, network, lines: 0, line };
+        (0..HOSTS).for_each(|machine| service.boot(machine));
+        let ready = service.undisturbed.next_json();
+        service.clients.iter_mut().for_each(|client| assert_eq!(client.next_json(), ready));
+        service
+    }
+
+    fn boot(&mut self, machine: u16) {
+        let command = format!("solve job.json -n 4 --serve {PLACE} {TIMEOUT} --machine {machine} --dir disk-{machine}");
+        self.hosts[usize::from(machine)] = Some(self.network.start(&command));
+    }
+
+    fn host(&mut self, machine: u16) -> &mut Running {
+        self.hosts[usize::from(machine)].as_mut().unwrap()
+    }
+
+    /// Strikes while lines are under way, and holds every reply against the undisturbed one.
+    fn stream_through(&mut self, fault: impl FnOnce(&mut Self)) {
+        const EACH: usize = 4;
+        let send = |service: &mut Self| {
+            for client in (0..EACH * service.clients.len()).map(|line| line / EACH) {
+                service.lines += 1;
+                let line = (service.line)(service.lines);
+                service.clients[client].send_line(&line);
+                service.undisturbed.send_line(&line);
+            }
+        };
+        send(self);
+        fault(self);
+        send(self);
+        for client in
+            (0..2 * EACH * self.clients.len()).map(|line| line / EACH % self.clients.len()).collect::<Vec<_>>()
+        {
+            let reply = self.clients[client].next_json();
+            assert!(reply.get("value").is_some(), "{reply}");
+            assert_eq!(reply, self.undisturbed.next_json());
+        }
+    }
+
+    /// Each host has one rank while all are members, and the next fault must find two copies of each.
+    fn wait_until_whole(&mut self, machine: u16, resumed_before: usize) {
+        let is_back = |run: &Running| run.stderr().matches("resumed from").count() > resumed_before;
+        self.host(machine).wait_for("its return", |run| {
+            (is_back(run) && run.family().iter().any(|process| process.rank == Some(machine.into()))).then_some(())
+        });
+        self.stream_through(|_| {});
+    }
+
+    fn fail_each_host(&mut self, strike: fn(&mut Self, u16), heal: fn(&mut Self, u16)) {
+        for machine in 0..HOSTS {
+            self.stream_through(|service| strike(service, machine));
+            let resumed =
+                self.hosts[usize::from(machine)].as_ref().map_or(0, |run| run.stderr().matches("resumed from").count());
+            heal(self, machine);
+            self.wait_until_whole(machine, resumed);
+        }
+    }
+
+    fn destroy(&mut self, machine: u16) {
+        kill_everything(self.hosts[usize::from(machine)].take().unwrap());
+        fs::remove_dir_all(self.network.path(&format!("disk-{machine}"))).unwrap();
+    }
+
+    fn finish(mut self) {
+        let each = 1 + self.lines / self.clients.len();
+        self.clients
+            .drain(..)
+            .for_each(|client| assert_eq!(client.finish().expect(0, &[]).stdout.lines().count(), each));
+        self.host(1).launcher().signal(Signal::TERM);
+        self.hosts.into_iter().flatten().for_each(|host| drop(host.finish().expect(75, &["stopped on a signal"])));
+    }
+}
+
+fn survive(changes: Value, (clients, line): (usize, fn(usize) -> String), faults: impl FnOnce(&mut Service<'_>)) {
+    let scratch = scratch(changes);
+    let Some(network) = Namespace::new(&scratch) else { return };
+    let mut service = Service::start(&network, clients, line);
+    faults(&mut service);
+    service.finish();
+}
+
+#[test]
+fn three_clients_outlast_the_loss_of_each_host() {
+    survive(json!({}), (3, point), |service| service.fail_each_host(Service::destroy, Service::boot));
+}
+
+#[test]
+fn three_clients_outlast_a_pause_of_each_host() {
+    survive(json!({}), (3, point), |service| {
+        service.fail_each_host(
+            |service, machine| signal_all(&service.host(machine).family(), Signal::STOP),
+            |service, machine| signal_all(&service.host(machine).family(), Signal::CONT),
+        )
+    });
+}
+
+/// The clients still hear the host that is cut off, and it still takes itself for that of rank 0.
+#[test]
+fn three_clients_outlast_a_cut_of_each_host_from_the_others() {
+    survive(json!({}), (3, point), |service| {
+        let strike = |service: &mut Service<'_>, machine| {
+            let mut pairs = from(machine + 1, HOSTS + 1);
+            pairs.retain(|(_, other)| *other != CLIENTS);
+            service.network.cut(&both_ways(&pairs));
+        };
+        service.fail_each_host(strike, |service, _| service.network.heal())
+    });
+}
+
+#[test]
+fn clients_that_cannot_reach_the_host_of_rank_0_go_through_another() {
+    survive(json!({}), (3, point), |service| {
+        service.stream_through(|service| service.network.cut(&both_ways(&[(CLIENTS, 1)])));
+        service.stream_through(|service| service.network.cut(&both_ways(&[(CLIENTS, 1), (CLIENTS, 2), (CLIENTS, 3)])));
+        assert!(!service.host(3).stderr().contains("restart"));
+    });
+}
+
+#[test]
+fn a_client_grows_a_job_through_the_loss_of_each_host() {
+    let line = |number: usize| if number.is_multiple_of(4) { point(1) } else { STEP.into() };
+    let changes = json!({"gradient": false, "min_coefficient": 1e-2});
+    survive(changes, (1, line), |service| service.fail_each_host(Service::destroy, Service::boot));
+}

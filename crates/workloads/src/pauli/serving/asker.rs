@@ -1,0 +1,117 @@
+//! The client's side: it makes the requests, in the order of the lines, and knows which build they are for.
+
+use zerocopy::{FromBytes, Immutable, IntoBytes, TryFromBytes};
+
+use crate::job::{Query, Rebuild};
+use crate::pauli::requests::Request;
+
+/// What a request asks for. It is the byte after the point. The [`BuildName`] follows, and unless that is the job's
+/// own, the build's slope floor and its point. A floor of NaN stands for the job's own.
+#[derive(Clone, Copy, PartialEq, TryFromBytes, IntoBytes, Immutable)]
+#[repr(u8)]
+pub enum Wish {
+    Evaluation,
+    EvaluationWithoutErrors,
+    /// It has no point to evaluate, and nor has the next.
+    Build,
+    Latest,
+}
+
+/// The default is the job's own, for a client that shares the job.
+#[derive(Clone, Copy, Default, PartialEq, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct BuildName {
+    /// One more than that of the build which its client meant to replace.
+    pub generation: u64,
+    /// Of its floor and its point.
+    pub digest: u64,
+}
+
+impl BuildName {
+    /// The generation of a job's only client, whose build is the one that counts.
+    pub const UNRIVALLED: u64 = u64::MAX;
+}
+
+/// The build that clients have ordered last, as commits hold it. Its floor and its point follow, unless it is the job's own.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Latest {
+    pub name: BuildName,
+    pub counts: [u64; 2],
+}
+
+/// What the ranks say in place of an answer. No answer has these bytes.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum Rejection {
+    /// The request names a build that is no longer the job's.
+    #[error(
+        "another client has replaced the build that this line is for. Send a `build` line, or connect again to take \
+         the job's latest build"
+    )]
+    Replaced,
+    /// No client of this job makes such a request.
+    #[error("the ranks cannot read its request")]
+    Malformed,
+}
+
+impl Rejection {
+    pub(in crate::pauli) fn bytes(self) -> &'static [u8] {
+        if self == Self::Replaced { &[u8::MAX] } else { &[] }
+    }
+
+    /// The one that an answer stands for, if any.
+    pub fn of(answer: &[u8]) -> Option<Self> {
+        [Self::Replaced, Self::Malformed].into_iter().find(|rejection| rejection.bytes() == answer)
+    }
+}
+
+/// Makes the requests for one build. The default is for the job's own, and for its only client.
+pub struct Asker {
+    name: BuildName,
+    /// The floor and the point.
+    build: Vec<u8>,
+}
+
+impl Default for Asker {
+    fn default() -> Self {
+        Self { name: BuildName { generation: BuildName::UNRIVALLED, digest: 0 }, build: Vec::new() }
+    }
+}
+
+impl Asker {
+    /// The request whose answer is for [`sharing`](Self::sharing).
+    pub fn which_is_latest() -> Vec<u8> {
+        Self { name: BuildName::default(), build: Vec::new() }.request(&[], Wish::Latest)
+    }
+
+    /// For one of several clients, and the job's latest build. Beside it come that one's terms and pairs.
+    pub fn sharing(answer: &[u8]) -> Option<(Self, [u64; 2])> {
+        let (Latest { name, counts }, build) = Latest::read_from_prefix(answer).ok()?;
+        Some((Self { name, build: build.to_vec() }, counts))
+    }
+
+    /// Where its build was made, unless that is the job's own.
+    pub fn parameters(&self) -> Option<Vec<f64>> {
+        let numbers = self.build.get(size_of::<f64>()..)?.as_chunks().0;
+        Some(numbers.iter().map(|&number| f64::from_ne_bytes(number)).collect())
+    }
+
+    /// It is answered by an [`Outcome`](crate::answer::Outcome), in postcard.
+    pub fn point(&self, query: &Query) -> Vec<u8> {
+        self.request(&query.point, if query.wants_errors { Wish::Evaluation } else { Wish::EvaluationWithoutErrors })
+    }
+
+    /// The asker for a build that replaces this one's, and the request for it. That is answered by the build's terms and
+    /// pairs, as two `u64` in postcard.
+    pub fn rebuild(&self, Rebuild { point, slope_floor }: &Rebuild) -> (Self, Vec<u8>) {
+        let build = [slope_floor.unwrap_or(f64::NAN).as_bytes(), point.as_bytes()].concat();
+        let digest = u64::from_le_bytes(*blake3::hash(&build).as_bytes().first_chunk().expect("it has 32 bytes")) | 1;
+        let next = Self { name: BuildName { generation: self.name.generation.saturating_add(1), digest }, build };
+        let request = next.request(&[], Wish::Build);
+        (next, request)
+    }
+
+    fn request(&self, point: &[f64], wish: Wish) -> Vec<u8> {
+        Request::encode(point, &[wish.as_bytes(), self.name.as_bytes(), &self.build].concat())
+    }
+}
