@@ -68,7 +68,7 @@ class Service:
         """Of any client, from its last line before so many events."""
         start, lines = self.case.recorder.events[since - 1]["time"], of_kind(self.case.recorder.events, "stdout")
         own = ([line["time"] for line in lines if line["launch"] == client.launch.number] for client in self.clients)
-        return max(end - begin for times in own for begin, end in pairwise(times) if end > start)
+        return float(max(end - begin for times in own for begin, end in pairwise(times) if end > start))
 
     def finish(self) -> None:
         for client in self.clients:

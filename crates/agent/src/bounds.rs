@@ -212,6 +212,18 @@ pub const CLIENT_LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// The unanswered calls that it keeps. At three for each pause, a slow host has over 5 s for its handshake.
 pub const MAX_CLIENT_CALLS: usize = 32;
 
+/// `status` asks a further host after this pause, so that one which hangs holds up nothing.
+pub const INQUIRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Once a host has answered that may be cut off from the rest, it waits this long for another.
+pub const INQUIRY_SECOND_OPINION: Duration = Duration::from_secs(1);
+
+/// How long the agents of a traced job that has stopped try to bring their timelines together. A lost host adds this to the stop.
+pub const TIMELINE_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How long they then wait for the file to be written. The largest takes a few seconds.
+pub const TRACE_WRITING_PATIENCE: Duration = Duration::from_secs(6);
+
 /// The newest exchanges that each machine's timeline keeps. A file then stays under about 120 MB.
 pub fn traced_exchanges(machines: usize) -> usize {
     ((1 << 18) / machines).clamp(128, 1 << 14)

@@ -129,6 +129,9 @@ fn read_status(dir: &Path, most_parts: usize) -> Result<Status, Error> {
         (false, State::Running | State::Waiting) => State::Stopped,
         (_, state) => state,
     };
+    if matches!(status.state, State::Stopped | State::Finished) {
+        status.away.clear();
+    }
     record.into_iter().for_each(|record| show_record(&mut status, record));
     // The file is written once a second at best.
     if let Some(commit) = reported.filter(|commit| commit.epoch.counter == status.epoch) {

@@ -1,6 +1,7 @@
 //! What to run, and where.
 
 use std::ffi::OsString;
+use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -54,6 +55,8 @@ pub struct Launch {
     pub arrangement: Arrangement,
     /// `dir` is one folder that all machines see and that outlives them, so no second copies are made.
     pub shared_storage: bool,
+    /// Use `dir` though its group can write it. That then holds for all launches of this process.
+    pub trusts_group: bool,
     /// Use TCP even between the ranks of one machine.
     pub tcp_only: bool,
     /// The network interfaces for routers and copies. With none, those go by the hosts' names.
@@ -111,6 +114,7 @@ impl Launch {
             placement: Placement::OneMachine,
             arrangement: Arrangement::default(),
             shared_storage: false,
+            trusts_group: false,
             tcp_only: false,
             interfaces: Vec::new(),
             cores_per_rank: None,
@@ -180,6 +184,8 @@ pub struct Hosts {
     pub machine: u16,
     /// The port on which every agent listens.
     pub port: u16,
+    /// Where this host listens, if its name and that port lead there only through a gateway.
+    pub listen: Option<SocketAddr>,
     /// What every link must prove that it knows.
     pub secret: Secret,
     /// A number for this host's rack, if the hosts each know only their own.

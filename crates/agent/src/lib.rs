@@ -9,7 +9,7 @@
 //! | [`watch`], [`serve_tracer`] | a solver whose opens are recorded, and its tracer |
 //! | [`Entrance`], [`Service`], [`ask`] | a job that takes clients, and one of those |
 //! | [`Event`], [`Outcome`], [`Error`] | what a launch tells its caller |
-//! | [`status`], [`glance`], [`committed_size`], [`drain`] | calls about a job, from outside it |
+//! | [`status`], [`status_from`], [`glance`], [`committed_size`], [`drain`] | calls about a job, from outside it |
 //! | [`Room`], [`DiskWatch`], [`blame`] | what a host has room for, and which of its limits has been reached |
 
 mod agent;
@@ -38,13 +38,14 @@ mod system;
 mod trace;
 
 pub use bounds::open_files_needed;
-pub use clients::{Service, ask};
+pub use clients::{Service, ask, status_from};
 pub use disk_watch::DiskWatch;
 pub use drain::drain;
 pub use folder::{committed_size, glance, status};
 pub use hashferry_control::{Blocking, make_durable, write_whole};
 pub use hashferry_protocol::{
-    Arrangement, Culprit, Error, ErrorKind, Event, Fault, Intake, Outcome, Pace, Progress, Rebuild, State, Status,
+    Absence, Arrangement, AwayHost, Culprit, Error, ErrorKind, Event, Fault, Intake, Outcome, Pace, Progress, Rebuild,
+    State, Status,
 };
 pub use identity::{Inputs, TRACER_ROLE, serve_tracer, watch};
 pub use launch::{Entrance, Hosts, Launch, Placement, Reckoning};

@@ -234,6 +234,11 @@ impl Site {
         blake3::hash(&wire::encode(&(RELEASE, identity))).into()
     }
 
+    /// The same for a caller that only asks for the status, of whichever job.
+    pub fn inquiry_terms() -> [u8; 32] {
+        Self::client_terms([0; 32])
+    }
+
     /// What clients are told of the hosts.
     pub fn roster(&self, directory: &Directory) -> Roster {
         Roster {
@@ -250,11 +255,17 @@ impl Site {
 
     /// That of one life of this machine's agent.
     pub fn endpoint(&self, me: Ident, listeners: &[TcpListener]) -> io::Result<Endpoint> {
+        // Behind a gateway it has no address of its own that others could call.
+        let is_behind_gateway = matches!(&self.launch.placement, Placement::Hosts(hosts) if hosts.listen.is_some());
+        let (address, listeners) = match is_behind_gateway {
+            true => ((Ipv4Addr::UNSPECIFIED, 0).into(), &[][..]),
+            false => (self.addresses[usize::from(self.machine)].expect("an agent knows its own address"), listeners),
+        };
         Ok(Endpoint {
             me,
             terms: self.terms(),
             secret: self.secret.clone(),
-            address: self.addresses[usize::from(self.machine)].expect("an agent knows its own address"),
+            address,
             ips: listeners.iter().map(|listener| Ok(listener.local_addr()?.ip())).collect::<io::Result<_>>()?,
             directory: self.directory(),
             fabric: Fabric::default(),

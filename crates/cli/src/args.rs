@@ -1,6 +1,7 @@
 //! The commands and their options. The comments here are the help text.
 
 use std::ffi::OsString;
+use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -40,7 +41,7 @@ pub enum Command {
     Reference(Reference),
     /// Predict a job's memory, disk and links, and say whether it fits
     Plan(Plan),
-    /// Show a running or stopped job
+    /// Show a job from its folder, or a running one from any machine that has its secret
     Status(Status),
     /// Have a running job go on without this host
     Drain(Drain),
@@ -87,7 +88,20 @@ pub struct Ask {
     /// The job file that is served
     #[arg(value_name = "JOB.json")]
     pub job: PathBuf,
-    /// Some of the job's hosts, such as a,b or node[01-16]; any one names the rest [default: 127.0.0.1]
+    #[command(flatten)]
+    pub call: CallOptions,
+    /// How long to go on calling while no host answers, such as 5min [default: 30s]
+    #[arg(long, value_name = "TIME", value_parser = time)]
+    pub timeout: Option<Duration>,
+    /// End with one more JSON object, which counts the lines
+    #[arg(long)]
+    pub json: bool,
+}
+
+/// How a running job is reached.
+#[derive(Args)]
+pub struct CallOptions {
+    /// Some of the job's hosts, such as a,b or node[01-16]; any one that runs will do
     #[arg(long, value_name = "A,B,...", conflicts_with = "hostfile")]
     pub hosts: Option<String>,
     /// The same from a file, one host a line
@@ -99,12 +113,6 @@ pub struct Ask {
     /// The job's secret [default: the variable HASHFERRY_SECRET]
     #[arg(long, value_name = "FILE")]
     pub secret_file: Option<PathBuf>,
-    /// How long to go on calling while no host answers, such as 5min [default: 30s]
-    #[arg(long, value_name = "TIME", value_parser = time)]
-    pub timeout: Option<Duration>,
-    /// End with one more JSON object, which counts the lines
-    #[arg(long)]
-    pub json: bool,
 }
 
 #[derive(Args)]
@@ -190,8 +198,10 @@ pub struct Plan {
 #[derive(Args)]
 pub struct Status {
     /// The job's state folder
-    #[arg(long)]
-    pub dir: PathBuf,
+    #[arg(long, required_unless_present_any = ["hosts", "hostfile"], conflicts_with = "CallOptions")]
+    pub dir: Option<PathBuf>,
+    #[command(flatten)]
+    pub call: CallOptions,
     /// Print one JSON object
     #[arg(long)]
     pub json: bool,
@@ -264,6 +274,9 @@ pub struct CommitOptions {
     /// DIR is one folder that every machine sees and that outlives them, so make no second copies
     #[arg(long, requires = "dir")]
     pub shared_storage: bool,
+    /// Use DIR though its group can write it, as on a volume that Kubernetes mounts with fsGroup
+    #[arg(long, requires = "dir")]
+    pub trust_group: bool,
 }
 
 #[derive(Args)]
@@ -281,6 +294,9 @@ pub struct ClusterOptions {
     /// The port on which every host's agent listens [default: 7431, or one picked by the Slurm job and step]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     pub port: Option<u16>,
+    /// Listen here, such as 0.0.0.0 or 0.0.0.0:80, if a gateway passes --port on to this host [default: its name's address]
+    #[arg(long, value_name = "ADDRESS", value_parser = listen_address, conflicts_with_all = ["interface", "machines"])]
+    pub listen: Option<SocketAddr>,
     /// The network interfaces for the job's traffic, such as ib0 [default: the one that the host's name is on]
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     pub interface: Vec<String>,
@@ -312,6 +328,12 @@ fn known_name() -> PossibleValuesParser {
 fn variable(text: &str) -> Result<OsString, &'static str> {
     let is_name = !text.is_empty() && !text.contains(['=', ',', ' ']);
     is_name.then(|| text.into()).ok_or("give one variable's name, and set its value in the environment")
+}
+
+/// Port 0 stands for `--port`.
+fn listen_address(text: &str) -> Result<SocketAddr, &'static str> {
+    let address = text.parse().or_else(|_| text.parse().map(|ip| SocketAddr::new(ip, 0)));
+    address.map_err(|_| "write an address such as 0.0.0.0 or ::, or with a port as 0.0.0.0:80 or [::]:80")
 }
 
 fn size(text: &str) -> Result<u64, &'static str> {

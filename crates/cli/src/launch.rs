@@ -59,6 +59,7 @@ impl Launcher {
             placement: cluster.placement()?,
             arrangement: cluster.arrangement.clone(),
             shared_storage: commits.shared_storage,
+            trusts_group: commits.trust_group,
             tcp_only: options.cluster.tcp,
             interfaces: cluster.interfaces(),
             cores_per_rank: options.cluster.cores_per_rank,

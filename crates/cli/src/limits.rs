@@ -58,3 +58,6 @@ pub const BYTES_PER_BYTE_OF_STEP: u64 = 8;
 /// Once the job has finished, a host other than the first waits so long for more of a piped input of its own. A copy
 /// that a starter passes on lags by far less, and a pipe that is merely left open costs this at every exit.
 pub const OTHER_INPUT_PAUSE: Duration = Duration::from_millis(500);
+
+/// How long `status` waits for any host to answer.
+pub const STATUS_PATIENCE: Duration = Duration::from_secs(5);

@@ -50,7 +50,7 @@ impl Layout {
     }
 
     /// How many ranks each machine runs, if any.
-    pub(super) fn loads(&self) -> BTreeMap<u16, u32> {
+    pub fn loads(&self) -> BTreeMap<u16, u32> {
         let mut loads = BTreeMap::new();
         self.machine_of.iter().for_each(|machine| *loads.entry(*machine).or_default() += 1);
         loads

@@ -92,10 +92,12 @@ pub use node::Node;
 pub use placement::{Means, homes};
 pub use price::Price;
 pub use rank_list::{OfRank, RankList};
-pub use report::{Culprit, Error, ErrorKind, Event, Fault, Intake, Outcome, Progress, State, Status};
+pub use report::{
+    Absence, AwayHost, Culprit, Error, ErrorKind, Event, Fault, Intake, Outcome, Progress, State, Status,
+};
 pub use roll_call::RollCall;
 pub use serving::{
-    Allowance, Ask, Backlog, Bytes, Desk, Link, Opening, Refusals, Roles, Roster, Session, Shown, ToClient,
+    Account, Allowance, Ask, Backlog, Bytes, Desk, Link, Opening, Refusals, Roles, Roster, Session, Shown, ToClient,
     Whereabouts, Wish,
 };
 pub use strain::Strain;

@@ -177,6 +177,8 @@ pub struct Directive {
     pub false_starts: BTreeMap<Ident, u32>,
     /// Why the latest attempt does without machines that are there.
     pub excuses: BTreeMap<u16, String>,
+    /// As of the last beat.
+    pub absences: Vec<(u16, crate::Absence)>,
     /// Of this attempt.
     pub notices: Vec<String>,
     pub progress: Progress,

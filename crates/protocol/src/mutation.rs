@@ -19,6 +19,8 @@ pub enum Mutation {
     TrustHalf,
     /// Wait for a silent member as if the machines on probation had no votes.
     OverlookProbationers,
+    /// Put a silent link down to either end, even if one is known to be slow.
+    BlameFarEnd,
     /// Count a folder that another has replaced.
     SkipFence,
     /// End the job for a disk's error, whatever a later look has found.

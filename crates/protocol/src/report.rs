@@ -283,6 +283,9 @@ pub struct Status {
     pub waits: Vec<(u32, u32)>,
     /// Who holds the job up or slows it down now, or else who ended the last attempt that failed.
     pub culprit: Option<Culprit>,
+    /// The hosts that a running job does without or waits for.
+    #[serde(default)]
+    pub away: Vec<AwayHost>,
     /// Why the last launch stopped, if it said.
     pub stopped_because: Option<String>,
     /// The size of the folder.
@@ -302,6 +305,30 @@ pub enum State {
     Finished,
 }
 
+/// A host that has no part in a running job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AwayHost {
+    /// Its place in the list.
+    pub machine: u16,
+    /// Its name.
+    pub host: String,
+    /// How it is away.
+    pub absence: Absence,
+    /// Why it is left out, unless it has only just come back.
+    pub why: Option<String>,
+}
+
+/// How a host is away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Absence {
+    /// It is dead, paused or cut off.
+    Silent,
+    /// The user has taken it out.
+    Drained,
+    /// It is heard, but is sick or has yet to catch up.
+    LeftOut,
+}
+
 impl Status {
     /// That of a job of which nothing more is known.
     pub fn stopped(processes: u32, machines: u16) -> Self {
@@ -318,6 +345,7 @@ impl Status {
             safe_point: 0,
             waits,
             culprit,
+            away: Vec::new(),
             stopped_because,
             disk_bytes,
         }

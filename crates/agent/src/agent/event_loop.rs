@@ -3,6 +3,7 @@
 mod catch_up;
 mod check;
 mod clients;
+mod timelines;
 
 use std::io;
 use std::net::TcpListener;
@@ -53,6 +54,7 @@ pub struct Agent<'a> {
     status_writer: StatusWriter,
     drain_listener: Option<DrainListener>,
     reception: Reception,
+    timelines: timelines::Timelines,
     failed_disk: Option<FailedDisk>,
     loan: Option<Loan>,
     /// The pass over its stock that is under way.
@@ -103,6 +105,7 @@ impl<'a> Agent<'a> {
             status_writer,
             drain_listener: DrainListener::open(site),
             reception: Reception::default(),
+            timelines: Default::default(),
             node,
             attempt: None,
             last_crew: None,
@@ -514,6 +517,7 @@ impl<'a> Agent<'a> {
 
     fn dismiss(&mut self, reason: String) {
         self.close_desk();
+        self.keep_timeline();
         if let Some(attempt) = self.attempt.take() {
             self.last_crew = Some(attempt.end(reason));
         }
@@ -567,6 +571,8 @@ impl<'a> Agent<'a> {
                     attempt.routes.answer(to_place, from_router, greeting.from.machine, stream);
                 }
                 (Purpose::Client | Purpose::Through, _) => self.admit_client(&greeting, stream, now),
+                (Purpose::Status, _) => self.give_account(&greeting, stream),
+                (Purpose::Timeline(epoch), _) => self.timelines.note_call(epoch, stream),
                 (Purpose::Probe, _) => _ = Probe::answer(stream, self.config.timeout),
                 (Purpose::Fetch(epoch), Some(attempt)) if epoch == attempt.epoch => {
                     attempt.copier.serve_fetch(greeting.from.machine, stream, attempt.inventory.clone());
@@ -749,6 +755,9 @@ impl<'a> Agent<'a> {
             Exit::End(Ending { verdict: Err(error), .. }) => error.to_string(),
             _ => "the attempt is over".into(),
         });
+        if matches!(&exit, Exit::End(Ending { verdict: Err(error), .. }) if error.kind != ErrorKind::Drained) {
+            self.save_trace();
+        }
         if let Some(mut mesh) = self.mesh.take() {
             let deadline = self.born.elapsed() + FAREWELL;
             let verdict = self.node.last_directive();

@@ -1,11 +1,12 @@
 //! Writes the status file of a running agent.
 
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 use std::{fs, io};
 
 use hashferry_control::Level;
-use hashferry_protocol::{Ending, Node};
+use hashferry_protocol::{Absence, Account, AwayHost, Ending, Node};
 use hashferry_store::{Folder, Standing};
 
 use crate::bounds::STATUS_INTERVAL;
@@ -19,6 +20,7 @@ pub struct StatusWriter {
     writer: Option<(Sender<Order>, Receiver<()>)>,
     content: StatusFile,
     machine: u16,
+    hosts: Arc<[String]>,
     /// Nobody else's status file can be seen from here.
     is_alone: bool,
     /// The launch then succeeds on any agent's word, and the leader may be killed before it has written that down.
@@ -79,6 +81,7 @@ impl StatusWriter {
                 missed_epochs: 0,
             },
             machine: site.machine,
+            hosts: site.hosts.clone(),
             is_alone: !site.shares_launcher() && !site.launch.shared_storage,
             shares_launcher: site.shares_launcher(),
             is_new_job: standing.record.is_none(),
@@ -101,22 +104,58 @@ impl StatusWriter {
         status.is_count = commit.map_or(status.is_count, |_| directive.commits.is_count);
     }
 
-    fn update(&mut self, node: &Node) -> bool {
-        let (directive, status) = (node.directive(), &mut self.content.status);
+    fn away(&self, node: &Node) -> Vec<AwayHost> {
+        // A leader cannot tell of its own silence.
+        let (directive, leader) = (node.directive(), node.awaited_leader().map(|it| (it.machine, Absence::Silent)));
+        let away = |&(machine, absence): &(u16, Absence)| AwayHost {
+            machine,
+            host: self.hosts[usize::from(machine)].clone(),
+            absence,
+            why: directive.excuses.get(&machine).filter(|_| absence == Absence::LeftOut).cloned(),
+        };
+        leader.iter().chain(&directive.absences).map(away).collect()
+    }
+
+    /// The job as it is now, but for the hosts that are away. They may be many, and this is called at each step.
+    fn look(&self, node: &Node) -> Status {
+        let (directive, last) = (node.directive(), &self.content.status);
         let awaited = node.awaited_leader().or(directive.waiting.as_ref());
-        let state = if awaited.is_some() { State::Waiting } else { State::Running };
         let culprit = awaited.or(directive.slow.first()).or(directive.setback.as_ref().map(|setback| &setback.culprit));
-        let is_news = (state, culprit) != (status.state, status.culprit.as_ref());
-        (status.state, status.culprit, status.progress) = (state, culprit.cloned(), directive.progress);
-        status.restarts = directive.setback.as_ref().map_or(0, |setback| setback.count);
-        status.waits.clone_from(&directive.waits);
-        self.content.message = culprit.map(ToString::to_string);
+        Status {
+            state: if awaited.is_some() { State::Waiting } else { State::Running },
+            epoch: last.epoch,
+            restarts: directive.setback.as_ref().map_or(0, |setback| setback.count),
+            progress: directive.progress,
+            is_count: last.is_count,
+            waits: directive.waits.clone(),
+            culprit: culprit.cloned(),
+            ..Status::stopped(last.processes, last.machines)
+        }
+    }
+
+    /// For a caller from outside. `disk_bytes` is the size of this host's folder.
+    pub fn account(&self, node: &Node, disk_bytes: u64) -> Account {
+        let commit = node.standing().record.and_then(|record| record.commit);
+        Account {
+            status: Status { disk_bytes, away: self.away(node), ..self.look(node) },
+            safe_point: commit.map_or(0, |commit| commit.safe_point),
+            is_in_touch: node.directive().has_quorum && !node.is_leader_late(),
+        }
+    }
+
+    /// Returns whether that cannot wait for the next interval.
+    fn update(&mut self, node: &Node) -> bool {
+        let (new, old) = (self.look(node), &self.content.status);
+        let is_news = (new.state, &new.culprit) != (old.state, &old.culprit);
+        (self.content.message, self.content.status) = (new.culprit.as_ref().map(ToString::to_string), new);
         is_news
     }
 
     fn write(&self, node: &Node) {
-        let order = || Order::Write(Box::new(self.content.clone()), node.directive().experience.has_committed);
-        self.writer.iter().for_each(|(sender, _)| drop(sender.send(order())));
+        let Some((sender, _)) = &self.writer else { return };
+        let mut content = Box::new(self.content.clone());
+        content.status.away = self.away(node);
+        let _ = sender.send(Order::Write(content, node.directive().experience.has_committed));
     }
 
     pub fn note(&mut self, node: &Node, now: Duration) {

@@ -59,7 +59,7 @@ pub fn ask(
         match message {
             Message::Request(Some(request)) => client.backlog.push(request),
             Message::Request(None) => client.backlog.close(None),
-            Message::Heard(Heard::Word(ToClient::End(error))) => return Err(error),
+            Message::Heard(Heard::Word(ToClient::Refused(error) | ToClient::End(error))) => return Err(error),
             Message::Heard(Heard::Word(word)) => {
                 has_told_of_silence = false;
                 client.hear(Route::Caller, word).into_iter().try_for_each(&mut events)?;

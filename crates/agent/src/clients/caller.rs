@@ -13,10 +13,9 @@ use hashferry_control::{Secret, random_bytes};
 use hashferry_protocol::{Ask, Ident, Opening, ToClient, Whereabouts, Wish};
 use mio::{Interest, Token};
 
-use super::connection::Connection;
 use crate::bounds::{CLIENT_FIRST_PAUSE, CLIENT_LONGEST_PAUSE, MAX_CLIENT_CALLS};
 use crate::mailbox::{self, EventQueue, Mailbox};
-use crate::net::{ANY_MACHINE, Directory, Endpoint, FailedCalls, Handshake, Purpose};
+use crate::net::{ANY_MACHINE, Connection, Directory, Endpoint, FailedCalls, Handshake, Purpose};
 
 const BOTH_WAYS: Interest = Interest::READABLE.add(Interest::WRITABLE);
 
@@ -295,6 +294,11 @@ impl Search {
             (_, call.machine, call.heard) = (call.handshakes.pop(), greeting.from.machine, now);
         }
         let received = call.connection.receive(MAX_MESSAGE_BYTES);
+        // One host that is full, or has been launched for another job, must not end a client that others serve.
+        if let ([ToClient::Refused(why), ..], Some(_)) = (&received.messages[..], self.last_heard) {
+            self.failed.note_refusal(call.address, why.to_string());
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
         if received.has_life {
             (call.heard, self.last_heard, self.failed) = (now, Some(now), FailedCalls::default());
         }
@@ -329,7 +333,7 @@ impl Search {
             }
             _ => {}
         }
-        if self.desk == Some(token) || matches!(word, ToClient::End(_)) {
+        if self.desk == Some(token) || matches!(word, ToClient::Refused(_) | ToClient::End(_)) {
             (self.hear)(Heard::Word(word));
         }
     }

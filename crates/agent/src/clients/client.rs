@@ -74,7 +74,12 @@ impl Client {
             }
             ToClient::Reply(id, reply) => return Vec::from_iter(self.settle(id, reply)),
             ToClient::Told(event) => return vec![event],
-            ToClient::Busy | ToClient::End(_) | ToClient::Hosts(_) | ToClient::DeskIs(_) => {}
+            ToClient::Busy
+            | ToClient::Refused(_)
+            | ToClient::End(_)
+            | ToClient::Hosts(_)
+            | ToClient::DeskIs(_)
+            | ToClient::Account(_) => {}
         }
         Vec::new()
     }

@@ -5,18 +5,19 @@
 //! | `client` | client | reads requests no faster than they are answered, and passes on each reply once |
 //! | `caller` | client | keeps a connection to whichever host runs rank 0 |
 //! | `ask` | client | joins those two, for a client that is no launcher |
+//! | `inquiry` | client | asks for the status, and no more |
 //! | `reception` | agent | serves all connections of clients, in the agent's own loop |
 //! | `tunnel` | agent | carries the bytes of a client that cannot reach that host |
-//! | `connection` | both | messages on a socket that does not block |
 
 mod ask;
 mod caller;
 mod client;
-mod connection;
+mod inquiry;
 mod reception;
 mod tunnel;
 
 pub use ask::{Service, ask};
 pub use caller::{Caller, Heard};
 pub use client::{Client, Route};
+pub use inquiry::status_from;
 pub use reception::{FIRST_CLIENT_TOKEN, Reception};

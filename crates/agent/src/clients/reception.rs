@@ -10,9 +10,9 @@ use hashferry_protocol::{Allowance, Ask, Desk, Link, Opening, Refusals, Roster, 
 use mio::{Interest, Registry, Token};
 use rustix::process::{Resource, getrlimit};
 
-use super::connection::Connection;
 use super::tunnel::Tunnel;
 use crate::bounds::{CLIENT_REQUEST_PARTS, CLIENT_SHARED_BYTES, MAX_CLIENTS};
+use crate::net::Connection;
 use crate::{Error, ErrorKind, Event, read_ahead_bytes, system};
 
 /// The mesh counts its own up from below.
@@ -79,10 +79,10 @@ impl Reception {
         FIRST_CLIENT_TOKEN + self.calls
     }
 
-    /// Tells a client why it is not served. A new socket takes that at once.
-    pub fn turn_away(stream: TcpStream, error: Error) {
+    /// Says one thing, which a new socket takes at once, and hangs up.
+    pub fn say_only(stream: TcpStream, word: &ToClient) {
         let mut connection = Connection::new(stream);
-        connection.queue(&ToClient::End(error));
+        connection.queue(word);
         let _ = connection.flush();
     }
 
@@ -97,7 +97,7 @@ impl Reception {
         stream.set_nonblocking(true)?;
         if self.is_full() {
             let why = format!("a host of the job has {MAX_CLIENTS} clients already, which is the most that it takes");
-            Self::turn_away(stream, Error::new(ErrorKind::Limit, why));
+            Self::say_only(stream, &ToClient::Refused(Error::new(ErrorKind::Limit, why)));
             return Ok(());
         }
         let (mut connection, token) = (Connection::new(mio::net::TcpStream::from_std(stream)), self.next_token());

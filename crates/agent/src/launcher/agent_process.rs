@@ -44,6 +44,7 @@ fn serve() -> io::Result<u8> {
     let listeners = Listeners { agents: vec![OwnedFd::from(listener).into()], ranks: None };
     let mut site: Site = wire::receive(&socket)?;
     (site.machine, site.setback) = wire::receive::<Particulars>(&socket)?;
+    site.launch.trusts_group.then(crate::lock::trust_group);
     system::make_room_for_files(open_files_needed(site.launch.processes.div_ceil(site.hosts.len() as u32)));
     let (orders, orders_read) = channel();
     let (signals, from_launcher, to_launcher) = (orders.clone(), socket.try_clone()?, Mutex::new(socket));

@@ -21,7 +21,7 @@ type Found = io::Result<Vec<IpAddr>>;
 /// is a slip of the keyboard. But a job that resumes does not wait for the others' names: their hosts may be gone. Nor
 /// does a host that is called meanwhile, as a running job calls its spare.
 pub fn join(site: &mut Site, hosts: Hosts, is_resuming: bool, events: &mut impl FnMut(Event)) -> io::Result<Listeners> {
-    let Hosts { names, machine, port, secret, .. } = hosts;
+    let Hosts { names, machine, port, secret, listen, .. } = hosts;
     let own = usize::from(machine);
     if names.len() > u16::MAX.into() || own >= names.len() {
         return Err(io::Error::other(format!("machine {machine} is not one of {} hosts", names.len())));
@@ -36,10 +36,11 @@ pub fn join(site: &mut Site, hosts: Hosts, is_resuming: bool, events: &mut impl 
         let answers = resolve_all(wanted.iter().map(|host| names[*host].clone()).collect(), timeout);
         wanted.into_iter().zip(answers).for_each(|(host, ips)| found[host] = ips);
 
-        let missing = found.iter().find_map(|ips| ips.as_ref().err()).filter(|_| !is_resuming).map(copy_of);
+        let mut needed = found.iter().enumerate().filter(|(host, _)| *host != own || listen.is_none());
+        let missing = needed.find_map(|(_, ips)| ips.as_ref().err()).filter(|_| !is_resuming).map(copy_of);
         let others = (0..names.len()).filter(|other| *other != own).filter_map(|other| found[other].as_ref().ok());
-        let own_ips =
-            found[own].as_ref().map_err(copy_of).and_then(|ips| own_ips(&names[own], ips, others.map(|ips| ips[0])));
+        let by_name = || own_ips(&names[own], found[own].as_ref().map_err(copy_of)?, others.map(|ips| ips[0]));
+        let own_ips = listen.map_or_else(by_name, |address| Ok(vec![address.ip()]));
         let (error, own_ips) = match (missing, own_ips) {
             (None, Ok(ips)) => break ips,
             (Some(error), own_ips) => (error, own_ips.unwrap_or_default()),
@@ -53,7 +54,7 @@ pub fn join(site: &mut Site, hosts: Hosts, is_resuming: bool, events: &mut impl 
         if !is_last && !std::mem::replace(&mut has_waited, true) {
             events(Event::Notice(format!("{error}; trying again for {timeout:?}")));
         }
-        let own_port = addresses(&found, port)[own].map_or(port, |address| address.port());
+        let own_port = listen.or(addresses(&found, port)[own]).map_or(port, |address| address.port());
         if is_called_within(LOOKUP_INTERVAL.min(timeout / 4), &listen_at(&own_ips, own_port).unwrap_or_default()) {
             break own_ips;
         }
@@ -63,9 +64,8 @@ pub fn join(site: &mut Site, hosts: Hosts, is_resuming: bool, events: &mut impl 
     };
     found.iter().filter_map(|ips| ips.as_ref().err()).for_each(|error| events(Event::Notice(error.to_string())));
     let mut addresses = addresses(&found, port);
-    let own_address = addresses[own].as_mut().expect("this host's name has resolved");
-    own_address.set_ip(own_ips[0]);
-    let agents = listen_at(&own_ips, own_address.port())?;
+    addresses[own].iter_mut().filter(|_| listen.is_none()).for_each(|address| address.set_ip(own_ips[0]));
+    let agents = listen_at(&own_ips, listen.or(addresses[own]).expect("this host's name has resolved").port())?;
     (site.machine, site.hosts, site.addresses, site.secret) = (machine, names.into(), addresses, secret);
     Ok(Listeners { agents, ranks: None })
 }

@@ -56,6 +56,7 @@ pub fn run(
         return Err(Error::new(ErrorKind::Usage, why));
     }
     make_room_for_files(&launch);
+    launch.trusts_group.then(crate::lock::trust_group);
     last_resort::arm(launch.timeout).map_err(|error| system::blame("cannot start", &error, ErrorKind::Failed))?;
     if launch.inputs.is_some() {
         identity::keep_stdin()

@@ -21,7 +21,7 @@ use fence::FencedDisk;
 pub use file::{LOCK, LockedFile, is_in_use};
 use hashferry_store::{Disk, Folder, RealDisk, at};
 use lease::Lease;
-pub use owner::check as check_owner;
+pub use owner::{check as check_owner, trust_group};
 
 use crate::bounds::LEASE;
 use crate::mailbox;

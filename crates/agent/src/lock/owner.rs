@@ -6,6 +6,8 @@ use std::fs::{self, Metadata, Permissions};
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use hashferry_store::{at, is_store_file};
 use rustix::process::{getegid, geteuid};
@@ -13,6 +15,13 @@ use rustix::process::{getegid, geteuid};
 const GROUP_WRITES: u32 = 0o020;
 const OTHERS_WRITE: u32 = 0o002;
 const STICKY: u32 = 0o1000;
+
+static TRUSTS_GROUP: AtomicBool = AtomicBool::new(false);
+
+/// Lets this process use folders that their group can write, as a container's platform may make them at each mount.
+pub fn trust_group() {
+    TRUSTS_GROUP.store(true, Relaxed);
+}
 
 /// # Errors
 /// `InvalidInput` if another user owns or can write the folder or one of its files, or if it holds files that the job
@@ -47,7 +56,7 @@ pub fn check(folder: &Path) -> io::Result<()> {
     }
     refuse(format!(
         "{} {fault}, who could make the job run code of theirs; give another --dir, or if you trust what it holds, \
-         make it yours alone with chown and chmod -R go-w",
+         make it yours alone with chown and chmod -R go-w. If only its group can write it, --trust-group allows that",
         path.display()
     ))
 }
@@ -73,7 +82,7 @@ fn is_of_a_job(path: &Path) -> bool {
 fn fault(file: &Metadata, user: u32, folder: &Metadata) -> Option<&'static str> {
     // Many systems give each user a group of their own.
     let is_own_group = file.gid() == getegid().as_raw() && file.gid() == user;
-    let writers = if is_own_group { OTHERS_WRITE } else { GROUP_WRITES | OTHERS_WRITE };
+    let writers = if is_own_group || TRUSTS_GROUP.load(Relaxed) { OTHERS_WRITE } else { GROUP_WRITES | OTHERS_WRITE };
     let is_guarded =
         if file.is_dir() { file.mode() & STICKY != 0 } else { file.is_symlink() || folder.mode() & 0o011 == 0 };
     if ![0, user].contains(&file.uid()) {

@@ -33,7 +33,11 @@ impl FailedCalls {
             io::ErrorKind::UnexpectedEof | io::ErrorKind::PermissionDenied => "not this job's agent".into(),
             kind => kind.to_string(),
         };
-        self.errors.insert(Some(address), error);
+        self.note_refusal(address, error);
+    }
+
+    pub fn note_refusal(&mut self, address: SocketAddr, why: String) {
+        self.errors.insert(Some(address), why);
     }
 }
 

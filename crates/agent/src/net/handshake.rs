@@ -45,7 +45,7 @@ type Nonce = [u8; NONCE_BYTES];
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Greeting {
     pub from: Ident,
-    /// Where it listens, which its name may not say.
+    /// Where it listens, which its name may not say. It is unspecified behind a gateway.
     pub address: SocketAddr,
     /// A digest of the job and of the settings on which all machines must agree.
     pub terms: [u8; 32],
@@ -78,9 +78,18 @@ pub enum Purpose {
     Stock(Epoch),
     /// To be joined to that host, for a client that cannot reach it.
     Through,
+    /// To ask how the job is doing.
+    Status,
+    /// To bring this machine's part of the trace, once the job has stopped.
+    Timeline(Epoch),
 }
 
 impl Purpose {
+    /// Whether the caller need be no host of the job.
+    pub fn is_of_client(self) -> bool {
+        matches!(self, Self::Client | Self::Through | Self::Status)
+    }
+
     /// Which of the chosen interfaces a link takes, counting round. `None` if it goes by the host's name.
     fn turn(self, machine: u16) -> Option<usize> {
         match self {
@@ -120,6 +129,11 @@ impl Endpoint {
     /// A call that does not block, and has no handshake yet.
     pub fn begin_plain_call(&self, address: SocketAddr) -> io::Result<mio::net::TcpStream> {
         begin_to_connect(socket_between(source_for(&self.ips, address.ip()), address)?, address)
+    }
+
+    /// One call that blocks, to whichever machine is there.
+    pub fn call_any(&self, address: SocketAddr, purpose: Purpose, timeout: Duration) -> io::Result<TcpStream> {
+        self.call_over(Way::ByName, (ANY_MACHINE, address), purpose, timeout).map_err(|(_, error)| error)
     }
 
     /// A socket for a call, and its handshake. It calls from an address on which this agent listens, if one is of the
@@ -412,7 +426,7 @@ impl Handshake {
             let signed = [&side[..], &reader.to_le_bytes(), &self.own_nonce, &other_nonce, greeting];
             endpoint.secret.verify(&signed, proof).then(|| postcard::from_bytes::<Greeting>(greeting).ok())?
         };
-        let is_client = |greeting: &Greeting| matches!(greeting.purpose, Purpose::Client | Purpose::Through);
+        let is_client = |greeting: &Greeting| greeting.purpose.is_of_client();
         let greeting = proved_for(endpoint.me.machine).or_else(|| proved_for(ANY_MACHINE).filter(is_client));
         let is_expected = |greeting: &Greeting| {
             self.dialled.is_none_or(|machine| [greeting.from.machine, ANY_MACHINE].contains(&machine))

@@ -221,7 +221,7 @@ impl Mesh {
 
     /// Says so if this host's name gives it no address on the network that leads to a machine.
     fn other_network(&self, machine: u16) -> Option<String> {
-        let remote = self.endpoint.directory.address(machine)?.ip();
+        let remote = self.endpoint.directory.address(machine).filter(|_| !self.endpoint.ips.is_empty())?.ip();
         let facing = address_facing(remote).ok().filter(|ip| !is_own(remote) && !self.endpoint.ips.contains(ip))?;
         Some(format!(
             ", and its own name gives {}, though its route there is from {facing}",
@@ -361,10 +361,15 @@ impl Mesh {
         }
     }
 
-    fn admit(&mut self, token: usize, greeting: Greeting, now: Duration) -> io::Result<()> {
+    fn admit(&mut self, token: usize, mut greeting: Greeting, now: Duration) -> io::Result<()> {
         let Ident { machine, life } = greeting.from;
         let mut link = self.links.remove(&token).expect("the link has just been served");
-        if matches!(greeting.purpose, Purpose::Client | Purpose::Through) {
+        // A host behind a gateway is told from a rival by where it is seen, and is called only by its name.
+        let call_back = Some(greeting.address).filter(|address| !address.ip().is_unspecified());
+        if call_back.is_none() {
+            greeting.address.set_ip(link.stream.peer_addr()?.ip());
+        }
+        if greeting.purpose.is_of_client() {
             self.registry.deregister(&mut link.stream)?;
             self.arrivals.push(Arrival::Bulk(greeting, link.stream.into()));
         } else if greeting.terms != self.endpoint.terms
@@ -407,7 +412,10 @@ impl Mesh {
             system::stamp_arrivals(&link.stream);
             peer.failed_calls = FailedCalls::default();
             peer.unspoken_since.get_or_insert(now);
-            self.endpoint.directory.note_proof(machine, link.address.unwrap_or(greeting.address));
+            link.address
+                .or(call_back)
+                .into_iter()
+                .for_each(|address| self.endpoint.directory.note_proof(machine, address));
             self.links.insert(token, link);
             self.pad(token);
             self.arrivals.push(Arrival::Up(machine));

@@ -1,5 +1,6 @@
 //! The connections between agents: a mesh of links for the protocol, and one connection for each stream of copies.
 
+mod connection;
 mod copies;
 mod damage;
 mod directory;
@@ -18,6 +19,7 @@ mod stocking;
 mod trial;
 mod waits;
 
+pub use connection::Connection;
 pub use copies::{Copier, CopyNews};
 pub use directory::{Directory, resolve, resolve_all};
 pub use fabric::{Fabric, choose_interfaces, describe_network};

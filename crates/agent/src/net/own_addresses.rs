@@ -46,7 +46,10 @@ pub fn own_ips(name: &str, ips: &[IpAddr], others: impl Iterator<Item = IpAddr>)
     }
     if ips.iter().all(|ip| is_routable(*ip)) {
         let ips = ips.iter().map(IpAddr::to_string).collect::<Vec<_>>().join(" or ");
-        let message = format!("cannot listen as {name}: this host does not have the address {ips}");
+        let message = format!(
+            "cannot listen as {name}: this host does not have the address {ips}. \
+             If a gateway passes the port on, as to a container, give --listen 0.0.0.0"
+        );
         return Err(io::Error::new(io::ErrorKind::AddrNotAvailable, message));
     }
     // Debian gives a host's own name a loopback address, and systemd may give it a link-local one.

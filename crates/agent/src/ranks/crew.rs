@@ -196,6 +196,11 @@ impl Crew {
         }
     }
 
+    /// What has been traced so far, if anything.
+    pub fn timeline(&self) -> Option<Vec<u8>> {
+        self.shared.trace()?.so_far()
+    }
+
     pub fn answer_peek(&self, has_requests: bool) {
         self.call(Call::Request(wire::encode(&ToRank::HasRequests(has_requests)).into()));
     }

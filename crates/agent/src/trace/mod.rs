@@ -1,14 +1,14 @@
 //! `--trace`: a timeline of each machine's exchanges.
 //!
 //! An agent merges what its ranks note, so a timeline does not grow with their number. When the solver has finished, the
-//! ranks carry every machine's to rank 0, whose agent writes the file.
+//! ranks carry every machine's to rank 0, whose agent writes the file. If the job stops before then, the agents carry them.
 
 mod file;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use hashferry_control::trace::{Exchange, ExchangeId, Leg};
@@ -97,9 +97,18 @@ impl Trace {
         if self.unfinished_ranks > 0 {
             return 0;
         }
-        self.timeline.legs = self.legs.take();
-        self.encoded = wire::encode(&self.timeline);
+        self.encoded = self.encode();
         self.encoded.len() as u64
+    }
+
+    fn encode(&mut self) -> Vec<u8> {
+        self.timeline.legs.extend(self.legs.take());
+        wire::encode(&self.timeline)
+    }
+
+    /// The timeline of ranks that will not finish, unless it is empty.
+    pub fn so_far(&mut self) -> Option<Vec<u8>> {
+        (!self.timeline.spans.is_empty()).then(|| self.encode())
     }
 
     pub fn part(&self, range: Range<u64>) -> Option<Vec<u8>> {
@@ -111,6 +120,17 @@ impl Trace {
         let file = self.file.get_or_insert_with(|| TraceFile::new(&self.path));
         file.add(wire::receive(timeline));
         let ended: io::Result<()> = self.file.take_if(|_| is_last).map_or(Ok(()), TraceFile::finish);
-        ended.map_err(|error| format!("cannot write the trace to {}: {error}", self.path.display()))
+        ended.map_err(|error| cannot_write(&self.path, &error))
     }
+}
+
+/// Makes the file from these machines' timelines.
+pub fn write_all(path: &Path, timelines: impl Iterator<Item = Vec<u8>>) -> Result<(), String> {
+    let mut file = TraceFile::new(path);
+    timelines.for_each(|timeline| file.add(wire::receive(&timeline[..])));
+    file.finish().map_err(|error| cannot_write(path, &error))
+}
+
+fn cannot_write(path: &Path, error: &io::Error) -> String {
+    format!("cannot write the trace to {}: {error}", path.display())
 }

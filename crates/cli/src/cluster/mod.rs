@@ -7,7 +7,7 @@ mod starter;
 
 use std::cell::OnceCell;
 use std::collections::HashSet;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -17,11 +17,10 @@ use hashferry_agent::{Arrangement, Entrance, ErrorKind, Hosts, Launch, Placement
 use hashferry_control::Secret;
 use hashferry_control::env::SECRET as SECRET_VARIABLE;
 
-use crate::args::Options;
+use crate::args::{CallOptions, Options};
 use crate::error::{Result, usage};
 use crate::{AGENT_ROLE, input, launch, limits};
 pub use other_input::{OtherInput, whole_intake};
-pub use starter::DEFAULT_PORT;
 use starter::Task;
 
 use self::host_file::HostFile;
@@ -132,14 +131,16 @@ impl<'a> Cluster<'a> {
 
     pub fn placement(&self) -> Result<Placement> {
         self.check_is_not_left_out()?;
+        let (listen, is_named) = (self.options.cluster.listen, !self.names.is_empty());
         Ok(match self.options.cluster.machines {
             Some(count) => Placement::Machines { count, agent_command: launch::own_command(AGENT_ROLE) },
-            None if self.names.len() <= usize::from(!self.is_served) => Placement::OneMachine,
+            None if self.hosts() == 1 && !(self.is_served && (is_named || listen.is_some())) => Placement::OneMachine,
             None => Placement::Hosts(Hosts {
                 secret: self.entrance()?.secret,
-                machine: self.machine()? as u16,
+                machine: if self.hosts() == 1 { 0 } else { self.machine()? as u16 },
                 port: self.port(),
-                names: self.names.clone(),
+                listen: listen.map(|at| SocketAddr::new(at.ip(), if at.port() == 0 { self.port() } else { at.port() })),
+                names: if self.names.is_empty() { vec![own_name()] } else { self.names.clone() },
                 rack: self.task.as_ref().filter(|_| self.arrangement.racks.is_empty()).and_then(Task::rack),
             }),
         })
@@ -206,8 +207,15 @@ impl<'a> Cluster<'a> {
     }
 }
 
+/// The hosts, the port and the secret by which a running job is called.
+pub fn way_to_job(options: &CallOptions, timeout: Duration) -> Result<(Vec<String>, u16, Secret)> {
+    let listed = listed_hosts(options.hosts.as_deref(), options.hostfile.as_deref(), timeout)?;
+    let hosts = listed.map_or_else(|| vec!["127.0.0.1".into()], |listed| listed.names);
+    Ok((hosts, options.port.unwrap_or(starter::DEFAULT_PORT), secret(options.secret_file.as_deref(), timeout)?))
+}
+
 /// Those of `--hosts` or `--hostfile`, if either is given.
-pub fn listed_hosts(list: Option<&str>, path: Option<&Path>, timeout: Duration) -> Result<Option<HostFile>> {
+fn listed_hosts(list: Option<&str>, path: Option<&Path>, timeout: Duration) -> Result<Option<HostFile>> {
     if let Some(list) = list {
         let names = names::from_list(list).map_err(|cause| usage(format!("--hosts: {cause}")))?;
         return Ok(Some(HostFile { names, left_out: HashSet::new(), racks: Vec::new() }));
@@ -220,7 +228,7 @@ pub fn listed_hosts(list: Option<&str>, path: Option<&Path>, timeout: Duration) 
 }
 
 /// From this file, or else from the environment.
-pub fn secret(path: Option<&Path>, timeout: Duration) -> Result<Secret> {
+fn secret(path: Option<&Path>, timeout: Duration) -> Result<Secret> {
     let (source, bytes) = match (path, std::env::var_os(SECRET_VARIABLE)) {
         (Some(path), _) => (path.display().to_string(), input::small_file(path, timeout)?),
         (None, Some(text)) => (SECRET_VARIABLE.into(), text.into_vec()),

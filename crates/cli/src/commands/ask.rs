@@ -20,16 +20,9 @@ pub fn ask(arguments: &Ask) -> Result<()> {
         return Err(usage("the job and the points cannot both come from standard input"));
     }
     let timeout = arguments.timeout.unwrap_or(Launch::TIMEOUT);
-    let hosts = cluster::listed_hosts(arguments.hosts.as_deref(), arguments.hostfile.as_deref(), timeout)?;
-    let secret = cluster::secret(arguments.secret_file.as_deref(), timeout)?;
+    let (hosts, port, secret) = cluster::way_to_job(&arguments.call, timeout)?;
     let job = input::job(&arguments.job, None)?;
-    let service = Service {
-        hosts: hosts.map_or_else(|| vec!["127.0.0.1".into()], |listed| listed.names),
-        port: arguments.port.unwrap_or(cluster::DEFAULT_PORT),
-        secret,
-        identity: job.fingerprint(),
-        timeout,
-    };
+    let service = Service { hosts, port, secret, identity: job.fingerprint(), timeout };
     let Job::Pauli(job) = job else {
         return Err(usage(format!("`ask` needs a pauli job, which {} is not", arguments.job.display())));
     };

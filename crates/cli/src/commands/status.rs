@@ -1,19 +1,21 @@
 //! `hashferry status`.
 
 use bytesize::ByteSize;
-use hashferry_agent::{Fault, State};
+use hashferry_agent::{Absence, AwayHost, Fault, State};
 use serde::Serialize;
 
 use super::points::kept_bytes;
 use crate::args::Status;
 use crate::display::{Count, Report, Table, print, step_text};
 use crate::error::Result;
+use crate::{cluster, limits};
 
 #[derive(Serialize)]
 struct Seen {
     state: &'static str,
     processes: u32,
     machines: u16,
+    away: Vec<Away>,
     round: u64,
     committed_round: u64,
     saved: u64,
@@ -29,6 +31,26 @@ struct Seen {
     waits: Vec<Wait>,
     culprit: Option<Culprit>,
     stopped_because: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Away {
+    machine: u16,
+    host: String,
+    state: &'static str,
+    message: String,
+}
+
+impl From<AwayHost> for Away {
+    fn from(AwayHost { machine, host, absence, why }: AwayHost) -> Self {
+        let (state, message) = match (absence, why) {
+            (Absence::Silent, _) => ("silent", format!("{host} is not heard")),
+            (Absence::Drained, _) => ("drained", format!("{host} has been drained")),
+            (Absence::LeftOut, Some(why)) => ("left_out", format!("{host} is left out: {why}")),
+            (Absence::LeftOut, None) => ("returning", format!("{host} is heard, and has yet to get its ranks back")),
+        };
+        Self { machine, host, state, message }
+    }
 }
 
 #[derive(Serialize)]
@@ -68,6 +90,7 @@ impl Report for Seen {
         table.row("state", self.state);
         table.row("processes", self.processes);
         table.row("machines", self.machines);
+        self.away.iter().for_each(|away| table.row("away", &away.message));
         // A propagator's gates differ too much for their count to be a share of its work.
         match (100 * u128::from(self.work_done)).checked_div(self.work_total.into()).filter(|_| self.step.is_none()) {
             Some(percent) => table.row("round", format_args!("{} ({percent}% done)", self.round)),
@@ -97,7 +120,13 @@ impl Report for Seen {
 }
 
 pub fn status(arguments: &Status) -> Result<()> {
-    let mut status = hashferry_agent::status(&arguments.dir)?;
+    let mut status = match &arguments.dir {
+        Some(dir) => hashferry_agent::status(dir)?,
+        None => {
+            let (hosts, port, secret) = cluster::way_to_job(&arguments.call, limits::STATUS_PATIENCE)?;
+            hashferry_agent::status_from(hosts, port, secret, limits::STATUS_PATIENCE)?
+        }
+    };
     // The ranks are seen only now and then, so the last sight of them may be older than the last commit.
     status.progress.round = status.progress.round.max(status.progress.committed_round);
     if status.state == State::Finished {
@@ -112,9 +141,10 @@ pub fn status(arguments: &Status) -> Result<()> {
         },
         processes: status.processes,
         machines: status.machines,
+        away: status.away.into_iter().map(Away::from).collect(),
         round: status.progress.round,
         committed_round: status.progress.committed_round,
-        saved: status.safe_point + kept_bytes(&arguments.dir),
+        saved: status.safe_point + arguments.dir.as_deref().map_or(0, kept_bytes),
         is_count: status.is_count,
         terms: status.progress.terms,
         work_done: status.progress.work_done,

@@ -195,6 +195,27 @@ fn a_client_of_another_job_or_with_another_secret_is_told_so() {
 }
 
 #[test]
+fn a_host_that_is_full_turns_a_further_client_away_and_serves_the_rest() {
+    let served = Served::start(json!({}), "");
+    let (mut first, ready) = served.client();
+    let mut others = Vec::new();
+    let refused = loop {
+        let mut client = served.scratch.start(&served.ask());
+        if crate::support::eventually("a reply", || {
+            (client.has_ended() || !client.stdout().is_empty()).then(|| client.stdout().is_empty())
+        }) {
+            break client;
+        }
+        others.push(client);
+        assert!(others.len() < 128);
+    };
+    refused.finish().expect(3, &["128 clients already"]);
+    assert!(others.len() > 100 && reply(&mut first, POINT).get("value").is_some());
+    others.into_iter().for_each(|client| drop(client.finish().expect(0, &[])));
+    assert_eq!(served.client().1, ready);
+}
+
+#[test]
 fn a_malformed_or_oversized_request_gets_an_error_and_the_job_goes_on() {
     for has_gradient in [true, false] {
         let (scratch, port) = (Scratch::new(), Port::claim());

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::support::{Scratch, result_bits};
@@ -55,4 +56,21 @@ fn a_full_timeline_is_carried_within_the_planned_budget() {
 fn a_trace_that_cannot_be_written_is_refused_before_the_job_starts() {
     let finished = Scratch::new().run("solve scatter.json -n 2 --trace absent/trace.json");
     finished.expect(2, &["cannot write the trace to absent/trace.json"]);
+}
+
+#[test]
+fn a_job_that_is_stopped_leaves_the_trace_of_every_machine() {
+    for (machines, signal) in [(1, Signal::TERM), (3, Signal::TERM), (3, Signal::INT)] {
+        let scratch = Scratch::new();
+        let mut run =
+            scratch.start(&format!("solve ising-ring.json -n 3 --machines {machines} --points - --trace trace.json"));
+        (0..10).for_each(|_| run.send_line("[0.1, 0.2]"));
+        (0..11).for_each(|_| drop(run.next_json()));
+        run.launcher().signal(signal);
+        run.wait_for_log("error: ");
+        assert!(!run.finish().expect(75, &[]).stderr.contains("trace"));
+        let trace = scratch.read_json("trace.json");
+        assert!(slices(&trace, 0).any(|event| event["args"]["task"] == "evaluation" && event["args"]["ranks"] == 3));
+        assert!((1..=machines).all(|machine| slices(&trace, machine).count() > 0));
+    }
 }

@@ -58,7 +58,10 @@ impl Leader {
         let Some(layout) = &self.last_layout else { return BTreeMap::new() };
         let suspicion = |machine| {
             let account = self.slowness.accounts.get(&machine)?;
-            Some(account.standstills.suspicion(&membership.entries[&machine].report, lull, now))
+            // A choked link starves one connection after another.
+            let is_slow =
+                self.directive.slow.iter().any(|it| it.machine == machine) && !Mutation::BlameFarEnd.is_active();
+            Some((is_slow, account.standstills.suspicion(&membership.entries[&machine].report, lull, now)))
         };
         let mut holdups = holdups::find(config, membership, &layout.members, suspicion, now);
         let is_blind = span > lull || !config.is_majority(membership.fresh(now, lull).count());

@@ -1,5 +1,6 @@
 //! What the one leading machine does: gathers enough machines for an attempt, and gives up when it must.
 
+mod absences;
 mod attempt;
 mod going_back;
 mod holdups;
@@ -165,6 +166,9 @@ impl Leader {
         let must_look = std::mem::take(&mut self.membership.was_missed) || is_beat;
         let sentence = must_look.then(|| self.judge_members(now)).flatten();
         self.learn(now, is_beat);
+        if is_beat {
+            self.note_absences(now);
+        }
         self.answer_leavers(now);
         self.follow_returns(now, is_beat);
         let reports = || self.membership.entries.values().map(|entry| &*entry.report);

@@ -53,7 +53,9 @@ pub enum Wish {
 /// What an agent says to a client.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToClient {
-    /// The job has stopped, or will not serve this client. It stays first, so that other releases can read it.
+    /// This host will not serve this client. It stays first, so that other releases can read it.
+    Refused(Error),
+    /// The job has stopped, or the client has broken the rules.
     End(Error),
     Hosts(Roster),
     /// `None` between attempts.
@@ -68,6 +70,18 @@ pub enum ToClient {
     Reply(u64, Result<Bytes, String>),
     /// Something that rank 0 has told the user.
     Told(Event),
+    /// The only word to a caller that asks for the status.
+    Account(Box<Account>),
+}
+
+/// The job as one host sees it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Account {
+    pub status: crate::Status,
+    /// A status leaves this out when it is serialised.
+    pub safe_point: u64,
+    /// It hears a leader that hears at least half of the hosts.
+    pub is_in_touch: bool,
 }
 
 /// The job's hosts as they are now, so that a client outlasts those that it was given.

@@ -313,3 +313,18 @@ fn random_drains_lose_no_commit() {
     assert_eq!(run_drains(1956), Ok(()));
     assert_all_pass(run_drains);
 }
+
+#[test]
+fn every_host_hears_which_are_away_and_how() {
+    use crate::Absence::{Drained, LeftOut, Silent};
+    let mut world = running(7, |_| {});
+    world.drain(2).unwrap();
+    world.work_time = millis(500);
+    world.fill_disk(4);
+    world.commit_more(2);
+    world.pause(0, 3 * TIMEOUT);
+    world.wait(2 * TIMEOUT).unwrap();
+    for machine in [1, 3, 4, 5, 6] {
+        assert_eq!(world.agent(machine).unwrap().node.directive().absences, [(0, Silent), (2, Drained), (4, LeftOut)]);
+    }
+}

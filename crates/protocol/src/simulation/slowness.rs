@@ -7,6 +7,7 @@ use fastrand::Rng;
 use super::schedules::assert_all_pass;
 use super::world::{Checked, TIMEOUT, World, millis};
 use crate::bounds::{MAX_SLOW_MACHINES, PROBATION_TIMEOUTS};
+use crate::mutation::{Mutation, plant};
 use crate::price::Price;
 use crate::{Event, Fault, Pace, Strain};
 
@@ -214,17 +215,26 @@ fn a_link_that_falls_silent_is_put_down_to_the_end_that_loses_packets() {
 }
 
 #[test]
-fn or_to_a_reader_that_is_known_to_be_slow() {
-    let outcome = |partner: u16| {
-        let mut world = long_job(7, seconds(5), |world| world.config.has_reader = true);
+fn or_to_the_end_that_is_known_to_be_slow_whether_or_not_it_reads_the_points() {
+    let outcome = |partner: u16, has_reader| {
+        let mut world = long_job(7, seconds(5), |world| world.config.has_reader = has_reader);
         world.strain(seconds(7), &[(0, LINK)]).unwrap();
         world.cuts.extend([(0, partner), (partner, 0)]);
         world.strain(seconds(7), &[(0, LINK)]).unwrap();
         world.cuts.clear();
         world.strain(seconds(15), &[(0, LINK)]).unwrap();
-        (world.layout(1).unwrap().away(7), world.restarts_told(1).len())
+        let blamed = Vec::from_iter(world.restarts_told(1).iter().map(|(_, culprit)| culprit.machine));
+        (world.layout(1).unwrap().away(7), blamed)
     };
-    assert_eq!(Vec::from_iter((1..7).map(outcome)), vec![(vec![0], 0); 6]);
+    plant(Some(Mutation::BlameFarEnd));
+    let is_caught = (1..7).any(|partner| outcome(partner, true).1 == [partner]);
+    plant(None);
+    assert!(is_caught);
+    for partner in 1..7 {
+        let (away, blamed) = outcome(partner, true);
+        assert!(away == [0] && matches!(blamed[..], [] | [0]), "{partner}: {away:?} {blamed:?}");
+        assert_eq!(outcome(partner, false), (away, blamed));
+    }
 }
 
 #[test]

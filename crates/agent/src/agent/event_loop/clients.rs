@@ -1,6 +1,7 @@
 //! Joins the agent's clients to its rank 0.
 
 use std::net::TcpStream;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hashferry_protocol::{Desk, Link, Roles, Shown, ToClient, Whereabouts};
@@ -41,13 +42,24 @@ impl Agent<'_> {
             (Purpose::Through, Some(_)) => Ok(()),
             (_, Some((_, why))) => {
                 let error = Error::new(ErrorKind::Usage, format!("{} {why}", self.config.host(site.machine)));
-                return Reception::turn_away(stream, error);
+                return Reception::say_only(stream, &ToClient::Refused(error));
             }
             (_, None) => {
                 let client = (stream, greeting.from.life, is_launcher.then_some(greeting.from.machine));
                 self.reception.admit(client, site.roster(&self.endpoint.directory), registry, now)
             }
         };
+    }
+
+    pub(super) fn give_account(&self, greeting: &Greeting, stream: TcpStream) {
+        let word = if greeting.terms == Site::inquiry_terms() {
+            let disk_bytes = self.disk_thread.folder_bytes.load(Relaxed);
+            ToClient::Account(Box::new(self.status_writer.account(&self.node, disk_bytes)))
+        } else {
+            let why = format!("{} runs another release", self.config.host(self.config.machine));
+            ToClient::Refused(Error::new(ErrorKind::Usage, why))
+        };
+        Reception::say_only(stream, &word);
     }
 
     /// Takes what rank 0 says to the desk.

@@ -6,7 +6,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::namespace::{Namespace, both_ways, from};
-use super::rebuilds::STEP;
+use super::rebuilds::{POINT, STEP, ask};
 use super::{TIMEOUT, kill_everything, signal_all};
 use crate::support::{Running, Scratch};
 
@@ -167,4 +167,33 @@ fn a_client_grows_a_job_through_the_loss_of_each_host() {
     let line = |number: usize| if number.is_multiple_of(4) { point(1) } else { STEP.into() };
     let changes = json!({"gradient": false, "min_coefficient": 1e-2});
     survive(changes, (1, line), |service| service.fail_each_host(Service::destroy, Service::boot));
+}
+
+/// The names lead to addresses that no host has, and a gateway passes the port on to another.
+#[test]
+fn hosts_and_clients_reach_each_other_through_published_ports() {
+    let scratch = scratch(json!({}));
+    let Some(network) = Namespace::new(&scratch) else { return };
+    let rules =
+        [1, 2, 3].map(|host| format!("ip daddr 10.9.0.{host} tcp dport 7431 dnat to 127.0.0.1:800{host};")).concat();
+    network.run("ip addr add 10.8.0.1/32 dev lo && ip route add 10.9.0.0/24 dev lo src 10.8.0.1");
+    network.run("ip route replace 10.9.0.0/24 via 10.8.0.1 && echo 1 > /proc/sys/net/ipv4/conf/all/route_localnet");
+    network
+        .run(&format!("nft 'table ip gateway {{ chain output {{ type nat hook output priority -100; {rules} }}; }}'"));
+    let solve = |machine| {
+        format!(
+            "solve job.json -n 3 --serve --hosts 10.9.0.[1-3] --secret-file secret {TIMEOUT} --machine {machine} --dir disk-{machine}"
+        )
+    };
+    network.start(&solve(0)).finish().expect(2, &["cannot listen as 10.9.0.1", "--listen"]);
+    let start = |machine| network.start(&format!("{} --listen 0.0.0.0:800{}", solve(machine), machine + 1));
+    let mut hosts = [0, 1, 2].map(start);
+    let mut client = network.start("ask job.json --hosts 10.9.0.1 --secret-file secret");
+    client.next_json();
+    let answer = ask(&mut client, POINT);
+    hosts[0].crash();
+    assert_eq!(ask(&mut client, POINT), answer);
+    hosts[0] = start(0);
+    hosts[0].rank(0);
+    assert_eq!(ask(&mut client, POINT), answer);
 }

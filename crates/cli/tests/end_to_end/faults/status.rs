@@ -1,11 +1,12 @@
 //! What `status` says of a job that has ended amid faults.
 
 use rustix::process::Signal;
+use serde_json::{Value, json};
 
 use super::machines::Cluster;
 use super::namespace::Namespace;
 use super::{TIMEOUT, signal_all};
-use crate::support::Scratch;
+use crate::support::{Scratch, eventually};
 
 const SERVE: &str = "solve three-qubits.json --points - --dir state/job";
 
@@ -50,4 +51,39 @@ fn a_resize_that_has_ended_without_a_commit_has_not_happened() {
     scratch.run("solve job.json -n 2 --resize --points - --dir state").expect(0, &[]);
     let processes = &scratch.json("status --dir state")["processes"];
     scratch.run(&format!("solve job.json -n {processes} --points - --dir state")).expect(0, &[]);
+}
+
+#[test]
+fn any_machine_with_the_secret_sees_which_hosts_are_away() {
+    let mut cluster = super::rebuilds::serving(json!({}));
+    cluster.reader().next_json();
+    let port = cluster.command.split("--port ").nth(1).unwrap().split(' ').next().unwrap().to_owned();
+    let call = format!("status --hosts 127.0.1.[1-5] --port {port} --secret-file secret");
+    let await_away = |cluster: &Cluster, hosts: Value| {
+        for command in [&call, "status --dir disk-4"] {
+            eventually(command, || {
+                let status = cluster.scratch.json(command);
+                let away = status["away"].as_array().unwrap().iter().map(|it| json!([it["host"], it["state"]]));
+                (status["state"] == "running" && Value::from_iter(away) == hosts).then_some(())
+            });
+        }
+    };
+    await_away(&cluster, json!([]));
+    let status = cluster.scratch.json(&call);
+    assert!(status["committed_round"].as_u64() > Some(0) && status["saved"].as_u64() > Some(0), "{status}");
+    assert_eq!((&status["machines"], &status["processes"]), (&json!(5), &json!(7)));
+    // The first of the list hangs, and it is the leader.
+    let frozen = cluster.reader().processes();
+    signal_all(&frozen, Signal::STOP);
+    cluster.witness().wait_for_log("take over");
+    assert!(cluster.scratch.run(&call).expect(0, &[]).stdout.contains("127.0.1.1 is not heard"));
+    signal_all(&frozen, Signal::CONT);
+    await_away(&cluster, json!([]));
+    cluster.kill(2);
+    await_away(&cluster, json!([["127.0.1.3", "silent"]]));
+    cluster.scratch.write("wrong", "another secret of the tests");
+    cluster.scratch.run(&call.replace("file secret", "file wrong")).expect(1, &["not this job's agent"]);
+    cluster.finish();
+    assert_eq!(cluster.scratch.json("status --dir disk-4")["away"], json!([]));
+    cluster.scratch.run(&call).expect(1, &["no host of a running job"]);
 }

@@ -120,6 +120,26 @@ fn a_folder_that_others_can_write_is_refused() {
 }
 
 #[test]
+fn a_volume_that_each_mount_opens_to_a_group_can_be_trusted() {
+    let scratch = Scratch::new();
+    let (job, mount) =
+        (format!("{JOB} --machines 2"), |mode| scratch.program("chmod").args(["-R", mode, "state"]).status());
+    scratch.run(&job).expect(0, &[]);
+    // A user's own group is trusted anyway.
+    let others = rustix::process::getgroups().unwrap().into_iter().map(|group| group.as_raw()).chain([2000]);
+    let mut others = others.filter(|group| *group != rustix::process::geteuid().as_raw());
+    let give =
+        |group: u32| scratch.tree("state").iter().all(|path| std::os::unix::fs::chown(path, None, Some(group)).is_ok());
+    mount("g+rwX").unwrap();
+    if others.any(give) {
+        scratch.run(&job).expect(2, &["can be written by other users", "--trust-group"]);
+    }
+    scratch.run(&format!("{job} --trust-group")).expect(0, &["resumed"]);
+    mount("o+rwX").unwrap();
+    scratch.run(&format!("{job} --trust-group")).expect(2, &["can be written by other users"]);
+}
+
+#[test]
 fn the_folder_of_test_resume_is_private() {
     let scratch = Scratch::new();
     scratch.write(

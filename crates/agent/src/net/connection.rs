@@ -1,4 +1,4 @@
-//! Sealed messages both ways on a socket that does not block. An empty chunk is a beat.
+//! Sealed messages both ways on a socket, which need not block. An empty chunk is a beat.
 
 use std::collections::VecDeque;
 use std::io::{self, Read, Write};
@@ -95,6 +95,19 @@ impl<Stream: Read + Write> Connection<Stream> {
             }
         }
         received
+    }
+
+    /// For a socket that blocks, and brings only one.
+    pub fn await_message<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        let mut received = Received { messages: Vec::new(), has_life: false, has_more: true, end: None };
+        let mut buffer = [0; CLIENT_CHUNK_BYTES];
+        while received.messages.is_empty() {
+            match self.stream.read(&mut buffer)? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                count => self.take(&buffer[..count], wire::MAX_MESSAGE_BYTES, &mut received)?,
+            }
+        }
+        Ok(received.messages.swap_remove(0))
     }
 
     fn take<T: DeserializeOwned>(&mut self, mut bytes: &[u8], most: usize, all: &mut Received<T>) -> io::Result<()> {
