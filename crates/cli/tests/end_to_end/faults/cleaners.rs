@@ -199,6 +199,28 @@ fn a_stop_saves_again_what_an_only_copy_has_just_lost() {
     }
 }
 
+/// The ranks of a resize cannot save the old commit again.
+#[test]
+#[should_panic = "cannot be recovered"]
+fn known_issue_a_resize_whose_old_commit_is_cut_short_promises_no_resume() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", scratch.run("example ising-200k").stdout);
+    let solve = "solve job.json --dir state --commit-every 2";
+    let mut old = scratch.start(&format!("{solve} -n 2"));
+    old.hold_after_commit(20);
+    old.kill_all();
+    let old_files = files(scratch.path("state/machine-0"), "data-");
+    let resize = format!("{solve} -n 3 --resize");
+    let mut run = scratch.start(&resize);
+    let held = run.hold_after_commit(2);
+    old_files.iter().for_each(|file| drop(fs::OpenOptions::new().write(true).truncate(true).open(file)));
+    run.launcher().signal(Signal::TERM);
+    held.signal(Signal::CONT);
+    if run.finish().stderr.contains("to resume, run the same command") {
+        scratch.run(&resize).expect(0, &[]);
+    }
+}
+
 /// Commits a table, and waits for the file `go`. It then makes a few rounds, which a journal can hold, and ends.
 fn end_soon_after_a_commit(world: &mut hashferry::World) -> hashferry::Result<()> {
     use hashferry::{Combine, Records};

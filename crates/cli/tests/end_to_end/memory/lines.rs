@@ -359,3 +359,14 @@ fn a_step_that_did_not_fit_is_still_called_so_after_the_file_has_repeated_its_st
     let [first, again] = run_twice_past_a_large_step(&[json!({"steps": 0}), grow(1, 0.01), grow(1, 0.2)]);
     assert_eq!(first[2..], again[2..]);
 }
+
+#[test]
+#[should_panic = "does not fit"]
+fn known_issue_a_resize_after_a_build_line_fits_the_budget_of_plan() {
+    let at = |angle: f64| [vec![angle, 0.5], vec![0.0; 2000]].concat();
+    let scratch = ring(json!({"parameters": at(0.3)}));
+    serve(&scratch, "--dir state", &[json!({"build": at(0.2)})]);
+    let need_bytes = &scratch.json("plan job.json -n 3")["peak_rss_bytes"];
+    let resize = format!("solve job.json -n 3 --points - --dir state --resize --memory {need_bytes}");
+    scratch.start(&resize).finish().expect(0, &[]);
+}
