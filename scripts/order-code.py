@@ -243,6 +243,8 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=7431, help="a free one")
     args, members = parser.parse_args(), members_of_libc()
     os.environ["HASHFERRY_SECRET"] = os.urandom(16).hex()
+    # With this, a launcher does not start itself again.
+    os.environ["GLIBC_TUNABLES"] = "glibc.malloc.tcache_max=128"
     all_functions = [functions_of(binary) for binary in args.programs]
     namesakes = Counter(pattern(symbol) for symbols in all_functions[0].values() for symbol in symbols)
     sure, ambiguous = defaultdict[str, set[str]](set), defaultdict[str, set[str]](set)

@@ -57,6 +57,6 @@ pub use recap::RecapSource;
 pub use room::{Room, has_room_for, read_ahead_bytes, shelf_folder};
 pub use system::{
     OWN_PROGRAM, blame, default_parent_dir, free_memory_bytes, mappable_bytes, prepare_for_limits, return_freed_memory,
-    stay_small, stop_signals,
+    stay_small, stop_signals, take_small_caches,
 };
 pub use trace::check_trace_file;

@@ -71,9 +71,5 @@ impl<T> EventQueue<T> {
 
 /// Starts a named thread that nobody joins.
 pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
-    let work = || {
-        work();
-        drop(hashferry_control::heap::ThreadHeap::own());
-    };
     thread::Builder::new().name(name.into()).spawn(work).map(drop)
 }

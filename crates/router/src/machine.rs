@@ -11,7 +11,6 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use hashferry_control::heap::ThreadHeap;
 use rustix::event::{EventfdFlags, eventfd};
 use socket2::Socket;
 
@@ -120,8 +119,6 @@ pub(crate) struct Common {
     pub may_poll: bool,
     /// Routers poll, and have no cores of their own for that.
     pub is_tight: bool,
-    /// Of the routers that have ended. They go after the desks, which may hold those routers' last records.
-    pub heaps: Mutex<Vec<ThreadHeap>>,
 }
 
 impl Common {
@@ -216,18 +213,8 @@ impl Routers {
         let shared_cores = (is_crowded && !is_alone).then_some((cores / layout.places).max(1));
         let (bells, rails) = (Arc::new(layout.bells(&file, 0..ranks.len())?), OnceLock::new());
         let is_tight = may_poll && cores < ranks.len() + layout.places;
-        let common = Arc::new(Common {
-            layout,
-            bells,
-            doorbells,
-            desks,
-            rails,
-            is_tcp,
-            shared_cores,
-            may_poll,
-            is_tight,
-            heaps: Mutex::default(),
-        });
+        let common =
+            Arc::new(Common { layout, bells, doorbells, desks, rails, is_tcp, shared_cores, may_poll, is_tight });
         Ok(Self {
             common,
             file,

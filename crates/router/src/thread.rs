@@ -11,7 +11,7 @@ use std::sync::atomic::fence;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use hashferry_control::heap::ThreadHeap;
+use hashferry_control::heap::return_free_pages;
 use hashferry_control::seal::Damaged;
 use rustix::buffer::spare_capacity;
 use rustix::event::epoll::{self, EventData, EventFlags};
@@ -122,9 +122,6 @@ impl Router {
         if let Err(error) = self.serve() {
             (self.report)(Loss { rank: self.switch.outlets.ranks[0], partner: None, error });
         }
-        let common = self.common.clone();
-        drop(self);
-        common.heaps.lock().expect("nobody panics with it locked").push(ThreadHeap::own());
     }
 
     fn serve(&mut self) -> io::Result<()> {
@@ -514,6 +511,6 @@ fn follow_releases(common: &Common, posts: Range<usize>, seen_kib: &mut u32) {
     let kib = posts.map(|post| common.bells.tally(post).released_kib()).fold(0, u32::wrapping_add);
     if kib.wrapping_sub(*seen_kib) > UNRETURNED_KIB {
         *seen_kib = kib;
-        drop(ThreadHeap::own());
+        return_free_pages();
     }
 }

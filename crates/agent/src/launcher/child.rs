@@ -125,7 +125,13 @@ impl Parent {
         registry.register(source, Token(place), Interest::WRITABLE)?;
         self.hearers_registry.register(source, Token(place), Interest::READABLE)?;
         let (stderr, mut spares) = (io::stderr(), [null.try_clone()?.into(), null.try_clone()?.into()]);
-        let pid = self.lifeline.spawn(&self.command, &[], [far.as_fd(), null.as_fd(), stderr.as_fd()], &mut spares)?;
+        let caches = Some(system::SMALL_CACHES).filter(|(name, _)| std::env::var_os(name).is_none());
+        let pid = self.lifeline.spawn(
+            &self.command,
+            caches.as_slice(),
+            [far.as_fd(), null.as_fd(), stderr.as_fd()],
+            &mut spares,
+        )?;
         let socket = Arc::new(socket);
         self.hearer.send(Some(Speaker { place, pid, socket: socket.clone(), frames: Frames::default() }));
         Ok(socket)

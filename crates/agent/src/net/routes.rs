@@ -11,7 +11,7 @@ use hashferry_store::Epoch;
 
 use super::waits::Wait;
 use super::{Endpoint, Purpose};
-use crate::bounds::{IDLE_BEATS_PER_ROUTER_BEAT, MAX_ROUTE_CALLERS};
+use crate::bounds::{IDLE_BEATS_PER_ROUTER_BEAT, LEAST_CALLS_PER_CALLER, MAX_ROUTE_CALLERS};
 use crate::mailbox;
 
 pub struct Routes {
@@ -32,7 +32,7 @@ impl Routes {
 
     /// Opens links in the background. One that cannot be opened is reported like a cut.
     pub fn call(&self, calls: &[Call], epoch: Epoch, beat: Duration) -> io::Result<()> {
-        calls.chunks(calls.len().div_ceil(MAX_ROUTE_CALLERS).max(1)).try_for_each(|calls| {
+        calls.chunks(calls.len().div_ceil(MAX_ROUTE_CALLERS).max(LEAST_CALLS_PER_CALLER)).try_for_each(|calls| {
             let (calls, endpoint, routers) = (calls.to_vec(), self.endpoint.clone(), Arc::downgrade(&self.routers));
             mailbox::spawn("routes", move || {
                 _ = calls.into_iter().try_for_each(|call| make(call, &endpoint, &routers, epoch, beat))

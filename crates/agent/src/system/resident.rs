@@ -1,11 +1,20 @@
 //! Keeps an agent or a launcher as small as a rank: see `journal/a-small-agent.md`.
 #![allow(unsafe_code)]
 
+use std::env;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::sync::OnceLock;
 
 use hashferry_control::code::{self, Trimmed};
-use hashferry_control::heap::peak_rss_bytes;
-use hashferry_control::mapping::return_freed_memory;
+use hashferry_control::heap::return_free_pages;
+
+use super::field;
+use super::spawn::{OWN_PROGRAM, program};
+
+/// Each thread of glibc keeps seven freed blocks of each of 64 small sizes. With the holes that they keep apart, those
+/// take half a MiB of an agent. Only the environment can confine that to the smallest, which are the most frequent.
+pub const SMALL_CACHES: (&str, &str) = ("GLIBC_TUNABLES", "glibc.malloc.tcache_max=128");
 
 static TRIMMED: OnceLock<Trimmed> = OnceLock::new();
 
@@ -13,6 +22,26 @@ static TRIMMED: OnceLock<Trimmed> = OnceLock::new();
 /// does nothing but launch, and comes first in its `main`.
 pub fn stay_small() {
     TRIMMED.get_or_init(Trimmed::now);
+}
+
+/// Starts this program again with small caches of freed blocks, unless the user has settings of their own for glibc. It
+/// returns in the second life, or if there can be none. It does nothing once there are other threads.
+pub fn take_small_caches() {
+    if field("/proc/self/status", "Threads:") != Some(1) {
+        return;
+    }
+    let (name, value) = SMALL_CACHES;
+    // SAFETY: it only reads what the kernel has passed.
+    let is_heeded = cfg!(target_env = "gnu") && unsafe { libc::getauxval(libc::AT_SECURE) } == 0;
+    match env::var_os(name) {
+        // SAFETY: no other thread can read the environment. A user's solver is not to inherit this.
+        Some(given) if given == value => unsafe { env::remove_var(name) },
+        None if is_heeded => {
+            let (mut again, mut arguments) = (Command::new(program(&OWN_PROGRAM.into())), env::args_os());
+            let _ = again.arg0(arguments.next().unwrap_or_default()).args(arguments).env(name, value).exec();
+        }
+        _ => {}
+    }
 }
 
 /// glibc gives each thread a heap of its own, where what it has freed is of no use to the others. Each also takes 64 MiB
@@ -27,10 +56,8 @@ pub fn share_one_heap() {
 /// in common. `scripts/order-code.py` tells the stages apart by the calls of this function.
 #[inline(never)]
 pub fn shed_last_stage() {
+    return_free_pages();
     if TRIMMED.get().is_some() {
-        // The kernel's own peak can miss pages that are about to go.
-        peak_rss_bytes();
-        return_freed_memory();
         code::shed();
     }
 }

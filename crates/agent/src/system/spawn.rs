@@ -153,7 +153,7 @@ impl Lifeline {
 pub const OWN_PROGRAM: &str = "/proc/self/exe";
 
 /// A process is listed by the name that started it, so the real one is used for as long as it leads to this file.
-fn program(name: &OsString) -> OsString {
+pub(super) fn program(name: &OsString) -> OsString {
     let identity = |path: &Path| path.metadata().map(|file| (file.dev(), file.ino())).ok();
     let own = (name == OWN_PROGRAM).then(std::env::current_exe).and_then(Result::ok);
     own.filter(|path| identity(path) == identity(name.as_ref())).map_or_else(|| name.clone(), OsString::from)
