@@ -1,33 +1,71 @@
 //! Agents and launchers count too: the largest process of all falls with P.
 
-use std::time::Duration;
-
+use rustix::process::Signal;
 use serde_json::Value;
 
 use super::jobs::synthetic;
-use super::peak_bytes;
-use crate::support::Scratch;
+use super::{peak_bytes, solve};
+use crate::support::{Process, Scratch};
 
-/// The largest process of a job on so many machines of 16 ranks, in KiB, and the launcher's heap.
-fn largest_kib(scratch: &Scratch, machines: u32) -> (u64, u64) {
-    let mut run = scratch.start(&format!("solve job.json --json -n {} --machines {machines}", 16 * machines));
-    let mut launcher_kib = 0;
-    while !run.has_ended() {
-        launcher_kib = launcher_kib.max(run.launcher().heap_kib().unwrap_or(0));
-        std::thread::sleep(Duration::from_millis(20));
-    }
-    let result: Value = run.finish().json();
-    (peak_bytes(&result).max(result["agent_peak_rss_bytes"].as_u64().unwrap()) >> 10, launcher_kib)
+/// Whether a commit falls within a short job depends on the host's load, and it takes an agent's buffers and code.
+const SURE_COMMITS: &str = "--commit-interval 1s";
+
+fn agent_kib(result: &Value) -> u64 {
+    result["agent_peak_rss_bytes"].as_u64().unwrap() >> 10
 }
 
-/// Its ranks have about as many terms as those of `ising-91m` from P = 1,024 to 4,096.
+/// Where the kernel maps code in windows of 64 KiB, an agent has most of the program.
+fn can_be_small() -> bool {
+    let can = hashferry_control::code::is_mapped_by_page();
+    if !can {
+        hashferry_testing::skip("agents as small as their ranks, which need userfaultfd from Linux 6.7");
+    }
+    can
+}
+
+/// Takes the results of a doubling series. In the first so many, no agent may be a tenth over the worst rank.
+#[track_caller]
+fn assert_falls(results: &[Value], with_small_agents: usize) {
+    let sizes = Vec::from_iter(results.iter().map(|result| [peak_bytes(result) >> 10, agent_kib(result)]));
+    let largest = Vec::from_iter(sizes.iter().map(|[rank, agent]| rank.max(agent)));
+    assert!(
+        largest.is_sorted_by(|before, after| 4 * *before >= 5 * *after)
+            && sizes[..with_small_agents].iter().all(|[rank, agent]| 10 * agent <= 11 * rank),
+        "the worst rank and the largest agent, in KiB: {sizes:?}"
+    );
+}
+
+/// Its ranks have about as many terms as those of `ising-91m` from P = 256 to 1,024. Beyond that, the agent of a test
+/// build is at its floor, since it has twice the code of a release's.
 #[test]
 fn the_largest_process_falls_at_each_doubling() {
+    if can_be_small() {
+        let job = Scratch::new().run("example ising-10m").json();
+        let on = |machines: u32| solve(&job, &format!("-n {} --machines {machines} {SURE_COMMITS}", 16 * machines));
+        assert_falls(&[2, 4, 8].map(on), 2);
+    }
+}
+
+#[test]
+fn so_it_does_with_one_rank_a_machine_when_the_leader_dies() {
     let scratch = Scratch::new();
-    scratch.write("job.json", scratch.run("example ising-10m").stdout);
-    let sizes = [8, 16, 32].map(|machines| largest_kib(&scratch, machines).0);
-    // Agents are at their floor here, which the next test holds them to.
-    assert!(sizes[0] > sizes[2] && sizes[0] <= 13 << 10, "in KiB: {sizes:?}");
+    scratch.write("job.json", synthetic("zipf", 4_000_000, 10, 4).to_string());
+    let on = |machines: u32| {
+        let options = format!("-n {machines} --machines {machines} --commit-every 5");
+        let mut run = scratch.start_on_leash(&format!("solve job.json --json {options}"));
+        run.hold_after_commit(1);
+        agents(&run.family()).find(|agent| agent.machine() == Some(0)).unwrap().signal(Signal::KILL);
+        let result = run.finish().json();
+        assert_eq!(result["restarts"], 1);
+        result
+    };
+    if can_be_small() {
+        assert_falls(&[8, 16, 32].map(on), 3);
+    }
+}
+
+fn agents(family: &[Process]) -> impl Iterator<Item = Process> {
+    family.iter().copied().filter(|process| process.rank.is_none() && process.machine().is_some())
 }
 
 /// A pass is 16 MiB on a machine of 16 ranks, and 2 MiB with one rank a machine, where relays pass it on.
@@ -39,7 +77,7 @@ fn an_agent_holds_no_pass() {
             scratch.write("job.json", synthetic("uniform", terms, 2, 1).to_string());
             let result =
                 scratch.run(&format!("solve job.json --json -n {processes} --machines {machines} --no-commit")).json();
-            result["agent_peak_rss_bytes"].as_u64().unwrap() >> 10
+            agent_kib(&result)
         });
         assert!(
             busy_kib <= idle_kib + 2560,
@@ -48,10 +86,19 @@ fn an_agent_holds_no_pass() {
     }
 }
 
+/// The leader took over 4 KiB for each machine, and more for each rank that waited.
 #[test]
-fn agents_and_their_launcher_hardly_grow_with_the_machines() {
+fn the_leader_and_the_launcher_hardly_grow_with_the_machines() {
     let scratch = Scratch::new();
-    scratch.write("job.json", synthetic("uniform", 100_000, 4, 5).to_string());
-    let [few, many] = [64, 128].map(|machines| largest_kib(&scratch, machines));
-    assert!(many.0 < few.0 + 1536 && many.1 < few.1 + 1536, "in KiB: {few:?}, then {many:?}");
+    scratch.write("job.json", synthetic("uniform", 10_000, 20, 5).to_string());
+    let heaps_kib = |machines: u32| {
+        let options = format!("-n {machines} --machines {machines} --commit-every 2 --timeout 5min");
+        let mut run = scratch.start_on_leash(&format!("solve job.json {options}"));
+        run.hold_after_commit(1);
+        let heaps = [agents(&run.family()).filter_map(Process::heap_kib).max(), run.launcher().heap_kib()];
+        run.kill_all();
+        heaps.map(Option::unwrap)
+    };
+    let [few, many] = [32, 256].map(heaps_kib);
+    assert!(many[0] < few[0] + 1024 && many[1] < few[1] + 1024, "in KiB: {few:?}, then {many:?}");
 }
