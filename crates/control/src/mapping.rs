@@ -18,6 +18,8 @@ pub enum Advice {
     Discard = libc::MADV_DONTNEED,
     /// Map them now, for writing. Linux has this from 5.14 on.
     Populate = libc::MADV_POPULATE_WRITE,
+    /// The same for reading. Pages of a file that exist are then mapped many at a time.
+    PopulateRead = libc::MADV_POPULATE_READ,
     /// Use huge pages.
     Huge = libc::MADV_HUGEPAGE,
     /// Use none.

@@ -12,6 +12,7 @@ use std::time::Instant;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 use socket2::Socket;
 
+use crate::limits::IDLE_QUEUE_RECORDS;
 use crate::switch::{Outgoing, Record};
 
 /// The most slices that one call may write.
@@ -81,6 +82,7 @@ impl Exit {
             self.flushes.fetch_add(1, SeqCst);
             let mut added = self.added.lock().expect("nobody panics with it locked");
             added.drain(..).for_each(|record| writer.outgoing.unsealed.push(record));
+            added.shrink_to(IDLE_QUEUE_RECORDS);
             drop(added);
             // The socket's own router may hear of new room before this one has found it full.
             self.backlog_bytes.store(writer.outgoing.bytes(), SeqCst);

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::Placement;
+
 /// A machine with more ranks than this has no rings between them, since each takes a page at least.
 pub const MAX_PAIRED_RANKS: usize = 64;
 
@@ -23,9 +25,9 @@ pub const NARROW_ROUTER_RADIX: u32 = 8;
 /// The most links of a router among 3,000 machines, which is what its descriptors are planned for. Near 1,000 it has 138.
 pub const MAX_ROUTER_LINKS: u32 = 4 * ROUTER_RADIX + 2 * NARROW_ROUTER_RADIX;
 
-/// A message costs as much as carrying so many bytes. Plain TCP gave 27 KB, but a router also sorts what it relays, and
-/// at 16 KB the largest spreads on the narrow grid gained nothing. Tests make it tiny.
-pub const MESSAGE_COST_BYTES: u64 = if cfg!(test) { 256 } else { 8 << 10 };
+/// A message costs as much as carrying so many bytes. Plain TCP gave 27 KB, and virtual machines 31, but a router also sorts
+/// what it relays. Tests make it tiny.
+pub const MESSAGE_COST_BYTES: u64 = if cfg!(test) { 256 } else { 16 << 10 };
 
 /// A hop's latency costs as much as four messages.
 pub const HOP_COST_BYTES: u64 = 4 * MESSAGE_COST_BYTES;
@@ -141,36 +143,41 @@ pub const BURST_BYTES: usize = if cfg!(test) { 900 } else { 114 << 10 };
 /// The places from which a router can read a frame of a spread. There is one for each way out of the widest hop.
 pub const MARKS: usize = if cfg!(test) { 8 } else { MAX_UNRELAYED_MACHINES as usize };
 
-/// What one router may hold of spreads, however large they are.
+/// The routers of a machine may hold this much of spreads, however large those are.
+const LEAST_MACHINE_BYTES: usize = 896 << 10;
+
+/// Or one part in so many of what one of its ranks has held, if that is more. Messages are then fewer and larger, and the
+/// agent is still smaller than a rank.
+const RANK_PARTS: usize = 3;
+
+/// The least and the most of that for one router. With the most, a pass of one rank needs no word of readiness.
+const ROUTER_BYTES: [usize; 2] = [140 << 10, 4 << 20];
+
+/// What one router may hold of a spread.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Allowance {
     /// What all of its sources together may send before it is ready. A spread within this costs no further message.
     pub early_bytes: usize,
     /// What may wait to share a message. A relay's messages have about twice its share of this for each way out.
     pub open_bytes: usize,
-    /// It adds no more to the links of a hop while they have yet to take this much.
-    pub backlog_bytes: usize,
     /// What may wait to be written to its ranks' boxes.
     pub inbox_bytes: usize,
+    /// It adds no more to the links of a hop while they have yet to take this much.
+    pub backlog_bytes: usize,
     /// What it reads at once from a box or a socket.
     pub read_bytes: usize,
 }
 
 impl Allowance {
-    /// A machine's routers share one, down to a floor. One that serves 16 ranks has a whole one in any case.
-    pub fn fitted(processes: u32, routers: u32, rails: u32) -> Self {
-        let share = |bytes: usize, least_bytes: usize| {
-            let for_ranks = bytes * (processes / routers) as usize / 16;
-            (bytes / rails as usize).max(for_ranks).clamp(least_bytes, bytes)
-        };
-        Self {
-            // Like a rank, it falls with P.
-            early_bytes: share(((512 << 20) / processes as usize).clamp(384 << 10, 1 << 20), 64 << 10),
-            open_bytes: share(320 << 10, 64 << 10),
-            backlog_bytes: share(128 << 10, 32 << 10),
-            inbox_bytes: share(192 << 10, 16 << 10),
-            read_bytes: share(64 << 10, 32 << 10),
-        }
+    /// For ranks that have held so many bytes. A router that serves 16 of them counts as a whole machine.
+    pub fn fitted(placement: &Placement, rank_bytes: usize) -> Self {
+        let (rails, ranks) = (placement.rails as usize, placement.router_of.len() / placement.routers.len());
+        let least_bytes = (LEAST_MACHINE_BYTES / rails).max(LEAST_MACHINE_BYTES * ranks.min(16) / 16);
+        let bytes = least_bytes.max(rank_bytes / RANK_PARTS / rails).clamp(ROUTER_BYTES[0], ROUTER_BYTES[1]);
+        let [early_bytes, open_bytes, inbox_bytes] = [6, 5, 3].map(|parts| bytes / 14 * parts);
+        let (backlog_bytes, read_bytes) =
+            ((bytes / 7).clamp(32 << 10, 256 << 10), (bytes / 14).clamp(32 << 10, 64 << 10));
+        Self { early_bytes, open_bytes, inbox_bytes, backlog_bytes, read_bytes }
     }
 
     /// What may wait for each of so many ranks.
@@ -178,6 +185,9 @@ impl Allowance {
         (self.inbox_bytes / ranks).clamp(2 * BUNDLE_BYTES, self.read_bytes)
     }
 }
+
+/// An empty queue keeps room for so many records. Each link has four queues, which a burst fills in turn.
+pub const IDLE_QUEUE_RECORDS: usize = 4;
 
 /// Another router may have emptied a full socket of this one's, which brings no event. So it looks again after this.
 pub const BACKLOG_CHECK: Duration = Duration::from_millis(1);

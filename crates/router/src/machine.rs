@@ -16,7 +16,7 @@ use socket2::Socket;
 
 use crate::dispatch::Volleys;
 use crate::exit::Exit;
-use crate::limits::{Allowance, Credit, MAX_ROUTER_LINKS, MAX_ROUTERS, RANKS_PER_ROUTER};
+use crate::limits::{Credit, MAX_ROUTER_LINKS, MAX_ROUTERS, RANKS_PER_ROUTER};
 use crate::placement::rail_of;
 use crate::shared::{Bells, Layout, Lender, Owner, Reasons};
 use crate::switch::{Record, Switch};
@@ -267,7 +267,6 @@ impl Routers {
         self.common.bells.machine_starts().store(placement.machine_starts(), SeqCst);
         let credit = Credit::fitted(placement.ranks(), placement.rails, self.least_room_bytes);
         self.common.bells.credit_bytes().store(credit.sure_bytes, SeqCst);
-        let allowance = Allowance::fitted(placement.ranks(), placement.routers.len() as u32, placement.rails);
         self.placement.get_or_init(|| placement.clone());
         self.common.rails.get_or_init(|| placement.rails as usize);
         for ((router, _), desk) in own.clone().zip(&self.common.desks) {
@@ -277,7 +276,7 @@ impl Routers {
         }
         for ((router, seat), tray) in own.zip(unstarted) {
             let lenders = self.common.posts_of(seat.rail.into()).map(|post| self.lender(post)).collect();
-            let mut switch = Switch::new(placement.clone(), router, (credit, allowance), lenders);
+            let mut switch = Switch::new(placement.clone(), router, credit, lenders);
             switch.outlets.legs = legs.take();
             for &other_router in switch.outlets.neighbours.iter().filter(|&&other| other > router) {
                 let other = placement.routers[other_router as usize];

@@ -24,7 +24,7 @@ use crate::dispatch::Dispatch;
 use crate::doze::Doze;
 use crate::escort::Escort;
 use crate::limits::{
-    BACKLOG_CHECK, HELD_BYTES, LONGEST_HOLD, QUIET_HOLD, ROUTER_POLL_TIME, SILENT_BEATS, UNRETURNED_KIB,
+    Allowance, BACKLOG_CHECK, HELD_BYTES, LONGEST_HOLD, QUIET_HOLD, ROUTER_POLL_TIME, SILENT_BEATS, UNRETURNED_KIB,
 };
 use crate::machine::{Common, Desk, Handed, Loss};
 use crate::shared::{Peal, Reasons, Ring};
@@ -63,6 +63,8 @@ pub(crate) struct Router {
     has_handed: bool,
     /// The switch has been shown backlogs.
     has_backlogs: bool,
+    /// That of every router of the machine is at least this.
+    least: Allowance,
     epoll: OwnedFd,
     /// When the first and the last of the frames came that wait for others.
     hold: Option<(Instant, Instant)>,
@@ -97,7 +99,7 @@ impl Router {
         let dispatch = Dispatch::new((rail, outlets.router), rails, rails * leaving.count());
         common.desks[rail].awaited.store(switch.awaited(), Relaxed);
         let doze = common.shared_cores.filter(|_| common.layout.places == 1).map(|cores| Doze::new(cores, posts.len()));
-        let has_room = vec![false; posts.len()];
+        let (has_room, least) = (vec![false; posts.len()], switch.allowance());
         Ok(Self {
             common,
             rail,
@@ -108,6 +110,7 @@ impl Router {
             tray,
             has_handed: false,
             has_backlogs: false,
+            least,
             epoll,
             hold: None,
             dispatch,
@@ -262,7 +265,7 @@ impl Router {
     fn note_taken(&self, link: usize, record: &Record) {
         if let Some(rail) = self.links[link].rail.filter(|_| record.head().is_parcel()) {
             let before = self.common.desks[rail].handed_bytes.fetch_sub(record.front.len(), SeqCst);
-            if (before - record.front.len()..before).contains(&self.switch.allowance.backlog_bytes) {
+            if (before - record.front.len()..before).contains(&self.least.backlog_bytes) {
                 fence(SeqCst);
                 self.common.wake(rail);
             }
@@ -343,7 +346,7 @@ impl Router {
                 continue;
             }
             buffer.clear();
-            buffer.reserve_exact(self.switch.allowance.read_bytes);
+            buffer.reserve_exact(self.switch.allowance().read_bytes);
             let read = recv(&*socket, spare_capacity(buffer), RecvFlags::empty()).map(|(count, _)| count);
             let count = read.unwrap_or(0);
             let outcome = match read {

@@ -54,6 +54,7 @@ impl Links {
     pub fn begin_spread(&mut self, label: Label, riders: Riders, frame: Range<usize>) {
         self.begin(label);
         self.routed.riders = riders;
+        self.port.tally().show_peak(self.router_share.budget().peak_bytes());
         self.send(EVERYONE, frame);
         self.receive_unsized(EVERYONE);
     }

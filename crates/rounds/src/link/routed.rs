@@ -283,7 +283,10 @@ impl Links {
         self.check_header(index, sender)?;
         let transfer = &mut self.receives[index];
         if let Some(start) = self.routed.room_start.filter(|_| !transfer.sized) {
+            let paid_bytes = incoming.charged_bytes();
             transfer.place(start + landed.offset as usize, transfer.header.payload_bytes, incoming)?;
+            // The router has made these pages. They count as this rank's from now on.
+            incoming.map_from(paid_bytes as usize);
         }
         transfer.moved = landed.header.len() + landed.bytes as usize;
         Ok(count)

@@ -279,6 +279,14 @@ impl Buffer<u8> {
         }
     }
 
+    /// Maps the pages from an offset on, which must start one.
+    pub(crate) fn map_from(&mut self, offset: usize) {
+        if offset < self.len {
+            // Without that, they come as they are touched.
+            let _ = self.room.pages.map(offset..self.len);
+        }
+    }
+
     /// The bytes as values, which they are aligned for. A partial value at the end is left out.
     #[inline]
     pub(crate) fn view<V: Plain>(&self) -> &[V] {

@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 use std::io;
+use std::ops::Range;
 use std::ptr::{self, NonNull};
 use std::slice;
 
@@ -92,6 +93,13 @@ impl Pages {
     pub fn populate(&mut self) -> io::Result<()> {
         // SAFETY: this advice leaves the contents alone.
         unsafe { advise(self.start, self.bytes, Advice::Populate) }
+    }
+
+    /// Maps pages that exist, many at a time.
+    pub fn map(&mut self, bytes: Range<usize>) -> io::Result<()> {
+        assert!(bytes.start <= bytes.end && bytes.end <= self.bytes);
+        // SAFETY: the range lies in the mapping, and this advice leaves the contents alone.
+        unsafe { advise(self.start.add(bytes.start), bytes.len(), Advice::PopulateRead) }
     }
 
     /// Asks for huge pages, or for none. A kernel without them refuses, which changes nothing.

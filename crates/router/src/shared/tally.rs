@@ -16,6 +16,7 @@ const AWAITED: usize = 36;
 const WANTED_FRAMES: usize = 40;
 const RELEASED_KIB: usize = 44;
 const ROUND: usize = 48;
+const PEAK_KIB: usize = 56;
 
 /// One rank's words.
 #[derive(Clone, Copy)]
@@ -79,6 +80,15 @@ impl<'a> Tally<'a> {
     /// In all. It wraps around.
     pub(crate) fn released_kib(self) -> u32 {
         self.half_word(RELEASED_KIB).load(Relaxed)
+    }
+
+    /// Shows the router the most that the rank has held, to which it fits its own buffers.
+    pub fn show_peak(self, bytes: u64) {
+        self.half_word(PEAK_KIB).store((bytes >> 10).try_into().unwrap_or(u32::MAX), Relaxed);
+    }
+
+    pub(crate) fn peak_bytes(self) -> usize {
+        (self.half_word(PEAK_KIB).load(Relaxed) as usize) << 10
     }
 
     /// Shows the router which round the next frames belong to.

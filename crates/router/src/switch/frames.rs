@@ -14,6 +14,7 @@ use super::landing::Offer;
 use super::mail::{Mail, Way, Wish};
 use super::sheaves::SmallFrame;
 use super::spare::Spare;
+use super::sparse::Sparse;
 use super::{Outlets, Record, defaults};
 use crate::limits::{Credit, ENCLOSED_CREDIT_PARTS, PIECE_BYTES, SHEAF_BYTES, USED_MAIL, USED_MAIL_PIECES};
 use crate::wire::{Head, Kind, Sheaf, malformed, take};
@@ -30,9 +31,9 @@ pub(super) struct Frames {
     credit_bytes: u32,
     pub grants: Grants,
     /// By port and router.
-    spent_bytes: Vec<Vec<u32>>,
+    spent_bytes: Vec<Sparse<u32>>,
     /// By sender.
-    debts: Vec<Debt>,
+    debts: Sparse<Debt>,
     /// The senders whose credit goes back with the next frame for their router, each after that router.
     repayable: BTreeSet<(u32, u32)>,
     /// By port and sender.
@@ -51,8 +52,8 @@ impl Frames {
         Self {
             credit_bytes: credit.full_bytes,
             grants: Grants::new(credit, outlets.ranks.len()),
-            spent_bytes: vec![vec![0; outlets.placement.routers.len()]; outlets.ranks.len()],
-            debts: defaults(outlets.placement.router_of.len()),
+            spent_bytes: outlets.ranks.iter().map(|_| Sparse::new(outlets.placement.routers.len())).collect(),
+            debts: Sparse::new(outlets.placement.router_of.len()),
             repayable: BTreeSet::new(),
             mail: defaults(outlets.ranks.len()),
             used_mail: Vec::new(),
@@ -73,7 +74,7 @@ impl Frames {
     ) -> io::Result<usize> {
         let router = outlets.router_of(to)?;
         outlets.lenders[port].tally().note_partner(to);
-        let spent_bytes = &mut self.spent_bytes[port][router as usize];
+        let spent_bytes = &mut self.spent_bytes[port][router];
         if !self.grants.is_lasting(port, router) && !self.grants.permits(outlets, (port, to), *spent_bytes, missing) {
             return Ok(0);
         }
@@ -96,7 +97,7 @@ impl Frames {
         outlets.lenders[port].tally().note_partner(sheaf.lanes[0].rank);
         let routers = sheaf.lanes.iter().map(|lane| outlets.placement.router_of.get(lane.rank as usize));
         let mut count = routers.take_while(|other| *other == Some(&router)).count();
-        let spent_bytes = &mut self.spent_bytes[port][router as usize];
+        let spent_bytes = &mut self.spent_bytes[port][router];
         if !self.grants.is_lasting(port, router) {
             let bytes = |lanes| { *sheaf }.take(lanes).credit_bytes();
             if !self.grants.permits(outlets, (port, sheaf.lanes[0].rank), *spent_bytes, bytes(1)) {
@@ -115,8 +116,9 @@ impl Frames {
         Ok(part.lanes.len())
     }
 
-    pub fn repay(&mut self, port: usize, credit: Head) -> io::Result<()> {
-        let spent_bytes = self.spent_bytes[port].get_mut(credit.from as usize).ok_or_else(malformed)?;
+    pub fn repay(&mut self, outlets: &Outlets, port: usize, credit: Head) -> io::Result<()> {
+        outlets.placement.routers.get(credit.from as usize).ok_or_else(malformed)?;
+        let spent_bytes = &mut self.spent_bytes[port][credit.from];
         *spent_bytes = spent_bytes.checked_sub(credit.number).ok_or_else(malformed)?;
         Ok(())
     }
@@ -135,8 +137,7 @@ impl Frames {
     fn answer(&mut self, outlets: &mut Outlets, sender: u32) {
         let Some(&Ask { port, bytes }) = self.grants.asks.get(&sender) else { return };
         let is_trusted = self.grants.trust(sender);
-        let fits =
-            self.debts[sender as usize].waiting_bytes.saturating_add(bytes) <= self.grants.credit_bytes_of(sender);
+        let fits = self.debts[sender].waiting_bytes.saturating_add(bytes) <= self.grants.credit_bytes_of(sender);
         let is_wanted = match self.mail[port].get(&sender) {
             Some(mail) => !mail.wishes.is_empty(),
             None => outlets.sheaves[port].slot_of(sender).is_some(),
@@ -208,8 +209,9 @@ impl Frames {
         Ok(())
     }
 
-    fn note_debt(&mut self, sender: u32, bytes: u64) -> io::Result<()> {
-        let debt = self.debts.get_mut(sender as usize).ok_or_else(malformed)?;
+    fn note_debt(&mut self, outlets: &Outlets, sender: u32, bytes: u64) -> io::Result<()> {
+        outlets.router_of(sender)?;
+        let debt = &mut self.debts[sender];
         if bytes > u64::from(self.credit_bytes - debt.waiting_bytes - debt.taken_bytes) {
             return Err(malformed());
         }
@@ -219,14 +221,14 @@ impl Frames {
 
     pub fn receive(&mut self, outlets: &mut Outlets, port: usize, piece: Record) -> io::Result<()> {
         let Head { from, bytes, .. } = piece.head();
-        self.note_debt(from, bytes)?;
+        self.note_debt(outlets, from, bytes)?;
         let taken_bytes = if self.has_left[port] { bytes as u32 } else { self.post(outlets, port, piece)? };
         self.give_credit(outlets, from, taken_bytes);
         Ok(())
     }
 
     pub fn receive_sheaf(&mut self, outlets: &mut Outlets, from: u32, mut sheaf: Sheaf<'_>) -> io::Result<()> {
-        self.note_debt(from, sheaf.credit_bytes() as u64)?;
+        self.note_debt(outlets, from, sheaf.credit_bytes() as u64)?;
         let mut taken_bytes = 0;
         for lane in sheaf.lanes {
             let frame = SmallFrame { from, terms: sheaf.terms, payload: take(&mut sheaf.payloads, lane.bytes.into()) };
@@ -295,7 +297,7 @@ impl Frames {
 
     /// Notes that so many bytes no longer wait. Credit goes back in large portions, unless the sender may be waiting for it.
     fn give_credit(&mut self, outlets: &mut Outlets, sender: u32, bytes: u32) {
-        let Debt { waiting_bytes, taken_bytes } = &mut self.debts[sender as usize];
+        let Debt { waiting_bytes, taken_bytes } = &mut self.debts[sender];
         (*waiting_bytes, *taken_bytes) = (*waiting_bytes - bytes, *taken_bytes + bytes);
         let is_spent = *waiting_bytes + *taken_bytes + SHEAF_BYTES as u32 > self.credit_bytes;
         if *taken_bytes >= (self.grants.credit_bytes_of(sender) / 2).max(1) || (is_spent && *taken_bytes > 0) {
@@ -316,14 +318,14 @@ impl Frames {
 
     fn send_credit(&mut self, outlets: &mut Outlets, sender: u32) {
         let router = outlets.placement.router_of[sender as usize];
-        let bytes = std::mem::take(&mut self.debts[sender as usize].taken_bytes);
+        let bytes = std::mem::take(&mut self.debts[sender].taken_bytes);
         self.repayable.remove(&(router, sender));
         outlets.forward(router, Head::new(Kind::Credit, outlets.router, sender, bytes, 0).into());
     }
 
     #[cfg(test)]
     pub fn waiting_bytes(&self) -> usize {
-        self.debts.iter().map(|debt| debt.waiting_bytes as usize).sum()
+        self.debts.touched().map(|debt| debt.waiting_bytes as usize).sum()
     }
 
     /// Drops all that waits for a rank that has left.

@@ -13,6 +13,7 @@ mod sheaves;
 #[cfg(test)]
 mod simulation;
 mod spare;
+mod sparse;
 mod spread;
 
 use std::io;
@@ -145,17 +146,11 @@ pub(crate) struct Switch {
     arrivals: Vec<Record>,
     frames: Frames,
     spread: Spread,
-    pub allowance: Allowance,
 }
 
 impl Switch {
     /// `lenders` has one for each of the router's ranks.
-    pub fn new(
-        placement: Arc<Placement>,
-        router: u32,
-        (credit, allowance): (Credit, Allowance),
-        lenders: Vec<Lender>,
-    ) -> Self {
+    pub fn new(placement: Arc<Placement>, router: u32, credit: Credit, lenders: Vec<Lender>) -> Self {
         let served = (0..).zip(&placement.router_of).filter(|(_, server)| **server == router);
         let (ranks, neighbours): (Vec<u32>, _) = (served.map(|(rank, _)| rank).collect(), placement.neighbours(router));
         let grids = placement.grids(router);
@@ -189,8 +184,7 @@ impl Switch {
             from_links: defaults(outlets.neighbours.len()),
             arrivals: Vec::new(),
             frames: Frames::new(&outlets, credit),
-            spread: Spread::new(&outlets, grids, allowance),
-            allowance,
+            spread: Spread::new(&outlets, grids),
             outlets,
         }
     }
@@ -273,6 +267,11 @@ impl Switch {
         self.spread.advance(&mut self.outlets)
     }
 
+    /// That of the last spread, and at first the least.
+    pub fn allowance(&self) -> Allowance {
+        self.spread.allowance
+    }
+
     /// Whether all of this router's ranks have posted, and wait for their results.
     pub fn is_spreading(&self) -> bool {
         self.spread.is_under_way()
@@ -291,7 +290,7 @@ impl Switch {
                 match head.kind() {
                     Some(Kind::Piece | Kind::LastPiece) => self.frames.receive(outlets, port, record)?,
                     Some(Kind::Sheaf) => self.frames.receive_sheaf(outlets, head.from, Sheaf::read(&record.front)?)?,
-                    Some(Kind::Credit) => self.frames.repay(port, head)?,
+                    Some(Kind::Credit) => self.frames.repay(outlets, port, head)?,
                     Some(Kind::AskCredit) => self.frames.note_ask(outlets, port, head)?,
                     Some(Kind::Grant) => self.frames.grants.take(port, head)?,
                     Some(Kind::Gone) => {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use super::Record;
+use crate::limits::IDLE_QUEUE_RECORDS;
 
 #[derive(Default)]
 pub(crate) struct Queue {
@@ -55,6 +56,9 @@ impl Queue {
     pub fn pop(&mut self) -> Option<Record> {
         let record = self.records.pop_front()?;
         self.bytes -= record.bytes() - std::mem::take(&mut self.written);
+        if self.records.is_empty() {
+            self.records.shrink_to(IDLE_QUEUE_RECORDS);
+        }
         Some(record)
     }
 }

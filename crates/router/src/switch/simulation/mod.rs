@@ -83,12 +83,10 @@ impl World {
         let (lender, credit_bytes) = (lenders(placement.ranks()), CREDITS_BYTES[rng.usize(..2)]);
         let switch = |router| {
             let served = ranks.clone().filter(|&rank| placement.router_of[rank as usize] == router);
-            Switch::new(
-                placement.clone(),
-                router,
-                (Credit::even(credit_bytes), ALLOWANCE),
-                served.map(&lender).collect(),
-            )
+            let mut switch =
+                Switch::new(placement.clone(), router, Credit::even(credit_bytes), served.map(&lender).collect());
+            switch.spread.allowance = ALLOWANCE;
+            switch
         };
         Self {
             exchanges,

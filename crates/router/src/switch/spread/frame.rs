@@ -8,7 +8,7 @@ use zerocopy::FromBytes;
 use super::bundle::{Bundle, Slice};
 use super::news::News;
 use crate::Placement;
-use crate::limits::{BUNDLE_BYTES, MARKS};
+use crate::limits::BUNDLE_BYTES;
 use crate::shared::Stretch;
 use crate::wire::{FRAME_HEADER_BYTES, LentPost, Marks, Riders, Segments, Terms, malformed, marks, take};
 
@@ -66,13 +66,16 @@ impl Frame {
         is_sound.then_some(frame).ok_or_else(malformed)
     }
 
-    /// At the start of the segments from one mark up to another.
-    pub(super) fn cursor(&self, marks: &Range<usize>) -> Cursor {
-        let end = match &self.store {
-            _ if marks.end < MARKS => self.marks[marks.end].offset as usize,
+    pub(super) fn segments_bytes(&self) -> usize {
+        match &self.store {
             Store::Box(stretch) => stretch.len(),
             Store::Heap(bytes) => bytes.len(),
-        };
+        }
+    }
+
+    /// At the start of the segments from one mark up to another.
+    pub(super) fn cursor(&self, marks: &Range<usize>) -> Cursor {
+        let end = self.marks.get(marks.end).map_or(self.segments_bytes(), |mark| mark.offset as usize);
         let first = self.marks[marks.start];
         Cursor { unread: first.offset as usize..end, next_rank: first.next_rank as usize, next_slice: None }
     }

@@ -46,8 +46,7 @@ pub(super) struct Hop {
 }
 
 impl Hop {
-    /// `early_bytes` is for all of its parcels.
-    pub fn new(outlets: &Outlets, (stage, number): (RouterStage, u32), early_bytes: usize) -> Self {
+    pub fn new(outlets: &Outlets, stage: RouterStage, number: u32) -> Self {
         let digits = 1..stage.radix();
         let routers = digits.clone().flat_map(|digit| [stage.source(digit), stage.target(digit)]);
         let mut links: Vec<_> = routers.map(|router| outlets.link_to(router)).collect();
@@ -64,8 +63,13 @@ impl Hop {
         };
         let peers: Vec<_> = links.iter().map(peer).collect();
         let target = |digit| peers.iter().position(|peer| peer.target_digit == digit).unwrap_or(0);
-        let (targets, early_bytes) = ((0..stage.radix()).map(target).collect(), early_bytes / digits.len());
-        Self { stage, names: [0, number], peers, targets, early_bytes, news: None }
+        let targets = (0..stage.radix()).map(target).collect();
+        Self { stage, names: [0, number], peers, targets, early_bytes: 0, news: None }
+    }
+
+    /// Makes a new one part of a spread. `early_bytes` is for all of its parcels.
+    pub fn begin(&mut self, spread: u32, early_bytes: usize) {
+        (self.names[0], self.early_bytes) = (spread, early_bytes / (self.targets.len() - 1));
     }
 
     pub fn peer_at(&self, link: usize) -> Option<usize> {

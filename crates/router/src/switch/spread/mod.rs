@@ -48,6 +48,7 @@ struct Post {
 pub(super) struct Spread {
     plans: [Plan; 2],
     choice: Choice,
+    pub allowance: Allowance,
     /// The spreads that have ended. It wraps around.
     number: u32,
     posts: Vec<Post>,
@@ -59,10 +60,11 @@ pub(super) struct Spread {
 }
 
 impl Spread {
-    pub fn new(outlets: &Outlets, grids: [Vec<RouterStage>; 2], allowance: Allowance) -> Self {
+    pub fn new(outlets: &Outlets, grids: [Vec<RouterStage>; 2]) -> Self {
         Self {
             choice: Choice::new(&grids),
-            plans: grids.map(|stages| Plan::new(outlets, stages, allowance)),
+            plans: grids.map(|stages| Plan::new(outlets, stages)),
+            allowance: Allowance::fitted(&outlets.placement, 0),
             number: 0,
             posts: defaults(outlets.ranks.len()),
             early: Vec::new(),
@@ -85,9 +87,18 @@ impl Spread {
         if self.posts.iter().any(|post| post.frame.is_none()) {
             return Ok(());
         }
+        // The simulation has one of its own.
+        if !cfg!(test) {
+            let rank_bytes = outlets.lenders.iter().map(|lender| lender.tally().peak_bytes()).min();
+            self.allowance = Allowance::fitted(&outlets.placement, rank_bytes.unwrap_or(0));
+        }
         let posts = self.posts.iter_mut().map(std::mem::take).filter_map(|post| Some((post.frame?, post.room)));
-        let transfer =
-            self.transfer.insert(Transfer::new(outlets, &self.plans[self.choice.grid()], self.number, posts));
+        let transfer = self.transfer.insert(Transfer::new(
+            outlets,
+            (&self.plans[self.choice.grid()], self.allowance),
+            self.number,
+            posts,
+        ));
         std::mem::take(&mut self.early).into_iter().try_for_each(|(link, record)| transfer.take(outlets, link, &record))
     }
 

@@ -18,15 +18,12 @@ use super::frame::{Cursor, Frame};
 use super::hop::Hop;
 use super::inbox::Inbox;
 use super::news::News;
-use super::ways::Ways;
+use super::ways::{Digits, Ways};
 use crate::limits::{Allowance, BURST_BYTES, MARKS};
 use crate::placement::RouterStage;
 use crate::shared::Stretch;
 use crate::switch::{Outlets, Record};
 use crate::wire::{HEAD_BYTES, Kind, malformed, ranks_per_mark};
-
-/// A bit for each digit of the first hop.
-type Digits = u64;
 
 /// What all transfers over one grid have in common.
 pub(super) struct Plan {
@@ -34,11 +31,10 @@ pub(super) struct Plan {
     /// The marks of each piece, and the digits that it may take. They start behind this machine's own ranks, so that
     /// machines do not all send to the same one.
     pieces: Vec<(Range<usize>, Digits)>,
-    allowance: Allowance,
 }
 
 impl Plan {
-    pub fn new(outlets: &Outlets, stages: Vec<RouterStage>, allowance: Allowance) -> Self {
+    pub fn new(outlets: &Outlets, stages: Vec<RouterStage>) -> Self {
         let (placement, mut pieces) = (&*outlets.placement, Vec::<(Range<usize>, Digits)>::new());
         let step = ranks_per_mark(placement.ranks());
         for (mark, routers) in placement.router_of.chunks(step).enumerate() {
@@ -53,11 +49,9 @@ impl Plan {
         let own_rank = placement.routers[(outlets.router - outlets.router % placement.rails) as usize].first_rank;
         let before = pieces.partition_point(|(marks, _)| marks.start <= own_rank as usize / step);
         pieces.rotate_left(before);
-        let early_bytes = allowance.early_bytes / stages.len().max(1);
         Self {
-            hops: stages.into_iter().zip(0..).map(|hop| Hop::new(outlets, hop, early_bytes)).collect(),
+            hops: stages.into_iter().zip(0..).map(|(stage, number)| Hop::new(outlets, stage, number)).collect(),
             pieces,
-            allowance,
         }
     }
 }
@@ -66,8 +60,33 @@ struct Piece {
     marks: Range<usize>,
     digits: Digits,
     bytes: usize,
-    /// Once it may be read: the port whose frame is next, and how far that has been read.
+    /// It may be read.
+    is_admitted: bool,
+    /// Once that has begun: the port whose frame is next, and how far that has been read.
     place: Option<(usize, Cursor)>,
+}
+
+fn each_digit(mut digits: Digits) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let digit = digits.trailing_zeros() as usize;
+        digits.checked_sub(1).map(|lower| digits &= lower).map(|()| digit)
+    })
+}
+
+fn digits_of<'a>(pieces: impl IntoIterator<Item = &'a Piece>) -> Digits {
+    pieces.into_iter().fold(0, |digits, piece| digits | piece.digits)
+}
+
+/// The digits that are likely to get more than may leave before their targets are ready.
+fn heavy_digits(pieces: &[Piece], hops: &[Hop]) -> Digits {
+    let mut loads = [0; Digits::BITS as usize];
+    for piece in pieces {
+        each_digit(piece.digits).for_each(|digit| loads[digit] += piece.bytes / piece.digits.count_ones() as usize);
+    }
+    // With no later hop, what stays is dealt out at once.
+    let leaving = loads.into_iter().enumerate().skip(usize::from(hops.len() <= 1));
+    let heavy = leaving.filter(|(_, load)| hops.first().is_some_and(|hop| *load > hop.early_bytes));
+    heavy.fold(0, |digits, (digit, _)| digits | 1 << digit)
 }
 
 pub(super) struct Transfer {
@@ -88,12 +107,12 @@ pub(super) struct Transfer {
 impl Transfer {
     pub fn new(
         outlets: &Outlets,
-        plan: &Plan,
+        (plan, allowance): (&Plan, Allowance),
         number: u32,
         posts: impl Iterator<Item = (Frame, Option<Stretch>)>,
     ) -> Self {
         outlets.end_leg(None);
-        let (allowance, ranks) = (plan.allowance, outlets.placement.ranks());
+        let ranks = outlets.placement.ranks();
         let inbox = |frame: &Frame, room| {
             Inbox::new(room, frame.riders.front_bytes(), allowance.staged_bytes(outlets.ranks.len()), ranks)
         };
@@ -101,22 +120,18 @@ impl Transfer {
         let mut news = frames[0].news.clone();
         frames[1..].iter().for_each(|frame| news.join(&frame.news));
         let mut hops = plan.hops.clone();
-        hops.iter_mut().for_each(|hop| hop.names[0] = number);
+        hops.iter_mut().for_each(|hop| hop.begin(number, allowance.early_bytes / plan.hops.len()));
 
         let piece = |(marks, digits): (Range<usize>, Digits)| {
             let bytes = frames.iter().map(|frame| frame.cursor(&marks).unread_bytes()).sum();
-            Piece { marks, digits, bytes, place: None }
+            Piece { marks, digits: if bytes > 0 { digits } else { 0 }, bytes, is_admitted: false, place: None }
         };
-        let mut pieces: Vec<_> = plan.pieces.iter().cloned().map(piece).filter(|piece| piece.bytes > 0).collect();
-        let bytes: usize = pieces.iter().map(|piece| piece.bytes).sum();
-        // Small frames are read whole, which takes far fewer system calls.
-        if (1..=allowance.open_bytes / 2).contains(&bytes) {
-            let digits = pieces.iter().fold(0, |digits, piece| digits | piece.digits);
-            pieces = vec![Piece { marks: 0..MARKS, digits, bytes, place: Some((0, frames[0].cursor(&(0..MARKS)))) }];
-        }
-        let (buffer, ways) =
-            (vec![0; allowance.read_bytes.min(bytes)], Ways { hops, inboxes, allowance, open_bytes: 0 });
-        Self { frames, pieces, buffer, ways, hops_over: 0, news, is_large: false, last_rank: None }
+        let mut pieces: Vec<_> = plan.pieces.iter().cloned().map(piece).collect();
+        let heavy = heavy_digits(&pieces, &hops);
+        pieces.iter_mut().for_each(|piece| piece.is_admitted = piece.digits & heavy == 0);
+        let buffer = vec![0; allowance.read_bytes.min(frames.iter().map(Frame::segments_bytes).max().unwrap_or(0))];
+        let ways = Ways { hops, inboxes, allowance, open_bytes: 0 };
+        Self { frames, pieces, buffer, ways, hops_over: 0, news, is_large: heavy != 0, last_rank: None }
     }
 
     /// Takes a record of this spread from another router.
@@ -151,42 +166,40 @@ impl Transfer {
         Ok(self.read_piece(outlets)? | self.end_parcels(outlets) | self.tell_peers(outlets))
     }
 
-    /// Lets those pieces be read whose targets are ready, and small ones while there is room for them.
+    /// Lets those pieces be read whose targets are ready.
     fn admit_pieces(&mut self) {
-        if self.pieces.iter().all(|piece| piece.place.is_some()) {
-            return;
-        }
-        let first = self.ways.hops.first();
-        let ready = first.iter().flat_map(|hop| &hop.peers).filter(|peer| peer.is_ready && peer.target_digit > 0);
-        let ready = ready.fold(Digits::from(self.ways.is_ready(0)), |digits, peer| digits | 1 << peer.target_digit);
-        let early_bytes = first.map_or(usize::MAX, |hop| hop.early_bytes);
-        for piece in self.pieces.iter_mut().filter(|piece| piece.place.is_none()) {
-            let stays = piece.digits == 1 && self.ways.hops.len() <= 1;
-            // Even if its targets are ready, their own pieces are likely to be as large.
-            self.is_large |= piece.bytes > early_bytes && !stays;
-            let is_small = piece.bytes <= early_bytes / piece.digits.count_ones() as usize;
-            if piece.digits & !ready == 0 || is_small {
-                piece.place = Some((0, self.frames[0].cursor(&piece.marks)));
-            } else {
-                self.is_large = true;
-            }
+        if self.pieces.iter().any(|piece| !piece.is_admitted) {
+            let ready = self.ways.first_digits(|peer| peer.is_ready) | Digits::from(self.ways.is_ready(0));
+            self.pieces.iter_mut().for_each(|piece| piece.is_admitted |= piece.digits & !ready == 0);
         }
     }
 
-    /// Reads on in the first piece whose sockets have taken all that they were given, until there is something to write.
-    fn read_piece(&mut self, outlets: &mut Outlets) -> io::Result<bool> {
-        let Self { frames, pieces, buffer, ways, .. } = self;
-        if pieces.is_empty() || ways.is_backed_up(outlets, 0) {
-            return Ok(false);
+    /// The piece to read on in. Its sockets have taken all that they were given. Small ones are joined, which takes far fewer
+    /// system calls.
+    fn choose_piece(&mut self, outlets: &Outlets) -> Option<usize> {
+        let full = self.ways.first_digits(|peer| outlets.backlog_bytes[peer.link] > 0);
+        let may_read = |piece: &Piece| piece.is_admitted && piece.digits & full == 0;
+        let index = self.pieces.iter().position(may_read).filter(|_| !self.ways.is_backed_up(outlets, 0))?;
+        while let [piece, next, ..] = &mut self.pieces[index..]
+            && piece.place.is_none()
+            && next.place.is_none()
+            && may_read(next)
+            && piece.marks.end == next.marks.start
+            && piece.bytes + next.bytes <= self.ways.allowance.open_bytes / 2
+        {
+            (piece.marks.end, piece.digits, piece.bytes) =
+                (next.marks.end, piece.digits | next.digits, piece.bytes + next.bytes);
+            self.pieces.remove(index + 1);
         }
-        let peers = ways.hops.first().into_iter().flat_map(|hop| &hop.peers);
-        let full = peers.filter(|peer| outlets.backlog_bytes[peer.link] > 0 && peer.target_digit > 0);
-        let full: Digits = full.fold(0, |digits, peer| digits | 1 << peer.target_digit);
-        let Some(index) = pieces.iter().position(|piece| piece.place.is_some() && piece.digits & full == 0) else {
-            return Ok(false);
-        };
+        Some(index)
+    }
+
+    /// Reads until there is something to write.
+    fn read_piece(&mut self, outlets: &mut Outlets) -> io::Result<bool> {
+        let Some(index) = self.choose_piece(outlets) else { return Ok(false) };
+        let Self { frames, pieces, buffer, ways, .. } = self;
         let (Piece { marks, place, .. }, placement) = (&mut pieces[index], outlets.placement.clone());
-        let ((port, cursor), mut read_bytes) = (place.as_mut().expect("it was admitted"), 0);
+        let ((port, cursor), mut read_bytes) = (place.get_or_insert_with(|| (0, frames[0].cursor(marks))), 0);
         let was_urgent = std::mem::take(&mut outlets.is_urgent);
         while *port < frames.len() && read_bytes < BURST_BYTES && !outlets.is_urgent {
             if cursor.unread_bytes() > 0 {
@@ -209,7 +222,7 @@ impl Transfer {
     /// Ends each parcel to which nothing more can be added, and which may leave.
     fn end_parcels(&mut self, outlets: &mut Outlets) -> bool {
         let (hops, mut has_moved) = (self.ways.hops.len(), false);
-        let unread: Digits = self.pieces.iter().fold(0, |digits, piece| digits | piece.digits);
+        let unread = digits_of(&self.pieces);
         while let index = self.hops_over
             && index < hops
         {
@@ -245,8 +258,7 @@ impl Transfer {
 
     /// In a large spread, tells the sources that have yet to end their parcels, and the targets whose word it lacks.
     fn tell_peers(&mut self, outlets: &mut Outlets) -> bool {
-        let admitted = self.pieces.iter().filter(|piece| piece.place.is_some());
-        let (admitted, mut has_told): (Digits, _) = (admitted.fold(0, |digits, piece| digits | piece.digits), false);
+        let (admitted, mut has_told) = (digits_of(self.pieces.iter().filter(|piece| piece.is_admitted)), false);
         for index in (self.hops_over..self.ways.hops.len()).rev().filter(|_| self.is_large) {
             let is_ready = self.ways.is_ready(index);
             #[cfg(test)]
@@ -273,7 +285,7 @@ impl Transfer {
     }
 
     pub fn is_over(&self) -> bool {
-        self.pieces.is_empty() && self.hops_over == self.ways.hops.len()
+        digits_of(&self.pieces) == 0 && self.hops_over == self.ways.hops.len()
     }
 
     /// Hands the ranks their results. Returns the most that the ranks of any router have posted.

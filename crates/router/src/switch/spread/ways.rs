@@ -11,11 +11,14 @@ use std::io;
 #[cfg(test)]
 use super::Bug;
 use super::bundle::Bundle;
-use super::hop::Hop;
+use super::hop::{Hop, Peer};
 use super::inbox::Inbox;
 use crate::limits::{Allowance, BURST_BYTES, PARCEL_PART_BYTES};
 use crate::switch::Outlets;
 use crate::wire::malformed;
+
+/// A bit for each digit of the first hop.
+pub(super) type Digits = u64;
 
 pub(super) struct Ways {
     pub hops: Vec<Hop>,
@@ -72,6 +75,12 @@ impl Ways {
             let Some((_, hop, peer)) = ready.max() else { return };
             self.flush(outlets, hop, peer);
         }
+    }
+
+    /// The digits that lead to such targets.
+    pub fn first_digits(&self, is_such: impl Fn(&Peer) -> bool) -> Digits {
+        let targets = self.hops.first().into_iter().flat_map(|hop| &hop.peers).filter(|peer| peer.target_digit > 0);
+        targets.filter(|peer| is_such(peer)).fold(0, |digits, peer| digits | 1 << peer.target_digit)
     }
 
     /// Whether this router can take parcels of any size in a hop.
