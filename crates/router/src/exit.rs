@@ -34,6 +34,7 @@ struct Writer {
     /// `None` until it may be written, and once that has failed.
     socket: Option<Arc<Socket>>,
     outgoing: Outgoing,
+    /// Of those that have surely left at once.
     last_write: Option<Instant>,
     last_beat: Option<Instant>,
 }
@@ -96,19 +97,20 @@ impl Writer {
     fn write(&mut self) -> bool {
         let mut has_moved = false;
         while let Some(socket) = self.socket.as_ref().filter(|_| self.outgoing.bytes() > 0) {
-            let written = self.outgoing.ready().and_then(|queue| {
+            let written = self.outgoing.ready().and_then(|(queue, may_wait)| {
                 let slices: Vec<_> = queue.slices().take(MOST_SLICES).map(IoSlice::new).collect();
-                let count = sendmsg(socket, &slices, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)?;
+                let flags = SendFlags::NOSIGNAL | if may_wait { SendFlags::MORE } else { SendFlags::empty() };
+                let count = sendmsg(socket, &slices, &mut SendAncillaryBuffer::default(), flags)?;
                 queue.advance(count);
-                Ok(())
+                Ok(may_wait)
             });
             match written {
-                Ok(()) => {}
+                Ok(may_wait) => self.last_write = if may_wait { self.last_write } else { Some(Instant::now()) },
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 // The router that reads the link then finds it closed, and reports that.
                 Err(_) => drop(self.socket.take().map(|socket| socket.shutdown(std::net::Shutdown::Both))),
             }
-            (self.last_write, has_moved) = (Some(Instant::now()), true);
+            has_moved = true;
         }
         has_moved
     }

@@ -144,7 +144,7 @@ pub const BURST_BYTES: usize = if cfg!(test) { 900 } else { 114 << 10 };
 pub const MARKS: usize = if cfg!(test) { 8 } else { MAX_UNRELAYED_MACHINES as usize };
 
 /// The routers of a machine may hold this much of spreads, however large those are.
-const LEAST_MACHINE_BYTES: usize = 896 << 10;
+const LEAST_MACHINE_BYTES: usize = 704 << 10;
 
 /// Or one part in so many of what one of its ranks has held, if that is more. Messages are then fewer and larger, and the
 /// agent is still smaller than a rank.
@@ -158,7 +158,7 @@ const ROUTER_BYTES: [usize; 2] = [140 << 10, 4 << 20];
 pub(crate) struct Allowance {
     /// What all of its sources together may send before it is ready. A spread within this costs no further message.
     pub early_bytes: usize,
-    /// What may wait to share a message. A relay's messages have about twice its share of this for each way out.
+    /// What may wait to share a write. A relay's writes have about twice its share of this for each way out.
     pub open_bytes: usize,
     /// What may wait to be written to its ranks' boxes.
     pub inbox_bytes: usize,
@@ -174,9 +174,9 @@ impl Allowance {
         let (rails, ranks) = (placement.rails as usize, placement.router_of.len() / placement.routers.len());
         let least_bytes = (LEAST_MACHINE_BYTES / rails).max(LEAST_MACHINE_BYTES * ranks.min(16) / 16);
         let bytes = least_bytes.max(rank_bytes / RANK_PARTS / rails).clamp(ROUTER_BYTES[0], ROUTER_BYTES[1]);
-        let [early_bytes, open_bytes, inbox_bytes] = [6, 5, 3].map(|parts| bytes / 14 * parts);
+        let [early_bytes, open_bytes, inbox_bytes] = [5, 3, 2].map(|parts| bytes / 10 * parts);
         let (backlog_bytes, read_bytes) =
-            ((bytes / 7).clamp(32 << 10, 256 << 10), (bytes / 14).clamp(32 << 10, 64 << 10));
+            ((bytes / 11).clamp(32 << 10, 256 << 10), (bytes / 11).clamp(32 << 10, 64 << 10));
         Self { early_bytes, open_bytes, inbox_bytes, backlog_bytes, read_bytes }
     }
 

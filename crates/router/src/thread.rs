@@ -145,7 +145,7 @@ impl Router {
             let has_heard = self.read_links(&mut buffer) | was_handed;
             let has_read = self.read_ranks()?;
             self.note_backlogs(desk);
-            let has_spread = self.switch.advance_spread()?;
+            let has_spread = self.switch.advance_spread(&mut buffer)?;
             // The last router of a spread has its own result at once. Its ranks would take the core while others wait.
             let has_hurried = self.switch.outlets.is_urgent && {
                 self.release_held(true);
@@ -345,14 +345,13 @@ impl Router {
             if !self.switch.may_read(index) {
                 continue;
             }
-            buffer.clear();
-            buffer.reserve_exact(self.switch.allowance().read_bytes);
-            let read = recv(&*socket, spare_capacity(buffer), RecvFlags::empty()).map(|(count, _)| count);
+            buffer.resize(self.switch.allowance().read_bytes, 0);
+            let read = recv(&*socket, &mut buffer[..], RecvFlags::empty()).map(|(count, _)| count);
             let count = read.unwrap_or(0);
             let outcome = match read {
                 Ok(0) => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the other end closed it")),
                 Ok(_) if *is_damaged => Ok(false),
-                Ok(_) => self.switch.read_link(index, buffer),
+                Ok(_) => self.switch.read_link(index, &buffer[..count]),
                 Err(Errno::AGAIN) => Ok(false),
                 Err(errno) => Err(errno.into()),
             };
@@ -362,7 +361,7 @@ impl Router {
                 self.dispatch.note_due((self.rail, neighbour));
             }
             // A short read has emptied the socket, and more would bring a new edge.
-            *is_readable = count == buffer.capacity() || (*is_ending && count > 0);
+            *is_readable = count == buffer.len() || (*is_ending && count > 0);
             if count > 0 && std::mem::take(silent_beats) > SILENT_BEATS {
                 self.common.desks[self.rail].silent.lock().expect("nobody panics with it locked").remove(&index);
             }

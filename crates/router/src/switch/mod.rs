@@ -262,9 +262,9 @@ impl Switch {
         self.settle().map(|()| true)
     }
 
-    /// Goes on with the spread, up to about one write's worth. Returns whether anything moved.
-    pub fn advance_spread(&mut self) -> io::Result<bool> {
-        self.spread.advance(&mut self.outlets)
+    /// Goes on with the spread, up to about one write's worth. `buffer` is scratch. Returns whether anything moved.
+    pub fn advance_spread(&mut self, buffer: &mut Vec<u8>) -> io::Result<bool> {
+        self.spread.advance(&mut self.outlets, buffer)
     }
 
     /// That of the last spread, and at first the least.

@@ -9,7 +9,7 @@ use hashferry_control::seal::{Chain, SEAL_BYTES};
 
 use super::{Queue, Record};
 use crate::limits::{BATCH_BYTES, SEALED_AHEAD_BYTES};
-use crate::wire::HEAD_BYTES;
+use crate::wire::{HEAD_BYTES, Kind};
 
 #[derive(Default)]
 pub(crate) struct Outgoing {
@@ -18,12 +18,15 @@ pub(crate) struct Outgoing {
     chain: Chain,
     /// Room for a seal, and the small records that will share it.
     batch: Vec<u8>,
+    /// Since nothing was last sealed, more than parts of parcels have been.
+    is_urgent: bool,
 }
 
 impl Outgoing {
     /// Adds an empty chunk, which shows that the link works.
     pub fn push_beat(&mut self) {
         self.sealed.push(self.chain.chunk(&[]));
+        self.is_urgent = true;
     }
 
     /// What is yet to be written.
@@ -32,11 +35,15 @@ impl Outgoing {
     }
 
     /// The start of that, as it goes on a socket. Sealing brings it into the cache, where the kernel then finds it.
-    pub fn ready(&mut self) -> io::Result<&mut Queue> {
+    ///
+    /// Also returns whether its last packet may wait to be filled. Nobody waits for parts but with their parcel's end.
+    pub fn ready(&mut self) -> io::Result<(&mut Queue, bool)> {
+        self.is_urgent &= self.sealed.bytes() > 0;
         while self.sealed.bytes() < SEALED_AHEAD_BYTES
             && let Some(mut record) = self.unsealed.pop()
         {
             record.load()?;
+            self.is_urgent |= record.head().kind() != Some(Kind::PartOfParcel);
             if record.head().is_lone() {
                 self.seal_alone(record);
             } else {
@@ -44,7 +51,7 @@ impl Outgoing {
             }
         }
         self.close_batch();
-        Ok(&mut self.sealed)
+        Ok((&mut self.sealed, !self.is_urgent))
     }
 
     /// The body's seal takes the place of the head's second half, and the batch's last bytes that of the first.

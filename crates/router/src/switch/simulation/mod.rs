@@ -132,7 +132,7 @@ impl World {
                     has_moved |= self.rng.f32() < taken && self.step_link(router, link)?;
                 }
                 self.note_backlogs(router);
-                has_moved |= self.rng.f32() < taken && self.switches[router].advance_spread()?;
+                has_moved |= self.rng.f32() < taken && self.switches[router].advance_spread(&mut Vec::new())?;
             }
             if is_still && !has_moved {
                 return Ok(());
@@ -180,7 +180,7 @@ impl World {
         if !is_open {
             return Ok(false);
         }
-        let queue = sockets[link].ready()?;
+        let (queue, _) = sockets[link].ready()?;
         let mut bytes: Vec<u8> = queue.slices().flatten().take(self.rng.usize(1..600)).copied().collect();
         queue.advance(bytes.len());
         if outlets.machine_over(link).is_some() {

@@ -173,7 +173,7 @@ fn damaged_parts_ends_and_posts_are_refused_without_a_panic() {
         let mut world = lending_world(seed, 300);
         for step in 0..world.rng.usize(..12 * world.ranks.len()) {
             world.step_rank(step % world.ranks.len()).unwrap();
-            world.switches.iter_mut().for_each(|switch| _ = switch.advance_spread().unwrap());
+            world.switches.iter_mut().for_each(|switch| _ = switch.advance_spread(&mut Vec::new()).unwrap());
         }
         let (rng, mut records) = (&mut world.rng, Vec::new());
         for switch in &mut world.switches[1..] {
@@ -202,8 +202,9 @@ fn damaged_parts_ends_and_posts_are_refused_without_a_panic() {
             bytes[place] ^= if (16..24).contains(&place) || rng.bool() { 0 } else { rng.u8(..) };
             outcome = outcome.and_then(|()| switch.take_record(switch.outlets.link_to(router), Record::from(bytes)));
         }
-        refused +=
-            u32::from(outcome.and_then(|()| (0..50).try_for_each(|_| switch.advance_spread().map(drop))).is_err());
+        refused += u32::from(
+            outcome.and_then(|()| (0..50).try_for_each(|_| switch.advance_spread(&mut Vec::new()).map(drop))).is_err(),
+        );
     }
     assert!(refused > 300, "{refused}");
 }

@@ -177,7 +177,7 @@ fn nonsense_from_a_router_or_a_rank_is_refused_without_a_panic() {
                 true => switch.read_rank(0, &[head, body].concat()).map(drop),
                 false => switch.read_link(0, &[chain.chunk(&head), chain.chunk(&body)].concat()).map(drop),
             }?;
-            switch.advance_spread()?;
+            switch.advance_spread(&mut Vec::new())?;
             switch.resume(0).and_then(|_| switch.write_rank(0, <[u8]>::len)).map(drop)
         });
         refused += u32::from(outcome.is_err());

@@ -66,7 +66,7 @@ impl Frame {
         is_sound.then_some(frame).ok_or_else(malformed)
     }
 
-    pub(super) fn segments_bytes(&self) -> usize {
+    fn segments_bytes(&self) -> usize {
         match &self.store {
             Store::Box(stretch) => stretch.len(),
             Store::Heap(bytes) => bytes.len(),

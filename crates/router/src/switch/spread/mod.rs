@@ -117,9 +117,10 @@ impl Spread {
     }
 
     /// Takes the next steps of the transfer, up to about one write's worth. Returns whether there were any.
-    pub fn advance(&mut self, outlets: &mut Outlets) -> io::Result<bool> {
+    pub fn advance(&mut self, outlets: &mut Outlets, buffer: &mut Vec<u8>) -> io::Result<bool> {
         let Some(transfer) = &mut self.transfer else { return Ok(false) };
-        let has_moved = transfer.advance(outlets)?;
+        buffer.resize(self.allowance.read_bytes, 0);
+        let has_moved = transfer.advance(outlets, buffer)?;
         let Some(transfer) = self.transfer.take_if(|transfer| transfer.is_over()) else { return Ok(has_moved) };
         self.choice.note(transfer.deliver(outlets)?);
         self.number = self.number.wrapping_add(1);

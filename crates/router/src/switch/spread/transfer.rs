@@ -94,7 +94,6 @@ pub(super) struct Transfer {
     frames: Vec<Frame>,
     /// Those that have not been read to their end.
     pieces: Vec<Piece>,
-    buffer: Vec<u8>,
     pub ways: Ways,
     /// The hops that are over, and what they have brought.
     hops_over: usize,
@@ -129,9 +128,8 @@ impl Transfer {
         let mut pieces: Vec<_> = plan.pieces.iter().cloned().map(piece).collect();
         let heavy = heavy_digits(&pieces, &hops);
         pieces.iter_mut().for_each(|piece| piece.is_admitted = piece.digits & heavy == 0);
-        let buffer = vec![0; allowance.read_bytes.min(frames.iter().map(Frame::segments_bytes).max().unwrap_or(0))];
         let ways = Ways { hops, inboxes, allowance, open_bytes: 0 };
-        Self { frames, pieces, buffer, ways, hops_over: 0, news, is_large: heavy != 0, last_rank: None }
+        Self { frames, pieces, ways, hops_over: 0, news, is_large: heavy != 0, last_rank: None }
     }
 
     /// Takes a record of this spread from another router.
@@ -161,9 +159,9 @@ impl Transfer {
     }
 
     /// Returns whether it has done anything.
-    pub fn advance(&mut self, outlets: &mut Outlets) -> io::Result<bool> {
+    pub fn advance(&mut self, outlets: &mut Outlets, buffer: &mut [u8]) -> io::Result<bool> {
         self.admit_pieces();
-        Ok(self.read_piece(outlets)? | self.end_parcels(outlets) | self.tell_peers(outlets))
+        Ok(self.read_piece(outlets, buffer)? | self.end_parcels(outlets) | self.tell_peers(outlets))
     }
 
     /// Lets those pieces be read whose targets are ready.
@@ -195,9 +193,9 @@ impl Transfer {
     }
 
     /// Reads until there is something to write.
-    fn read_piece(&mut self, outlets: &mut Outlets) -> io::Result<bool> {
+    fn read_piece(&mut self, outlets: &mut Outlets, buffer: &mut [u8]) -> io::Result<bool> {
         let Some(index) = self.choose_piece(outlets) else { return Ok(false) };
-        let Self { frames, pieces, buffer, ways, .. } = self;
+        let Self { frames, pieces, ways, .. } = self;
         let (Piece { marks, place, .. }, placement) = (&mut pieces[index], outlets.placement.clone());
         let ((port, cursor), mut read_bytes) = (place.get_or_insert_with(|| (0, frames[0].cursor(marks))), 0);
         let was_urgent = std::mem::take(&mut outlets.is_urgent);
