@@ -25,7 +25,7 @@ LOOK_SECONDS = 0.1
 EVENTS = {
     "commits": r"(committed|count saved at) round",
     "saves": r"local save of round",
-    "parities": r"parity covers",
+    "parities": r"parity covers round",
     "resumptions": r"resumed from",
 }
 
@@ -38,7 +38,7 @@ def generic(bench: Bench, seed: int) -> dict[str, object]:
 
 def occupied_bytes(folder: Path) -> int:
     total = 0
-    with suppress(FileNotFoundError):
+    with suppress(OSError):
         for entry in os.scandir(folder):
             with suppress(FileNotFoundError):
                 total += 512 * entry.stat().st_blocks
@@ -58,15 +58,21 @@ def destroy(run: Run, state: Path, machine: int, rank: int) -> None:
     os.kill(agent, signal.SIGKILL)
 
 
+def namespace(bench: Bench, arguments: argparse.Namespace) -> list[str]:
+    steps = ["ip link set lo up", f"mkdir -m 700 '{bench.folder}/state'"]
+    if arguments.mbit:
+        steps.append(f"tc qdisc add dev lo root tbf rate {arguments.mbit}mbit burst 256k latency 20ms")
+    if arguments.disk_mb:
+        steps.append(f"mount -t tmpfs -o size={arguments.disk_mb * 1_000_000},mode=700 disk '{bench.folder}/state'")
+    return ["unshare", "-rnm", "sh", "-c", " && ".join([*steps, 'exec "$@"']), "sh"]
+
+
 def measure(bench: Bench, job: Path, arguments: argparse.Namespace) -> dict[str, object]:
     machines, losses = arguments.machines, sorted(arguments.lose_at)
-    limit = f"tc qdisc add dev lo root tbf rate {arguments.mbit}mbit burst 256k latency 20ms" if arguments.mbit else ":"
-    inside = ["unshare", "-rn", "sh", "-c", f'ip link set lo up && {limit} && exec "$@"', "sh"]
     peak, peak_time, sent = 0, 0.0, 0
-    with (
-        bench.state() as state,
-        bench.solve(job, "--machines", machines, "--dir", state, *arguments.options, inside=inside) as run,
-    ):
+    options = ["--machines", machines, "--dir", bench.folder / "state", *arguments.options]
+    with bench.solve(job, *options, inside=namespace(bench, arguments)) as run:
+        state = Path(f"/proc/{run.launcher.pid}/root{bench.folder.absolute()}/state")
         while run.launcher.poll() is None:
             age = time.monotonic() - run.launched
             fullest = max(occupied_bytes(state / f"machine-{machine}") for machine in range(machines))
@@ -78,9 +84,10 @@ def measure(bench: Bench, job: Path, arguments: argparse.Namespace) -> dict[str,
                 destroy(run, state, machine, -(-machine * bench.processes // machines))
                 losses.pop(0)
             time.sleep(LOOK_SECONDS)
-        seconds, result = time.monotonic() - run.launched, run.next_json()
+        seconds = time.monotonic() - run.launched
         with arguments.log.open("a") as log:
             log.writelines(run.log)
+        result = run.next_json()
     terms = result["terms"]
     events = {name: sum(bool(re.search(pattern, line)) for line in run.log) for name, pattern in EVENTS.items()}
     return {
@@ -110,6 +117,7 @@ def main() -> None:
     parser.add_argument(
         "--lose-at", type=float, nargs="*", default=[], metavar="SECONDS", help="destroy a machine then"
     )
+    parser.add_argument("--disk-mb", type=int, help="what all machines together may store, in a folder held in memory")
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--log", type=Path, default=Path(os.devnull), help="where to keep the jobs' logs")
     parser.add_argument("options", nargs="*", help="more options for `hashferry solve`, after --")

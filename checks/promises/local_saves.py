@@ -19,6 +19,8 @@ from shelves import LOSSES, STAND_IN, ShelvedFleet
 LOCAL_SAVE = re.compile(r"\] local save of round (\d+)")
 WARNING = re.compile("(saves only to its own disk)")
 GOING_BACK = re.compile(r"lack their local save; going back to round (\d+)")
+COVERED = re.compile(r"\] parity covers round (\d+)")
+WITH_PARITY = re.compile("(parity covers some of those saves)")
 HOSTS = 5
 
 
@@ -174,7 +176,30 @@ def violations(case: list[Event]) -> Iterator[tuple[int, str]]:
             continue
         if not logged(lines, GOING_BACK):
             yield 74, f"the job went back behind the local save of round {saved}, and did not say so"
-        if all(time < began for time, _ in logged(before + lines[:start], SAVED)):
-            for _, round_ in logged(lines[start:], LOCAL_SAVE):
-                if int(round_) < saved:
-                    yield 75, f"round {round_} got only a local save, though all up to {saved} had just been lost"
+        earlier = before + lines[:start]
+        if all(time < began for time, _ in logged(earlier, SAVED)) and not has_covered_own_save(before):
+            has_parity = bool(logged(of_launch(case, loss), WITH_PARITY))
+            for line in lines[start:]:
+                for _, round_ in logged([line], LOCAL_SAVE):
+                    later = rest[rest.index(line) + 1 :]
+                    if int(round_) < saved and not (has_parity and is_being_covered(int(round_), later, loss)):
+                        yield 75, f"round {round_} got only a local save, though all up to {saved} had just been lost"
+
+
+def has_covered_own_save(lines: list[Event]) -> bool:
+    """Whether the last attempt has covered a later round than it began at."""
+    began, round_ = logged(lines, BEGUN)[-1]
+    return any(time >= began and int(covered) > int(round_ or 0) for time, covered in logged(lines, COVERED))
+
+
+def is_being_covered(round_: int, later: list[Event], loss: Event) -> bool:
+    """Whether the next parity is of this save or of an earlier one, unless a hit or a commit comes first."""
+    for event in later:
+        own = of_launch([event], loss)
+        if event["kind"] == "save owed" or logged(own, SAVED):
+            return True
+        if logged(own, BEGUN):
+            return False
+        for _, covered in logged(own, COVERED):
+            return int(covered) <= round_
+    return True

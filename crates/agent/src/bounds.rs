@@ -67,6 +67,15 @@ pub fn open_files_needed(ranks: u32) -> u64 {
     4 * u64::from(ranks) + 256
 }
 
+/// What each link for parity may hold in the kernel, each way. A machine has seven, which together fill any network.
+pub const PARITY_SOCKET_BYTES: usize = 256 << 10;
+
+/// A build makes commits only while they take one part in so many of the disk. The last stays until the build ends.
+pub const COMMITTED_BUILD_PARTS: u64 = 16;
+
+/// Parity is given up once a build has less room left than one part in so many of its store.
+pub const LAST_ROOM_PARTS: u64 = 16;
+
 /// How long a disk may leave a call unanswered before its machine leaves the job. One honest sync can take minutes.
 pub fn disk_patience(timeout: Duration) -> Duration {
     timeout.saturating_mul(10).max(Duration::from_secs(300))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_control::Order;
-use hashferry_store::{Epoch, Job, Recap};
+use hashferry_store::{Epoch, Exchange, Job, Rebuild, Recap};
 
 use crate::{Ending, Event, Farewell, Gossip, Layout, Surveyed, Wants};
 
@@ -16,6 +16,12 @@ pub enum Action {
     Disk(Epoch, Job),
     /// Copy these ranks from a machine's inventory into the open store. Answer with [`Node::fetched`](crate::Node::fetched).
     Fetch { epoch: Epoch, from: u16, ranks: Vec<u32> },
+    /// Make these ranks again, in the open store. Answer with [`Node::rebuilt`](crate::Node::rebuilt).
+    Rebuild(Epoch, Rebuild),
+    /// Make parity with these machines, which are by place. Answer with [`Node::exchanged`](crate::Node::exchanged).
+    Exchange { epoch: Epoch, number: u64, machines: Vec<u16>, exchange: Arc<Exchange> },
+    /// That order is over, so its connections may go.
+    EndExchange(u64),
     /// Survey the folder for an attempt of other machines, and let them fetch from it. This writes nothing, and is done even
     /// after the disk has failed. Answer with [`Node::lent`](crate::Node::lent).
     Lend(Epoch, Surveyed),

@@ -128,6 +128,18 @@ pub const LOCAL_SAVE_PARTS: u32 = 6;
 /// work they are made at any cost.
 pub const LONGEST_UNCOPIED: Duration = Duration::from_secs(15 * 60);
 
+/// The same where parity stands in for those copies. Half of it, a rebuild and new parity make a lost machine's three minutes.
+pub const LONGEST_UNCOVERED: Duration = Duration::from_secs(120);
+
+/// Parity among so many machines takes a seventh of their saves. A larger set would spare little, and lose two more often.
+pub const PARITY_SET_MACHINES: usize = 8;
+
+/// A machine deals its streams out in such chunks, and holds two. The simulation's streams are tiny, and must fill several rows too.
+pub const PARITY_CHUNK_BYTES: u32 = if cfg!(test) { 7 } else { 32 << 10 };
+
+/// After so many failures in a row to make parity, an attempt goes back to commits.
+pub const MOST_FAILED_COVERS: u32 = 3;
+
 /// A save is fetched only onto a disk that has one part in so many more free, for the next one.
 pub const SAVE_GROWTH_PARTS: u64 = 4;
 

@@ -129,6 +129,12 @@ impl Whereabouts {
         self.nearness(one, other) == Nearness::default()
     }
 
+    /// Its rack, or else its host if that has other members too. Machines of one group are likely to fail together.
+    pub fn group(&self, machine: u16) -> Option<u64> {
+        let host = self.lodgers.get(&machine).filter(|_| !self.is_one_host).map(|(host, _)| *host);
+        self.racks.get(usize::from(machine)).map(|rack| u64::from(*rack)).or(host)
+    }
+
     fn nearness(&self, one: u16, other: u16) -> Nearness {
         let racks = self.racks.get(usize::from(one)).zip(self.racks.get(usize::from(other)));
         let shared = match (self.lodgers.get(&one).zip(self.lodgers.get(&other)), racks) {

@@ -48,6 +48,7 @@ mod node;
 mod pace;
 #[cfg(test)]
 mod pace_tests;
+mod parity;
 mod patience;
 mod placement;
 #[cfg(test)]

@@ -1,10 +1,12 @@
 //! What every machine does: carries out the leader's directive, one step at a time, and reports how far it is.
 
+mod parity;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hashferry_store::{Commit, Done, Epoch, Job, Point, Record, Resumed, Standing};
+use hashferry_store::{Commit, Done, Epoch, Job, Point, Rebuild, Record, Resumed, Standing};
 
 use super::catch_up::CatchUp;
 use super::layout::Layout;
@@ -13,6 +15,7 @@ use super::message::{
 };
 use super::{Action, Config, CrewOrder};
 use crate::mutation::Mutation;
+use crate::parity::REBUILT;
 use crate::{Error, ErrorKind, Fault};
 
 pub struct Member {
@@ -46,6 +49,10 @@ struct Attempt {
     adopted: Option<Record>,
     /// The ranks still to be fetched, by source.
     fetches: BTreeMap<u16, Vec<u32>>,
+    /// One for each chain of helpers that has yet to bring its ranks.
+    rebuilds: Vec<Rebuild>,
+    /// The number of the order for parity that it has taken up.
+    cover: Option<u64>,
     /// Its folder has ranks that it no longer keeps, which are to go before its own start.
     must_shed: bool,
     /// Those of its ranks that it is to send to its buddy once they run.
@@ -207,6 +214,8 @@ impl Member {
             owned: BTreeSet::new(),
             adopted: None,
             fetches: BTreeMap::new(),
+            rebuilds: Vec::new(),
+            cover: None,
             must_shed: false,
             late_copies: Vec::new(),
             has_unsynced_cuts: false,
@@ -244,6 +253,7 @@ impl Member {
 
     pub fn disk_done(&mut self, epoch: Epoch, done: &Done, standing: Standing, actions: &mut Vec<Action>) {
         self.report.standing = standing;
+        let machine = self.config.machine;
         let Some((attempt, work)) = self.current(epoch) else { return };
         let mut reach = |stage| (work.stage, attempt.is_busy) = (stage, false);
         match done {
@@ -278,8 +288,14 @@ impl Member {
                     from,
                     ranks: ranks.clone(),
                 }));
+                actions.extend(attempt.rebuilds.iter().map(|rebuild| Action::Rebuild(epoch, rebuild.clone())));
                 attempt.seal_if_whole(epoch, actions);
             }
+            Done::CoverBegun(number, exchange) => {
+                actions.extend(attempt.exchange(machine, work, *number, exchange.clone()))
+            }
+            Done::CoverSealed(number, is_stored) => work.cover = Some((*number, *is_stored)),
+            Done::CoverEnded => {}
             Done::Synced(points) => {
                 (work.vote, attempt.is_syncing) = (Some(points.clone()), false);
                 attempt.proposed.take_if(|_| std::mem::take(&mut attempt.owes_record));
@@ -397,6 +413,7 @@ impl Attempt {
             (Phase::Enrol, Stage::Prepared) => Job::Enrol { machines: config.machines() },
             (Phase::Prepare(sources), Stage::Adopted) => {
                 (work.found, work.findings) = Default::default();
+                self.plan_rebuilds(config, &directive.rebuilds);
                 self.prepare(config, sources, directive.catch_up.as_deref())
             }
             (Phase::Welcome { .. }, Stage::Prepared | Stage::Enrolled) if self.must_shed => {
@@ -458,7 +475,7 @@ impl Attempt {
                 // After a change of P, an old rank goes to the new one of the same remainder.
                 None => self.kept.binary_search(&(rank % config.processes)).is_ok(),
             };
-            if is_wanted && !self.owned.contains(&rank) {
+            if is_wanted && !self.owned.contains(&rank) && source != REBUILT {
                 self.fetches.entry(source).or_default().push(rank);
             }
         }
@@ -499,7 +516,7 @@ impl Attempt {
     }
 
     fn seal_if_whole(&self, epoch: Epoch, actions: &mut Vec<Action>) {
-        if self.fetches.is_empty() {
+        if self.fetches.is_empty() && self.rebuilds.is_empty() {
             actions.push(Action::Disk(epoch, Job::Seal { ranks: self.kept.clone() }));
         }
     }
@@ -514,7 +531,7 @@ impl Attempt {
     }
 
     /// Takes part in the cycle of commits. One sync covers every cut that arrived during the last.
-    fn commit(&mut self, config: &Config, work: &Work, directive: &Directive, actions: &mut Vec<Action>) {
+    fn commit(&mut self, config: &Config, work: &mut Work, directive: &Directive, actions: &mut Vec<Action>) {
         let Some(adopted) = self.adopted.filter(|_| work.stage >= Stage::Prepared) else { return };
         let (epoch, commits) = (work.epoch, directive.commits);
         let commit = |point| commit_at(point, epoch, config.processes);
@@ -535,6 +552,7 @@ impl Attempt {
             actions.push(Action::Crew(CrewOrder::Idled(commits.idle_time)));
         }
         self.settle(epoch, config.processes, &commits, actions);
+        self.cover(config, work, commits.parity, actions);
         if std::mem::replace(&mut self.proposed, commits.proposed) != commits.proposed {
             let job = match commits.proposed.map(|point| (commits.is_save(point), commit(point))) {
                 Some((true, save)) => Job::RecordSave(save),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_control::{Forecast, Level, Order};
-use hashferry_store::{Adoption, Commit, Epoch, Findings, FoundRecap, Lineage, Point, Recap, Stake, Standing};
+use hashferry_store::{Adoption, Commit, Epoch, Findings, FoundRecap, Lineage, Point, Rebuild, Recap, Stake, Standing};
 use serde::{Deserialize, Serialize};
 
 use super::health::{Sentence, Sickness};
@@ -16,6 +16,7 @@ use crate::agreement::{ListTail, Offer};
 use crate::alike::CutDigests;
 use crate::catch_up::{CatchUp, Lag};
 use crate::mutation::Mutation;
+use crate::parity::Parity;
 use crate::{Common, Culprit, Error, Mending, OfRank, OnlyCopy, Outcome, Progress, RankList, RollCall, Strain, Totals};
 
 /// One life of one machine's agent.
@@ -89,7 +90,7 @@ pub struct Experience {
     /// The safe points that recent attempts have committed in their first seconds.
     pub gain: u64,
     pub prices: Prices,
-    /// The running time that only local saves hold, and that a take-over would lose.
+    /// The running time that only saves without parity hold, and that a take-over would lose.
     pub locally_saved_time: Duration,
     /// The user has been told what they mean.
     pub has_saved_locally: bool,
@@ -170,6 +171,10 @@ pub struct Directive {
     pub has_resigned: bool,
     /// The agents that a move has left out at a save. They hand their ranks over to the next attempt that runs.
     pub movers: Vec<Ident>,
+    /// How the ranks of the save are made again that no machine has, until the members have them.
+    pub rebuilds: Arc<Vec<Rebuild>>,
+    /// A save whose parity has given wrong bytes.
+    pub spoilt_save: Option<Commit>,
     pub catch_up: Option<Arc<CatchUp>>,
     /// The agents that have yet to catch up, and are members only if the job needs them.
     pub behind: BTreeSet<Ident>,
@@ -304,6 +309,7 @@ pub struct Commits {
     pub is_dear: bool,
     /// How long the attempt has waited for requests, as of the last beat.
     pub idle_time: Duration,
+    pub parity: Parity,
     pub roll_call: RollCall,
     pub mending: Mending,
 }
@@ -434,6 +440,10 @@ pub struct Work {
     pub recorded: u64,
     /// The only copy has lost bytes of that cut.
     pub is_record_damaged: bool,
+    /// The last order for parity that it has ended, and whether with its cover stored.
+    pub cover: Option<(u64, bool)>,
+    /// Ranks that it has rebuilt have failed their checksums.
+    pub has_bad_rebuild: bool,
     pub crew: CrewView,
 }
 
@@ -525,6 +535,8 @@ pub struct CrewView {
     pub copies: (u64, Price),
     /// What a commit would have to copy besides its own cut.
     pub uncopied_bytes: u64,
+    /// The same for a save with parity.
+    pub uncovered_bytes: u64,
     /// All that its folder holds for this attempt, with the second copies of others.
     pub stored_bytes: u64,
     /// It rises for as long as its oldest uncommitted cut is being stored, in either copy.
@@ -598,6 +610,13 @@ pub struct CrewState {
     pub lacks_disk: bool,
     /// A cut might leave the build no room to finish, so a stop or a move does without one.
     pub bars_cuts: bool,
+    /// Second copies of a build would take a notable part of the disk, or will once it has grown.
+    pub is_disk_small: bool,
+    /// The ranks are building, and the disk could not take even a save.
+    pub lacks_room_for_saves: bool,
+    pub lacks_room_for_parity: bool,
+    /// The last save and its parity hold much that the ranks have dropped, and the disk needs that room.
+    pub is_save_in_the_way: bool,
     pub is_building: bool,
     /// Rank 0 waits for a request, and there is none.
     pub is_idle: bool,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hashferry_control::Level;
-use hashferry_store::Epoch;
+use hashferry_store::{Commit, Epoch};
 
 use super::message::{Directive, Ident, Phase};
 use super::{Action, Config};
@@ -24,6 +24,7 @@ pub struct News {
     pub epoch: Option<Epoch>,
     has_started: bool,
     committed: u64,
+    covered: Option<Commit>,
     held_time: Duration,
     notices: usize,
     turned_away: Vec<Ident>,
@@ -118,6 +119,11 @@ impl News {
                 Level::LocalSave => Event::Notice(format!("local save of round {}", point.round)),
             });
         }
+        let covered = directive.commits.parity.settled.map(|order| order.save);
+        if let Some(save) = covered.filter(|_| self.covered != covered) {
+            tell(Event::Notice(format!("parity covers round {}", save.round)));
+        }
+        self.covered = covered;
         if directive.phase == Phase::Run && directive.progress != self.progress {
             self.progress = directive.progress;
             tell(Event::Progress(directive.progress));

@@ -168,6 +168,16 @@ impl Node {
         self.member.fetched(epoch, from, &mut self.actions);
     }
 
+    /// `is_whole` if the ranks have passed their checksums.
+    pub fn rebuilt(&mut self, epoch: Epoch, is_whole: bool) {
+        self.member.rebuilt(epoch, is_whole, &mut self.actions);
+    }
+
+    /// `is_whole` if all of this machine's parity has come, and it has sent all of its chunks.
+    pub fn exchanged(&mut self, epoch: Epoch, number: u64, is_whole: bool) {
+        self.member.exchanged(epoch, number, is_whole, &mut self.actions);
+    }
+
     /// The survey of an [`Action::Lend`] is complete. Returns whether it is still wanted.
     pub fn lent(&mut self, epoch: Epoch, commits: Surveyed, inventory: &Inventory) -> bool {
         let loan = self.member.report.loan.as_mut().filter(|loan| loan.survey == (epoch, commits));

@@ -3,6 +3,7 @@
 mod accounts;
 mod after_failure;
 mod at_risk;
+mod covers;
 mod due;
 mod saves;
 
@@ -12,6 +13,7 @@ use hashferry_control::{Forecast, Level, MAX_EXPOSURE, Order};
 
 pub use self::at_risk::LossWarnings;
 use self::at_risk::Unsaved;
+pub use self::covers::Covering;
 use super::credit::Credit;
 use super::message::{Commits, CrewView};
 use super::price::{Price, Prices};
@@ -26,6 +28,8 @@ use crate::{Pace, Progress};
 pub enum Need {
     /// A save will do, if second copies are dear.
     Cut,
+    /// A save with parity, since the disks lack the room for second copies.
+    Parity,
     Commit,
 }
 
@@ -52,7 +56,8 @@ pub struct Pacer {
     /// Of a local save there, if one is to stand in for that commit.
     local_price: Option<Price>,
     pub may_save_locally: bool,
-    /// The running time from the last commit to the last local save since.
+    pub covering: Covering,
+    /// The running time from the last commit, or the last save with parity, to the last save since.
     locally_saved_time: Duration,
     credit: Credit,
     /// What it has paid for deposits. Any beyond their allowance were made for lack of memory, and are no cost of saving.
@@ -143,6 +148,7 @@ impl Pacer {
             hoped_cost: Duration::ZERO,
             local_price: None,
             may_save_locally: false,
+            covering: Covering::default(),
             locally_saved_time: Duration::ZERO,
             credit: Credit::new(),
             deposit_time: Duration::ZERO,
@@ -213,7 +219,7 @@ impl Pacer {
 
     /// Whether all that was done before the need arose is as safe as that asks.
     pub fn has_caught_up(&self) -> bool {
-        (self.level == Level::Commit || self.need == Some(Need::Cut))
+        (self.level == Level::Commit || self.need != Some(Need::Commit))
             && self.urgent_from.is_some_and(|safe_point| self.committed >= safe_point)
     }
 
@@ -229,24 +235,26 @@ impl Pacer {
         };
         // When some ranks have cut without being forced to, the others cannot know that the cut is near.
         let is_awaited = self.is_cutting() && crews.iter().any(|crew| !crew.held_back.is_empty());
-        let is_overdue = self.are_copies_overdue(now) && !self.is_cutting() && !lacks_disk(crews);
+        let is_overdue = self.are_copies_overdue(commits, crews, now) && !self.is_cutting() && !self.lacks_disk(crews);
         let wants_any = (is_urgent && !self.has_caught_up()) || is_overdue || is_awaited || is_any_due;
         let wants_cheap = wants_any || is_cheap_due;
 
         // With a second cut, the strides of later attempts grow however slow commits are.
         let is_young = commits.order.number < 2 || now - self.began < SHORT_LIFE;
-        let strides = self.strides.as_ref().filter(|_| is_young && !self.is_cutting() && !lacks_disk(crews));
+        let strides = self.strides.as_ref().filter(|_| is_young && !self.is_cutting() && !self.lacks_disk(crews));
         let goal = strides.map(|strides| self.resumed_from + strides.goal(self.gain));
 
         let is_worth_any_cost = self.pace != Pace::Timed || (self.is_due_after_failure(now) && !self.minds_cost);
         let is_forced = is_urgent || is_overdue || is_awaited || goal.is_some() || is_worth_any_cost;
         let (prices, most_cost) = (self.prices, self.most_cost(is_any_due, crews, now));
-        let needs_commit = need == Some(Need::Commit) || is_overdue;
-        let any_level = if self.are_copies_dear() && !needs_commit { Level::LocalSave } else { Level::Commit };
-        let (is_obeyed, cheap_level) = (is_order_done(commits, crews), self.cheap_cut(crews).0);
+        let needs_copies = need.is_some_and(|need| need != Need::Cut) || is_overdue;
+        let any_level = if self.are_copies_dear() && !needs_copies { Level::LocalSave } else { Level::Commit };
+        let [(cheap_level, covers_cheap), (any_level, covers_any)] =
+            [self.cheap_cut(crews).0, any_level].map(|level| self.level_to_order(level, need));
+        let (is_obeyed, unsent_bytes) = (is_order_done(commits, crews), self.unsent_bytes(crews));
         let most_bytes = |order: Order| {
             let level = if order.any_from == u64::MAX { order.cheap_level } else { order.any_level };
-            if is_forced { u64::MAX } else { prices.most_bytes(level, uncopied_bytes(crews), most_cost) }
+            if is_forced { u64::MAX } else { prices.most_bytes(level, unsent_bytes, most_cost) }
         };
 
         let order = &mut commits.order;
@@ -269,8 +277,10 @@ impl Pacer {
                     cheap_level,
                     any_level,
                 };
+                self.covering.stands_in = [covers_cheap, from.is_some() && covers_any];
             }
             if wants_any {
+                self.covering.stands_in[1] |= covers_any;
                 order.any_level = if order.any_from == u64::MAX { any_level } else { order.any_level };
                 (order.cheap_from, order.any_from) = (order.cheap_from.min(next), order.any_from.min(next));
                 order.is_far_off = false;
@@ -300,10 +310,6 @@ fn cheap_bytes(crews: &[&CrewView]) -> u64 {
     cheap_cut_bytes.map_or(any_bytes / 2, |bytes| bytes.min(any_bytes))
 }
 
-fn uncopied_bytes(crews: &[&CrewView]) -> u64 {
-    crews.iter().map(|crew| crew.uncopied_bytes).max().unwrap_or(0)
-}
-
 fn is_declined(order: Order, crews: &[&CrewView]) -> bool {
     forecast(crews).declined_order == Some(order.number)
 }
@@ -315,10 +321,6 @@ fn is_order_done(commits: &Commits, crews: &[&CrewView]) -> bool {
 
 fn would_sample(forecast: Forecast) -> bool {
     forecast.any_cut_bytes >= Some(SAMPLE_CUT_BYTES)
-}
-
-fn lacks_disk(crews: &[&CrewView]) -> bool {
-    crews.iter().any(|crew| crew.lacks_disk)
 }
 
 pub fn fullest_bytes(crews: &[&CrewView]) -> u64 {

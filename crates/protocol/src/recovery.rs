@@ -318,6 +318,13 @@ pub fn check_same_job(config: &Config, reports: &[&Report], fingerprint: Option<
 
 /// A machine that holds it for each rank of a commit, or else the ranks that none does. Members come first.
 pub fn sources(commit: Commit, works: &[(&Report, &Work)], loans: &Loans) -> Result<Vec<u16>, Vec<u32>> {
+    let sources = holders(commit, works, loans);
+    let missing = || (0..).zip(&sources).filter(|(_, source)| source.is_none()).map(|(rank, _)| rank).collect();
+    sources.iter().copied().collect::<Option<_>>().ok_or_else(missing)
+}
+
+/// The first machine that has each rank whole, if any has.
+pub fn holders(commit: Commit, works: &[(&Report, &Work)], loans: &Loans) -> Vec<Option<u16>> {
     let mut sources = vec![None; commit.processes as usize];
     let found = works.iter().filter_map(|(report, work)| Some((report.from.machine, work.found.as_ref()?.1.clone())));
     for (machine, ranks) in found.chain(loans.iter().cloned()) {
@@ -325,8 +332,7 @@ pub fn sources(commit: Commit, works: &[(&Report, &Work)], loans: &Loans) -> Res
             sources.get_mut(rank as usize).map(|source| source.get_or_insert(machine));
         }
     }
-    let missing = || (0..).zip(&sources).filter(|(_, source)| source.is_none()).map(|(rank, _)| rank).collect();
-    sources.iter().copied().collect::<Option<_>>().ok_or_else(missing)
+    sources
 }
 
 /// Says which ranks are missing, as in "rank 4 and 3 more".

@@ -56,7 +56,7 @@ impl Store {
         };
         let check = |extents: &[Extent]| {
             let mut buffer = Vec::new();
-            extents.iter().try_for_each(|extent| extent.read(&mut buffer).and_then(|_| self.note_checked_block()))
+            extents.iter().try_for_each(|extent| extent.read(&mut buffer).and_then(|_| self.note_progress()))
         };
         match segment::length(&extents) < EARLY_FLUSH_BYTES {
             true => check(&extents)?,

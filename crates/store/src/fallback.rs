@@ -139,6 +139,7 @@ impl Store {
         }
         state.note_dead(dead_bytes);
         state.saved = Some(save);
+        state.measure_covers();
         Ok(())
     }
 }

@@ -122,7 +122,9 @@ fn named_ends(folder: &Folder) -> io::Result<Ends> {
     let ((mut index, _), mut ends) = (IndexReader::open(folder)?, Ends::new());
     while let Some(entry) = index.next()? {
         match entry {
-            Entry::Whole { streams, .. } => streams.into_iter().for_each(|(_, places)| extend(&mut ends, places)),
+            Entry::Whole { streams, .. } | Entry::Covered { streams, .. } | Entry::Parity { streams, .. } => {
+                streams.into_iter().for_each(|(_, places)| extend(&mut ends, places))
+            }
             Entry::Cut { appended, .. } => extend(&mut ends, appended),
         }
     }

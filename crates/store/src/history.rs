@@ -19,15 +19,44 @@ pub struct Moment<'a> {
 pub struct History<'a, Visit> {
     folder: &'a Folder,
     visit: Visit,
-    segments: BTreeMap<SegmentId, Arc<Segment>>,
+    segments: Segments<'a>,
+}
+
+/// Opens each file that an index names, once.
+pub struct Segments<'a> {
+    folder: &'a Folder,
+    open: BTreeMap<SegmentId, Arc<Segment>>,
     /// A file could not be opened. Later cuts may have replaced all that it held.
     lacks_a_file: bool,
+}
+
+impl<'a> Segments<'a> {
+    pub fn new(folder: &'a Folder) -> Self {
+        Self { folder, open: BTreeMap::new(), lacks_a_file: false }
+    }
+
+    fn extents(&mut self, places: Places, mut note: impl FnMut(io::Error)) -> Vec<Extent> {
+        let extent = |(id, block)| {
+            let lost = |error| {
+                note(error);
+                self.lacks_a_file = true;
+                Segment::lost(self.folder, id)
+            };
+            let open = || Arc::new(Segment::open(self.folder, id).unwrap_or_else(lost));
+            Extent { segment: self.open.entry(id).or_insert_with(open).clone(), block }
+        };
+        places.into_iter().map(extent).collect()
+    }
+
+    pub fn streams(&mut self, streams: Vec<(String, Places)>, mut note: impl FnMut(io::Error)) -> Streams {
+        streams.into_iter().map(|(name, places)| (name, self.extents(places, &mut note))).collect()
+    }
 }
 
 impl<'a, Visit: FnMut(io::Result<Moment<'_>>)> History<'a, Visit> {
     /// Shows `visit` each rank's states up to `commit`, oldest first, and every error.
     pub fn toward(folder: &'a Folder, commit: Commit, visit: Visit) {
-        let mut history = Self { folder, visit, segments: BTreeMap::new(), lacks_a_file: false };
+        let mut history = Self { folder, visit, segments: Segments::new(folder) };
         if let Err(error) = history.replay(commit) {
             (history.visit)(Err(error));
         }
@@ -47,18 +76,21 @@ impl<'a, Visit: FnMut(io::Result<Moment<'_>>)> History<'a, Visit> {
                     if !leads_there && at.is_none_or(|at| at > commit) {
                         continue;
                     }
-                    let streams = streams.into_iter().map(|(name, places)| (name, self.resolve(places))).collect();
+                    let streams = self.segments.streams(streams, |error| (self.visit)(Err(error)));
                     (rank, at, streams, leads_there)
                 }
                 Entry::Cut { rank, processes, cut, appended } => {
                     let Some(mut streams) = under_way.remove(&rank) else { continue };
-                    let appended = self.resolve(appended);
+                    let appended = self.segments.extents(appended, |error| (self.visit)(Err(error)));
                     let at = Commit { epoch: label.epoch, safe_point: cut.safe_point, round: cut.round, processes };
                     segment::apply(&mut streams, cut, appended);
                     (rank, Some(at), streams, true)
                 }
+                Entry::Covered { .. } | Entry::Parity { .. } => continue,
             };
-            if let Some(at) = at.filter(|_| !(self.lacks_a_file && streams.values().flatten().any(Extent::is_lost))) {
+            if let Some(at) =
+                at.filter(|_| !(self.segments.lacks_a_file && streams.values().flatten().any(Extent::is_lost)))
+            {
                 (self.visit)(Ok(Moment { rank, at, streams: &streams }));
             }
             has_arrived |= at == Some(commit);
@@ -73,18 +105,5 @@ impl<'a, Visit: FnMut(io::Result<Moment<'_>>)> History<'a, Visit> {
             }
             _ => Ok(()),
         }
-    }
-
-    fn resolve(&mut self, places: Places) -> Vec<Extent> {
-        let extent = |(id, block)| {
-            let lost = |error| {
-                (self.visit)(Err(error));
-                self.lacks_a_file = true;
-                Segment::lost(self.folder, id)
-            };
-            let open = || Arc::new(Segment::open(self.folder, id).unwrap_or_else(lost));
-            Extent { segment: self.segments.entry(id).or_insert_with(open).clone(), block }
-        };
-        places.into_iter().map(extent).collect()
     }
 }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::disk::{Folder, INDEX, NamedFile};
 use super::format::{Chain, FRAME_HEADER_BYTES, Label};
+use super::parity::CoverName;
 use super::record::{Commit, Epoch};
 use super::segment::{Block, Extent, SegmentId, Streams};
 use crate::bounds::BLOCK_BYTES;
@@ -22,15 +23,37 @@ pub fn places(extents: &[Extent]) -> Places {
 #[derive(Serialize, Deserialize)]
 pub enum Entry {
     /// A rank's whole state at a commit. `None` is where the cuts of this index's epoch began.
-    Whole { rank: u32, at: Option<Commit>, continued: bool, streams: Vec<(String, Places)> },
+    Whole {
+        rank: u32,
+        at: Option<Commit>,
+        continued: bool,
+        streams: Vec<(String, Places)>,
+    },
     /// The next change to the rank's `continued` state, made in this index's epoch at a job size of `processes`.
-    Cut { rank: u32, processes: u32, cut: Cut, appended: Places },
+    Cut {
+        rank: u32,
+        processes: u32,
+        cut: Cut,
+        appended: Places,
+    },
+    /// A rank of the cover whose `Parity` follows. Covers come before all other entries.
+    Covered {
+        rank: u32,
+        streams: Vec<(String, Places)>,
+    },
+    Parity {
+        name: CoverName,
+        streams: Vec<(String, Places)>,
+    },
+}
+
+pub fn stream_places(streams: &Streams) -> Vec<(String, Places)> {
+    streams.iter().map(|(name, extents)| (name.clone(), places(extents))).collect()
 }
 
 impl Entry {
     pub fn whole(rank: u32, at: Option<Commit>, continued: bool, streams: &Streams) -> Self {
-        let streams = streams.iter().map(|(name, extents)| (name.clone(), places(extents))).collect();
-        Self::Whole { rank, at, continued, streams }
+        Self::Whole { rank, at, continued, streams: stream_places(streams) }
     }
 }
 

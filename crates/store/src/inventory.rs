@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::disk::Folder;
 use super::error::{is_limit, proves_damage};
 use super::history::{History, Moment};
+use super::parity::{Cover, CoverName};
 use super::recap::Recap;
 use super::record::Commit;
 use super::save::{has_dropped, number_beside};
@@ -25,7 +26,9 @@ pub struct Inventory {
     /// That which was looked for beside it. Its ranks are [numbered on](number_beside).
     pub save: Option<Commit>,
     pub parts: BTreeMap<u32, Streams>,
-    /// Those of them that lie in another machine's folder, in order.
+    /// Those of that save, and of earlier ones.
+    pub(crate) covers: Vec<Cover>,
+    /// Those of the ranks that lie in another machine's folder, in order.
     pub borrowed: Vec<u32>,
     pub findings: Findings,
     /// Those of its own folder are as the index gives them, and are yet to be [checked](crate::Store::check).
@@ -48,6 +51,8 @@ pub struct Findings {
     /// The mean size of the save's ranks that it has found, and what its disk has free.
     pub saved_rank_bytes: u64,
     pub free_bytes: u64,
+    /// Its own covers, oldest first. Of one at an earlier save, the ranks have not been checked.
+    pub covers: Vec<CoverName>,
     /// A whole rank keeps the commit's recap.
     pub has_recap: bool,
     /// That one, if it was asked for.
@@ -89,9 +94,17 @@ impl Inventory {
 
     /// With `trusts_index`, it reads no block, unless the index or the files that it names already show a fault.
     pub(super) fn find(folder: &Folder, commit: Commit, trusts_index: bool) -> Self {
-        let mut inventory = Self { processes: commit.processes, ..Self::default() };
+        Self::find_with(folder, commit, trusts_index, BTreeMap::new())
+    }
+
+    /// The same, with these ranks in place of those that the index has at the commit.
+    fn find_with(folder: &Folder, commit: Commit, trusts_index: bool, ranks: BTreeMap<u32, Streams>) -> Self {
+        let mut inventory = Self { processes: commit.processes, parts: ranks, ..Self::default() };
+        let given: Vec<_> = inventory.parts.keys().copied().collect();
         History::toward(folder, commit, |moment| match moment {
-            Ok(Moment { rank, at, streams }) if at == commit => drop(inventory.parts.insert(rank, streams.clone())),
+            Ok(Moment { rank, at, streams }) if at == commit && !given.contains(&rank) => {
+                drop(inventory.parts.insert(rank, streams.clone()))
+            }
             Ok(_) => {}
             Err(error) => inventory.findings.note(&error),
         });
@@ -105,17 +118,27 @@ impl Inventory {
 
     /// Adds the ranks that are whole at a save. Damage costs only the work since the commit, and is not named.
     pub fn look_beside(&mut self, folder: &Folder, old: Commit, save: Commit) {
-        let Self { mut parts, findings, .. } = Self::find(folder, save, self.is_unchecked);
+        let mut covers = if save.processes == old.processes { Cover::all_in(folder, (old, save)) } else { Vec::new() };
+        let is_of_save = |cover: &Cover| cover.name.save.new == save;
+        let covered = covers.iter().filter(|cover| is_of_save(cover)).flat_map(|cover| cover.ranks.clone()).collect();
+        let Self { mut parts, findings, is_unchecked, .. } = Self::find_with(folder, save, self.is_unchecked, covered);
+        // A helper then reads only what has been checked here.
+        let take_checked = |(rank, own): (&u32, &mut Streams)| parts.get(rank).map(|it| own.clone_from(it)).is_some();
+        covers.retain_mut(|cover| !is_of_save(cover) || cover.ranks.iter_mut().all(take_checked));
+        covers.retain(|cover| is_unchecked || cover.is_parity_whole());
+        self.findings.covers = covers.iter().map(|cover| cover.name.clone()).collect();
         self.findings.unread_save = findings.unread;
         self.findings.has_dropped_save = has_dropped(folder, save).unwrap_or(false);
         let bytes: u64 = parts.values().flat_map(Streams::values).map(|extents| segment::length(extents)).sum();
         (self.save, self.findings.saved_rank_bytes) = (Some(save), bytes / parts.len().max(1) as u64);
         // A store counts the references to each file, so there must be only one segment for it.
         let known = self.parts.values().flat_map(Streams::values).flatten();
-        let known: BTreeMap<_, _> = known.map(|extent| (extent.segment.id, extent.segment.clone())).collect();
-        for extent in parts.values_mut().flat_map(Streams::values_mut).flatten() {
-            known.get(&extent.segment.id).inspect(|segment| extent.segment.clone_from(segment));
+        let mut known: BTreeMap<_, _> = known.map(|extent| (extent.segment.id, extent.segment.clone())).collect();
+        let covered = covers.iter_mut().flat_map(|cover| cover.ranks.values_mut().chain([&mut cover.parity]));
+        for extent in parts.values_mut().chain(covered).flat_map(Streams::values_mut).flatten() {
+            extent.segment = known.entry(extent.segment.id).or_insert_with(|| extent.segment.clone()).clone();
         }
+        self.covers = covers;
         self.parts.extend(parts.into_iter().map(|(rank, streams)| (number_beside(old, rank), streams)));
     }
 

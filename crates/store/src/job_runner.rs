@@ -22,6 +22,7 @@ use super::ledger::Ledger;
 use super::lineage::Lineage;
 use super::live::{Point, Store};
 use super::origin::Origin;
+use super::parity::{Exchange, Set};
 use super::recap::{self, FoundRecap, RECAP};
 use super::record::{Commit, Epoch, Record};
 use super::save::{LOCAL_SAVE, PROVISIONAL, Resumed, Save};
@@ -32,7 +33,7 @@ use super::tenure::{Adoption, Seat, Tenure};
 use crate::bounds::{EARLY_FLUSH_BYTES, ROOMY_DISK_STATES, SIBLINGS_READ, TIDY_SLACK_BYTES, TIGHT_SLACK_PARTS};
 use crate::mutation::Mutation;
 
-/// A step of an attempt that needs the disk. They come in this order, the last five many times.
+/// A step of an attempt that needs the disk. They come in this order, the last eight many times.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Job {
     /// Refuse older epochs from now on. `founding` means that all machines are there and none knows of a record.
@@ -62,6 +63,12 @@ pub enum Job {
     RecordSave(Commit),
     /// Like `Settle`, but that commit stays too.
     SettleSave(Commit),
+    /// Take this machine's place in a set, to cover the save that has been settled last.
+    BeginCover { number: u64, save: Commit, base: Option<Commit>, set: Set, place: usize },
+    /// Make that cover durable, once its parity has come.
+    SealCover(u64),
+    /// Drop all other covers if every machine has sealed this one, and else this one.
+    EndCover { number: u64, is_whole: bool },
 }
 
 /// The result of the [`Job`] of the same name.
@@ -87,6 +94,11 @@ pub enum Done {
     /// The ranks must first mend the cut. Ask for its record again after the next `Sync`.
     Withheld,
     Settled(u64),
+    /// With the number of the order. `None` if the ranks are no longer at its save.
+    CoverBegun(u64, Option<Arc<Exchange>>),
+    /// With whether the cover was still there.
+    CoverSealed(u64, bool),
+    CoverEnded,
 }
 
 /// What a machine's disk knows of the job.
@@ -341,6 +353,21 @@ impl JobRunner {
                 }
                 Done::Settled(save.safe_point)
             }
+            Job::BeginCover { number, save, base, set, place } => {
+                let named = self.save.filter(|named| named.new == save).zip(self.store.as_ref());
+                let exchange =
+                    named.and_then(|(save, (store, _))| store.begin_cover(number, (save, base), (set, place)));
+                Done::CoverBegun(number, exchange.map(Arc::new))
+            }
+            Job::SealCover(number) => {
+                let is_there = self.store.as_ref().is_some_and(|(store, _)| store.finish_cover(number));
+                is_there.then(|| self.checkpoint()).transpose()?;
+                Done::CoverSealed(number, is_there)
+            }
+            Job::EndCover { number, is_whole } => {
+                self.store.iter().for_each(|(store, _)| store.end_cover(number, is_whole));
+                Done::CoverEnded
+            }
         })
     }
 
@@ -435,6 +462,14 @@ impl JobRunner {
         Ok(())
     }
 
+    /// Frees all parity. Returns whether there was any.
+    pub fn give_up_covers(&mut self) -> io::Result<bool> {
+        match &self.store {
+            Some((store, Some(_))) if store.give_up_covers() => self.tidy().map(|()| true),
+            _ => Ok(false),
+        }
+    }
+
     pub fn tidy(&mut self) -> io::Result<()> {
         let Some((store, Some(_))) = &self.store else { return Ok(()) };
         let store = store.clone();
@@ -465,7 +500,10 @@ impl JobRunner {
     ) -> Inventory {
         // Whatever gives up work for what a survey finds must rest on a full one.
         let is_resize = save.is_some_and(|new| new.processes != commit.processes);
-        let trusts_index = self.trusted.take() == Some(commit) && !(looks_back || wants_recap || is_resize);
+        // If a save is not whole, the same attempt looks for an older one.
+        let has_trusted = self.surveyed.is_unchecked && self.surveyed.save > save;
+        let trusts_index =
+            (self.trusted.take() == Some(commit) || has_trusted) && !(looks_back || wants_recap || is_resize);
         let survey = |folder: &Folder, trusts_index| {
             let mut inventory = Inventory::find(folder, commit, trusts_index);
             inventory.look_for_recap(wants_recap);
@@ -506,8 +544,9 @@ impl JobRunner {
         // Perhaps only one machine has noted it, and the seal drops any other that the file here names.
         save.iter().try_for_each(|save| self.name_save(save.at))?;
         let origin = commit.map(|_| std::mem::take(&mut self.surveyed.parts)).unwrap_or_default();
+        let covers = Some(std::mem::take(&mut self.surveyed.covers)).filter(|_| save.is_some()).unwrap_or_default();
         let (folder, written_bytes) = (self.folder.clone(), self.written_bytes.clone());
-        let store = Store::new(folder, epoch, processes, (commit, save), origin, written_bytes);
+        let store = Store::new(folder, epoch, processes, (commit, save), (origin, covers), written_bytes);
         if self.surveyed.is_unchecked {
             let files = store.segments();
             store.state().take_on_trust(files.iter().map(|segment| segment.id));

@@ -31,11 +31,19 @@ pub(super) enum Lane {
         caching: Caching,
     },
     Moved,
+    /// What is not appended is likely to be replaced by the next.
+    Parity {
+        is_appended: bool,
+    },
 }
 
 impl Lane {
     pub fn caching(self) -> Caching {
-        if let Self::Deposited { caching, .. } = self { caching } else { Caching::WriteThrough }
+        match self {
+            Self::Deposited { caching, .. } => caching,
+            Self::Parity { .. } => Caching::Avoided,
+            _ => Caching::WriteThrough,
+        }
     }
 }
 

@@ -10,6 +10,7 @@
 //! | [`Stock`], [`Pass`], [`Request`] | blocks that are copied from a running job, so that the next attempt need not fetch them |
 //! | [`Ledger`], [`Record`], [`Commit`], [`Epoch`] | a machine's promises, and the last commit that it knows |
 //! | [`Save`], [`Resumed`] | a cut beside that commit, which no record names |
+//! | [`Set`], [`Exchange`], [`Rebuild`] | parity over a save, and how a lost machine's ranks are made from it |
 //! | [`Folder`], [`Disk`], [`RealDisk`] | the files, behind a trait so that a simulation can lose writes |
 //! | [`at`], [`is_disk_error`], [`is_full`], [`is_limit`] | errors that name their file |
 //!
@@ -42,6 +43,7 @@ mod losses;
 mod mutation;
 mod origin;
 mod parcel;
+mod parity;
 mod plot;
 #[cfg(any(test, feature = "simulation"))]
 mod random_streams;
@@ -77,6 +79,7 @@ pub use ledger::Ledger;
 pub use lineage::Lineage;
 pub use live::{Point, Store, misuse, uneven_safe_points};
 pub use parcel::{Kind, Parcel};
+pub use parity::{Announcement, Changes, CoverName, CoverSizes, Exchange, Rebuild, Set};
 pub use plot::Plot;
 pub use real_disk::{NoDisk, RealDisk};
 pub use recap::{FoundRecap, Recap};

@@ -19,6 +19,7 @@ use super::lanes::Lane;
 use super::late_copy::LateCopy;
 use super::losses::Losses;
 use super::parcel::{Kind, Parcel};
+use super::parity::{Cover, Covers};
 use super::record::{Commit, Epoch};
 use super::save::{Resumed, number_beside};
 use super::segment::{self, Block, Extent, Segment, SegmentId, Streams};
@@ -69,6 +70,7 @@ pub(super) struct State {
     /// Ranks of a save that have been fetched as differences, until their ranks of the commit are here too.
     pub differences: Vec<Difference>,
     pub parts: BTreeMap<u32, Part>,
+    pub covers: Covers,
     pub trust: Trust,
     /// The commit that the parts' bases are at.
     pub settled: Option<Commit>,
@@ -110,7 +112,7 @@ impl State {
     pub fn all_streams(&self) -> impl Iterator<Item = &Streams> {
         let fallbacks = self.parts.values().flat_map(|part| &part.fallback).map(|fallback| &fallback.streams);
         let bases = self.parts.values().map(|part| &part.base);
-        self.origin.values().chain(self.leaving.values()).chain(fallbacks).chain(bases)
+        self.origin.values().chain(self.leaving.values()).chain(fallbacks).chain(bases).chain(self.covers.streams())
     }
 
     pub fn note_dead(&mut self, bytes: u64) {
@@ -174,7 +176,7 @@ pub fn uneven_safe_points(safe_point: u64, round: u64, other_round: u64) -> Stri
     )
 }
 
-fn bytes(streams: &Streams) -> u64 {
+pub(super) fn bytes(streams: &Streams) -> u64 {
     streams.values().map(|extents| segment::length(extents)).sum()
 }
 
@@ -184,15 +186,15 @@ impl Store {
         epoch: Epoch,
         processes: u32,
         (started_from, save): (Option<Commit>, Option<Resumed>),
-        origin: BTreeMap<u32, Streams>,
+        (origin, covers): (BTreeMap<u32, Streams>, Vec<Cover>),
         written_bytes: Arc<AtomicU64>,
     ) -> Self {
-        let extents = origin.values().flat_map(Streams::values).flatten();
+        let extents = origin.values().chain(covers.iter().flat_map(Cover::streams)).flat_map(Streams::values).flatten();
         for Extent { segment, block } in extents.clone() {
             segment.file.shrinkage.note_write(block.offset + u64::from(block.bytes));
         }
         let segments = extents.map(|extent| (extent.segment.id, extent.segment.clone())).collect();
-        let state = Mutex::new(State { origin, segments, ..State::default() });
+        let state = Mutex::new(State { origin, segments, covers: Covers::of(covers), ..State::default() });
         Self {
             folder,
             epoch,
@@ -235,6 +237,7 @@ impl Store {
             state.parts.insert(rank, Part { base, fallback, lengths, late_copy, ..Part::default() });
         }
         state.list_unchecked();
+        state.measure_covers();
         if self.save.is_some() && !Mutation::DropMovedSave.is_active() {
             state.leaving = beside.into_iter().map(|(number, streams)| (number - first_beside, streams)).collect();
         }
@@ -380,7 +383,8 @@ impl Store {
             }
             dead_bytes += bytes_in - bytes(&part.base);
         }
-        state.note_dead(dead_bytes);
+        state.note_dead(dead_bytes + state.covers.sizes.outdated_bytes + state.covers.sizes.parity_bytes);
+        state.drop_covers(0);
     }
 
     /// A count that rises for as long as the oldest uncommitted cut is being stored or synced. Deposits and later cuts bring
@@ -396,8 +400,8 @@ impl Store {
             u64::from(state.schedule.front().is_none_or(|(oldest, _)| safe_point <= oldest.safe_point));
     }
 
-    /// The first commit waits for the check. Fails once that is of no more use.
-    pub(super) fn note_checked_block(&self) -> io::Result<()> {
+    /// A stop may wait for a check or for parity. Fails once those are of no more use.
+    pub(super) fn note_progress(&self) -> io::Result<()> {
         let state = &mut *self.state();
         state.commit_progress += 1;
         if state.is_closed { Err(attempt_is_over()) } else { Ok(()) }

@@ -15,6 +15,12 @@ pub enum Mutation {
     TrustStock,
     /// Give up a rank of a save as soon as another machine is to run it.
     DropMovedSave,
+    /// Keep the parity of the first row that has changed.
+    KeepStaleParity,
+    /// The same, and take what is rebuilt from it unchecked.
+    TrustParity,
+    /// Give up a cover before the other machines have stored the next.
+    DropCoverEarly,
     /// Make holes in a file while a thread reads or fills it.
     FreeBusyFiles,
     /// Make holes of all that the newest save does without.

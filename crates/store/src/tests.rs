@@ -1,6 +1,7 @@
 //! The store on its own: long lives of large cuts, and files or parcels of any content.
 
 mod holes;
+mod parity;
 
 use std::collections::VecDeque;
 use std::path::Path;

@@ -30,6 +30,11 @@ fn is_spent(lane: &Lane, segment: &Arc<Segment>) -> bool {
     matches!(lane, Lane::Deposited { .. }) && Arc::strong_count(segment) == 2
 }
 
+/// Nothing moves out of these. They stay anyway, and parity would be made again for what had moved.
+fn covered_segments(state: &State) -> BTreeSet<SegmentId> {
+    state.covers.streams().flat_map(|streams| streams.values().flatten()).map(|extent| extent.segment.id).collect()
+}
+
 /// What is in use of each segment that would go if that were copied.
 fn movable_bytes(state: &State) -> BTreeMap<SegmentId, u64> {
     let mut live_bytes = BTreeMap::<SegmentId, u64>::new();
@@ -44,6 +49,7 @@ fn movable_bytes(state: &State) -> BTreeMap<SegmentId, u64> {
     for extent in fallbacks.flat_map(|fallback| fallback.streams.values().flatten()) {
         live_bytes.remove(&extent.segment.id);
     }
+    covered_segments(state).iter().for_each(|id| _ = live_bytes.remove(id));
     state.lanes.values().for_each(|segment| _ = live_bytes.remove(&segment.id));
     live_bytes
 }
@@ -81,10 +87,15 @@ impl Store {
         Ok(())
     }
 
-    /// What its files take beyond its streams.
+    /// What its files take beyond its streams and its cover.
     pub(super) fn garbage_bytes(&self) -> u64 {
         let state = self.state();
-        state.segments.values().map(|segment| segment.occupied_bytes()).sum::<u64>().saturating_sub(state.live_bytes)
+        state
+            .segments
+            .values()
+            .map(|segment| segment.occupied_bytes())
+            .sum::<u64>()
+            .saturating_sub(state.live_bytes + state.covers.sizes.parity_bytes + state.covers.sizes.outdated_bytes)
     }
 
     /// Lets all files die that no deposits go to.
@@ -144,12 +155,12 @@ impl Store {
     }
 
     fn move_out_of(&self, sparse: &BTreeSet<SegmentId>) -> io::Result<()> {
-        let mut buffer = Vec::new();
+        let (covered, mut buffer) = (covered_segments(&self.state()), Vec::new());
         for rank in self.ranks() {
             // Only this thread changes a base, so the copying needs no lock.
             let mut base = self.state().parts[&rank].base.clone();
             for extents in base.values_mut() {
-                *extents = self.compact_stream(extents, sparse, &mut buffer)?;
+                *extents = self.compact_stream(extents, [sparse, &covered], &mut buffer)?;
             }
             self.state().parts.get_mut(&rank).expect("parts stay for the attempt").base = base;
         }
@@ -170,14 +181,15 @@ impl Store {
     fn compact_stream(
         &self,
         extents: &[Extent],
-        sparse: &BTreeSet<SegmentId>,
+        [sparse, covered]: [&BTreeSet<SegmentId>; 2],
         buffer: &mut Vec<u8>,
     ) -> io::Result<Vec<Extent>> {
         let is_stranded = |extent: &Extent| sparse.contains(&extent.segment.id);
         let young: Vec<_> = self.state().lanes.values().map(|segment| segment.id).collect();
         let least_bytes =
             |extent: &Extent| if young.contains(&extent.segment.id) { TINY_EXTENT_BYTES } else { SMALL_EXTENT_BYTES };
-        let could_move = |extent: &Extent| is_stranded(extent) || extent.bytes() < least_bytes(extent).into();
+        let is_small = |extent: &Extent| extent.bytes() < least_bytes(extent).into();
+        let could_move = |it: &Extent| is_stranded(it) || (is_small(it) && !covered.contains(&it.segment.id));
         let mut compacted = Vec::new();
         for run in extents.chunk_by(|left, right| could_move(left) && could_move(right)) {
             if (run.len() < MIN_MERGE_EXTENTS && !run.iter().any(is_stranded)) || run.iter().any(Extent::is_lost) {
@@ -222,7 +234,7 @@ impl Store {
             drop(state);
             [committed].into_iter().chain(saved).chain(self.cut_entries(rank, 0..logged))
         });
-        IndexWriter::replace(&self.folder, self.epoch, origins.chain(leaving).chain(parts))
+        IndexWriter::replace(&self.folder, self.epoch, self.cover_entries().chain(origins).chain(leaving).chain(parts))
     }
 
     /// Deletes the segments that nothing refers to. Call after a checkpoint, once the old index can no longer be put back.

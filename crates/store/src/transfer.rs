@@ -20,16 +20,21 @@ impl Parcel {
     /// Reads what `send` wrote, and puts its bytes on the disk.
     pub fn receive(from: &mut impl Read, store: &Arc<Store>, buffer: &mut Vec<u8>) -> io::Result<Self> {
         let (rank, cut, kind) = wire::receive(&mut *from)?;
-        let mut writer = CutWriter::of_kind(kind, store.clone(), rank, cut);
-        while writer.missing_bytes() > 0 {
-            buffer.resize(writer.missing_bytes().min(BLOCK_BYTES as u64) as usize, 0);
+        CutWriter::of_kind(kind, store.clone(), rank, cut).fill_from(from, buffer)
+    }
+}
+
+impl CutWriter {
+    pub(crate) fn fill_from(mut self, from: &mut impl Read, buffer: &mut Vec<u8>) -> io::Result<Parcel> {
+        while self.missing_bytes() > 0 {
+            buffer.resize(self.missing_bytes().min(BLOCK_BYTES as u64) as usize, 0);
             // A connection hands over whole chunks. To fill the rest of a buffer, it would need a second one.
             match from.read(buffer) {
                 Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                count => writer.write(&buffer[..count?])?,
+                count => self.write(&buffer[..count?])?,
             }
         }
-        Ok(writer.finish())
+        Ok(self.finish())
     }
 }

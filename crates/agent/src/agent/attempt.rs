@@ -9,17 +9,19 @@ use std::time::Duration;
 use hashferry_control::{Budgets, Secret, ToRank, Welcome};
 use hashferry_protocol::{Config, CrewOrder, CrewStage, CrewView, Layout, ListCopy, Mending, OnlyCopy, Opening, Price};
 use hashferry_router::Routers;
-use hashferry_store::{Epoch, Folder, Inventory, Job, ROOMY_DISK_STATES, Store};
+use hashferry_store::{CoverSizes, Epoch, Folder, Inventory, Job, ROOMY_DISK_STATES, Store};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
 use super::fixtures::Fixtures;
 use super::gauge::Gauge;
 use super::input::Input;
-use crate::bounds::{LEAST_UNFORESEEN_CUT_BYTES, UNFORESEEN_CUT_BYTES, open_files_needed};
+use crate::bounds::{
+    COMMITTED_BUILD_PARTS, LAST_ROOM_PARTS, LEAST_UNFORESEEN_CUT_BYTES, UNFORESEEN_CUT_BYTES, open_files_needed,
+};
 use crate::identity::Check;
 use crate::launcher_messages::ToLauncher;
-use crate::net::{Copier, Endpoint, Routes, Stocking};
+use crate::net::{Copier, Endpoint, ParityLinks, Routes, Stocking};
 use crate::ranks::{Crew, DiskWaits, News, RankListener, Tally, Teardown, Terms};
 use crate::recap::Recapping;
 use crate::site::Site;
@@ -44,6 +46,13 @@ pub struct Attempt {
     pub copier: Arc<Copier>,
     /// Of the machines that catch up from this one.
     pub offers: Stocking,
+    pub parity: ParityLinks,
+    /// The disk is about to need the room that parity takes.
+    pub is_parity_in_the_way: bool,
+    /// How many other machines its set has, and at least 1.
+    dealers: u64,
+    /// As of the last beat.
+    cover_sizes: CoverSizes,
     /// What other machines may fetch, until all have.
     pub inventory: Arc<Inventory>,
     pub store: Option<Arc<Store>>,
@@ -135,6 +144,11 @@ impl Attempt {
         let (disk_waits, inventory, list, held_job) = Default::default();
         Ok(Self {
             gauge: Gauge::new(config, &layout),
+            dealers: layout
+                .parity_sets()
+                .iter()
+                .find(|set| set.contains(&config.machine))
+                .map_or(1, |set| set.len() as u64 - 1),
             epoch,
             layout,
             crew,
@@ -142,6 +156,9 @@ impl Attempt {
             disk_waits,
             copier,
             offers: Stocking::new(endpoint.clone(), config.beat(), config.timeout),
+            parity: ParityLinks::new(endpoint.clone(), epoch, config.beat(), config.timeout),
+            is_parity_in_the_way: false,
+            cover_sizes: CoverSizes::default(),
             inventory,
             store: None,
             routes,
@@ -337,6 +354,8 @@ impl Attempt {
             self.tally.look(&self.crew, view, now);
             let store = self.store.as_ref().filter(|_| self.layout.buddy(fixtures.site.machine).is_some());
             view.uncopied_bytes = store.map_or(0, |store| store.uncopied_bytes()) / self.crew.io_threads();
+            self.cover_sizes = store.map(|store| store.cover_sizes()).unwrap_or_default();
+            view.uncovered_bytes = self.cover_sizes.uncovered_bytes / self.crew.io_threads();
             view.stored_bytes = store.map_or(0, |store| store.live_bytes()) / self.crew.io_threads();
             view.commit_progress = self.store.as_ref().map_or(0, |store| store.commit_progress());
             view.deposit_time = self.crew.deposit_time();
@@ -345,6 +364,9 @@ impl Attempt {
         }
         // After a failure, cuts may come before the first beat.
         self.judge_room(fixtures, view);
+        if is_beat {
+            self.is_parity_in_the_way = self.is_parity_crowding(fixtures, view);
+        }
     }
 
     fn stalled_rank(&mut self, site: &Site, view: &mut CrewView, now: Duration) -> Option<(Culprit, Duration)> {
@@ -363,17 +385,34 @@ impl Attempt {
         let memory_bytes = view.private_bytes / self.crew.io_threads().max(1);
         let unforeseen_bytes = memory_bytes.clamp(LEAST_UNFORESEEN_CUT_BYTES, UNFORESEEN_CUT_BYTES);
         let thread_bytes = view.forecast.any_cut_bytes.unwrap_or(0) + unforeseen_bytes;
-        let cut_bytes = copies * self.crew.io_threads() * thread_bytes;
+        let save_bytes = self.crew.io_threads() * thread_bytes;
+        let cut_bytes = copies * save_bytes;
+        let CoverSizes { uncovered_bytes, outdated_bytes, parity_bytes } = self.cover_sizes;
         let (stored_bytes, free_bytes) =
             (self.store.as_ref().map_or(0, |store| store.live_bytes()), share_of_disk(fixtures));
         // A build's last cut stays until the plan is committed.
-        let passes =
-            |spare_permille| stored_bytes + cut_bytes > free_bytes.saturating_add(stored_bytes) / 1000 * spare_permille;
+        let passes = |spare_permille| {
+            stored_bytes + parity_bytes + cut_bytes > free_bytes.saturating_add(stored_bytes) / 1000 * spare_permille
+        };
         view.is_disk_tight = stored_bytes + 2 * cut_bytes > free_bytes;
         view.is_disk_roomy = self.store.is_some() && free_bytes / ROOMY_DISK_STATES > stored_bytes + cut_bytes;
         view.is_building = self.crew.is_building();
         view.bars_cuts = view.is_building && fixtures.site.launch.spare_disk_permille.is_some_and(passes);
         view.lacks_disk = view.bars_cuts || (view.is_disk_tight && view.is_building);
+        view.is_disk_small = view.is_building && stored_bytes + 2 * cut_bytes > free_bytes / COMMITTED_BUILD_PARTS;
+        let spare_bytes = free_bytes.saturating_sub(stored_bytes / LAST_ROOM_PARTS);
+        view.lacks_room_for_saves = view.bars_cuts || (view.is_building && save_bytes > spare_bytes);
+        view.lacks_room_for_parity = view.is_building && save_bytes + uncovered_bytes / self.dealers > spare_bytes;
+        view.is_save_in_the_way = view.is_building && outdated_bytes > free_bytes.max(stored_bytes / 4);
+    }
+
+    /// After a build, the second copy of another machine's plan may come at any moment.
+    fn is_parity_crowding(&self, fixtures: &Fixtures, view: &CrewView) -> bool {
+        let stored_bytes = self.store.as_ref().map_or(0, |store| store.live_bytes());
+        let needed_bytes = if view.is_building { stored_bytes / LAST_ROOM_PARTS } else { stored_bytes };
+        self.cover_sizes.parity_bytes > 0
+            && view.rearmost.is_some_and(|(safe_point, _)| safe_point > 0)
+            && share_of_disk(fixtures) < needed_bytes
     }
 
     /// Refuses unequal shares, before anything is fetched, if this machine's own disk cannot hold two commits of what it

@@ -34,6 +34,7 @@ enum Task {
     LookAtFiles(Epoch, u64),
     Lend(Epoch, Surveyed),
     DropStock,
+    GiveUpParity,
 }
 
 /// What the thread leaves to the next, if its agent starts afresh.
@@ -209,6 +210,10 @@ impl DiskThread {
         let _ = self.jobs.send(Task::Lend(epoch, commits));
     }
 
+    pub fn give_up_parity(&self) {
+        let _ = self.jobs.send(Task::GiveUpParity);
+    }
+
     pub fn drop_stock(&self) {
         let _ = self.jobs.send(Task::DropStock);
     }
@@ -330,6 +335,11 @@ impl Worker {
                     self.inbox.send(Input::LookedAtFiles(epoch, look));
                 }
                 Ok(Task::Lend(epoch, commits)) => lend(&self.folder, &self.inbox, epoch, commits),
+                Ok(Task::GiveUpParity) => {
+                    if self.runner.give_up_covers()? {
+                        (self.tell)("parity has been given up, since the disk needs its room".into());
+                    }
+                }
                 Ok(Task::DropStock) => self.runner.stock.clear(),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),

@@ -3,6 +3,7 @@
 mod catch_up;
 mod check;
 mod clients;
+mod parity;
 mod timelines;
 
 use std::io;
@@ -240,6 +241,7 @@ impl<'a> Agent<'a> {
             if let Some(view) = self.attempt.as_ref().and_then(|attempt| self.node.crew(attempt.epoch)) {
                 self.disk_thread.show_write_speed(view);
             }
+            self.free_parity_if_crowded();
             let actions = self.node.step(now);
             has_more = actions.iter().any(|action| matches!(action, Action::Crew(_)));
             actions.into_iter().for_each(|action| self.act(action));
@@ -448,6 +450,15 @@ impl<'a> Agent<'a> {
                     copier.fetch(from, ranks, store.clone(), inventory.clone());
                 }
             }
+            Action::Rebuild(epoch, rebuild) => {
+                if let Some(Attempt { copier, inventory, store: Some(store), .. }) = self.attempt_of(epoch) {
+                    copier.rebuild(rebuild, store.clone(), inventory.clone());
+                }
+            }
+            Action::Exchange { epoch, number, machines, exchange } => {
+                self.begin_exchange(epoch, number, machines, exchange)
+            }
+            Action::EndExchange(number) => self.attempt.iter().for_each(|attempt| attempt.parity.end(number)),
             Action::Lend(epoch, commits) => self.disk_thread.lend(epoch, commits),
             Action::EndLoan => self.loan = None,
             Action::Check(epoch) => self.begin_check(epoch),
@@ -573,6 +584,12 @@ impl<'a> Agent<'a> {
                 (Purpose::Client | Purpose::Through, _) => self.admit_client(&greeting, stream, now),
                 (Purpose::Status, _) => self.give_account(&greeting, stream),
                 (Purpose::Timeline(epoch), _) => self.timelines.note_call(epoch, stream),
+                (Purpose::Parity(epoch, number), Some(attempt)) if epoch == attempt.epoch => {
+                    attempt.parity.answer(number, greeting.from.machine, stream);
+                }
+                (Purpose::Rebuild(epoch), Some(attempt)) if epoch == attempt.epoch => {
+                    attempt.copier.serve_rebuild(greeting.from.machine, stream, attempt.inventory.clone());
+                }
                 (Purpose::Probe, _) => _ = Probe::answer(stream, self.config.timeout),
                 (Purpose::Fetch(epoch), Some(attempt)) if epoch == attempt.epoch => {
                     attempt.copier.serve_fetch(greeting.from.machine, stream, attempt.inventory.clone());
@@ -707,6 +724,8 @@ impl<'a> Agent<'a> {
             }
             Input::CutsAreReady(epoch) => self.node.cuts_are_ready(epoch),
             Input::Fetched(epoch, from) => self.node.fetched(epoch, from),
+            Input::Rebuilt(epoch, is_whole) => self.node.rebuilt(epoch, is_whole),
+            Input::Exchanged(epoch, number, result) => self.end_exchange(epoch, number, result),
             Input::CopyFailed(epoch, machine, error) if self.attempt_of(epoch).is_some() => {
                 self.suffer_in_attempt(&error, machine)
             }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hashferry_protocol::{Entry, Surveyed};
 use hashferry_store::{Done, Epoch, Inventory, Job, Standing};
@@ -50,6 +51,9 @@ pub enum Input {
     },
     CutsAreReady(Epoch),
     Fetched(Epoch, u16),
+    Rebuilt(Epoch, bool),
+    /// The parity of this order has been made, with the bytes that were sent and the time that it took.
+    Exchanged(Epoch, u64, io::Result<(u64, Duration)>),
     CopyFailed(Epoch, u16, io::Error),
 }
 
@@ -58,6 +62,7 @@ impl From<CopyNews> for Input {
         match news {
             CopyNews::CutsAreReady(epoch) => Self::CutsAreReady(epoch),
             CopyNews::Fetched(epoch, from) => Self::Fetched(epoch, from),
+            CopyNews::Rebuilt(epoch, is_whole) => Self::Rebuilt(epoch, is_whole),
             CopyNews::Failed(epoch, machine, error) => Self::CopyFailed(epoch, machine, error),
         }
     }

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use hashferry_control::wire;
-use hashferry_store::{BLOCK_BYTES, Epoch, Inventory, Parcel, Store};
+use hashferry_store::{BLOCK_BYTES, Epoch, Inventory, Parcel, Rebuild, Store};
 
 use super::flow::{Heartbeat, Inflow, Outflow, Timed};
 use super::handshake::{Endpoint, Purpose};
@@ -20,6 +20,8 @@ pub enum CopyNews {
     CutsAreReady(Epoch),
     /// With the machine that the ranks came from.
     Fetched(Epoch, u16),
+    /// With whether the ranks have passed their checksums.
+    Rebuilt(Epoch, bool),
     /// With the machine at the other end.
     Failed(Epoch, u16, io::Error),
 }
@@ -127,6 +129,45 @@ impl Copier {
             }
             (copier.tell)(CopyNews::Fetched(copier.epoch, from));
             Ok(())
+        });
+    }
+
+    /// Asks the first helper.
+    fn ask_for_help(&self, rebuild: &Rebuild) -> io::Result<Inflow<Timed<TcpStream>>> {
+        let stream = self.call(rebuild.helpers[0], Purpose::Rebuild(self.epoch))?;
+        Outflow::new(stream.try_clone()?).0.write_all(&wire::encode(rebuild))?;
+        Ok(Inflow::new(self.timed(stream, rebuild.helpers[0], "the ranks that are rebuilt")))
+    }
+
+    /// This machine is the first helper.
+    fn help(&self, mut rebuild: Rebuild, inventory: &Inventory, to: &mut impl Write) -> io::Result<()> {
+        rebuild.helpers.retain(|helper| *helper != self.endpoint.me.machine);
+        let rest = rebuild.helpers.first().map(|_| self.ask_for_help(&rebuild)).transpose()?;
+        inventory.help(&rebuild, rest, to)
+    }
+
+    /// Makes ranks again in the store, from the parity of other machines and perhaps of this one.
+    pub fn rebuild(self: &Arc<Self>, rebuild: Rebuild, store: Arc<Store>, own_inventory: Arc<Inventory>) {
+        let (server, first) = (self.clone(), rebuild.helpers[0]);
+        self.spawn("rebuild", first, move |copier| {
+            let is_whole = if first == copier.endpoint.me.machine {
+                let ((mut near, mut far), wanted) = (UnixStream::pair()?, rebuild.clone());
+                let next = rebuild.helpers.get(1).copied().unwrap_or(first);
+                server.spawn("help", next, move |copier| copier.help(wanted, &own_inventory, &mut far));
+                store.rebuild(&rebuild, &mut near)?
+            } else {
+                store.rebuild(&rebuild, &mut copier.ask_for_help(&rebuild)?)?
+            };
+            (copier.tell)(CopyNews::Rebuilt(copier.epoch, is_whole));
+            Ok(())
+        });
+    }
+
+    pub fn serve_rebuild(self: &Arc<Self>, to: u16, stream: TcpStream, inventory: Arc<Inventory>) {
+        self.spawn("help", to, move |copier| {
+            let stream = copier.keep_track(stream)?;
+            let rebuild = wire::receive(Inflow::new(copier.timed(&stream, to, "a list of ranks to rebuild")))?;
+            copier.help(rebuild, &inventory, &mut copier.outflow(stream))
         });
     }
 

@@ -82,6 +82,10 @@ pub enum Purpose {
     Status,
     /// To bring this machine's part of the trace, once the job has stopped.
     Timeline(Epoch),
+    /// To make parity, for the order of this number.
+    Parity(Epoch, u64),
+    /// To ask for a machine's part in rebuilding ranks.
+    Rebuild(Epoch),
 }
 
 impl Purpose {
@@ -94,7 +98,9 @@ impl Purpose {
     fn turn(self, machine: u16) -> Option<usize> {
         match self {
             Self::Route { to_place, .. } => Some(to_place.into()),
-            Self::Ship(_) | Self::Fetch(_) | Self::Stock(_) => Some(machine.into()),
+            Self::Ship(_) | Self::Fetch(_) | Self::Stock(_) | Self::Parity(..) | Self::Rebuild(_) => {
+                Some(machine.into())
+            }
             _ => None,
         }
     }

@@ -34,6 +34,13 @@ impl Shipper {
         self.has_work.notify_one();
     }
 
+    /// Adds to the totals. Parity stands in for second copies, and counts like them.
+    pub fn count(&self, bytes: u64, time: Duration) {
+        let mut state = locked(&self.state);
+        state.sent_bytes += bytes;
+        state.time += time;
+    }
+
     /// The bytes that have been sent, and how long that took.
     pub fn totals(&self) -> (u64, Duration) {
         let state = locked(&self.state);
@@ -46,11 +53,8 @@ impl Shipper {
         while let Some(parcel) = self.next() {
             let began = Instant::now();
             parcel.send(&mut to, &mut buffer)?;
-            let mut state = locked(&self.state);
-            state.sent_bytes += parcel.bytes();
-            state.time += began.elapsed();
-            if state.parcels.is_empty() {
-                drop(state);
+            self.count(parcel.bytes(), began.elapsed());
+            if locked(&self.state).parcels.is_empty() {
                 to.flush()?;
             }
         }

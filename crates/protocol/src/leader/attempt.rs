@@ -12,14 +12,14 @@ use super::returns::{self, Change, Returns};
 use super::slow::Relief;
 use super::stop::{self, Stop};
 use super::survey::{self, Beside, Judgement};
-use super::{stake, summary};
+use super::{covers, stake, summary};
 use crate::agreement::Agreement;
 use crate::blame::{self, Diagnosis, Finding, Scene};
 use crate::bounds::{ASSUMED_BYTES_PER_SECOND, REPEATED_SAFE_POINTS, RESTART_PASSES, stop_patience};
 use crate::layout::Layout;
 use crate::membership::Membership;
 use crate::message::{CrewStage, CrewView, Directive, Ident, Phase, Report, Setback, Stage, Verdict, Work};
-use crate::pace::{LossWarnings, Need, Pacer, fullest_bytes};
+use crate::pace::{Covering, LossWarnings, Need, Pacer, fullest_bytes};
 use crate::recovery::{self, Ruling};
 use crate::{Config, Error, ErrorKind, Fault, Pace, strangers};
 
@@ -103,6 +103,9 @@ pub struct Attempt {
     /// The round of a lost local save, if that was all that its attempt had saved. Disks may go on being lost as often, so
     /// until a commit has reached it, each cut is a commit.
     lost_round: Option<u64>,
+    /// What the survey has found of parity, until the ranks run.
+    covering: Covering,
+    has_parity_sets: bool,
     resumed_from_round: u64,
     resumed_from_safe_point: u64,
     /// An earlier attempt or launch has been cut short, or at least has run.
@@ -135,6 +138,8 @@ impl Attempt {
         now: Duration,
     ) -> Self {
         Self {
+            covering: Covering::default(),
+            has_parity_sets: config.pace == Pace::Timed && !layout.parity_sets().is_empty(),
             layout: Arc::new(layout),
             pacer: Pacer::new(config.pace, now),
             loss_warnings: LossWarnings::default(),
@@ -192,7 +197,7 @@ impl Attempt {
     }
 
     pub fn makes_saves(&self) -> bool {
-        self.pacer.are_copies_dear()
+        self.pacer.are_copies_dear() || self.pacer.uses_parity()
     }
 
     pub fn is_takeover(&self) -> bool {
@@ -422,6 +427,10 @@ impl Attempt {
                 self.start_from(adoption.record.commit, directive);
                 Phase::Prepare(self.sources.clone())
             }
+            Phase::Prepare(_) if works.iter().any(|(_, work)| work.has_bad_rebuild) => {
+                directive.spoilt_save = self.save;
+                return Err(Turn::Regroup);
+            }
             Phase::Prepare(_) if !have(Stage::Prepared) => {
                 return Err(if self.is_held_up_by_joiners(works, directive, now) { Turn::Regroup } else { Turn::Stay });
             }
@@ -429,6 +438,7 @@ impl Attempt {
             Phase::Prepare(_) | Phase::Enrol
                 if have(if self.has_newcomers { Stage::Enrolled } else { Stage::Prepared }) =>
             {
+                directive.rebuilds = Arc::default();
                 Phase::Welcome { has_committed: directive.experience.has_committed }
             }
             Phase::Welcome { .. } if have(Stage::Welcomed) && crews_are(CrewStage::Ready) => {
@@ -437,6 +447,7 @@ impl Attempt {
             Phase::Start(_) if have(Stage::Started) => {
                 (self.pacer, self.start_time) = (Pacer::new(self.config.pace, now), Some(now - self.began));
                 directive.movers.clear();
+                self.pacer.covering = std::mem::take(&mut self.covering);
                 self.pacer.prices = directive.experience.prices;
                 directive.refused_request.take().inspect(|(id, _)| directive.experience.refused = Some(*id));
                 self.pacer.inherit_local_saves(directive.experience.locally_saved_time);
@@ -569,25 +580,23 @@ impl Attempt {
         match survey::judge(&self.config, &self.layout, commit, works, loans) {
             Judgement::Whole { mut sources, notices } => {
                 returns::prefer_stocked_sources(&mut sources, works, directive);
-                let beside =
-                    || save.map(|new| survey::judge_beside(&self.config, &self.layout, commit, new, works, loans));
+                let may_rebuild = directive.spoilt_save != save;
+                let judge =
+                    |new| survey::judge_beside(&self.config, &self.layout, (commit, new), may_rebuild, works, loans);
+                let beside = || save.map(judge);
                 match survey::judge_names(&self.config, &self.layout, commit, works).or_else(beside) {
-                    Some(Beside::Whole(more)) => {
+                    Some(Beside::Whole(more, rebuilds)) => {
                         sources.extend(more);
+                        directive.rebuilds = Arc::new(rebuilds);
                         self.save = save;
                     }
                     Some(Beside::Wait(why)) => return Err(Turn::TooFew(why)),
                     Some(Beside::End(error)) => return Err(Turn::End(Err(error))),
                     Some(Beside::Gone { next: Some(next) }) => return Ok(self.survey(commit, Some(next))),
-                    Some(Beside::Gone { next: None }) if commit.processes == self.config.processes => {
-                        let lost = survey::named_beside(&self.config, commit, works).max();
-                        self.lost_round = lost.filter(|save| save.epoch != commit.epoch).map(|save| save.round);
-                        let round = commit.round;
-                        directive
-                            .notices
-                            .push(format!("some ranks lack their local save; going back to round {round}"));
-                    }
                     Some(Beside::Gone { next: None }) | None => {}
+                }
+                if commit.processes == self.config.processes && save.is_some() {
+                    self.note_saves(commit, works, directive);
                 }
                 directive.notices.extend(notices);
                 self.take_up_loans(&sources, &mut directive.notices);
@@ -617,6 +626,26 @@ impl Attempt {
         }
     }
 
+    /// Call it once it is known which save the ranks go on from, if any.
+    fn note_saves(&mut self, commit: Commit, works: &Works<'_>, directive: &mut Directive) {
+        let (resumed, notices) = (self.save.unwrap_or(commit), &mut directive.notices);
+        if directive.spoilt_save.is_some_and(|spoilt| spoilt > resumed) {
+            notices.push("warning: ranks that were rebuilt from parity have failed their checksums".into());
+        }
+        if let Some(lost) = survey::named_beside(&self.config, commit, works).max().filter(|save| *save > resumed) {
+            notices.push(format!("some ranks lack their local save; going back to round {}", resumed.round));
+            self.lost_round = Some(lost.round).filter(|_| lost.epoch != resumed.epoch);
+            directive.experience.locally_saved_time = Duration::ZERO;
+        }
+        let mut rebuilt: Vec<_> = directive.rebuilds.iter().flat_map(|rebuild| rebuild.ranks.iter().copied()).collect();
+        rebuilt.sort_unstable();
+        notices.extend(rebuilt.first().map(|_| format!("rebuilding {} from parity", recovery::name_ranks(&rebuilt))));
+        let has_covers = self.save.is_some() && covers::covered_saves(works).next().is_some();
+        let covered = covers::intact_save(&self.layout, works).filter(|_| has_covers);
+        // Until it has parity in the new sets, one more loss would cost the whole build.
+        self.covering = Covering::resumed(self.save, covered, has_covers, self.lost_round);
+    }
+
     fn run(
         &mut self,
         membership: &Membership,
@@ -637,7 +666,8 @@ impl Attempt {
         let is_urgent = wants_stop || change.is_some();
         // The next attempt can fetch a save, but not from a machine that has gone.
         let may_save = !wants_stop && directive.catch_up.as_ref().is_none_or(|order| order.leavers.is_empty());
-        let verb = if may_save && self.makes_saves() { "saving" } else { "committing" };
+        let lacks_room_for_copies = self.pacer.uses_parity() && crews.iter().any(|crew| crew.lacks_disk);
+        let verb = if (may_save && self.makes_saves()) || lacks_room_for_copies { "saving" } else { "committing" };
         let notice = change.map(|Change { cause, aim }| format!("{cause}{verb}, to {aim}"));
         if let Some(notice) = notice.filter(|notice| !directive.notices.contains(notice)) {
             directive.notices.push(notice);
@@ -645,9 +675,11 @@ impl Attempt {
         let is_checked = directive.commits.is_checked;
         self.carries_the_job |=
             directive.commits.committed.is_some() || (is_checked && crews.iter().any(|crew| crew.is_idle));
-        self.pacer.may_save_locally = self.has_fallback
-            && self.lost_round <= Some(directive.progress.committed_round)
-            && !crews.iter().any(|crew| crew.is_disk_tight);
+        (self.pacer.covering.has_sets, self.pacer.covering.has_commit) = (self.has_parity_sets, self.has_fallback);
+        self.pacer.may_save_locally = self.pacer.uses_parity()
+            || (self.has_fallback
+                && self.lost_round <= Some(directive.progress.committed_round)
+                && !crews.iter().any(|crew| crew.is_disk_tight));
         self.pacer.note_fault(directive.waiting.is_some(), now);
         // A machine that asks to leave may go only after the first commit without it.
         let is_awaited = !self.carries_the_job
@@ -656,9 +688,14 @@ impl Attempt {
             && membership.fresh(now, self.config.lull()).any(|it| it.wants_to_leave);
         // A local save has its room already, and must still get its second copies.
         let is_barred = crews.iter().any(|crew| crew.bars_cuts) && !self.has_local_save(directive);
-        let need = if may_save && !is_awaited { Need::Cut } else { Need::Commit };
+        let need = match may_save && !is_awaited {
+            true => Need::Cut,
+            false if lacks_room_for_copies => Need::Parity,
+            false => Need::Commit,
+        };
         let need = ((is_urgent || is_awaited) && !is_barred).then_some(need);
         self.pacer.step(&mut directive.commits, &crews, need, now);
+        self.cover(works, &crews, directive);
         directive.experience.gain = self.pacer.gain();
         directive.experience.locally_saved_time = self.pacer.locally_saved_time();
         if is_beat {
@@ -674,7 +711,8 @@ impl Attempt {
         let is_at_rest = self.is_at_rest(&crews, directive, now);
         directive.commits.mending.step(&crews, is_urgent && is_at_rest);
         let is_safe = (is_at_rest && directive.commits.mending.is_whole(&crews))
-            || self.pacer.has_caught_up()
+            || (self.pacer.has_caught_up()
+                && !(need == Some(Need::Parity) && self.pacer.is_covering(&directive.commits)))
             || (self.returns.ends_at_answer && !wants_stop)
             || (is_barred && !self.pacer.is_cutting());
         // Ranks that crash as they start may ask for a request first, so that alone is no progress.
@@ -694,6 +732,21 @@ impl Attempt {
             }
             _ => Turn::Stay,
         })
+    }
+
+    fn cover(&mut self, works: &Works<'_>, crews: &[&CrewView], directive: &mut Directive) {
+        const FULL: &str = "warning: there is too little disk for parity";
+        let Directive { commits, notices, .. } = directive;
+        let number = commits.parity.order.map(|order| order.number);
+        let outcome = |work: &Work| work.cover.filter(|(own, _)| Some(*own) == number).map(|(_, is_stored)| is_stored);
+        self.pacer.cover(commits, crews, &Vec::from_iter(works.iter().map(|(_, work)| outcome(work))));
+        if let Some((report, _)) = works.iter().find(|(_, work)| work.crew.lacks_room_for_parity)
+            && self.pacer.uses_parity()
+            && !notices.iter().any(|notice| notice.starts_with(FULL))
+        {
+            let folder = self.config.name_folder(report);
+            notices.push(format!("{FULL} in {folder}; a lost machine can cost what was built since the last commit"));
+        }
     }
 
     fn has_local_save(&self, directive: &Directive) -> bool {
@@ -717,7 +770,7 @@ impl Attempt {
     fn warn_of_loss(&mut self, works: &Works<'_>, directive: &mut Directive, is_put_off: bool, now: Duration) {
         const FULL: &str = "there is too little disk to save the build as it goes";
         let (is_waived, notices) = (directive.commits.is_waived || is_put_off, &mut directive.notices);
-        match works.iter().find(|(_, work)| work.crew.lacks_disk) {
+        match works.iter().find(|(_, work)| self.pacer.lacks_disk(&[&work.crew])) {
             Some((report, _)) if is_waived && !notices.iter().any(|notice| notice.starts_with(FULL)) => {
                 let folder = self.config.name_folder(report);
                 notices.push(format!(
@@ -735,6 +788,8 @@ impl Attempt {
     fn note_commit(&mut self, point: Point, works: &Works<'_>, directive: &mut Directive) {
         const LOCAL: &str = "second copies would cost over a tenth of the run, so between commits each machine saves \
                              only to its own disk; if one is lost, the job goes back to its last commit";
+        const PARITY: &str = "second copies of the build would be dear, so each machine saves only to its own disk; parity \
+                              covers some of those saves, and if a machine is lost, the job goes back to the last of them";
         // A solver with safe points of its own may commit the state that it has resumed from.
         let has_steps = works.iter().any(|(_, work)| work.crew.has_steps);
         if has_steps || point.round > self.resumed_from_round || self.is_surely_new(point) {
@@ -748,8 +803,12 @@ impl Attempt {
             (experience.has_committed, experience.refused, progress.committed_round) = (true, None, point.round);
             self.has_fallback |= point.safe_point > commits.provisional_until;
         } else if !std::mem::replace(&mut experience.has_saved_locally, true) {
-            notices.push(LOCAL.into());
+            let is_build = works.iter().any(|(_, work)| work.crew.is_building);
+            notices.push(if is_build && self.has_parity_sets { PARITY } else { LOCAL }.into());
         }
+        let Point { safe_point, round, level, .. } = point;
+        let save = Commit { epoch: self.epoch, safe_point, round, processes: self.config.processes };
+        self.pacer.covering.newest = (level == Level::LocalSave).then_some(save);
     }
 
     /// A cut is proposed once it is durable on every member, and committed once its record is.

@@ -2,6 +2,7 @@
 
 mod absences;
 mod attempt;
+mod covers;
 mod going_back;
 mod holdups;
 mod leaving;
@@ -236,7 +237,7 @@ impl Leader {
         let directive = &mut self.directive;
         (directive.epoch, directive.phase, directive.commits) = (None, Phase::Gather, Commits::default());
         (directive.waiting, directive.notices, directive.waits) = (None, Vec::new(), Vec::new());
-        directive.list = Default::default();
+        (directive.list, directive.rebuilds) = Default::default();
     }
 
     fn count_heads(&mut self, now: Duration) {

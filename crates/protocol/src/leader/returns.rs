@@ -115,6 +115,9 @@ impl Leader {
         if self.directive.catch_up.is_none() && joiners.len() + leavers.len() > 0 {
             attempt.returns.orders += 1;
             let id = (epoch, attempt.returns.orders);
+            let crews: Vec<_> = self.membership.works(&members, epoch).map(|(_, work)| &work.crew).collect();
+            let will_commit = !leavers.is_empty() && !crews.iter().any(|crew| crew.lacks_disk);
+            let is_save = attempt.makes_saves() && crews.iter().any(|crew| crew.is_building) && !will_commit;
             let mut all = [members.clone(), joiners.clone()].concat();
             all.retain(|agent| !leavers.contains(agent));
             all.sort_unstable();
@@ -122,8 +125,6 @@ impl Leader {
             let is_small = self.membership.works(&members, epoch).all(|(_, it)| it.crew.stored_bytes < LARGE_CUT_BYTES);
             let is_worth_it = self.config.is_majority(all.len()) && !(is_small && joiners.is_empty());
             let next = is_worth_it.then(|| self.foresee_layout(&all, now)).flatten();
-            let is_building = self.membership.works(&members, epoch).any(|(_, work)| work.crew.is_building);
-            let is_save = is_building && leavers.is_empty() && !self.directive.experience.locally_saved_time.is_zero();
             let wants_in = |next, agent: &Ident| (*agent, wants_of(agent.machine, &layout, next, is_save));
             let wants = next.iter().flat_map(|next| all.iter().map(move |agent| wants_in(next, agent)));
             let wants = wants.filter(|(_, wants)| !wants.is_empty()).collect();

@@ -1,11 +1,12 @@
 //! What follows from the members' surveys of a commit.
 
-use hashferry_store::{Commit, Unread, number_beside};
+use hashferry_store::{Commit, Rebuild, Unread, number_beside};
 
-use super::Loans;
+use super::{Loans, covers};
 use crate::bounds::SAVE_GROWTH_PARTS;
 use crate::layout::Layout;
 use crate::message::{Report, Work};
+use crate::parity::REBUILT;
 use crate::{Config, Error, ErrorKind, recovery};
 
 /// How many damaged files a message names.
@@ -34,8 +35,8 @@ pub enum Judgement {
 
 /// The same for a save, once the commit has proved whole.
 pub enum Beside {
-    /// Each rank is whole on the machine given for it.
-    Whole(Vec<u16>),
+    /// Each rank is whole on the machine given for it, or is among those to be rebuilt.
+    Whole(Vec<u16>, Vec<Rebuild>),
     Wait(String),
     /// It has been dropped, or is proven lost. `next` is the newest before it that a member names.
     Gone {
@@ -169,19 +170,24 @@ fn has_room(layout: &Layout, old: Commit, works: &[(&Report, &Work)]) -> bool {
 pub fn judge_beside(
     config: &Config,
     layout: &Layout,
-    old: Commit,
-    save: Commit,
+    (old, save): (Commit, Commit),
+    may_rebuild: bool,
     works: &[(&Report, &Work)],
     loans: &Loans,
 ) -> Beside {
-    let gone = Beside::Gone { next: named_beside(config, old, works).filter(|other| *other < save).max() };
+    let known = named_beside(config, old, works).chain(covers::covered_saves(works));
+    let gone = Beside::Gone { next: known.filter(|other| *other < save).max() };
     let is_resize = save.processes != old.processes;
     let missing: Vec<_> = match recovery::sources(to_fetch(old, Some(save)), works, loans) {
         _ if !is_resize && !has_room(layout, old, works) => return gone,
-        Ok(mut sources) => return Beside::Whole(sources.split_off(old.processes as usize)),
-        Err(_) if !is_resize => return gone,
+        Ok(mut sources) => return Beside::Whole(sources.split_off(old.processes as usize), Vec::new()),
         Err(missing) => missing.iter().filter_map(|number| number.checked_sub(old.processes)).collect(),
     };
+    if !is_resize {
+        let Some(rebuilds) = covers::plan_rebuilds(save, missing, works).filter(|_| may_rebuild) else { return gone };
+        let holders = recovery::holders(to_fetch(old, Some(save)), works, loans).split_off(old.processes as usize);
+        return Beside::Whole(holders.into_iter().map(|holder| holder.unwrap_or(REBUILT)).collect(), rebuilds);
+    }
     if works.iter().any(|(_, work)| work.findings.has_dropped_save) {
         return gone;
     }

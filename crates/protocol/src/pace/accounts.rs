@@ -1,6 +1,6 @@
 //! Keeps track of the time that has passed, and of what each cut has cost.
 
-use super::{Pacer, forecast, fullest_bytes, is_declined, lacks_disk, uncopied_bytes};
+use super::{Pacer, cheap_bytes, forecast, fullest_bytes, is_declined};
 use crate::bounds::{FIRST_WAIT, LOSS_TARGET, RUN_PER_STALL, SHORT_LIFE};
 use crate::message::{Commits, CrewView};
 use crate::price::Price;
@@ -55,6 +55,7 @@ impl Pacer {
             // The ranks have done little since the cut.
             (self.safe_since, self.running_since) = (now, now);
         }
+        self.covering.note_save(self.committed, commits.order);
         self.was_forced = self.committed >= commits.order.any_from;
         if self.was_forced {
             self.forced_latency = self.latency;
@@ -71,7 +72,9 @@ impl Pacer {
         if is_telling {
             let (copied_bytes, copies) =
                 (self.copies_so_far.0.saturating_sub(earlier.0), self.copies_so_far.1.less(earlier.1));
-            self.prices.note(bytes, price.less(copies));
+            // Parity is made between two saves, and holds neither up.
+            let latency = if self.level == Level::Commit { copies.latency } else { Duration::ZERO };
+            self.prices.note(bytes, price.less(Price { latency, ..copies }));
             self.prices.note_copies(copied_bytes, copies);
         }
         self.credit.pay_for_cut(self.level, if is_telling { price.cost } else { Duration::ZERO });
@@ -87,26 +90,31 @@ impl Pacer {
         if committed > std::mem::replace(&mut self.committed, committed) {
             self.note_commit(commits, crews, now);
         }
+        self.choose_parity(crews);
         self.prices.write_speed = crews.iter().filter_map(|crew| crew.write_speed).min();
         // A cut that has been ordered is paid for, however the state grows meanwhile.
         let is_ordered = commits.order.any_from != u64::MAX && commits.order.any_from > committed;
         let is_ordered = is_ordered && !is_declined(commits.order, crews);
         if !is_ordered && !self.is_cutting() {
             let bytes = forecast(crews).any_cut_bytes.unwrap_or(0);
-            let [price, hoped] =
-                [self.prices, self.prices.hoped()].map(|prices| prices.at(Level::Commit, bytes, uncopied_bytes(crews)));
+            let [price, hoped] = [self.prices, self.prices.hoped()]
+                .map(|prices| prices.at(Level::Commit, bytes, self.unsent_bytes(crews)));
             (self.price, self.hoped_cost) = (price, price.cost.min(hoped.cost));
             self.local_price =
                 self.local_price(bytes, price).filter(|_| !self.credit.covers_need(price.cost, self.hoped_cost));
+            if self.uses_parity() && !self.may_cover(commits, crews) {
+                self.local_price = Some(self.prices.at(Level::LocalSave, bytes, 0));
+            }
         }
         let cost = self.stall_so_far + self.deposit_time + self.held.total.saturating_sub(self.excused.total);
         self.waiver.weigh(cost, now - self.began, self.held.since.is_some() && self.excused.since.is_none());
-        let is_held_up = self.is_paid_for(crews, now).is_some_and(|is_paid| !is_paid || lacks_disk(crews));
+        let is_held_up = self.is_paid_for(crews, now).is_some_and(|is_paid| !is_paid || self.lacks_disk(crews));
         self.was_put_off |= is_held_up && !self.is_cutting() && now - self.safe_since >= LOSS_TARGET / 4;
         self.has_foreseen_waiver |= self.foresees_waiver(is_ordered && !commits.order.is_far_off, now);
         let tenth = (now - self.began) / RUN_PER_STALL;
         let left = tenth.saturating_sub(cost.saturating_sub(FIRST_WAIT)).max(LOSS_TARGET / RUN_PER_STALL);
-        commits.is_dear = self.cheap_commit_price(crews).cost > left;
+        let uncopied_bytes = crews.iter().map(|crew| crew.uncopied_bytes).max().unwrap_or(0);
+        commits.is_dear = self.prices.at(Level::Commit, cheap_bytes(crews), uncopied_bytes).cost > left;
         commits.is_waived = self.waiver.is_given || self.has_foreseen_waiver || matches!(self.pace, Pace::Interval(_));
         if let Some(new) = crews.iter().filter_map(|crew| crew.progress).reduce(Progress::merge) {
             self.progress = match self.progress.filter(|[first, _]| first.0.work_total == new.work_total) {

@@ -1,6 +1,6 @@
 //! Whether it is time for a cut, and whether the bound on lost work can be kept.
 
-use super::{Pacer, forecast, fullest_bytes, lacks_disk, would_sample};
+use super::{Pacer, forecast, fullest_bytes, would_sample};
 use crate::Pace;
 use crate::bounds::{
     ASSUMED_BYTES_PER_SECOND, DOUBTFUL_COST, LEAST_EARLY_INTERVAL, LONG_STEP, LOSS_TARGET, PROGRESS_SETTLING,
@@ -69,7 +69,7 @@ impl Pacer {
     /// last. Once the solver has shown that it has them, they are taken as often as that costs little.
     pub(super) fn due_cuts(&self, commits: &Commits, crews: &[&CrewView], now: Duration) -> (bool, bool) {
         let (forecast, age, interval) = (forecast(crews), now - self.safe_since, self.interval(self.lead(), crews));
-        let is_short_job = self.is_short_job(now) && !forecast.is_near_budget;
+        let is_short_job = self.is_short_job(now) && !forecast.is_near_budget && !self.needs_first_commit(crews);
         let awaits_price = crews.iter().any(|crew| crew.is_measuring_write_speed);
         if self.pace != Pace::Timed || self.is_cutting() || is_short_job || awaits_price {
             return (false, false);
@@ -93,7 +93,7 @@ impl Pacer {
         let is_due = is_due || (is_trifle && is_affordable(price) && !Mutation::SkipTrifles.is_active());
         let any =
             is_due || self.is_due_after_failure(now) || ((forecast.is_near_budget || is_sample) && is_slight(price));
-        let any = any && !lacks_disk(crews);
+        let any = (any || self.needs_first_commit(crews)) && !self.lacks_disk(crews);
         let (cheap_level, cheap_price) = self.cheap_cut(crews);
         if cheap_level == Level::LocalSave {
             return (any, any || self.is_local_save_paid_for(cheap_price, crews, now));
@@ -109,7 +109,7 @@ impl Pacer {
         let interval = interval / 2_u32.saturating_pow(self.fruitless.saturating_sub(1));
         let grace = if forecast(crews).cheap_cut_bytes.is_some() { interval / 4 } else { Duration::ZERO };
         let is_due = |time| !self.is_cutting() && now - self.safe_since >= time;
-        (is_due(interval + grace) && !lacks_disk(crews), is_due(interval))
+        (is_due(interval + grace) && !self.lacks_disk(crews), is_due(interval))
     }
 
     /// Whether the bound is about to be passed, and is known to cost over a tenth of the run.

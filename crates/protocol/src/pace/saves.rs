@@ -1,9 +1,11 @@
 //! When a save stands in for a commit whose second copies are too dear.
 
-use super::{Pacer, cheap_bytes, forecast, uncopied_bytes};
+use super::{Pacer, cheap_bytes, forecast};
 use crate::Pace;
-use crate::bounds::{LEAST_EARLY_INTERVAL, LOCAL_SAVE_PARTS, LONGEST_UNCOPIED, LOSS_TARGET, RUN_PER_LOCAL_STALL};
-use crate::message::CrewView;
+use crate::bounds::{
+    LEAST_EARLY_INTERVAL, LOCAL_SAVE_PARTS, LONGEST_UNCOPIED, LONGEST_UNCOVERED, LOSS_TARGET, RUN_PER_LOCAL_STALL,
+};
+use crate::message::{Commits, CrewView};
 use crate::price::Price;
 use hashferry_control::Level;
 use std::time::Duration;
@@ -39,8 +41,14 @@ impl Pacer {
         self.credit.covers(cost) && (is_much || age >= (RUN_PER_LOCAL_STALL * cost).max(LEAST_EARLY_INTERVAL))
     }
 
-    pub(super) fn are_copies_overdue(&self, now: Duration) -> bool {
-        !self.locally_saved_time.is_zero() && self.locally_saved_time + (now - self.safe_since) >= LONGEST_UNCOPIED
+    pub(super) fn are_copies_overdue(&self, commits: &Commits, crews: &[&CrewView], now: Duration) -> bool {
+        let (age, is_saved) = (now - self.safe_since, !self.locally_saved_time.is_zero());
+        if !self.uses_parity() {
+            return is_saved && self.locally_saved_time + age >= LONGEST_UNCOPIED;
+        }
+        let is_in_the_way = crews.iter().any(|crew| crew.is_save_in_the_way) && age >= LEAST_EARLY_INTERVAL;
+        let is_late = self.locally_saved_time + age >= LONGEST_UNCOVERED && self.may_cover(commits, crews);
+        is_late || (is_in_the_way && !self.is_covering(commits))
     }
 
     /// The price of a local save of so many bytes, if that spares most of what their commit would cost.
@@ -58,6 +66,6 @@ impl Pacer {
     }
 
     pub(super) fn cheap_commit_price(&self, crews: &[&CrewView]) -> Price {
-        self.prices.at(Level::Commit, cheap_bytes(crews), uncopied_bytes(crews))
+        self.prices.at(Level::Commit, cheap_bytes(crews), self.unsent_bytes(crews))
     }
 }

@@ -15,7 +15,7 @@ use crate::{
 };
 
 impl World {
-    fn crew(&mut self, machine: u16, epoch: Epoch) -> Option<(&mut Crew, &mut CrewView)> {
+    pub fn crew(&mut self, machine: u16, epoch: Epoch) -> Option<(&mut Crew, &mut CrewView)> {
         let agent = self.agent(machine)?;
         agent.crew.as_mut().filter(|crew| crew.epoch == epoch).zip(agent.node.crew(epoch))
     }
@@ -58,6 +58,8 @@ impl World {
             Due::Rank(epoch, post) => self.step_rank(machine, epoch, post)?,
             Due::Fetch(epoch, from, ranks) => self.fetch(machine, epoch, from, ranks)?,
             Due::Fetched(epoch, from) => agent.node.fetched(epoch, from),
+            Due::Rebuild(epoch, rebuild) => self.rebuild(machine, epoch, rebuild)?,
+            Due::Exchange(epoch, number) => self.go_on_with_exchange(machine, epoch, number)?,
             Due::Check(epoch) => self.end_check(machine, epoch, None),
             Due::Pass(number) => self.go_on_with_pass(machine, number)?,
             Due::Lend(epoch, commits) => {
@@ -99,7 +101,9 @@ impl World {
     fn step_rank(&mut self, machine: u16, epoch: Epoch, post: usize) -> io::Result<()> {
         let (every, most_millis) =
             if let Pace::EveryRounds(every) = self.config.pace { (Some(every), 200) } else { (None, 1500) };
-        let (now, are_copies_dear) = (self.now, self.are_copies_dear);
+        let most_millis = if self.parity.has_even_steps { 50 } else { most_millis };
+        let (now, are_copies_dear, is_parity_dear) = (self.now, self.are_copies_dear, self.parity.is_dear);
+        let is_disk_tight = self.parity.is_disk_tight;
         let Some((crew, view)) = self.crew(machine, epoch) else { return Ok(()) };
         let (store, buddy, rank) =
             (crew.store.clone().expect("it is open"), crew.layout.buddy(machine), &mut crew.ranks[post]);
@@ -114,6 +118,11 @@ impl World {
         let (deposit, cut) = (rank.work(&store)?, rank.step(&store, order, every)?);
         if let Some(are_copies_dear) = are_copies_dear.filter(|_| buddy.is_some()) {
             show_prices(view, cut.as_ref(), are_copies_dear(now));
+        }
+        if let Some(is_parity_dear) = is_parity_dear {
+            (view.is_building, view.uncovered_bytes) = (true, u64::from(is_parity_dear(now)) << 40);
+            let is_tight = is_disk_tight;
+            (view.is_disk_tight, view.lacks_disk, view.is_disk_small) = (is_tight, is_tight, is_tight);
         }
         deposit.map(|deposit| store.add_cut(epoch, deposit)).transpose()?;
         if let Some(parcel) = cut {
@@ -195,6 +204,11 @@ impl World {
                 self.soon(machine, Due::Disk);
             }
             Action::Fetch { epoch, from, ranks } => self.soon(machine, Due::Fetch(epoch, from, ranks)),
+            Action::Rebuild(epoch, rebuild) => self.soon(machine, Due::Rebuild(epoch, rebuild)),
+            Action::Exchange { epoch, number, machines, exchange } => {
+                self.begin_exchange(machine, (epoch, number), machines, exchange)
+            }
+            Action::EndExchange(_) => {}
             Action::Lend(epoch, commits) => self.soon(machine, Due::Lend(epoch, commits)),
             Action::EndLoan => agent.loan = None,
             Action::Check(epoch) => self.begin_check(machine, epoch),

@@ -37,7 +37,7 @@ impl World {
                 .iter()
                 .find_map(|(.., event)| if let Event::Started { round } = event { Some(*round) } else { None })
         };
-        assert!(self.run_until(millis(60_000), |world| start(world).is_some()).unwrap());
+        assert!(self.run_until(millis(60_000), |world| start(world).is_some()).unwrap(), "{}", self.log(0));
         start(self).unwrap()
     }
 }
@@ -149,11 +149,12 @@ fn random_schedules_with_local_saves_keep_every_promise() {
 }
 
 /// Each fault waits for a new local save. A disk is harmed only while every machine has caught up.
-fn run_relaunches(seed: u64) -> Checked {
+pub fn run_relaunches_in(seed: u64, adjust: fn(&mut World)) -> Checked {
     let mut rng = Rng::with_seed(seed);
     let mut world = World::new(rng.u64(..), rng.u16(3..7), rng.u32(2..12), Pace::Timed);
     world.are_copies_dear = Some(|_| true);
     (world.work_time, world.config.resize) = (millis(1000), true);
+    adjust(&mut world);
     let mut changed = Duration::ZERO;
     for _ in 0..rng.u32(5..20) {
         world.boot_all();
@@ -195,7 +196,7 @@ fn run_relaunches(seed: u64) -> Checked {
 
 #[test]
 fn random_drains_resizes_and_new_lists_after_local_saves_lose_no_commit() {
-    assert_pass(0..100, run_relaunches);
+    assert_pass(0..100, |seed| run_relaunches_in(seed, |_| {}));
 }
 
 #[test]

@@ -13,6 +13,7 @@ use hashferry_store::{Epoch, Folder, Inventory, Job, JobRunner, Recap, is_disk_e
 use super::absences::Absences;
 use super::copying::Copying;
 use super::disk::{Files, MemoryDisk};
+use super::exchanges::Exchanges;
 use super::oracle::Oracle;
 use super::ranks::Crew;
 use crate::message::Directive;
@@ -65,6 +66,9 @@ pub enum Due {
     Rank(Epoch, usize),
     Fetch(Epoch, u16, Vec<u32>),
     Fetched(Epoch, u16),
+    Rebuild(Epoch, hashferry_store::Rebuild),
+    /// The next step of the exchange of parity for this order.
+    Exchange(Epoch, u64),
     Check(Epoch),
     /// The next step of a pass over the stock.
     Pass(u64),
@@ -141,6 +145,7 @@ pub struct World {
     pub oracle: Oracle,
     pub absences: Absences,
     pub copying: Copying,
+    pub parity: Exchanges,
     pub events: Vec<(Duration, u16, Event)>,
     pub endings: Vec<(u16, Ending)>,
     pub farewells: Vec<(u16, Farewell)>,
@@ -186,6 +191,7 @@ impl World {
             oracle: Oracle::default(),
             absences: Absences::default(),
             copying: Copying::default(),
+            parity: Exchanges::default(),
             events: Vec::new(),
             endings: Vec::new(),
             farewells: Vec::new(),

@@ -10,6 +10,7 @@ use crate::garbage;
 use crate::index::IndexWriter;
 use crate::inventory::Inventory;
 use crate::ledger::Ledger;
+use crate::parity::Cover;
 use crate::recap::{self, RECAP};
 use crate::segment::{Segment, Streams};
 use crate::tenure::Seat;
@@ -23,7 +24,8 @@ pub(super) struct Held {
 
 impl Held {
     pub fn keep_only(&mut self, surveyed: &Inventory) {
-        let extents = surveyed.parts.values().flat_map(Streams::values).flatten();
+        let covered = surveyed.covers.iter().flat_map(Cover::streams);
+        let extents = surveyed.parts.values().chain(covered).flat_map(Streams::values).flatten();
         let segments: BTreeMap<_, _> = extents.map(|extent| (extent.segment.id, &extent.segment)).collect();
         self.segments = segments.into_values().cloned().collect();
     }

@@ -24,6 +24,7 @@ mod machines;
 mod names;
 pub mod namespace;
 mod networks;
+mod parity;
 mod pauses;
 mod placement;
 mod proxy;

@@ -1,0 +1,39 @@
+//! Carries out the exchanges in which this machine makes parity.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hashferry_store::{Epoch, Exchange, is_disk_error};
+
+use super::Agent;
+use crate::agent::input::Input;
+
+impl Agent<'_> {
+    pub(super) fn begin_exchange(&mut self, epoch: Epoch, number: u64, machines: Vec<u16>, exchange: Arc<Exchange>) {
+        let inbox = self.fixtures.inbox.clone();
+        let Some(attempt) = self.attempt_of(epoch) else { return };
+        let tell = move |result| inbox.send(Input::Exchanged(epoch, number, result));
+        if attempt.parity.exchange((number, machines), exchange, tell).is_err() {
+            self.node.exchanged(epoch, number, false);
+        }
+    }
+
+    pub(super) fn end_exchange(&mut self, epoch: Epoch, number: u64, result: io::Result<(u64, Duration)>) {
+        let Some(attempt) = self.attempt_of(epoch) else { return };
+        match &result {
+            Ok((bytes, time)) => attempt.copier.shipper.count(*bytes, *time),
+            // The save itself is damaged, or the next one would fail too.
+            Err(error) if is_disk_error(error) => self.suffer_in_attempt(error, self.config.machine),
+            Err(_) => {}
+        }
+        self.node.exchanged(epoch, number, result.is_ok());
+    }
+
+    /// Parity is the one thing in the folder that the job can do without.
+    pub(super) fn free_parity_if_crowded(&mut self) {
+        if self.attempt.as_mut().is_some_and(|attempt| std::mem::take(&mut attempt.is_parity_in_the_way)) {
+            self.disk_thread.give_up_parity();
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! In a large build, a save with parity stands in for each commit. It sends as many bytes, and takes far less disk.
+//!
+//! The pace does not change. A cut that would have been a commit is ordered as a save, and is covered once it has settled.
+
+use std::time::Duration;
+
+use hashferry_control::{Level, Order};
+use hashferry_store::Commit;
+
+use super::{Need, Pacer};
+use crate::bounds::MOST_FAILED_COVERS;
+use crate::message::{Commits, CrewView};
+use crate::parity::CoverOrder;
+
+#[derive(Default)]
+pub struct Covering {
+    pub has_sets: bool,
+    /// There is a commit for saves to stand beside.
+    pub has_commit: bool,
+    /// Saves with parity stand in for commits.
+    pub(super) is_in_use: bool,
+    /// The save at which the ranks are, unless they have been committed since.
+    pub newest: Option<Commit>,
+    /// The last that has its parity in these sets.
+    covered: Option<Commit>,
+    /// The job was building when it made the save that it has resumed. Its ranks say so only once they have read it back.
+    was_building: bool,
+    /// The newest save is to be covered.
+    pub(super) is_due: bool,
+    /// So is each up to this round, since attempts keep losing their work.
+    lost_round: Option<u64>,
+    /// Whether the ordered cut stands in for a commit, if it falls at a cheap safe point and at any other.
+    pub(super) stands_in: [bool; 2],
+    orders: u64,
+    failures: u32,
+    /// The running time that the order under way will make safe.
+    time: Duration,
+}
+
+impl Covering {
+    /// `covered` is the last save whose parity still fits the layout, of those that the members have `any` of.
+    pub fn resumed(newest: Option<Commit>, covered: Option<Commit>, any: bool, lost_round: Option<u64>) -> Self {
+        Self { newest, covered, was_building: any, is_due: any && covered.is_none(), lost_round, ..Self::default() }
+    }
+
+    fn is_possible(&self) -> bool {
+        self.has_sets && self.has_commit && self.failures < MOST_FAILED_COVERS
+    }
+
+    pub(super) fn note_save(&mut self, safe_point: u64, order: Order) {
+        self.is_due |= self.stands_in[usize::from(safe_point >= order.any_from)];
+    }
+}
+
+impl Pacer {
+    /// Decides whether parity is in use. It stays so for the rest of a build, or a commit would keep a dead record on two disks.
+    pub(super) fn choose_parity(&mut self, crews: &[&CrewView]) {
+        let covering = &mut self.covering;
+        let is_building =
+            crews.iter().any(|crew| crew.is_building) || (covering.was_building && self.restored.is_none());
+        let is_large = covering.newest.is_some() || crews.iter().any(|crew| crew.is_disk_small);
+        covering.is_in_use = covering.is_possible() && is_building && is_large;
+    }
+
+    /// Saves need a commit beneath them, and a small disk has the room for one only early in the build.
+    pub(super) fn needs_first_commit(&self, crews: &[&CrewView]) -> bool {
+        let Covering { has_sets, has_commit, .. } = self.covering;
+        has_sets && !has_commit && self.committed == 0 && crews.iter().any(|crew| crew.is_disk_small)
+    }
+
+    pub fn uses_parity(&self) -> bool {
+        self.covering.is_in_use
+    }
+
+    /// Whether the next cut must do without room on a disk.
+    pub fn lacks_disk(&self, crews: &[&CrewView]) -> bool {
+        crews.iter().any(|crew| if self.uses_parity() { crew.lacks_room_for_saves } else { crew.lacks_disk })
+    }
+
+    /// What the next cut that outlasts a machine must send besides its own bytes.
+    pub(super) fn unsent_bytes(&self, crews: &[&CrewView]) -> u64 {
+        let bytes = |crew: &&CrewView| if self.uses_parity() { crew.uncovered_bytes } else { crew.uncopied_bytes };
+        crews.iter().map(bytes).max().unwrap_or(0)
+    }
+
+    /// Whether the next cut can have its parity.
+    pub(super) fn may_cover(&self, commits: &Commits, crews: &[&CrewView]) -> bool {
+        commits.parity.order.is_none() && !self.covering.is_due && !lacks_room(crews)
+    }
+
+    /// The level to order for a cut, and whether it is to be covered.
+    pub(super) fn level_to_order(&self, level: Level, need: Option<Need>) -> (Level, bool) {
+        match level == Level::Commit && self.uses_parity() && need != Some(Need::Commit) {
+            true => (Level::LocalSave, true),
+            false => (level, false),
+        }
+    }
+
+    /// Whether a cover is being made, or is about to be.
+    pub fn is_covering(&self, commits: &Commits) -> bool {
+        commits.parity.order.is_some() || self.covering.is_due
+    }
+
+    /// Orders covers, and settles them. `outcomes` says for each member how it has ended the order under way, if it has.
+    pub fn cover(&mut self, commits: &mut Commits, crews: &[&CrewView], outcomes: &[Option<bool>]) {
+        let is_needed = self.need == Some(Need::Parity) && self.has_caught_up();
+        let (covering, parity) = (&mut self.covering, &mut commits.parity);
+        match (parity.order, covering.newest) {
+            (_, None) => (parity.order, covering.is_due, covering.covered) = (None, false, None),
+            (Some(_), _) if outcomes.contains(&Some(false)) => {
+                (parity.order, covering.failures, covering.is_due) = (None, covering.failures + 1, true);
+            }
+            (Some(order), _) if !outcomes.contains(&None) => {
+                (parity.order, parity.settled) = (None, Some(order));
+                (covering.covered, covering.failures) = (Some(order.save), 0);
+                covering.is_due |= is_needed;
+                self.locally_saved_time = self.locally_saved_time.saturating_sub(covering.time);
+            }
+            (Some(_), _) => {}
+            (None, Some(save)) => {
+                let is_catching_up = covering.is_in_use && covering.lost_round > covering.covered.map(|it| it.round);
+                covering.is_due = (covering.is_due || is_catching_up || is_needed)
+                    && covering.is_possible()
+                    && covering.covered != Some(save)
+                    && !lacks_room(crews);
+                // A member must hear of the order before it settles a later cut. None can until it has recorded one.
+                if commits.proposed == commits.committed && std::mem::take(&mut covering.is_due) {
+                    (covering.orders, covering.time) = (covering.orders + 1, self.locally_saved_time);
+                    parity.order = Some(CoverOrder { number: covering.orders, save, base: covering.covered });
+                }
+            }
+        }
+    }
+}
+
+fn lacks_room(crews: &[&CrewView]) -> bool {
+    crews.iter().any(|crew| crew.lacks_room_for_parity)
+}

@@ -1,0 +1,53 @@
+//! Which machines share [parity](hashferry_store::Set), and how they are told to make it.
+
+use std::collections::BTreeMap;
+
+use hashferry_store::{Commit, Set};
+use serde::{Deserialize, Serialize};
+
+use crate::Layout;
+use crate::bounds::{PARITY_CHUNK_BYTES, PARITY_SET_MACHINES};
+
+/// Stands among the sources of a save for a rank that no machine has.
+pub const REBUILT: u16 = u16::MAX;
+
+/// Asks every member to cover the save at which its ranks are.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CoverOrder {
+    /// Counts from 1 in each attempt.
+    pub number: u64,
+    pub save: Commit,
+    /// The last save that was covered in these sets.
+    pub base: Option<Commit>,
+}
+
+/// The leader's word on parity, within an attempt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Parity {
+    /// The one that is being carried out.
+    pub order: Option<CoverOrder>,
+    /// The last whose covers every member has stored.
+    pub settled: Option<CoverOrder>,
+}
+
+impl Layout {
+    /// The machines of each set, in order. There are none if parity would be no smaller than second copies.
+    ///
+    /// The machines that run ranks are dealt out rack by rack, so no set has two of one rack. Without racks, those of a set are
+    /// an eighth of the list apart. They go by their ranks, so a spare takes the place of the machine that it replaces.
+    pub fn parity_sets(&self) -> Vec<Vec<u16>> {
+        let mut first_ranks = BTreeMap::new();
+        self.machine_of.iter().enumerate().for_each(|(rank, machine)| _ = first_ranks.entry(*machine).or_insert(rank));
+        let mut runners: Vec<_> =
+            first_ranks.into_iter().map(|(machine, rank)| (self.whereabouts.group(machine), rank, machine)).collect();
+        runners.sort_unstable();
+        let largest_group = runners.chunk_by(|one, next| one.0.is_some() && one.0 == next.0).map(<[_]>::len).max();
+        let count = runners.len().div_ceil(PARITY_SET_MACHINES).max(largest_group.unwrap_or(1));
+        let set = |first| runners.iter().skip(first).step_by(count).map(|(.., machine)| *machine).collect();
+        if self.buddies.is_empty() || runners.len() <= 2 * count { Vec::new() } else { (0..count).map(set).collect() }
+    }
+
+    pub fn ranks_in(&self, machines: &[u16]) -> Set {
+        Set { ranks: machines.iter().map(|machine| self.ranks_of(*machine)).collect(), chunk_bytes: PARITY_CHUNK_BYTES }
+    }
+}
