@@ -34,7 +34,7 @@ pub use crate::layer::{
 };
 pub use crate::layer::{LayerSizes, OpposedLayers};
 pub use crate::limits::{BLOCK, GROUP_RANKS, HUGE_FROM_START_BYTES};
-pub use crate::memory::{Charges, Seal};
+pub use crate::memory::{Charges, KeptPages, Seal};
 pub use crate::round::PostedRoute;
 pub use crate::shelf::{Shelf, ShelfReader, Shelving};
 pub use crate::state::{cannot_move, fetch_without_change, read_old_ranks, steps_after_check};
@@ -98,10 +98,13 @@ pub fn trim_posts(world: &mut World) {
 
 /// Whether every rank has room to go on beside what it holds now. All ranks must call it.
 pub fn all_have_margin(world: &mut World) -> Result<bool> {
-    let bytes = world
-        .budget()
-        .used_bytes()
-        .max(world.budget().resident()?.now_bytes.saturating_sub(world.budget().borrowed_bytes()));
+    let bytes = world.budget().used_bytes().max(
+        world
+            .budget()
+            .resident()?
+            .now_bytes
+            .saturating_sub(world.budget().borrowed_bytes() + world.budget().idle_bytes()),
+    );
     crate::commit::all_have_margin(&mut world.rounds, &world.admission, bytes)
 }
 

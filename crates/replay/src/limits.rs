@@ -115,9 +115,6 @@ pub const LEAST_SHARED_ROUNDS: usize = 4;
 pub const FEW_VISITS: u64 = 1 << 18;
 pub const LARGE_STAGE_BYTES: u64 = 4 << 10;
 
-/// It keeps the scratch while it could double, and take this much more at least, within its peak. That is about a large class's.
-pub const LEAST_HEADROOM_BYTES: u64 = 1 << 20;
-
 /// Such a rank frees each array of a block with more visits than this as soon as it is used up. All together, those of the
 /// largest class take over 1 MiB.
 pub fn large_block_visits(record_visits: u64) -> usize {

@@ -137,6 +137,9 @@ pub const JOURNAL_CHUNK_BYTES: usize = 64 << 10;
 /// Scratch that would free no more than this is left as it is, which spares a system call.
 pub const UNTRIMMED_BYTES: usize = 8 << 10;
 
+/// Idle pages are freed so many bytes at a time, which spares system calls.
+pub const LEAST_FREED_IDLE_BYTES: usize = 32 << 10;
+
 /// An array that starts at this size gets huge pages, which spare random access its page-table misses.
 pub const HUGE_FROM_START_BYTES: usize = 4 << 20;
 

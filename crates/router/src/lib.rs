@@ -37,4 +37,4 @@ pub use machine::{Call, Loss, Routers, Setting};
 pub use placement::Placement;
 pub use polling::Polling;
 pub use runs::{Merged, Runs};
-pub use shared::{Boxes, Port, Reasons, SharedBox, Tally, may_have_boxes};
+pub use shared::{BoxPages, Boxes, Port, Reasons, SharedBox, Tally, may_have_boxes};

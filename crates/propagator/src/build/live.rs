@@ -120,6 +120,8 @@ impl Build {
         self.terms.close_gaps();
         self.losses += std::mem::take(&mut sweep.losses);
         self.position.owes_cosines = false;
+        // Whoever reads the terms may take memory without a charge.
+        self.scratch.pages.free_idle();
         Ok(OwnTerms(&self.terms))
     }
 

@@ -1,5 +1,6 @@
 //! The memory that stages reuse, and when it is given back.
 
+use hashferry_core::engine::KeptPages;
 use hashferry_core::{Result, World, engine};
 use hashferry_packed::key::KeyMaps;
 use hashferry_packed::ways::Fork;
@@ -29,6 +30,7 @@ pub struct Scratch {
     pub exchange: Exchange,
     pub arrivals: Arrivals,
     pub work: Work,
+    pub pages: KeptPages,
 }
 
 impl Scratch {
@@ -45,6 +47,7 @@ impl Scratch {
             exchange: Exchange::new(world)?,
             arrivals: Arrivals::new(budget),
             work: Work::new(budget, words),
+            pages: budget.keep_pages(),
         })
     }
 }

@@ -31,6 +31,12 @@ impl Arranger {
         Self { block, order, keys, places, segment_of, numbers }
     }
 
+    pub fn release(&mut self) {
+        [&mut self.order, &mut self.places, &mut self.numbers].into_iter().for_each(Buffer::release);
+        self.block.release();
+        self.keys.release();
+    }
+
     /// Sets the parts and the pairs. All visits of stage 0 have inputs.
     #[inline(always)]
     pub fn sort(&mut self, draft: &Draft, context: Context) -> Result<()> {

@@ -116,10 +116,10 @@ impl Compiler {
     }
 
     pub fn release_scratch(&mut self, budget: &Budget) {
-        let words = self.draft.words;
-        (self.arranger, self.groups) = (Arranger::new(budget), Groups::new(budget, words));
-        (self.draft, self.counter) = (Draft::new(budget, words), Counter::new(budget));
-        self.adder = RateAdder::new(budget);
+        self.draft.release();
+        self.arranger.release();
+        self.counter.release_all(budget);
+        (self.groups, self.adder) = (Groups::new(budget, self.draft.words), RateAdder::new(budget));
         self.valued_keys.release();
     }
 }

@@ -93,6 +93,12 @@ impl Counter {
         self.masks.release();
     }
 
+    /// Between stages.
+    pub fn release_all(&mut self, budget: &Budget) {
+        self.release();
+        self.dictionaries = [(); 2].map(|()| Dictionary::new(budget));
+    }
+
     /// Appends the stage's table.
     pub fn pack(&mut self, distinct: &DistinctAngles, bytes: &mut Buffer<u8>) -> Result<()> {
         self.dictionaries.iter_mut().try_for_each(|dictionary| dictionary.pack(distinct, bytes))

@@ -49,6 +49,14 @@ impl Draft {
         [&mut self.paths, &mut self.keys].into_iter().for_each(Buffer::clear);
     }
 
+    pub fn release(&mut self) {
+        self.earlier.release();
+        self.users.release();
+        self.pairs.release();
+        [&mut self.groups, &mut self.openers, &mut self.key_starts].into_iter().for_each(Buffer::release);
+        [&mut self.paths, &mut self.keys].into_iter().for_each(Buffer::release);
+    }
+
     /// The bytes from a packed key on.
     #[inline(always)]
     pub fn packed_key(&self, number: u32) -> &[u8] {

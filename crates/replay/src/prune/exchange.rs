@@ -24,6 +24,11 @@ impl Exits {
         Self { ranks: Buffer::new(budget), slots: Buffer::new(budget) }
     }
 
+    pub fn release(&mut self) {
+        self.ranks.release();
+        self.slots.release();
+    }
+
     pub fn set_len(&mut self, len: usize) -> Result<()> {
         self.ranks.set_len(len).and_then(|()| self.slots.set_len(len))
     }

@@ -22,6 +22,7 @@ mod source;
 mod waiting;
 mod wish;
 
+use hashferry_core::engine::KeptPages;
 use hashferry_core::{Buffer, Ends, Result, Save, World, engine};
 use serde::{Deserialize, Serialize};
 
@@ -35,8 +36,7 @@ use self::select::Selector;
 use self::source::Selection;
 use self::waiting::Waiting;
 use super::limits::{
-    FEW_VISITS, LARGE_STAGE_BYTES, LARGEST_LOT_BYTES, LEAST_HEADROOM_BYTES, block_visits, large_block_visits,
-    move_bytes, turn_bytes,
+    FEW_VISITS, LARGE_STAGE_BYTES, LARGEST_LOT_BYTES, block_visits, large_block_visits, move_bytes, turn_bytes,
 };
 use super::plan::{Outputs, Plan};
 use super::record::{Ids, Record, RecordReader};
@@ -76,6 +76,7 @@ pub struct Prune {
     compiler: Compiler,
     /// The slots that a stage's outputs have here.
     targets: Buffer<u32>,
+    _pages: KeptPages,
 }
 
 impl Prune {
@@ -118,6 +119,7 @@ impl Prune {
             parcels: Parcels::new(budget, words),
             compiler: Compiler::new(budget, words),
             targets: Buffer::new(budget),
+            _pages: budget.keep_pages(),
         })
     }
 
@@ -170,9 +172,9 @@ impl Prune {
         let stage_bytes = self.plan.blocks.bytes() + self.plan.blocks.open_bytes() as u64 - start;
         self.record.pop();
         // A rank with little memory frees the scratch of its blocks before the round takes its own, and then that.
-        let is_freed = stage_bytes > LARGE_STAGE_BYTES && self.record.visits() < FEW_VISITS && is_near_peak(world);
+        let is_freed = stage_bytes > LARGE_STAGE_BYTES && self.record.visits() < FEW_VISITS;
         if is_freed {
-            self.parcels = Parcels::new(world.budget(), circuit.words());
+            self.parcels.release();
             self.users.release();
             self.compiler.release_scratch(world.budget());
         }
@@ -188,9 +190,10 @@ impl Prune {
         self.position.largest_round = self.position.largest_round.max(entries as u64);
         self.plan.end_stage(world, stage, route.map(|route| (route, ends)))?;
         if is_freed {
-            (self.requests, self.compiler.exits) = (Requests::new(world), Exits::new(world.budget()));
+            self.requests.release();
+            self.compiler.exits.release();
             self.targets.release();
-            world.release_scratch();
+            engine::trim_posts(world);
         }
         Ok(())
     }
@@ -225,12 +228,8 @@ impl Prune {
                 context,
                 target.requests,
             )?;
-            if is_small_rank
-                && !parcels.has_more
-                && parcels.held_bytes() as u64 > LARGE_STAGE_BYTES
-                && is_near_peak(world)
-            {
-                *selection.selector = Selector::new(world.budget());
+            if is_small_rank && !parcels.has_more && parcels.held_bytes() as u64 > LARGE_STAGE_BYTES {
+                selection.selector.release();
             }
             // Once a stage has been too large to gather, the earlier ones are seldom empty, and asking costs a round.
             if position.is_all_gathered {
@@ -246,7 +245,7 @@ impl Prune {
             if !position.is_all_gathered {
                 parcels.place(world)?;
             }
-            if is_small_rank && !parcels.has_more && is_near_peak(world) {
+            if is_small_rank && !parcels.has_more {
                 engine::trim_posts(world);
             }
             compiler.add(&mut parcels.bytes, &mut target)?;
@@ -256,14 +255,4 @@ impl Prune {
         }
         Ok((kept, compiler.end_stage(&mut target)?))
     }
-}
-
-/// Whether a rank would pass its peak if what it holds were to double. Until then, freeing scratch only costs page faults.
-/// These charges do not depend on the budget, and so neither does the answer.
-fn is_near_peak(world: &World) -> bool {
-    let admission = engine::admission(world);
-    let (now, peak) = (admission.charges(), admission.peak_charges());
-    let more_bytes = now.with_disk_bytes.saturating_sub(admission.floor_bytes()).max(LEAST_HEADROOM_BYTES);
-    now.with_disk_bytes + more_bytes > peak.with_disk_bytes
-        || now.without_disk_bytes + more_bytes > peak.without_disk_bytes
 }

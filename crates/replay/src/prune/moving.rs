@@ -48,6 +48,11 @@ impl Parcels {
         (self.draft_bytes, self.has_more) = (0, false);
     }
 
+    pub fn release(&mut self) {
+        self.bytes.release();
+        self.labels.release();
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.bytes.len() + size_of_val(&*self.labels)
     }

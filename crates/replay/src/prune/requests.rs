@@ -116,6 +116,11 @@ impl Requests {
         self.own.ranks.len() + self.others.ranks.len()
     }
 
+    pub fn release(&mut self) {
+        [&mut self.own.ranks, &mut self.own.requests, &mut self.others.ranks].into_iter().for_each(Buffer::release);
+        self.others.requests.release();
+    }
+
     pub fn clear(&mut self) {
         self.own.ranks.clear();
         self.own.requests.clear();

@@ -73,13 +73,18 @@ impl Selector {
             pack(self, keys, users, context, parcels)?;
         }
         if users.len() > self.large_visits {
-            [&mut self.nexts, &mut self.roots].into_iter().chain(&mut self.scratch).for_each(Buffer::release);
-            self.earlier.release();
-            self.pairs.release();
-            self.forest.release();
-            self.kept.release();
+            self.release();
         }
         Ok(())
+    }
+
+    pub fn release(&mut self) {
+        [&mut self.nexts, &mut self.roots].into_iter().chain(&mut self.scratch).for_each(Buffer::release);
+        [&mut self.states, &mut self.are_new].into_iter().for_each(Buffer::release);
+        self.earlier.release();
+        self.pairs.release();
+        self.forest.release();
+        self.kept.release();
     }
 
     /// Chains each group's kept pairs together, which spares a sort.

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use bytesize::ByteSize;
 use hashferry_control::mapping::return_freed_memory;
 
+use super::idle::Idle;
 use super::process::Resident;
 use super::shelved::Shelved;
 use super::{code, peak};
@@ -28,6 +29,7 @@ struct Account {
     shed_at_bytes: AtomicU64,
     first_refusal: OnceLock<String>,
     shelved: Shelved,
+    idle: Idle,
 }
 
 impl Budget {
@@ -74,6 +76,10 @@ impl Budget {
     #[doc(hidden)]
     pub fn check_resident_size(&self) -> Result<()> {
         let mut resident_bytes = self.resident()?.now_bytes;
+        if resident_bytes > self.room_bytes() / 16 * 15 && self.idle_bytes() > 0 {
+            self.free_idle_pages();
+            resident_bytes = self.resident()?.now_bytes;
+        }
         // The holes in a heap are resident, and in nobody's account. A solver with room to spare is left to reuse them.
         if resident_bytes > self.held_bytes().max(self.room_bytes() / 16 * 15) {
             return_freed_memory();
@@ -142,6 +148,10 @@ impl Budget {
         &self.0.shelved
     }
 
+    pub(super) fn idle(&self) -> &Idle {
+        &self.0.idle
+    }
+
     fn read_before_freeing(&self) {
         let (used_bytes, read_at_bytes) = (self.held_bytes(), self.0.read_at_bytes.load(Relaxed));
         if used_bytes > read_at_bytes + read_at_bytes / 128 {
@@ -201,6 +211,7 @@ impl Reservation {
             };
             self.bytes = bytes;
             self.budget.make_room().inspect_err(|_| self.lower_to(bytes - more))?;
+            self.budget.keep_under_peak();
             self.budget.shed_code_before_growing();
         }
         self.lower_to(bytes);

@@ -39,6 +39,8 @@ struct Room {
     /// The elements that the charge covers. Address space beyond them is untouched, and costs nothing.
     paid_len: usize,
     huge: bool,
+    /// Whether its budget may list some of its pages as [idle](super::idle).
+    has_idle: bool,
     /// If it grows, it gets huge pages from so many bytes on.
     huge_from_bytes: u32,
 }
@@ -66,19 +68,21 @@ impl<T: Plain> Buffer<T> {
     /// An empty array, which a refusal names by `purpose`.
     pub fn named(budget: &Budget, purpose: &'static str) -> Self {
         let (charge, huge_from_bytes) = (budget.empty(purpose), HUGE_WHEN_GROWN_BYTES as u32);
-        let room = Room { charge, pages: Pages::none(), paid_len: 0, huge: false, huge_from_bytes };
+        let room = Room { charge, pages: Pages::none(), paid_len: 0, huge: false, has_idle: false, huge_from_bytes };
         Self { room, len: 0, element: PhantomData }
     }
 
     /// For a buffer that is mostly read in order. It gets huge pages only once the last of them is a small part of it.
     #[doc(hidden)]
-    pub fn read_in_order(self) -> Self {
-        Self { room: Room { huge_from_bytes: 64 * HUGE_PAGE_BYTES as u32, ..self.room }, ..self }
+    pub fn read_in_order(mut self) -> Self {
+        self.room.huge_from_bytes = 64 * HUGE_PAGE_BYTES as u32;
+        self
     }
 
     /// Moves a buffer that has no memory yet into a box.
-    pub(crate) fn in_box(self, shared: SharedBox) -> Self {
-        Self { room: Room { pages: Pages::in_box(shared), ..self.room }, ..self }
+    pub(crate) fn in_box(mut self, shared: SharedBox) -> Self {
+        self.room.pages = Pages::in_box(shared);
+        self
     }
 
     /// How routers know the box that it lies in, if it does.
@@ -185,6 +189,7 @@ impl<T: Plain> Buffer<T> {
         std::mem::swap(&mut self.room.charge, &mut other.room.charge);
         std::mem::swap(&mut self.room.pages, &mut other.room.pages);
         std::mem::swap(&mut self.room.huge, &mut other.room.huge);
+        std::mem::swap(&mut self.room.has_idle, &mut other.room.has_idle);
         (self.len, self.room.paid_len) = (0, paid_bytes[1] / size_of::<T>());
         (other.len, other.room.paid_len) = (0, paid_bytes[0] / size_of::<U>());
     }
@@ -202,10 +207,42 @@ impl<T: Plain> Buffer<T> {
 }
 
 impl Room {
+    /// Whether the pages that it gives up are left idle.
+    fn keeps_pages(&self) -> bool {
+        self.charge.budget().idle().is_wanted() && !self.huge && address_space_bytes().is_none()
+    }
+
+    /// Takes its idle pages off the budget's list, and returns where they end.
+    fn take_back_idle(&mut self) -> usize {
+        if std::mem::take(&mut self.has_idle) { self.charge.budget().idle().take_back(&self.pages) } else { 0 }
+    }
+
+    /// Lists the pages that it does not pay for, up to an offset.
+    fn leave_idle(&mut self, end: usize) {
+        let bytes = self.charge.bytes() as usize..end.min(self.pages.bytes());
+        self.has_idle = !bytes.is_empty();
+        if self.has_idle {
+            self.charge.budget().idle().add(&self.pages, bytes);
+        }
+    }
+
+    /// Stops paying for all but so many bytes, and leaves the other pages idle.
+    fn idle_from(&mut self, bytes: usize, width: usize) {
+        if (bytes as u64) < self.charge.bytes() {
+            let end = self.take_back_idle().max(self.charge.bytes() as usize);
+            self.charge.lower_to(bytes as u64);
+            self.paid_len = self.paid_len.min(bytes / width);
+            self.leave_idle(end);
+        }
+    }
+
     #[inline(never)]
     fn shrink_to(&mut self, len: usize, width: usize) {
         let bytes = (len * width).next_multiple_of(page_size());
-        if bytes < self.pages.bytes() {
+        if self.keeps_pages() {
+            self.idle_from(bytes, width);
+        } else if bytes < self.pages.bytes() {
+            self.take_back_idle();
             self.charge.lower_to(bytes as u64);
             // Pages that the kernel would not take back stay mapped, and are charged again when they are used.
             let _ = self.pages.resize(bytes);
@@ -219,6 +256,10 @@ impl Room {
         if self.huge || address_space_bytes().is_some() {
             self.shrink_to(len, width);
         } else if self.charge.bytes() > (bytes + UNTRIMMED_BYTES) as u64 {
+            if self.keeps_pages() {
+                return self.idle_from(bytes, width);
+            }
+            self.take_back_idle();
             self.charge.lower_to(bytes as u64);
             // As above, pages that stay are charged again when they are used.
             let _ = self.pages.discard_from(bytes);
@@ -246,10 +287,13 @@ impl Room {
             self.paid_len = need / width;
             return Ok(());
         }
-        self.charge.resize(charge)?;
-        if mapped > old {
-            self.pages.resize(mapped).map_err(|error| unmappable(mapped, error))?;
-        }
+        let idle_end = self.take_back_idle();
+        let grown = self.charge.resize(charge).and_then(|()| match mapped > old {
+            true => self.pages.resize(mapped).map_err(|error| unmappable(mapped, error)),
+            false => Ok(()),
+        });
+        self.leave_idle(idle_end);
+        grown?;
         // Some systems hand out huge pages unasked, so a mapping with room for one always states its wish.
         if mapped >= HUGE_PAGE_BYTES && (mapped > old || huge != self.huge) {
             self.pages.advise_huge(huge);
@@ -258,6 +302,12 @@ impl Room {
         self.huge = huge;
         self.paid_len = need / width;
         Ok(())
+    }
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        self.take_back_idle();
     }
 }
 
@@ -271,9 +321,11 @@ fn unmappable(bytes: usize, error: io::Error) -> Error {
 }
 
 impl Buffer<u8> {
-    /// Says that so many of the first bytes will not be read again, so that their pages can go. The charge stays.
+    /// Says that so many of the first bytes will not be read again, so that their pages can go, unless as many more
+    /// would raise no peak. The charge stays.
     pub(crate) fn give_up_first(&mut self, bytes: usize) {
-        if bytes > UNTRIMMED_BYTES && !self.room.huge {
+        let has_room = self.room.keeps_pages() && self.room.charge.budget().headroom_bytes() > bytes as u64;
+        if bytes > UNTRIMMED_BYTES && !self.room.huge && !has_room {
             // Pages that stay do no harm.
             let _ = self.room.pages.discard_to(bytes / page_size() * page_size());
         }

@@ -8,8 +8,8 @@ use std::ptr::{self, NonNull};
 use std::slice;
 
 use hashferry_control::mapping::{Advice, advise, map_private, remap, unmap};
-use hashferry_router::SharedBox;
 use hashferry_router::wire::Span;
+use hashferry_router::{BoxPages, SharedBox};
 
 use super::{Plain, peak};
 
@@ -30,6 +30,35 @@ unsafe impl Send for Pages {}
 // SAFETY: as above.
 unsafe impl Sync for Pages {}
 
+/// A way to free pages of a buffer that is held elsewhere.
+#[derive(Debug)]
+pub struct Remote {
+    start: NonNull<u8>,
+    shared: Option<BoxPages>,
+}
+
+// SAFETY: it only hands its address to the kernel.
+unsafe impl Send for Remote {}
+
+impl Remote {
+    pub fn is_of(&self, pages: &Pages) -> bool {
+        self.start == pages.start
+    }
+
+    /// Frees [idle](super::idle) pages. Returns false if routers may be writing to them.
+    pub fn free(&self, bytes: Range<usize>) -> bool {
+        peak::before_unmapping();
+        // Pages that the kernel would not take back are charged again when they are used.
+        let is_freed = match &self.shared {
+            Some(shared) => shared.free(bytes),
+            // SAFETY: idle pages are mapped, and no slice covers them. Their buffer takes them off the list, which the caller
+            // has locked, before either changes.
+            None => unsafe { advise(self.start.add(bytes.start), bytes.len(), Advice::Discard) }.map(|()| true),
+        };
+        is_freed.unwrap_or(true)
+    }
+}
+
 impl Pages {
     #[inline]
     pub const fn none() -> Self {
@@ -43,6 +72,10 @@ impl Pages {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub fn remote(&self) -> Remote {
+        Remote { start: self.start, shared: self.shared.as_deref().map(SharedBox::pages) }
     }
 
     pub fn box_span(&self) -> Option<Span> {

@@ -126,7 +126,7 @@ impl Budget {
     }
 
     /// What the charges and the borrowed bytes may come to together.
-    fn ceiling_bytes(&self) -> u64 {
+    pub(super) fn ceiling_bytes(&self) -> u64 {
         let room_bytes = self.room_bytes();
         let uncharged_bytes = self.shelved().unreserved_bytes.load(Relaxed).max(UNCHARGED_BYTES);
         let sure_bytes = (room_bytes - room_bytes / UNCHARGED_PARTS).saturating_sub(uncharged_bytes);
@@ -172,7 +172,9 @@ impl Budget {
 
     /// Takes note of the process's real size. Returns whether the shelves had to give something back for it.
     pub(super) fn make_room_beside(&self, resident_bytes: u64) -> bool {
-        self.shelved().unreserved_bytes.fetch_max(resident_bytes.saturating_sub(self.held_bytes()), Relaxed);
+        self.shelved()
+            .unreserved_bytes
+            .fetch_max(resident_bytes.saturating_sub(self.held_bytes() + self.idle_bytes()), Relaxed);
         self.take_back()
     }
 
@@ -259,6 +261,7 @@ impl Claim {
             let new_bytes = self.borrowed_bytes.wrapping_add_signed(bytes);
             change(&self.budget().shelved().borrowed_bytes, self.borrowed_bytes, new_bytes);
             self.borrowed_bytes = new_bytes;
+            self.budget().keep_under_peak();
         }
     }
 }

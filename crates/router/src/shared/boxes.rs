@@ -27,6 +27,7 @@ pub fn may_have_boxes() -> bool {
 }
 
 /// All the boxes of one rank.
+#[derive(Debug)]
 pub struct Boxes {
     file: File,
     offset: u64,
@@ -49,7 +50,7 @@ impl Boxes {
         let mut mapped = self.mapped();
         let index = mapped.iter().position(Option::is_none)?;
         mapped[index] = Some(0..0);
-        Some(SharedBox { boxes: self.clone(), index, mapping: None })
+        Some(SharedBox { pages: BoxPages { boxes: self.clone(), index }, mapping: None })
     }
 
     /// How routers know the bytes from this address to the end of its box's mapping. `None` if it lies in no box.
@@ -80,10 +81,32 @@ impl Boxes {
     }
 }
 
-/// One box, and its mapping.
-pub struct SharedBox {
+/// The pages of one box, mapped or not.
+#[derive(Clone, Debug)]
+pub struct BoxPages {
     boxes: Arc<Boxes>,
     index: usize,
+}
+
+impl BoxPages {
+    /// Frees those of a range, unless routers may be using the box. Returns whether it did.
+    pub fn free(&self, bytes: Range<usize>) -> io::Result<bool> {
+        let (may_free, hole) =
+            (self.boxes.may_free(self.index), FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE);
+        if may_free && !bytes.is_empty() {
+            fallocate(&self.boxes.file, hole, self.offset() + bytes.start as u64, bytes.len() as u64)?;
+        }
+        Ok(may_free)
+    }
+
+    fn offset(&self) -> u64 {
+        self.boxes.offset + self.index as u64 * BOX_BYTES
+    }
+}
+
+/// One box, and its mapping.
+pub struct SharedBox {
+    pages: BoxPages,
     mapping: Option<(NonNull<u8>, usize)>,
 }
 
@@ -102,7 +125,7 @@ impl SharedBox {
         let start = match (self.mapping, bytes) {
             (None, 0) => None,
             (None, _) => {
-                let start = map_shared(self.boxes.file.as_fd(), self.offset(), bytes)?;
+                let start = map_shared(self.pages.boxes.file.as_fd(), self.pages.offset(), bytes)?;
                 // SAFETY: this advice leaves the contents alone. Some systems would give each box a huge page unasked.
                 let _ = unsafe { advise(start, bytes, Advice::NotHuge) };
                 Some(start)
@@ -117,35 +140,32 @@ impl SharedBox {
         };
         self.mapping = start.map(|start| (start, bytes));
         let address = start.map_or(0, |start| start.addr().get());
-        self.boxes.mapped()[self.index] = Some(address..address + bytes);
+        self.pages.boxes.mapped()[self.pages.index] = Some(address..address + bytes);
         Ok(start)
     }
 
     /// Frees the pages of a range, as far as it is mapped. Their addresses stay.
     pub fn free(&mut self, Range { start, end }: Range<usize>) -> io::Result<()> {
         let end = self.mapping.map_or(0, |(_, bytes)| bytes.min(end));
-        if start < end && self.boxes.may_free(self.index) {
-            let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            fallocate(&self.boxes.file, hole, self.offset() + start as u64, (end - start) as u64)?;
-        }
-        Ok(())
+        self.pages.free(start..end).map(drop)
+    }
+
+    /// A way to free its pages from elsewhere.
+    pub fn pages(&self) -> BoxPages {
+        self.pages.clone()
     }
 
     /// How routers know all of it, mapped or not.
     pub fn span(&self) -> Span {
-        Span { start: self.index as u64 * BOX_BYTES, bytes: BOX_BYTES }
-    }
-
-    fn offset(&self) -> u64 {
-        self.boxes.offset + self.index as u64 * BOX_BYTES
+        Span { start: self.pages.index as u64 * BOX_BYTES, bytes: BOX_BYTES }
     }
 }
 
 impl Drop for SharedBox {
     /// A box that routers may still be using is never taken again.
     fn drop(&mut self) {
-        if self.resize(0).is_ok() && self.boxes.may_free(self.index) {
-            self.boxes.mapped()[self.index] = None;
+        if self.resize(0).is_ok() && self.pages.boxes.may_free(self.pages.index) {
+            self.pages.boxes.mapped()[self.pages.index] = None;
         }
     }
 }

@@ -10,7 +10,7 @@ mod tally;
 
 pub use bell::Reasons;
 pub(crate) use bell::{Bell, Peal};
-pub use boxes::{Boxes, SharedBox, may_have_boxes};
+pub use boxes::{BoxPages, Boxes, SharedBox, may_have_boxes};
 pub(crate) use layout::{Bells, Layout};
 pub(crate) use loan::{Lender, Loan, Owner, Receipt, Stretch};
 pub use port::Port;
