@@ -42,18 +42,20 @@ pub fn is_lean(processes: u32) -> bool {
 }
 
 /// What a rank sends in a pass of a build with so many terms. It holds that about three times over. On many ranks a pass
-/// takes long, and its memory is freed before the blocks run.
+/// takes long, and its memory is freed before the blocks run, so nearly every stage gets by with one.
 pub fn pass_bytes(terms: u64, processes: u32) -> usize {
     let own_terms = terms / u64::from(processes);
-    let most_bytes = if is_lean(processes) { u64::MAX } else { (own_terms / 2).max(256 << 10) };
-    (4 * own_terms).min(most_bytes).clamp(least_pass_bytes(processes), 1 << 20) as usize
+    if is_lean(processes) {
+        (12 * own_terms).clamp(256 << 10, own_terms.clamp(1 << 20, 16 << 20)) as usize
+    } else {
+        (4 * own_terms).min((own_terms / 2).max(256 << 10)).clamp(128 << 10, 1 << 20) as usize
+    }
 }
 
-/// Up to so many ranks, a pass has room for 128 KiB. Beyond, that falls with P, since an agent holds its ranks' passes.
-const MAX_FULL_PASS_PROCESSES: u32 = 2048;
-
-fn least_pass_bytes(processes: u32) -> u64 {
-    ((128 << 10) * MAX_FULL_PASS_PROCESSES / processes.max(MAX_FULL_PASS_PROCESSES)).max(32 << 10).into()
+/// A lane of up to this size never waits for its owner to have room, which takes two more exchanges. On many ranks, the rows
+/// of one class are far over an even share. The survey has shown that no rank is flooded.
+pub fn prompt_lane_bytes(processes: u32) -> usize {
+    if is_lean(processes) { 32 << 10 } else { 0 }
 }
 
 /// The terms that a block should come to, if the algebra asks for so many, on a rank with so many of its own.

@@ -15,7 +15,7 @@ use super::notice::{Notice, Packing};
 use super::row;
 use super::sweep::{Departure, Rules, Sweep};
 use super::terms::Terms;
-use crate::limits::{BATCH, is_lean};
+use crate::limits::{BATCH, is_lean, prompt_lane_bytes};
 use crate::links::Links;
 
 /// All that passes change.
@@ -114,7 +114,8 @@ impl Exchange {
     ) -> Result<bool> {
         measure(self, cargo, &cargo.mail.unsent.notices[notices.clone()]);
         let is_lean = is_lean(world.size());
-        let options = PostOptions { has_more, nearby: cargo.packing.ranks_of_a_home(), ..PostOptions::default() };
+        let (nearby, prompt_bytes) = (cargo.packing.ranks_of_a_home(), prompt_lane_bytes(world.size()));
+        let options = PostOptions { has_more, nearby, prompt_bytes, ..PostOptions::default() };
         let mut post = engine::post_with(world, &mut self.cursors, options)?;
         let awaited = cargo.mail.asked.len();
         write_mail(self, cargo.mail, cargo.packing, notices.clone(), post.frame())?;
