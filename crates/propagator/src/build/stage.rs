@@ -198,6 +198,7 @@ impl Build {
             own.largest_class =
                 work.run((arrivals, &mut exchange.sweep.listed, block_mapper), &gates, algebra, bounds, &mut sink)?;
             (own.visits, own.pairs, losses) = (sink.visits, sink.pairs, sink.losses);
+            own.taken = arrivals.all_taken;
         }
         Ok((own, losses))
     }

@@ -96,3 +96,24 @@ fn a_build_whose_visits_pass_five_bytes_keeps_the_links_of_rows_and_zeros() {
     assert_eq!(visit_bytes, 6);
     assert!(ranks.iter().any(|&(.., filed_visit)| filed_visit >> 40 != 0));
 }
+
+/// Few terms ask, but every class has one that does.
+#[test]
+fn a_filter_that_holds_back_nothing_is_soon_left_out() {
+    let solve = |world: &mut World| {
+        let mut circuit = CircuitWriter::new(1, 0);
+        circuit.term(&[0], 1.0)?;
+        for gate in 0..400 {
+            let angle = Angle::Fixed(if gate < 10 { 0.6 } else { 0.001 });
+            circuit.gate(&Gate { shift: vec![1 + gate % 10], test: vec![0], angle })?;
+        }
+        let (mut propagator, mut has_waited) =
+            (Propagator::new(world, circuit.finish(), Bits { words: 1 }, &[], Some(5e-5))?, false);
+        while !propagator.is_built() {
+            propagator.step(world)?;
+            has_waited |= matches!(&propagator.state.phase, Phase::Building(build) if build.backoff.is_waiting());
+        }
+        Ok(has_waited)
+    };
+    assert_eq!(local::run(2, solve).unwrap(), [true; 2]);
+}
