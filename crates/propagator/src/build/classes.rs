@@ -5,6 +5,7 @@
 //!
 //! Gates are *linked* if the shift of one changes whether the other acts. No gate of a linked set ever acts on a term
 //! unless one does at the start, so only the shifts of those sets count. That makes classes much smaller than cosets.
+//! Which sets those are never changes either, so it tells classes apart too.
 
 use hashferry_core::{Budget, Result, owner};
 use hashferry_packed::bits::{mix, set_bits};
@@ -128,9 +129,12 @@ impl Classes {
         if self.has_sets {
             let free = &mut [0; BATCH][..classes.len()];
             self.free.of_all(&images.0[MASK][..classes.len()], free);
-            for ((class, coordinates), free) in classes.iter_mut().zip(&images.0[COORDINATES]).zip(free) {
-                let fixed = coordinates & !*free;
-                *class = spread(spread(fixed as u32) ^ (fixed >> 32) as u32);
+            for ((class, coordinates), &mut free) in classes.iter_mut().zip(&images.0[COORDINATES]).zip(free) {
+                let fixed = coordinates & !free;
+                // A coordinate that is free must not pass for one that is 0, as X and Z on a qubit would for I.
+                let half = |fixed: u32, free: u32| fixed.wrapping_add((free ^ free >> 15).wrapping_mul(0x2C1B_3C6D));
+                let [low, high] = [0, 32].map(|first| half((fixed >> first) as u32, (free >> first) as u32));
+                *class = spread(spread(low) ^ high);
             }
         } else {
             classes.fill(0);

@@ -292,6 +292,26 @@ mod tests {
         Ok((0..).step_by(BATCH).find_map(find).expect("keys have no end"))
     }
 
+    /// Each of six qubits is turned about X and about Z. Those take any factor but I to the other two.
+    #[test]
+    fn strings_are_of_one_class_only_if_they_have_the_same_qubits() {
+        let (mut circuit, threshold) = (CircuitWriter::new(1, 0), Threshold::new(Some(0.01)));
+        circuit.term_of_words(&[0xFFF], 1.0).unwrap();
+        (0..12).for_each(|bit| circuit.gate_of_words(&[1 << bit], &[1 << (bit ^ 1)], Angle::Fixed(0.5)).unwrap());
+        let next = Rotations::new(Window::load(&circuit.finish(), 0..12).unwrap(), &Vec::new().into(), threshold);
+        let (mut lens, mut seen) = (Lens::new(&Budget::unlimited(), 1).unwrap(), Seen::EMPTY);
+        lens.move_to(&Rotations::default(), next, Reach::FULL, 1, threshold).unwrap();
+        let mut qubits_by_class = BTreeMap::new();
+        for key in 0..1 << 12 {
+            let images = lens.maps.of_words(&[(0, key)]);
+            seen.images.0.iter_mut().zip(images).for_each(|(column, image)| column[0] = image);
+            lens.classes.hash(&seen.images, &mut seen.classes[..1]);
+            let qubits = (key | key >> 1) & 0x555;
+            assert_eq!(*qubits_by_class.entry(seen.classes[0]).or_insert(qubits), qubits);
+        }
+        assert_eq!(qubits_by_class.len(), 1 << 6);
+    }
+
     /// Only one of the two terms asks, so their tags differ in the bit that would give them different ranks.
     #[test]
     fn a_build_pairs_the_terms_of_a_class_at_the_edge_of_a_rank() {
