@@ -6,6 +6,7 @@
 
 mod address_space;
 mod adopt;
+pub mod allocator;
 mod board;
 pub mod code;
 mod deposits;

@@ -45,9 +45,14 @@ pub fn shared_bytes(processes: u32) -> usize {
     }
 }
 
-/// The most for the ring to its router, if large frames stay in boxes. The agent maps those of all its ranks.
-pub fn boxed_port_bytes(processes: u32) -> usize {
-    ((16 << 20) / processes as usize).clamp(16 << 10, 128 << 10)
+/// The most for the ring to its router, if large frames stay in boxes. The agent maps those of all its ranks. Beyond 64
+/// processes, most small frames give way to spreads.
+pub fn boxed_port_bytes(processes: u32, ranks: usize) -> usize {
+    match processes {
+        ..=64 => ((2 << 20) / ranks).min(128 << 10),
+        65..=512 => 32 << 10,
+        _ => 16 << 10,
+    }
 }
 
 /// The same if there are no boxes, and so many ranks of a machine queue for cores. It is what each of 512 has anyway.
@@ -185,6 +190,9 @@ impl Allowance {
         (self.inbox_bytes / ranks).clamp(2 * BUNDLE_BYTES, self.read_bytes)
     }
 }
+
+/// One of several routers keeps so much of what it has freed, to take again with no lock. It covers a burst.
+pub const CACHED_BYTES: usize = 160 << 10;
 
 /// An empty queue keeps room for so many records. Each link has four queues, which a burst fills in turn.
 pub const IDLE_QUEUE_RECORDS: usize = 4;

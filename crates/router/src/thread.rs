@@ -11,6 +11,7 @@ use std::sync::atomic::fence;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
+use hashferry_control::allocator::with_cache;
 use hashferry_control::heap::return_free_pages;
 use hashferry_control::seal::Damaged;
 use rustix::buffer::spare_capacity;
@@ -24,7 +25,8 @@ use crate::dispatch::Dispatch;
 use crate::doze::Doze;
 use crate::escort::Escort;
 use crate::limits::{
-    Allowance, BACKLOG_CHECK, HELD_BYTES, LONGEST_HOLD, QUIET_HOLD, ROUTER_POLL_TIME, SILENT_BEATS, UNRETURNED_KIB,
+    Allowance, BACKLOG_CHECK, CACHED_BYTES, HELD_BYTES, LONGEST_HOLD, QUIET_HOLD, ROUTER_POLL_TIME, SILENT_BEATS,
+    UNRETURNED_KIB,
 };
 use crate::machine::{Common, Desk, Handed, Loss};
 use crate::shared::{Peal, Reasons, Ring};
@@ -122,7 +124,8 @@ impl Router {
     }
 
     pub fn run(mut self) {
-        if let Err(error) = self.serve() {
+        let outcome = if self.common.rails() > 1 { with_cache(CACHED_BYTES, || self.serve()) } else { self.serve() };
+        if let Err(error) = outcome {
             (self.report)(Loss { rank: self.switch.outlets.ranks[0], partner: None, error });
         }
     }

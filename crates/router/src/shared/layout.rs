@@ -87,7 +87,7 @@ impl Layout {
     /// Gives the ranks boxes, if their limits allow that.
     pub fn add_boxes(&mut self, processes: u32) {
         if may_have_boxes() {
-            let port_bytes = boxed_port_bytes(processes).next_multiple_of(page_size());
+            let port_bytes = boxed_port_bytes(processes, self.posts.max(1)).next_multiple_of(page_size());
             (self.has_boxes, self.port_bytes) = (1, self.port_bytes.min(port_bytes));
         }
     }
