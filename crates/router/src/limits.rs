@@ -27,7 +27,7 @@ pub const MAX_ROUTER_LINKS: u32 = 4 * ROUTER_RADIX + 2 * NARROW_ROUTER_RADIX;
 
 /// A message costs as much as carrying so many bytes. Plain TCP gave 27 KB, and virtual machines 31, but a router also sorts
 /// what it relays. Tests make it tiny.
-pub const MESSAGE_COST_BYTES: u64 = if cfg!(test) { 256 } else { 16 << 10 };
+pub const MESSAGE_COST_BYTES: u64 = if cfg!(test) { 256 } else { 24 << 10 };
 
 /// A hop's latency costs as much as four messages.
 pub const HOP_COST_BYTES: u64 = 4 * MESSAGE_COST_BYTES;
