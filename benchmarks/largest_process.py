@@ -78,7 +78,8 @@ class Run:
     def __init__(self, args: argparse.Namespace, path: Path, processes: int) -> None:
         self.machines = -(-processes // args.ranks_a_machine)
         self.log = path.with_name("log")
-        command = [args.binary, "solve", str(path), "-n", str(processes), "--json", "--timeout", "5min", *args.options]
+        command = [args.binary, "solve", str(path), "-n", str(processes), "--json", *args.options]
+        command += ["--timeout", args.timeout]
         places = [["--machines", str(self.machines), "--dir", str(path.with_name("state"))]]
         if args.hosts:
             hosts = ",".join(f"127.0.{1 + k // 250}.{1 + k % 250}" for k in range(self.machines))
@@ -158,6 +159,7 @@ def main() -> int:
         metavar="SECONDS",
         help="kill the last agent so long after the first commit: a restart, or with --hosts a take-over",
     )
+    parser.add_argument("--timeout", default="5min", help="long enough for thousands of ranks on a few cores")
     parser.add_argument("--parts", action="store_true", help="show what the largest sample of each kind was made of")
     parser.add_argument("options", nargs="*", help="for `hashferry solve`, after --")
     args = parser.parse_args()

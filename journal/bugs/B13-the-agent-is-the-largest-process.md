@@ -1,6 +1,6 @@
 # The largest process, an agent, stopped falling
 
-**Partly fixed.** An agent still outweighs each of its ranks, and the leader grows with the machines.
+**Partly fixed.** An agent still outweighs ranks of under 5 MiB, and the leader grows a little with the machines. [An agent about as small as a rank](../a-small-agent.md) has the later work.
 
 **Found by** a model that wrote none of the code, testing budgets.
 
