@@ -69,6 +69,11 @@ pub fn credit_bytes(processes: u32) -> u32 {
 /// With less credit than two sheaves, every frame would need a message of credit.
 const LEAST_CREDIT_BYTES: u32 = 32 << 10;
 
+/// The early frames in a machine's routers may take half of an agent's 16 MiB, and half of the 1/32 that is left for the kernel.
+fn waiting_bytes(room_bytes: u64) -> u64 {
+    (8 << 20) + room_bytes / 64
+}
+
 /// What ranks may send to a router before they are asked.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Credit {
@@ -82,10 +87,9 @@ pub(crate) struct Credit {
 impl Credit {
     /// Where each machine has so many routers, and the smallest has so much room for its ranks.
     ///
-    /// What waits in a machine's routers may take half of an agent's 16 MiB, and half of the 1/32 that is left for the
-    /// kernel. If that is too little to go round, all share one half, and the other goes to the routers' usual partners.
+    /// If what may wait is too little to go round, all share one half, and the other goes to the routers' usual partners.
     pub fn fitted(processes: u32, routers: u32, room_bytes: u64) -> Self {
-        let router_bytes = ((8 << 20) + room_bytes / 64) / u64::from(routers);
+        let router_bytes = waiting_bytes(room_bytes) / u64::from(routers);
         let each_bytes = (router_bytes / u64::from(processes)).min(credit_bytes(processes).into()) as u32;
         if each_bytes >= LEAST_CREDIT_BYTES {
             return Self::even(each_bytes);
@@ -175,10 +179,14 @@ pub(crate) struct Allowance {
 
 impl Allowance {
     /// For ranks that have held so many bytes. A router that serves 16 of them counts as a whole machine.
-    pub fn fitted(placement: &Placement, rank_bytes: usize) -> Self {
+    ///
+    /// No budget pays for it. So it stays within half of what early frames may take, as [`Credit::fitted`] has that.
+    pub fn fitted(placement: &Placement, rank_bytes: usize, room_bytes: u64) -> Self {
         let (rails, ranks) = (placement.rails as usize, placement.router_of.len() / placement.routers.len());
         let least_bytes = (LEAST_MACHINE_BYTES / rails).max(LEAST_MACHINE_BYTES * ranks.min(16) / 16);
-        let bytes = least_bytes.max(rank_bytes / RANK_PARTS / rails).clamp(ROUTER_BYTES[0], ROUTER_BYTES[1]);
+        let most_bytes = waiting_bytes(room_bytes) as usize / 2 / rails;
+        let bytes =
+            least_bytes.max(rank_bytes / RANK_PARTS / rails).min(most_bytes).clamp(ROUTER_BYTES[0], ROUTER_BYTES[1]);
         let [early_bytes, open_bytes, inbox_bytes] = [5, 3, 2].map(|parts| bytes / 10 * parts);
         let (backlog_bytes, read_bytes) =
             ((bytes / 11).clamp(32 << 10, 256 << 10), (bytes / 11).clamp(32 << 10, 64 << 10));
@@ -272,7 +280,36 @@ pub const SILENT_BEATS: u32 = 2;
 
 #[cfg(test)]
 mod tests {
-    use super::Credit;
+    use super::{Allowance, Credit, Placement};
+
+    /// In KiB, with one backlog and one read for each router.
+    fn machine_kib((machines, ranks, rails): (u16, u16, u16), rank_bytes: usize, room_bytes: u64) -> usize {
+        let seats = (0..machines).flat_map(|machine| (0..ranks).map(move |rank| (machine, rank % rails)));
+        let one = Allowance::fitted(&Placement::new(seats), rank_bytes, room_bytes);
+        (usize::from(rails) * (one.early_bytes + one.open_bytes + one.inbox_bytes + one.backlog_bytes + one.read_bytes))
+            >> 10
+    }
+
+    #[test]
+    fn spreads_take_under_a_mebibyte_beside_small_ranks_and_fit_what_is_set_aside_beside_any() {
+        for machines in [2, 64, 256, 1024] {
+            assert!([(1, 1), (16, 1), (16, 4)].iter().all(|&(ranks, rails)| machine_kib(
+                (machines, ranks, rails),
+                2 << 20,
+                1 << 30
+            ) < 1024));
+        }
+        for (shape @ (_, ranks, _), rank_mib) in [(8, 1, 1), (8, 8, 8), (4, 32, 32), (1, 512, 32)]
+            .into_iter()
+            .flat_map(|shape| [3, 100, 8000].map(|mib| (shape, mib)))
+        {
+            let room_kib = (usize::from(ranks) * rank_mib) << 10;
+            assert!(
+                machine_kib(shape, rank_mib << 20, (room_kib as u64) << 10) <= (8 << 10) + room_kib / 64,
+                "{shape:?}"
+            );
+        }
+    }
 
     #[test]
     fn the_frames_for_a_late_rank_fit_any_host_among_any_number_of_ranks() {

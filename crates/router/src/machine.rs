@@ -276,7 +276,7 @@ impl Routers {
         }
         for ((router, seat), tray) in own.zip(unstarted) {
             let lenders = self.common.posts_of(seat.rail.into()).map(|post| self.lender(post)).collect();
-            let mut switch = Switch::new(placement.clone(), router, credit, lenders);
+            let mut switch = Switch::new(placement.clone(), router, (credit, self.least_room_bytes), lenders);
             switch.outlets.legs = legs.take();
             for &other_router in switch.outlets.neighbours.iter().filter(|&&other| other > router) {
                 let other = placement.routers[other_router as usize];

@@ -149,8 +149,13 @@ pub(crate) struct Switch {
 }
 
 impl Switch {
-    /// `lenders` has one for each of the router's ranks.
-    pub fn new(placement: Arc<Placement>, router: u32, credit: Credit, lenders: Vec<Lender>) -> Self {
+    /// `lenders` has one for each of the router's ranks. `room_bytes` is the smallest machine's memory for its ranks.
+    pub fn new(
+        placement: Arc<Placement>,
+        router: u32,
+        (credit, room_bytes): (Credit, u64),
+        lenders: Vec<Lender>,
+    ) -> Self {
         let served = (0..).zip(&placement.router_of).filter(|(_, server)| **server == router);
         let (ranks, neighbours): (Vec<u32>, _) = (served.map(|(rank, _)| rank).collect(), placement.neighbours(router));
         let grids = placement.grids(router);
@@ -184,7 +189,7 @@ impl Switch {
             from_links: defaults(outlets.neighbours.len()),
             arrivals: Vec::new(),
             frames: Frames::new(&outlets, credit),
-            spread: Spread::new(&outlets, grids),
+            spread: Spread::new(&outlets, grids, room_bytes),
             outlets,
         }
     }

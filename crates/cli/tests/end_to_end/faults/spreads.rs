@@ -6,7 +6,7 @@ use serde_json::json;
 use super::namespace::{Namespace, both_ways};
 use super::solvers::solver;
 use super::{Log, TIMEOUT, scratch, wait_for_commit, wait_for_news};
-use crate::support::{Process, Scratch, result_bits};
+use crate::support::{Process, Running, Scratch, result_bits};
 
 const SOLVE: &str = "solve wide.json -n 70 --json";
 
@@ -34,6 +34,26 @@ fn bits_do_not_depend_on_the_grid_of_routers() {
                 "{placement}"
             );
         }
+    }
+}
+
+/// Limits that leave the ranks no boxes.
+const LIMITS: [&str; 2] = ["ulimit -f 1000000", "ulimit -v 8000000"];
+
+/// The build's passes are far beyond what a router sends unasked.
+#[test]
+fn bits_of_large_spreads_depend_neither_on_relays_nor_on_boxes() {
+    let scratch = Scratch::new();
+    scratch.write("job.json", scratch.run("example ising-200k").stdout);
+    scratch.write("wide.json", json!({"kind": "synthetic", "pattern": "uniform", "terms": 2_500_000, "layers": 1, "one_in": 1, "values": "f64"}).to_string());
+    for job in ["job.json", "wide.json"] {
+        let bits = |(limit, placement)| {
+            let arguments = format!("solve {job} -n 70 --json --no-commit {placement}");
+            result_bits(&Running::start(&mut scratch.command_after(limit, &arguments)).finish().json())
+        };
+        let all = [("true", ""), ("true", "--machines 70"), (LIMITS[0], "--machines 3"), (LIMITS[1], "--machines 67")]
+            .map(bits);
+        assert!(all.iter().all(|bits| *bits == all[0]), "{job}: {all:?}");
     }
 }
 
@@ -126,12 +146,28 @@ fn an_agent_gives_back_the_memory_that_its_ranks_no_longer_set_aside() {
         world.commit(|_| {}).map(|()| std::thread::sleep(std::time::Duration::MAX))
     });
     let scratch = Scratch::new();
-    let mut run = scratch.start(&format!("run -n 66 --machines 3 {program}"));
+    let mut run = Running::start(&mut scratch.command_after(LIMITS[0], &format!("run -n 66 --machines 3 {program}")));
     run.wait_for_log("committed round");
-    // Each has carried 22 MiB.
-    let are_small = |run: &crate::support::Running| {
+    // Each has held 22 MiB each way.
+    let are_small = |run: &Running| {
         let agents = run.family().into_iter().filter(|process| process.rank.is_none());
         agents.filter_map(Process::heap_kib).all(|kib| kib < 8 << 10).then_some(())
     };
     run.wait_for("small agents", are_small);
+}
+
+/// Under `--tcp`, ranks and routers use their boxes as they do with a core each.
+#[test]
+fn an_agent_maps_none_of_its_ranks_frames() {
+    let program = solver("spreads::an_agent_maps_none_of_its_ranks_frames", |world| {
+        let mut sizes = vec![1 << 20; world.size() as usize];
+        world.post(&mut sizes, false)?.send(|_, _| Ok(()))?;
+        world.commit(|_| {}).map(|()| std::thread::sleep(std::time::Duration::MAX))
+    });
+    let scratch = Scratch::new();
+    let mut run = scratch.start(&format!("run -n 4 --tcp {program}"));
+    run.wait_for_log("committed round");
+    let agents = run.family().into_iter().filter(|process| process.rank.is_none());
+    let kib = agents.filter_map(Process::shared_kib).max().unwrap();
+    assert!(kib < 1024, "an agent has {kib} KiB of shared memory");
 }

@@ -62,8 +62,16 @@ impl Process {
     }
 
     pub fn heap_kib(self) -> Option<u64> {
+        self.status_kib("RssAnon:")
+    }
+
+    pub fn shared_kib(self) -> Option<u64> {
+        self.status_kib("RssShmem:")
+    }
+
+    fn status_kib(self, name: &str) -> Option<u64> {
         let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).ok()?;
-        status.split_once("RssAnon:")?.1.split_whitespace().next()?.parse().ok()
+        status.split_once(name)?.1.split_whitespace().next()?.parse().ok()
     }
 
     /// Where it accepts TCP connections.

@@ -84,7 +84,7 @@ impl World {
         let switch = |router| {
             let served = ranks.clone().filter(|&rank| placement.router_of[rank as usize] == router);
             let mut switch =
-                Switch::new(placement.clone(), router, Credit::even(credit_bytes), served.map(&lender).collect());
+                Switch::new(placement.clone(), router, (Credit::even(credit_bytes), 0), served.map(&lender).collect());
             switch.spread.allowance = ALLOWANCE;
             switch
         };

@@ -49,6 +49,7 @@ pub(super) struct Spread {
     plans: [Plan; 2],
     choice: Choice,
     pub allowance: Allowance,
+    room_bytes: u64,
     /// The spreads that have ended. It wraps around.
     number: u32,
     posts: Vec<Post>,
@@ -60,11 +61,12 @@ pub(super) struct Spread {
 }
 
 impl Spread {
-    pub fn new(outlets: &Outlets, grids: [Vec<RouterStage>; 2]) -> Self {
+    pub fn new(outlets: &Outlets, grids: [Vec<RouterStage>; 2], room_bytes: u64) -> Self {
         Self {
             choice: Choice::new(&grids),
             plans: grids.map(|stages| Plan::new(outlets, stages)),
-            allowance: Allowance::fitted(&outlets.placement, 0),
+            allowance: Allowance::fitted(&outlets.placement, 0, room_bytes),
+            room_bytes,
             number: 0,
             posts: defaults(outlets.ranks.len()),
             early: Vec::new(),
@@ -90,7 +92,7 @@ impl Spread {
         // The simulation has one of its own.
         if !cfg!(test) {
             let rank_bytes = outlets.lenders.iter().map(|lender| lender.tally().peak_bytes()).min();
-            self.allowance = Allowance::fitted(&outlets.placement, rank_bytes.unwrap_or(0));
+            self.allowance = Allowance::fitted(&outlets.placement, rank_bytes.unwrap_or(0), self.room_bytes);
         }
         let posts = self.posts.iter_mut().map(std::mem::take).filter_map(|post| Some((post.frame?, post.room)));
         let transfer = self.transfer.insert(Transfer::new(
