@@ -1,0 +1,147 @@
+"""A running job: its launchers and clients, and the ways to wait for it."""
+
+import os
+import re
+import threading
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from random import Random
+
+from clients import Dialogue, keep_asking
+from hosts import Disk, Event, Launcher, Record, peak_bytes
+from setting import Setting, Stuck
+
+PATIENCE_S = 90
+WAYS = {"pipe": " --points -", "file": " --points points", "serve": " --serve"}
+PROGRESS = re.compile(r"committed round|count saved|local save of|parity covers")
+
+
+class Trial(Setting):
+    def __init__(self, name: str, folder: Path, new: Path, trusted: Path, released: Path) -> None:
+        super().__init__(name, folder, new, trusted, released)
+        self.record = Record(folder / "events.jsonl")
+        self.launchers, self.askers = dict[int, Launcher](), dict[int, Launcher]()
+        self.client_threads, self.away = list[threading.Thread](), set[int]()
+        self.steps_answered, self.is_ending, self.is_over = 0, False, False
+
+    def start_clients(self) -> None:
+        for number in range(self.draw.choice([1, 2, 3]) * (self.way == "serve")):
+            arguments = (self, number, Random(self.draw.random()))
+            self.client_threads.append(threading.Thread(target=keep_asking, args=arguments, daemon=True))
+            self.client_threads[-1].start()
+
+    def watch_memory(self) -> None:
+        worst = 0.0
+        while not self.is_over:
+            time.sleep(1)
+            for launcher in list(self.launchers.values()):
+                peak = max(map(peak_bytes, launcher.ranks()), default=0)
+                if (given := re.search(r"--memory (\d+)", launcher.command)) and peak / int(given[1]) > worst:
+                    worst = peak / int(given[1])
+                    self.record.add("peak", share=worst, bytes=peak, life=launcher.life)
+
+    def disk(self, host: int) -> Disk:
+        return self.disks[0 if self.is_shared else host]
+
+    def start(self, hosts: Iterable[int]) -> None:
+        addresses = ",".join(f"127.0.0.{host + 1}" for host in range(self.count))
+        words = f"solve job.json -n {self.processes} --json --timeout {self.timeout_s}s {self.options}"
+        words += " --max-restarts 30" + " --resize" * self.is_resized + " --spares 1" * self.spares
+        words += f" --memory {budget}" if (budget := self.budget()) else ""
+        words += WAYS[self.way] * (self.mode in ("points", "grow")) + " --shared-storage" * self.is_shared
+        for host in hosts:
+            if host in self.launchers and not self.launchers[host].has_ended():
+                continue
+            place = f" --hosts {addresses} --port 22000 --secret-file secret --machine {host}" * (self.count > 1)
+            place = place or " --port 22000 --secret-file secret" * (self.way == "serve")
+            place += f" --dir {self.disk(host).path.name}/state"
+            command = [*self.wrapper, str(self.binary), *words.split(), *place.split()]
+            # Copies count as a cost only on a host with no spare core.
+            cores = sorted(os.sched_getaffinity(0))
+            command = ["taskset", "-c", str(cores[host % len(cores)])] * self.is_local + command
+            client = Dialogue(self, Random(self.draw.random()))
+            launcher = self.launchers[host] = Launcher(command, self.folder, self.record, host, client.replies.put)
+            if host == 0 and "-" in command:
+                client.start(launcher)
+            elif launcher.process.stdin:
+                launcher.process.stdin.close()
+
+    def has_finished(self) -> bool:
+        return any(each.has_ended() and each.process.returncode == 0 for each in self.launchers.values())
+
+    def revive(self) -> None:
+        """Does what an operator would: starts launchers that have stopped, and gives up on other statuses."""
+        for host, each in list(self.launchers.items()):
+            if each.has_ended() and host not in self.away and not self.has_finished():
+                if not each.is_killed and each.process.returncode != 75:
+                    raise Stuck(f"host {host} exited with {each.process.returncode}")
+                self.start([host])
+
+    def wait(self, condition: Callable[[], object], seconds: float) -> bool:
+        deadline = time.time() + seconds
+        while not (condition() or self.has_finished()):
+            if time.time() > deadline:
+                return False
+            self.revive()
+            time.sleep(0.1)
+        return True
+
+    def logs(self, pattern: str | re.Pattern[str]) -> Callable[[], bool]:
+        seen = len(self.record.events)
+        return lambda: any(each["kind"] == "log" and re.search(pattern, each["line"]) for each in self.since(seen))
+
+    def since(self, seen: int) -> list[Event]:
+        return self.record.events[seen:]
+
+    def progresses(self) -> Callable[[], bool]:
+        seen, has_saved = len(self.record.events), self.logs(PROGRESS)
+        if self.way == "serve":
+            return lambda: self.has_grown() or sum(each["kind"] == "answer" for each in self.since(seen)) > 3
+        return lambda: has_saved() or sum(each["kind"] == "answer" for each in self.since(seen)) > self.in_flight
+
+    def has_grown(self) -> bool:
+        return self.mode == "grow" and self.steps_answered == len(self.steps)
+
+    def await_progress(self) -> None:
+        if not self.wait(self.progresses(), PATIENCE_S):
+            raise Stuck(f"no progress for {PATIENCE_S} s with no fault")
+
+    def idle_hosts(self) -> list[int]:
+        return [host for host in range(self.count - self.spares) if not self.launchers[host].ranks()]
+
+    def settle(self) -> None:
+        """Waits until every host runs ranks again, so that the job can afford to lose a disk."""
+        for _ in range(4):
+            if self.wait(lambda: not self.idle_hosts(), self.timeout_s + 12):
+                self.await_progress()
+                if not self.idle_hosts() or self.has_finished():
+                    return
+            elif len(idle := self.idle_hosts()) < self.count - self.spares:
+                self.record.add("fault", name="restart idle hosts", hosts=idle)
+                for host in idle:
+                    self.launchers[host].kill()
+        raise Stuck(f"hosts {self.idle_hosts()} never get their ranks back")
+
+    def finish(self) -> None:
+        self.is_ending = True
+        if self.way == "serve":
+            if not self.wait(lambda: not any(each.is_alive() for each in self.client_threads), PATIENCE_S):
+                raise Stuck("a client gets no reply")
+            return
+        while not self.has_finished():
+            self.await_progress()
+        deadline = time.time() + 20
+        for launcher in self.launchers.values():
+            launcher.thread.join(max(0, deadline - time.time()))
+            if not launcher.has_ended():
+                self.record.add("straggler", host=launcher.host)
+                launcher.kill()
+
+    def begin_anew(self) -> None:
+        self.record.add("anew")
+        for disk in self.disks:
+            disk.wipe()
+        self.steps_answered, self.is_ending, self.is_resized = 0, False, False
+        self.launchers.clear()
+        self.start(range(self.count))
