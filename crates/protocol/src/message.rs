@@ -517,7 +517,7 @@ impl OfRank for Unserved {
     }
 }
 
-/// What an agent sees of its ranks. As in a [`Report`], only figures that differ between machines belong here.
+/// What an agent sees of its ranks. As in a `Report`, only figures that differ between machines belong here.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CrewView {
     /// A rank that has not joined.
