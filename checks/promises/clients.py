@@ -81,8 +81,8 @@ class Service:
 def each_host(case: Case, timeout_s: float, judge_gap: Callable[[str, float], None]) -> None:
     service = Service(case, case.random.randint(4, 5), timeout_s)
     ways = case.random.sample(["destroy", "freeze", "cut", "split"], 4)
-    with case.recorder.expecting(REPLIES, "a fault of each host", never=LOSSES[:3]):
-        service.settle()
+    service.settle()
+    with case.recorder.expecting(REPLIES, "a fault of each host", never=LOSSES):
         for machine in range(len(service.names)):
             time.sleep(case.random.uniform(0, 0.5))
             seen, how = len(case.recorder.events), ways[machine % len(ways)]

@@ -2,7 +2,8 @@
 //!
 //! A take-over loses no commit, so the wait is short. It is longer only after silences that have ended by themselves,
 //! which show what is normal for this job, and while ending the attempt would throw away more than a crash may lose.
-//! Silences of one machine alone may be its sickness, so they lengthen the wait only a little.
+//! Silences of one machine alone may be its sickness, so they lengthen the wait only a little. So do any in a job that
+//! answers requests, where a take-over costs one evaluation and the wait is a gap in the answers.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -41,6 +42,8 @@ pub struct Patience {
     lessons: BTreeMap<u16, Lesson>,
     /// The limit of an earlier leader.
     inherited: Lesson,
+    /// Somebody waits for each answer, and the last restart has not been in vain.
+    pub is_awaited: bool,
 }
 
 impl Patience {
@@ -48,7 +51,9 @@ impl Patience {
     pub fn limit(&self, now: Duration) -> Option<Duration> {
         let [longest, next] = self.longest_waits(now);
         let learnt = if next > LEAST_PATIENCE { longest } else { longest.min(MOST_LONE_PATIENCE) };
-        Some(self.restart_cost?.max(learnt).max(self.inherited.at(now)).max(LEAST_PATIENCE))
+        let learnt =
+            learnt.max(self.inherited.at(now)).min(if self.is_awaited { MOST_LONE_PATIENCE } else { Duration::MAX });
+        Some(self.restart_cost?.max(learnt).max(LEAST_PATIENCE))
     }
 
     /// How long a machine may be out of reach in all. The silences of one alone do not add to that.

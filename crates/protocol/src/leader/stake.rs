@@ -64,6 +64,8 @@ impl Leader {
                 self.membership.works(&attempt.members, attempt.epoch).map(|(_, it)| &it.crew).collect();
             if crews.len() == attempt.members.len() {
                 update(&self.config, &mut self.directive, &crews, self.config.beat() * u32::from(is_beat));
+                self.patience.is_awaited =
+                    crews.iter().any(|crew| crew.longest_request.is_some()) && self.directive.failures_in_a_row() == 0;
             }
         }
     }

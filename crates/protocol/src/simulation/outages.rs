@@ -387,3 +387,22 @@ fn nobody_is_left_out_as_an_outage_of_the_chosen_network_heals() {
     assert!(world.run_until(timeout, |world| world.members(0).is_some()).unwrap());
     assert_eq!(world.members(0), Some(vec![0, 1, 2, 3, 4]));
 }
+
+#[test]
+fn a_job_that_serves_waits_seven_seconds_at_most_though_several_hosts_have_paused_before() {
+    let time_to_take_over = |rebuild| {
+        let mut world = World::new(1, 5, 5, Pace::EveryRounds(1));
+        (world.config.timeout, world.config.rebuild, world.work_time) = (seconds(30), rebuild, seconds(4));
+        world.boot_all();
+        world.wait(seconds(25)).unwrap();
+        for (machine, pause) in [(1, 3500), (2, 6000), (3, 6500)] {
+            world.pause(machine, millis(pause));
+            world.wait(seconds(8)).unwrap();
+        }
+        assert_eq!(world.blamed(), []);
+        world.pause(4, seconds(100));
+        world.time_to_start()
+    };
+    let [building, serving] = [crate::Rebuild::IfQuick, crate::Rebuild::Always].map(time_to_take_over);
+    assert!(building > seconds(10) && serving < seconds(7) + SLACK, "{building:?} {serving:?}");
+}
