@@ -31,6 +31,8 @@ pub enum ToLauncher {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum FromLauncher {
     Ask(Ask),
+    /// Whether it has requests that wait for a desk to open.
+    HasRequests(bool),
     Recap(hashferry_store::Recap),
     /// A line of the input has been answered since so many attempts failed.
     Replied {

@@ -55,6 +55,7 @@ pub struct Agent<'a> {
     status_writer: StatusWriter,
     drain_listener: Option<DrainListener>,
     reception: Reception,
+    has_rank_0_just_asked: bool,
     timelines: timelines::Timelines,
     failed_disk: Option<FailedDisk>,
     loan: Option<Loan>,
@@ -106,6 +107,7 @@ impl<'a> Agent<'a> {
             status_writer,
             drain_listener: DrainListener::open(site),
             reception: Reception::default(),
+            has_rank_0_just_asked: false,
             timelines: Default::default(),
             node,
             attempt: None,
@@ -201,6 +203,10 @@ impl<'a> Agent<'a> {
         }
         if self.fixtures.is_stopping {
             self.node.stop();
+        }
+        // The protocol must see each wait of rank 0 once. After that, a request need not wait for its step.
+        if !std::mem::take(&mut self.has_rank_0_just_asked) {
+            self.show_requests(now);
         }
         self.refuse_mismatch(now);
         self.tell_of_damage();
@@ -642,6 +648,7 @@ impl<'a> Agent<'a> {
             }
             Input::Launcher(FromLauncher::Replied { restarts }) => self.node.note_reply(restarts),
             Input::Launcher(FromLauncher::Recap(recap)) => self.node.give_recap(recap),
+            Input::Launcher(FromLauncher::HasRequests(has_any)) => self.reception.expects_requests = has_any,
             Input::Launcher(FromLauncher::Ask(ask)) => self.reception.hear_launcher(ask),
             Input::Disk { life, .. } if life != self.endpoint.me.life => {}
             Input::Disk { result: Err(error), .. } => self.suffer(&error, self.config.machine),

@@ -28,11 +28,17 @@ pub struct Client {
     sessions: BTreeMap<Route, Session>,
     /// Tells the thread that reads how many bytes each reply has freed.
     freed: Option<Sender<usize>>,
+    pub told_of_requests: Option<bool>,
 }
 
 impl Client {
     pub fn new() -> Self {
-        Self { backlog: Backlog::new(u64::from_le_bytes(random_bytes())), sessions: BTreeMap::new(), freed: None }
+        Self {
+            backlog: Backlog::new(u64::from_le_bytes(random_bytes())),
+            sessions: BTreeMap::new(),
+            freed: None,
+            told_of_requests: Some(false),
+        }
     }
 
     /// Starts a thread that offers what is to be put in the backlog, and then `None`, unless `offer` says that nobody listens.
@@ -101,6 +107,12 @@ impl Client {
         let mut reasons = self.sessions.values().map(|session| self.backlog.why_oversized(session));
         let why = reasons.next()?.filter(|_| reasons.all(|why| why.is_some()))?;
         self.settle(self.backlog.oldest()?, Err(why))
+    }
+
+    /// Whether it has requests, if no desk is open and that is news.
+    pub fn news_for_closed_desks(&mut self) -> Option<bool> {
+        let has_any = self.sessions.is_empty().then(|| self.backlog.oldest().is_some());
+        (std::mem::replace(&mut self.told_of_requests, has_any) != has_any).then_some(has_any)?
     }
 
     /// Tells each desk what it has yet to hear.

@@ -51,6 +51,8 @@ pub struct Reception {
     whereabouts: Option<Whereabouts>,
     open: Option<Box<OpenDesk>>,
     pub refusals: Refusals,
+    /// While no desk is open: whether the last had any, or the launcher has.
+    pub expects_requests: bool,
     /// The longest request of a guest, once one has been needed.
     most_bytes: Option<u64>,
 }
@@ -210,7 +212,12 @@ impl Reception {
                 guest.connection.queue(&ToClient::Closed);
             }
         }
+        self.expects_requests = self.has_requests();
         self.open.take().is_some()
+    }
+
+    pub fn has_requests(&self) -> bool {
+        self.open.as_ref().map_or(self.expects_requests, |open| open.desk.has_requests())
     }
 
     pub fn desk(&mut self) -> Option<&mut Desk> {

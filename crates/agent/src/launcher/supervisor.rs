@@ -182,6 +182,8 @@ impl<'a> Supervisor<'a> {
         while let Some(refusal) = self.client.refuse_oversized() {
             (self.events)(refusal);
         }
+        // A restored rank 0 asks before it opens its desk, and reads its whole plan if there are none.
+        self.client.news_for_closed_desks().into_iter().for_each(|any| self.order(&FromLauncher::HasRequests(any)));
         // A line of a job that grows takes many requests, and the stop's commit may need the next one's safe point.
         let is_within_line =
             self.site.launch.rebuild == crate::Rebuild::WithRecap && self.client.backlog.oldest().is_some();
@@ -358,6 +360,7 @@ impl<'a> Supervisor<'a> {
         let was_killed = status.is_some_and(|status| status.code().is_none());
         // Once more than the restarts allow, so that the agents give up by themselves and write down why.
         if was_killed && deaths - 1 <= config.max_restarts {
+            self.client.told_of_requests = None;
             let setback = Setback { count: self.restarts + 1, culprit, is_crash: false };
             return self.start_children(place..place + 1, Some(setback));
         }

@@ -69,13 +69,12 @@ impl Agent<'_> {
             News::WantsRequest if !self.fixtures.site.takes_requests => attempt.crew.request(None),
             News::WantsRequest => {
                 self.node.crew(attempt.epoch).into_iter().for_each(|view| view.is_idle = true);
+                self.has_rank_0_just_asked = true;
                 if !self.reception.is_open() {
                     self.open_desk(now);
                 }
             }
-            News::PeeksAtRequests => {
-                attempt.crew.answer_peek(self.reception.desk().is_some_and(|desk| desk.has_requests()))
-            }
+            News::PeeksAtRequests => attempt.crew.answer_peek(self.reception.has_requests()),
             News::Answered(id, answer) => {
                 self.reception.desk().into_iter().zip([answer]).for_each(|(desk, answer)| desk.answer(id, answer));
                 self.deliver_replies(now);
@@ -147,9 +146,8 @@ impl Agent<'_> {
     pub(super) fn show_requests(&mut self, now: Duration) -> bool {
         self.reception.tend(now);
         // A line of a job that grows takes many requests, and the stop's commit may need the next one's safe point.
-        let is_held = self.fixtures.is_stopping
-            && !(self.config.rebuild == Rebuild::WithRecap
-                && self.reception.desk().is_some_and(|desk| desk.has_requests()));
+        let is_held =
+            self.fixtures.is_stopping && !(self.config.rebuild == Rebuild::WithRecap && self.reception.has_requests());
         let Some(attempt) = self.attempt.as_mut().filter(|_| !is_held) else { return false };
         let Some(view) = self.node.crew(attempt.epoch).filter(|view| view.is_idle) else { return false };
         match self.reception.show() {
