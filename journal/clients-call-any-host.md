@@ -17,7 +17,7 @@ None of the losers was built.
 | How is a lost host noticed? | While a reply is overdue, the client asks one further host a second, and follows the newest attempt. | By silence alone. A host that is cut off from the rest still beats to its clients, and holds on to rank 0 for up to the timeout. |
 | What if the client cannot reach that host? | Any other carries its bytes, in 50 lines that know nothing of them. | Moving rank 0, as the relay did. Three hosts have nowhere to move it, and no outside client can ask for that. |
 | Who knows the latest build? | The ranks' notes, with its point. | The desk, which forgets it with its host. A digest alone would not do, since new ranks and new clients need the point. |
-| How are builds ordered? | By a generation, which a `build` line first asks for. A name of a later one is taken, and one of an earlier is refused. | By arrival: a `build` line that is sent again would undo the next client's. And after a new start from round 0, the clients' build must win. |
+| How are builds ordered? | By a generation, which a `build` line first asks for. A point of a later one is taken, and one of an earlier is refused. | By digest alone: after a new start from round 0, the clients' build must win over the job's own. |
 | What does the first host's stand-in print? | Every reply, from line 1, and only once it has the last. | The rest of the lines, at once. The first host's output may be lost with it, replies have no numbers, and that host may come back into the same log. |
 
 The stand-in evaluates every point again. Sending it each answer as it comes would spare that, and was left out for lack of time. A served job has no such cost.
@@ -30,6 +30,8 @@ The stand-in evaluates every point again. Sending it each answer as it comes wou
 - **Two links of one client.** The first rule was that the newer link wins. But the two ends may disagree on which that is, and the desk then dropped requests that were never sent again. Now whichever speaks takes the seat, and the other is closed, which makes the client send everything.
 - **A refusal by a host that was only asked the way,** as when it is full, ended a client that another host was serving.
 - **The tunnel called from any address,** so a firewall between the client and rank 0's host stopped it too. It now calls from the agent's own.
+- **A `build` line was refused** if another client had built since it asked for the generation: 16 of 238 in a second model's test. The remedy for that refusal was a `build` line. The ranks now give it the next generation themselves.
+- **Rank 0 looks for requests before it takes the first,** and reads its whole plan if there are none. With no desk open yet, there never were. An existing test caught that.
 - **A planted bug that could not bite.** A client that took any reply for its oldest request was never caught, since its first word on a new link lets go of all earlier replies. The simulation now plants a desk that takes repeats.
 
 ## The first host's rules

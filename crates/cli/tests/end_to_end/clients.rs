@@ -140,6 +140,21 @@ fn a_point_for_a_build_that_has_been_replaced_is_refused_and_the_latest_outlasts
 }
 
 #[test]
+fn no_build_line_is_refused_for_that_of_another_client() {
+    let served = Served::start(json!({"min_coefficient": 1e-2}), "");
+    let mut clients = [served.client().0, served.client().0];
+    for (number, client) in clients.iter_mut().enumerate() {
+        (1..40).for_each(|line| client.send_line(&format!(r#"{{"build": [0.{line}, 0.{number}5]}}"#)));
+    }
+    for client in &mut clients {
+        (1..40).for_each(|_| assert_eq!(client.next_json()["built"], true));
+    }
+    let replaced = clients.each_mut().map(|client| reply(client, POINT)["replaced"] == true);
+    assert!(replaced[0] != replaced[1]);
+    served.stop();
+}
+
+#[test]
 fn a_build_that_outgrows_the_budget_costs_only_its_own_line() {
     // Each gate doubles the terms, unless its angle is 0.
     let gates: Vec<_> = (1..22).map(|site| json!({"pauli": format!("X0 X{site}"), "parameter": 0})).collect();

@@ -45,7 +45,7 @@ pub struct Latest {
 pub enum Rejection {
     /// The request names a build that is no longer the job's.
     #[error(
-        "another client has replaced the build that this line is for. Send a `build` line, or connect again to take \
+        "another client has replaced the build that this point is for. Send a `build` line, or connect again to take \
          the job's latest build"
     )]
     Replaced,

@@ -109,7 +109,7 @@ impl Servant<'_> {
         }
         // A point may name a later build too, if the job has had to build again from round 0.
         let is_another = name.generation != BuildName::UNRIVALLED && name.digest != latest.digest;
-        if is_another && name.generation <= latest.generation {
+        if is_another && wish != Wish::Build && name.generation <= latest.generation {
             return world.answer(id, Rejection::Replaced.bytes());
         }
         self.move_to(world, first)?;
@@ -117,6 +117,8 @@ impl Servant<'_> {
         if is_another || wish == Wish::Build {
             let Summary { terms, pairs, .. } = self.propagator.build(world)?;
             if is_another {
+                // Another client may have built since this one asked for the latest.
+                let name = BuildName { generation: name.generation.max(latest.generation.saturating_add(1)), ..name };
                 let (latest, build) = (Latest { name, counts: [terms, pairs] }, first.place_of_build.clone());
                 self.notes.replace_latest(world, &mut self.propagator, latest, (shared, build))?;
             }
