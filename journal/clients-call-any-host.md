@@ -45,11 +45,22 @@ What is left is [one file](../crates/protocol/src/leader/readers.rs): who reads,
 ## Gaps
 
 The first timed trial had gaps of 4.4, 7.1, 6.8, 7.3 and 11.9 s. The clients' share was 0.1 to 0.2 s. The rest was the wait for a silent host, which doubles the longest pause once several hosts have come back from one.
-That suits a build, where a take-over throws work away. A job that is answering loses one evaluation, so it now waits 7 s at most, unless its last restart was in vain. GAPS
+That suits a build, where a take-over throws work away. A job that is answering loses one evaluation, so it now waits 7 s at most, unless its last restart was in vain. The same seed then gave 4.8, 7.1, 6.9, 7.4 and 7.3 s.
 
 ## Latency
 
-LATENCY
+A point of `three-qubits.json` at P = 3, one at a time, with the folder in memory. These are medians in microseconds, of three runs of `benchmarks/latency.py`, on three cores under a load of 200.
+The builds take their points in turn. The first and the last each ran twice, and the two of the first differed by up to 6% with commits, and by 25% without.
+
+| | before | with the desk | and a request ahead of the protocol's step |
+| --- | --- | --- | --- |
+| `--no-commit` | 362, 377, 355 | 398, 505, 413 | 365, 502, 397 |
+| one machine | 2,044, 1,885, 2,013 | 2,147, 1,988, 2,132 | 2,077, 1,874, 2,033 |
+| `--machines 3` | 5,659, 5,910, 5,374 | 5,801, 6,089, 5,320 | 5,712, 5,924, 5,425 |
+| three hosts | 5,479, 5,422, 5,611 | 5,655, 5,565, 5,705 | 5,577, 5,595, 5,740 |
+
+The desk was expected to be faster, since rank 0 no longer waits for a round trip to the launcher. But a client that sends one point at a time never had that trip in its way. And the first version showed a request only after a step of the protocol,
+which cost 5% on one machine. What is left, 1 to 2% with commits, is within the noise. It has not been timed on a quiet machine. Through `ask`, a point took about 1,450 on one machine, with no other build beside it.
 
 ## Left for hosts that join
 
