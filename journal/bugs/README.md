@@ -499,6 +499,8 @@ so the code and tests that they name may be gone.
 - [A second fault cost the whole timeout, though a majority was alive](a-second-fault-cost-the-whole-timeout.md)
 - [A sound host was left out for the first host's slow link](a-sound-host-paid-for-the-readers-slow-link.md)
 - [Excused faults passed for progress](excused-faults-passed-for-progress.md)
+- [`status` hid a lost host, and a stop left an empty trace](status-hid-a-lost-host.md)
+- [A container could not listen behind a published port, or restart on its volume](containers-could-not-listen-or-restart.md)
 
 ## Seen once, or only in the code
 
