@@ -120,6 +120,17 @@ These are left, by what each could give at most:
 - **0.25 MiB:** the index is written 128 KiB at a time, and a tidy-up has a block of its own.
 - **0.3 MiB:** the leader has pages of code that the traced jobs do not run, since they are too small to tidy up or deposit.
 
+## What it costs
+
+One heap and the shared buffers, against `5e6b65fe`, on `ising-1m`. These are medians of ten runs each in turn, of test builds on four cores of a loaded machine.
+
+| | user CPU, s | kernel, s | wall, s |
+| --- | --- | --- | --- |
+| 4 ranks, `--commit-every 20` | 1.82, then 1.84 | 0.64, then 0.62 | 1.95, then 1.97 |
+| 16 ranks on 2 machines, a commit every 100 ms | 2.52, then 2.52 | 1.42, then 1.36 | 3.00, then 2.78 |
+
+Three things are not timed: many routers on one heap's lock, small ranks with one thread for commits where there are 16 cores, and a leader of many machines that is compiled for size.
+
 ## Did the work on sick hosts slow evaluations?
 
 Not through beats or reports. With 32 hosts on loopback, evaluating without a break, an agent's loop took these, in two runs each:
