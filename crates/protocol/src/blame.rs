@@ -20,6 +20,9 @@ use crate::{Culprit, Error, ErrorKind, Fault};
 pub const JOINING_ADVICE: &str = "a solver joins through the HASHFERRY_* variables in its environment, so a wrapper \
     such as env -i, sudo or a container must pass them on";
 
+/// How the description of a failure begins if a file of the store is damaged or gone.
+pub const FOLDER_FAILED: &str = "its machine's folder has failed";
+
 /// Every rank has exited with 0.
 pub fn nobody_joined() -> Error {
     Error::new(ErrorKind::Usage, format!("the program ended, and no rank had joined the job; {JOINING_ADVICE}"))

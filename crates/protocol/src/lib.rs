@@ -76,7 +76,7 @@ mod waiver;
 pub use abridging::{LastPhase, Phases};
 pub use action::{Action, CrewOrder};
 pub use agreement::{ListCopy, ListTail, Offer};
-pub use blame::JOINING_ADVICE;
+pub use blame::{FOLDER_FAILED, JOINING_ADVICE};
 pub use bounds::{PROBATION_TIMEOUTS, STRAIN_SPAN, SYMPTOM_GRACE, stop_patience};
 pub use catch_up::{PassEnd, Wants};
 pub use common::{Common, Pool};

@@ -278,8 +278,9 @@ impl JobRunner {
             Job::RecordSave(save) => Some(*save),
             _ => None,
         };
+        let cut = cut.map(|cut| (cut.safe_point, matches!(job, Job::RecordSave(_))));
         match cut.zip(self.only_copy()) {
-            Some((cut, store)) => self.record_between_looks(&store, cut.safe_point, |it| it.carry_out(epoch, job)),
+            Some((cut, store)) => self.record_between_looks(&store, cut, |it| it.carry_out(epoch, job)),
             None => self.carry_out(epoch, job),
         }
     }

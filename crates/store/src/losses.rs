@@ -190,6 +190,12 @@ impl Store {
         state.loss_in_commit().map(|_| Some(Harm::Lasts)).ok_or(loss)
     }
 
+    /// Whether the commit that the attempt began with has lost bytes. No rank of another P can mend it.
+    pub(super) fn is_origin_damaged(&self) -> bool {
+        let state = self.state();
+        state.any_loss().is_some() && state.origin.values().any(|streams| loss_in(streams).is_some())
+    }
+
     /// Whether the index must be written anew before a vote.
     pub(super) fn take_mended(&self) -> bool {
         self.losses.is_mended.swap(false, SeqCst)

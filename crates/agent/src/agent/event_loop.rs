@@ -751,7 +751,8 @@ impl<'a> Agent<'a> {
         match (is_disk_error(error), error.kind()) {
             (true, io::ErrorKind::InvalidData | io::ErrorKind::NotFound) => {
                 let count = directive.setback.as_ref().map_or(0, |setback| setback.count) + 1;
-                let culprit = culprit(config.machine, Fault::Dead, format!("its machine's folder has failed: {error}"));
+                let culprit =
+                    culprit(config.machine, Fault::Dead, format!("{}: {error}", hashferry_protocol::FOLDER_FAILED));
                 self.tell(Event::Notice(format!("on {}, {error}", culprit.host)));
                 self.node.part(culprit.detail.clone()).into_iter().for_each(|action| self.act(action));
                 self.fixtures.site.setback = Some(Setback { count, culprit, is_crash: false });

@@ -224,7 +224,10 @@ impl Attempt {
         if let Some(turn) = trouble.or_else(|| self.watch_lenders(membership, &works, directive, now)) {
             return turn;
         }
+        let is_before_survey =
+            matches!(directive.phase, Phase::Muster(..) | Phase::Promise { .. } | Phase::Survey { .. });
         let has_work = matches!(directive.phase, Phase::Start(_) | Phase::Run | Phase::Finish)
+            || (is_before_survey && stop::doubts_only_copy(&self.config, directive.setback.as_ref()))
             || membership.entries.values().any(|entry| stop::has_uncopied_work(&self.config, &entry.report));
         if wants_stop && (!has_work || self.config.pace == Pace::Never || self.is_stop_overdue(&works, directive, now))
         {

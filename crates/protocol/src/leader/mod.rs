@@ -178,9 +178,11 @@ impl Leader {
         }
         let wants_stop = reports().any(|report| report.wants_stop);
         let stop_age = wants_stop.then(|| now - *self.stop_asked.get_or_insert(now));
+        let setbacks = || reports().map(|report| &report.setback).chain([&self.directive.setback]);
         let may_start_for_stop = wants_stop
             && stop_age < Some(crate::stop_patience(self.config.timeout) / 2)
-            && reports().any(|report| stop::has_uncopied_work(&self.config, report));
+            && (reports().any(|report| stop::has_uncopied_work(&self.config, report))
+                || setbacks().any(|setback| stop::doubts_only_copy(&self.config, setback.as_ref())));
         let has_unfit_member = self.has_unfit_member();
         let must_wait = self.attempt.is_none() && (now < self.backs_off_until || self.awaits_fresh_start(now));
         let carried_the_job = self.carries_the_job();

@@ -2,14 +2,20 @@
 
 use std::time::Duration;
 
-use crate::message::{CrewView, Report};
-use crate::{Config, Pace};
+use crate::message::{CrewView, Report, Setback};
+use crate::{Config, FOLDER_FAILED, Pace};
 
 /// Whether a machine has a local save beyond the last commit. A stop then waits for the ranks to start, and to commit it.
 pub fn has_uncopied_work(config: &Config, report: &Report) -> bool {
     let commit = report.standing.record.and_then(|record| record.commit);
     let save = report.standing.save.filter(|_| config.pace != Pace::Never);
     save.is_some_and(|save| Some(save.old) == commit && !save.is_resize() && save.new.processes == config.processes)
+}
+
+/// Whether the last failure was that of an only copy. A stop then waits for the survey, which tells whether the job can resume.
+pub fn doubts_only_copy(config: &Config, setback: Option<&Setback>) -> bool {
+    let has_one_copy = config.machines() == 1 || config.shared_storage;
+    has_one_copy && setback.is_some_and(|setback| setback.culprit.detail.starts_with(FOLDER_FAILED))
 }
 
 /// The last sign of life since a signal.

@@ -22,7 +22,7 @@ impl JobRunner {
     pub(super) fn record_between_looks(
         &mut self,
         store: &Store,
-        safe_point: u64,
+        (safe_point, is_save): (u64, bool),
         record: impl FnOnce(&mut Self) -> io::Result<Done>,
     ) -> io::Result<Done> {
         if self.look_at_cut(store, safe_point)? == Some(Harm::CanBeMended) {
@@ -30,6 +30,8 @@ impl JobRunner {
         }
         let done @ Done::Recorded(_) = record(self)? else { return Ok(Done::Refused) };
         Ok(match self.look_at_cut(store, safe_point)? {
+            // A launch reaches a save only by way of the commit beneath it.
+            None if is_save && store.is_origin_damaged() => Done::RecordedDamaged(safe_point),
             None => done,
             Some(Harm::CanBeMended) => Done::Withheld,
             Some(Harm::Lasts) => Done::RecordedDamaged(safe_point),

@@ -201,8 +201,7 @@ fn a_stop_saves_again_what_an_only_copy_has_just_lost() {
 
 /// The ranks of a resize cannot save the old commit again.
 #[test]
-#[should_panic = "cannot be recovered"]
-fn known_issue_a_resize_whose_old_commit_is_cut_short_promises_no_resume() {
+fn a_resize_whose_old_commit_is_cut_short_promises_no_resume() {
     let scratch = Scratch::new();
     scratch.write("job.json", scratch.run("example ising-200k").stdout);
     let solve = "solve job.json --dir state --commit-every 2";
@@ -218,6 +217,32 @@ fn known_issue_a_resize_whose_old_commit_is_cut_short_promises_no_resume() {
     held.signal(Signal::CONT);
     if run.finish().stderr.contains("to resume, run the same command") {
         scratch.run(&resize).expect(0, &[]);
+    }
+}
+
+/// Commits a table that it then only keeps, so that it cannot save it again.
+fn keep_a_table(world: &mut hashferry::World) -> hashferry::Result<()> {
+    let table = vec![7u8; 1 << 20];
+    world.commit(|save| _ = save.rewrite("table", &table))?;
+    fs::write("committed", "")?;
+    loop {
+        world.barrier()?;
+        world.safe_point(|save| _ = save.keep("table"))?;
+        std::thread::sleep(std::time::Duration::from_millis(5));
+    }
+}
+
+#[test]
+fn a_stop_that_cannot_save_again_what_was_lost_does_not_offer_to_resume() {
+    let program =
+        solver("cleaners::a_stop_that_cannot_save_again_what_was_lost_does_not_offer_to_resume", keep_a_table);
+    for options in ["", "--machines 2 --shared-storage"] {
+        let scratch = Scratch::new();
+        let mut run = scratch.start(&format!("run -n 2 {options} --dir state {program}"));
+        run.wait_for("a commit", |_| scratch.path("committed").exists().then_some(()));
+        cut_short(&scratch, "data-");
+        run.launcher().signal(Signal::TERM);
+        run.finish().expect(1, &["cannot be recovered"]);
     }
 }
 
