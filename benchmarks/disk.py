@@ -50,6 +50,10 @@ def sent_bytes(run: Run) -> int:
     return next(int(line.split()[1]) for line in lines if "lo:" in line)
 
 
+def count(run: Run, event: str) -> int:
+    return sum(bool(re.search(EVENTS[event], line)) for line in run.log)
+
+
 def destroy(run: Run, state: Path, machine: int, rank: int) -> None:
     """The launcher starts the machine again, with an empty disk, as if it were a spare."""
     agent = run.agent_of(rank)
@@ -69,14 +73,15 @@ def namespace(bench: Bench, arguments: argparse.Namespace) -> list[str]:
 
 def measure(bench: Bench, job: Path, arguments: argparse.Namespace) -> dict[str, object]:
     machines, losses = arguments.machines, sorted(arguments.lose_at)
-    peak, peak_time, sent = 0, 0.0, 0
+    peak, peak_in_build, saves, sent = 0, 0, 0, 0
     options = ["--machines", machines, "--dir", bench.folder / "state", *arguments.options]
     with bench.solve(job, *options, inside=namespace(bench, arguments)) as run:
         state = Path(f"/proc/{run.launcher.pid}/root{bench.folder.absolute()}/state")
         while run.launcher.poll() is None:
             age = time.monotonic() - run.launched
             fullest = max(occupied_bytes(state / f"machine-{machine}") for machine in range(machines))
-            peak, peak_time = max((peak, peak_time), (fullest, age))
+            peak, earlier_saves, saves = max(peak, fullest), saves, count(run, "saves")
+            peak_in_build = peak if saves > earlier_saves else peak_in_build
             with suppress(OSError):
                 sent = sent_bytes(run)
             if losses and age >= losses[0]:
@@ -89,15 +94,14 @@ def measure(bench: Bench, job: Path, arguments: argparse.Namespace) -> dict[str,
             log.writelines(run.log)
         result = run.next_json()
     terms = result["terms"]
-    events = {name: sum(bool(re.search(pattern, line)) for line in run.log) for name, pattern in EVENTS.items()}
     return {
         "terms": terms,
         "seconds": round(seconds, 1),
         "fullest_disk": round(peak * machines / terms, 1),
-        "fullest_at": round(peak_time, 1),
+        "fullest_by_last_save": round(peak_in_build * machines / terms, 1),
         "written": round(result["disk_bytes_written"] / terms, 1),
         "sent": round(sent / terms, 1),
-        **events,
+        **{event: count(run, event) for event in EVENTS},
         "value": result["evaluations"][0]["value"],
     }
 

@@ -73,6 +73,12 @@ pub const PARITY_SOCKET_BYTES: usize = 256 << 10;
 /// A build makes commits only while they take one part in so many of the disk. The last stays until the build ends.
 pub const COMMITTED_BUILD_PARTS: u64 = 16;
 
+/// A build's saves and parity leave one part in so many of its store free, so that its plan can begin beside the last of them.
+pub const RESERVED_PARTS: u64 = 4;
+
+/// A save that frees one part in so many of the store is worth making for the room alone.
+pub const FREED_PARTS: u64 = 8;
+
 /// Parity is given up once a build has less room left than one part in so many of its store.
 pub const LAST_ROOM_PARTS: u64 = 16;
 

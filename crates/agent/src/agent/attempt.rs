@@ -9,16 +9,15 @@ use std::time::Duration;
 use hashferry_control::{Budgets, Secret, ToRank, Welcome};
 use hashferry_protocol::{Config, CrewOrder, CrewStage, CrewView, Layout, ListCopy, Mending, OnlyCopy, Opening, Price};
 use hashferry_router::Routers;
-use hashferry_store::{CoverSizes, Epoch, Folder, Inventory, Job, ROOMY_DISK_STATES, Store};
+use hashferry_store::{CoverSizes, Epoch, Folder, Inventory, Job, Store};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 
+use super::disk_room::DiskRoom;
 use super::fixtures::Fixtures;
 use super::gauge::Gauge;
 use super::input::Input;
-use crate::bounds::{
-    COMMITTED_BUILD_PARTS, LAST_ROOM_PARTS, LEAST_UNFORESEEN_CUT_BYTES, UNFORESEEN_CUT_BYTES, open_files_needed,
-};
+use crate::bounds::{LEAST_UNFORESEEN_CUT_BYTES, UNFORESEEN_CUT_BYTES, open_files_needed};
 use crate::identity::Check;
 use crate::launcher_messages::ToLauncher;
 use crate::net::{Copier, Endpoint, ParityLinks, Routes, Stocking};
@@ -363,10 +362,12 @@ impl Attempt {
             view.stopped = view.stopped.take().or(stalled);
         }
         // After a failure, cuts may come before the first beat.
-        self.judge_room(fixtures, view);
-        if is_beat {
-            self.is_parity_in_the_way = self.is_parity_crowding(fixtures, view);
-        }
+        let room = self.disk_room(fixtures, view);
+        room.show_in(view);
+        view.is_disk_roomy &= self.store.is_some();
+        // Ranks say whether they are building only once they have read their state back.
+        let has_restored = view.rearmost.is_some_and(|(safe_point, _)| safe_point > 0);
+        self.is_parity_in_the_way |= is_beat && has_restored && room.is_parity_in_the_way();
     }
 
     fn stalled_rank(&mut self, site: &Site, view: &mut CrewView, now: Duration) -> Option<(Culprit, Duration)> {
@@ -379,40 +380,19 @@ impl Attempt {
         Some((site.config().culprit(rank, site.machine, round, Fault::Stalled, detail), age))
     }
 
-    /// Holds an ordinary cut against the folder's share of the disk.
-    fn judge_room(&self, fixtures: &Fixtures, view: &mut CrewView) {
-        let copies = 1 + u64::from(self.layout.buddy(fixtures.site.machine).is_some());
+    fn disk_room(&self, fixtures: &Fixtures, view: &CrewView) -> DiskRoom {
         let memory_bytes = view.private_bytes / self.crew.io_threads().max(1);
         let unforeseen_bytes = memory_bytes.clamp(LEAST_UNFORESEEN_CUT_BYTES, UNFORESEEN_CUT_BYTES);
-        let thread_bytes = view.forecast.any_cut_bytes.unwrap_or(0) + unforeseen_bytes;
-        let save_bytes = self.crew.io_threads() * thread_bytes;
-        let cut_bytes = copies * save_bytes;
-        let CoverSizes { uncovered_bytes, outdated_bytes, parity_bytes } = self.cover_sizes;
-        let (stored_bytes, free_bytes) =
-            (self.store.as_ref().map_or(0, |store| store.live_bytes()), share_of_disk(fixtures));
-        // A build's last cut stays until the plan is committed.
-        let passes = |spare_permille| {
-            stored_bytes + parity_bytes + cut_bytes > free_bytes.saturating_add(stored_bytes) / 1000 * spare_permille
-        };
-        view.is_disk_tight = stored_bytes + 2 * cut_bytes > free_bytes;
-        view.is_disk_roomy = self.store.is_some() && free_bytes / ROOMY_DISK_STATES > stored_bytes + cut_bytes;
-        view.is_building = self.crew.is_building();
-        view.bars_cuts = view.is_building && fixtures.site.launch.spare_disk_permille.is_some_and(passes);
-        view.lacks_disk = view.bars_cuts || (view.is_disk_tight && view.is_building);
-        view.is_disk_small = view.is_building && stored_bytes + 2 * cut_bytes > free_bytes / COMMITTED_BUILD_PARTS;
-        let spare_bytes = free_bytes.saturating_sub(stored_bytes / LAST_ROOM_PARTS);
-        view.lacks_room_for_saves = view.bars_cuts || (view.is_building && save_bytes > spare_bytes);
-        view.lacks_room_for_parity = view.is_building && save_bytes + uncovered_bytes / self.dealers > spare_bytes;
-        view.is_save_in_the_way = view.is_building && outdated_bytes > free_bytes.max(stored_bytes / 4);
-    }
-
-    /// After a build, the second copy of another machine's plan may come at any moment.
-    fn is_parity_crowding(&self, fixtures: &Fixtures, view: &CrewView) -> bool {
-        let stored_bytes = self.store.as_ref().map_or(0, |store| store.live_bytes());
-        let needed_bytes = if view.is_building { stored_bytes / LAST_ROOM_PARTS } else { stored_bytes };
-        self.cover_sizes.parity_bytes > 0
-            && view.rearmost.is_some_and(|(safe_point, _)| safe_point > 0)
-            && share_of_disk(fixtures) < needed_bytes
+        DiskRoom {
+            is_building: self.crew.is_building(),
+            free_bytes: share_of_disk(fixtures),
+            stored_bytes: self.store.as_ref().map_or(0, |store| store.live_bytes()),
+            save_bytes: self.crew.io_threads() * (view.forecast.any_cut_bytes.unwrap_or(0) + unforeseen_bytes),
+            copies: 1 + u64::from(self.layout.buddy(fixtures.site.machine).is_some()),
+            dealers: self.dealers,
+            cover: self.cover_sizes,
+            spare_permille: fixtures.site.launch.spare_disk_permille,
+        }
     }
 
     /// Refuses unequal shares, before anything is fetched, if this machine's own disk cannot hold two commits of what it

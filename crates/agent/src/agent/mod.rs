@@ -1,6 +1,7 @@
 //! One machine's agent: the loop that joins the protocol to real ranks, sockets and disks. It waits for none of them.
 
 mod attempt;
+mod disk_room;
 mod disk_thread;
 mod event_loop;
 mod failed_disk;

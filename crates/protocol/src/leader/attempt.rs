@@ -689,8 +689,11 @@ impl Attempt {
             && is_checked
             && now - self.began > self.config.lull()
             && membership.fresh(now, self.config.lull()).any(|it| it.wants_to_leave);
-        // A local save has its room already, and must still get its second copies.
-        let is_barred = crews.iter().any(|crew| crew.bars_cuts) && !self.has_local_save(directive);
+        // Without parity, a local save has its room already, and must still get its second copies.
+        let is_barred = match lacks_room_for_copies {
+            true => self.pacer.lacks_disk(&crews),
+            false => crews.iter().any(|crew| crew.bars_cuts) && !self.has_local_save(directive),
+        };
         let need = match may_save && !is_awaited {
             true => Need::Cut,
             false if lacks_room_for_copies => Need::Parity,

@@ -167,6 +167,8 @@ pub struct CoverSizes {
     pub uncovered_bytes: u64,
     /// What only the cover still needs of them.
     pub outdated_bytes: u64,
+    /// What the ranks have dropped since their last save, which still needs it.
+    pub dropped_bytes: u64,
     pub parity_bytes: u64,
 }
 
@@ -193,6 +195,7 @@ impl State {
         self.covers.sizes = CoverSizes {
             uncovered_bytes: saved_bytes - common_bytes,
             outdated_bytes: cover.map_or(0, |cover| cover.ranks.values().map(bytes).sum::<u64>() - common_bytes),
+            dropped_bytes: 0,
             parity_bytes: cover.map_or(0, |cover| bytes(&cover.parity)),
         };
     }
@@ -216,7 +219,7 @@ impl Store {
         });
         deposits.fold(state.covers.sizes, |sizes, (new_bytes, dropped_bytes)| CoverSizes {
             uncovered_bytes: sizes.uncovered_bytes + new_bytes,
-            outdated_bytes: sizes.outdated_bytes + dropped_bytes,
+            dropped_bytes: sizes.dropped_bytes + dropped_bytes,
             ..sizes
         })
     }
