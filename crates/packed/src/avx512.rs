@@ -6,7 +6,7 @@ use std::arch::x86_64::*;
 use zerocopy::{FromBytes, IntoBytes, transmute};
 
 use super::bits::{low_bits, set_bits};
-use super::tables::{CHUNK, Join, Operation};
+use super::tables::{CHUNK, Join, Operation, lowest_of_bytes};
 
 /// Enough vectors to hide the latency of a multiplication.
 const VECTORS: usize = 8;
@@ -74,7 +74,7 @@ fn combine<J: Join>(a: __m512i, b: __m512i) -> __m512i {
 /// The first eight words, with 0 for those past the end.
 #[inline]
 #[target_feature(enable = "avx512f")]
-fn load(words: &[u64]) -> __m512i {
+pub fn load(words: &[u64]) -> __m512i {
     // SAFETY: only words within the slice are read.
     unsafe { _mm512_maskz_loadu_epi64(low_bits(words.len().min(8) as u32) as u8, words.as_ptr().cast()) }
 }
@@ -82,7 +82,7 @@ fn load(words: &[u64]) -> __m512i {
 /// Sets the first eight words, or as many as there are.
 #[inline]
 #[target_feature(enable = "avx512f")]
-fn store(words: &mut [u64], vector: __m512i) {
+pub fn store(words: &mut [u64], vector: __m512i) {
     // SAFETY: only words within the slice are written.
     unsafe { _mm512_mask_storeu_epi64(words.as_mut_ptr().cast(), low_bits(words.len().min(8) as u32) as u8, vector) }
 }
@@ -157,9 +157,7 @@ fn look_up<J: Join>(nibbles: Nibbles<'_>, masks: &[u64], into: &mut [u64], neutr
 /// The lowest bit of each byte in which some mask has one of the gates.
 #[inline(always)]
 fn used_bytes(masks: &[u64], gates: u64) -> u64 {
-    let used = masks.iter().fold(0, |used, mask| used | mask) & gates;
-    let spread = [4, 2, 1].into_iter().fold(used, |bits, shift| bits | bits >> shift);
-    spread & u64::from_le_bytes([1; 8])
+    lowest_of_bytes(masks.iter().fold(0, |used, mask| used | mask) & gates)
 }
 
 /// Like `tables::sum_by_gate` for one point. Returns false, with nothing done, if the processor cannot.

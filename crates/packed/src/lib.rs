@@ -9,6 +9,7 @@ pub mod dealt;
 pub mod folded;
 pub mod forest;
 pub mod key;
+pub mod linear;
 pub mod picked;
 pub mod rounding;
 pub mod span;

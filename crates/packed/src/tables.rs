@@ -121,12 +121,7 @@ impl<J: Join> Tables<J> {
     #[inline(always)]
     pub fn set(&mut self, entries: &[J::Entry; 64]) {
         if J::OPERATION == Operation::Xor {
-            let is_used = |entries: &[J::Entry; 8]| entries.as_bytes().iter().fold(0, |any, byte| any | byte) != 0;
-            self.used = entries
-                .as_chunks()
-                .0
-                .iter()
-                .rfold(0, |used, entries| (used << 8) | (255 * u64::from(is_used(entries))));
+            self.used = used_gates(entries.as_bytes());
         }
         #[cfg(target_arch = "x86_64")]
         if size_of::<J::Entry>() == 8
@@ -156,7 +151,7 @@ impl<J: Join> Tables<J> {
     #[inline(always)]
     pub fn join(&self, masks: &[u64], into: &mut [J::Entry]) {
         if !self.join_by_vectors(masks, into, None) {
-            join_portably(self, masks, into);
+            join_without_permutes(self, masks, into, false);
         }
     }
 
@@ -164,9 +159,11 @@ impl<J: Join> Tables<J> {
     #[inline(always)]
     pub fn look_up(&self, masks: &[u64], into: &mut [J::Entry]) {
         if !self.join_by_vectors(masks, into, Some(J::NEUTRAL.as_bytes())) {
-            for (masks, into) in masks.chunks(CHUNK).zip(into.chunks_mut(CHUNK)) {
+            // Entries of several points are joined while they are in the first cache.
+            let chunk = if size_of::<J::Entry>() == 8 { usize::MAX } else { CHUNK };
+            for (masks, into) in masks.chunks(chunk).zip(into.chunks_mut(chunk)) {
                 into.fill(J::NEUTRAL);
-                join_portably(self, masks, into);
+                join_without_permutes(self, masks, into, true);
             }
         }
     }
@@ -182,6 +179,76 @@ impl<J: Join> Tables<J> {
             return super::avx512::join::<J>((self.nibbles.as_bytes(), self.used), masks, into.as_mut_bytes(), neutral);
         }
         false
+    }
+}
+
+/// The room of tables of words.
+#[cfg(target_arch = "x86_64")]
+pub(crate) type ByByte = [[u64; 32]; 8];
+
+#[cfg(target_arch = "x86_64")]
+impl Tables<Xor> {
+    /// Lends its room to another form of the map that has these entries.
+    #[inline(always)]
+    pub(crate) fn lend(&mut self, entries: &[u64; 64]) -> &mut ByByte {
+        self.used = used_gates(entries.as_bytes());
+        zerocopy::transmute_mut!(&mut self.nibbles)
+    }
+
+    /// That room, and the bits of the bytes that have any entry.
+    #[inline(always)]
+    pub(crate) fn lent(&self) -> (&ByByte, u64) {
+        (zerocopy::transmute_ref!(&self.nibbles), self.used)
+    }
+}
+
+/// All gates of the bytes in which some gate's word is not 0.
+#[inline(always)]
+fn used_gates(entries: &[u8]) -> u64 {
+    let is_used = |eight: &[[u8; 8]; 8]| eight.iter().fold(0, |any, &word| any | u64::from_ne_bytes(word)) != 0;
+    entries.as_chunks().0.as_chunks().0.iter().rfold(0, |used, eight| (used << 8) | (255 * u64::from(is_used(eight))))
+}
+
+/// The lowest bit of each byte that is not 0.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+pub(crate) fn lowest_of_bytes(word: u64) -> u64 {
+    crate::key::nonzero_bytes(word) >> 7
+}
+
+/// With so many masks, a table for each whole byte pays for its making.
+const MANY_MASKS: usize = 96;
+
+/// Joins entries of a word each, by tables for the first `BYTES` bytes. If `is_sparse`, it passes over the masks that are 0.
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2"))]
+#[inline(never)]
+fn join_by_bytes<J: Join, const BYTES: usize>(tables: &Tables<J>, masks: &[u64], into: &mut [J::Entry], is_sparse: bool) {
+    let mut of_bytes: [[J::Entry; 256]; BYTES] = FromZeros::new_zeroed();
+    for (table, [lows, highs]) in of_bytes.iter_mut().zip(&tables.nibbles) {
+        for (row, &high) in table.as_chunks_mut::<16>().0.iter_mut().zip(highs) {
+            (0..16).for_each(|low| row[low] = J::join(lows[low], high));
+        }
+    }
+    let join = |mask: &u64, into: &mut J::Entry| {
+        let bytes = mask.to_le_bytes();
+        *into = (0..BYTES).fold(*into, |all, byte| J::join(all, of_bytes[byte][usize::from(bytes[byte])]));
+    };
+    let whole = if is_sparse { masks.len() / 64 * 64 } else { 0 };
+    for (masks, into) in masks[..whole].as_chunks::<64>().0.iter().zip(into.as_chunks_mut::<64>().0) {
+        let places = (0..64).fold(0, |places, place| places | u64::from(masks[place] != 0) << place);
+        set_bits(places).for_each(|place| join(&masks[place % 64], &mut into[place % 64]));
+    }
+    masks[whole..].iter().zip(&mut into[whole..]).for_each(|(mask, into)| join(mask, into));
+}
+
+#[inline(always)]
+fn join_without_permutes<J: Join>(tables: &Tables<J>, masks: &[u64], into: &mut [J::Entry], is_sparse: bool) {
+    if size_of::<J::Entry>() != 8 || masks.len() < MANY_MASKS {
+        join_portably(tables, masks, into);
+    } else if masks.iter().fold(0, |any, mask| any | mask) >> 32 == 0 {
+        join_by_bytes::<J, 4>(tables, masks, into, is_sparse);
+    } else {
+        join_by_bytes::<J, 8>(tables, masks, into, is_sparse);
     }
 }
 
@@ -275,6 +342,11 @@ mod tests {
         tables.join(masks, &mut chosen);
         join_portably(&tables, masks, &mut portable);
         assert_eq!(chosen.as_bytes(), portable.as_bytes());
+        for is_sparse in [false, true] {
+            let mut by_bytes = vec![start; masks.len()];
+            join_without_permutes(&tables, masks, &mut by_bytes, is_sparse);
+            assert_eq!(by_bytes.as_bytes(), portable.as_bytes());
+        }
         let (mut looked_up, mut portable) = (chosen.clone(), vec![J::NEUTRAL; masks.len()]);
         tables.look_up(masks, &mut looked_up);
         join_portably(&tables, masks, &mut portable);
@@ -293,11 +365,13 @@ mod tests {
         #[test]
         fn every_version_gives_the_same_bits(
             words in vec((prop_oneof![Just(0), any::<u64>()], -1.0..1.0f64), 0..1200),
-            shift in 0..64,
+            shift in 0..64u32,
+            is_low: bool,
             entries in vec(any::<u64>(), 64),
             cosines in vec(0.1..1.0f64, 64),
         ) {
-            let (masks, numbers): (Vec<_>, Vec<_>) = words.iter().map(|&(word, x)| (word << shift, [x])).unzip();
+            let (masks, numbers): (Vec<_>, Vec<_>) =
+                words.iter().map(|&(word, x)| (if is_low { word >> shift } else { word << shift }, [x])).unzip();
             check_words::<Xor>(&entries, &masks);
             check_words::<Or>(&entries, &masks);
             check_words::<Sum>(&entries, &masks);

@@ -15,10 +15,9 @@ use std::ops::Range;
 
 use hashferry_core::{Budget, Buffer, Result};
 use hashferry_packed::picked::Picked;
-use hashferry_packed::tables::Join;
 
 use super::block::{Block, Front, ends_of};
-use super::masks::{Lookup, Planes};
+use super::masks::{Masker, Planes};
 use super::paths;
 use crate::room::{Room, Rooms};
 use crate::window::before;
@@ -157,30 +156,30 @@ impl Groups {
         self.words.set_len(block.roots())
     }
 
-    /// Sets the masks of the first roots in a lookup's stage.
+    /// Sets the masks of the first roots.
     #[inline(always)]
-    pub fn find_root_masks<J: Join>(&self, lookup: &Lookup<J>, masks: &mut [u64]) {
-        lookup.of_keys(&self.keys, masks);
+    pub fn find_root_masks(&self, masker: &Masker, masks: &mut [u64]) {
+        masker.of_keys(&self.keys, masks);
     }
 
-    /// Sets the masks of the first visits in a lookup's stage.
+    /// Sets the masks of the first visits.
     #[inline(always)]
-    pub fn find_masks<J: Join>(&mut self, lookup: &Lookup<J>, front: Front, masks: &mut [u64]) {
+    pub fn find_masks(&mut self, masker: &Masker, front: Front, masks: &mut [u64]) {
         let root_masks = &mut self.words[..front.roots];
-        lookup.of_keys(&self.keys, root_masks);
+        masker.of_keys(&self.keys, root_masks);
         let of_roots = Picked::new(&self.roots[..masks.len()], root_masks);
         masks.iter_mut().zip(of_roots.iter()).for_each(|(mask, &of_root)| *mask = of_root);
-        if lookup.has_changes {
-            lookup.changes.join(&self.paths[..front.visits], masks);
+        if masker.has_changes {
+            masker.changes.add(&self.paths[..front.visits], masks);
         }
     }
 
     /// Sets the masks of the cosines that are due in the block's own stage: before each end, and then after each
     /// visit's last.
     #[inline(always)]
-    pub fn find_due<J: Join>(&mut self, lookup: &Lookup<J>, block: &Block, masks: &mut [u64]) {
+    pub fn find_due(&mut self, masker: &Masker, block: &Block, masks: &mut [u64]) {
         let (due, masks) = masks.split_at_mut(block.ends.len());
-        self.find_all_masks(lookup, masks);
+        self.find_all_masks(masker, masks);
         let masks = Picked::cells(&block.ends, masks);
         for (gate, run) in block.runs() {
             take_due(gate, &masks, run, due.as_chunks_mut().0);
@@ -189,8 +188,8 @@ impl Groups {
 
     /// Sets the mask of each visit of the block.
     #[inline(always)]
-    pub fn find_all_masks<J: Join>(&mut self, lookup: &Lookup<J>, masks: &mut [u64]) {
-        self.find_masks(lookup, Front { visits: masks.len(), roots: self.words.len() }, masks);
+    pub fn find_all_masks(&mut self, masker: &Masker, masks: &mut [u64]) {
+        self.find_masks(masker, Front { visits: masks.len(), roots: self.words.len() }, masks);
     }
 }
 

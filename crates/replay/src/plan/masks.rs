@@ -3,11 +3,13 @@
 //! It needs no key but each group's root's, since masks are linear: a visit's differs from its root's by those of the
 //! shifts on its *path*, the gates that lead from there.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use hashferry_core::{Budget, Buffer, Result};
 use hashferry_packed::key;
-use hashferry_packed::tables::{Join, Tables, Xor};
+use hashferry_packed::linear::WordMap;
+use hashferry_packed::tables::{Join, Tables};
 
 use super::turns::{Course, TurnCache, Turns, Wanted};
 use crate::limits::STAGE_GATES;
@@ -70,37 +72,80 @@ impl Planes {
     }
 }
 
+/// From keys and paths to the masks of up to 64 tests.
+pub struct Masker {
+    /// For each word that is tested. Any beyond the first `tested` are spare.
+    words: Vec<(usize, WordMap)>,
+    tested: usize,
+    /// What a path changes in a mask, if any changes anything.
+    pub(super) changes: WordMap,
+    pub has_changes: bool,
+}
+
+impl Masker {
+    /// What one takes for each word that it tests, and once more beside those.
+    pub const WORD_BYTES: usize = size_of::<(usize, WordMap)>();
+
+    pub fn empty() -> Self {
+        Self { words: Vec::new(), tested: 0, changes: WordMap::empty(), has_changes: false }
+    }
+
+    /// Takes each word that is tested, with the tests of each of its bits.
+    pub fn set_tests(&mut self, columns: &[(usize, [u64; 64])]) {
+        self.words.reserve_exact(columns.len().saturating_sub(self.words.len()));
+        self.words.resize_with(self.words.len().max(columns.len()), || (0, WordMap::empty()));
+        for ((word, map), (tested, columns)) in self.words.iter_mut().zip(columns) {
+            *word = *tested;
+            map.set(columns);
+        }
+        self.tested = columns.len();
+    }
+
+    /// Then takes the shifts of the gates that paths have.
+    pub fn set_shifts(&mut self, shifts: &Planes) {
+        let mut changes = [0; STAGE_GATES];
+        self.of_keys(shifts, &mut changes[..shifts.len]);
+        self.has_changes = changes != [0; STAGE_GATES];
+        if self.has_changes {
+            self.changes.set(&changes);
+        }
+    }
+
+    /// Sets the masks of the first keys.
+    #[inline(always)]
+    pub(super) fn of_keys(&self, keys: &Planes, masks: &mut [u64]) {
+        masks.fill(0);
+        for (word, map) in &self.words[..self.tested] {
+            map.add(&keys.planes[word * keys.len..][..masks.len()], masks);
+        }
+    }
+}
+
 /// From keys and paths to masks in one stage, and from those to the joined entries of their gates.
 pub struct Lookup<J: Join> {
     stage: usize,
     pub turns: Arc<Turns>,
-    /// For each word that a gate tests.
-    words: Vec<Tables<Xor>>,
-    /// What a path changes in a mask, if any changes anything.
-    pub(super) changes: Tables<Xor>,
-    pub has_changes: bool,
+    masker: Masker,
     pub entries: Tables<J>,
     /// If it is a [leg's](super::legs): its first stage that is waited through, and the gates from there to each later one.
     first_stage: usize,
     passed: Vec<u64>,
 }
 
-impl<J: Join> Lookup<J> {
+impl<J: Join> Deref for Lookup<J> {
+    type Target = Masker;
+
     #[inline(always)]
-    fn move_to(&mut self, stage: usize, turns: Arc<Turns>, shifts: &Planes) {
-        let columns = turns.window.tests.columns();
-        self.words.reserve_exact(columns.len().saturating_sub(self.words.len()));
-        self.words.resize_with(self.words.len().max(columns.len()), Tables::empty);
-        for (tables, (_, columns)) in self.words.iter_mut().zip(columns) {
-            tables.set(columns);
-        }
-        (self.stage, self.turns) = (stage, turns);
-        let mut changes = [0; STAGE_GATES];
-        self.of_keys(shifts, &mut changes[..shifts.len]);
-        self.has_changes = changes != [0; STAGE_GATES] || !self.passed.is_empty();
-        if self.has_changes {
-            self.changes.set(&changes);
-        }
+    fn deref(&self) -> &Masker {
+        &self.masker
+    }
+}
+
+impl<J: Join> Lookup<J> {
+    /// Whether all visits of a group that wait through it have one mask.
+    #[inline(always)]
+    pub fn is_by_root(&self) -> bool {
+        !self.has_changes && self.passed.is_empty()
     }
 
     /// Leaves in the masks of a block's outputs only those of a leg's gates that each waits through.
@@ -110,15 +155,6 @@ impl<J: Join> Lookup<J> {
         for span in block.spans().take_while(|span| span.stage > self.first_stage) {
             let passed = self.passed.get(span.stage - self.first_stage - 1).unwrap_or(all);
             masks[span.leaving.start..span.staying.end].iter_mut().for_each(|mask| *mask &= passed);
-        }
-    }
-
-    /// Sets the masks of the first keys.
-    #[inline(always)]
-    pub(super) fn of_keys(&self, keys: &Planes, masks: &mut [u64]) {
-        masks.fill(0);
-        for ((word, _), tables) in self.turns.window.tests.columns().iter().zip(&self.words) {
-            tables.join(&keys.planes[word * keys.len..][..masks.len()], masks);
         }
     }
 }
@@ -166,6 +202,12 @@ impl<'a, J: Join, F: Fn(&Turns, &mut [J::Entry])> Lookups<'a, J, F> {
         }
     }
 
+    /// What they are made from.
+    #[inline(always)]
+    pub fn sources(&mut self) -> (Course<'a>, &mut TurnCache, &'a Planes) {
+        (self.course, self.cache, self.shifts)
+    }
+
     /// Nothing for a stage none of whose gates acts on any term, or whose leg has come with an earlier stage.
     #[inline(always)]
     pub fn unless_blank(&mut self, stage: usize) -> Result<Option<&Lookup<J>>> {
@@ -181,13 +223,11 @@ impl<'a, J: Join, F: Fn(&Turns, &mut [J::Entry])> Lookups<'a, J, F> {
         let (place, number) = self.locate(stage);
         let place = place.min(self.cache.near_stages);
         while self.near.len() <= place {
-            let (turns, changes, entries) = (self.own.clone(), Tables::empty(), Tables::empty());
+            let (turns, masker, entries) = (self.own.clone(), Masker::empty(), Tables::empty());
             self.near.push(Lookup {
                 stage: usize::MAX,
                 turns,
-                words: Vec::new(),
-                changes,
-                has_changes: false,
+                masker,
                 entries,
                 first_stage: 0,
                 passed: Vec::new(),
@@ -199,8 +239,11 @@ impl<'a, J: Join, F: Fn(&Turns, &mut [J::Entry])> Lookups<'a, J, F> {
             self.near[place].first_stage = stage;
             let (turns, mut entries) = (self.turns(stage)?, [J::NEUTRAL; STAGE_GATES]);
             (self.set_entries)(&turns, &mut entries[..turns.window.len()]);
-            self.near[place].entries.set(&entries);
-            self.near[place].move_to(number, turns, self.shifts);
+            let lookup = &mut self.near[place];
+            lookup.entries.set(&entries);
+            lookup.masker.set_tests(turns.window.tests.columns());
+            lookup.masker.set_shifts(self.shifts);
+            (lookup.stage, lookup.turns) = (number, turns);
         }
         Ok(&self.near[place])
     }

@@ -7,6 +7,7 @@ use hashferry_packed::tables::{Lanes, Tables, Xor};
 use hashferry_packed::ways::Fork;
 
 use super::legs::Legs;
+use super::masks::Masker;
 use super::{Outputs, Stages};
 use crate::limits::{STAGE_GATES, WINDOW_BYTES_PER_WAIT, WINDOW_CACHE_BYTES};
 use crate::window::{Tests, Window};
@@ -163,7 +164,7 @@ impl TurnCache {
         let room_bytes = (WINDOW_CACHE_BYTES + served_bytes / 8).max(waits_bytes);
         // Legs take no more than their stages do.
         let room_bytes = room_bytes.min(256 * circuit.gate_count() as u64).min(2 * all_bytes as u64);
-        let table_bytes = ((circuit.words() + 2) * size_of::<Tables<Xor>>()) as u64;
+        let table_bytes = ((circuit.words() + 2) * Masker::WORD_BYTES) as u64;
         self.room_bytes = self.room_bytes.max(room_bytes);
         self.near_stages = stages.min((served_bytes / 8 / table_bytes) as usize);
         self.other_bytes = self.near_stages as u64 * table_bytes;

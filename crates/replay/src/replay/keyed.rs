@@ -212,15 +212,15 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Loaded<'_, L, F> {
                 if WITHOUT_NOISE {
                     leave_out_channels(&lookup.turns, masks);
                 }
-                let factors = &mut (if lookup.has_changes { &mut *factors } else { &mut *of_roots })[..masks.len()];
+                let factors = &mut (if lookup.is_by_root() { &mut *of_roots } else { &mut *factors })[..masks.len()];
                 lookup.entries.join(masks, factors);
                 factors.iter_mut().for_each(|factor| *factor = rounded(*factor, self.least));
-                roots_are_scaled |= !lookup.has_changes;
+                roots_are_scaled |= lookup.is_by_root();
                 // They form a stack, from which `add_slopes` takes only those of its own band.
                 let is_far = Fork::WaitPastBand.take(later >= self.band_end) | Fork::LongWait.take(wait >= u64::BITS);
                 if !is_far && Fork::RoomForMasks.take(self.kept.masks + masks.len() <= kept_waits(block)) {
                     self.kept.masks += masks.len();
-                    *(if lookup.has_changes { &mut self.kept.by_visit } else { &mut self.kept.by_root }) |= 1 << wait;
+                    *(if lookup.is_by_root() { &mut self.kept.by_root } else { &mut self.kept.by_visit }) |= 1 << wait;
                 }
             }
             if roots_are_scaled {
@@ -297,7 +297,7 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
                 (
                     lookup.turns.clone(),
                     &*find_waiting((block, groups), lookup, front, &mut waits[self.kept.masks..]),
-                    lookup.has_changes,
+                    !lookup.is_by_root(),
                 )
             };
             if !is_by_visit {
@@ -320,7 +320,7 @@ fn find_waiting<'a, J: Join>(
     front: Front,
     room: &'a mut [u64],
 ) -> &'a mut [u64] {
-    if lookup.has_changes {
+    if !lookup.is_by_root() {
         groups.find_masks(lookup, front, &mut room[..front.visits]);
         lookup.cut_at_users(block, room);
         &mut room[..front.visits]
