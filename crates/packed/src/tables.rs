@@ -222,7 +222,12 @@ const MANY_MASKS: usize = 96;
 /// Joins entries of a word each, by tables for the first `BYTES` bytes. If `is_sparse`, it passes over the masks that are 0.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2"))]
 #[inline(never)]
-fn join_by_bytes<J: Join, const BYTES: usize>(tables: &Tables<J>, masks: &[u64], into: &mut [J::Entry], is_sparse: bool) {
+fn join_by_bytes<J: Join, const BYTES: usize>(
+    tables: &Tables<J>,
+    masks: &[u64],
+    into: &mut [J::Entry],
+    is_sparse: bool,
+) {
     let mut of_bytes: [[J::Entry; 256]; BYTES] = FromZeros::new_zeroed();
     for (table, [lows, highs]) in of_bytes.iter_mut().zip(&tables.nibbles) {
         for (row, &high) in table.as_chunks_mut::<16>().0.iter_mut().zip(highs) {

@@ -66,8 +66,14 @@ forks! {
     WaitPastBand,
     /// It waits through over 64 stages.
     LongWait,
-    /// A block has room to keep a stage's masks: up to 6,144.
+    /// A block has room to keep a stage's masks: 6,144 at least.
     RoomForMasks,
+    /// Its outputs wait by panels of distinct tests, and not by stages: if that takes fewer masks and tables.
+    Panels,
+    /// Some of those wait past the end of their band.
+    PanelsPastBand,
+    /// It has room to keep a panel's masks.
+    RoomForPanelMasks,
     /// The cache has room for a stage's gates: 256 KiB at least.
     RoomForWindow,
     /// A block's losses are the difference of two norms: with no noise, and losses far over rounding.
@@ -94,14 +100,14 @@ impl Fork {
 
     #[inline(always)]
     fn side(self, side: bool) -> Taken {
-        const { assert!(Self::ALL.len() <= 32) };
+        const { assert!(Self::ALL.len() <= 64) };
         Taken(1 << (2 * self as u32 + u32::from(side)))
     }
 }
 
 /// Some sides of forks.
 #[derive(Clone, Copy, Default)]
-pub struct Taken(u64);
+pub struct Taken(u128);
 
 impl Taken {
     /// Those that this thread has been on.

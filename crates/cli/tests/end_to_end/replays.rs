@@ -50,6 +50,39 @@ fn passes_that_meet_keep_their_bits_through_cuts_in_both_halves() {
     assert_eq!(result_bits(&resumed), result_bits(&whole));
 }
 
+/// The weak fields make few pairs, so most outputs wait through all of them, by panels.
+#[test]
+fn long_waits_keep_their_bits_through_cuts_and_in_shared_passes() {
+    let (qubits, weak) = (12, 96..1500);
+    let gate = |number: usize| {
+        let string = match (number % qubits, number / qubits % 4) {
+            (qubit, 0) => format!("Z{qubit} Z{}", (qubit + 1) % qubits),
+            (qubit, layer) => format!("{}{qubit}", ['X', 'Y', 'Z'][layer - 1]),
+        };
+        json!({"pauli": string, "parameter": number})
+    };
+    let angle = |number: usize| (3 + number % 11) as f64 * if weak.contains(&number) { 3e-4 } else { 0.05 };
+    let at = Vec::from_iter((0..weak.end + weak.start).map(angle));
+    let points = Vec::from_iter([FRAC_PI_2, 2.5, 0.0].map(|angle| [&at[..700], &[angle], &at[701..]].concat()));
+    let mut job = json!({
+        "kind": "pauli", "qubits": qubits, "gates": Vec::from_iter((0..at.len()).map(gate)), "parameters": at,
+        "observable": [{"pauli": "Z0", "coefficient": 1}], "evaluate_at": points, "min_coefficient": 2e-3,
+        "slope_floor": 0, "errors": false,
+    });
+    let scratch = Scratch::new();
+    scratch.write("job.json", job.to_string());
+    let whole = rehearse(&scratch, "-n 2", "whole", 0).unwrap();
+    assert_close(&job, &scratch.json("reference job.json"), &whole);
+    let trace = fs::read_to_string(scratch.path("whole-traces/0")).unwrap();
+    let before = trace.lines().position(|line| line.contains("replay inputs")).unwrap();
+    let mut stops = [before].into_iter().chain(std::iter::repeat(5));
+    let resumed = stops.find_map(|every| rehearse(&scratch, "-n 2", "cut", every)).unwrap();
+    assert_eq!(resumed["evaluations"], whole["evaluations"]);
+    job["evaluate_at"] = json!([points[1]]);
+    scratch.write("job.json", job.to_string());
+    assert_eq!(scratch.json("solve job.json -n 2 --no-commit")["evaluations"][1], whole["evaluations"][2]);
+}
+
 #[test]
 fn a_class_whose_pairs_are_unpacked_in_stretches_has_the_right_slopes() {
     let letter = |number: usize| ['X', 'Y', 'Z'][number % 3];

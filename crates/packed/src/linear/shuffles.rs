@@ -88,7 +88,8 @@ fn add_some(room: &ByByte, used: u64, words: &[u64; WORDS], sums: &mut [u64; WOR
     }
     let (bytes, mut images, nibble) = (interleaved::<4>(words), [_mm256_setzero_si256(); 8], _mm256_set1_epi8(15));
     for byte in set_bits(lowest_of_bytes(used)).map(|bit| bit / 8 % 8) {
-        let nibbles = [_mm256_and_si256(bytes[byte], nibble), _mm256_and_si256(_mm256_srli_epi16::<4>(bytes[byte]), nibble)];
+        let nibbles =
+            [_mm256_and_si256(bytes[byte], nibble), _mm256_and_si256(_mm256_srli_epi16::<4>(bytes[byte]), nibble)];
         for (images, tables) in images.iter_mut().zip(room[byte].as_chunks::<4>().0) {
             for (&table, nibbles) in tables.as_chunks::<2>().0.iter().zip(nibbles) {
                 let found = _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(transmute!(table)), nibbles);

@@ -212,6 +212,12 @@ impl Block {
         Part::all(&self.parts).last().map_or(0, |part| part.roots as usize)
     }
 
+    /// The last stage that uses any of its outputs.
+    #[inline(always)]
+    pub fn furthest(&self) -> usize {
+        Part::all(&self.parts).first().map_or(0, |part| part.stage as usize)
+    }
+
     /// Each run's gate or distinct angle, and its pairs.
     #[inline(always)]
     pub fn runs(&self) -> impl DoubleEndedIterator<Item = (usize, Range<usize>)> {
@@ -233,6 +239,19 @@ impl Block {
         let parts = Part::all(&self.parts);
         let front = |part: &Part| Front { visits: part.end as usize, roots: part.roots as usize };
         parts[..parts.partition_point(|part| part.stage as usize > stage)].last().map(front).unwrap_or_default()
+    }
+
+    /// The stages after this one that some output waits through, in runs that the same visits wait through, the nearest first.
+    #[inline(always)]
+    pub fn fronts(&self, stage: usize) -> impl DoubleEndedIterator<Item = (Range<usize>, Front)> {
+        let parts = Part::all(&self.parts);
+        (0..parts.partition_point(|part| part.stage as usize > stage + 1)).rev().map(move |place| {
+            let (part, nearer) = (parts[place], parts.get(place + 1).map_or(0, |nearer| nearer.stage as usize));
+            (
+                nearer.max(stage + 1)..part.stage as usize,
+                Front { visits: part.end as usize, roots: part.roots as usize },
+            )
+        })
     }
 
     /// The stages after this one that some output waits through, each with the visits that do.

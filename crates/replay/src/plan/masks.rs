@@ -224,14 +224,7 @@ impl<'a, J: Join, F: Fn(&Turns, &mut [J::Entry])> Lookups<'a, J, F> {
         let place = place.min(self.cache.near_stages);
         while self.near.len() <= place {
             let (turns, masker, entries) = (self.own.clone(), Masker::empty(), Tables::empty());
-            self.near.push(Lookup {
-                stage: usize::MAX,
-                turns,
-                masker,
-                entries,
-                first_stage: 0,
-                passed: Vec::new(),
-            });
+            self.near.push(Lookup { stage: usize::MAX, turns, masker, entries, first_stage: 0, passed: Vec::new() });
         }
         if self.near[place].stage != number {
             let legs = self.cache.legs.iter().filter(|_| number != stage);

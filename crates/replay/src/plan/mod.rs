@@ -23,6 +23,7 @@ mod halves;
 pub mod legs;
 pub mod masks;
 pub mod outline;
+pub mod panels;
 pub mod paths;
 pub mod rates;
 mod reader;

@@ -11,18 +11,21 @@ use super::block::{self, Factors, Scratch, Stage};
 use super::rotate::ByEnd;
 use super::slopes::Slopes;
 use super::two::{rounded, times};
+use super::waiting::{self, Outputs, Waiting};
 use crate::limits::{BLOCK_VISITS, STAGE_GATES};
-use crate::plan::Contents;
 use crate::plan::block::{Block, Front};
 use crate::plan::groups::Groups;
 use crate::plan::masks::{Lookup, Lookups, Planes};
+use crate::plan::panels::Panels;
 use crate::plan::turns::{ByGate, Course, TurnCache, Turns};
+use crate::plan::{Contents, Plan};
 use crate::room::{Room, Rooms};
+use crate::{Circuit, Point};
 
-/// The masks of waiting that a block keeps from finding its factors until it sums its flows.
-#[inline(always)]
-fn kept_waits(block: &Block) -> usize {
-    (32 * block.visits()).min(3 * BLOCK_VISITS)
+/// The masks of waiting that a block may keep from finding its factors until it sums its flows. Beyond the least, they take a
+/// 64th of the plan's bytes.
+fn most_kept_waits(plan: &Plan) -> usize {
+    (plan.bytes() as usize / 512).clamp(3 * BLOCK_VISITS, 32 * BLOCK_VISITS)
 }
 
 struct Arrays {
@@ -34,6 +37,7 @@ struct Arrays {
     cosines: Option<Buffer<f64>>,
     /// The masks in each stage that outputs wait through. When there is no more room, stages take turns at the end.
     waits: Buffer<u64>,
+    most_kept_waits: usize,
     /// In a stage where a whole group has one mask, it is scaled as one. Each root has that factor, and then the group's flow.
     by_root: Buffer<f64>,
     /// The flows of the outputs that wait past the end of the band, in the order of the backward pass.
@@ -53,29 +57,37 @@ impl Arrays {
         self.factors.set_len(self.masks.len() * lanes)?;
         self.cosines.iter_mut().try_for_each(|cosines| cosines.set_len(self.factors.len()))?;
         self.by_root.set_len(block.roots() * lanes)?;
-        self.waits.set_len(kept_waits(block) + block.visits())
+        self.waits.set_len((32 * block.visits()).min(self.most_kept_waits) + block.visits())
     }
 }
 
 pub struct Keyed {
     pub cache: TurnCache,
+    waiting: Option<Waiting>,
     shifts: Planes,
     arrays: Arrays,
 }
 
 impl Keyed {
     /// It `has_channels` if those are cosines like any other.
-    pub fn new(budget: &Budget, words: usize, has_channels: bool) -> Result<Self> {
-        let (groups, mut shifts) = (Groups::new(budget, words), Planes::new(budget, words));
+    pub fn new(budget: &Budget, circuit: &Circuit, plan: &Plan, has_channels: bool) -> Result<Self> {
+        let (groups, mut shifts) = (Groups::new(budget, circuit.words()), Planes::new(budget, circuit.words()));
         shifts.resize(STAGE_GATES)?;
         let ([masks, waits], [factors, by_root, far_flows]) =
             ([(); 2].map(|()| Buffer::new(budget)), [(); 3].map(|()| Buffer::new(budget)));
-        let cosines = has_channels.then(|| Buffer::new(budget));
+        let cosines = (has_channels && circuit.has_noise()).then(|| Buffer::new(budget));
+        let (panels, most_kept_waits) = (Panels::of(budget, circuit, plan, has_channels)?, most_kept_waits(plan));
         Ok(Self {
             cache: TurnCache::new(budget),
+            waiting: panels.map(|panels| Waiting::new(budget, panels)).transpose()?,
             shifts,
-            arrays: Arrays { groups, masks, factors, cosines, waits, by_root, far_flows },
+            arrays: Arrays { groups, masks, factors, cosines, waits, most_kept_waits, by_root, far_flows },
         })
+    }
+
+    pub fn move_to(&mut self, points: &[Point<'_>]) -> Result<()> {
+        self.cache.move_to(points);
+        self.waiting.as_mut().map_or(Ok(()), |waiting| waiting.move_to(points.len()))
     }
 
     pub fn far_flows(&self) -> &Buffer<f64> {
@@ -87,7 +99,7 @@ impl Keyed {
     }
 
     pub fn list<'a>(&'a mut self, rooms: &mut Rooms<'a>) {
-        let Arrays { groups, masks, factors, cosines, waits, by_root, far_flows: _ } = &mut self.arrays;
+        let Arrays { groups, masks, factors, cosines, waits, by_root, .. } = &mut self.arrays;
         groups.list(rooms);
         rooms.extend::<[&mut dyn Room; _]>([masks, factors, waits, by_root]);
         rooms.extend(cosines.as_mut().map(|cosines| cosines as &mut dyn Room));
@@ -103,6 +115,7 @@ impl Keyed {
         let Arrays { factors, cosines, by_root, far_flows, .. } = &self.arrays;
         [factors, by_root, far_flows].into_iter().chain(cosines).map(Buffer::charged_bytes).sum::<u64>()
             + self.cache.lane_bytes()
+            + self.waiting.as_ref().map_or(0, Waiting::lane_bytes)
     }
 
     /// On the way back, it leaves the cosines of the stages from `band_end` on to [`sweep`].
@@ -122,6 +135,7 @@ impl Keyed {
             needs_cosines: stage.work.losses.is_some() && self.arrays.cosines.is_some(),
             arrays: &mut self.arrays,
             lookups,
+            waiting: self.waiting.as_mut(),
             stage: number,
             band_end,
             kept: Kept::default(),
@@ -151,16 +165,20 @@ pub fn sweep<'a, 'b, const L: usize>(
     gradient: &mut Slopes<'b, L>,
 ) -> Result<usize> {
     let Sweep { course, contents: Contents { mut blocks, table }, stage, band_end, later_band } = sweep;
-    let (Keyed { cache, shifts, arrays }, first) = (keyed, later_band.start);
+    let (Keyed { cache, shifts, arrays, .. }, first) = (keyed, later_band.start);
     shifts.resize(course.stages.get(course.last - 1 - stage).gates().len())?;
     shifts.unpack(table);
     let turns = cache.get(course, first)?;
     let mut lookups = Lookups::<Xor, _>::new(course, cache, shifts, (first, turns), |_, _| {});
     while let Some(packed) = blocks.next()? {
-        block.unpack(&packed)?;
-        arrays.groups.load(block, packed.keys)?;
+        block.make_room(&packed)?;
         let flows = &arrays.far_flows.as_chunks::<L>().0[first_flow..];
         first_flow += block.waiting_past(band_end).visits;
+        if block.furthest() <= first {
+            continue;
+        }
+        block.unpack(&packed)?;
+        arrays.groups.load(block, packed.keys)?;
         for (later, front) in block.waits(first - 1).take(later_band.len()) {
             arrays.waits.set_len(front.visits)?;
             let lookup = lookups.get(later)?;
@@ -174,6 +192,8 @@ pub fn sweep<'a, 'b, const L: usize>(
 /// Which masks of waiting are kept: a bit for each of the next stages, and how many masks those have.
 #[derive(Default)]
 struct Kept {
+    /// Or else the panels that the block waits by.
+    panels: u64,
     by_visit: u64,
     by_root: u64,
     masks: usize,
@@ -182,6 +202,7 @@ struct Kept {
 struct Loaded<'a, const L: usize, F> {
     arrays: &'a mut Arrays,
     lookups: Lookups<'a, Product<L>, F>,
+    waiting: Option<&'a mut Waiting>,
     stage: usize,
     band_end: usize,
     kept: Kept,
@@ -203,9 +224,17 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Loaded<'_, L, F> {
         }
         own.entries.look_up(&masks[..used], factors);
         let (factors, of_roots) = (&mut factors[block.ends.len()..], by_root.as_chunks_mut::<L>().0);
-        of_roots.fill([1.0; L]);
-        let mut roots_are_scaled = false;
         self.kept = Kept::default();
+        if let Some(waiting) = &mut self.waiting {
+            let ((course, cache, shifts), stage) = (self.lookups.sources(), self.stage);
+            self.kept.panels = waiting.panels.choose(block, stage, cache.legs.as_ref());
+            if Fork::Panels.take(self.kept.panels != 0) {
+                let outputs = Outputs { block, groups, stage, shifts, panels: self.kept.panels, masks: waits };
+                return waiting::multiply(waiting, outputs, (course, cache), factors, (!WITHOUT_NOISE, self.least));
+            }
+        }
+        of_roots.fill([1.0; L]);
+        let (mut roots_are_scaled, kept_waits) = (false, waits.len() - block.visits());
         for ((later, front), wait) in block.waits(self.stage).zip(0..) {
             if let Some(lookup) = self.lookups.unless_blank(later)? {
                 let masks = find_waiting((block, groups), lookup, front, &mut waits[self.kept.masks..]);
@@ -218,7 +247,7 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Loaded<'_, L, F> {
                 roots_are_scaled |= lookup.is_by_root();
                 // They form a stack, from which `add_slopes` takes only those of its own band.
                 let is_far = Fork::WaitPastBand.take(later >= self.band_end) | Fork::LongWait.take(wait >= u64::BITS);
-                if !is_far && Fork::RoomForMasks.take(self.kept.masks + masks.len() <= kept_waits(block)) {
+                if !is_far && Fork::RoomForMasks.take(self.kept.masks + masks.len() <= kept_waits) {
                     self.kept.masks += masks.len();
                     *(if lookup.is_by_root() { &mut self.kept.by_root } else { &mut self.kept.by_visit }) |= 1 << wait;
                 }
@@ -284,9 +313,19 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
         add_flows(&own, masks, flows, gradient);
         let (flows, of_roots, mut summed) = (&flows[block.ends.len()..], by_root.as_chunks_mut::<L>().0, 0);
         far_flows.extend_from_slice(flows[..block.waiting_past(self.band_end).visits].as_flattened())?;
+        if let (Some(waiting), panels @ 1..) = (&mut self.waiting, self.kept.panels) {
+            Fork::PanelsPastBand.take(block.furthest() > self.band_end);
+            let (stage, shifts) = (self.stage, self.lookups.sources().2);
+            waiting::add_flows(
+                waiting,
+                Outputs { block, groups, stage, shifts, panels, masks: waits },
+                flows,
+                self.band_end,
+            );
+            return Ok(());
+        }
         of_roots.fill([0.0; L]);
-        let furthest = block.spans().next().map_or(0, |span| span.stage);
-        for (wait, later) in (self.stage + 1..furthest.min(self.band_end)).enumerate().rev() {
+        for (wait, later) in (self.stage + 1..block.furthest().min(self.band_end)).enumerate().rev() {
             let (front, bit) = (block.waiting_past(later), 1u64.checked_shl(wait as u32).unwrap_or(0));
             let (turns, masks, is_by_visit) = if (self.kept.by_visit | self.kept.by_root) & bit != 0 {
                 let (end, is_by_visit) = (self.kept.masks, self.kept.by_visit & bit != 0);
@@ -309,6 +348,11 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
             add_flows(&turns, masks, &(if is_by_visit { flows } else { &*of_roots })[..masks.len()], gradient);
         }
         Ok(())
+    }
+
+    fn finish(&mut self, gradient: &mut Slopes<'_, L>) -> Result<()> {
+        let (course, cache, _) = self.lookups.sources();
+        self.waiting.as_mut().map_or(Ok(()), |waiting| waiting.leave((course, cache), self.stage, gradient))
     }
 }
 

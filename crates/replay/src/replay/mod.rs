@@ -23,6 +23,7 @@ mod summing;
 mod term_values;
 mod two;
 mod users;
+mod waiting;
 
 use std::ops::Range;
 
@@ -121,9 +122,7 @@ impl Replay {
         let (mut reader, mut scratch, mut most_outputs) = (PlanReader::new(plan)?, Scratch::new(budget, &kinds), 0);
         let mut scaling = match DistinctAngles::of(circuit)? {
             Some(distinct) => Scaling::Counted(Box::new(Counted::new(budget, distinct.angles))),
-            None => {
-                Scaling::Keyed(Box::new(Keyed::new(budget, circuit.words(), circuit.has_noise() && kinds.is_empty())?))
-            }
+            None => Scaling::Keyed(Box::new(Keyed::new(budget, circuit, plan, kinds.is_empty())?)),
         };
         if let (Scaling::Keyed(keyed), false) = (&mut scaling, kinds.is_empty()) {
             keyed.cache.wanted = Wanted::Rotations;
@@ -306,7 +305,7 @@ impl Replay {
 
     fn take_points(&mut self, circuit: &Circuit, points: &[Point<'_>]) -> Result<()> {
         if let Scaling::Keyed(keyed) = &mut self.scaling {
-            keyed.cache.move_to(points);
+            keyed.move_to(points)?;
         }
         self.scratch.damping.move_to(circuit, points)
     }

@@ -3,6 +3,7 @@
 mod density_matrix;
 mod drawn;
 mod errors;
+mod long_waits;
 mod max_terms;
 mod noise;
 mod numbers;

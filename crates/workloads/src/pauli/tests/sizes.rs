@@ -75,7 +75,7 @@ fn check(shape: Shape, seed: u64) -> Taken {
     compare(&text, shape.processes, &format!("seed {seed}, {shape:?}"))
 }
 
-fn compare(text: &Value, processes: u32, name: &str) -> Taken {
+pub(super) fn compare(text: &Value, processes: u32, name: &str) -> Taken {
     let job = parse(text);
     let ((found, taken), right) = (solve_and_note(&job, processes), reference::solve(&job, u64::MAX).unwrap().answer);
     let ((pairs, numbers), (right_pairs, right_numbers)) = (numbers(&found), numbers(&right));
@@ -154,7 +154,7 @@ fn wrong_growths(job: &PauliJob, processes: u32, growths: &[f64]) -> Vec<f64> {
 fn jobs_on_both_sides_of_every_size_match_the_reference() {
     let crowded = compare(&crowded_job(&mut Rng::with_seed(0)), 2, "the crowded job");
     let taken = SHAPES.into_iter().zip(1..).map(|(shape, seed)| check(shape, seed)).fold(crowded, Taken::and);
-    assert_eq!(taken.missing(), []);
+    assert_eq!(taken.and(super::long_waits::check_past_a_band()).missing(), []);
 }
 
 #[test]
