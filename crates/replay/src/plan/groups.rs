@@ -15,6 +15,8 @@ use std::ops::Range;
 
 use hashferry_core::{Budget, Buffer, Result};
 use hashferry_packed::picked::Picked;
+use multiversion::multiversion;
+use wide::u64x2;
 
 use super::block::{Block, Front, ends_of};
 use super::masks::{Masker, Planes};
@@ -119,7 +121,7 @@ impl Groups {
     }
 
     /// Takes the roots and the paths from the openers' first ends to all other visits.
-    #[inline(always)]
+    #[inline(never)]
     fn hand_on(&mut self, block: &Block) {
         let (roots, pairs) = (&mut self.roots[..], block.pairs());
         let paths = &mut self.paths[..roots.len()];
@@ -195,13 +197,16 @@ impl Groups {
 
 /// Moves the cosines that are due before some pairs of one gate from their visits' masks to their ends. One that both ends
 /// have is not due yet, since it commutes with the rotation.
-#[inline(always)]
-pub fn take_due(gate: usize, masks: &Picked<'_, Cell<u64>>, pairs: Range<usize>, due: &mut [[u64; 2]]) {
-    let (before, others) = (before(gate), !(1 << gate));
+#[multiversion(targets("x86_64+avx2"))]
+#[inline(never)]
+pub fn take_due<'a>(gate: usize, masks: &Picked<'a, Cell<u64>>, pairs: Range<usize>, due: &mut [[u64; 2]]) {
+    let (before, others) = (u64x2::splat(before(gate)), u64x2::splat(!(1 << gate)));
     for ([from, to], due) in masks.chunks(ends_of(&pairs)).zip(&mut due[pairs]) {
-        let rest = [from.get() & others, to.get() & others];
-        *due = [rest[0] & !rest[1] & before, rest[1] & !rest[0] & before];
-        from.set(rest[0] ^ due[0]);
-        to.set(rest[1] ^ due[1]);
+        let both = u64x2::from([from.get(), to.get()]);
+        let lone = (both ^ u64x2::from([to.get(), from.get()])) & before;
+        let rest = (both & (others ^ lone)).to_array();
+        from.set(rest[0]);
+        to.set(rest[1]);
+        *due = (both & lone).to_array();
     }
 }

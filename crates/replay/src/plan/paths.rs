@@ -46,7 +46,7 @@ pub fn append(mut paths: impl ExactSizeIterator<Item = u64>, bytes: &mut Buffer<
 }
 
 /// Reads lists that lie back to back. Returns whether the bytes hold so many paths.
-#[inline(always)]
+#[inline(never)]
 #[must_use]
 pub fn unpack(bytes: &[u8], paths: &mut [u64]) -> bool {
     let (mut path, mut count) = (0, 0);
