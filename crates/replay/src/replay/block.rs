@@ -44,11 +44,6 @@ pub trait Factors<const L: usize> {
 
     /// Adds the slopes of the cosines, given the flow of each end and then, in the last stretch, of each output.
     fn add_slopes(&mut self, block: &Block, flows: &[Lanes<L>], gradient: &mut Slopes<'_, L>) -> Result<()>;
-
-    /// Adds any slopes that it has put off until the end of the stage.
-    fn finish(&mut self, _: &mut Slopes<'_, L>) -> Result<()> {
-        Ok(())
-    }
 }
 
 pub struct Scratch {
@@ -229,5 +224,5 @@ pub fn run<'a, const L: usize, F: Factors<L>>(
             block.spans().for_each(|span| own[span.inputs].copy_from_slice(&numbers[span.fed]));
         }
     }
-    work.slopes.as_mut().map_or(Ok(()), |slopes| factors.finish(slopes))
+    Ok(())
 }

@@ -63,7 +63,7 @@ impl Arrays {
 
 pub struct Keyed {
     pub cache: TurnCache,
-    waiting: Option<Waiting>,
+    pub waiting: Option<Waiting>,
     shifts: Planes,
     arrays: Arrays,
 }
@@ -85,9 +85,16 @@ impl Keyed {
         })
     }
 
-    pub fn move_to(&mut self, points: &[Point<'_>]) -> Result<()> {
+    /// For a pass of so many points, after passes of up to the `widest`.
+    pub fn begin(&mut self, lanes: usize, widest: usize) -> Result<()> {
+        self.arrays.far_flows.clear();
+        self.cache.widen(widest)?;
+        self.waiting.as_mut().map_or(Ok(()), |waiting| waiting.begin(lanes))
+    }
+
+    pub fn move_to(&mut self, points: &[Point<'_>]) {
         self.cache.move_to(points);
-        self.waiting.as_mut().map_or(Ok(()), |waiting| waiting.move_to(points.len()))
+        self.waiting.iter_mut().for_each(Waiting::forget_points);
     }
 
     pub fn far_flows(&self) -> &Buffer<f64> {
@@ -348,11 +355,6 @@ impl<const L: usize, F: Fn(&Turns, &mut [Lanes<L>])> Factors<L> for Loaded<'_, L
             add_flows(&turns, masks, &(if is_by_visit { flows } else { &*of_roots })[..masks.len()], gradient);
         }
         Ok(())
-    }
-
-    fn finish(&mut self, gradient: &mut Slopes<'_, L>) -> Result<()> {
-        let (course, cache, _) = self.lookups.sources();
-        self.waiting.as_mut().map_or(Ok(()), |waiting| waiting.leave((course, cache), self.stage, gradient))
     }
 }
 

@@ -41,6 +41,7 @@ pub use self::saving::saved_lanes;
 use self::sizes::ScratchSizes;
 pub use self::slopes::may_have_bands;
 use self::term_values::TermValues;
+use self::waiting::Waiting;
 use super::dealt::{self, Dealt};
 use super::limits::{BAND_GATES, MOST_DISTINCT_ANGLES, STAGE_GATES, WHOLE_PARAMETERS, set_aside_bytes};
 use super::plan::counts::DistinctAngles;
@@ -66,6 +67,12 @@ struct Position {
 enum Scaling {
     Counted(Box<Counted>),
     Keyed(Box<Keyed>),
+}
+
+impl Scaling {
+    fn waiting(&self) -> Option<&Waiting> {
+        if let Self::Keyed(keyed) = self { keyed.waiting.as_ref() } else { None }
+    }
 }
 
 pub struct Replay {
@@ -161,6 +168,7 @@ impl Replay {
             Scaling::Counted(counted) => counted.lane_bytes(),
             Scaling::Keyed(keyed) => keyed.lane_bytes(),
         };
+        let waiting_flows = scaling.waiting().map_or(0, |waiting| waiting.flows.len());
         // Bands are added up in the order of the backward pass.
         let halves = plan.halves.filter(|_| !is_long || matches!(scaling, Scaling::Counted(_)));
         let meeting = halves.map(|halves| Meeting::new(world, halves).map(Box::new)).transpose()?;
@@ -200,7 +208,7 @@ impl Replay {
             widest: 1,
             row_bytes: 8 * held_results as u64,
             restored_bytes: 0,
-            saved_bytes: 8 * (plan.inputs() + 2 * (1 + slopes) + far_flows + held_results) as u64
+            saved_bytes: 8 * (plan.inputs() + 2 * (1 + slopes) + far_flows + waiting_flows + held_results) as u64
                 + meeting_bytes
                 + other_meeting_bytes
                 + losses.saved_bytes(),
@@ -297,15 +305,14 @@ impl Replay {
         }
         self.meeting.iter_mut().for_each(|meeting| meeting.clear());
         if let Scaling::Keyed(keyed) = &mut self.scaling {
-            keyed.far_flows_mut().clear();
-            keyed.cache.widen(self.widest)?;
+            keyed.begin(position.lanes, self.widest)?;
         }
         Ok(())
     }
 
     fn take_points(&mut self, circuit: &Circuit, points: &[Point<'_>]) -> Result<()> {
         if let Scaling::Keyed(keyed) = &mut self.scaling {
-            keyed.move_to(points)?;
+            keyed.move_to(points);
         }
         self.scratch.damping.move_to(circuit, points)
     }

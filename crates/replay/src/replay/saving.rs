@@ -11,6 +11,9 @@ use crate::plan::Plan;
 /// It needs another name if the list of buffers changes.
 const SIZES: &str = "sizes of a replay's scratch, with losses";
 
+/// Earlier releases had none, and all slopes so far in the sums.
+const WAITING_FLOWS: &str = "flows through panels";
+
 /// The points of the evaluation that the last commit cut.
 pub fn saved_lanes(world: &mut World) -> Result<Option<usize>> {
     let position: Option<Position> = world.saved().optional_value("stage replay")?;
@@ -40,6 +43,9 @@ impl Replay {
             .rewrite("rounding of stage sums", &self.lost);
         self.inputs.array.save(save);
         self.meeting.iter().for_each(|meeting| meeting.save(save));
+        if let Some(waiting) = self.scaling.waiting() {
+            save.rewrite(WAITING_FLOWS, &waiting.flows);
+        }
         if let (Scaling::Keyed(keyed), true) = (&self.scaling, self.is_long) {
             save.value("unswept stages", &self.unswept)
                 .rewrite("far flows", keyed.far_flows())
@@ -70,6 +76,12 @@ impl Replay {
         refill(world, "stage sums", &mut self.sums)?;
         refill(world, "rounding of stage sums", &mut self.lost)?;
         self.meeting.iter_mut().try_for_each(|meeting| meeting.restore(world))?;
+        if let Scaling::Keyed(keyed) = &mut self.scaling
+            && let Some(waiting) = &mut keyed.waiting
+            && world.saved().has(WAITING_FLOWS)?
+        {
+            refill(world, WAITING_FLOWS, &mut waiting.flows)?;
+        }
         if let (Scaling::Keyed(keyed), true) = (&mut self.scaling, self.is_long) {
             self.unswept = world.restore_value("unswept stages")?.unwrap_or_default();
             refill(world, "far flows", keyed.far_flows_mut())?;

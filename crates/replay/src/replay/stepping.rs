@@ -37,7 +37,7 @@ impl Replay {
             if let Some(number) = stages[1]
                 && number == self.band(plan, number).start
             {
-                self.leave_band::<L>(world, plan, course.circuit, self.band(plan, number), results)?;
+                self.leave_band::<L>(world, plan, course, self.band(plan, number), results)?;
             }
             stages_done = [0, 1].map(|pass| stages_done[pass] + usize::from(stages[pass].is_some()));
         } else {

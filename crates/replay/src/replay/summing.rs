@@ -28,11 +28,18 @@ impl Replay {
         &mut self,
         world: &mut World,
         plan: &Plan,
-        circuit: &Circuit,
+        course: Course<'_>,
         band: Range<usize>,
         results: &mut Dealt<f64>,
     ) -> Result<()> {
-        self.add_up::<L>(world, plan, circuit, &band, results)?;
+        if let Scaling::Keyed(keyed) = &mut self.scaling
+            && let Some(waiting) = &mut keyed.waiting
+        {
+            let [sums, lost] = [&mut self.sums, &mut self.lost].map(|numbers| &mut numbers.as_chunks_mut::<L>().0[1..]);
+            let first_gate = self.is_long.then(|| plan.stage(band.start).gates().start);
+            waiting.leave((course, &mut keyed.cache), band.clone(), &mut Slopes { sums, lost, first_gate })?;
+        }
+        self.add_up::<L>(world, plan, course.circuit, &band, results)?;
         if band.end < plan.stages.len() {
             let mut furthest = [band.clone().map(|stage| plan.stage(stage).outputs.furthest).max().unwrap_or(0)];
             world.all_reduce(&mut furthest, u32::max)?;

@@ -4,6 +4,8 @@
 //! panel form a *range*, and take those products as they stand. Slopes are the transpose: from the furthest range to the nearest,
 //! each test has a running sum of flows. Nothing is divided or subtracted, so any cosine will do.
 
+use std::ops::Range;
+
 use hashferry_core::{Budget, Buffer, Result};
 use hashferry_packed::bits::set_bits;
 use hashferry_packed::tables::{Lanes, Product, Tables, sum_by_gate, zip};
@@ -25,9 +27,8 @@ pub struct Waiting {
     /// For each gate, once its stage is `known`.
     cosines: Buffer<f64>,
     known: Buffer<u8>,
-    /// For each gate, what has come through it from the blocks of one stage. None is past the stage `flowed`.
-    flows: Buffer<f64>,
-    flowed: usize,
+    /// For each gate, what has come through it so far. A commit within a pass holds these.
+    pub flows: Buffer<f64>,
     /// For each test: its product, or its sum. A stage's gates run through all of these, whichever panel counts.
     running: Buffer<f64>,
 }
@@ -37,8 +38,8 @@ impl Waiting {
     pub fn new(budget: &Budget, panels: Panels) -> Result<Self> {
         let [cosines, flows, running] = [(); 3].map(|()| Buffer::new(budget));
         let known = Buffer::zeroed(budget, panels.touched.len())?;
-        let mut waiting = Self { panels, cosines, known, flows, flowed: 0, running };
-        waiting.move_to(1).map(|()| waiting)
+        let mut waiting = Self { panels, cosines, known, flows, running };
+        waiting.begin(1).map(|()| waiting)
     }
 
     /// What one point takes, while no pass has had more.
@@ -46,29 +47,31 @@ impl Waiting {
         [&self.cosines, &self.flows, &self.running].into_iter().map(Buffer::charged_bytes).sum()
     }
 
-    /// Forgets the points, for so many others.
-    pub fn move_to(&mut self, lanes: usize) -> Result<()> {
-        self.known.fill(0);
+    /// For a pass of so many points, in which nothing has flowed yet.
+    pub fn begin(&mut self, lanes: usize) -> Result<()> {
         self.flows.clear();
         self.flows.resize(self.panels.numbers.len() * lanes, 0.0)?;
         self.cosines.set_len(self.flows.len())?;
         self.running.set_len((STAGE_GATES * self.panels.all.len() + 1) * lanes)
     }
 
-    /// Turns the flows into slopes, after the last block of a stage.
+    pub fn forget_points(&mut self) {
+        self.known.fill(0);
+    }
+
+    /// Turns the flows through a band's gates into slopes, once all of its stages have run.
     pub fn leave<const L: usize>(
         &mut self,
         (course, cache): (Course<'_>, &mut TurnCache),
-        stage: usize,
+        band: Range<usize>,
         gradient: &mut Slopes<'_, L>,
     ) -> Result<()> {
-        for later in stage + 1..std::mem::take(&mut self.flowed) {
-            let flows = &mut self.flows.as_chunks_mut::<L>().0[self.panels.gates(later)];
+        for stage in band {
+            let flows = &self.flows.as_chunks::<L>().0[self.panels.gates(stage)];
             let gates = flows.iter().rfold(0, |gates, flow| gates << 1 | u64::from(*flow != [0.0; L]));
             if gates != 0 {
-                let turns = cache.get(course, later)?;
+                let turns = cache.get(course, stage)?;
                 gradient.add_flows(&turns, gates & turns.varied, flows);
-                flows.fill([0.0; L]);
             }
         }
         Ok(())
@@ -166,10 +169,9 @@ pub fn add_flows<'a, const L: usize>(
     of_outputs: &[Lanes<L>],
     band_end: usize,
 ) {
-    let (block, stage, Waiting { panels, flows, flowed, running, .. }) = (outputs.block, outputs.stage, waiting);
+    let (block, stage, Waiting { panels, flows, running, .. }) = (outputs.block, outputs.stage, waiting);
     let (flows, running) = (flows.as_chunks_mut::<L>().0, running.as_chunks_mut::<L>().0);
     let (plus, mut more, mut kept) = (|a, b| zip(a, b, |a, b| a + b), [[0.0; L]; STAGE_GATES], 0);
-    *flowed = block.furthest().min(band_end).max(*flowed);
     running.fill([0.0; L]);
     for panel in set_bits(outputs.panels) {
         let (masks, mut start) = (outputs.masks(panels, panel, &mut kept, true), 0);
