@@ -74,6 +74,8 @@ impl Planes {
 
 /// From keys and paths to the masks of up to 64 tests.
 pub struct Masker {
+    /// The stage or the leg whose tests those are, if they are one's.
+    stage: usize,
     /// For each word that is tested. Any beyond the first `tested` are spare.
     words: Vec<(usize, WordMap)>,
     tested: usize,
@@ -87,7 +89,7 @@ impl Masker {
     pub const WORD_BYTES: usize = size_of::<(usize, WordMap)>();
 
     pub fn empty() -> Self {
-        Self { words: Vec::new(), tested: 0, changes: WordMap::empty(), has_changes: false }
+        Self { stage: usize::MAX, words: Vec::new(), tested: 0, changes: WordMap::empty(), has_changes: false }
     }
 
     /// Takes each word that is tested, with the tests of each of its bits.
@@ -123,9 +125,8 @@ impl Masker {
 
 /// From keys and paths to masks in one stage, and from those to the joined entries of their gates.
 pub struct Lookup<J: Join> {
-    stage: usize,
     pub turns: Arc<Turns>,
-    masker: Masker,
+    masker: Box<Masker>,
     pub entries: Tables<J>,
     /// If it is a [leg's](super::legs): its first stage that is waited through, and the gates from there to each later one.
     first_stage: usize,
@@ -166,7 +167,7 @@ pub struct Lookups<'a, J: Join, F> {
     shifts: &'a Planes,
     stage: usize,
     own: Arc<Turns>,
-    near: Vec<Lookup<J>>,
+    near: Vec<Option<Lookup<J>>>,
     set_entries: F,
 }
 
@@ -196,7 +197,7 @@ impl<'a, J: Join, F: Fn(&Turns, &mut [J::Entry])> Lookups<'a, J, F> {
     pub fn turns(&mut self, stage: usize) -> Result<Arc<Turns>> {
         let (place, stage) = self.locate(stage);
         match self.near.get(place) {
-            Some(lookup) if lookup.stage == stage => Ok(lookup.turns.clone()),
+            Some(Some(lookup)) if lookup.masker.stage == stage => Ok(lookup.turns.clone()),
             _ if stage == self.stage => Ok(self.own.clone()),
             _ => self.cache.get(self.course, stage),
         }
@@ -222,22 +223,39 @@ impl<'a, J: Join, F: Fn(&Turns, &mut [J::Entry])> Lookups<'a, J, F> {
     pub fn get(&mut self, stage: usize) -> Result<&Lookup<J>> {
         let (place, number) = self.locate(stage);
         let place = place.min(self.cache.near_stages);
-        while self.near.len() <= place {
-            let (turns, masker, entries) = (self.own.clone(), Masker::empty(), Tables::empty());
-            self.near.push(Lookup { stage: usize::MAX, turns, masker, entries, first_stage: 0, passed: Vec::new() });
+        if !matches!(self.near.get(place), Some(Some(lookup)) if lookup.masker.stage == number) {
+            self.make(place, stage, number)?;
         }
-        if self.near[place].stage != number {
-            let legs = self.cache.legs.iter().filter(|_| number != stage);
-            self.near[place].passed = legs.flat_map(|legs| legs.masks_from(stage)).collect();
-            self.near[place].first_stage = stage;
-            let (turns, mut entries) = (self.turns(stage)?, [J::NEUTRAL; STAGE_GATES]);
-            (self.set_entries)(&turns, &mut entries[..turns.window.len()]);
-            let lookup = &mut self.near[place];
-            lookup.entries.set(&entries);
+        Ok(self.near[place].as_ref().expect("it was made"))
+    }
+
+    #[inline(never)]
+    fn make(&mut self, place: usize, stage: usize, number: usize) -> Result<()> {
+        let (turns, mut entries) = (self.turns(stage)?, [J::NEUTRAL; STAGE_GATES]);
+        self.near.resize_with(self.near.len().max(place + 1), || None);
+        let lookup = self.near[place].get_or_insert_with(|| {
+            let masker = self.cache.spare_masker(number).take().unwrap_or_else(|| Box::new(Masker::empty()));
+            Lookup { turns: turns.clone(), masker, entries: Tables::empty(), first_stage: 0, passed: Vec::new() }
+        });
+        let legs = self.cache.legs.iter().filter(|_| number != stage);
+        (lookup.first_stage, lookup.passed) = (stage, legs.flat_map(|legs| legs.masks_from(stage)).collect());
+        (self.set_entries)(&turns, &mut entries[..turns.window.len()]);
+        lookup.entries.set(&entries);
+        if std::mem::replace(&mut lookup.masker.stage, number) != number {
             lookup.masker.set_tests(turns.window.tests.columns());
-            lookup.masker.set_shifts(self.shifts);
-            (lookup.stage, lookup.turns) = (number, turns);
         }
-        Ok(&self.near[place])
+        lookup.masker.set_shifts(self.shifts);
+        lookup.turns = turns;
+        Ok(())
+    }
+
+    /// Leaves the tests with the cache, since the next stage's outputs wait through much the same stages.
+    pub fn put_away(mut self) {
+        for lookup in self.near.iter_mut().rev() {
+            if let Some(Lookup { masker, .. }) = lookup.take() {
+                let spare = self.cache.spare_masker(masker.stage);
+                *spare = Some(masker);
+            }
+        }
     }
 }

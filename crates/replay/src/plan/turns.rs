@@ -130,6 +130,9 @@ pub struct TurnCache {
     waits: u64,
     /// The stages that may keep their tables from one block to the next.
     pub near_stages: usize,
+    /// Their maskers, between stages. They need be no more than the most stages from an output to its user.
+    maskers: Vec<Option<Box<Masker>>>,
+    reach: usize,
     /// What those tables take.
     other_bytes: u64,
     charge: Reservation,
@@ -146,6 +149,8 @@ impl TurnCache {
             room_bytes: 0,
             waits: 0,
             near_stages: 0,
+            maskers: Vec::new(),
+            reach: 1,
             other_bytes: 0,
             charge,
         }
@@ -154,6 +159,7 @@ impl TurnCache {
     /// Counts the later stages that the outputs of one wait through.
     pub fn expect_waits(&mut self, stage: usize, outputs: Outputs) {
         self.waits += u64::from(outputs.furthest).saturating_sub(stage as u64 + 1);
+        self.reach = self.reach.max((outputs.furthest as usize).saturating_sub(stage));
     }
 
     /// Reserves room for the last so many stages at one point, in proportion to the bytes that the cache serves.
@@ -185,6 +191,13 @@ impl TurnCache {
         for (_, turns) in &mut self.kept {
             Arc::get_mut(turns).expect("no stage is under way").move_to(points);
         }
+    }
+
+    /// Where that of a stage is left. Stages that are far apart share a place.
+    pub(super) fn spare_masker(&mut self, stage: usize) -> &mut Option<Box<Masker>> {
+        let places = self.near_stages.clamp(1, self.reach);
+        self.maskers.resize_with(places, || None);
+        &mut self.maskers[stage % places]
     }
 
     pub fn is_known_blank(&self, stage: usize) -> bool {

@@ -148,7 +148,7 @@ impl Keyed {
             kept: Kept::default(),
             least: scratch.damping.least(),
         };
-        block::run(scratch, stage, &turns, &mut loaded)
+        block::run(scratch, stage, &turns, &mut loaded).map(|()| loaded.lookups.put_away())
     }
 }
 
@@ -193,6 +193,7 @@ pub fn sweep<'a, 'b, const L: usize>(
             add_flows(&lookup.turns, &arrays.waits, &flows[..front.visits], gradient);
         }
     }
+    lookups.put_away();
     Ok(first_flow)
 }
 
