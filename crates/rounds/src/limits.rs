@@ -113,6 +113,12 @@ pub const MAX_TRADED_SLICES: usize = 8;
 /// The groups that trade small results in one step. A further step costs about as much as four messages.
 pub const REDUCING_RADIX: u32 = 8;
 
+/// On more processes, each group would send 15 copies of its result or more. So a result of over the size below goes up the tree and
+/// down again, which takes one more hop and two copies.
+pub const MAX_TRADING_PROCESSES: u32 = 1024;
+/// See [`MAX_TRADING_PROCESSES`].
+pub const MAX_TRADED_BYTES: usize = 512;
+
 /// A pass whose frames are larger than this in the mean does not send them early. Their bytes cost more than their
 /// packets, and over loopback they would only leave the cache while they wait.
 pub const EARLY_FRAME_BYTES: usize = 24 << 10;

@@ -13,7 +13,7 @@ use zerocopy::IntoBytes;
 
 use super::Rounds;
 use crate::error::require;
-use crate::limits::{GROUP_RANKS, REDUCING_RADIX, SMALL_COLLECTIVE_BYTES};
+use crate::limits::{GROUP_RANKS, MAX_TRADED_BYTES, MAX_TRADING_PROCESSES, REDUCING_RADIX, SMALL_COLLECTIVE_BYTES};
 use crate::link::{Label, Purpose};
 use crate::memory::Plain;
 use crate::{Error, Result};
@@ -104,6 +104,10 @@ impl Rounds {
         }
         if let Some(runs) = self.runs_to_reduce(size_of_val(values)) {
             return self.all_reduce_at_heads(&runs, values, combine);
+        }
+        if self.size() > MAX_TRADING_PROCESSES && size_of_val(values) > MAX_TRADED_BYTES {
+            self.reduce_within(self.size(), values, combine)?;
+            return self.broadcast_within(self.size(), 0, size_of::<T>(), values.as_mut_bytes());
         }
         self.reduce_within(GROUP_RANKS, values, combine)?;
         if self.rank().is_multiple_of(GROUP_RANKS) {
