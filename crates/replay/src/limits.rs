@@ -97,6 +97,18 @@ pub fn most_moved_weight(own_weight: u64) -> u32 {
     (own_weight / 32).max(BLOCK_VISITS as u64) as u32
 }
 
+/// Up to so many ranks, each stage adds up a table of the demand for all of them. It has 2 KiB at most.
+pub const MOST_TABLED_RANKS: usize = 64;
+
+/// On more, so many stages do after one that was worth it.
+pub const TABLED_STAGES: u32 = 8;
+
+/// Whether a stage has sent a rank so much more than the mean that a replay waits for it longer than a round takes. The groups
+/// must also outweigh the table, so that its P squared bytes never grow past theirs.
+pub fn is_worth_a_table(most_bytes: u64, mean_bytes: u64, processes: u64) -> bool {
+    most_bytes > mean_bytes + mean_bytes / 2 + (48 << 10) && mean_bytes >= 8 * processes
+}
+
 /// The grades in which wishes for a rank are added up. Every rank holds those of all, so many ranks get fewer.
 pub fn strengths(processes: u32) -> usize {
     (4096 / processes as usize).clamp(1, 8)

@@ -55,5 +55,6 @@ mod standard_input;
 mod stored_folders;
 mod support;
 mod tracing;
+mod traffic;
 mod wrappers;
 mod written_files;

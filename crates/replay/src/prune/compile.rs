@@ -11,6 +11,7 @@ use super::count::Counter;
 use super::draft::Draft;
 use super::ends::{Ends, find_worths};
 use super::exchange::Exits;
+use super::moving::Parcels;
 use super::parcel::{self, Context};
 use super::rates::{RateAdder, shares};
 use super::requests::Requests;
@@ -87,8 +88,8 @@ impl Compiler {
     }
 
     /// Makes blocks of the parcels of one pass.
-    pub fn add(&mut self, parcels: &mut Buffer<u8>, target: &mut Target<'_>) -> Result<()> {
-        if parcels.is_empty() {
+    pub fn add(&mut self, parcels: &mut Parcels, target: &mut Target<'_>) -> Result<()> {
+        if parcels.bytes.is_empty() && parcels.drafts.in_use().is_empty() {
             return Ok(());
         }
         if self.distinct.is_none() {
@@ -125,18 +126,20 @@ impl Compiler {
 }
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn write_blocks<'a>(compiler: &mut Compiler, parcels: &mut Buffer<u8>, target: &mut Target<'a>) -> Result<()> {
+fn write_blocks<'a>(compiler: &mut Compiler, parcels: &mut Parcels, target: &mut Target<'a>) -> Result<()> {
     let Compiler { exits, outputs, gates, draft, arranger, groups, valued_keys, counter, cache, adder, .. } = compiler;
     let Target { context: context @ Context { stage, last, .. }, circuit, window, block_visits, large_visits, .. } =
         *target;
     let Target { plan: Plan { stages, blocks, worths, seeds, .. }, inputs, requests, algebra, .. } = target;
     let outputs = outputs.get_or_insert_default();
+    let draft_bytes = if parcels.bytes.is_empty() { parcels.draft_bytes } else { 4 * parcels.bytes.len() as u64 };
+    let (mut drafts, parcels) = (parcels.drafts.in_use().iter_mut(), &mut parcels.bytes);
     let mut ends =
         Ends { context, window, inputs, requests, seeds, outputs, exits, valued_keys, algebra: *algebra, worths };
     let (mut turns, mut lookups) = (Vec::new(), None);
     let (course, mut of_rates) = (Course { circuit, stages, last, points: &[] }, Vec::new());
     let own_turns = |cache: &mut TurnCache| -> Result<_> {
-        cache.make_room(circuit, last - stage, 4 * parcels.len() as u64)?;
+        cache.make_room(circuit, last - stage, draft_bytes)?;
         Ok(Arc::new(cache.wanted.of(window.angles.clone(), window.tests.clone(), &[])))
     };
     if matches!(compiler.distinct, Some(Some(_))) || !compiler.kinds.is_empty() {
@@ -155,9 +158,16 @@ fn write_blocks<'a>(compiler: &mut Compiler, parcels: &mut Buffer<u8>, target: &
         lookups = Some(Lookups::new(course, cache, &compiler.shifts, (stage, own), counts));
     }
     let mut taken = 0;
-    while taken < parcels.len() {
-        draft.clear();
-        taken += parcel::unpack(&parcels[taken..], context, block_visits, draft)?;
+    loop {
+        let draft = match drafts.next() {
+            Some(unpacked) => unpacked,
+            None if taken < parcels.len() => {
+                draft.clear();
+                taken += parcel::unpack(&parcels[taken..], context, block_visits, draft)?;
+                &mut *draft
+            }
+            None => break,
+        };
         let is_large = Fork::LargeBlock.take(draft.users.len() > large_visits);
         if is_large && taken == parcels.len() {
             parcels.release();

@@ -5,6 +5,7 @@ use hashferry_core::{Budget, Buffer, Error, PostOptions, Result, Route, World};
 use zerocopy::IntoBytes;
 
 use super::lane::{Counts, Inputs, Lane, LaneWriter, Widths};
+use super::pressure::Pressures;
 use super::requests::{Request, Requests, User};
 use super::waiting::Waiting;
 use crate::limits::BATCH;
@@ -35,12 +36,14 @@ impl Exits {
 }
 
 /// Sends all requests, and hands those that arrive to `waiting`. Returns the route of the exits, and sets `targets` to
-/// the slots at its end. All ranks must call it.
+/// the slots at its end. The lanes also bring the ranks' pressures, for which this one gives its [report](Pressures::report).
+/// All ranks must call it.
 pub fn run(
     world: &mut World,
     stage: usize,
     (exits, targets): (&Exits, &mut Buffer<u32>),
     (requests, waiting): (&mut Requests, &mut Waiting),
+    (pressures, [inputs, drawn_bytes]): (&mut Pressures, [u64; 2]),
 ) -> Result<Route> {
     let (mut route, mut cursors) = (PostedRoute::new(world), vec![0u32; world.size() as usize]);
     let Requests { ids, first_slot, own, others } = &*requests;
@@ -48,6 +51,7 @@ pub fn run(
     let (widths, mut rest) = (Widths::of(&exits.slots, inputs_left), 0..0);
     let mut batch = [Request { visit: 0, user: User::NOBODY }; BATCH];
     targets.clear();
+    let report = pressures.report(inputs, drawn_bytes);
     for pass in 0.. {
         let (owners, slots) = (share(&exits.ranks, pass), share(&exits.slots, pass));
         let room = PASS_BYTES - slots.len() * widths.slot_bytes;
@@ -55,26 +59,29 @@ pub fn run(
         let room = room - inputs.visits.len() * widths.own_bytes;
         rest = rest.end..others.ranks.len().min(rest.end + room / size_of::<Request>());
         route.start_pass(owners);
-        let votes = [route.vote().into()];
+        let (sums, maxima) = (&report.sums, &[route.vote().into(), report.drawn_bytes]);
         let heads = size_lanes(&route, [inputs.ranks, &others.ranks[rest.clone()]], widths, &mut cursors);
 
         let has_more = !share(&exits.ranks, pass + 1).is_empty()
             || !inputs_left.visits.is_empty()
             || rest.end < others.ranks.len();
         // A rank is sent no more than a request for each of its visits, and a slot for each of its inputs.
-        let options = PostOptions { has_more, prompt_bytes: usize::MAX, maxima: &votes, ..PostOptions::default() };
+        let options = PostOptions { has_more, prompt_bytes: usize::MAX, sums, maxima, ..PostOptions::default() };
         let mut post = post_with(world, &mut cursors, options)?;
         let mut writer = LaneWriter { widths, frame: post.frame(), cursors: &mut cursors };
-        heads.into_iter().for_each(|(rank, counts)| writer.head(rank, counts));
+        heads.into_iter().for_each(|(rank, counts)| writer.head(rank, report.byte, counts));
         writer.slots(owners, slots);
         writer.own(inputs);
         rest.clone().for_each(|other| writer.put(others.ranks[other], others.requests[other].as_bytes()));
 
         let mut delivery = post.exchange()?;
         let (has_more, most) = (delivery.has_more(), delivery.maxima()[0] as u32);
+        pressures.survey(report, delivery.sums(), delivery.maxima()[1]);
+        pressures.hear(report, ids.rank, report.byte);
         delivery.read(|source, lane| {
             let lane =
                 Lane::read(lane).ok_or_else(|| Error::Malformed(format!("rank {source} sent a malformed lane")))?;
+            pressures.hear(report, source, lane.report);
             let slots = lane.slots();
             route.arrive(source, slots.len());
             targets.extend_by(slots.len())?.iter_mut().zip(slots).for_each(|(target, slot)| *target = slot);

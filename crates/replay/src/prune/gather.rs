@@ -43,7 +43,7 @@ impl Dealer {
     /// All ranks must call it.
     pub fn tally(self, world: &mut World, parcels: &Parcels, requests: usize) -> Result<Tally> {
         let (is_leaving, mut sums) = (!parcels.feed_only(self.host(world.size())), [0; 4 + LOTS]);
-        sums[..4].copy_from_slice(&[parcels.weight(), requests as u64, is_leaving.into(), parcels.has_more.into()]);
+        sums[..4].copy_from_slice(&[parcels.weight, requests as u64, is_leaving.into(), parcels.has_more.into()]);
         sums[4 + world.rank() as usize % LOTS] = parcels.draft_bytes;
         world.all_reduce(&mut sums, |a, b| a + b)?;
         let [size, requests, leaving, unfinished, lot_bytes @ ..] = sums;

@@ -2,7 +2,7 @@
 //!
 //! | part | bytes |
 //! | --- | --- |
-//! | head | the number of slots with their size, and that of the stage's own requests; if there are any, a byte for their widths |
+//! | head | the sender's [report](super::pressure); the number of slots with their size, and that of the stage's own requests; if there are any, a byte for their widths |
 //! | slots | one for each output that the lane will carry in a replay |
 //! | own requests | a visit and a slot each, as one number |
 //! | other requests | whole |
@@ -67,7 +67,7 @@ impl Widths {
 
     /// Those of a lane up to its other requests.
     pub fn bytes(self, counts: Counts) -> usize {
-        let head = self.numbers(counts).map(number_bytes).iter().sum::<usize>() + usize::from(counts.own > 0);
+        let head = 1 + self.numbers(counts).map(number_bytes).iter().sum::<usize>() + usize::from(counts.own > 0);
         head + counts.slots as usize * self.slot_bytes + counts.own as usize * self.own_bytes
     }
 }
@@ -81,7 +81,8 @@ pub struct LaneWriter<'a> {
 }
 
 impl LaneWriter<'_> {
-    pub fn head(&mut self, rank: u32, counts: Counts) {
+    pub fn head(&mut self, rank: u32, report: u8, counts: Counts) {
+        self.put(rank, &[report]);
         for number in self.widths.numbers(counts) {
             put_number(number, |byte| self.put(rank, &[byte]));
         }
@@ -124,6 +125,7 @@ impl LaneWriter<'_> {
 }
 
 pub struct Lane<'a> {
+    pub report: u8,
     widths: Widths,
     counts: Counts,
     /// From the slots on.
@@ -133,6 +135,7 @@ pub struct Lane<'a> {
 
 impl<'a> Lane<'a> {
     pub fn read(mut bytes: &'a [u8]) -> Option<Self> {
+        let report = *bytes.split_off_first()?;
         let (slots, own) = (take_number(&mut bytes)?, take_number(&mut bytes)?);
         let counts = Counts { slots: (slots / 4).try_into().ok()?, own: own.try_into().ok()? };
         let both = if own > 0 { *bytes.split_off_first()? } else { 0 };
@@ -142,7 +145,7 @@ impl<'a> Lane<'a> {
             visit_bits: (both / 8 + 1).into(),
         };
         let others = bytes.get(slots / 4 * widths.slot_bytes + own * widths.own_bytes..)?;
-        Some(Self { widths, counts, bytes, others: <[Request]>::ref_from_bytes(others).ok()? })
+        Some(Self { report, widths, counts, bytes, others: <[Request]>::ref_from_bytes(others).ok()? })
     }
 
     #[inline(always)]
@@ -189,7 +192,7 @@ mod tests {
             let (widths, counts) = (Widths::of(&slots, inputs), Counts { slots: slots.len() as u32, own: visits.len() as u32 });
             let mut frame = vec![0; widths.bytes(counts) + others.as_bytes().len()];
             let mut writer = LaneWriter { widths, frame: &mut frame, cursors: &mut [0] };
-            writer.head(0, counts);
+            writer.head(0, 77, counts);
             writer.slots(&[0; 40], &slots);
             let mut later = inputs;
             writer.own(later.split_off(3));
@@ -197,13 +200,14 @@ mod tests {
             writer.put(0, others.as_bytes());
 
             let lane = Lane::read(&frame).unwrap();
+            prop_assert_eq!(lane.report, 77);
             prop_assert!(lane.slots().eq(slots));
             prop_assert!(lane.own().eq(visits.iter().copied().zip(inputs.first_slot..=u32::MAX)));
             prop_assert_eq!(lane.others.as_bytes(), others.as_bytes());
         }
 
         #[test]
-        fn any_bytes_are_refused_or_hold_all_that_is_read(head in [0..40u8, 0..5u8], rest in vec(any::<u8>(), 0..80)) {
+        fn any_bytes_are_refused_or_hold_all_that_is_read(head in [0..255u8, 0..40u8, 0..5u8], rest in vec(any::<u8>(), 0..80)) {
             for bytes in [[&head, &rest[..]].concat(), rest] {
                 if let Some(lane) = Lane::read(&bytes) {
                     let counts = Counts { slots: Vec::from_iter(lane.slots()).len() as u32, own: lane.own().count() as u32 };

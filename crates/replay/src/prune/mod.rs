@@ -14,11 +14,13 @@ mod lane;
 mod moving;
 mod parcel;
 mod placement;
+mod pressure;
 mod rates;
 mod requests;
 mod segments;
 mod select;
 mod source;
+mod unpacked;
 mod waiting;
 mod wish;
 
@@ -31,6 +33,7 @@ use self::exchange::Exits;
 use self::gather::Dealer;
 use self::moving::Parcels;
 use self::parcel::Context;
+use self::pressure::Pressures;
 use self::requests::{Requests, User};
 use self::select::Selector;
 use self::source::Selection;
@@ -69,6 +72,7 @@ pub struct Prune {
     reader: RecordReader,
     plan: Plan,
     waiting: Waiting,
+    pressures: Pressures,
     users: Buffer<User>,
     requests: Requests,
     selector: Selector,
@@ -92,10 +96,17 @@ impl Prune {
         let (record, counts) = end_build(world, &mut |visit| requests.push(visit, value))?;
         let mut waiting = Waiting::new(world.budget(), record.visits())?;
         let (exits, mut targets) = (Exits::new(world.budget()), Buffer::new(world.budget()));
-        exchange::run(world, record.stages.len(), (&exits, &mut targets), (&mut requests, &mut waiting))?;
+        let mut pressures = Pressures::new(world)?;
+        exchange::run(
+            world,
+            record.stages.len(),
+            (&exits, &mut targets),
+            (&mut requests, &mut waiting),
+            (&mut pressures, [0; 2]),
+        )?;
         let position =
             Position { terms: counts[0], inputs: 0, dealt_bytes: 0, is_all_gathered: true, largest_round: 0 };
-        Ok((Self::new(world, words, position, record, Plan::new(world), waiting)?, counts))
+        Ok((Self::new(world, words, position, record, Plan::new(world), waiting, pressures)?, counts))
     }
 
     fn new(
@@ -105,6 +116,7 @@ impl Prune {
         mut record: Record,
         plan: Plan,
         waiting: Waiting,
+        pressures: Pressures,
     ) -> Result<Self> {
         let budget = world.budget();
         Ok(Self {
@@ -113,6 +125,7 @@ impl Prune {
             record,
             plan,
             waiting,
+            pressures,
             users: Buffer::new(budget),
             requests: Requests::new(world),
             selector: Selector::new(budget),
@@ -128,12 +141,14 @@ impl Prune {
         let Some(position) = world.saved().optional_value("stage pruning")? else { return Ok(None) };
         let Some(waiting) = Waiting::restore(world)? else { return Ok(None) };
         let (record, plan) = (Record::restore(world)?, Plan::restore(world)?);
-        Self::new(world, words, position, record, plan, waiting).map(Some)
+        let pressures = Pressures::restore(world)?;
+        Self::new(world, words, position, record, plan, waiting, pressures).map(Some)
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
         save.value("stage pruning", &self.position);
         self.waiting.save(save);
+        self.pressures.save(save);
         self.record.save(save);
         self.plan.save(save);
     }
@@ -179,8 +194,11 @@ impl Prune {
             self.compiler.release_scratch(world.budget());
         }
         let (exits, waits) = ((&self.compiler.exits, &mut self.targets), (&mut self.requests, &mut self.waiting));
+        self.pressures.fed += u64::from(stage.outputs.staying);
+        let own = (&mut self.pressures, [self.position.inputs, std::mem::take(&mut self.parcels.drawn_bytes)]);
         let route =
-            kept.has_requests.then(|| exchange::run(world, self.record.stages.len(), exits, waits)).transpose()?;
+            kept.has_requests.then(|| exchange::run(world, self.record.stages.len(), exits, waits, own)).transpose()?;
+        self.pressures.fed += route.as_ref().map_or(0, |route| route.arrived() as u64);
         // The outputs that leave follow those for the value.
         let sources = &mut self.compiler.exits.slots;
         sources.iter_mut().zip(stage.outputs.valued..).for_each(|(source, output)| *source = output);
@@ -201,7 +219,20 @@ impl Prune {
     /// Compiles the last stage's groups where their outputs go or, while all stages have been small, on the ranks whose turn
     /// it is.
     fn compile(&mut self, world: &mut World, circuit: &Circuit, algebra: &mut dyn Algebra) -> Result<(Kept, Outputs)> {
-        let Self { position, record, reader, plan, waiting, users, requests, selector, parcels, compiler, .. } = self;
+        let Self {
+            position,
+            record,
+            reader,
+            plan,
+            waiting,
+            pressures,
+            users,
+            requests,
+            selector,
+            parcels,
+            compiler,
+            ..
+        } = self;
         let (recorded, stage) = (record.last(), record.stages.len() - 1);
         let context = Context { stage, last: stage + 1 + plan.stages.len(), ids: Ids::of(world) };
         let (window, large_visits) =
@@ -219,6 +250,7 @@ impl Prune {
             Target { context, circuit, window, block_visits, large_visits, plan, inputs, requests, algebra };
         let mut kept = Kept { has_requests: true, has_round: true };
         compiler.start_stage()?;
+        parcels.drafts.block_visits = block_visits;
         for pass in 0.. {
             let least_bytes = if position.is_all_gathered { LARGEST_LOT_BYTES as usize } else { 0 };
             parcels.start_pass(context, pass);
@@ -243,12 +275,12 @@ impl Prune {
                 (position.is_all_gathered, position.dealt_bytes) = (tally.is_small(), dealer.dealt_bytes);
             }
             if !position.is_all_gathered {
-                parcels.place(world)?;
+                parcels.place(world, pressures)?;
             }
             if is_small_rank && !parcels.has_more {
                 engine::trim_posts(world);
             }
-            compiler.add(&mut parcels.bytes, &mut target)?;
+            compiler.add(parcels, &mut target)?;
             if !parcels.has_more {
                 break;
             }

@@ -8,6 +8,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use super::draft::{KeptPair, VISIT_BYTES};
 use super::parcel::{self, Context, Group, Members};
 use super::placement::Placement;
+use super::pressure::Pressures;
+use super::unpacked::Drafts;
 use super::wish::{Wish, Wisher};
 use crate::limits::{LEAST_MOVED_WEIGHT, most_moved_weight};
 
@@ -26,6 +28,12 @@ pub struct Parcels {
     /// Those that are to go, and after the move those that have come, in order of source.
     pub bytes: Buffer<u8>,
     labels: Buffer<Label>,
+    /// One rank has these instead.
+    pub drafts: Drafts,
+    /// Their visits and pairs.
+    pub weight: u64,
+    /// Those that have come in this stage with no table, but for the groups that could not move.
+    pub drawn_bytes: u64,
     wisher: Wisher,
     /// The first one's number among the groups of all ranks and stages.
     first: u64,
@@ -38,28 +46,37 @@ pub struct Parcels {
 impl Parcels {
     pub fn new(budget: &Budget, words: usize) -> Self {
         let (bytes, labels) = (Buffer::new(budget), Buffer::new(budget));
-        Self { words, bytes, labels, wisher: Wisher::new(), first: 0, draft_bytes: 0, has_more: false }
+        let drafts = Drafts::new(budget, words);
+        Self {
+            words,
+            bytes,
+            labels,
+            drafts,
+            weight: 0,
+            drawn_bytes: 0,
+            wisher: Wisher::new(),
+            first: 0,
+            draft_bytes: 0,
+            has_more: false,
+        }
     }
 
     pub fn start_pass(&mut self, context: Context, pass: u64) {
         self.bytes.clear();
         self.labels.clear();
+        self.drafts.clear();
         self.first = mix(mix((context.stage as u64) << 32 | u64::from(context.ids.rank)) ^ pass);
-        (self.draft_bytes, self.has_more) = (0, false);
+        (self.weight, self.draft_bytes, self.has_more) = (0, 0, false);
     }
 
     pub fn release(&mut self) {
         self.bytes.release();
         self.labels.release();
+        self.drafts.release();
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.bytes.len() + size_of_val(&*self.labels)
-    }
-
-    /// Their visits and pairs.
-    pub fn weight(&self) -> u64 {
-        self.labels.iter().map(|label| u64::from(label.weight)).sum()
+        if self.labels.is_empty() { self.draft_bytes as usize } else { self.bytes.len() + size_of_val(&*self.labels) }
     }
 
     /// Whether one rank has all of the inputs that their outputs become.
@@ -71,18 +88,42 @@ impl Parcels {
     pub fn push(&mut self, group: &Group<'_>, members: &mut Members<'_>, context: Context) -> Result<()> {
         let (luck, wisher) = (mix(!self.first ^ self.labels.len() as u64), &mut self.wisher);
         let (start, visits, pairs) = (self.bytes.len(), group.kept.visits as usize, group.kept.pairs as usize);
-        let wish = parcel::pack(group, members, context, (wisher, luck), &mut self.bytes)?;
+        self.weight += (visits + pairs) as u64;
         self.draft_bytes += (visits * VISIT_BYTES + pairs * size_of::<KeptPair>() + group.key.1) as u64;
+        if context.ids.size == 1 {
+            return self.drafts.push(group, members);
+        }
+        let wish = parcel::pack(group, members, context, (wisher, luck), &mut self.bytes)?;
         self.labels.push(Label { bytes: (self.bytes.len() - start) as u32, weight: (visits + pairs) as u32, wish })
     }
 
     /// Moves each to where its outputs go, as far as the ranks stay even. All ranks must call it.
-    pub fn place(&mut self, world: &mut World) -> Result<()> {
-        if world.size() == 1 {
-            return Ok(());
+    pub fn place(&mut self, world: &mut World, pressures: &Pressures) -> Result<()> {
+        let most_moved = most_moved_weight(self.weight);
+        match world.size() {
+            1 => Ok(()),
+            _ if pressures.need_table() => self.place_by_table(world, most_moved),
+            _ => self.place_by_pressures(world, pressures, most_moved),
         }
+    }
+
+    fn place_by_pressures(&mut self, world: &mut World, pressures: &Pressures, most_moved: u32) -> Result<()> {
+        let movable = self.labels.iter().filter(|label| label.weight <= most_moved);
+        let (judge, mut unmoved_bytes) = (pressures.judge(movable.map(|label| (label.wish, label.weight))), 0);
+        for (label, number) in self.labels.iter_mut().zip(0..) {
+            if label.weight <= most_moved {
+                label.wish.rank = judge.place(label.wish, self.first ^ number);
+            } else {
+                (label.wish.rank, unmoved_bytes) = (world.rank(), unmoved_bytes + label.bytes as usize);
+            }
+        }
+        self.send(world)?;
+        self.drawn_bytes += (self.bytes.len() - unmoved_bytes) as u64;
+        Ok(())
+    }
+
+    fn place_by_table(&mut self, world: &mut World, most_moved: u32) -> Result<()> {
         let mut placement = Placement::new(world.budget(), world.size())?;
-        let most_moved = most_moved_weight(self.weight());
         for label in self.labels.iter_mut() {
             if label.weight > most_moved {
                 label.wish = Wish { rank: world.rank(), strength: 255, ..label.wish };

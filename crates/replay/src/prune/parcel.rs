@@ -80,6 +80,32 @@ pub struct Members<'a> {
     pub openers: &'a mut [u32],
 }
 
+impl Members<'_> {
+    /// Lists a group's visits in their order, and its openers. Returns how many of those it has.
+    ///
+    /// `show` is given each pair: the places of its ends, a 1 for each that has been in a pair before, and its gate.
+    #[inline(always)]
+    pub fn walk(&mut self, group: &Group<'_>, mut show: impl FnMut([u32; 2], [u32; 2], u32)) -> usize {
+        let (pairs, nexts) = (self.pairs, &self.nexts[..self.pairs.len()]);
+        let (places, order, openers) = (&mut *self.places, &mut *self.order, &mut *self.openers);
+        let (mut number, mut named, mut opened) = (group.kept.first_pair as usize, 0, 0);
+        // A group of stage 0 has no pair.
+        order[0] = group.root;
+        for _ in 0..group.kept.pairs {
+            let (Pair { from, to, gate }, mut ends, named_before) = (pairs[number], [0; 2], named);
+            for (end, visit) in ends.iter_mut().zip([from, to]) {
+                let place = places[visit as usize];
+                (*end, order[named as usize]) = (place.min(named), visit);
+                (places[visit as usize], named) = (*end, named + (place >> 31));
+            }
+            show(ends, ends.map(|end| u32::from(end < named_before)), gate);
+            openers[opened] = from;
+            (number, opened) = (nexts[number] as usize, opened + (named - named_before) as usize / 2);
+        }
+        opened
+    }
+}
+
 /// Appends a group's parcel, and returns its wish.
 #[inline(always)]
 pub fn pack(
@@ -99,7 +125,14 @@ pub fn pack(
         |writer| {
             writer.put(count_bits.into(), WIDTH_BITS + count_bits + PATH_BYTES_BITS);
             put_long(writer, pairs << count_bits | visits, 2 * count_bits);
-            opened = put_pairs(writer, group, end_bits, members);
+            opened = members.walk(
+                group,
+                #[inline(always)]
+                |ends, _, gate| {
+                    let ends = u64::from(ends[1]) << end_bits | u64::from(ends[0]);
+                    writer.put(ends << GATE_BITS | u64::from(gate), GATE_BITS + 2 * end_bits);
+                },
+            );
             let (order, users) = (&members.order[..visits as usize], members.users);
             wish = wisher.wish(order.iter().map(|&visit| users[visit as usize]), context, luck);
             put_visits(writer, order, (members.earlier, users), (context, wish.rank));
@@ -115,31 +148,6 @@ pub fn pack(
     copy_at_least(key, &mut all[key_start..], length);
     bytes.truncate(key_start + length);
     Ok(wish)
-}
-
-/// Lists the group's visits in their order, and its openers. Returns how many of those it has.
-#[inline(always)]
-fn put_pairs(writer: &mut Writer<'_>, group: &Group<'_>, end_bits: u32, members: &mut Members<'_>) -> usize {
-    let (pairs, nexts) = (members.pairs, &members.nexts[..members.pairs.len()]);
-    let (places, order, openers) = (&mut *members.places, &mut *members.order, &mut *members.openers);
-    let (mut number, mut named, mut opened) = (group.kept.first_pair as usize, 0, 0);
-    // A group of stage 0 has no pair.
-    order[0] = group.root;
-    for _ in 0..group.kept.pairs {
-        let (Pair { from, to, gate }, mut ends, named_before) = (pairs[number], [0; 2], named);
-        for (end, visit) in ends.iter_mut().zip([from, to]) {
-            let place = places[visit as usize];
-            (*end, order[named as usize]) = (place.min(named), visit);
-            (places[visit as usize], named) = (*end, named + (place >> 31));
-        }
-        writer.put(
-            (u64::from(ends[1]) << end_bits | u64::from(ends[0])) << GATE_BITS | u64::from(gate),
-            GATE_BITS + 2 * end_bits,
-        );
-        openers[opened] = from;
-        (number, opened) = (nexts[number] as usize, opened + (named - named_before) as usize / 2);
-    }
-    opened
 }
 
 #[inline(always)]
@@ -203,7 +211,7 @@ fn take_long(reader: &mut Reader<'_>, width: u32) -> u64 {
 
 /// Appends the first bytes of a slice.
 #[inline(always)]
-fn append_front(from: &[u8], length: usize, bytes: &mut Buffer<u8>) -> Result<()> {
+pub fn append_front(from: &[u8], length: usize, bytes: &mut Buffer<u8>) -> Result<()> {
     let start = bytes.len();
     copy_at_least(from, bytes.extend_by(length + SLACK)?, length);
     bytes.truncate(start + length);
@@ -306,6 +314,7 @@ mod tests {
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
 
+    use super::super::unpacked::Drafts;
     use super::*;
 
     fn context(stage: usize) -> Context {
@@ -350,6 +359,18 @@ mod tests {
 
             unpack(&bytes[..], context, 64, &mut draft).unwrap();
             prop_assert_eq!((draft.users.len(), &draft.keys[..]), (2 * visits.len(), &[5, 8, 9, 5, 8, 9][..]));
+            let mut drafts = Drafts::new(&budget, 1);
+            drafts.block_visits = 64;
+            for _ in 0..2 {
+                let [places, order, openers] = &mut [[u32::MAX; 33]; 3];
+                let mut members = Members { earlier: &earlier, users: &users, paths, pairs: &pairs, nexts, places, order, openers };
+                drafts.push(&Group { root: 7, kept, key: (&[5, 8, 9, 7], 3) }, &mut members).unwrap();
+            }
+            let columns = |Draft { earlier, users, groups, pairs, openers, paths, keys, key_starts, .. }: &Draft| {
+                let visits = [earlier.as_bytes(), users.as_bytes(), groups.as_bytes(), pairs.as_bytes()];
+                [visits, [openers.as_bytes(), paths, keys, key_starts.as_bytes()]].map(|four| four.map(<[u8]>::to_vec))
+            };
+            prop_assert_eq!(Vec::from_iter(drafts.in_use().iter().map(columns)), [columns(&draft)]);
             let source = |place: u32| visits[place as usize % visits.len()];
             for place in 0..draft.users.len() {
                 let (visit, group) = (source(place as u32) as usize, (place / visits.len()) as u32);

@@ -1,4 +1,4 @@
-//! Grants the groups' wishes as far as the ranks stay even.
+//! Grants the groups' wishes as far as the ranks stay even, by a table. Many ranks mostly do [without](super::pressure).
 //!
 //! One reduction adds up the *demand* for each rank, by the strength of the wishes. A rank takes a little more than the mean,
 //! the strongest first. Each of the others goes to the nearest ranks that have room, in a binary tree over the ranks, so it
