@@ -2,6 +2,11 @@
 //!
 //! A lane has the number of its notices, the answers that its sender owes, the notices, and then rows, each after three
 //! bytes of its tag.
+//!
+//! A large rank runs *ahead*: it sweeps its next pass before it reads the last, so that it seldom waits for a rank that was slow
+//! for a moment. All ranks then answer the questions of a pass in the pass after next.
+
+use std::ops::Range;
 
 use hashferry_core::engine::{number_bytes, put_number, take_number};
 use hashferry_core::{Budget, Buffer, Error, Plain, PostOptions, Result, World, engine, prefetch};
@@ -34,8 +39,35 @@ pub struct Exchange {
     /// For each rank: its notices, and then where its next answer lies among those below.
     counts: Buffer<u32>,
     answers: Buffer<u8>,
-    /// It has memory only while a pass lands in it.
-    room: Buffer<u8>,
+}
+
+/// A rank runs ahead if it has so many terms for each byte of a pass. Two more passes are then a fortieth of its memory.
+const TERMS_PER_BYTE_AHEAD: usize = 2;
+
+/// What a pass is to carry.
+struct Load {
+    notices: Range<usize>,
+    has_more: bool,
+    /// So many of the first [askers](Mail::askers) get their answers, and so many of this rank's questions do.
+    askers: usize,
+    awaited: usize,
+    /// The next pass is swept before this one is read.
+    is_left_unread: bool,
+}
+
+/// A pass that has left, and is yet to be read.
+#[derive(Clone, Copy)]
+struct Sent {
+    awaited: usize,
+    questions: usize,
+    lands_in_notices: bool,
+}
+
+/// What all ranks know once they have read a pass.
+struct Outcome {
+    goes_on: bool,
+    /// The most terms of any rank.
+    most_terms: usize,
 }
 
 /// The answers that a pass brings, rank by rank, and where each rank's end.
@@ -60,7 +92,7 @@ impl Exchange {
     pub fn new(world: &World) -> Result<Self> {
         let (budget, size): (&Budget, _) = (world.budget(), world.size() as usize);
         let (cursors, counts) = (Buffer::zeroed(budget, size)?, Buffer::zeroed(budget, size)?);
-        Ok(Self { sweep: Sweep::new(budget), cursors, counts, answers: Buffer::new(budget), room: Buffer::new(budget) })
+        Ok(Self { sweep: Sweep::new(budget), cursors, counts, answers: Buffer::new(budget) })
     }
 
     /// Sweeps, if there are rules for that, and sends all notices. A pass takes about so many bytes from each rank.
@@ -76,6 +108,9 @@ impl Exchange {
         let (mut seen, mut sent) = (Seen::EMPTY, 0);
         self.cursors.set_len(world.size() as usize)?;
         self.counts.set_len(world.size() as usize)?;
+        let (own_terms, mut are_answers_late) = (cargo.terms.len() + cargo.mail.zeros.len(), false);
+        // Of the last pass: itself if it is unread, and the questions and askers that must wait for the pass after next.
+        let (mut unread, mut late_questions, mut late_askers) = (None::<Sent>, 0, 0);
         loop {
             sent = cargo.mail.unsent.refill(sent, most_notices)?;
             let mut is_swept = true;
@@ -90,69 +125,85 @@ impl Exchange {
             }
             let end = cargo.mail.unsent.len().min(sent + most_notices);
             let has_more = !is_swept || end < cargo.mail.unsent.len();
-            let goes_on = self.pass(world, cargo, sent..end, has_more)?;
+            let is_left_unread = are_answers_late && has_more && own_terms >= pass_bytes;
+            let askers = cargo.mail.askers.len() - std::mem::take(&mut late_askers);
+            let awaited = cargo.mail.asked.len() - late_questions - unread.map_or(0, |unread| unread.awaited);
+            let load = Load { notices: sent..end, has_more, askers, awaited, is_left_unread };
+            let pass = self.send(world, cargo, load, own_terms)?;
             sent = if cargo.mail.unsent.is_empty() || is_lean(world.size()) { 0 } else { end };
-            if !goes_on {
-                cargo.arrivals.finish(cargo.terms);
-                if is_lean(world.size()) {
-                    [&mut self.cursors, &mut self.counts].into_iter().for_each(Buffer::discard);
-                    cargo.mail.free_spare();
-                }
-                return cargo.mail.zeros.seal();
+            late_questions = if are_answers_late { pass.questions } else { 0 };
+            if let Some(earlier) = std::mem::replace(&mut unread, is_left_unread.then_some(pass)) {
+                self.receive(world, cargo, earlier)?;
             }
+            if is_left_unread {
+                continue;
+            }
+            let askers = cargo.mail.askers.len();
+            let Outcome { goes_on, most_terms } = self.receive(world, cargo, pass)?;
+            if !goes_on {
+                break;
+            }
+            late_askers = if are_answers_late { cargo.mail.askers.len() - askers } else { 0 };
+            are_answers_late = world.size() > 1 && most_terms >= TERMS_PER_BYTE_AHEAD * pass_bytes;
         }
+        cargo.arrivals.finish(cargo.terms);
+        if is_lean(world.size()) {
+            [&mut self.cursors, &mut self.counts].into_iter().for_each(Buffer::discard);
+            cargo.mail.free_spare();
+        }
+        cargo.mail.zeros.seal()
     }
 
-    /// Sends the rows that the sweep has listed, some of the notices, and the answers to the last pass's questions. Returns
-    /// whether another pass follows.
-    fn pass(
-        &mut self,
-        world: &mut World,
-        cargo: &mut Cargo<'_>,
-        notices: std::ops::Range<usize>,
-        has_more: bool,
-    ) -> Result<bool> {
-        measure(self, cargo, &cargo.mail.unsent.notices[notices.clone()]);
-        let is_lean = is_lean(world.size());
+    /// Sends the rows that the sweep has listed, some of the notices, and the answers that are due.
+    fn send(&mut self, world: &mut World, cargo: &mut Cargo<'_>, load: Load, own_terms: usize) -> Result<Sent> {
+        let (Load { notices, has_more, askers, awaited, is_left_unread }, is_lean) = (load, is_lean(world.size()));
+        measure(self, cargo, &cargo.mail.unsent.notices[notices.clone()], askers);
         let (nearby, prompt_bytes) = (cargo.packing.ranks_of_a_home(), prompt_lane_bytes(world.size()));
-        let options = PostOptions { has_more, nearby, prompt_bytes, ..PostOptions::default() };
+        let options = PostOptions { has_more, nearby, prompt_bytes, sums: &[], maxima: &[own_terms as u64] };
         let mut post = engine::post_with(world, &mut self.cursors, options)?;
-        let awaited = cargo.mail.asked.len();
-        write_mail(self, cargo.mail, cargo.packing, notices.clone(), post.frame())?;
+        let asked = cargo.mail.asked.len();
+        write_mail(self, cargo.mail, cargo.packing, (notices.clone(), askers), post.frame())?;
         write_rows(self, cargo.terms, post.frame());
         if is_lean {
             self.sweep.departures.discard();
-            cargo.mail.owed.discard();
+            cargo.mail.owed.trim();
             post.free_when_sent();
         }
-        if notices.end == cargo.mail.unsent.len() {
-            cargo.mail.unsent.clear();
+        let unsent = &mut cargo.mail.unsent;
+        if notices.end == unsent.len() {
+            unsent.clear();
         } else if is_lean {
-            free_first(&mut cargo.mail.unsent.notices, notices.end);
-            free_first(&mut cargo.mail.unsent.tails, notices.end);
+            free_first(&mut unsent.notices, notices.end);
+            free_first(&mut unsent.tails, notices.end);
         }
+        // The notices' memory is idle until the next sweep or the blocks, and about as large as what arrives.
+        let lands_in_notices = unsent.is_empty() && !is_left_unread;
+        if lands_in_notices {
+            post.land_in(&mut unsent.notices);
+        }
+        post.begin().map(|()| Sent { awaited, questions: cargo.mail.asked.len() - asked, lands_in_notices })
+    }
 
+    /// Reads the oldest pass that is unread.
+    fn receive(&mut self, world: &mut World, cargo: &mut Cargo<'_>, pass: Sent) -> Result<Outcome> {
         let mut answers =
-            Awaited::new(&cargo.mail.asked[..awaited], cargo.packing, &mut self.counts, &mut self.answers)?;
-        let goes_on = if cargo.mail.unsent.is_empty() {
-            // The notices' memory is idle until the blocks run, and about as large as what arrives.
-            cargo.mail.unsent.notices.trade(&mut self.room);
-            let goes_on = post.send_into(&mut self.room, |source, lane| read_lane(cargo, &mut answers, source, lane));
-            cargo.mail.unsent.notices.trade(&mut self.room);
-            goes_on?
-        } else {
-            post.send(|source, lane| read_lane(cargo, &mut answers, source, lane))?
-        };
+            Awaited::new(&cargo.mail.asked[..pass.awaited], cargo.packing, &mut self.counts, &mut self.answers)?;
+        let mut delivery = engine::finish_post(world)?;
+        delivery.read(|source, lane| read_lane(cargo, &mut answers, source, lane))?;
+        let outcome = Outcome { goes_on: delivery.has_more(), most_terms: delivery.maxima()[0] as usize };
+        if pass.lands_in_notices {
+            delivery.return_room(&mut cargo.mail.unsent.notices);
+        }
         if answers.arrived_bytes != answers.bytes.len() {
             return Err(malformed());
         }
         cargo.mail.flush(cargo.packing)?;
-        record_answers(self, cargo, awaited)?;
-        if is_lean {
+        record_answers(self, cargo, pass.awaited)?;
+        if is_lean(world.size()) {
             engine::trim_posts(world);
             self.answers.discard();
         }
-        Ok(goes_on)
+        Ok(outcome)
     }
 
     pub fn age(&mut self) {
@@ -161,11 +212,14 @@ impl Exchange {
     }
 }
 
-/// Makes room for what is about to arrive.
-fn free_first<T: Plain>(items: &mut Buffer<T>, count: usize) {
-    let count = count.min(items.len());
+fn remove_first<T: Plain>(items: &mut Buffer<T>, count: usize) {
     items.copy_within(count.., 0);
     items.truncate(items.len() - count);
+}
+
+/// Makes room for what is about to arrive.
+fn free_first<T: Plain>(items: &mut Buffer<T>, count: usize) {
+    remove_first(items, count.min(items.len()));
     items.trim();
 }
 
@@ -176,7 +230,7 @@ pub fn malformed() -> Error {
 
 /// Sets the cursors to the lanes' sizes, and the counts to their notices.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn measure<'a>(exchange: &mut Exchange, cargo: &Cargo<'a>, notices: &[Notice]) {
+fn measure<'a>(exchange: &mut Exchange, cargo: &Cargo<'a>, notices: &[Notice], askers: usize) {
     let (sizes, counts, packing) = (&mut exchange.cursors[..], &mut exchange.counts[..], cargo.packing);
     sizes.fill(0);
     counts.fill(0);
@@ -187,7 +241,9 @@ fn measure<'a>(exchange: &mut Exchange, cargo: &Cargo<'a>, notices: &[Notice]) {
         let rank = packing.owner(notice);
         (counts[rank], sizes[rank]) = (counts[rank] + 1, sizes[rank] + packing.bytes(notice) as u32);
     }
-    cargo.mail.askers.iter().for_each(|&[rank, count]| sizes[rank as usize] += count * packing.visit_bytes as u32);
+    cargo.mail.askers[..askers]
+        .iter()
+        .for_each(|&[rank, count]| sizes[rank as usize] += count * packing.visit_bytes as u32);
     for (size, count) in sizes.iter_mut().zip(counts) {
         *size += u32::from(*size > 0) * number_bytes(*count as usize) as u32;
         // One more than its notices marks a lane that is not empty.
@@ -200,7 +256,7 @@ fn write_mail(
     exchange: &mut Exchange,
     mail: &mut Mail,
     packing: Packing,
-    notices: std::ops::Range<usize>,
+    (notices, askers): (Range<usize>, usize),
     frame: &mut [u8],
 ) -> Result<()> {
     let cursors = &mut exchange.cursors[..];
@@ -208,7 +264,7 @@ fn write_mail(
         put_number(*count as usize - 1, |byte| (frame[*cursor as usize], *cursor) = (byte, *cursor + 1));
     }
     let mut owed = &mail.owed[..];
-    for &[rank, count] in mail.askers.iter() {
+    for &[rank, count] in &mail.askers[..askers] {
         let (cursor, owed) = (&mut cursors[rank as usize], owed.split_off(..count as usize).expect("they add up"));
         let lane = &mut frame[*cursor as usize..][..owed.len() * packing.visit_bytes];
         match packing.visit_bytes {
@@ -218,8 +274,9 @@ fn write_mail(
         }
         *cursor += lane.len() as u32;
     }
-    mail.owed.clear();
-    mail.askers.clear();
+    let answers = mail.owed.len() - owed.len();
+    remove_first(&mut mail.owed, answers);
+    remove_first(&mut mail.askers, askers);
 
     let (start, mut count) = (mail.asked.len(), 0);
     let asked = mail.asked.extend_by(notices.len())?;
@@ -286,8 +343,7 @@ fn record_answers<'a>(exchange: &mut Exchange, cargo: &mut Cargo<'a>, count: usi
         },
     );
     cargo.links.push_answers(answers, cargo.packing.visit_bits)?;
-    cargo.mail.asked.copy_within(count.., 0);
-    cargo.mail.asked.truncate(cargo.mail.asked.len() - count);
+    remove_first(&mut cargo.mail.asked, count);
     Ok(())
 }
 
