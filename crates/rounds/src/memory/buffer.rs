@@ -209,7 +209,7 @@ impl<T: Plain> Buffer<T> {
 impl Room {
     /// Whether the pages that it gives up are left idle.
     fn keeps_pages(&self) -> bool {
-        self.charge.budget().idle().is_wanted() && !self.huge && address_space_bytes().is_none()
+        self.charge.budget().idle().is_wanted() && !self.huge
     }
 
     /// Takes its idle pages off the budget's list, and returns where they end.
@@ -253,7 +253,7 @@ impl Room {
     #[inline(never)]
     fn trim_to(&mut self, len: usize, width: usize) {
         let bytes = (len * width).next_multiple_of(page_size());
-        if self.huge || address_space_bytes().is_some() {
+        if self.huge || !self.keeps_pages() && address_space_bytes().is_some() {
             self.shrink_to(len, width);
         } else if self.charge.bytes() > (bytes + UNTRIMMED_BYTES) as u64 {
             if self.keeps_pages() {

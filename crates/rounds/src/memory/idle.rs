@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 
+use hashferry_control::address_space_bytes;
 use rustix::param::page_size;
 
 use super::Budget;
@@ -33,18 +34,21 @@ struct Tail {
 
 /// While this lives, buffers keep the pages that they give up. It is for work that charges all that it takes, since memory
 /// that grows without a charge would come on top of them.
-pub struct KeptPages(Budget);
+pub struct KeptPages {
+    /// None under a limit on address space, which idle pages would count against.
+    budget: Option<Budget>,
+}
 
 impl KeptPages {
     /// Returns those that are idle now to the system.
     pub fn free_idle(&self) {
-        self.0.free_idle_pages();
+        self.budget.iter().for_each(Budget::free_idle_pages);
     }
 }
 
 impl Drop for KeptPages {
     fn drop(&mut self) {
-        self.0.idle().keepers.fetch_sub(1, Relaxed);
+        self.budget.iter().for_each(|budget| _ = budget.idle().keepers.fetch_sub(1, Relaxed));
         self.free_idle();
     }
 }
@@ -91,8 +95,9 @@ impl Idle {
 impl Budget {
     #[doc(hidden)]
     pub fn keep_pages(&self) -> KeptPages {
-        self.idle().keepers.fetch_add(1, Relaxed);
-        KeptPages(self.clone())
+        let budget = address_space_bytes().is_none().then(|| self.clone());
+        self.idle().keepers.fetch_add(budget.is_some().into(), Relaxed);
+        KeptPages { budget }
     }
 
     /// What buffers have given up and is still resident.
