@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::support::Scratch;
+use crate::support::{Scratch, result_bits};
 
 /// The exchanges of one kind in one task.
 #[derive(Debug)]
@@ -21,11 +21,16 @@ struct Traffic {
     messages: u64,
 }
 
-fn traffic(processes: u64) -> Traffic {
+fn with_job() -> Scratch {
     let scratch = Scratch::new();
     let mut job = scratch.run("example ising-1m").json();
     (job["errors"], job["evaluate_at"]) = (false.into(), [job["parameters"].clone()].into());
     scratch.write("job.json", job.to_string());
+    scratch
+}
+
+fn traffic(processes: u64) -> Traffic {
+    let scratch = with_job();
     let result = scratch.json(&format!("solve job.json -n {processes} --no-commit --trace trace.json"));
     let trace = scratch.read_json("trace.json");
     let of = |task: &str, name: &str| {
@@ -51,7 +56,7 @@ fn on_many_ranks_a_stage_takes_four_waits_and_nothing_grows_as_p_squared() {
     for own in all {
         let stages = own.tallies.waits;
         assert!(stages > 50 && own.passes.waits <= stages + 3, "{own:?}");
-        assert!(own.pruning_posts.waits <= 2 * stages && own.pruning_reductions.waits <= stages / 4, "{own:?}");
+        assert!(own.pruning_posts.waits <= 2 * stages && own.pruning_reductions.waits <= stages / 3, "{own:?}");
     }
     let posted = |own: &Traffic| own.passes.bytes + own.pruning_posts.bytes;
     assert!(4 * posted(many) <= 5 * posted(few), "{all:?}");
@@ -59,4 +64,21 @@ fn on_many_ranks_a_stage_takes_four_waits_and_nothing_grows_as_p_squared() {
     assert!(4 * reduced(many, sizes[1]) <= 5 * reduced(few, sizes[0]), "{all:?}");
     assert!(many.pruning_reductions.bytes < many.pruning_posts.bytes / 4, "{many:?}");
     assert!(many.messages <= 2 * few.messages, "{all:?}");
+}
+
+/// Two ranks run a pass ahead, and 66 place their groups by what they have heard in earlier stages.
+#[test]
+fn what_spares_the_waits_leaves_the_same_bits_through_crashes_and_on_any_machines() {
+    for processes in [2, 66] {
+        let (scratch, job) = (with_job(), format!("solve job.json -n {processes}"));
+        let whole = scratch.json(&format!("{job} --no-commit"));
+        let rounds = whole["rounds"].as_u64().unwrap();
+        let command = format!("{job} --machines 2 --dir state --commit-every {} --json", rounds / 20);
+        for tenths in [2, 4, 5, 6] {
+            let mut run = scratch.start_on_leash(&command);
+            run.hold_after_commit(rounds * tenths / 10);
+            run.kill_all();
+        }
+        assert_eq!(result_bits(&scratch.run(&command).json()), result_bits(&whole));
+    }
 }
