@@ -34,6 +34,10 @@ forks! {
     FiledZeros,
     /// Terms travel unfiltered, as when most of them ask or there are under 64 a rank.
     Unfiltered,
+    /// Classes are held to half of a rank's share: up to 65,536 terms after 64 stages.
+    DeepAndNarrow,
+    /// All of those terms may be one class instead: on one rank.
+    OneClass,
     /// A hash gives classes their ranks: under 16,384 terms, or even ones.
     HashedClasses,
     /// Scratch is freed at each step: over 64 ranks.

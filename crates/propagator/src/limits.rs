@@ -79,6 +79,22 @@ pub fn class_room(terms: u64, processes: u32, words: usize) -> u64 {
         .max(class_limit(terms, processes, words))
 }
 
+/// A build is *deep and narrow* if its terms still fit the second cache after so many stages.
+const LEAST_DEEP_STAGES: usize = 64;
+const MOST_NARROW_TERMS: usize = 1 << 16;
+
+pub fn is_deep_and_narrow(stages: usize, terms: u64, words: usize) -> bool {
+    stages >= LEAST_DEEP_STAGES && terms <= fewer_if_wide(MOST_NARROW_TERMS, words) as u64
+}
+
+/// The usual class would be several ranks' share of such a build, and all others would wait for it. So it aims at half of one
+/// share, but no lower than this. See `journal/deep-and-narrow.md`.
+const LEAST_NARROW_CLASS: u64 = 512;
+
+pub fn narrow_class_limit(terms: u64, processes: u32, words: usize) -> u64 {
+    (terms / u64::from(processes) / 2).max(LEAST_NARROW_CLASS).min(class_limit(terms, processes, words))
+}
+
 /// The pairs of a block, for each term that it may have. A class of a few qubits has 32, and on many ranks those would be most of
 /// what its rank holds. On a few, the longer stages are worth more.
 pub fn pairs_per_term(processes: u32) -> usize {

@@ -9,7 +9,7 @@ use proptest::test_runner::{RngAlgorithm, TestRng};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{Scratch, result_bits};
+use crate::support::{Scratch, eventually, result_bits};
 
 const JOBS: [&str; 4] = ["ising-ring.json", "shifts.json", "scatter.json", "rounded-hot-keys.json"];
 /// A `pauli` job whose backward pass has enough rounds to be stopped in.
@@ -107,6 +107,35 @@ fn survives_kills(job: &str) {
 #[test]
 fn pauli_survives_kills_in_the_build_and_in_a_backward_pass() {
     survives_kills(MANY_STAGES);
+}
+
+/// Its classes change their size after 64 stages, and more of its rows count as quiet among the weak gates.
+#[test]
+fn a_deep_and_narrow_build_survives_crashes() {
+    let (scratch, strings) =
+        (Scratch::new(), ["X0 X1", "X2 X3", "X4 X5", "Z1 Z2", "Z3 Z4", "Y0", "Y2", "X3", "Y5", "Z0", "X4"]);
+    let gate = |number: usize| {
+        let scale = if number % 3000 < 200 { 1.0 } else { 0.02 };
+        json!({"pauli": strings[number % strings.len()], "parameter": 0, "scale": scale})
+    };
+    let (gates, observable) = (Vec::from_iter((0..9200).map(gate)), json!([{"pauli": "Z2", "coefficient": 1}]));
+    let job = json!({
+        "kind": "pauli", "qubits": 6, "observable": observable, "gates": gates, "parameters": [0.6], "min_coefficient": 1e-3,
+        "errors": false,
+    });
+    scratch.write("job.json", job.to_string());
+    for processes in [1, 3] {
+        let whole = scratch.json(&format!("solve job.json -n {processes}"));
+        let command = format!("solve job.json -n {processes} --json --dir state-{processes}");
+        for twelfths in 1..5 {
+            let mut run = scratch.start(&format!("{command} --commit-every 5"));
+            eventually("a commit", || {
+                (run.has_ended() || 12 * run.committed_round() >= twelfths * rounds(&whole)).then_some(())
+            });
+            run.crash();
+        }
+        assert_eq!(result_bits(&scratch.run(&command).json()), result_bits(&whole));
+    }
 }
 
 #[test]

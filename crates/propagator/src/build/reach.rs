@@ -91,7 +91,9 @@ impl Reach {
         self.pause = self.pause.saturating_sub(1);
         self.safe_dimensions = limit.ilog2().min(self.most_safe_dimensions);
         self.safe_gates = (bounds.pairs >> self.safe_dimensions).saturating_mul(2);
-        if 8 * largest > 7 * limit {
+        if bounds.is_one_class && self.pause == 0 {
+            self.most = Self::FULL.most;
+        } else if 8 * largest > 7 * limit {
             let stage = self.tried(stage);
             match Self::blames_links(stage) {
                 true => self.most.linked = stage.linked * 7 / 8,
@@ -149,7 +151,14 @@ mod tests {
         reach.adapt(
             reach.most,
             4096,
-            Bounds { class_terms: 5120, aimed_terms: 5120, block_terms: 512, pairs: usize::MAX, is_lean: false },
+            Bounds {
+                class_terms: 5120,
+                aimed_terms: 5120,
+                block_terms: 512,
+                pairs: usize::MAX,
+                is_lean: false,
+                is_one_class: false,
+            },
         );
         assert_eq!(reach.length(&first(38), &maps), 37);
         let is_down_to_one = (0..20).any(|_| {

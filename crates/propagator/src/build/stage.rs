@@ -55,11 +55,11 @@ impl Build {
         }
         let has_filter = filter.if_gathered().is_some();
         // The classes of one gate are its pairs, so that always goes through.
-        if survey.has_flood && extent.gates > 1 && !self.scratch.filter.calls_none() {
+        let bounds = Bounds::new((survey.terms, stages), world.size(), setting, algebra);
+        if survey.has_flood && !bounds.is_one_class && extent.gates > 1 && !self.scratch.filter.calls_none() {
             self.position.reach.shorten(extent, &self.scratch.lens.next);
             return Ok(());
         }
-        let bounds = Bounds::new(survey.terms, world.size(), setting, algebra);
         self.move_terms(world, setting, &survey, algebra)?;
         // No notice is unsent now.
         self.widen_fingerprints(world, survey.terms - survey.rows);
@@ -70,7 +70,12 @@ impl Build {
         if let Some(cap) = &self.cap {
             self.scratch.work.additions = cap.begin_stage(world, extent.gates, words);
         }
+        let largest_block = self.record.largest_block;
         let (own, losses) = self.run_blocks(world, setting, bounds, algebra)?;
+        if bounds.is_one_class {
+            // It predicts the memory on more ranks, which make no such block.
+            self.record.largest_block = largest_block;
+        }
         self.mail.end_blocks()?;
 
         // One reduction brings the verdict and surveys the next stage, so that is taken to be as long as it could be.

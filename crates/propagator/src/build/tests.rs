@@ -117,3 +117,25 @@ fn a_filter_that_holds_back_nothing_is_soon_left_out() {
     };
     assert_eq!(local::run(2, solve).unwrap(), [true; 2]);
 }
+
+/// All 16,384 terms are one class under any 14 gates in a row.
+#[test]
+fn a_deep_and_narrow_build_has_long_stages_on_one_rank_and_small_classes_on_several() {
+    let solve = |world: &mut World| {
+        let mut circuit = CircuitWriter::new(1, 0);
+        circuit.term(&[0], 1.0)?;
+        for gate in 0..1500 {
+            circuit.gate(&Gate { shift: vec![1 + gate % TURNED_BITS], test: vec![0], angle: Angle::Fixed(0.5) })?;
+        }
+        let mut propagator = Propagator::new(world, circuit.finish(), Bits { words: 1 }, &[], Some(1e-9))?;
+        loop {
+            propagator.step(world)?;
+            if let Phase::Building(build) = &propagator.state.phase
+                && build.gates_done() > 1400
+            {
+                return Ok(build.record.last().gates().len());
+            }
+        }
+    };
+    assert_eq!([1, 8].map(|processes| local::run(processes, solve).unwrap()[0]), [64, 10]);
+}

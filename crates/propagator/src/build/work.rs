@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use hashferry_core::{Budget, Buffer, Result};
+use hashferry_packed::ways::Fork;
 
 use super::Setting;
 use super::arrivals::{Arrival, Arrivals};
@@ -15,7 +16,9 @@ use super::mapper::Mapper;
 use super::reach::HALVINGS;
 use super::report::{Reporter, Sink, Spare};
 use crate::Algebra;
-use crate::limits::{block_terms, class_limit, class_room, is_lean, pairs_per_term};
+use crate::limits::{
+    block_terms, class_limit, class_room, is_deep_and_narrow, is_lean, narrow_class_limit, pairs_per_term,
+};
 
 /// A block's classes are counted in so many buckets, which shows without sorting that most of them are small.
 const COUNTERS: usize = 256;
@@ -31,23 +34,35 @@ pub struct Bounds {
     pub pairs: usize,
     /// See [`is_lean`].
     pub is_lean: bool,
+    /// Whether all terms may be one class.
+    pub is_one_class: bool,
 }
 
 impl Bounds {
-    /// For a build that has so many terms.
-    pub fn new(terms: u64, processes: u32, setting: Setting<'_>, algebra: &dyn Algebra) -> Self {
+    /// For a build that has so many terms after so many stages.
+    pub fn new((terms, stages): (u64, usize), processes: u32, setting: Setting<'_>, algebra: &dyn Algebra) -> Self {
         let (words, is_lean) = (setting.circuit.words(), is_lean(processes));
-        let (class_terms, aimed_terms) = (class_room(terms, processes, words), class_limit(terms, processes, words));
+        let (mut class_terms, mut aimed_terms) =
+            (class_room(terms, processes, words), class_limit(terms, processes, words));
+        let is_narrow = setting.is_recorded && Fork::DeepAndNarrow.take(is_deep_and_narrow(stages, terms, words));
+        let is_one_class = is_narrow && Fork::OneClass.take(processes == 1);
+        if is_one_class {
+            // Every stage then has all of its gates, unless it doubles the terms.
+            [class_terms, aimed_terms] = [class_terms.max(2 * terms); 2];
+        }
         let block_terms = block_terms(algebra.block_terms(), terms / u64::from(processes), words);
         let pairs =
             ((aimed_terms as usize).max(2 * block_terms) * pairs_per_term(processes)).max(2 * class_terms as usize);
+        if is_narrow && !is_one_class {
+            aimed_terms = narrow_class_limit(terms, processes, words);
+        }
         if setting.is_recorded {
-            return Self { class_terms, aimed_terms, block_terms, pairs, is_lean };
+            return Self { class_terms, aimed_terms, block_terms, pairs, is_lean, is_one_class };
         }
         // Afresh no pair is kept, and a stage costs no round of a replay. So a few ranks may as well have two classes each.
         let even_terms = if processes == 1 || is_lean { u64::MAX } else { terms / u64::from(processes) / 2 };
         let aimed_terms = even_terms.clamp((aimed_terms / 2).max(1 << HALVINGS), aimed_terms);
-        Self { class_terms, aimed_terms, block_terms, pairs: usize::MAX, is_lean }
+        Self { class_terms, aimed_terms, block_terms, pairs: usize::MAX, is_lean, is_one_class }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Whole jobs in threads, held against the reference solver.
 
+mod deep_and_narrow;
 mod density_matrix;
 mod drawn;
 mod errors;
