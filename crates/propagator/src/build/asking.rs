@@ -204,9 +204,7 @@ vectorized! {
                 lens.look(terms, &batch, &mut seen);
                 asking.fetch(&seen.classes[..len], &mut places);
                 lens.scale(&mut batch, &seen);
-                for (entry, asks) in asks[..len].iter_mut().enumerate() {
-                    *asks = lens.asks(Numbers::of(&batch, entry), seen.masks()[entry], has_first_orders);
-                }
+                lens.flag_askers(&batch, &seen, &mut asks);
                 asking.add(&seen.classes[..len], &places, &asks);
             }
         }

@@ -172,6 +172,12 @@ impl Shape {
     }
 
     #[inline(always)]
+    pub fn prefetch_tags(&self, bytes: &[u8], bucket: u32) {
+        prefetch(bytes, self.start(bucket));
+        prefetch(bytes, self.start(bucket) + 64);
+    }
+
+    #[inline(always)]
     pub fn filing(&self, bytes: &[u8], bit: usize) -> Filing {
         Filing(u64::from_le_bytes(read(bytes, bit / 8)) >> (bit % 8) & low_bits(self.fields.filing_bits))
     }
@@ -212,12 +218,6 @@ impl Buckets<'_> {
     #[inline(always)]
     pub fn clear(&mut self, bucket: u32) {
         self.set_head(bucket, 0);
-    }
-
-    #[inline(always)]
-    pub fn prefetch_tags(&self, bucket: u32) {
-        prefetch(self.bytes, self.shape.start(bucket));
-        prefetch(self.bytes, self.shape.start(bucket) + 64);
     }
 
     #[inline(always)]
@@ -335,7 +335,7 @@ impl Buckets<'_> {
         while !seekers.is_empty() {
             turn += 1;
             let victim = |term: &Delivered| ((mix(term.hash ^ turn) >> 32) as usize * slots) >> 32;
-            seekers.iter().for_each(|(_, choice)| self.prefetch_tags(choice.bucket));
+            seekers.iter().for_each(|(_, choice)| self.shape.prefetch_tags(self.bytes, choice.bucket));
             for (term, Choice { bucket, .. }) in seekers.iter() {
                 let len = self.head(*bucket).len();
                 self.prefetch_body(self.shape.bit(*bucket, select_unpredictable(len < slots, len, victim(term))));

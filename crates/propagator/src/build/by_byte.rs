@@ -2,6 +2,7 @@
 
 use hashferry_core::{Budget, Buffer, Plain, Result};
 use hashferry_packed::tables::{Join, Or, Product, Tables};
+use zerocopy::IntoBytes;
 
 pub type Cosines = ByByte<Product<1>>;
 pub type Unions = ByByte<Or>;
@@ -43,15 +44,17 @@ impl<J: Join<Entry: Plain>> ByByte<J> {
 
     #[inline(always)]
     fn join_by_bytes(&self, masks: &[u64], joined: &mut [J::Entry]) {
-        let (tables, all) = (self.tables(), joined.iter_mut().zip(masks));
-        let up_to = |bytes: usize, mask: u64| {
-            let entry = |place: usize| tables[place][usize::from(mask.to_le_bytes()[place])];
+        // A byte that is read by itself takes half the instructions of one that is cut from its word.
+        let (tables, all) = (self.tables(), joined.iter_mut().zip(masks.as_bytes().as_chunks().0));
+        let up_to = |bytes: usize, mask: &[u8; 8]| {
+            let byte = |place: usize| mask[if cfg!(target_endian = "big") { 7 - place } else { place }];
+            let entry = |place: usize| tables[place][usize::from(byte(place))];
             (1..bytes).map(entry).fold(entry(0), J::join)
         };
         match self.gates {
-            ..=16 => all.for_each(|(joined, &mask)| *joined = up_to(2, mask)),
-            17..=32 => all.for_each(|(joined, &mask)| *joined = up_to(4, mask)),
-            _ => all.for_each(|(joined, &mask)| *joined = up_to(8, mask)),
+            ..=16 => all.for_each(|(joined, mask)| *joined = up_to(2, mask)),
+            17..=32 => all.for_each(|(joined, mask)| *joined = up_to(4, mask)),
+            _ => all.for_each(|(joined, mask)| *joined = up_to(8, mask)),
         }
     }
 

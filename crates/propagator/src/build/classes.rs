@@ -66,6 +66,8 @@ pub struct Classes {
     free: Unions,
     /// Whether some of them stay as they are, for some term that is acted on.
     has_sets: bool,
+    /// Whether each gate changes its own and no other, so that a mask needs no lookup.
+    are_gates_apart: bool,
     pub largest_set: usize,
     /// What all hashes are moved on by. Without it, the class of the key 0 would be rank 0's in every stage.
     turn: u32,
@@ -82,6 +84,7 @@ impl Classes {
         Ok(Self {
             free: Unions::new(budget)?,
             has_sets: false,
+            are_gates_apart: false,
             largest_set: 0,
             turn: 0,
             homes: None,
@@ -111,7 +114,11 @@ impl Classes {
         pairing().for_each(|(gate, shift)| moves[gate] = maps.of_words(shift.0)[COORDINATES]);
         let free = |set: &u64| set_bits(*set).fold(0, |free, gate| free | moves[gate]);
         self.free.set(sets[..rotations.window.len()].iter().map(free));
+        self.are_gates_apart = pairing().all(|(gate, _)| free(&sets[gate]) == 1 << gate);
         self.has_sets = self.largest_set < pairing().count();
+        if !self.has_sets {
+            maps.clear(COORDINATES);
+        }
         self.turn = (stage as u32).wrapping_mul(GOLDEN_TURN);
         let Some(homes) = &self.homes else { return Ok(()) };
         self.leading_away =
@@ -128,7 +135,12 @@ impl Classes {
         };
         if self.has_sets {
             let free = &mut [0; BATCH][..classes.len()];
-            self.free.of_all(&images.0[MASK][..classes.len()], free);
+            let masks = &images.0[MASK][..classes.len()];
+            if self.are_gates_apart {
+                free.copy_from_slice(masks)
+            } else {
+                self.free.of_all(masks, free)
+            }
             for ((class, coordinates), &mut free) in classes.iter_mut().zip(&images.0[COORDINATES]).zip(free) {
                 let fixed = coordinates & !free;
                 // A coordinate that is free must not pass for one that is 0, as X and Z on a qubit would for I.

@@ -39,6 +39,8 @@ pub struct Lens {
     pub sines: Sines,
     /// Each gate's own.
     pub own_sines: Vec<Sines>,
+    /// The gates that can make a pair, in sets whose sines are about alike, and the largest of each after the growth.
+    levels: Vec<(u64, Sines)>,
     /// A bit for each byte of a key that either stage tests.
     tested_bytes: Vec<u64>,
 }
@@ -121,6 +123,7 @@ impl Lens {
             pairing: 0,
             sines: Sines::default(),
             own_sines: Vec::new(),
+            levels: Vec::new(),
             tested_bytes: vec![0; words.div_ceil(8)],
         })
     }
@@ -156,6 +159,8 @@ impl Lens {
         self.pairing = (0..gates).fold(0, |pairing, gate| pairing | u64::from(next.can_pair(gate)) << gate);
         self.own_sines = (0..gates).map(|gate| next.largest_sines(gate..gate + 1)).collect();
         self.sines = next.largest_sines(0..gates).after_growth(self.growths[1]);
+        let with_sines = |gates| (gates, next.largest_sines(set_bits(gates)).after_growth(self.growths[1]));
+        self.levels = next.by_sines(self.pairing).map(with_sines).collect();
         (self.threshold, self.next) = (threshold, next);
         Ok(())
     }
@@ -220,6 +225,20 @@ impl Lens {
         }
         for (first_order, &[factor]) in batch.first_orders.iter_mut().zip(&seen.factors) {
             *first_order = threshold.rounded_first_order(first_order.times(factor));
+        }
+    }
+
+    /// Flags the rows that were seen and scaled if they [ask](Self::asks), and a few more.
+    #[inline(always)]
+    pub fn flag_askers(&self, batch: &Batch<'_>, seen: &Seen, flags: &mut [bool; BATCH]) {
+        let (least, masks) = (self.threshold.bar(), seen.masks());
+        for &(gates, sines) in &self.levels {
+            for ((flag, &value), mask) in flags.iter_mut().zip(&*batch.values).zip(masks) {
+                *flag |= (mask & gates != 0) & sines.let_value_ask(value, least);
+            }
+            for ((flag, &first_order), mask) in flags.iter_mut().zip(&*batch.first_orders).zip(masks) {
+                *flag |= (mask & gates != 0) & sines.let_first_order_ask(first_order, least);
+            }
         }
     }
 

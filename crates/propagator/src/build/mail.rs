@@ -197,6 +197,7 @@ impl Mail {
             let taken = count.min(LOOKUPS - *len);
             for (notice, asks) in notices[*len..][..taken].iter_mut().zip(&mut asks[*len..]) {
                 (*notice, *asks) = packing.take(&mut rest).ok_or_else(malformed)?;
+                self.zeros.fetch(notice);
                 questions += u32::from(*asks);
             }
             (*len, count) = (*len + taken, count - taken);

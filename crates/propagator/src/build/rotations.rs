@@ -1,5 +1,7 @@
 //! A stage's gates as the build applies them.
 
+use hashferry_packed::bits::set_bits;
+
 use super::first_order::FirstOrder;
 use super::threshold::Threshold;
 use crate::window::Window;
@@ -98,6 +100,17 @@ impl Rotations {
             raised: largest.raised.max(self.raised_sine(gate)),
             plain: largest.plain.max(self.turns[gate].0.abs()),
             all_ask: largest.all_ask || self.zeros_ask && self.can_pair(gate),
+        })
+    }
+
+    /// Parts some gates into a few sets, from the largest sines down. Those of a set are about alike, but for the last.
+    pub fn by_sines(&self, mut gates: u64) -> impl Iterator<Item = u64> {
+        const MOST_SETS: usize = 8;
+        const LEAST_RATIO: f64 = 0.87;
+        (1..=MOST_SETS).map_while(move |number| {
+            let least = if number < MOST_SETS { LEAST_RATIO * self.largest_sines(set_bits(gates)).raised } else { 0.0 };
+            let rest = set_bits(gates).fold(0, |rest, gate| rest | u64::from(self.raised_sine(gate) < least) << gate);
+            Some(std::mem::replace(&mut gates, rest) & !rest).filter(|&set| set != 0)
         })
     }
 

@@ -41,7 +41,7 @@ impl Form {
     pub const VISIT: Self = Self(4);
     /// It takes no bytes. The values are those after the last stage, where others are still due that stage's cosines.
     pub const SETTLED: Self = Self(8);
-    /// Nor does this. No value is large enough to ask, at any sine that a sweep has met.
+    /// Nor does this. No value is large enough to ask, at the [largest sine](super::terms::Terms::largest_sine).
     pub const QUIET: Self = Self(16);
     /// The longest, but for a long visit.
     pub const ALL: Self = Self(63);

@@ -156,10 +156,11 @@ mod x86 {
         masks: &[[u64; LANES]],
         askers: &mut [u32],
     ) -> Found {
-        let lack = |masks: __m256i, bit: u64| {
-            let own = _mm256_and_si256(masks, _mm256_set1_epi64x(bit as i64));
-            _mm256_castsi256_pd(_mm256_cmpeq_epi64(own, _mm256_setzero_si256()))
-        };
+        // Each mask's bit of a gate, as the sign of a float. With no gate, the shift leaves none.
+        let [scaling, asking] = [scan.scaling, scan.asking].map(|bit| _mm256_set1_epi64x(bit.leading_zeros().into()));
+        let as_sign = |masks: __m256i, shift| _mm256_castsi256_pd(_mm256_sllv_epi64(masks, shift));
+        // Were this known to be 1, the compiler would store only the scaled values, which is very slow on AMD's processors.
+        let one = _mm256_set1_pd(std::hint::black_box(1.0));
         let size_times =
             |values, factor| _mm256_mul_pd(_mm256_andnot_pd(_mm256_set1_pd(-0.0), values), _mm256_set1_pd(factor));
         let ([mut squares, mut sizes], mut count) = ([[_mm256_setzero_pd(); 2]; 2], 0);
@@ -167,18 +168,18 @@ mod x86 {
             let (mut halves, masks, mut ask): ([__m256d; 2], [__m256i; 2], _) =
                 (transmute!(*values), transmute!(masks), 0);
             for half in 0..2 {
-                let (old, stay) = (halves[half], lack(masks[half], scan.scaling));
-                let size = _mm256_andnot_pd(stay, size_times(old, scan.per_unit));
+                let (old, are_scaled) = (halves[half], as_sign(masks[half], scaling));
+                let size = _mm256_blendv_pd(_mm256_setzero_pd(), size_times(old, scan.per_unit), are_scaled);
                 if SUMS > 0 {
                     squares[half] = _mm256_add_pd(squares[half], _mm256_mul_pd(size, size));
                 }
                 if SUMS > 1 {
                     sizes[half] = _mm256_add_pd(sizes[half], size);
                 }
-                halves[half] = _mm256_blendv_pd(_mm256_mul_pd(old, _mm256_set1_pd(scan.cos)), old, stay);
+                halves[half] = _mm256_mul_pd(old, _mm256_blendv_pd(one, _mm256_set1_pd(scan.cos), are_scaled));
                 let are_large =
                     _mm256_cmp_pd::<_CMP_GT_OQ>(size_times(halves[half], scan.sine), _mm256_set1_pd(scan.bar));
-                ask |= _mm256_movemask_pd(_mm256_andnot_pd(lack(masks[half], scan.asking), are_large)) << (4 * half);
+                ask |= _mm256_movemask_pd(_mm256_and_pd(as_sign(masks[half], asking), are_large)) << (4 * half);
             }
             *values = transmute!(halves);
             let lanes = _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(SET_BITS[usize::from(ask as u8)] as i64));

@@ -99,7 +99,7 @@ impl Sweep {
     pub fn start(&mut self, terms: &mut Terms, lens: &mut Lens) -> Result<()> {
         terms.close_gaps();
         (self.sheets, self.staying) = (0..terms.sheets.labels.len(), [Pile::EMPTY; 4]);
-        terms.largest_sine = terms.largest_sine.max(lens.sines.for_values(0.0).0);
+        terms.meet_sine(lens.sines.for_values(0.0).0);
         self.tested = lens.tested(terms.keys);
         lens.prepare(terms)
     }

@@ -18,6 +18,9 @@ use crate::limits::{BATCH, MOST_PLAIN_WORDS};
 /// While a sweep copies rows, it fetches those that lie so far ahead.
 const AHEAD_BYTES: usize = 16 << 10;
 
+/// Trotter steps of up to so many stages never lower the sine by which rows are quiet.
+const RECENT_SWEEPS: u32 = 8;
+
 pub struct Terms {
     pub words: usize,
     pub keys: Keys,
@@ -30,8 +33,10 @@ pub struct Terms {
     made: Pile,
     /// Likewise those that are still due the last stage's cosines.
     due: Pile,
-    /// The largest that a sweep has met.
+    /// That by which rows are [quiet](Form::QUIET). The last sweep has met no larger.
     pub largest_sine: f64,
+    /// The last few sweeps, and the largest that they have met.
+    recent_sines: (u32, f64),
     /// The most of a path that any gate of the circuit hands on, once there are first orders.
     pub largest_share: Option<f64>,
     gfni: Option<Gfni>,
@@ -66,6 +71,7 @@ impl Terms {
             made: Pile::EMPTY,
             due: Pile::EMPTY,
             largest_sine: 0.0,
+            recent_sines: (0, 0.0),
             largest_share: None,
             gfni: Gfni::detect(),
             budget: budget.clone(),
@@ -76,11 +82,12 @@ impl Terms {
         let form = world.restore::<Form>("form of terms")?.first().copied().unwrap_or(Form::BARE);
         let mut terms = Self::of_form(world.budget(), words, form);
         terms.largest_sine = world.restore_value("largest sine")?.unwrap_or_default();
+        terms.recent_sines = world.saved().optional_value("recent sines")?.unwrap_or_default();
         terms.sheets.restore(world).map(|()| terms)
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        save.value("largest sine", &self.largest_sine);
+        save.value("largest sine", &self.largest_sine).value("recent sines", &self.recent_sines);
         self.sheets.save(save.rewrite("form of terms", std::slice::from_ref(&self.form)));
     }
 
@@ -103,6 +110,14 @@ impl Terms {
     #[inline(always)]
     pub fn has_first_orders(&self) -> bool {
         self.form.has(Form::FIRST_ORDER)
+    }
+
+    /// Before a sweep. After a stretch of weak gates more rows count as quiet, though a strong one must then look at them all.
+    pub fn meet_sine(&mut self, sine: f64) {
+        let (sweeps, largest) = (self.recent_sines.0 + 1, self.recent_sines.1.max(sine));
+        self.recent_sines = if sweeps < RECENT_SWEEPS { (sweeps, largest) } else { (0, 0.0) };
+        let has_fallen = sweeps >= RECENT_SWEEPS && 4.0 * largest < self.largest_sine;
+        self.largest_sine = if has_fallen { 2.0 * largest } else { self.largest_sine.max(sine) };
     }
 
     /// Gives every term a first order of 0.

@@ -79,6 +79,12 @@ impl Zeros {
         })
     }
 
+    /// Has a notice's first bucket brought into the cache, while the next are unpacked.
+    #[inline(always)]
+    pub fn fetch(&self, notice: &Delivered) {
+        self.shape.prefetch_tags(&self.bytes, self.shape.first(notice.hash).bucket);
+    }
+
     /// Applies the first `count` notices, which are of different terms. Returns the filing that each term had before.
     pub fn apply(
         &mut self,
@@ -167,9 +173,7 @@ fn look_up(
     choices.iter_mut().zip(&notices[..count]).for_each(|(choice, notice)| *choice = shape.first(notice.hash));
     let (mut sought, mut new) = (List { numbers: std::array::from_fn(|number| number as u8), len: count }, List::EMPTY);
     while sought.len > 0 {
-        // Each takes two dependent reads of far memory, so all make the first before any makes the second. A prefetch waits
-        // until its page is found, and only a short loop has many looked for at once.
-        sought.iter().for_each(|number| table.prefetch_tags(choices[number].bucket));
+        // Each takes two dependent reads of far memory, so all make the first before any makes the second.
         let [mut tagged, mut lacking] = [List::EMPTY; 2];
         for number in sought.iter() {
             let (slots, next) = table.matching(choices[number]);
@@ -195,6 +199,7 @@ fn look_up(
             sought.push_if(goes_on, number);
             new.push_if(!goes_on & (notices[number].filing != Filing::NONE), number);
         }
+        sought.iter().for_each(|number| shape.prefetch_tags(table.bytes, choices[number].bucket));
     }
     new
 }
