@@ -501,6 +501,7 @@ so the code and tests that they name may be gone.
 - [Excused faults passed for progress](excused-faults-passed-for-progress.md)
 - [`status` hid a lost host, and a stop left an empty trace](status-hid-a-lost-host.md)
 - [A container could not listen behind a published port, or restart on its volume](containers-could-not-listen-or-restart.md)
+- [A futile filter never backed off](a-futile-filter-never-backed-off.md)
 
 ## Seen once, or only in the code
 
