@@ -143,6 +143,9 @@ pub const JOURNAL_CHUNK_BYTES: usize = 64 << 10;
 /// Scratch that would free no more than this is left as it is, which spares a system call.
 pub const UNTRIMMED_BYTES: usize = 8 << 10;
 
+/// About so much of what a small rank charges at its peak is never touched. Idle pages stay this far under that peak.
+pub const UNTOUCHED_BYTES: u64 = 128 << 10;
+
 /// Idle pages are freed so many bytes at a time, which spares system calls.
 pub const LEAST_FREED_IDLE_BYTES: usize = 32 << 10;
 

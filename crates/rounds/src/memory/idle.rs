@@ -13,7 +13,7 @@ use rustix::param::page_size;
 
 use super::Budget;
 use super::pages::{Pages, Remote};
-use crate::limits::LEAST_FREED_IDLE_BYTES;
+use crate::limits::{LEAST_FREED_IDLE_BYTES, UNTOUCHED_BYTES};
 
 #[derive(Debug, Default)]
 pub(super) struct Idle {
@@ -110,11 +110,12 @@ impl Budget {
         self.idle().free(usize::MAX);
     }
 
-    /// What can be charged without passing the peak, or coming near the limit. Pages that were charged at the peak may never
-    /// have been touched, and a job may fit only by those.
+    /// What can be charged without coming near the peak or the limit. Pages that were charged at the peak may never have been
+    /// touched, and a job may fit only by those.
     pub(super) fn headroom_bytes(&self) -> u64 {
         let (held_bytes, ceiling_bytes) = (self.held_bytes(), self.ceiling_bytes() / 8 * 7);
-        self.idle().peak_bytes.fetch_max(held_bytes, Relaxed).min(ceiling_bytes).saturating_sub(held_bytes)
+        let peak_bytes = self.idle().peak_bytes.fetch_max(held_bytes, Relaxed);
+        peak_bytes.saturating_sub(UNTOUCHED_BYTES).min(ceiling_bytes).saturating_sub(held_bytes)
     }
 
     /// Call after more has been charged or borrowed, and before its pages are touched.
@@ -138,6 +139,7 @@ mod tests {
     fn pages_stay_until_their_room_is_needed_or_nobody_keeps_them() {
         let (budget, bytes) = (Budget::unlimited(), 2 * LEAST_FREED_IDLE_BYTES.max(page_size()));
         let ([mut first, mut second], kept) = ([(); 2].map(|()| Buffer::<u8>::new(&budget)), budget.keep_pages());
+        drop(budget.reserve(bytes as u64 + UNTOUCHED_BYTES));
         first.resize(bytes, 7).unwrap();
         first.release();
         assert_eq!((budget.used_bytes(), budget.idle_bytes()), (0, bytes as u64));
