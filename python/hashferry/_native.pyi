@@ -34,6 +34,7 @@ __all__ = [
     "Replay",
     "Reservation",
     "Route",
+    "Shelf",
     "Table",
     "UsageError",
     "Variable",
@@ -183,6 +184,25 @@ class Keys:
 
         It is for layers that no `World.build` could make again. Collective, and before any step.
         """
+
+@final
+class Shelf:
+    """A rank's list of flat arrays, which leave memory for the disk when the budget is short.
+
+    With a name it is declared state, which all ranks make and which opens only within a step. With none, name it at
+    each `World.safe_point`, and get it back with `World.restore`. P cannot change while it holds an array.
+    """
+
+    def __new__(cls, world: World, name: str | None = None, dtype: DTypeLike | None = None) -> Shelf: ...
+    def __len__(self) -> int: ...
+    def __getitem__(self, number: int, /) -> NDArray[Any]:
+        """A copy of an array. The disk reads ahead in the direction from the last one that was read."""
+
+    def append(self, array: NDArray[Any]) -> None:
+        """Adds a copy of an array that has one axis and the shelf's dtype."""
+
+    def truncate(self, count: int) -> None:
+        """Keeps the first `count` arrays, and frees the rest."""
 
 @final
 class AddTape:

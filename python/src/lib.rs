@@ -23,6 +23,7 @@ mod resize;
 mod round;
 mod seat;
 mod set_order;
+mod shelf;
 mod state;
 mod steps;
 mod table;
@@ -48,6 +49,7 @@ mod _native {
         replay::PyReplay,
         round::PyRoute,
         set_order::{lay_out_set, layout_of_set},
+        shelf::PyShelf,
         table::PyTable,
         tape::{PyAddTape, PyPairTape},
         variable::PyVariable,

@@ -6,6 +6,7 @@
 use std::cell::OnceCell;
 use std::sync::Arc;
 
+use hashferry::engine::SolverShelf;
 use hashferry::{Buffer, Element, Result, Save, Table, Untyped, World};
 use numpy::{PyArrayDescr, PyUntypedArray};
 use pyo3::exceptions::PyTypeError;
@@ -16,6 +17,7 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::array::{self, Array};
 use crate::error::{UsageError, ensure, in_python};
 use crate::pickle::loads;
+use crate::shelf::PyShelf;
 use crate::table::PyTable;
 use crate::world::{PyWorld, Session};
 
@@ -23,6 +25,7 @@ const NAMES: &str = "hashferry._names";
 
 const ARRAY: &str = "array";
 const TABLE: &str = "table";
+const SHELF: &str = "shelf";
 const GROUP: &str = "group";
 const MEMBER: &str = "member";
 
@@ -44,6 +47,7 @@ fn read<T: Element>(world: &mut World, old_rank: Option<u32>, region: &str) -> R
 enum Body {
     Array(Array),
     Table(Arc<Table>),
+    Shelf(Arc<SolverShelf>),
     None,
 }
 
@@ -64,6 +68,10 @@ impl Saved {
                 let table = table.try_borrow()?.table.clone();
                 (TABLE, table.words().into_pyobject(py)?.into_any(), Body::Table(table))
             }
+            _ if value.is_instance_of::<PyShelf>() => {
+                let shelf = value.cast::<PyShelf>()?.get();
+                (SHELF, shelf.dtype.bind(py).clone().into_any(), Body::Shelf(shelf.undeclared(&name)?))
+            }
             (_, Ok(array)) if is_plain => {
                 let layout = (array.dtype(py), value.getattr("shape")?);
                 (ARRAY, layout.into_pyobject(py)?.into_any(), Body::Array(array))
@@ -79,14 +87,16 @@ impl Saved {
     }
 
     fn add_to<'a>(&'a self, save: &mut Save<'a>) {
+        save.rewrite(&head_region(&self.name), &self.head);
         let body = match &self.body {
+            Body::Shelf(shelf) => return shelf.save(&body_region(&self.name), save),
             Body::Array(array) => array.elements(),
             Body::Table(table) => table.keys().as_bytes(),
             Body::None => &[],
         };
         // The head has the type.
         let body = <[Untyped]>::ref_from_bytes(body).expect("any bytes will do");
-        save.rewrite(&head_region(&self.name), &self.head).rewrite(&body_region(&self.name), body);
+        save.rewrite(&body_region(&self.name), body);
     }
 }
 
@@ -103,11 +113,11 @@ impl State {
             for (name, value) in values.iter().flat_map(|values| values.bind(py).iter()) {
                 let name: String = name.extract()?;
                 ensure!(all.iter().all(|saved| saved.name != name), UsageError, "'{name}' is saved twice");
-                if value.is_instance_of::<PyTable>() {
+                if value.is_instance_of::<PyTable>() || value.is_instance_of::<PyShelf>() {
                     ensure!(
                         !tables.contains(&value.as_ptr()),
                         UsageError,
-                        "'{name}' is a table that has another name too"
+                        "'{name}' is a table or a shelf that has another name too"
                     );
                     tables.push(value.as_ptr());
                 } else {
@@ -214,13 +224,13 @@ impl PyWorld {
 
     #[pyo3(signature = (name, default, *, optional=false, old_rank=None))]
     fn restore<'py>(
-        &self,
+        this: &Bound<'py, Self>,
         name: &str,
         default: Bound<'py, PyAny>,
         optional: bool,
         old_rank: Option<u32>,
     ) -> PyResult<Bound<'py, PyAny>> {
-        let (py, mut session) = (default.py(), self.session()?);
+        let (py, mut session) = (default.py(), this.get().session()?);
         ensure!(!session.has_passed_safe_point, UsageError, "'{name}' must be restored before the first safe point");
         let head = session.call(py, |world| read::<u8>(world, old_rank, &head_region(name)))?;
         if head.is_empty() {
@@ -238,7 +248,12 @@ impl PyWorld {
             ARRAY => session.read_array(name, old_rank, detail.extract()?),
             TABLE => {
                 let keys = session.call(py, |world| read(world, old_rank, &body_region(name)))?;
-                Ok(Bound::new(py, PyTable::from_keys(&self.budget, detail.extract()?, keys)?)?.into_any())
+                Ok(Bound::new(py, PyTable::from_keys(&this.get().budget, detail.extract()?, keys)?)?.into_any())
+            }
+            SHELF => {
+                ensure!(old_rank.is_none(), UsageError, "'{name}' is a shelf, which cannot move to another rank");
+                drop(session);
+                Ok(Bound::new(py, PyShelf::restored(this, detail.cast_into()?, &body_region(name))?)?.into_any())
             }
             GROUP => session.read_member(py, [name, name], old_rank),
             MEMBER => session.read_member(py, [&detail.to_string(), name], old_rank),

@@ -68,6 +68,10 @@ typedef struct hf_propagator hf_propagator;
 // The ways that a round's records took. Values follow them with no keys.
 typedef struct hf_route hf_route;
 
+// A rank's list of arrays that never change, numbered from 0. They stay in memory while the budget has room, and
+// otherwise lie in the state folder. P cannot change while it holds an array.
+typedef struct hf_shelf hf_shelf;
+
 // This process's place in a job. It may move between threads; a call that overlaps another is refused.
 typedef struct hf_world hf_world;
 
@@ -437,7 +441,7 @@ typedef struct hf_region {
     const void *data;
     // Their size.
     size_t bytes;
-    // `HF_ARRAY_OF(type)`, `HF_REWRITTEN` or `HF_KEPT`.
+    // `HF_ARRAY_OF(type)`, `HF_REWRITTEN`, `HF_KEPT` or `HF_SHELF`.
     hf_change change;
 } hf_region;
 
@@ -625,6 +629,9 @@ typedef struct hf_bytes {
 // It need not be in memory, since `hf_commit` wrote it and every safe point since has kept it. Any other region is
 // refused. `data` and `bytes` are ignored.
 #define HF_KEPT 2
+
+// `data` is an `hf_shelf` from `hf_shelf_new`. `bytes` is ignored.
+#define HF_SHELF 3
 
 // Open rounds, to keys that are spread evenly.
 #define HF_EVEN 0
@@ -982,6 +989,35 @@ hf_status hf_array_resize(struct hf_array *array, size_t count);
 
 // Frees an array, or NULL.
 void hf_array_free(struct hf_array *array);
+
+// Declares an empty shelf of arrays of `type`. Collective. It is saved until it is freed, and opens only within a step.
+hf_status hf_shelf_declare(struct hf_world *world, const char *name, hf_type type, struct hf_shelf **shelf);
+
+// An empty shelf for a solver with its own safe points, which names it there as a region of `HF_SHELF`.
+hf_status hf_shelf_new(struct hf_world *world, hf_type type, struct hf_shelf **shelf);
+
+// Gives such a shelf the arrays that were saved under `name`, or none in a new job. Call it once for a name, before the
+// first safe point. The arrays stay on the disk until they are read.
+hf_status hf_shelf_restore(struct hf_world *world, const char *name, struct hf_shelf *shelf);
+
+// Adds a copy of an array of `count` elements, which may be 0.
+hf_status hf_shelf_append(struct hf_world *world, struct hf_shelf *shelf, const void *data, size_t count);
+
+// Gives the number of arrays.
+hf_status hf_shelf_arrays(struct hf_world *world, const struct hf_shelf *shelf, size_t *arrays);
+
+// Gives the number of elements of one array. It reads no disk.
+hf_status hf_shelf_count(struct hf_world *world, const struct hf_shelf *shelf, size_t number, size_t *count);
+
+// Copies an array, which must have `count` elements. The disk reads ahead in the direction from the last array that was
+// read to this one.
+hf_status hf_shelf_read(struct hf_world *world, const struct hf_shelf *shelf, size_t number, void *into, size_t count);
+
+// Keeps the first so many arrays, and frees the memory and the disk of the rest.
+hf_status hf_shelf_truncate(struct hf_world *world, struct hf_shelf *shelf, size_t arrays);
+
+// Frees a shelf, or NULL.
+void hf_shelf_free(struct hf_shelf *shelf);
 
 // Calls `step` for each number below `count`, or until it returns `HF_STOP`. Collective. Only a stop fills in the
 // `bytes` of `result`, which must be the same on all ranks. Name their type with `hf_name_type` just before.

@@ -13,6 +13,7 @@
 #error "hashferry.hpp needs C++20 (-std=c++20). With an older standard, use hashferry.h."
 #else
 #include "hashferry/propagator.hpp"
+#include "hashferry/shelf.hpp"
 #include "hashferry/state.hpp"
 #include "hashferry/tape.hpp"
 #include "hashferry/world.hpp"

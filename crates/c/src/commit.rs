@@ -4,7 +4,8 @@ use std::ffi::{c_char, c_int, c_void};
 
 use hashferry::{Element, Result, Save, Untyped, World};
 
-use crate::foreign::{array, array_mut, out, text};
+use crate::foreign::{array, array_mut, one, out, text};
+use crate::shelf::hf_shelf;
 use crate::status::{escape_on_error, hf_status, require, returned};
 use crate::types::Types;
 use crate::value::{hf_type, with_type};
@@ -21,6 +22,8 @@ pub const HF_APPENDED: hf_change = 1;
 /// It need not be in memory, since `hf_commit` wrote it and every safe point since has kept it. Any other region is
 /// refused. `data` and `bytes` are ignored.
 pub const HF_KEPT: hf_change = 2;
+/// `data` is an `hf_shelf` from `hf_shelf_new`. `bytes` is ignored.
+pub const HF_SHELF: hf_change = 3;
 /// Where `HF_ARRAY_OF` puts the type.
 pub const HF_TYPE_SHIFT: u32 = 8;
 
@@ -33,7 +36,7 @@ pub struct hf_region {
     pub data: *const c_void,
     /// Their size.
     pub bytes: usize,
-    /// `HF_ARRAY_OF(type)`, `HF_REWRITTEN` or `HF_KEPT`.
+    /// `HF_ARRAY_OF(type)`, `HF_REWRITTEN`, `HF_KEPT` or `HF_SHELF`.
     pub change: hf_change,
 }
 
@@ -53,6 +56,10 @@ impl hf_region {
                 _ = save.map(|save| save.note_fields(name, fields));
             }
             HF_KEPT => _ = save.map(|save| save.keep(name)),
+            HF_SHELF => {
+                let shelf = one(self.data.cast::<hf_shelf>(), "data")?.undeclared()?;
+                _ = save.map(|save| shelf.save(name, save));
+            }
             other => {
                 require!(other == element << HF_TYPE_SHIFT, "{other} is not an hf_change");
                 with_type!(element, V => self.add_array::<V>(name, save.as_deref_mut()))?;
@@ -74,6 +81,14 @@ impl hf_region {
     }
 }
 
+/// Two names would share one stream.
+fn check_shelves_differ(regions: &[hf_region]) -> Result<()> {
+    let shelves = || regions.iter().filter(|region| region.change == HF_SHELF).map(|region| region.data);
+    let has_repeat = shelves().enumerate().any(|(index, shelf)| shelves().take(index).any(|other| other == shelf));
+    require!(!has_repeat, "one shelf is saved under two names");
+    Ok(())
+}
+
 type Saver<'s> = &'s dyn Fn(&mut Save<'static>);
 
 unsafe fn reach(
@@ -84,11 +99,16 @@ unsafe fn reach(
 ) -> hf_status {
     let save = |types: &Types, save: &mut Save<'static>| {
         prepare.map_or(Ok(()), |prepare| returned(prepare(context), "prepare"))?;
-        array(regions, count, "regions")?.iter().try_for_each(|region| region.add_to(types, Some(save)).map(drop))
+        let given = array(regions, count, "regions")?;
+        check_shelves_differ(given)?;
+        given.iter().try_for_each(|region| region.add_to(types, Some(save)).map(drop))
     };
     enter(world, |state| {
         // A bad region shows at once, not at whichever safe point the clock picks for a commit.
         let given = array(regions, count, "regions")?;
+        if prepare.is_none() {
+            check_shelves_differ(given)?;
+        }
         for (index, region) in given.iter().enumerate().filter(|_| prepare.is_none()) {
             let name = region.add_to(&state.types, None)?;
             let is_repeat = given[..index].iter().any(|earlier| text(earlier.name, "name").is_ok_and(|it| it == name));

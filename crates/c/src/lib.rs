@@ -28,6 +28,7 @@ mod collective;
 mod keys;
 
 mod array;
+mod shelf;
 mod steps;
 
 mod circuit;

@@ -36,7 +36,7 @@ pub use crate::layer::{LayerSizes, OpposedLayers};
 pub use crate::limits::{BLOCK, GROUP_RANKS, HUGE_FROM_START_BYTES};
 pub use crate::memory::{Charges, KeptPages, Seal};
 pub use crate::round::PostedRoute;
-pub use crate::shelf::{Shelf, ShelfReader, Shelving};
+pub use crate::shelf::{Shelf, ShelfReader, Shelving, SolverShelf};
 pub use crate::state::{cannot_move, fetch_without_change, read_old_ranks, steps_after_check};
 pub use crate::vector::bounds;
 pub use crate::world::packed_layers::{

@@ -14,6 +14,7 @@ mod kill;
 mod misuse;
 mod printing;
 mod propagator;
+mod shelf;
 mod stored_folders;
 mod support;
 mod tape;

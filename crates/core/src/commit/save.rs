@@ -131,6 +131,7 @@ impl<'a> Save<'a> {
     /// The stream of each region that is given, and a hash of its bytes.
     pub(crate) fn digests(&self) -> impl Iterator<Item = (&str, u64)> {
         self.regions.iter().filter_map(|(stream, region)| match region {
+            Region::Given(..) if super::region_name(stream).starts_with(super::shelves::STREAM_OF) => None,
             Region::Given(_, bytes) => Some((stream.as_str(), xxh3_64(bytes))),
             _ => None,
         })

@@ -9,12 +9,14 @@
 //! | `file` | is that of any other job, and keeps the page cache small |
 //! | [`ShelfReader`] | fetches volumes, and checks each string as it is used |
 //! | `window`, `direct` | bring it the volumes of a shelf that is read again and again, past the page cache |
+//! | [`SolverShelf`] | is a shelf and its reader behind calls that a solver cannot misuse |
 
 mod direct;
 mod file;
 mod plot;
 mod reader;
 mod shortcut;
+mod solver;
 mod stock;
 mod stream;
 mod window;
@@ -27,6 +29,7 @@ use hashferry_control::Edit;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 pub use self::reader::ShelfReader;
+pub use self::solver::SolverShelf;
 use self::stock::SharedStock;
 pub(crate) use self::stream::{Depot, Stream};
 use crate::bounds::{SHELF_PER_VOLUME, VOLUME_BYTES};

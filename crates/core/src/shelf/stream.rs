@@ -32,6 +32,7 @@ pub(crate) struct Depot {
 struct Names {
     made: u64,
     in_use: Vec<String>,
+    restored: Vec<String>,
 }
 
 impl Depot {
@@ -61,8 +62,16 @@ impl Depot {
         self.stream(name, 0)
     }
 
-    /// One that has so many bytes in the last commit.
-    pub fn stream(self: &Arc<Self>, name: String, bytes: u64) -> Stream {
+    /// One that has so many bytes in the last commit. It is handed out once, since its shelf empties it when it goes.
+    pub fn restored_stream(self: &Arc<Self>, name: String, bytes: u64) -> Option<Stream> {
+        if self.names().restored.contains(&name) {
+            return None;
+        }
+        self.names().restored.push(name.clone());
+        Some(self.stream(name, bytes))
+    }
+
+    fn stream(self: &Arc<Self>, name: String, bytes: u64) -> Stream {
         self.names().in_use.push(name.clone());
         Stream { depot: self.clone(), name, bytes, shortcut: Some(Shortcut::default()), plot: None, may_plot: true }
     }

@@ -106,6 +106,43 @@ proptest! {
         drop(shelf);
         prop_assert_eq!((world.budget().shelved_bytes(), world.budget().borrowed_bytes()), (0, 0));
     }
+
+    /// A call is its kind, a length, and a place among the arrays.
+    #[test]
+    fn a_solvers_shelf_takes_its_calls_in_any_order(
+        calls in vec((0..16, prop_oneof![0..3usize, 0..9000usize, 0..200_000usize], any::<prop::sample::Index>()), 1..200),
+        memory_bytes in prop_oneof![Just(None), (MIB..2 * MIB).prop_map(Some)],
+    ) {
+        let folder = tempfile::tempdir().unwrap();
+        let mut world = world(memory_bytes.unwrap_or(u64::MAX), memory_bytes.map(|_| folder.path()));
+        let (mut shelf, mut model) = (super::SolverShelf::new(&mut world, "u8"), Vec::new());
+        for (turn, (kind, length, place)) in calls.into_iter().enumerate() {
+            let place = place.index(model.len() + 1);
+            let numbers = match kind {
+                0 => Vec::from_iter(0..place),
+                1 => Vec::from_iter((place..model.len()).rev()),
+                2..5 => Vec::from_iter((place..model.len()).take(1)),
+                5 => {
+                    model.truncate(place.max(model.len().saturating_sub(4)));
+                    shelf.truncate(model.len()).unwrap();
+                    Vec::new()
+                }
+                _ => {
+                    model.push(string(turn, length));
+                    shelf.append(model.last().unwrap()).unwrap();
+                    Vec::new()
+                }
+            };
+            for number in numbers {
+                let mut array = vec![0; shelf.bytes_of(number).unwrap()];
+                shelf.read(number, &mut array).unwrap();
+                prop_assert!(array == model[number]);
+            }
+            prop_assert!(shelf.len() == model.len() && matches!(shelf.bytes_of(model.len()), Err(Error::Usage(_))));
+        }
+        drop(shelf);
+        prop_assert_eq!((world.budget().shelved_bytes(), world.budget().borrowed_bytes()), (0, 0));
+    }
 }
 
 #[test]

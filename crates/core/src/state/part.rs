@@ -13,6 +13,7 @@ use crate::error::require;
 use crate::layer::Arena;
 use crate::memory::{Buffer, Element};
 use crate::round::Rounds;
+use crate::shelf::SolverShelf;
 use crate::{Error, Result, Save, Saved, World};
 
 /// Something that can be [declared](crate::Declared::new) as state.
@@ -78,6 +79,23 @@ impl<T: Element + Send + Sync> Part for Buffer<T> {
         }
         self.clear();
         Ok(())
+    }
+}
+
+impl Part for SolverShelf {
+    fn save<'a>(&'a self, name: &str, save: &mut Save<'a>) {
+        Self::save(self, name, save);
+    }
+
+    fn restore(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()> {
+        Self::restore(self, name, saved)
+    }
+
+    fn inherit(&mut self, name: &str, world: &mut World) -> Result<()> {
+        if read_old_ranks(world, |old| Self::saved_len(name, old))?.iter().any(|&(_, len)| len > 0) {
+            return Err(cannot_move(&format!("{name:?}"), "it is a shelf, whose arrays belong to one rank"));
+        }
+        self.truncate(0)
     }
 }
 

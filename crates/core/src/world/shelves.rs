@@ -1,6 +1,6 @@
 //! Making a shelf, or bringing one back.
 
-use crate::shelf::{Shelf, Shelving};
+use crate::shelf::{Shelf, Shelving, SolverShelf};
 use crate::{Result, World};
 
 impl Shelf {
@@ -28,5 +28,13 @@ impl Shelf {
     pub fn restore(world: &mut World, name: &'static str, shelving: Shelving) -> Result<Self> {
         let (budget, disk) = (world.budget().clone(), world.admission.shelf_disk.clone());
         world.commits.restore_shelf(name, |stream| Self::empty(&budget, disk, stream, name, shelving))
+    }
+}
+
+impl SolverShelf {
+    /// An empty shelf for elements of the type that is so named.
+    pub fn new(world: &mut World, element: &str) -> Self {
+        world.commits.has_solver_shelf = true;
+        Self::empty(world.budget(), world.admission.shelf_disk.clone(), world.commits.new_shelf_stream(), element)
     }
 }
