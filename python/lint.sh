@@ -8,6 +8,7 @@ ruff check
 ruff format --check
 mypy
 mypy benchmarks/*.py benchmarks/cluster
+mypy benchmarks/own_solver
 mypy checks/storms
 (cd target/python && python -m mypy.stubtest hashferry._native)
 cargo fmt --manifest-path python/Cargo.toml --check

@@ -12,6 +12,7 @@ mod inside_mpi;
 mod interface;
 mod kill;
 mod misuse;
+mod own_arrays;
 mod printing;
 mod propagator;
 mod shelf;

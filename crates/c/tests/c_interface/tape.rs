@@ -12,7 +12,7 @@ use crate::support::*;
 
 pub static SPARSE_LAYERS: LazyLock<PathBuf> = LazyLock::new(|| compile_file("cc", "../../examples/c/sparse_layers.c"));
 
-fn last_of_reference(folder: &Path, job: Value) -> Value {
+pub fn last_of_reference(folder: &Path, job: Value) -> Value {
     fs::write(folder.join("job.json"), job.to_string()).unwrap();
     let output = succeed(command("hashferry").args(["reference", "job.json", "--json"]).current_dir(folder));
     let mut answer = json(&output);
@@ -21,7 +21,7 @@ fn last_of_reference(folder: &Path, job: Value) -> Value {
 }
 
 /// The circuit of `own_index.cpp` as a job.
-fn kicked_lattice(side: u32, kicks: u32, least: f64) -> Value {
+pub fn kicked_lattice(side: u32, kicks: u32, least: f64) -> Value {
     let mut gates = Vec::new();
     for kick in 0..kicks {
         for at in 0..side * side {

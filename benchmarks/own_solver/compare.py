@@ -1,0 +1,137 @@
+#!/usr/bin/env python3
+"""Runs one kicked Ising problem on layers, on sparse MPI and in the bundled propagator, and checks that they agree.
+
+It needs hashferry on the PATH and in pkg-config, and Open MPI. It exits with 1 if an answer differs.
+"""
+
+import argparse
+import json
+import math
+import os
+import re
+import shlex
+import statistics
+import subprocess
+import sys
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+HERE = Path(__file__).parent
+WAYS = ["layers", "sparse MPI", "propagator", "propagator, with errors"]
+MPI_ON_THIS_MACHINE = "--allow-run-as-root --oversubscribe --bind-to none --host localhost --mca pml ob1"
+MPI_ON_THIS_MACHINE += " --mca btl self,vader --mca oob_tcp_if_include lo"
+
+
+@dataclass
+class Run:
+    terms: int
+    results: list[float]
+    """For each point, the value and then the gradient."""
+    build_seconds: float
+    gradient_seconds: float
+    cpu_seconds: float
+    peak_mib: float
+
+
+def compile_solvers(folder: Path) -> None:
+    flags = ["-std=c++20", "-O3", *["-mpopcnt"] * (os.uname().machine == "x86_64")]
+    library = shlex.split(subprocess.check_output(["pkg-config", "--cflags", "--libs", "hashferry"], text=True))
+    example = HERE / "../../examples/cpp/own_arrays.cpp"
+    subprocess.run(["c++", *flags, example, *library, "-o", folder / "layers"], check=True)
+    subprocess.run(["mpicxx", *flags, HERE / "on_mpi.cpp", "-o", folder / "mpi"], check=True)
+
+
+def as_job(options: argparse.Namespace, points: int) -> dict[str, object]:
+    side, gates = options.side, []
+    for kick in range(options.kicks):
+        for site in range(side * side):
+            others = [site + 1] * (site % side + 1 < side) + [site + side] * (site + side < side * side)
+            gates += [{"pauli": f"Z{site} Z{other}", "parameter": 2 * kick} for other in others]
+        gates += [{"pauli": f"X{site}", "parameter": 2 * kick + 1} for site in range(side * side)]
+    angles = [[angle + 0.01 * point for angle in options.angles] * options.kicks for point in range(points)]
+    return {
+        "kind": "pauli",
+        "qubits": side * side,
+        "gates": gates[::-1],
+        "observable": [{"pauli": f"Z{side // 2 * side + side // 2}", "coefficient": 1}],
+        "min_coefficient": options.least,
+        "slope_floor": 0,
+        "parameters": angles[0],
+        "evaluate_at": angles[1:],
+    }
+
+
+def run(way: str, options: argparse.Namespace, points: int, folder: Path) -> Run:
+    problem = [options.side, options.kicks, *options.angles, options.least, points]
+    if way == "layers":
+        words = ["hashferry", "run", "-n", options.n, "--", folder / "layers", *problem]
+    elif way == "sparse MPI":
+        words = ["mpirun", *MPI_ON_THIS_MACHINE.split(), "-n", options.n, folder / "mpi", *problem]
+    else:
+        (folder / "job.json").write_text(json.dumps(as_job(options, points) | {"errors": way != "propagator"}))
+        words = ["hashferry", "solve", folder / "job.json", "-n", options.n, "--json"]
+    with (folder / "output").open("w") as output, (folder / "log").open("w") as errors:
+        command = [str(word) for word in words]
+        job = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=errors, cwd=folder)
+        _, job.returncode, usage = os.wait4(job.pid, 0)
+    log = (folder / "log").read_text()
+    if job.returncode:
+        sys.exit(f"{way} failed:\n{log}")
+    answer = json.loads((folder / "output").read_text())
+    if "results" in answer:
+        results = answer["results"]
+        build, *gradients = map(float, re.findall(r"(?:the build|point \d+) took (\S+) s", log))
+    else:
+        results = [number for point in answer["evaluations"] for number in [point["value"], *point["gradient"]]]
+        build, gradients = answer["seconds"]["build"], answer["seconds"]["evaluations"]
+    cpu_seconds = usage.ru_utime + usage.ru_stime
+    return Run(answer["terms"], results, build, statistics.median(gradients), cpu_seconds, usage.ru_maxrss / 1024)
+
+
+def agree(one: Run, other: Run) -> bool:
+    pairs = zip(one.results, other.results, strict=True)
+    return one.terms == other.terms and all(math.isclose(a, b, rel_tol=1e-9, abs_tol=1e-10) for a, b in pairs)
+
+
+def spread(figures: list[float]) -> str:
+    return f"{statistics.median(figures):.3g} ({min(figures):.3g} to {max(figures):.3g})"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("-n", type=int, default=4, help="processes, a power of two")
+    parser.add_argument("--side", type=int, default=8)
+    parser.add_argument("--kicks", type=int, default=15)
+    parser.add_argument("--angles", type=float, nargs=2, default=[0.1, 0.3], metavar=("ZZ", "X"))
+    parser.add_argument("--least", type=float, default=3e-5, help="the least coefficient of a new term")
+    parser.add_argument("--points", type=int, default=11, choices=range(2, 51), metavar="2-50")
+    parser.add_argument("--repeats", type=int, default=3)
+    options = parser.parse_args()
+
+    # A gradient's CPU time is the difference between a job with one point and a job with many.
+    runs: dict[str, list[tuple[Run, Run]]] = {way: [] for way in WAYS}
+    with tempfile.TemporaryDirectory() as name:
+        compile_solvers(folder := Path(name))
+        for way in WAYS * options.repeats:
+            runs[way].append((run(way, options, 1, folder), run(way, options, options.points, folder)))
+
+    first = runs[WAYS[0]][0]
+    print(f"{first[0].terms:,} terms at P = {options.n}. Cells are medians, with their ranges.\n")
+    print("| | build, s | gradient, s | a job of one point, CPU s | gradient, CPU s | largest process, MiB |")
+    print("| --- | --: | --: | --: | --: | --: |")
+    for way, pairs in runs.items():
+        columns = [
+            [long.build_seconds for _, long in pairs],
+            [long.gradient_seconds for _, long in pairs],
+            [short.cpu_seconds for short, _ in pairs],
+            [(long.cpu_seconds - short.cpu_seconds) / (options.points - 1) for short, long in pairs],
+            [long.peak_mib for _, long in pairs],
+        ]
+        print(f"| {way} | {' | '.join(map(spread, columns))} |")
+    if wrong := [way for way, pairs in runs.items() if not all(all(map(agree, pair, first)) for pair in pairs)]:
+        sys.exit(f"these differ from the first run on layers: {wrong}")
+
+
+if __name__ == "__main__":
+    main()
