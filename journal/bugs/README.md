@@ -7,6 +7,7 @@ so the code and tests that they name may be gone.
 
 ## Lost data
 
+- [A damaged only copy was offered for a resume](a-damaged-only-copy-was-offered-for-a-resume.md)
 - [A woken launcher handed its old verdict to a new launch](L1-an-old-verdict-ends-a-new-launch.md)
 - [Another run's folder replaced the job](L1-nothing-names-a-run.md)
 - [A replaced, added or inherited folder kept its vote](L2-a-vote-belongs-to-a-number.md)
