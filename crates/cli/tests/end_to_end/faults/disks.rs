@@ -282,7 +282,11 @@ fn assert_a_take_over_waits_for_disk(options: &str) {
     hosts[0].launcher().signal(Signal::TERM);
     hosts.into_iter().for_each(|host| drop(host.finish().expect(75, &[])));
 
+    // The others would take over from a host that starts late, and would then have its ranks already.
+    mounts.cut(&Vec::from_iter((0..5).flat_map(|machine| super::namespace::from(machine, 5))));
     let mut hosts: Vec<_> = (0..5).map(start).collect();
+    hosts.iter_mut().for_each(|host| host.wait_for_log("waiting: "));
+    mounts.heal();
     hosts.iter_mut().for_each(|host| host.wait_for_log("resumed"));
     // No room is left for the ranks of another machine.
     let shrink = "mount --options-mode=ignore -o remount,size=$(($(du -sk disk-$k | cut -f1) + 64))k disk-$k";
