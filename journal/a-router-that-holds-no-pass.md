@@ -65,7 +65,21 @@ A quiet host of 32 cores, without commits or fat link-time optimisation. `759e90
 A machine is the private memory of its ranks and agent, and all pages of their shared files, mapped or not. Sockets are apart: 107 to 151 KB a rank before and 82 to 98 after, in the first row.
 About 3.3 MiB of each agent is [not the router's](a-small-agent.md). [On separate machines](the-new-exchange-on-separate-machines.md) no cost in time showed.
 
-At P = 4,096 on 256 machines, an agent's heap was 1.2 MiB over that of a job with no traffic, and its rings took 0.26. The least allowance was then cut from 896 to 704 KiB, and two buffers became one.
+The same comparison once the routers had their caches and smaller rings, and still without idle pages. These are the medians of three runs, and the worst rank is by exact readings.
+
+| job, P, machines | routers a machine | agent before, MiB | after | worst rank before | after | build before, s | after | evaluation before | after |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| `ising-10m`, 512, 32 | 1 | 9.8 | 5.3 | 2.79 | 2.77 | 4.16 | **4.56** | 0.25 | 0.26 |
+| `ising-10m`, 256, 1 | 32 | 139 | 27.7 | 3.49 | 3.41 | 5.51 | 3.88 | 0.40 | 0.38 |
+| `ising-10m`, 32, 2, with a core each | 16 | 21.2 | 11.5 | 15.2 | 15.0 | 1.99 | 1.86 | 0.11 | 0.08 |
+| `uniform`, 10 million terms, 128, 8 | 4 | 12.0 | 6.1 | 4.69 | 4.61 | 0.65 | 0.62 | 0.52 | 0.50 |
+| the same, 256, 256, with relays | 1 | 6.1 | 5.9 | 3.24 | 3.04 | 1.27 | 1.55 | 1.11 | 1.11 |
+| the same, 32, 1, under `--tcp` | 32 | 60.6 | 17.9 | 15.2 | 14.7 | 0.70 | 0.66 | 0.44 | **0.62** |
+
+**Two got slower.** Small ranks that free their frames after every pass pay a tenth for shared pages. And where all cores copy frames over loopback, the two more copies of each cost 40%. The short build with relays took 1.2 to 1.6 s on both sides.
+In the first two rows `VmHWM` gave the worst rank up to 3.35 and 4.35 MiB. With idle pages, the two figures agreed again in the two runs that I made.
+
+At P = 4,096 on 256 machines, in a run that was stopped in the pruning, an agent's heap was 1.2 MiB over that of a job with no traffic, and its rings took 0.26. The least allowance was then cut from 896 to 704 KiB, and two buffers became one.
 
 ## What went wrong
 
