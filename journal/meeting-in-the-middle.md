@@ -44,7 +44,7 @@ A test holds `ising-200k` under 60 rounds at P = 19 and 70. `ising-91m` has 59 s
 On 32 one-core machines a round took 20 to 40 ms whatever it carried, so the rounds are nearly all of an evaluation of `ising-91m` at P = 512. One of its ranks has 382,000 inputs. At the middle
 it has 30,000 straddling values and a joined round of up to 12,000, which come to 550 KiB. A split at stage 46 of 59 would take 220 KiB, and spare a fifth of the rounds.
 
-[An experiment](../experiments/meeting-on-larger-ranks) allows a quarter of the inputs' bytes, and moves the split if that is not enough. These are single runs at P = 512 with `--machines 32`,
+An experiment allowed a quarter of the inputs' bytes, and moved the split if that was not enough. These are single runs at P = 512 with `--machines 32`,
 no commits and no link-time optimisation. Each cell is without and with meeting. The host's load was 250 to 550, so times are left out.
 
 | job | rounds of a build and six evaluations | MB between machines in one | worst rank, KiB |
@@ -52,8 +52,32 @@ no commits and no link-time optimisation. Each cell is without and with meeting.
 | `ising-91m` | 901, 570 | 799, 737 | 9,124, 9,880 |
 | lattice, seed 8803 | 679, 502 | 359, 316 | 3,404, 3,740 |
 
-The worst rank grows by 8% to 10%, and memory comes first, so the limit stays. **An evaluation at P = 512 therefore has as many rounds as it had.** The growth shows only where the plan
+The worst rank grows by 8% to 10%, and memory comes first, so the limit stayed at first. The growth shows only where the plan
 is in memory. With the plan on disk, that rank charged 6,169 KiB in an evaluation that met, and 8,224 in its build. But meeting changes the last bits, so the budget cannot decide.
+
+## Within 9.5 MiB
+
+The aim was then to halve the rounds at P = 512 within 9.5 MiB. A stage takes two because each pass has its own. That experiment is now the product, with a lower limit.
+These are what the worst ranks of `ising-91m` would hold for each split of its 56 stages, in KiB:
+
+| first stage of the later half | 28 | 32 | 35 | 39 | 42 |
+| --- | --: | --: | --: | --: | --: |
+| rounds of an evaluation | 56 | 64 | 70 | 78 | 84 |
+| straddling values | 450 | 367 | 348 | 291 | 181 |
+| the joined round | 234 | 230 | 230 | 230 | 222 |
+| all, in bytes for each input | 1.75 | 1.51 | 1.47 | 1.31 | 1.00 |
+
+Single runs with `--machines 32`, default commits and thin link-time optimisation, on a crowded host:
+
+| limit, in bytes for each input | rounds of a build and two evaluations | worst rank, MiB |
+| --- | --: | --: |
+| 2 | 307 | 9.62 |
+| 1.5, which was chosen | 329 | 9.34 |
+
+So an evaluation has about 67 rounds where it had 112, which **misses** the half. The middle itself is 0.12 MiB too dear. Three evaluations of an earlier commit took 528 rounds with their build, and 363 at the middle, for 8.93 and 9.58 MiB.
+Nothing was timed on separate machines. A pass that a release cut, and whose plan now meets, starts again.
+
+Two ways to the middle were not built. A slot's number takes a third of a straddling value's bytes, and would not be needed if the backward pass had come by already. And the joined round holds its values twice.
 
 ## Wrong guesses
 

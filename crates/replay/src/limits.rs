@@ -114,10 +114,12 @@ pub fn strengths(processes: u32) -> usize {
     (4096 / processes as usize).clamp(1, 8)
 }
 
-/// On more ranks than a zone, a replay runs from both ends at once, in half the rounds, if that takes no rank more memory than
-/// this. With 800 KiB, `ising-91m` would do so at P = 512, and its worst rank would grow by 8%. See
-/// `journal/meeting-in-the-middle.md`. Up to 1 MiB, the two layers of a round fit one pass together.
-pub const MOST_MEETING_BYTES: usize = 256 << 10;
+/// On more ranks than a zone, a replay runs from both ends at once, in half the rounds, if that takes no rank more than this:
+/// under a fifth of what its inputs take. Ranks beyond the upper bound compute for longer than they wait for a round, and their two
+/// layers might not fit one pass. See `journal/meeting-in-the-middle.md`.
+pub fn most_meeting_bytes(inputs: usize) -> usize {
+    (inputs + inputs / 2).clamp(256 << 10, 1 << 20)
+}
 
 /// With fewer rounds each way, it would gain nothing.
 pub const LEAST_SHARED_ROUNDS: usize = 4;

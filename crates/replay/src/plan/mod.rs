@@ -146,11 +146,13 @@ impl Plan {
         if self.stages.rows().last().is_none_or(|row| row.end_gate > 0) {
             return Ok(());
         }
-        let halves = Halves::of(&self.stages).filter(|halves| world.size() > ZONE_RANKS && halves.is_cheap());
-        let mut largest =
-            [self.worths.iter().fold(0.0, |largest, worth| worth.abs().max(largest)), halves.is_none().into()];
+        let choices = if world.size() > ZONE_RANKS { Halves::choices(&self.stages) } else { Vec::new() };
+        // The largest worth, and then 1 for each choice that is too dear.
+        let mut largest = vec![self.worths.iter().fold(0.0, |largest, worth| worth.abs().max(largest))];
+        largest.extend(choices.iter().map(|halves| f64::from(!halves.is_cheap(self.inputs()))));
         world.all_reduce(&mut largest, f64::max)?;
-        (self.worth_unit, self.halves) = (unit_of(largest[0]), halves.filter(|_| largest[1] == 0.0));
+        self.worth_unit = unit_of(largest[0]);
+        self.halves = largest[1..].iter().position(|&is_dear| is_dear == 0.0).map(|choice| choices[choice]);
         Ok(())
     }
 

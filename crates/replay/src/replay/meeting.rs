@@ -15,6 +15,8 @@ use hashferry_packed::tables::Lanes;
 use super::saving::refill;
 use crate::plan::Halves;
 
+pub const STRADDLING: &str = "straddling numbers";
+
 /// Both passes come to a slot that the earlier half fills for the later one before they meet. Its value waits here until
 /// then, and its adjoint from then on.
 pub struct Straddling {
@@ -132,14 +134,14 @@ impl Meeting {
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
         save.rewrite("straddling slots", &self.straddling.slots)
-            .rewrite("straddling numbers", &self.straddling.numbers)
+            .rewrite(STRADDLING, &self.straddling.numbers)
             .rewrite("straddling starts", &self.straddling.starts)
             .rewrite("early adjoints", &self.adjoints);
     }
 
     pub fn restore(&mut self, world: &mut World) -> Result<()> {
         refill(world, "straddling slots", &mut self.straddling.slots)?;
-        refill(world, "straddling numbers", &mut self.straddling.numbers)?;
+        refill(world, STRADDLING, &mut self.straddling.numbers)?;
         refill(world, "straddling starts", &mut self.straddling.starts)?;
         refill(world, "early adjoints", &mut self.adjoints)
     }

@@ -3,6 +3,7 @@
 use hashferry_core::{Buffer, Element, Result, Save, World};
 
 use super::inputs::INPUTS;
+use super::meeting::STRADDLING;
 use super::{Position, Replay, Scaling};
 use crate::Circuit;
 use crate::dealt::Dealt;
@@ -68,6 +69,10 @@ impl Replay {
     pub fn restore(&mut self, world: &mut World, plan: &Plan, results: &mut Dealt<f64>) -> Result<bool> {
         let position = world.saved().optional_value::<Position>("stage replay")?;
         let (Some(position), true) = (position, world.saved().has(INPUTS)?) else { return Ok(false) };
+        // Earlier releases let the passes of fewer plans meet. Those that did met where they do now.
+        if self.meeting.is_some() && !world.saved().has(STRADDLING)? {
+            return Ok(false);
+        }
         let used_bytes = world.budget().used_bytes();
         self.begin(position)?;
         results.resize(position.lanes as u64 * self.width)?;
