@@ -20,6 +20,7 @@ use crate::{Drafts, Error, Result, World};
 
 /// A disk that refuses so many bytes is full.
 const PROBE_BYTES: u64 = 128 << 10;
+const MOST_REMOVALS: u32 = 100;
 
 impl World {
     /// A [`once`](Self::once) that writes a file. All ranks must call it, with one path or each with its own.
@@ -120,7 +121,9 @@ impl Writing {
             },
         };
         let _ = fs::remove_file(&mark);
-        let _ = fs::remove_dir_all(self.drafts.path());
+        // A slower rank may make its draft meanwhile, and be ended before it can remove it.
+        let remove = || fs::remove_dir_all(self.drafts.path());
+        (0..MOST_REMOVALS).any(|_| !remove().is_err_and(|error| error.kind() == ErrorKind::DirectoryNotEmpty));
         Drafts::unwritable(&self.folder.join(&self.name), &cause)
     }
 
