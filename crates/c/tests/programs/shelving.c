@@ -69,7 +69,8 @@ int main(void) {
         OK(hf_all_reduce(world, HF_SUM, HF_U64, &sum, 1));
         *digest = 33 * *digest + sum, ++*turn;
         if (hf_rank(world) == 0 && step == ARRAYS / 2) fprintf(stderr, "half of pass %d\n", (int)pass);
-        OK((step == ARRAYS / 4 ? hf_commit : hf_safe_point)(world, regions, 2, NULL, NULL));
+        // Pass 2 has no commit of its own, so that a journal rests on an image from before the shelf was cut short.
+        OK((step == ARRAYS / 4 && pass != 2 ? hf_commit : hf_safe_point)(world, regions, 2, NULL, NULL));
     }
     size_t arrays;
     OK(hf_shelf_arrays(world, shelf, &arrays));

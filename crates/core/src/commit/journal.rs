@@ -25,8 +25,7 @@ impl SafePoint<'_> {
         // Only the solver knows the size of an image, so the last one at such a safe point stands for it.
         let recorded = self.rounds.links.journal.recorded().filter(|_| commits.image_time.elapsed() < JOURNAL_TIME);
         let journal_bytes = commits.streams.length(JOURNAL_STREAM) + recorded.map_or(0, <[u8]>::len) as u64;
-        let objects =
-            recorded.is_none() || commits.has_solver_shelf || !self.admission.has_disk_for_journal(journal_bytes);
+        let objects = recorded.is_none() || !self.admission.has_disk_for_journal(journal_bytes);
         let mut sums = [objects.into(), journal_bytes, commits.image_bytes[self.occasion as usize]];
         self.rounds.all_reduce(&mut sums, u64::saturating_add)?;
         let [objections, journal_bytes, image_bytes] = sums;

@@ -140,9 +140,6 @@ pub struct Commits {
     readers: Vec<Reader>,
     /// The engine that owns the job's safe points.
     pub(crate) owner: Option<&'static str>,
-    /// The solver has made a shelf, so every cut is an image: a journal starts from the last one, whose shelf may have
-    /// been cut short since.
-    pub(crate) has_solver_shelf: bool,
     /// The parts of the library that have taken their regions.
     restored_kinds: Vec<&'static str>,
     /// Whether this attempt has passed a safe point.
@@ -218,7 +215,6 @@ impl Commits {
             has_steps: false,
             readers: Vec::new(),
             owner: None,
-            has_solver_shelf: false,
             restored_kinds: Vec::new(),
             is_under_way: false,
             publication: Publication::Earlier,

@@ -114,8 +114,8 @@ proptest! {
         memory_bytes in prop_oneof![Just(None), (MIB..2 * MIB).prop_map(Some)],
     ) {
         let folder = tempfile::tempdir().unwrap();
-        let mut world = world(memory_bytes.unwrap_or(u64::MAX), memory_bytes.map(|_| folder.path()));
-        let (mut shelf, mut model) = (super::SolverShelf::new(&mut world, "u8"), Vec::new());
+        let world = world(memory_bytes.unwrap_or(u64::MAX), memory_bytes.map(|_| folder.path()));
+        let (mut shelf, mut model) = (SolverShelf::new(&world, "u8"), Vec::new());
         for (turn, (kind, length, place)) in calls.into_iter().enumerate() {
             let place = place.index(model.len() + 1);
             let numbers = match kind {

@@ -33,8 +33,7 @@ impl Shelf {
 
 impl SolverShelf {
     /// An empty shelf for elements of the type that is so named.
-    pub fn new(world: &mut World, element: &str) -> Self {
-        world.commits.has_solver_shelf = true;
+    pub fn new(world: &World, element: &str) -> Self {
         Self::empty(world.budget(), world.admission.shelf_disk.clone(), world.commits.new_shelf_stream(), element)
     }
 }
