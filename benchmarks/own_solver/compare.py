@@ -14,6 +14,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -24,12 +25,17 @@ MPI_ON_THIS_MACHINE += " --mca btl self,vader --mca oob_tcp_if_include lo"
 
 
 @dataclass
-class Run:
+class Answer:
     terms: int
     results: list[float]
     """For each point, the value and then the gradient."""
     build_seconds: float
     gradient_seconds: float
+
+
+@dataclass
+class Run:
+    answer: Answer
     cpu_seconds: float
     peak_mib: float
 
@@ -42,14 +48,17 @@ def compile_solvers(folder: Path) -> None:
     subprocess.run(["mpicxx", *flags, HERE / "on_mpi.cpp", "-o", folder / "mpi"], check=True)
 
 
-def as_job(options: argparse.Namespace, points: int) -> dict[str, object]:
+def angles_at(options: argparse.Namespace, point: int) -> list[float]:
+    return [angle + 0.01 * point for _ in range(options.kicks) for angle in options.angles]
+
+
+def as_job(options: argparse.Namespace) -> dict[str, object]:
     side, gates = options.side, []
     for kick in range(options.kicks):
         for site in range(side * side):
             others = [site + 1] * (site % side + 1 < side) + [site + side] * (site + side < side * side)
             gates += [{"pauli": f"Z{site} Z{other}", "parameter": 2 * kick} for other in others]
         gates += [{"pauli": f"X{site}", "parameter": 2 * kick + 1} for site in range(side * side)]
-    angles = [[angle + 0.01 * point for angle in options.angles] * options.kicks for point in range(points)]
     return {
         "kind": "pauli",
         "qubits": side * side,
@@ -57,9 +66,29 @@ def as_job(options: argparse.Namespace, points: int) -> dict[str, object]:
         "observable": [{"pauli": f"Z{side // 2 * side + side // 2}", "coefficient": 1}],
         "min_coefficient": options.least,
         "slope_floor": 0,
-        "parameters": angles[0],
-        "evaluate_at": angles[1:],
+        "parameters": angles_at(options, 0),
     }
+
+
+def ask_one_at_a_time(job: subprocess.Popen[str], options: argparse.Namespace, points: int) -> Answer:
+    """Points that come together would share a pass, which the other solvers cannot do."""
+    assert job.stdin and job.stdout
+    terms, results, seconds = json.loads(job.stdout.readline())["terms"], [], []
+    for point in range(points):
+        start = time.monotonic()
+        print(angles_at(options, point), file=job.stdin, flush=True)
+        reply = json.loads(job.stdout.readline())
+        seconds.append(time.monotonic() - start)
+        results += [reply["value"], *reply["gradient"]]
+    job.stdin.close()
+    return Answer(terms, results, json.load(job.stdout)["seconds"]["build"], statistics.median(seconds))
+
+
+def read_answer(job: subprocess.Popen[str], log: Path) -> Answer:
+    assert job.stdout
+    answer = json.load(job.stdout)
+    build, *gradients = map(float, re.findall(r"(?:the build|point \d+) took (\S+) s", log.read_text()))
+    return Answer(answer["terms"], answer["results"], build, statistics.median(gradients))
 
 
 def run(way: str, options: argparse.Namespace, points: int, folder: Path) -> Run:
@@ -69,29 +98,28 @@ def run(way: str, options: argparse.Namespace, points: int, folder: Path) -> Run
     elif way == "sparse MPI":
         words = ["mpirun", *MPI_ON_THIS_MACHINE.split(), "-n", options.n, folder / "mpi", *problem]
     else:
-        (folder / "job.json").write_text(json.dumps(as_job(options, points) | {"errors": way != "propagator"}))
-        words = ["hashferry", "solve", folder / "job.json", "-n", options.n, "--json"]
-    with (folder / "output").open("w") as output, (folder / "log").open("w") as errors:
-        command = [str(word) for word in words]
-        job = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=errors, cwd=folder)
+        (folder / "job.json").write_text(json.dumps(as_job(options) | {"errors": way != "propagator"}))
+        words = ["hashferry", "solve", "job.json", "-n", options.n, "--json", "--points", "-"]
+    command, log, is_served = [str(word) for word in words], folder / "log", "--points" in words
+    feed = subprocess.PIPE if is_served else subprocess.DEVNULL
+    with (
+        log.open("w") as errors,
+        subprocess.Popen(command, stdin=feed, stdout=subprocess.PIPE, stderr=errors, cwd=folder, text=True) as job,
+    ):
+        try:
+            answer = ask_one_at_a_time(job, options, points) if is_served else read_answer(job, log)
+        except json.JSONDecodeError:
+            sys.exit(f"{way} gave no answer:\n{log.read_text()}")
         _, job.returncode, usage = os.wait4(job.pid, 0)
-    log = (folder / "log").read_text()
     if job.returncode:
-        sys.exit(f"{way} failed:\n{log}")
-    answer = json.loads((folder / "output").read_text())
-    if "results" in answer:
-        results = answer["results"]
-        build, *gradients = map(float, re.findall(r"(?:the build|point \d+) took (\S+) s", log))
-    else:
-        results = [number for point in answer["evaluations"] for number in [point["value"], *point["gradient"]]]
-        build, gradients = answer["seconds"]["build"], answer["seconds"]["evaluations"]
-    cpu_seconds = usage.ru_utime + usage.ru_stime
-    return Run(answer["terms"], results, build, statistics.median(gradients), cpu_seconds, usage.ru_maxrss / 1024)
+        sys.exit(f"{way} failed:\n{log.read_text()}")
+    return Run(answer, usage.ru_utime + usage.ru_stime, usage.ru_maxrss / 1024)
 
 
 def agree(one: Run, other: Run) -> bool:
-    pairs = zip(one.results, other.results, strict=True)
-    return one.terms == other.terms and all(math.isclose(a, b, rel_tol=1e-9, abs_tol=1e-10) for a, b in pairs)
+    pairs = zip(one.answer.results, other.answer.results, strict=True)
+    are_close = all(math.isclose(a, b, rel_tol=1e-9, abs_tol=1e-10) for a, b in pairs)
+    return are_close and one.answer.terms == other.answer.terms
 
 
 def spread(figures: list[float]) -> str:
@@ -117,13 +145,13 @@ def main() -> None:
             runs[way].append((run(way, options, 1, folder), run(way, options, options.points, folder)))
 
     first = runs[WAYS[0]][0]
-    print(f"{first[0].terms:,} terms at P = {options.n}. Cells are medians, with their ranges.\n")
+    print(f"{first[0].answer.terms:,} terms at P = {options.n}. Cells are medians, with their ranges.\n")
     print("| | build, s | gradient, s | a job of one point, CPU s | gradient, CPU s | largest process, MiB |")
     print("| --- | --: | --: | --: | --: | --: |")
     for way, pairs in runs.items():
         columns = [
-            [long.build_seconds for _, long in pairs],
-            [long.gradient_seconds for _, long in pairs],
+            [long.answer.build_seconds for _, long in pairs],
+            [long.answer.gradient_seconds for _, long in pairs],
             [short.cpu_seconds for short, _ in pairs],
             [(long.cpu_seconds - short.cpu_seconds) / (options.points - 1) for short, long in pairs],
             [long.peak_mib for _, long in pairs],
