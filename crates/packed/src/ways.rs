@@ -46,6 +46,10 @@ forks! {
     SmallStage,
     /// Groups are too light to move: under 16 visits and pairs a rank.
     LightGroups,
+    /// Groups are placed by a table of demand, and not by pressures: up to 64 ranks, or after an uneven stage.
+    TabledDemand,
+    /// Groups are not packed: on one rank.
+    UnpackedGroups,
     /// A block's arrays are freed early: over 2,048 visits.
     LargeBlock,
     /// The passes meet in the middle: over 16 ranks.

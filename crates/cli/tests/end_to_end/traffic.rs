@@ -21,16 +21,17 @@ struct Traffic {
     messages: u64,
 }
 
-fn with_job() -> Scratch {
+fn with_job(cut_off_share: f64) -> Scratch {
     let scratch = Scratch::new();
     let mut job = scratch.run("example ising-1m").json();
+    job["min_coefficient"] = (job["min_coefficient"].as_f64().unwrap() * cut_off_share).into();
     (job["errors"], job["evaluate_at"]) = (false.into(), [job["parameters"].clone()].into());
     scratch.write("job.json", job.to_string());
     scratch
 }
 
 fn traffic(processes: u64) -> Traffic {
-    let scratch = with_job();
+    let scratch = with_job(1.0);
     let result = scratch.json(&format!("solve job.json -n {processes} --no-commit --trace trace.json"));
     let trace = scratch.read_json("trace.json");
     let of = |task: &str, name: &str| {
@@ -69,8 +70,8 @@ fn on_many_ranks_a_stage_takes_four_waits_and_nothing_grows_as_p_squared() {
 /// Two ranks run a pass ahead, and 66 place their groups by what they have heard in earlier stages.
 #[test]
 fn what_spares_the_waits_leaves_the_same_bits_through_crashes_and_on_any_machines() {
-    for processes in [2, 66] {
-        let (scratch, job) = (with_job(), format!("solve job.json -n {processes}"));
+    let [two, many] = [2, 66].map(|processes| {
+        let (scratch, job) = (with_job(0.8), format!("solve job.json -n {processes}"));
         let whole = scratch.json(&format!("{job} --no-commit"));
         let rounds = whole["rounds"].as_u64().unwrap();
         let command = format!("{job} --machines 2 --dir state --commit-every {} --json", rounds / 20);
@@ -80,5 +81,13 @@ fn what_spares_the_waits_leaves_the_same_bits_through_crashes_and_on_any_machine
             run.kill_all();
         }
         assert_eq!(result_bits(&scratch.run(&command).json()), result_bits(&whole));
-    }
+        whole
+    });
+    assert_eq!((&two["terms"], &two["pairs"]), (&many["terms"], &many["pairs"]));
+    assert!(two["terms"].as_u64() > Some(1_200_000), "a rank with fewer would not run ahead");
+    let numbers = |result: &Value| {
+        let at_point = &result["evaluations"][0];
+        [&at_point["value"], &at_point["gradient"][0], &at_point["gradient"][1]].map(|number| number.as_f64().unwrap())
+    };
+    assert!(numbers(&two).iter().zip(numbers(&many)).all(|(a, b)| (a - b).abs() < 1e-12), "{two} and {many}");
 }

@@ -90,7 +90,7 @@ impl Parcels {
         let (start, visits, pairs) = (self.bytes.len(), group.kept.visits as usize, group.kept.pairs as usize);
         self.weight += (visits + pairs) as u64;
         self.draft_bytes += (visits * VISIT_BYTES + pairs * size_of::<KeptPair>() + group.key.1) as u64;
-        if context.ids.size == 1 {
+        if Fork::UnpackedGroups.take(context.ids.size == 1) {
             return self.drafts.push(group, members);
         }
         let wish = parcel::pack(group, members, context, (wisher, luck), &mut self.bytes)?;
@@ -102,7 +102,7 @@ impl Parcels {
         let most_moved = most_moved_weight(self.weight);
         match world.size() {
             1 => Ok(()),
-            _ if pressures.need_table() => self.place_by_table(world, most_moved),
+            _ if Fork::TabledDemand.take(pressures.need_table()) => self.place_by_table(world, most_moved),
             _ => self.place_by_pressures(world, pressures, most_moved),
         }
     }

@@ -12,7 +12,7 @@ const SEEDS: &str = "HASHFERRY_WIDE_SEEDS";
 
 const DENSE: Shape = Shape { side: 3, rotations: 200, angles: 2, largest_angle: 1.2, terms: 50_000, ..GRID };
 
-const SHAPES: [Shape; 15] = [
+const SHAPES: [Shape; 16] = [
     Shape { parameters: 8192, points: 4, observed: 513, has_term_values: true, ..GRID },
     Shape { side: 16, rotations: 8800, parameters: 8193, processes: 2, ..GRID },
     Shape { graph: Graph::Shuffled, side: 17, rotations: 13_000, angles: 9000, points: 8, terms: 700, ..GRID },
@@ -28,6 +28,7 @@ const SHAPES: [Shape; 15] = [
     Shape { parameters: 8193, processes: 17, ..DENSE },
     Shape { angles: 9, has_term_values: true, channels: 1, points: 4, processes: 18, ..DENSE },
     Shape { graph: Graph::Shuffled, side: 20, rotations: 100, observed: 1000, terms: 60_000, processes: 1, ..GRID },
+    Shape { processes: 66, ..DENSE },
 ];
 
 fn parse(text: &Value) -> Job {
