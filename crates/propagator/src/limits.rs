@@ -52,6 +52,12 @@ pub fn pass_bytes(terms: u64, processes: u32) -> usize {
     }
 }
 
+/// What the rows of such a pass may take, on a rank with so many terms. Notices land in the memory that they have left, but rows
+/// are held twice more meanwhile.
+pub fn pass_row_bytes(own_terms: usize, processes: u32) -> usize {
+    if is_lean(processes) { (4 * own_terms).max(128 << 10) } else { usize::MAX }
+}
+
 /// A lane of up to this size never waits for its owner to have room, which takes two more exchanges. On many ranks, the rows
 /// of one class are far over an even share. The survey has shown that no rank is flooded.
 pub fn prompt_lane_bytes(processes: u32) -> usize {

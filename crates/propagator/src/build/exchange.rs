@@ -20,7 +20,7 @@ use super::notice::{Notice, Packing};
 use super::row;
 use super::sweep::{Departure, Rules, Sweep};
 use super::terms::Terms;
-use crate::limits::{BATCH, is_lean, prompt_lane_bytes};
+use crate::limits::{BATCH, is_lean, pass_row_bytes, prompt_lane_bytes};
 use crate::links::Links;
 
 /// All that passes change.
@@ -117,6 +117,7 @@ impl Exchange {
             if let Some(rules) = &mut sweeping {
                 let unsent = &mut cargo.mail.unsent;
                 while !self.sweep.is_done()
+                    && self.sweep.leaving_bytes < pass_row_bytes(own_terms, world.size())
                     && self.sweep.leaving_bytes + (unsent.len() - sent) * notice_bytes < pass_bytes
                 {
                     self.sweep.advance(cargo.terms, rules, &mut seen, unsent)?;
