@@ -117,11 +117,4 @@ A second post may begin before the first is finished, but it leaves only once th
   Writing into the frame would need a second way for stages in which most ranks take no part, so it would add code and delete none.
 - **Many routers beside small ranks.** Each has a floor of about 0.35 MiB with its ring, stack and cache. Serving all of a machine's ranks from a few routers would mend that, and would leave a fast network idle in large jobs.
 - **Frames from rank to rank** still wait at their receiver's router, within their credit. So there are still several limits on bytes in flight: the allowance, the credit, and the late lanes that protect a rank.
-
-## The pruning's demand
-
-Its table has a float for each rank, so all ranks together send P squared. [On 256 machines](where-the-time-goes.md#on-256-machines) the pruning's reductions carried 11.4 GB, but took no longer than any other exchange.
-So a smaller table saves bytes and memory, and hardly any time unless its wait goes too.
-
-With a table of zones, a group must not go straight to the rank that it wishes for. After stages that were gathered on one rank, a whole zone's share would wish for that one, which would get 16 passes at once.
-Send it to the zone's rank at its sender's own place, and even the zone out from there.
+- **The pruning's demand** was a table of P squared. Many ranks now [do without it](fewer-waits.md#no-table-of-demand).

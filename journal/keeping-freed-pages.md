@@ -31,7 +31,8 @@ Each figure is from one run with no errors or commits, 16 ranks a machine, on 4 
 | idle pages | 1.10 | 15.2 to 16.8 | 4.96 to 5.03 |
 | and [one pass a stage](fewer-waits.md) | 0.90 | 13.8 | 5.07 |
 
-`ising-1m` at P = 256 had 2.28 MiB before, and 2.39 after. So **a small rank's peak can rise a little**, for the reason below.
+`ising-1m` at P = 256 had 2.28 MiB before, and 2.39 after.
+With idle pages kept 128 KiB under the peak, as they now are, it has 2.30, for 8% more faults.
 Of the faults that remain, a quarter are in the outgoing frame, which takes turns with the blocks' scratch in stages near the peak. A tenth are the processes' start, and a seventh the evaluations'.
 
 ## Wrong guesses

@@ -12,7 +12,7 @@ said that following them would leave 17% of the Ising circuit's values crossing,
 ## The design
 
 1. A group wishes for the zone of 16 ranks that gets most of its outputs, and for the rank that gets most of those.
-2. One reduction adds up the wishes by rank and strength.
+2. One reduction adds up the wishes by rank and strength. Over 64 ranks now mostly [do without it](fewer-waits.md#no-table-of-demand).
 3. A rank takes 1.03 times the mean, the strongest first. The rest go to the nearest room in a binary tree over the ranks.
 4. One post moves the groups, packed to 9.4 bytes a visit with their pairs and keys.
 
