@@ -81,7 +81,7 @@ On paper that is 1.2 bytes a term for 10.3, and one more hop. A rank sent 5.9 KB
 It would bring a build to about 200 waits. Three things stand in its way.
 
 - **The verdict can undo a stage,** and a sweep destroys what that needs. A copy of the rows would do, and takes 100 to 380 KiB for `ising-10m` at P = 128.
-- **The survey decides whether classes go home.** It said no in 11 of 64 tallies, scattered among the others, and a wrong guess either floods a home or costs a pass.
+- **The survey decides whether classes go home.** It said no in 9 of about 60 stages, scattered among the others, and a wrong guess either floods a home or costs a pass.
 - **Only the survey stops a flood.** No sender can see one, since a class of 20,000 terms is five rows from each of 4,096. Lanes within their quota could bring one rank 2.6 MB before it knew.
 
 The survey's 3 KB could not ride either. A pass of notices alone could carry the verdict safely, but spares no wait once a stage has one pass.
