@@ -24,6 +24,10 @@ with hashferry.join("looks") as world:
     world.barrier()
 """
 
+# strace lets go of what starts a program, so as to spare the ranks. With settings for glibc, the launcher does not
+# start itself again.
+FOLLOW_THE_AGENT = "-f -b execve -E GLIBC_TUNABLES=glibc.malloc.tcache_max=128 -o trace"
+
 SICK_SOLVER = """
 import re, hashferry
 
@@ -53,12 +57,14 @@ def job(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
 
 def launch(name: str = "", call: str = "", when: int | str = 0, restarts: int = 0) -> subprocess.CompletedProcess[str]:
     """In each thread of the agent, the calls of these numbers on the file fail."""
-    options = f"-f -b execve -o trace --trace={call} --inject={call}:error=ESTALE:when={when}"
+    options = f"{FOLLOW_THE_AGENT} --trace={call} --inject={call}:error=ESTALE:when={when}"
     spoil = ["strace", *options.split(), "-P", Path(name).absolute()]
     job = [hashferry.executable(), "run", "-n1", "--dir=state", f"--max-restarts={restarts}", "--"]
     job += [Path("go").absolute(), Path("input").absolute()]
     words = list(map(str, [*spoil, *job] if name else job))
-    return subprocess.run(words, capture_output=True, text=True, timeout=100, check=False)
+    ended = subprocess.run(words, capture_output=True, text=True, timeout=100, check=False)
+    assert not name or f"{call}(" in Path("trace").read_text(), "strace has lost the agent"
+    return ended
 
 
 @pytest.mark.parametrize("tries", [1, 3])
@@ -131,7 +137,7 @@ def test_a_module_that_is_replaced_between_two_tries_does_not_pass_for_the_loade
     for name, mark in [("model.py", "A"), ("new", "B")]:
         Path(name).write_text("#" * (5 << 20) + mark)
     # Only the agent's first read fails, and that suspends the agent.
-    options = "-f -b execve -o trace --trace=read --inject=read:error=ESTALE:signal=STOP:when=1"
+    options = f"{FOLLOW_THE_AGENT} --trace=read --inject=read:error=ESTALE:signal=STOP:when=1"
     words = ["strace", *options.split(), "-P", Path("model.py").absolute()]
     words += [hashferry.executable(), "run", "-n1", "--dir=state", "--", "./go"]
     with subprocess.Popen(list(map(str, words)), stderr=subprocess.PIPE, text=True) as tracer:
