@@ -29,7 +29,7 @@ fn a_clone_on_most_hosts_is_refused_however_long_it_has_run() {
         clone[0].wait_for("a commit", |run| {
             run.stderr().split("resumed from").nth(attempt)?.contains("committed round").then_some(())
         });
-        clone[0].processes().into_iter().find(|process| process.rank.is_some()).unwrap().signal(Signal::KILL);
+        clone[0].family().into_iter().find(|process| process.rank.is_some()).unwrap().signal(Signal::KILL);
     }
     assert!(!clone[0].stderr().contains("copied"));
     clone.iter_mut().for_each(|run| run.crash());
