@@ -155,10 +155,11 @@ impl Standstills {
     }
 
     /// Orders the ends of a broken link. A machine's links heal after it is heard again, and meanwhile look broken.
-    pub fn suspicion(&self, report: &Report, lull: Duration, now: Duration) -> impl Ord + use<> {
+    /// That comes first, or a slow machine would pay for every pause of another.
+    pub fn suspicion(&self, report: &Report, is_slow: bool, lull: Duration, now: Duration) -> impl Ord + use<> {
         let is_just_back = self.last_silent.max(self.pauses.1).is_some_and(|then| now - then <= lull);
         // Positive floats are in the order of their bits.
-        (is_just_back || report.pauses > self.pauses.0, self.habit.to_bits())
+        (is_just_back || report.pauses > self.pauses.0, is_slow, self.habit.to_bits())
     }
 
     pub fn has_been_out_of_reach(&self) -> bool {

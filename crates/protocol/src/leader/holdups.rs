@@ -61,7 +61,7 @@ impl Leader {
             // A choked link starves one connection after another.
             let is_slow =
                 self.directive.slow.iter().any(|it| it.machine == machine) && !Mutation::BlameFarEnd.is_active();
-            Some((is_slow, account.standstills.suspicion(&membership.entries[&machine].report, lull, now)))
+            Some(account.standstills.suspicion(&membership.entries[&machine].report, is_slow, lull, now))
         };
         let mut holdups = holdups::find(config, membership, &layout.members, suspicion, now);
         let is_blind = span > lull || !config.is_majority(membership.fresh(now, lull).count());
