@@ -30,7 +30,7 @@ pub enum ToLauncher {
 /// From a launcher to its agent.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum FromLauncher {
-    Ask(Ask),
+    Asks(Vec<Ask>),
     /// Whether it has requests that wait for a desk to open.
     HasRequests(bool),
     Recap(hashferry_store::Recap),

@@ -649,7 +649,7 @@ impl<'a> Agent<'a> {
             Input::Launcher(FromLauncher::Replied { restarts }) => self.node.note_reply(restarts),
             Input::Launcher(FromLauncher::Recap(recap)) => self.node.give_recap(recap),
             Input::Launcher(FromLauncher::HasRequests(has_any)) => self.reception.expects_requests = has_any,
-            Input::Launcher(FromLauncher::Ask(ask)) => self.reception.hear_launcher(ask),
+            Input::Launcher(FromLauncher::Asks(asks)) => self.reception.hear_launcher(asks),
             Input::Disk { life, .. } if life != self.endpoint.me.life => {}
             Input::Disk { result: Err(error), .. } => self.suffer(&error, self.config.machine),
             Input::Disk { result: Ok((epoch, done, standing)), .. } => {

@@ -82,7 +82,7 @@ pub fn ask(
             }
         }
         std::iter::from_fn(|| client.refuse_oversized()).try_for_each(&mut events)?;
-        client.speak(|_, ask| caller.send(ask));
+        client.speak(|_, asks| caller.send(asks));
         if client.backlog.is_done() {
             break;
         }

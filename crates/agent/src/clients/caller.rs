@@ -34,7 +34,7 @@ pub enum Heard {
 }
 
 enum Mail {
-    Ask(Ask),
+    Asks(Vec<Ask>),
     Hint(Whereabouts),
     End,
 }
@@ -76,9 +76,9 @@ impl Caller {
         mailbox::spawn("caller", move || search.run()).map(|()| Self(mailbox))
     }
 
-    /// It is dropped if no desk is open. The next one that opens is sent everything anew.
-    pub fn send(&self, ask: Ask) {
-        self.0.send(Mail::Ask(ask));
+    /// They are dropped if no desk is open. The next one that opens is sent everything anew.
+    pub fn send(&self, asks: Vec<Ask>) {
+        self.0.send(Mail::Asks(asks));
     }
 
     /// For a launcher, whose own agent knows.
@@ -153,7 +153,7 @@ impl Search {
             ready.into_iter().for_each(|token| self.serve(token, now));
             while let Ok(mail) = self.queue.mail.try_recv() {
                 match mail {
-                    Mail::Ask(ask) => self.send(&ask, now),
+                    Mail::Asks(asks) => asks.iter().for_each(|ask| self.send(ask, now)),
                     Mail::Hint(desk) => self.note_hint(desk, now),
                     Mail::End => is_ending = true,
                 }

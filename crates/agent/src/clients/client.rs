@@ -115,10 +115,13 @@ impl Client {
         (std::mem::replace(&mut self.told_of_requests, has_any) != has_any).then_some(has_any)?
     }
 
-    /// Tells each desk what it has yet to hear.
-    pub fn speak(&mut self, mut send: impl FnMut(Route, Ask)) {
+    /// Tells each desk what it has yet to hear, in one piece: a rank 0 that waits would begin a pass with the first alone.
+    pub fn speak(&mut self, mut send: impl FnMut(Route, Vec<Ask>)) {
         for (route, session) in &mut self.sessions {
-            std::iter::from_fn(|| self.backlog.next_ask(session)).for_each(|ask| send(*route, ask));
+            let asks = Vec::from_iter(std::iter::from_fn(|| self.backlog.next_ask(session)));
+            if !asks.is_empty() {
+                send(*route, asks);
+            }
         }
     }
 }
@@ -149,9 +152,8 @@ mod tests {
                 read += 1;
             }
             assert!((read - number) * BYTES < read_ahead_bytes() + BYTES);
-            client.speak(|_, ask| {
-                sent.extend(if let Wish::Request(id, it) = ask.wish { Some((id, it[0])) } else { None })
-            });
+            let mark = |ask: Ask| if let Wish::Request(id, it) = ask.wish { Some((id, it[0])) } else { None };
+            client.speak(|_, asks| sent.extend(asks.into_iter().filter_map(mark)));
             assert_eq!((sent[number].1, sent.len()), (number as u8, 20.min(number + 2)));
             let mut is_news = |id| client.settle(id, Ok(Bytes::default())).is_some();
             assert!(!is_news(sent[number].0 + 1) && is_news(sent[number].0) && !is_news(sent[number].0));
@@ -159,11 +161,20 @@ mod tests {
     }
 
     #[test]
+    fn requests_that_wait_reach_a_desk_in_one_piece() {
+        let (mut client, mut pieces) = (Client::new(), Vec::new());
+        (0..15).for_each(|number| client.backlog.push(vec![number]));
+        open(&mut client, 0, Allowance { shared_bytes: 99, most_bytes: 9 });
+        (0..2).for_each(|_| client.speak(|_, asks| pieces.push(asks.len())));
+        assert_eq!(pieces, [15]);
+    }
+
+    #[test]
     fn an_agent_that_opens_late_takes_no_request_from_another() {
         let (mut client, mut places) = (Client::new(), Vec::new());
         [1, 0].into_iter().for_each(|place| open(&mut client, place, Allowance { shared_bytes: 9, most_bytes: 9 }));
         client.backlog.push(vec![1]);
-        client.speak(|route, ask| places.push((route == Route::Agent(1), matches!(ask.wish, Wish::Request(..)))));
+        client.speak(|route, asks| places.push((route == Route::Agent(1), matches!(asks[0].wish, Wish::Request(..)))));
         assert_eq!(places, [(false, true), (true, true)]);
     }
 
@@ -173,7 +184,7 @@ mod tests {
         [1, 10, 2].into_iter().for_each(|bytes| client.backlog.push(vec![0; bytes]));
         assert_eq!(client.refuse_oversized(), None);
         open(&mut client, 0, Allowance { shared_bytes: 99, most_bytes: 9 });
-        let mut speak = |client: &mut Client| client.speak(|_, ask| sent.push(ask.wish));
+        let mut speak = |client: &mut Client| client.speak(|_, asks| sent.extend(asks.into_iter().map(|ask| ask.wish)));
         speak(&mut client);
         assert_eq!(client.refuse_oversized(), None);
         let first = client.backlog.oldest().unwrap();

@@ -224,9 +224,11 @@ impl Reception {
         self.open.as_mut().map(|open| &mut open.desk)
     }
 
-    pub fn hear_launcher(&mut self, ask: Ask) {
-        let heard = self.desk().map_or(Ok(None), |desk| desk.hear((0, Link::Launcher), launchers_allowance(), ask));
-        heard.expect("a launcher keeps the rules");
+    pub fn hear_launcher(&mut self, asks: Vec<Ask>) {
+        let Some(desk) = self.desk() else { return };
+        for ask in asks {
+            desk.hear((0, Link::Launcher), launchers_allowance(), ask).expect("a launcher keeps the rules");
+        }
     }
 
     /// Lets the desk act on what it has heard.

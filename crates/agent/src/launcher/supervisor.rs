@@ -188,11 +188,13 @@ impl<'a> Supervisor<'a> {
         let is_within_line =
             self.site.launch.rebuild == crate::Rebuild::WithRecap && self.client.backlog.oldest().is_some();
         if !self.is_stopping || is_within_line {
-            self.client.speak(|route, ask| match (route, &self.caller) {
-                (Route::Agent(place), _) => {
-                    self.agents[place].orders.iter().zip([ask]).for_each(|(orders, ask)| orders(FromLauncher::Ask(ask)))
-                }
-                (Route::Caller, Some(caller)) => caller.send(ask),
+            self.client.speak(|route, asks| match (route, &self.caller) {
+                (Route::Agent(place), _) => self.agents[place]
+                    .orders
+                    .iter()
+                    .zip([FromLauncher::Asks(asks)])
+                    .for_each(|(orders, asks)| orders(asks)),
+                (Route::Caller, Some(caller)) => caller.send(asks),
                 (Route::Caller, None) => {}
             });
         }
