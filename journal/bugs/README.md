@@ -503,6 +503,8 @@ so the code and tests that they name may be gone.
 - [`status` hid a lost host, and a stop left an empty trace](status-hid-a-lost-host.md)
 - [A container could not listen behind a published port, or restart on its volume](containers-could-not-listen-or-restart.md)
 - [A futile filter never backed off](a-futile-filter-never-backed-off.md)
+- [A slow machine paid for another's pause](a-slow-machine-paid-for-anothers-pause.md)
+- [Requests that waited reached the desk one by one](requests-that-waited-reached-the-desk-one-by-one.md)
 
 ## Seen once, or only in the code
 
