@@ -66,6 +66,7 @@ Only the longest wait has changed, from 15 minutes to 2. That can cost over a te
 - The last block of a parity stream was reserved too long on the machine with the longest stream, so it failed its checksum. The simulation showed it at once, as a return to the commit.
 - A short job on a small disk made no commit until its state was too large for one, and saves need a commit beneath them. It now commits as soon as the disk looks small.
 - Saves first went on until the disk was nearly full, which could leave no room for the plan. They now keep a reserve.
+- Holes took bytes that a tidy-up had moved, while a rank still read them by their old places. It saw zeros and restarted, in 3 of 10 resumes of a deep job. Moved bytes now stay until their file goes (0 of 44). The simulation has no such reader.
 
 ## The simulation
 

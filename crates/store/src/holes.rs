@@ -1,7 +1,7 @@
 //! Gives the room of dead blocks back to the file system, while the rest of their file is still in use.
 //!
-//! A range may become a hole once nothing can read it: no index, no stream, and no thread. So the ranges are found first, then
-//! the index is written anew, and only then are they freed. What was dead before the index was written is not in it.
+//! A range may become a hole once nothing can read it: no index, no stream, no thread and no rank. So the ranges are found first,
+//! then the index is written anew, and only then are they freed. What was dead before the index was written is not in it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -32,12 +32,8 @@ struct Use {
 
 impl Use {
     fn add(&mut self, Extent { block, .. }: &Extent) {
-        let end = block.offset + u64::from(block.bytes);
         self.references += 1;
-        match self.ranges.last_mut().filter(|last| last.end == block.offset) {
-            Some(last) => last.end = end,
-            None => self.ranges.push(block.offset..end),
-        }
+        add_range(&mut self.ranges, block.offset..block.offset + u64::from(block.bytes));
     }
 
     /// What it leaves of a file that ends at `end`, in ranges that are long enough.
@@ -50,6 +46,21 @@ impl Use {
             reached = reached.max(range.end);
         }
         gaps
+    }
+}
+
+impl Extent {
+    /// Its bytes are being moved. A rank knows nothing of that, so they must stay readable for as long as the file lasts.
+    pub(super) fn vacate(&self) {
+        let (offset, used) = (self.block.offset, &self.block.used);
+        add_range(&mut self.segment.vacated(), offset + u64::from(used.start)..offset + u64::from(used.end));
+    }
+}
+
+fn add_range(ranges: &mut Vec<Range<u64>>, range: Range<u64>) {
+    match ranges.last_mut().filter(|last| last.end == range.start) {
+        Some(last) => last.end = range.end,
+        None => ranges.push(range),
     }
 }
 
@@ -108,7 +119,7 @@ impl Store {
             // Whoever reads or fills a block holds its file. While the state is locked, nobody else can get hold of one.
             let plots = segment.plots();
             let is_busy = Arc::strong_count(segment) != used.references + plots.len();
-            used.ranges.extend(plots.iter().cloned());
+            used.ranges.extend(plots.iter().chain(segment.vacated().iter()).cloned());
             let gaps = used.gaps(segment.bytes(), least_bytes);
             let bytes = total_bytes(&gaps).saturating_sub(total_bytes(&segment.holes()));
             if is_busy && !Mutation::FreeBusyFiles.is_active() {

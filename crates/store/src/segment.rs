@@ -45,14 +45,17 @@ pub struct Segment {
     pub(super) caching: Caching,
     /// The ranges that ranks fill by themselves.
     plots: Mutex<Vec<Range<u64>>>,
+    /// Those whose bytes were moved elsewhere. A rank may still read them by their old [`places`].
+    vacated: Mutex<Vec<Range<u64>>>,
     /// Those that this process has freed.
     holes: Mutex<Vec<Range<u64>>>,
 }
 
 impl Segment {
     fn new(id: SegmentId, file: NamedFile, end: u64, is_unsynced: bool, caching: Caching) -> Self {
-        let (has_been_synced, plots, holes) = Default::default();
-        Self { id, file, end: end.into(), unsynced: is_unsynced.into(), has_been_synced, caching, plots, holes }
+        let (has_been_synced, plots, vacated, holes) = Default::default();
+        let (end, unsynced) = (end.into(), is_unsynced.into());
+        Self { id, file, end, unsynced, has_been_synced, caching, plots, vacated, holes }
     }
 
     /// # Errors
@@ -93,6 +96,10 @@ impl Segment {
 
     pub(super) fn plots(&self) -> MutexGuard<'_, Vec<Range<u64>>> {
         self.plots.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn vacated(&self) -> MutexGuard<'_, Vec<Range<u64>>> {
+        self.vacated.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub(super) fn holes(&self) -> MutexGuard<'_, Vec<Range<u64>>> {

@@ -200,6 +200,7 @@ impl Store {
             let mut merged = Vec::new();
             for extent in run {
                 merged.extend_from_slice(extent.read(buffer)?);
+                extent.vacate();
                 while missing_bytes > 0 && merged.len() as u64 >= missing_bytes.min(BLOCK_BYTES as u64) {
                     let bytes = missing_bytes.min(BLOCK_BYTES as u64);
                     let mut block = self.reserve(Lane::Moved, bytes as u32, 1)?;

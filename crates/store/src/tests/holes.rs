@@ -89,6 +89,30 @@ fn bytes_that_are_still_arriving_are_not_freed() {
 }
 
 #[test]
+fn a_rank_can_read_moved_bytes_from_a_file_that_it_has_open() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut attempt = committed_attempt(&folder_in(dir.path()));
+    attempt.deposit("record", 0, 8 * MIB);
+    attempt.save(&[("record", 8 * MIB)]);
+    let store = attempt.store.clone();
+    let locate = || segment::places(&store.locate_deposited(0, "record", 0..MIB).unwrap());
+    let old = locate();
+    let open = |path: &Vec<u8>| std::fs::File::open(str::from_utf8(path).unwrap()).unwrap();
+    let files = Vec::from_iter(old.paths.iter().map(open));
+    attempt.save(&[("record", MIB)]);
+    // A deposit is not moved, so it keeps the file. And nothing moves out of a file that is still being filled.
+    attempt.deposit("record", MIB, MIB);
+    store.state().lanes.clear();
+    attempt.runner.tidy().unwrap();
+    assert_ne!(locate().paths, old.paths);
+    for piece in old.pieces {
+        let mut bytes = vec![0; piece.bytes as usize];
+        files[piece.file as usize].read_exact_at(&mut bytes, piece.offset).unwrap();
+        assert!(bytes.iter().all(|byte| *byte == 1));
+    }
+}
+
+#[test]
 fn a_backup_by_hard_links_keeps_its_bytes() {
     let (dir, backup) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let (folder, copy) = (folder_in(dir.path()), folder_in(backup.path()));
