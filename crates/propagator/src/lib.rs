@@ -89,6 +89,8 @@ pub struct Propagator<A> {
     max_terms: Option<std::num::NonZero<u64>>,
     earlier_names: Names,
     state: State,
+    /// What the restoring of that state has charged.
+    restored_bytes: u64,
     estimator: Estimator,
     pace: Pace,
     /// How many points shared the last pass of this attempt, or 0.
@@ -144,7 +146,9 @@ impl<A: Algebra> Propagator<A> {
         if world.is_resumed() {
             world.budget().shed_finished_code();
         }
+        let held_bytes = size::held_bytes(world);
         let state = State::restore(world, &circuit)?;
+        let restored_bytes = size::held_bytes(world).saturating_sub(held_bytes);
         let mut propagator = Self {
             estimator: Estimator::new(),
             circuit,
@@ -155,6 +159,7 @@ impl<A: Algebra> Propagator<A> {
             max_terms: None,
             earlier_names: Names::default(),
             state,
+            restored_bytes,
             pace: Pace::default(),
             last_lanes: 0,
             growth: Growth::default(),

@@ -151,6 +151,13 @@ pub(super) fn margin_bytes(world: &World) -> u64 {
     CODE_BYTES + engine::admission(world).room_bytes() / RESUME_PARTS
 }
 
+/// Frees the rounds' scratch, and returns what is then charged beyond the floor.
+pub(super) fn held_bytes(world: &mut World) -> u64 {
+    world.release_scratch();
+    let admission = engine::admission(world);
+    admission.charges().with_disk_bytes.saturating_sub(admission.floor_bytes())
+}
+
 /// What rounds take in an evaluation of one point, if no rank has more entries than this in one. All ranks must call it.
 pub(super) fn round_bytes(world: &mut World, own_entries: u64, point: &Point<'_>) -> Result<u64> {
     let mut most = [own_entries];

@@ -286,13 +286,18 @@ fn stored_ladders_end_at_the_same_rung() {
     }
 }
 
+/// Under a single budget, the rounding of a cut-off could hide that the two measure their rungs differently.
 #[test]
 fn a_stored_ladder_with_a_large_scale_ends_where_a_new_one_does() {
-    let scratch = copy_of(WITH_ERRORS);
-    let stored = &scratch.read_json("scaled-folders.json")["scaled-climbing"];
-    let [resumed, new] = ["scaled-climbing", "new"].map(|name| scratch.json(&solve(name, stored)));
-    assert!(resumed["resumed_from_round"].as_u64() > Some(0));
-    assert_eq!((&resumed["min_coefficient"], &resumed["evaluations"]), (&new["min_coefficient"], &new["evaluations"]));
+    for budget in ["16MiB", "17MiB", "18MiB"] {
+        let scratch = copy_of(WITH_ERRORS);
+        let stored = &scratch.read_json("scaled-folders.json")["scaled-climbing"];
+        let [resumed, new] =
+            ["scaled-climbing", "new"].map(|name| scratch.json(&solve(name, stored).replace("16MiB", budget)));
+        assert!(resumed["resumed_from_round"].as_u64() > Some(0));
+        assert_eq!(resumed["min_coefficient"], new["min_coefficient"], "{budget}");
+        assert_eq!(resumed["evaluations"], new["evaluations"], "{budget}");
+    }
 }
 
 #[test]

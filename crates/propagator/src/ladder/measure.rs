@@ -6,6 +6,7 @@
 use hashferry_core::{Budget, Result, Save, World, engine};
 use serde::{Deserialize, Serialize};
 
+use crate::size;
 use crate::state::common_value;
 
 const REGION: &str = "measure of the rung";
@@ -19,7 +20,7 @@ pub struct Measure {
     /// The most that earlier attempts have charged beyond the floor in this rung, with a disk and without.
     peak_bytes: Option<[u64; 2]>,
     repeats: u8,
-    /// What was charged beyond the floor and the results before the first rung.
+    /// What the job charges beyond the floor before any work, and without what it has restored.
     base_bytes: Option<u64>,
     /// What this rung began with beyond that. Such remains of earlier work differ after a restart, and are not counted.
     leftover_bytes: u64,
@@ -60,11 +61,15 @@ impl Measure {
         save.value(REGION, &Self { peak_bytes: counted.or(self.peak_bytes), ..self });
     }
 
+    /// Only a ladder's first launch sets it.
+    pub fn note_base(&mut self, bytes: u64) {
+        self.base_bytes.get_or_insert(bytes);
+    }
+
     /// For the start of a rung, when a rank holds nothing of earlier ones but results of so many bytes.
-    pub fn note_leftover(&mut self, world: &World, results_bytes: u64) {
-        let admission = engine::admission(world);
-        let held_bytes = admission.charges().with_disk_bytes.saturating_sub(admission.floor_bytes() + results_bytes);
-        self.leftover_bytes = held_bytes.saturating_sub(*self.base_bytes.get_or_insert(held_bytes));
+    pub fn note_leftover(&mut self, world: &mut World, results_bytes: u64) {
+        let held_bytes = size::held_bytes(world).saturating_sub(results_bytes);
+        self.leftover_bytes = held_bytes.saturating_sub(self.base_bytes.unwrap_or(held_bytes));
     }
 
     /// Those of this rank's memory and disk that the rung has used.

@@ -164,8 +164,9 @@ impl<A: Algebra> Propagator<A> {
         finish: &mut dyn FnMut(&mut World, &mut Self) -> Result<()>,
     ) -> Result<Ladder> {
         let (finest, warns) = (self.threshold.least(), std::mem::take(&mut self.estimator.warns));
-        let seconds = world.broadcast_value(&seconds)?;
         let _margin = world.budget().reserve(size::margin_bytes(world))?;
+        let base_bytes = size::held_bytes(world).saturating_sub(self.restored_bytes);
+        let seconds = world.broadcast_value(&seconds)?;
         let unit = self.circuit.largest_sum().filter(|&sum| sum > 0.0).unwrap_or(1.0);
         self.set_cut_off(unit)?;
         let coarsest = unit * self.threshold.finer_for_slopes().map_or(1.0, |finer| unit / finer);
@@ -175,6 +176,7 @@ impl<A: Algebra> Propagator<A> {
             self.state.progress.summary = None;
         }
         self.climbing().climb.coarsest = coarsest;
+        self.climbing().measure.note_base(base_bytes);
         let goes_on = |climb: &Climb| !matches!(climb.next(unit, finest, seconds), Next::End(_));
         // Under a limit in time, no answer is that of an undisturbed ladder.
         if seconds.is_none() && self.climbing().bound.is_none() {
