@@ -26,3 +26,8 @@ It was a bad hour: the release took 31 s on an earlier day, and one machine lost
 
 In the last run, a mean machine spent 0.87 core-seconds of two evaluations in the ranks' code, 0.55 in the router, 2.16 in the tunnel and the rest of the kernel, and 4.3 idle.
 It sent only 58 MB in them, which is 0.4 s at 7 ns a byte. So an evaluation pays for packets and waits, and hardly for its arithmetic.
+
+## With fewer waits
+
+The build then lost a quarter of its waits and half of its page faults, and an evaluation two fifths of its waits. But the pruning's stages became less even, and joined rounds copy more.
+Do the counts turn into time where a wait costs tens of milliseconds? One host cannot say, for the same reason. The agent's peak with parity is open too, since only a slow network makes a job choose parity by itself.
