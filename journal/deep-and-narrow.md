@@ -25,6 +25,9 @@ At P = 4 half of a share changes little. The random gates of `deep-large` have n
 The rule holds once a recorded build has had 64 stages and still has at most 65,536 terms. A count of gates would also have caught the first stages of every large job. And those 64 stages have the usual blocks, so a
 size that is counted at one P still holds at another.
 
+The rule first held for any small count. A circuit of 1,023 terms, which had been one class in stages of 64 gates, then took 14,621 rounds at P = 5 for 3,342, and its worst rank grew from 4.8 MB to 10.0.
+The test that memory falls with P caught that. So a job that fits one usual class keeps it.
+
 ## On one rank, all terms are one class
 
 Every stage then has 64 gates, and a term has one visit in it. On half of the circuit at seed 7741, the median of four builds went from 4.42 s to 3.46, the best gradient from 1.04 s to 0.63, the rounds from 5,684 to 2,238, and the peak from 222 MiB to 174.

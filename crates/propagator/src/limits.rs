@@ -98,7 +98,9 @@ pub fn is_deep_and_narrow(stages: usize, terms: u64, words: usize) -> bool {
 const LEAST_NARROW_CLASS: u64 = 512;
 
 pub fn narrow_class_limit(terms: u64, processes: u32, words: usize) -> u64 {
-    (terms / u64::from(processes) / 2).max(LEAST_NARROW_CLASS).min(class_limit(terms, processes, words))
+    let usual = class_limit(terms, processes, words);
+    // If all terms fit a usual class, no stage is cut short, and a smaller one would make several times as many.
+    if terms <= usual { usual } else { (terms / u64::from(processes) / 2).max(LEAST_NARROW_CLASS).min(usual) }
 }
 
 /// The pairs of a block, for each term that it may have. A class of a few qubits has 32, and on many ranks those would be most of
