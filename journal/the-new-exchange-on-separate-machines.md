@@ -31,3 +31,28 @@ It sent only 58 MB in them, which is 0.4 s at 7 ns a byte. So an evaluation pays
 
 The build then lost a quarter of its waits and half of its page faults, and an evaluation two fifths of its waits. But the pruning's stages became less even, and joined rounds copy more.
 Do the counts turn into time where a wait costs tens of milliseconds? One host cannot say, for the same reason. The agent's peak with parity is open too, since only a slow network makes a job choose parity by itself.
+
+The same job and method, on other machines. The new program is `426ea5fc` with its code ordered anew. It also has the faster gradients, [freed pages that stay](fewer-waits.md) and parity, which it chose by itself in all three runs.
+
+| | `6feeafd2` | new |
+| --- | --- | --- |
+| build, s | 37.3, 36.9, 42.4 | 29.9, 33.8, 39.8 |
+| an evaluation, s | 3.2, 2.9, 3.5 | 3.0, 3.2, 3.8 |
+| the largest agent, MiB | 24.2, 24.5, 24.2 | 7.2, 7.1, 7.2 |
+| the worst rank, MiB | 8.8 | 8.9 |
+| a whole machine, MB a rank | 9.6 | 8.6 |
+
+**The build gained 6 to 20%, where the aim is 1.6 times, and an evaluation gained nothing.** The first new run, by `benchmarks/phases.py`:
+
+| phase | exchanges | s in all | until half of the machines had computed | until the last had | a mean machine: ranks' code | their kernel | agent | tunnel and the rest | idle |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| build | 149 | 19.3 | 6.7 | 17.6 | 3.6 | 1.3 | 1.7 | 4.0 | 8.1 |
+| pruning | 137 | 10.5 | 3.6 | 9.2 | 1.9 | 0.5 | 0.8 | 2.1 | 4.9 |
+| two evaluations and their commits | 148 | 7.8 | 3.5 | 6.5 | 0.9 | 0.2 | 0.7 | 1.8 | 4.1 |
+
+- **We guessed wrongly that time follows the count of waits.** Two evaluations had 148 exchanges for 234, with the same bytes, and took as long. What comes after the last rank is now a tenth of the build and a sixth of an evaluation.
+- **The slowest machines set the pace.** Half of the machines had done their computing after 10 s of the build's 30. One machine lost 5 s to the hypervisor, ran the ranks' code 1.6 times as long as the median, and made half of the long tail. It did so in the second run too.
+  It also sent 1.7 times the median's bytes, as one did in the earlier set. Whether that is uneven work, or the copies and parity that it holds, is not traced.
+- **The tunnel costs more than the ranks' code** in every phase.
+
+So the next things to try are slack between machines, as a pass ahead gives large ranks, the evenness of what machines send, and fewer bytes and packets. Joining more waits will gain little on 32 machines. On 256, where a wait cost 100 ms, it may; that was not run.
