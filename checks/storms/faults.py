@@ -133,6 +133,14 @@ def hit_client(trial: Trial, host: int, draw: Random) -> None:
         send(client.pids(), SIGCONT) if draw.random() < 0.6 else client.kill()
 
 
+def lose_reader(trial: Trial, host: int, draw: Random) -> None:
+    """For long enough that another host reads the file of points in its place, and perhaps to the job's end."""
+    with filtered(host, both_ways(host)):
+        draw.choice([trial.launchers[host].kill, trial.launchers[host].halt, lambda: None])()
+        trial.wait(lambda: False, draw.choice([7, 12, 30]))
+    send(trial.launchers[host].pids(), SIGCONT)
+
+
 def flap(trial: Trial, host: int, draw: Random) -> None:
     for _ in range(4):
         with filtered(host, both_ways(host)):
@@ -264,6 +272,9 @@ def strike(trial: Trial) -> None:
             apply(trial, draw.choice(mild), host, draw)
         apply(trial, upgrade, host, draw)
         cue(trial, draw, CUES[2], 3)
+    elif trial.way == "file" and trial.count > 2 and roll > 0.6:
+        trial.settle()
+        apply(trial, lose_reader, 0, draw)
     elif trial.has_parity:
         cue(trial, draw, draw.choice(["parity covers", "parity covers", "local save of"]), 25)
         harsh: list[Fault] = [*[wipe] * 7, damage, drain] * (set(trial.idle_hosts()) <= {host})

@@ -14,7 +14,7 @@ SAFE = {
     "SAVE": re.compile(r"\] local save of round (\d+)"),
 }
 # A host that wakes from one of these prints the lines that it has missed.
-DELAYING = ("freeze", "stutter", "cut", "flap", "lossy", "lasting")
+DELAYING = ("freeze", "stutter", "cut", "flap", "lossy", "lasting", "lose_reader")
 
 
 def losses(events: list[Event]) -> Iterator[str]:
