@@ -195,6 +195,17 @@ def wipe(trial: Trial, host: int, draw: Random) -> None:
     linger(trial, draw)
 
 
+def lose_pair(trial: Trial, host: int, draw: Random) -> None:
+    """Two hosts half the list apart keep each other's copies, so the job must build again."""
+    pair = {host, (host + trial.count // 2) % trial.count}
+    trial.away |= pair
+    for each in pair:
+        trial.launchers[each].kill()
+        trial.disk(each).wipe()
+    trial.wait(lambda: False, draw.choice([0, 0, 3, 2 * trial.timeout_s + 3]))
+    trial.away -= pair
+
+
 def damage(trial: Trial, host: int, draw: Random) -> None:
     for path in sorted(trial.disk(host).path.glob("state/*/*")):
         if path.name.startswith(("data", "parity")) and draw.random() < 0.6:
@@ -275,6 +286,11 @@ def strike(trial: Trial) -> None:
     elif trial.way == "file" and trial.count > 2 and roll > 0.6:
         trial.settle()
         apply(trial, lose_reader, 0, draw)
+    elif "pair" in trial.tags and roll < 0.6:
+        trial.settle()
+        apply(trial, lose_pair, host, draw)
+        cue(trial, draw, CUES[2], 10)
+        apply(trial, draw.choice([kill_rank, jitter, cut]), draw.randrange(trial.count), draw)
     elif trial.has_parity:
         cue(trial, draw, draw.choice(["parity covers", "parity covers", "local save of"]), 25)
         harsh: list[Fault] = [*[wipe] * 7, damage, drain] * (set(trial.idle_hosts()) <= {host})

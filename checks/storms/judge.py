@@ -132,7 +132,7 @@ class Judge:
     def of_event(self, event: Event, is_carried: bool) -> Iterator[str]:
         """Work that `is_carried` from another release or P has last bits of its own."""
         trial, kind, line = self.trial, event["kind"], event.get("line", "")
-        if kind == "log" and ALARM.search(line):
+        if kind == "log" and ALARM.search(line) and not ("pair" in trial.tags and "builds again" in line):
             yield f"ALARM {line}"
         elif kind == "ready" and trial.way == "serve" and trial.mode != "grow":
             yield from self.answer(json.loads(line), (event["build"], -1), None)

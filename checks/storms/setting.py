@@ -68,6 +68,11 @@ class Setting:
         if self.way != "pipe":
             self.mode = self.pick(["points", "points", "grow"] if self.way == "serve" else ["points"])
             self.binary, self.builders = new, draw.choice([1, 1, 3])
+        if "pair" in self.tags:
+            self.count, self.spares, self.is_shared, self.choices = draw.choice([6, 8]), 0, False, [8, 9, 13, 17]
+            self.processes, self.timeout_s, self.binary = draw.choice(self.choices), 5, new
+        # Steps are few, and must outlast the faults.
+        self.rest_s = 2.0 if (self.mode, self.way) == ("grow", "serve") else self.rest_s
         if "gaps" in self.tags:
             self.count, self.is_shared, self.timeout_s, self.binary = draw.choice([3, 4, 5, 7]), False, 30, new
             self.mode, self.terms, self.build_share, self.processes = "points", 10_000, 0, draw.choice([7, 8, 13])
