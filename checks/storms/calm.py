@@ -62,7 +62,7 @@ def check(name: str, new: Path, trusted: Path, released: Path, folder: Path) -> 
         rounds = result["rounds"]
         answers |= {json.dumps(result["evaluations"])} if way != "upgraded" else set()
         yield from (f"WRONG {way} {words}: {what}" for what in differences(job, result, json.loads(right.stdout)))
-        yield from [f"RESTARTS {way} {words}: {done.stderr[-400:]}"] * bool(result["restarts"])
+        yield from (f"RESTART {way} {words}: {line}" for line in done.stderr.splitlines() if "] restart" in line)
         if budget and result["peak_rss_bytes"]["max"] > budget:
             yield f"MEMORY {words}: {result['peak_rss_bytes']}"
     shutil.rmtree(folder / "state", ignore_errors=True)
