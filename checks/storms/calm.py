@@ -12,9 +12,16 @@ from random import Random
 import jobs
 from answers import differences
 
+# The terms and the processes to draw from, by the words of a name.
+SIZES = {
+    "calm": ([100, 2_000, 20_000, 20_000, 150_000], [1, 1, 2, 3, 4, 5, 7, 8, 12, 16, 19, 33, 40, 67, 70]),
+    "calm+wide": ([2_000, 20_000, 150_000, 400_000], [65, 66, 71, 96, 128, 131]),
+    "calm+large": ([2_000_000], [1, 2, 2, 3]),
+}
 
-def draw_job(draw: Random, trusted: Path, folder: Path) -> jobs.Job:
-    terms = draw.choice([100, 2_000, 20_000, 20_000, 150_000])
+
+def draw_job(draw: Random, trusted: Path, folder: Path, sizes: list[int] = SIZES["calm"][0]) -> jobs.Job:
+    terms = draw.choice(sizes)
     if draw.random() < 0.1:
         return jobs.synthetic(draw, terms) | {"evaluations": 1}
     job = jobs.sized(trusted, jobs.any_circuit(draw), terms, folder)
@@ -35,9 +42,10 @@ def kill_at(binary: Path, words: str, round_: int, folder: Path) -> None:
 
 def check(name: str, new: Path, trusted: Path, released: Path, folder: Path) -> Iterator[str]:
     draw = Random(name)
-    job = draw_job(draw, trusted, folder)
+    sizes, counts = SIZES[name.split("-")[0]]
+    job = draw_job(draw, trusted, folder, sizes)
     (folder / f"{name}.json").write_text(json.dumps(job))
-    processes = draw.choice([1, 1, 2, 3, 4, 5, 7, 8, 12, 16, 19, 33, 40, 67, 70])
+    processes = draw.choice(counts)
     right = jobs.run(trusted, "solve JOB -n 1 --no-commit", job, folder)
     answers, rounds = set[str](), 1
     for way in ["ample", "tight", "upgraded"] * (not right.returncode):

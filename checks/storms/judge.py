@@ -14,7 +14,10 @@ from progress import losses
 from setting import Stuck
 from trial import Trial
 
-ALARM = re.compile(r"panicked|crashed|deadlocked|SIG(SEGV|ABRT|BUS)|undone|their checksums|exited with|builds again")
+ALARM = re.compile(
+    r"panicked|crashed|deadlocked|SIG(SEGV|ABRT|BUS)|undone|their checksums|exited with|builds again|damaged in memory"
+    r"|gave damaged bytes"
+)
 
 
 class Judge:
