@@ -1,6 +1,7 @@
 """Suspends a rank just before a shift round or its replay, and records who gets through that round all the same."""
 
 import random
+import re
 import time
 from pathlib import Path
 
@@ -11,6 +12,8 @@ from record import Recorder
 from witness_log import RankLog, read_attempts
 
 PROCESSES, PAUSES, WAIT_S = 8, 12, 5.0
+# A rank that has a tracer shows its stop in lower case.
+STOPPED = re.compile(r"State:\s+[Tt] ")
 
 
 def logs(folder: Path) -> dict[int, RankLog]:
@@ -35,7 +38,7 @@ def run(binaries: Path, folder: Path, seed: str, seconds: float) -> None:
         victim = draw.choice(launch.ranks())
         assert victim.rank is not None
         with suspended([victim.pid]):
-            while "T (stopped)" not in proc_text(victim.pid, "status") and time.time() < deadline:
+            while not STOPPED.search(proc_text(victim.pid, "status")) and time.time() < deadline:
                 time.sleep(0.001)
             log = logs(folder)[victim.rank]
             step = len(log.steps)
