@@ -136,7 +136,8 @@ def hit_client(trial: Trial, host: int, draw: Random) -> None:
 def lose_reader(trial: Trial, host: int, draw: Random) -> None:
     """For long enough that another host reads the file of points in its place, and perhaps to the job's end."""
     with filtered(host, both_ways(host)):
-        draw.choice([trial.launchers[host].kill, trial.launchers[host].halt, lambda: None])()
+        if blow := draw.choice([trial.launchers[host].kill, trial.launchers[host].halt, None]):
+            blow()
         trial.wait(lambda: False, draw.choice([7, 12, 30]))
     send(trial.launchers[host].pids(), SIGCONT)
 
