@@ -32,7 +32,7 @@ It sent only 58 MB in them, which is 0.4 s at 7 ns a byte. So an evaluation pays
 The build then lost a quarter of its waits and half of its page faults, and an evaluation two fifths of its waits. But the pruning's stages became less even, and joined rounds copy more.
 Do the counts turn into time where a wait costs tens of milliseconds? One host cannot say, for the same reason. The agent's peak with parity is open too, since only a slow network makes a job choose parity by itself.
 
-The same job and method, on other machines. The new program is `426ea5fc` with its code ordered anew. It also has the faster gradients, [freed pages that stay](fewer-waits.md) and parity, which it chose by itself in all three runs.
+The same job and method, on other machines. The new program is `426ea5fc` with its code ordered anew. It also has the faster gradients, [freed pages that stay](keeping-freed-pages.md) and parity, which it chose by itself in all three runs.
 
 | | `6feeafd2` | new |
 | --- | --- | --- |
