@@ -56,3 +56,16 @@ The same job and method, on other machines. The new program is `426ea5fc` with i
 - **The tunnel costs more than the ranks' code** in every phase.
 
 So the next things to try are slack between machines, as a pass ahead gives large ranks, the evenness of what machines send, and fewer bytes and packets. Joining more waits will gain little on 32 machines. On 256, where a wait cost 100 ms, it may; that was not run.
+
+## On 16 cores of one host
+
+`6feeafd2` against `f32e8a37`, three runs of each in turn on a quiet EPYC without AVX-512. Both had thin link-time optimisation, default commits and errors off. The shapes are at seed 55821, which nothing was tuned on. First values agree to 12 digits.
+
+| job at P = 16 | build, s: before | after | an evaluation, s: before | after | worst rank, MiB |
+| --- | --- | --- | --- | --- | --- |
+| `ising-91m` | 22.1, 16.8, 16.4 | 17.1, 15.7, 14.8 | 0.87, 0.71, 0.73 | 0.80, 0.71, 0.69 | 219.1 to 219.8 |
+| `long-wait-large` | 2.15, 1.97, 2.13 | 1.69, 1.55, 1.64 | 1.12, 0.89, 0.93 | 0.15, 0.13, 0.14 | 18.5 to 17.8 |
+| `disorder-large` | 1.92, 1.77, 1.51 | 1.98, 1.86, 1.85 | 0.58, 0.50, 0.45 | 0.33, 0.33, 0.31 | 29.0 to 29.4 |
+| `pulses-large` | 4.10, 3.96, 3.29 | 3.02, 2.70, 2.59 | 4.03, 3.78, 3.58 | 0.43, 0.42, 0.38 | 48 to 36.8 |
+
+Ising is level. The lattice's build was slower in all three pairs, by 3 to 23%, though the ranges overlap. That is not traced.
