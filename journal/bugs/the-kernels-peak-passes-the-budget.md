@@ -18,4 +18,16 @@ At P = 21, `5e6b65fe` had an error too, of up to 0.5 MB.
 | Hold the test to the exact peak | Rejected by a model that had not proposed it. That is weaker, and `peak_rss_bytes` is the figure that users get. |
 | Keep idle pages only on over 64 ranks | It still passed the budget in two of six further runs, so it was not kept. Without them the job unmaps no more often than `5e6b65fe` does. |
 
-**Not tried.** A bisection, and a count of how often ranks change cores, which is what spreads that counter's error.
+**Where it began.** These are the KiB by which the kernel's peak passed the exact one at P = 5, in eight runs of each, with ten jobs at once. The budget has about 750 to spare.
+
+| commit | runs with an error | the largest |
+| --- | --: | --: |
+| `5e6b65fe` | 0 | |
+| `759e9079`, before the new router | 2 | 120 |
+| `1f64dc6b`, with it | 2 | 236 |
+| `2e974b7e` | 2 | 440 |
+| `dc42d6d9` | 7 | 1,744 |
+
+So most of it came in the six commits before `dc42d6d9`. The likeliest is `283cdc60`, which brought idle pages and also changed when buffers are trimmed.
+
+**Not tried.** Those six one by one, and a count of how often ranks change cores, which is what spreads that counter's error.
