@@ -65,6 +65,9 @@ pub struct CircuitWriter {
     /// The bits that some term may have by now.
     reached: Vec<u64>,
     has_gates: bool,
+    /// How many rotations it was given, and the runs of those that it has left out.
+    rotations: u64,
+    left_out: Vec<Range<u64>>,
     /// The coefficient of each key, by a hash in which bits add up as they do in the key. That of the constant is 0.
     sums: HashMap<u128, f64>,
 }
@@ -81,6 +84,8 @@ impl CircuitWriter {
             starts: Vec::new(),
             reached,
             has_gates: false,
+            rotations: 0,
+            left_out: Vec::new(),
             sums,
         }
     }
@@ -132,6 +137,12 @@ impl CircuitWriter {
         require!(parameters <= self.header.parameters, "a gate has a parameter past the {}", self.header.parameters);
         let has = |key: &[u64], bit: u32| key[bit as usize / 64] >> (bit % 64) & 1 != 0;
         if !gate.test.iter().any(|&bit| has(&self.reached, bit)) {
+            if !gate.angle.is_rate() {
+                let first =
+                    self.left_out.pop_if(|run| run.end == self.rotations).map_or(self.rotations, |run| run.start);
+                self.rotations += 1;
+                self.left_out.push(first..self.rotations);
+            }
             return Ok(());
         }
         if gate.angle.is_rate() {
@@ -143,7 +154,19 @@ impl CircuitWriter {
         require!(shift.iter().any(|&word| word != 0), "a gate that acts needs a shift");
         let is_even = gate.test.iter().filter(|&&bit| has(&shift, bit)).count() % 2 == 0;
         require!(is_even, "a gate's test has an odd number of its shift's bits, so it acts on one end of a pair");
-        self.push(gate, block)
+        self.push(gate, block).map(|()| self.rotations += 1)
+    }
+
+    /// Adds a gate of which only the shift is known, for pairs whose arithmetic is a solver's own. It is never left out.
+    #[doc(hidden)]
+    pub fn bare_gate(&mut self, shift: &[u64]) -> Result<()> {
+        self.push(&Gate { shift: super::words::bits(shift), test: Vec::new(), angle: Angle::Fixed(0.0) }, &[])
+    }
+
+    /// How many rotations it was given, and the runs of those that it has left out.
+    #[doc(hidden)]
+    pub fn rotations(&self) -> (u64, &[Range<u64>]) {
+        (self.rotations, &self.left_out)
     }
 
     fn push(&mut self, gate: &Gate, block: &[u32]) -> Result<()> {

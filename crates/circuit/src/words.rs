@@ -5,7 +5,7 @@ use hashferry_packed::bits::set_bits;
 
 use super::{Angle, CircuitWriter, Gate};
 
-fn bits(key: &[u64]) -> Vec<u32> {
+pub(crate) fn bits(key: &[u64]) -> Vec<u32> {
     key.iter().zip(0..).flat_map(|(&word, at)| set_bits(word).map(move |bit| 64 * at + bit as u32)).collect()
 }
 

@@ -11,6 +11,7 @@
 //! | send bytes in [posts](World::post), and have values follow them | [`post_with`], [`finish_post`], [`landing_buffer`], [`PostedRoute`], [`put_number`], [`age_posts`], [`trim_posts`], [`hand`] |
 //! | keep lists of its own in a layer | [`retain_with_notes`], [`prepare_replay`], [`incomplete_layers`], [`drop_layers`] |
 //! | own the job's safe points | [`own_safe_points`], [`safe_point`], [`cheap_safe_point`], [`commit`], [`commits`], [`commits_mut`], [`ORIGIN_REGION`], [`save_work`], [`is_too_dear_to_save`], [`saved_for_first`] |
+//! | be saved beside the solver's own state | [`within`], [`forgo_journal`] |
 //! | keep its bulk on disk when memory is short | [`Shelf`], [`Charges`], [`pack_layer`], [`replay_packed_layer`] |
 //! | save less | [`Seal`] for arrays that no longer change, [`Spare`] for work that a restart can do without |
 //! | resume sooner | [`LazyArray`] |
@@ -162,6 +163,22 @@ pub fn rest_on_old_commit(world: &mut World) -> Result<bool> {
 pub fn own_safe_points(world: &mut World, engine: &'static str) {
     world.rounds.discard_journal();
     world.commits.owner = Some(engine);
+}
+
+/// For an engine that leaves the safe points to the solver, and need not repeat its rounds: from now on every cut is an image.
+/// A journal that is being repeated is given up, and its work is done again. All ranks must call it.
+pub fn forgo_journal(world: &mut World) {
+    world.rounds.discard_journal();
+    world.commits.forgoes_journal = true;
+}
+
+/// Lets `restore` read the regions that were saved [within](Save::within) a scope, by their short names.
+pub fn within<T>(world: &mut World, scope: &str, restore: impl FnOnce(&mut World) -> T) -> T {
+    let outer = world.commits.scope.len();
+    world.commits.scope.push_str(scope);
+    let restored = restore(world);
+    world.commits.scope.truncate(outer);
+    restored
 }
 
 /// [`World::safe_point`], for the engine that [owns them](own_safe_points).

@@ -4,6 +4,7 @@
 mod avx512;
 pub mod batch;
 pub mod bits;
+pub mod by_byte;
 pub mod columns;
 pub mod dealt;
 pub mod folded;

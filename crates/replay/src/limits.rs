@@ -5,6 +5,9 @@ pub use hashferry_circuit::limits::{STAGE_GATES, WHOLE_PARAMETERS, fewer_if_wide
 pub use hashferry_packed::batch::BATCH;
 use hashferry_packed::ways::Fork;
 
+/// A pair whose arithmetic is a solver's own has a tag of so many bits.
+pub const TAG_BITS: u32 = 16;
+
 /// The visits that a small rank's replay takes through a stage together, unless one group has more. They take 100 to 250 KiB.
 pub const BLOCK_VISITS: usize = 2048;
 

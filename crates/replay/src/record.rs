@@ -216,6 +216,11 @@ impl Record {
         links::pack_known(earlier, self.blocks.open())
     }
 
+    /// After its links, adds the tag of each of the last block's pairs. Either all blocks after stage 0 have tags, or none.
+    pub fn push_tags(&mut self, tags: &[u32]) -> Result<()> {
+        columns::append(self.blocks.open(), tags)
+    }
+
     /// In stage 0, adds the coefficients of the last block's visits instead.
     pub fn push_seeds(&mut self, seeds: &[f64]) -> Result<()> {
         self.blocks.open().extend_from_slice(seeds.as_bytes())
@@ -245,7 +250,12 @@ impl Record {
     /// Call when the build has ended.
     pub fn reader(&mut self) -> Result<RecordReader> {
         self.blocks.close()?;
-        Ok(RecordReader { blocks: self.blocks.reader()?, answers: self.links.reader()?, stage: Stage::default() })
+        Ok(RecordReader {
+            blocks: self.blocks.reader()?,
+            answers: self.links.reader()?,
+            stage: Stage::default(),
+            has_tags: false,
+        })
     }
 
     /// Frees the last stage.
@@ -261,6 +271,7 @@ pub struct RecordReader {
     blocks: ShelfReader,
     answers: AnswerReader,
     stage: Stage,
+    pub has_tags: bool,
 }
 
 impl RecordReader {
@@ -280,17 +291,19 @@ impl RecordReader {
     /// The next block. It sets `earlier` to its visits' links or, in stage 0, to the bits of their coefficients.
     #[inline(always)]
     pub fn next(&mut self, record: &Record, earlier: &mut Buffer<u64>) -> Result<Option<RecordedBlock<'_>>> {
-        let has_seeds = self.stage.end_gate == 0;
+        let (has_seeds, has_tags) = (self.stage.end_gate == 0, self.has_tags);
         let block = self.blocks.take(|bytes| -> Result<_> {
             let mut reader = Reader::new(bytes);
             *bytes = &bytes[reader.take(48) as usize..];
-            let block = RecordedBlock { visits: reader.take(32) as usize, pairs: reader.take(32) as usize, reader };
+            let mut block =
+                RecordedBlock { visits: reader.take(32) as usize, pairs: reader.take(32) as usize, reader, tags: None };
             earlier.set_len(block.visits)?;
             if has_seeds {
                 let seeds = bytes.split_off(..size_of_val(&earlier[..])).expect("each visit has its coefficient");
                 earlier.as_mut_bytes().copy_from_slice(seeds);
             } else {
                 links::take_known(bytes, earlier);
+                block.tags = has_tags.then(|| Column::take(bytes));
             }
             Ok(block)
         })?;
@@ -341,11 +354,12 @@ pub struct RecordedBlock<'a> {
     pub visits: usize,
     pairs: usize,
     reader: Reader<'a>,
+    tags: Option<Column<'a>>,
 }
 
 impl<'a> RecordedBlock<'a> {
     /// Unpacks the pairs and, for each, a bit for each end that names a new visit. Returns the bytes from the first
-    /// root's key on.
+    /// root's key on. A pair's tag is added to its gate, times [`STAGE_GATES`].
     #[inline(always)]
     pub fn unpack(
         mut self,
@@ -378,6 +392,10 @@ impl<'a> RecordedBlock<'a> {
                 *pair = Pair { from: next(are_new & 1), to: next(are_new >> 1 & 1), gate: gate as u32 };
             }
             start = end;
+        }
+        if let Some(tags) = self.tags {
+            tags.unpack(old_ends)?;
+            pairs.iter_mut().zip(old_ends.iter()).for_each(|(pair, tag)| pair.gate += tag * STAGE_GATES as u32);
         }
         Ok(rest)
     }

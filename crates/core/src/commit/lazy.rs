@@ -15,6 +15,8 @@ use crate::memory::{Budget, Buffer, Element, Seal};
 /// A restored array is *lost* once a cut fails to [name](Self::save) it. Later cuts leave it out until it is renewed.
 pub struct LazyArray<T> {
     name: &'static str,
+    /// The one that it was restored from.
+    stream: String,
     values: Buffer<T>,
     /// If it was restored: the seal of its region, and the bytes that are read. Those are whole blocks, since a cut takes
     /// the checksums of such.
@@ -25,12 +27,13 @@ impl<T: Element> LazyArray<T> {
     /// Commits know it by its `name`.
     pub fn zeroed(budget: &Budget, name: &'static str, len: usize) -> Result<Self> {
         const { assert!(BLOCK_BYTES.is_multiple_of(size_of::<T>()), "no element may straddle two blocks") };
-        Ok(Self { name, values: Buffer::zeroed(budget, len)?, restored: None })
+        Ok(Self { name, stream: String::new(), values: Buffer::zeroed(budget, len)?, restored: None })
     }
 
     /// Makes it the array of the last commit, and reads none of that. Call it before the first safe point.
     pub fn restore(&mut self, commits: &mut Commits) -> Result<()> {
         self.values.set_len(commits.saved().len::<T>(self.name)? as usize)?;
+        self.stream = commits.scoped_stream(self.name);
         commits.seal_restored(self.name, self.restored.insert((Seal::new(), 0..0)).0);
         Ok(())
     }
@@ -52,7 +55,7 @@ impl<T: Element> LazyArray<T> {
 
     /// Whether the part that is unread has gone.
     pub fn is_lost(&self, commits: &Commits) -> bool {
-        self.restored.as_ref().is_some_and(|(seal, _)| !commits.holds(&region_stream(self.name), *seal))
+        self.restored.as_ref().is_some_and(|(seal, _)| !commits.holds(&self.stream, *seal))
     }
 
     /// Some of its elements. What it has read always has no gaps, so stay near that.
@@ -74,7 +77,7 @@ impl<T: Element> LazyArray<T> {
         let old = if read.start == read.end { end..end } else { read.clone() };
         let new = start.min(old.start)..end.max(old.end);
         for gap in [new.start..old.start, old.end..new.end] {
-            commits.saved().read_stream(&region_stream(self.name), gap.start as u64, &mut bytes[gap])?;
+            commits.saved().read_stream(&self.stream, gap.start as u64, &mut bytes[gap])?;
         }
         *read = new;
         Ok(())

@@ -130,6 +130,8 @@ pub struct Commits {
     streams: ByStream<u64>,
     /// The regions of the last image, by stream.
     regions: ByStream<Stored>,
+    /// What the names of the regions that are read now start with.
+    pub(crate) scope: String,
     /// A value that the solver asked for, and the commit lacks.
     missing_value: Option<String>,
     /// An array of `u8` may be read as one of `i8`.
@@ -140,6 +142,8 @@ pub struct Commits {
     readers: Vec<Reader>,
     /// The engine that owns the job's safe points.
     pub(crate) owner: Option<&'static str>,
+    /// An engine has work whose rounds cannot be repeated.
+    pub(crate) forgoes_journal: bool,
     /// The parts of the library that have taken their regions.
     restored_kinds: Vec<&'static str>,
     /// Whether this attempt has passed a safe point.
@@ -210,11 +214,13 @@ impl Commits {
             join_time: Instant::now(),
             streams: ByStream(resume.map_or_else(Vec::new, |resume| resume.streams.clone())),
             regions: ByStream(Vec::new()),
+            scope: String::new(),
             missing_value: None,
             has_bytes_without_sign: false,
             has_steps: false,
             readers: Vec::new(),
             owner: None,
+            forgoes_journal: false,
             restored_kinds: Vec::new(),
             is_under_way: false,
             publication: Publication::Earlier,
@@ -242,7 +248,11 @@ impl Commits {
 
     /// At the default pace, commits are seconds apart, and an image is the cheaper way.
     pub(crate) fn keep_journal(&self) -> bool {
-        self.go_by_rounds() && self.owner.is_none()
+        self.go_by_rounds() && self.owner.is_none() && !self.forgoes_journal
+    }
+
+    fn scoped_stream(&self, name: &str) -> String {
+        format!("{REGION_PREFIX}{}{name}", self.scope)
     }
 
     /// The spare work of the commit that this attempt started from, and whether there is room to read it back.

@@ -113,6 +113,19 @@ impl<'a> Save<'a> {
         self.rewrite(name, values)
     }
 
+    /// Puts `scope` before the names of all that `save` adds. Read those back [within](crate::engine::within) the same.
+    pub fn within(&mut self, scope: &str, save: impl FnOnce(&mut Self)) -> &mut Self {
+        let starts = [self.regions.len(), self.seals.len(), self.lazy.len(), self.value_types.len(), self.fields.len()];
+        save(self);
+        let streams = (self.regions[starts[0]..].iter_mut().map(|region| &mut region.0))
+            .chain(self.seals[starts[1]..].iter_mut().map(|seal| &mut seal.0))
+            .chain(self.lazy[starts[2]..].iter_mut().map(|lazy| &mut lazy.0))
+            .chain(self.value_types[starts[3]..].iter_mut().map(|value| &mut value.0))
+            .chain(self.fields[starts[4]..].iter_mut().map(|fields| &mut fields.0));
+        streams.for_each(|stream| stream.insert_str(super::REGION_PREFIX.len(), scope));
+        self
+    }
+
     pub(super) fn seal_of(&self, stream: &str) -> (Option<Seal>, Range<usize>) {
         let found = self.seals.iter().find(|(sealed, ..)| sealed == stream);
         found.map_or((None, 0..0), |(_, seal, touched)| (Some(*seal), touched.clone()))
@@ -131,7 +144,7 @@ impl<'a> Save<'a> {
     /// The stream of each region that is given, and a hash of its bytes.
     pub(crate) fn digests(&self) -> impl Iterator<Item = (&str, u64)> {
         self.regions.iter().filter_map(|(stream, region)| match region {
-            Region::Given(..) if super::region_name(stream).starts_with(super::shelves::STREAM_OF) => None,
+            Region::Given(..) if stream.contains(super::shelves::STREAM_OF) => None,
             Region::Given(_, bytes) => Some((stream.as_str(), xxh3_64(bytes))),
             _ => None,
         })
@@ -155,7 +168,8 @@ impl<'a> Save<'a> {
 impl Commits {
     /// Says that the array with this seal is the region that was just restored, whole.
     pub fn seal_restored(&mut self, name: &str, seal: Seal) {
-        if let Some(stored) = self.regions.get_mut(&super::region_stream(name)) {
+        let stream = self.scoped_stream(name);
+        if let Some(stored) = self.regions.get_mut(&stream) {
             stored.seal = Some(seal);
         }
     }

@@ -7,7 +7,7 @@ use super::by_stream::ByStream;
 use super::contents::Contents;
 use super::image::Stored;
 use super::readable::{Reader, decode_value};
-use super::{Commits, Fields, region_name, region_stream};
+use super::{Commits, Fields, region_name};
 use crate::error::require;
 use crate::memory::{Buffer, Element};
 use crate::{Error, Result};
@@ -48,7 +48,7 @@ impl Saved<'_> {
     pub fn array_or_empty<T: Element>(&mut self, name: &str) -> Result<Buffer<T>> {
         let bytes = self.find_array::<T>(name)?.unwrap_or(0);
         let mut values = Buffer::zeroed(&self.commits.budget, elements::<T>(name, bytes)? as usize)?;
-        self.read_stream(&region_stream(name), 0, values.as_mut_bytes())?;
+        self.read_stream(&self.commits.scoped_stream(name), 0, values.as_mut_bytes())?;
         Ok(values)
     }
 
@@ -69,7 +69,7 @@ impl Saved<'_> {
         let (len, element_bytes) = (self.len::<T>(name)?, size_of::<T>() as u64);
         let is_within = first.saturating_add(into.len() as u64) <= len;
         require!(is_within, "the region {name:?} has only {} bytes", len * element_bytes);
-        self.read_stream(&region_stream(name), first * element_bytes, into.as_mut_bytes())
+        self.read_stream(&self.commits.scoped_stream(name), first * element_bytes, into.as_mut_bytes())
     }
 
     /// What [`Save::value`](crate::Save::value) stored, if anything.
@@ -77,7 +77,8 @@ impl Saved<'_> {
     /// To catch a misspelt name, the first safe point fails if one value was missing here and another was left unread.
     pub fn value<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>> {
         let is_new = matches!(self.source, Source::Own) && !self.commits.is_resumed();
-        if is_new { Reader::of::<T>(name) } else { Reader::only_of::<T>(name) }.add_to(&mut self.commits.readers);
+        let whole = format!("{}{name}", self.commits.scope);
+        if is_new { Reader::of::<T>(&whole) } else { Reader::only_of::<T>(&whole) }.add_to(&mut self.commits.readers);
         let Some(bytes) = self.value_bytes(name, &Contents::value_of::<T>())? else { return Ok(None) };
         let misfit = |_| Error::Usage(format!("the region {name:?} holds another kind of value"));
         let (value, fields) = decode_value(&bytes).map_err(misfit)?;
@@ -87,7 +88,8 @@ impl Saved<'_> {
     /// Refuses a region that was saved with other fields.
     #[doc(hidden)]
     pub fn check_fields(&self, name: &str, fields: Fields) -> Result<()> {
-        let mut stored = self.regions().iter().filter(|(stream, _)| region_name(stream) == name);
+        let own = self.commits.scoped_stream(name);
+        let mut stored = self.regions().iter().filter(|(stream, _)| *stream == own);
         stored.try_for_each(|(_, stored)| stored.fields.check_are(fields, &format_args!("{name:?}")))
     }
 
@@ -109,7 +111,7 @@ impl Saved<'_> {
             return Ok(None);
         };
         let mut bytes = Buffer::zeroed(&self.commits.budget, len as usize)?;
-        self.read_stream(&region_stream(name), 0, &mut bytes)?;
+        self.read_stream(&self.commits.scoped_stream(name), 0, &mut bytes)?;
         Ok(Some(bytes))
     }
 
@@ -123,7 +125,7 @@ impl Saved<'_> {
 
     /// The length in bytes of a region, once it is known that it may be read.
     fn find(&mut self, name: &str, wanted: &Contents) -> Result<Option<u64>> {
-        let (stream, commits) = (region_stream(name), &mut *self.commits);
+        let (stream, commits) = (self.commits.scoped_stream(name), &mut *self.commits);
         if commits.inherited.is_some() {
             let asked = match self.source {
                 Source::OldRank { .. } => &mut commits.asked_of_old_ranks,

@@ -25,6 +25,11 @@ pub trait Part: Send + Sync + 'static {
     /// the place of the commit.
     fn restore(&mut self, name: &str, saved: &mut Saved<'_>) -> Result<()>;
 
+    /// What the library calls to restore it. A part that needs the world for that, as for its shelves, does it here.
+    fn resume(&mut self, name: &str, world: &mut World) -> Result<()> {
+        self.restore(name, &mut world.saved())
+    }
+
     /// Like `restore` after a resize, from the [old ranks](World::inherited). All ranks call it, so it may run rounds.
     fn inherit(&mut self, name: &str, _world: &mut World) -> Result<()> {
         Err(cannot_move(&format!("{name:?}"), "it belongs to one rank"))

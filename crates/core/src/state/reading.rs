@@ -98,7 +98,7 @@ pub(super) fn read_back(world: &mut World, held: &AnyPart) -> Result<()> {
         return with_own_rounds(world, |world| part.inherit(name, world));
     }
     world.saved().check_fields(name, held.access.fields)?;
-    part.restore(name, &mut world.saved())?;
+    part.resume(name, world)?;
     require!(
         saved.is_none_or(|saved| saved.placement == part.placement()) || part.is_placed_rightly(world),
         "{name:?} was saved under another owner hash, and lies at the wrong ranks for this one; declare it with the old \

@@ -1,9 +1,9 @@
 //! A stage's gates, in the forms that blocks need.
 
 use hashferry_core::Result;
+use hashferry_packed::by_byte::Cosines;
 use hashferry_packed::key::{Images, KeyMaps};
 
-use super::by_byte::Cosines;
 use super::leaks::LeakShares;
 use super::lens::Lens;
 use super::rotations::{Rotations, Sines};

@@ -2,10 +2,10 @@
 
 use hashferry_core::{Budget, Result};
 use hashferry_packed::bits::set_bits;
+use hashferry_packed::by_byte::Cosines;
 use hashferry_packed::folded::Keys;
 use hashferry_packed::key::KeyMaps;
 
-use super::by_byte::Cosines;
 use super::classes::{COSET, Classes, LAST_MASK, MASK, mark};
 use super::first_order::FirstOrder;
 use super::leaks::LeakShares;
@@ -172,7 +172,7 @@ impl Lens {
 
     /// Of the next stage.
     pub fn extent(&self) -> Extent {
-        Extent { gates: self.next.window.len(), linked: self.classes.largest_set }
+        Extent { gates: self.next.window.len(), linked: self.classes.plain.largest_set }
     }
 
     /// Those of a packed key's first bits that stand for something which either stage tests.

@@ -26,7 +26,6 @@ mod asking;
 mod blind_spots;
 mod block;
 mod buckets;
-mod by_byte;
 mod cap;
 mod classes;
 mod dealing;

@@ -3,9 +3,9 @@
 use hashferry_packed::bits::set_bits;
 use hashferry_packed::key::KeyMaps;
 use hashferry_packed::wide::Draw;
+use hashferry_replay::classes::{link, links};
 use serde::{Deserialize, Serialize};
 
-use super::classes::{link, links};
 use super::rotations::Rotations;
 use super::work::Bounds;
 use crate::limits::STAGE_GATES;
@@ -50,7 +50,7 @@ impl Reach {
 
     /// The gates that the next stage takes of those whose masks `maps` gives.
     pub fn length(self, rotations: &Rotations, maps: &KeyMaps) -> usize {
-        let (links, mut sets) = (links(rotations, maps), [0; STAGE_GATES]);
+        let (links, mut sets) = (links(&rotations.window, rotations.pairing(), maps), [0; STAGE_GATES]);
         let most = self.most.gates.min(links.len());
         let tried = (0..most).find(|&gate| link(&mut sets, gate, links[gate]) > self.most.linked).unwrap_or(most);
         tried.max(self.safe_length(rotations))

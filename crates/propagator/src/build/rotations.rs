@@ -128,4 +128,9 @@ impl Rotations {
     pub fn can_pair(&self, gate: usize) -> bool {
         self.raised_sine(gate) != 0.0
     }
+
+    /// The mask of those that can.
+    pub fn pairing(&self) -> u64 {
+        (0..self.window.len()).fold(0, |mask, gate| mask | u64::from(self.can_pair(gate)) << gate)
+    }
 }

@@ -18,7 +18,7 @@ pub struct Arranger {
     /// The packed keys of the block's roots.
     pub keys: Buffer<u8>,
     /// For each visit of the draft, its place in the block.
-    places: Buffer<u32>,
+    pub places: Buffer<u32>,
     segment_of: SegmentMap,
     /// For each group, its number among the roots.
     numbers: Buffer<u32>,
@@ -45,7 +45,7 @@ impl Arranger {
     }
 
     #[inline(always)]
-    fn sort_visits(&mut self, draft: &Draft, Context { stage, last, ids }: Context) -> Result<()> {
+    fn sort_visits(&mut self, draft: &Draft, Context { stage, last, ids, .. }: Context) -> Result<()> {
         self.places.set_len(draft.users.len())?;
         self.order.set_len(draft.users.len())?;
         for ((kind, &user), &earlier) in self.places.iter_mut().zip(draft.users.iter()).zip(draft.earlier.iter()) {

@@ -7,6 +7,7 @@ use hashferry_packed::ways::Fork;
 use multiversion::multiversion;
 
 use super::arrange::Arranger;
+use super::called::Leveller;
 use super::count::Counter;
 use super::draft::Draft;
 use super::ends::{Ends, find_worths};
@@ -15,6 +16,7 @@ use super::moving::Parcels;
 use super::parcel::{self, Context};
 use super::rates::{RateAdder, shares};
 use super::requests::Requests;
+use super::rules::Rules;
 use crate::limits::{MOST_KINDS_OF_RATES, STRING_BYTES};
 use crate::plan::counts::DistinctAngles;
 use crate::plan::groups::Groups;
@@ -37,7 +39,7 @@ pub struct Target<'a> {
     pub plan: &'a mut Plan,
     pub inputs: &'a mut u64,
     pub requests: &'a mut Requests,
-    pub algebra: &'a mut dyn Algebra,
+    pub rules: Rules<'a>,
 }
 
 pub struct Compiler {
@@ -60,6 +62,7 @@ pub struct Compiler {
     kinds: Vec<Kind>,
     channels: Vec<TurnCache>,
     adder: RateAdder,
+    leveller: Leveller,
 }
 
 impl Compiler {
@@ -79,6 +82,7 @@ impl Compiler {
             kinds: Vec::new(),
             channels: Vec::from_iter((0..MOST_KINDS_OF_RATES).map(|_| TurnCache::new(budget))),
             adder: RateAdder::new(budget),
+            leveller: Leveller::new(budget),
         }
     }
 
@@ -93,7 +97,7 @@ impl Compiler {
             return Ok(());
         }
         if self.distinct.is_none() {
-            self.distinct = Some(DistinctAngles::of(target.circuit)?);
+            self.distinct = Some(DistinctAngles::of(target.circuit)?.filter(|_| !target.context.is_called));
             self.kinds = stored_kinds(target.circuit)?;
             self.cache.wanted = if self.kinds.is_empty() { Wanted::All } else { Wanted::Rotations };
             self.channels.iter_mut().for_each(|cache| cache.wanted = Wanted::Channels);
@@ -107,7 +111,9 @@ impl Compiler {
             .iter_mut()
             .chain([&mut self.cache])
             .for_each(|cache| cache.expect_waits(target.context.stage, outputs));
-        find_worths(&mut self.valued_keys, self.draft.words, target.algebra, &mut target.plan.worths)?;
+        if let Rules::OfAlgebra(algebra) = &mut target.rules {
+            find_worths(&mut self.valued_keys, self.draft.words, *algebra, &mut target.plan.worths)?;
+        }
         let bytes = target.plan.table();
         match &self.distinct {
             Some(Some(distinct)) => self.counter.pack(distinct, bytes),
@@ -130,12 +136,16 @@ fn write_blocks<'a>(compiler: &mut Compiler, parcels: &mut Parcels, target: &mut
     let Compiler { exits, outputs, gates, draft, arranger, groups, valued_keys, counter, cache, adder, .. } = compiler;
     let Target { context: context @ Context { stage, last, .. }, circuit, window, block_visits, large_visits, .. } =
         *target;
-    let Target { plan: Plan { stages, blocks, worths, seeds, .. }, inputs, requests, algebra, .. } = target;
+    let Target { plan: Plan { stages, blocks, worths, seeds, .. }, inputs, requests, rules, .. } = target;
+    let (algebra, mut called): (Option<&mut dyn Algebra>, _) = match rules {
+        Rules::OfAlgebra(algebra) => (Some(*algebra), None),
+        Rules::Rotations => (None, None),
+        Rules::Called(called) => (None, Some(called)),
+    };
     let outputs = outputs.get_or_insert_default();
     let draft_bytes = if parcels.bytes.is_empty() { parcels.draft_bytes } else { 4 * parcels.bytes.len() as u64 };
     let (mut drafts, parcels) = (parcels.drafts.in_use().iter_mut(), &mut parcels.bytes);
-    let mut ends =
-        Ends { context, window, inputs, requests, seeds, outputs, exits, valued_keys, algebra: *algebra, worths };
+    let mut ends = Ends { context, window, inputs, requests, seeds, outputs, exits, valued_keys, algebra, worths };
     let (mut turns, mut lookups) = (Vec::new(), None);
     let (course, mut of_rates) = (Course { circuit, stages, last, points: &[] }, Vec::new());
     let own_turns = |cache: &mut TurnCache| -> Result<_> {
@@ -178,6 +188,11 @@ fn write_blocks<'a>(compiler: &mut Compiler, parcels: &mut Parcels, target: &mut
         }
         arranger.find_groups(draft, groups)?;
         ends.connect(draft, groups, arranger)?;
+        if let Some(called) = &mut called {
+            compiler.leveller.pack((draft, groups, arranger), window, called, blocks.open())?;
+            blocks.seal_from(STRING_BYTES)?;
+            continue;
+        }
         if is_large {
             draft.earlier.release();
             draft.users.release();

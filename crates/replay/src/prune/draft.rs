@@ -12,7 +12,7 @@ pub const VISIT_BYTES: usize = 28;
 #[repr(C)]
 pub struct KeptPair {
     pub ends: [u32; 2],
-    /// Four times its gate, plus 1 if its first end has been in a pair before, and 2 if its second has.
+    /// Four times its gate, plus 1 if its first end has been in a pair before, and 2 if its second has. Any tag lies above.
     pub class: u32,
 }
 

@@ -8,6 +8,7 @@ use super::draft::Draft;
 use super::exchange::Exits;
 use super::parcel::Context;
 use super::requests::{Requests, check_room};
+use super::rules::Port;
 use crate::Algebra;
 use crate::limits::fewer_if_wide;
 use crate::plan::Outputs;
@@ -26,7 +27,8 @@ pub struct Ends<'a> {
     pub exits: &'a mut Exits,
     /// Those of the outputs for the value whose worths are yet to be found.
     pub valued_keys: &'a mut Buffer<u64>,
-    pub algebra: &'a mut dyn Algebra,
+    /// Without one, the worths are the outputs' [ports](Port).
+    pub algebra: Option<&'a mut dyn Algebra>,
     pub worths: &'a mut Buffer<f64>,
 }
 
@@ -40,7 +42,7 @@ impl Ends<'_> {
         Arranger { block, order, .. }: &mut Arranger,
     ) -> Result<()> {
         let Self { outputs, exits, valued_keys, .. } = self;
-        let (Context { stage, last, ids }, words) = (self.context, draft.words);
+        let (Context { stage, last, ids, .. }, words) = (self.context, draft.words);
         let (earlier, users) = (&draft.earlier[..], &draft.users[..]);
         let order = &order[..];
         block.set_slots(|visit| users[order[visit] as usize].input(ids).1)?;
@@ -56,12 +58,17 @@ impl Ends<'_> {
             outputs.furthest = outputs.furthest.max(span.stage as u32);
             if span.stage == last {
                 outputs.valued += leaving.len() as u32;
+                let Some(algebra) = &mut self.algebra else {
+                    let mut ports = leaving.iter().map(|&visit| users[visit as usize].input(ids));
+                    ports.try_for_each(|(rank, index)| self.worths.push(Port { rank, index }.number()))?;
+                    continue;
+                };
                 for (&visit, place) in leaving.iter().zip(span.leaving) {
                     let key = valued_keys.extend_by(words)?;
                     key::unpack(draft.packed_key(draft.groups[visit as usize]), key);
                     self.window.walk(key, groups.path(place));
-                    if valued_keys.len() >= fewer_if_wide(self.algebra.block_terms(), words) * words {
-                        find_worths(valued_keys, words, self.algebra, self.worths)?;
+                    if valued_keys.len() >= fewer_if_wide(algebra.block_terms(), words) * words {
+                        find_worths(valued_keys, words, *algebra, self.worths)?;
                     }
                 }
             } else if span.stage != 0 {

@@ -4,6 +4,7 @@
 //! theirs, and ask earlier stages for their inputs from there.
 
 mod arrange;
+mod called;
 mod compile;
 mod count;
 mod draft;
@@ -17,6 +18,7 @@ mod placement;
 mod pressure;
 mod rates;
 mod requests;
+mod rules;
 mod segments;
 mod select;
 mod source;
@@ -35,6 +37,7 @@ use self::moving::Parcels;
 use self::parcel::Context;
 use self::pressure::Pressures;
 use self::requests::{Requests, User};
+pub use self::rules::{Called, Port, Rules};
 use self::select::Selector;
 use self::source::Selection;
 use self::waiting::Waiting;
@@ -94,6 +97,32 @@ impl Prune {
         requests::check_room(stages, 0, Ids::of(world))?;
         let (mut requests, value) = (Requests::new(world), User::new(stages, 0, Ids::of(world)));
         let (record, counts) = end_build(world, &mut |visit| requests.push(visit, value))?;
+        Self::of_requests(world, record, requests, words, counts[0]).map(|prune| (prune, counts))
+    }
+
+    /// For a record of so many `terms` on all ranks. `outputs` has the latest visit of each of this rank's [ports](Port), or 0.
+    pub fn start_at_ports(
+        world: &mut World,
+        record: Record,
+        outputs: impl ExactSizeIterator<Item = u64>,
+        words: usize,
+        terms: u64,
+    ) -> Result<Self> {
+        let (mut requests, stages, ids) = (Requests::new(world), record.stages.len(), Ids::of(world));
+        requests::check_room(stages, outputs.len() as u64, ids)?;
+        for (visit, port) in outputs.zip(0..).filter(|&(visit, _)| visit != 0) {
+            requests.push(visit, User::new(stages, port, ids))?;
+        }
+        Self::of_requests(world, record, requests, words, terms)
+    }
+
+    fn of_requests(
+        world: &mut World,
+        record: Record,
+        mut requests: Requests,
+        words: usize,
+        terms: u64,
+    ) -> Result<Self> {
         let mut waiting = Waiting::new(world.budget(), record.visits())?;
         let (exits, mut targets) = (Exits::new(world.budget()), Buffer::new(world.budget()));
         let mut pressures = Pressures::new(world)?;
@@ -104,9 +133,8 @@ impl Prune {
             (&mut requests, &mut waiting),
             (&mut pressures, [0; 2]),
         )?;
-        let position =
-            Position { terms: counts[0], inputs: 0, dealt_bytes: 0, is_all_gathered: true, largest_round: 0 };
-        Ok((Self::new(world, words, position, record, Plan::new(world), waiting, pressures)?, counts))
+        let position = Position { terms, inputs: 0, dealt_bytes: 0, is_all_gathered: true, largest_round: 0 };
+        Self::new(world, words, position, record, Plan::new(world), waiting, pressures)
     }
 
     fn new(
@@ -171,11 +199,16 @@ impl Prune {
 
     /// Prunes the last stage that is left.
     pub fn step(&mut self, world: &mut World, circuit: &Circuit, algebra: &mut dyn Algebra) -> Result<()> {
-        self.plan_stage(world, circuit, algebra)?;
+        self.step_by(world, circuit, Rules::OfAlgebra(algebra))
+    }
+
+    /// The same, by any rules. All of a record's steps must have the same.
+    pub fn step_by(&mut self, world: &mut World, circuit: &Circuit, rules: Rules<'_>) -> Result<()> {
+        self.plan_stage(world, circuit, rules)?;
         self.plan.settle(world)
     }
 
-    fn plan_stage(&mut self, world: &mut World, circuit: &Circuit, algebra: &mut dyn Algebra) -> Result<()> {
+    fn plan_stage(&mut self, world: &mut World, circuit: &Circuit, rules: Rules<'_>) -> Result<()> {
         let (recorded, start) = (self.record.last(), self.plan.blocks.bytes());
         let mut stage = self.plan.start_stage(recorded.gates(), self.position.inputs);
         if recorded.all_visits == 0 {
@@ -183,7 +216,7 @@ impl Prune {
             return self.plan.end_stage(world, stage, None);
         }
         let kept;
-        (kept, stage.outputs) = self.compile(world, circuit, algebra)?;
+        (kept, stage.outputs) = self.compile(world, circuit, rules)?;
         let stage_bytes = self.plan.blocks.bytes() + self.plan.blocks.open_bytes() as u64 - start;
         self.record.pop();
         // A rank with little memory frees the scratch of its blocks before the round takes its own, and then that.
@@ -218,7 +251,7 @@ impl Prune {
 
     /// Compiles the last stage's groups where their outputs go or, while all stages have been small, on the ranks whose turn
     /// it is.
-    fn compile(&mut self, world: &mut World, circuit: &Circuit, algebra: &mut dyn Algebra) -> Result<(Kept, Outputs)> {
+    fn compile(&mut self, world: &mut World, circuit: &Circuit, rules: Rules<'_>) -> Result<(Kept, Outputs)> {
         let Self {
             position,
             record,
@@ -234,20 +267,25 @@ impl Prune {
             ..
         } = self;
         let (recorded, stage) = (record.last(), record.stages.len() - 1);
-        let context = Context { stage, last: stage + 1 + plan.stages.len(), ids: Ids::of(world) };
+        let is_called = matches!(rules, Rules::Called(_));
+        let context = Context { stage, last: stage + 1 + plan.stages.len(), ids: Ids::of(world), is_called };
         let (window, large_visits) =
             (&Window::load(circuit, recorded.gates())?, large_block_visits(recorded.first_visit));
         let untaken = recorded.first_visit as usize..(recorded.first_visit + recorded.visits) as usize;
         users.clear();
         let is_small_rank = recorded.first_visit < FEW_VISITS;
         selector.large_visits = large_visits;
+        reader.has_tags = is_called;
         reader.start(record);
         let (mut selection, inputs) =
             (Selection { record, reader, waiting, users, used: 0, untaken, selector }, &mut position.inputs);
-        let block_visits = block_visits(position.terms / u64::from(world.size()), circuit.words());
-        let large_visits = large_visits.max(block_visits);
-        let mut target =
-            Target { context, circuit, window, block_visits, large_visits, plan, inputs, requests, algebra };
+        let usual_visits = block_visits(position.terms / u64::from(world.size()), circuit.words());
+        let (block_visits, large_visits, rules) = match rules {
+            Rules::OfAlgebra(algebra) => (usual_visits, large_visits.max(usual_visits), Rules::OfAlgebra(algebra)),
+            Rules::Rotations => (usual_visits, large_visits.max(usual_visits), Rules::Rotations),
+            Rules::Called(called) => (called.block_visits, usize::MAX, Rules::Called(called)),
+        };
+        let mut target = Target { context, circuit, window, block_visits, large_visits, plan, inputs, requests, rules };
         let mut kept = Kept { has_requests: true, has_round: true };
         compiler.start_stage()?;
         parcels.drafts.block_visits = block_visits;

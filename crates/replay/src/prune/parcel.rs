@@ -3,7 +3,7 @@
 //! | part | bits |
 //! | --- | --- |
 //! | head | the bytes of its paths, its visits and its pairs |
-//! | each pair | its gate and its ends. Visits are numbered as pairs first name them |
+//! | each pair | its gate and its ends, and any tag. Visits are numbered as pairs first name them |
 //! | middle | the widths of its links, waits and slots, and the rank that it wishes for |
 //! | each visit | whether it has a link, a user, and one on another rank than that; then its link, and the user's slot, wait and rank |
 //! | paths | from the next byte on, one for each pair that names two new visits |
@@ -23,7 +23,7 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 use super::draft::{Draft, KeptPair};
 use super::requests::{User, rank_bits};
 use super::wish::{Wish, Wisher};
-use crate::limits::{STAGE_GATES, block_pairs};
+use crate::limits::{STAGE_GATES, TAG_BITS, block_pairs};
 use crate::plan::paths;
 use crate::record::Ids;
 
@@ -46,6 +46,8 @@ pub struct Context {
     /// The stage that stands for the value.
     pub last: usize,
     pub ids: Ids,
+    /// A solver's kernel will be called for the pairs, which have tags.
+    pub is_called: bool,
 }
 
 /// What is kept of one group of a recorded block.
@@ -120,7 +122,7 @@ pub fn pack(
     let (start, mut opened, mut wish) = (bytes.len(), 0, Wish::new_zeroed());
     bits::append(
         bytes,
-        (160 + 160 * visits + u64::from(GATE_BITS + 2 * end_bits) * pairs) as usize,
+        (160 + 160 * visits + u64::from(GATE_BITS + TAG_BITS + 2 * end_bits) * pairs) as usize,
         #[inline(always)]
         |writer| {
             writer.put(count_bits.into(), WIDTH_BITS + count_bits + PATH_BYTES_BITS);
@@ -130,7 +132,10 @@ pub fn pack(
                 #[inline(always)]
                 |ends, _, gate| {
                     let ends = u64::from(ends[1]) << end_bits | u64::from(ends[0]);
-                    writer.put(ends << GATE_BITS | u64::from(gate), GATE_BITS + 2 * end_bits);
+                    writer.put(ends << GATE_BITS | u64::from(gate) & low_bits(GATE_BITS), GATE_BITS + 2 * end_bits);
+                    if context.is_called {
+                        writer.put((gate >> GATE_BITS).into(), TAG_BITS);
+                    }
                 },
             );
             let (order, users) = (&members.order[..visits as usize], members.users);
@@ -233,7 +238,7 @@ pub fn unpack(parcels: &[u8], context: Context, most_visits: usize, draft: &mut 
         if first > 0 && (first + visits > most_visits || draft.pairs.len() + pairs > most_pairs) {
             break;
         }
-        let named = take_pairs(&mut reader, [visits, pairs], draft)?;
+        let named = take_pairs(&mut reader, [visits, pairs], context, draft)?;
         check(if context.stage == 0 { (visits, pairs) == (1, 0) } else { named == visits })?;
         take_visits(&mut reader, context, (visits, group), draft)?;
         let rest = bytes.get(reader.bytes_read()..).unwrap_or_default();
@@ -255,7 +260,7 @@ fn take_visits(
     (visits, number): (usize, u32),
     draft: &mut Draft,
 ) -> Result<()> {
-    let Context { stage, last, ids } = context;
+    let Context { stage, last, ids, .. } = context;
     let middle = reader.take(3 * WIDTH_BITS + rank_bits(ids));
     let width = |at: usize| MOST_WIDTHS[at].min((middle >> (at as u32 * WIDTH_BITS) & low_bits(WIDTH_BITS)) as u32);
     let [link_bits, wait_bits, slot_bits] = [width(0), width(1), width(2)];
@@ -279,12 +284,18 @@ fn take_visits(
 
 /// Call it before the group's visits are in the draft. Returns how many of those the pairs name.
 #[inline(always)]
-fn take_pairs(reader: &mut Reader<'_>, [visits, pairs]: [usize; 2], draft: &mut Draft) -> Result<usize> {
+fn take_pairs(
+    reader: &mut Reader<'_>,
+    [visits, pairs]: [usize; 2],
+    context: Context,
+    draft: &mut Draft,
+) -> Result<usize> {
     let (first, end_bits, opened_before) = (draft.users.len() as u32, width_of(visits as u64 - 1), draft.openers.len());
     let (openers, mut named, mut opened) = (draft.openers.extend_by(visits / 2 + 1)?, first, 0);
     for pair in draft.pairs.extend_by(pairs)? {
         let word = reader.take(GATE_BITS + 2 * end_bits);
-        let (gate, ends) = ((word & low_bits(GATE_BITS)) as u32, word >> GATE_BITS);
+        let tag = if context.is_called { reader.take(TAG_BITS) } else { 0 };
+        let (gate, ends) = ((tag << GATE_BITS | word & low_bits(GATE_BITS)) as u32, word >> GATE_BITS);
         let (from, to) = (first + (ends & low_bits(end_bits)) as u32, first + (ends >> end_bits) as u32);
         let [from_is_old, to_is_old] = [u32::from(from < named), u32::from(to < named)];
         named += 2 - from_is_old - to_is_old;
@@ -318,7 +329,7 @@ mod tests {
     use super::*;
 
     fn context(stage: usize) -> Context {
-        Context { stage, last: 1 << 23, ids: Ids::new(5, 70) }
+        Context { stage, last: 1 << 23, ids: Ids::new(5, 70), is_called: false }
     }
 
     proptest! {

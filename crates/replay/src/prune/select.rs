@@ -1,7 +1,8 @@
 //! Finds the pairs of a recorded block that can reach the value.
 //!
 //! Going backward, a pair matters if a term that matters gains from it, and then both of its terms do. A term gains
-//! nothing from a partner that the pair creates, since that is 0 at every point.
+//! nothing from a partner that the pair creates, since that is 0 at every point. Of a solver's own arithmetic that is
+//! not known.
 
 use std::hint::select_unpredictable;
 
@@ -61,10 +62,10 @@ impl Selector {
         &mut self,
         block: RecordedBlock<'a>,
         users: &[User],
-        is_first: bool,
+        context: Context,
         requests: &mut Requests,
     ) -> Result<&'a [u8]> {
-        select(self, block, users, is_first, requests)
+        select(self, block, users, context, requests)
     }
 
     /// Makes a parcel of each group that keeps anything.
@@ -127,14 +128,15 @@ fn select<'a>(
     selector: &mut Selector,
     block: RecordedBlock<'a>,
     users: &[User],
-    is_first: bool,
+    context: Context,
     requests: &mut Requests,
 ) -> Result<&'a [u8]> {
     selector.roots.clear();
     selector.states.set_len(users.len())?;
-    let used = if is_first { MATTERS | IS_KEPT } else { MATTERS };
+    let used = if context.stage == 0 { MATTERS | IS_KEPT } else { MATTERS };
+    let made = if context.is_called { 0 } else { IS_MADE };
     for ((state, &user), &earlier) in selector.states.iter_mut().zip(users).zip(selector.earlier.iter()) {
-        *state = (used * u8::from(user != User::NOBODY)) | (IS_MADE * u8::from(earlier == 0));
+        *state = (used * u8::from(user != User::NOBODY)) | (made * u8::from(earlier == 0));
     }
     if selector.states.iter().fold(0, |all, state| all | state) & MATTERS == 0 {
         return Ok(&[]);

@@ -42,7 +42,7 @@ impl Selection<'_> {
             }
             let users = &self.users[self.used..][..block.visits];
             self.used += block.visits;
-            let keys = self.selector.select(block, users, context.stage == 0, requests)?;
+            let keys = self.selector.select(block, users, context, requests)?;
             self.selector.pack(keys, users, context, parcels)?;
         }
         parcels.has_more = self.used < self.users.len() || !self.untaken.is_empty();

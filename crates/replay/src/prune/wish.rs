@@ -117,7 +117,7 @@ proptest::proptest! {
         luck: u64,
         stride in 1..6u32,
     ) {
-        let (context, mut wisher) = (Context { stage: 0, last: 4, ids: crate::record::Ids::new(3, 14 * stride) }, Wisher::new());
+        let (context, mut wisher) = (Context { stage: 0, last: 4, ids: crate::record::Ids::new(3, 14 * stride), is_called: false }, Wisher::new());
         wisher.stamp = (low_bits(24) - 3) << (2 * FIELD_BITS);
         for users in groups {
             let wish = wisher.wish(users.iter().map(|&(n, stage)| User::on(stride * n, stage, 0, context.ids)), context, luck);

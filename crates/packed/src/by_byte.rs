@@ -1,12 +1,16 @@
 //! From a mask to the joined entries of its gates, with one lookup for each byte and no branch that depends on it.
 
 use hashferry_core::{Budget, Buffer, Plain, Result};
-use hashferry_packed::tables::{Join, Or, Product, Tables};
 use zerocopy::IntoBytes;
 
+use crate::tables::{Join, Or, Product, Tables};
+
+/// Multiplies the gates' numbers.
 pub type Cosines = ByByte<Product<1>>;
+/// Unites the gates' sets.
 pub type Unions = ByByte<Or>;
 
+/// A table for each byte of a mask.
 pub struct ByByte<J: Join> {
     nibbles: Box<Tables<J>>,
     tables: Buffer<[J::Entry; 256]>,
@@ -14,6 +18,7 @@ pub struct ByByte<J: Join> {
 }
 
 impl<J: Join<Entry: Plain>> ByByte<J> {
+    /// With no gates.
     pub fn new(budget: &Budget) -> Result<Self> {
         Ok(Self { nibbles: Box::new(Tables::empty()), tables: Buffer::zeroed(budget, 8)?, gates: 0 })
     }
@@ -58,6 +63,7 @@ impl<J: Join<Entry: Plain>> ByByte<J> {
         }
     }
 
+    /// Gives the joined entries of one mask.
     #[inline(always)]
     pub fn lookup(&self) -> impl Fn(u64) -> J::Entry + Copy {
         let (tables, gates) = (self.tables(), self.gates);
@@ -84,9 +90,8 @@ impl<J: Join<Entry: Plain>> ByByte<J> {
 
 #[cfg(test)]
 mod tests {
-    use hashferry_packed::bits::mix;
-
     use super::*;
+    use crate::bits::mix;
 
     #[test]
     fn lookups_by_byte_give_the_bits_that_vectors_do() {
