@@ -918,6 +918,12 @@ def no_commit_after_a_lost_save(record: Record) -> None:
     after_a_lost_save(record, "resumed from round 1", "local save of round 2")
 
 
+@forges(75, "local_losses")
+def no_parity_after_a_lost_save(record: Record) -> None:
+    saves = [f"local save of round {round_}" for round_ in range(2, 7)]
+    after_a_lost_save(record, "resumed from round 1", "parity covers some of those saves", *saves, "committed round 7")
+
+
 forges(76, *FITTED)(last_bit_of("value"))
 forges(76, *FITTED)(last_bit_of("value_error"))
 forges(2, *FITTED)(relaunched_behind_a_commit)

@@ -22,6 +22,8 @@ GOING_BACK = re.compile(r"lack their local save; going back to round (\d+)")
 COVERED = re.compile(r"\] parity covers round (\d+)")
 WITH_PARITY = re.compile("(parity covers some of those saves)")
 HOSTS = 5
+# The ranks do not wait for parity, so a few saves can overtake it.
+MOST_SAVES_AHEAD = 3
 
 
 def shape(draw: Random) -> Shape:
@@ -194,11 +196,13 @@ def has_covered_own_save(lines: list[Event]) -> bool:
 
 def is_being_covered(round_: int, later: list[Event], loss: Event) -> bool:
     """Whether the next parity is of this save or of an earlier one, unless a hit or a commit comes first."""
+    saves = 0
     for event in later:
         own = of_launch([event], loss)
+        saves += len(logged(own, LOCAL_SAVE))
         if event["kind"] == "save owed" or logged(own, SAVED):
             return True
-        if logged(own, BEGUN):
+        if logged(own, BEGUN) or saves > MOST_SAVES_AHEAD:
             return False
         for _, covered in logged(own, COVERED):
             return int(covered) <= round_
