@@ -6,7 +6,7 @@ from typing import Any
 from jobs import Job
 
 Answer = dict[str, Any]
-COUNTS = ("terms", "pairs", "contributions", "steps")
+COUNTS = ("terms", "pairs", "contributions", "steps", "result")
 NUMBERS = ("value", "adjoint", "gradient", "term_values", "weights")
 
 

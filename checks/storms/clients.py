@@ -3,8 +3,10 @@
 import contextlib
 import json
 import queue
+import sys
 import threading
 import time
+from pathlib import Path
 from random import Random
 from typing import TYPE_CHECKING
 
@@ -109,9 +111,11 @@ def keep_asking(trial: "Trial", number: int, draw: Random) -> None:
     """Runs `ask` again and again, each time with other hosts to call."""
     while not (trial.is_ending or trial.is_over):
         hosts = draw.sample(range(trial.count), draw.randint(min(2, trial.count), trial.count))
-        words = f"ask job.json --hosts {','.join(f'127.0.0.{host + 1}' for host in hosts)} --port 22000"
+        names = ",".join(map(trial.name_of, hosts))
         dialogue = Dialogue(trial, draw, number < trial.builders, draw.choice([3, 10, 100]))
-        command = [str(trial.new), *words.split(), "--secret-file", "secret"]
+        command = [str(trial.new), *f"ask job.json --hosts {names} --port 22000 --secret-file secret".split()]
+        if "connect" in trial.tags:
+            command = [sys.executable, str(Path(__file__).with_name("connect.py")), names]
         trial.askers[number] = Launcher(command, trial.folder, trial.record, -1 - number, dialogue.replies.put)
         dialogue.start(trial.askers[number]).join()
         time.sleep(0.3)

@@ -207,6 +207,20 @@ def lose_pair(trial: Trial, host: int, draw: Random) -> None:
     trial.away -= pair
 
 
+def lose_rack(trial: Trial, host: int, draw: Random) -> None:
+    """With its disks, or only its power. The others must go on before it returns."""
+    rack = next(each for each in trial.racks if host in each)
+    trial.away |= set(rack)
+    with filtered(host, [rule for each in rack for rule in both_ways(each)]):
+        cut_power(trial, rack)
+        for each in rack * (draw.random() < 0.7):
+            trial.disk(each).wipe()
+        if 0 not in rack or trial.way == "serve" or trial.mode not in ("points", "grow"):
+            time.sleep(1)
+            trial.await_progress()
+    trial.away -= set(rack)
+
+
 def damage(trial: Trial, host: int, draw: Random) -> None:
     for path in sorted(trial.disk(host).path.glob("state/*/*")):
         if path.name.startswith(("data", "parity")) and draw.random() < 0.6:
@@ -276,6 +290,7 @@ def strike(trial: Trial) -> None:
     mild = ANYWHERE + OF_A_CLUSTER * (trial.count > 1) + OF_A_DISK * (not trial.is_shared)
     mild = [kill_any, kill_any, cut_machine, cut_machine, jitter, pause_rank] if trial.machines else mild
     mild = mild + [hit_client] * 2 * (trial.way == "serve")
+    mild = [kill_rank, kill_any, kill_host, pause_rank, jitter, power, *OF_A_DISK] if trial.is_mpi else mild
     host, roll = draw.randrange(trial.count), draw.random()
     host = 0 if "first" in trial.tags and draw.random() < 0.5 else host
     if trial.is_old():
@@ -292,6 +307,10 @@ def strike(trial: Trial) -> None:
         apply(trial, lose_pair, host, draw)
         cue(trial, draw, CUES[2], 10)
         apply(trial, draw.choice([kill_rank, jitter, cut]), draw.randrange(trial.count), draw)
+    elif trial.racks and roll > 0.6:
+        trial.settle()
+        cue(trial, draw, "parity covers", 25 * trial.has_parity)
+        apply(trial, lose_rack, host, draw)
     elif trial.has_parity:
         cue(trial, draw, draw.choice(["parity covers", "parity covers", "local save of"]), 25)
         harsh: list[Fault] = [*[wipe] * 7, damage, drain] * (set(trial.idle_hosts()) <= {host})

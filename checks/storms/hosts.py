@@ -18,6 +18,7 @@ from typing import IO, Any
 
 EXT4_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
 LIVES = itertools.count(1)
+RANK = re.compile("(HASHFERRY|OMPI_COMM_WORLD)_RANK=")
 Event = dict[str, Any]
 
 
@@ -62,14 +63,18 @@ def peak_bytes(pid: int) -> int:
 
 
 class Disk:
-    def __init__(self, path: Path, image: Path) -> None:
-        self.path, self.image = path, image
+    def __init__(self, path: Path, image: Path, has_group: bool = False) -> None:
+        self.path, self.image, self.has_group = path, image, has_group
         path.mkdir()
         shell(f"truncate -s 3G {image} && mkfs.ext4 -q -m0 -T largefile -J size=8 -E lazy_itable_init {image}")
         self.mount()
 
     def mount(self) -> None:
         shell(f"mount -o loop,noinit_itable,discard {self.image} {self.path}")
+        if self.has_group:
+            # As Kubernetes does for `fsGroup`.
+            shell(f"chgrp -R 2000 {self.path} && chmod -R g+rw {self.path}")
+            shell(f"find {self.path} -type d -exec chmod g+xs {{}} +")
 
     def own(self) -> Path:
         """Freezing or shutting down any other file system would harm the machine."""
@@ -126,7 +131,7 @@ class Launcher:
         return [] if self.process.poll() is not None else [self.process.pid, *descendants(self.process.pid)]
 
     def ranks(self) -> list[int]:
-        return [pid for pid in self.pids()[1:] if "HASHFERRY_RANK=" in proc(pid, "environ")]
+        return [pid for pid in self.pids()[1:] if RANK.search(proc(pid, "environ"))]
 
     def has_rank(self, rank: int) -> bool:
         return any(f"HASHFERRY_RANK={rank}\0" in proc(pid, "environ") for pid in self.pids())

@@ -121,11 +121,16 @@ def run(binary: Path, words: str, job: Job, folder: Path, lines: str = "") -> su
 
 
 def sized(trusted: Path, job: Job, terms: int, folder: Path) -> Job:
-    """Halves the cut-off until the job has about so many terms, or thirty times as many pairs."""
+    """Halves the cut-off until the job has about so many terms, or thirty times as many pairs.
+
+    A job that is too large at the first cut-off loses half of its gates. It could otherwise fill the machine.
+    """
     cut_off = kept = 0.03
-    for _ in range(14):
+    for attempt in range(14):
         trial = job | {"min_coefficient": cut_off, "errors": False, "gradient": True}
         done = run(trusted, "solve JOB -n 1 --no-commit --memory 400MiB --points -", trial, folder)
+        if done.returncode == 3 and attempt == 0:
+            return sized(trusted, job | {"gates": job["gates"][len(job["gates"]) // 2 :]}, terms, folder)
         if done.returncode:
             break
         size = json.loads(done.stdout.splitlines()[0])

@@ -52,6 +52,8 @@ class Judge:
     def run_reference(self, build: int) -> list[Answer]:
         """The plain solver is too slow for large jobs and for growth, so the trusted build's one process stands in."""
         trial = self.trial
+        if trial.mode == "hoard":
+            return [{"result": trial.hoard.answer()}]
         if trial.terms > 100_000 or trial.mode == "grow":
             return self.replies(trial.trusted, 1, build)
         if trial.mode != "points":
@@ -75,7 +77,7 @@ class Judge:
             self.to_the_bit += 1
             for processes in sizes:
                 calm = self.calm(processes, build)[index]
-                names = ["evaluations"] if "evaluations" in calm else set(calm) - {"ready", "parameters"}
+                names = ["evaluations"] if "evaluations" in calm else set(calm) - {"ready", "built", "parameters"}
                 if not (differing := [name for name in names if json.dumps(got.get(name)) != json.dumps(calm[name])]):
                     return
             yield f"BITS [{build}, {index}] at P={sizes}: {differing}"
@@ -147,15 +149,19 @@ class Judge:
             yield f"EXTRA LINE {line}"
         elif kind == "out" and '"processes"' in line:
             yield from self.result(result := json.loads(line))
-            if trial.mode not in ("points", "grow"):
+            if trial.mode == "hoard":
+                yield from self.answer({"result": result.get("result", "").strip()}, (0, 0), None)
+            elif trial.mode not in ("points", "grow"):
                 yield from self.answer(result, (0, 0), None if is_carried else [result["processes"]])
+        elif kind == "out" and trial.is_mpi:
+            yield from self.answer({"result": line}, (0, 0), None)
         elif kind == "unanswered" and self.statuses.get(event["life"]) == 0:
             yield f"UNANSWERED {event}"
         elif kind == "gap" and event["is_long"]:
             yield f"GAP {event}"
         elif kind == "peak" and event["share"] > 1:
             yield f"MEMORY {event}"
-        elif kind == "exit" and not event["is_killed"] and event["status"] not in (0, 75):
+        elif kind == "exit" and not event["is_killed"] and event["status"] not in (0, 75) and not trial.is_mpi:
             yield from [f"STATUS {event}"] * (event["life"] not in self.outbid)
 
     def of_kind(self, kind: str) -> list[Event]:

@@ -9,6 +9,7 @@ from random import Random
 
 import jobs
 from hosts import Disk, shell
+from programs import LANGUAGES, Hoard
 
 PACES = ["", "", "", "--commit-every 7", "--commit-every 40", "--commit-interval 1s"]
 # Under either, ranks share no boxes with their router.
@@ -76,6 +77,26 @@ class Setting:
         if "gaps" in self.tags:
             self.count, self.is_shared, self.timeout_s, self.binary = draw.choice([3, 4, 5, 7]), False, 30, new
             self.mode, self.terms, self.build_share, self.processes = "points", 10_000, 0, draw.choice([7, 8, 13])
+        self.racks = list[list[int]]()
+        if "racks" in self.tags:
+            sizes = draw.choice([[2, 2, 2], [3, 2, 2], [1, 3, 3], [4, 4, 1], [2, 2, 2, 2], [3, 3, 2, 2]])
+            self.count, self.is_shared, self.choices = sum(sizes), False, [11, 13, 16, 22]
+            hosts, self.processes = draw.sample(range(self.count), self.count), draw.choice(self.choices)
+            self.racks = [[hosts.pop() for _ in range(size)] for size in sizes]
+        if {"listen", "group"} & set(self.tags):
+            self.binary, self.options = new, self.options + " --trust-group" * ("group" in self.tags)
+        self.is_mpi = "mpi" in self.tags
+        if "hoard" in self.tags or self.is_mpi:
+            self.mode, self.binary, self.may_resize = "hoard", new, False
+            self.count, self.spares, self.is_shared = (1, 0, False) if self.is_mpi else (self.count, self.spares, False)
+            self.processes = draw.randint(self.count, max(self.count, 6))
+            language = self.pick(LANGUAGES[2 * self.is_mpi :])
+            self.hoard = Hoard(draw, language, self.processes, "spill" in self.tags)
+            self.mpi_machines = draw.randint(1, self.processes)
+
+    def name_of(self, host: int) -> str:
+        """Under `listen`, a host is called by an address and a port that lead to others, as a container is."""
+        return f"127.0.{int('listen' in self.tags)}.{host + 1}"
 
     def pick(self, options: list[str]) -> str:
         drawn = self.draw.choice(options)
@@ -108,7 +129,10 @@ class Setting:
         return job
 
     def prepare(self) -> None:
-        if self.mode == "synthetic":
+        if self.mode == "hoard":
+            self.job = {}
+            self.hoard.prepare(self.new, self.folder)
+        elif self.mode == "synthetic":
             self.job = jobs.synthetic(self.draw, self.terms) | {"evaluations": 12 if self.processes < 40 else 2}
         else:
             self.job = self.draw_circuit()
@@ -120,12 +144,21 @@ class Setting:
             # Clients get an address of their own, so that no host's cut is theirs.
             shell("ip address add 127.0.0.200/32 dev lo")
             shell("ip route replace local 127.0.0.0/8 dev lo src 127.0.0.200 table local")
+        if "listen" in self.tags:
+            shell("nft add table ip ports && nft add chain ip ports out '{ type nat hook output priority 0; }'")
+            for host in range(self.count):
+                rule = f"ip daddr {self.name_of(host)} tcp dport 22000 dnat to 127.0.0.{host + 1}:23000"
+                shell(f"nft add rule ip ports out {rule}")
+        rack_of = {host: f" rack=r{number}" for number, rack in enumerate(self.racks) for host in rack}
+        names = (self.name_of(host) + rack_of.get(host, "") + "\n" for host in range(self.count))
+        (self.folder / "hosts").write_text("".join(names))
         (self.folder / "secret").touch(0o600)
         (self.folder / "secret").write_text(self.draw.randbytes(16).hex())
         (self.folder / "images").mkdir()
         shell(f"mount -t tmpfs -o size=3G images {self.folder}/images")
         disks = range(1 if self.is_shared else self.count)
-        self.disks = [Disk(self.folder / f"disk-{each}", self.folder / f"images/{each}") for each in disks]
+        has_group = "group" in self.tags
+        self.disks = [Disk(self.folder / f"disk-{each}", self.folder / f"images/{each}", has_group) for each in disks]
         if self.is_local:
             Path("/proc/sys/net/ipv4/tcp_wmem").write_text("4096 16384 65536")
             slow_network(48)
@@ -147,6 +180,7 @@ class Setting:
 
     def describe(self) -> str:
         words = [self.mode, self.way, f"P={self.processes}", f"hosts={self.count}", f"terms~{self.terms}", self.options]
+        words += [self.hoard.language, *self.hoard.rules] if self.mode == "hoard" else []
         flags = {"spare": self.spares, "tight": self.is_tight, "shared": self.is_shared, "upgrade": self.is_old()}
         return " ".join(words + [name for name, is_set in flags.items() if is_set])
 
@@ -155,7 +189,9 @@ class Setting:
 
     def planned(self, field: str) -> int:
         """The most that `plan` gives for any build that a client may ask for."""
-        words = f"plan JOB -n {self.processes} {self.options}" + " --spares 1" * self.spares
+        words = (
+            f"plan JOB -n {self.processes} {self.options.replace(' --trust-group', '')}" + " --spares 1" * self.spares
+        )
         words += f" --machines {self.count}" * (not self.machines)
         changes = [{"parameters": build} for build in self.builds] if self.mode == "points" else [{}]
         plans = [jobs.run(self.binary, words, self.job | change, self.folder) for change in changes]
@@ -166,6 +202,8 @@ class Setting:
     def budget(self) -> int | None:
         if not self.is_tight or self.mode == "grow":
             return None
+        if self.mode == "hoard":
+            return self.hoard.tight_bytes
         if (key := (self.is_old(), self.processes)) not in self.budgets:
             self.budgets[key] = self.planned("peak_rss_bytes")
         # A known issue: a resize after a `build` line also holds that line's point.

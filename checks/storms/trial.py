@@ -13,6 +13,7 @@ from hosts import Disk, Event, Launcher, Record, peak_bytes
 from setting import Setting, Stuck
 
 PATIENCE_S = 90
+MPI_BYTES = 24 << 20
 WAYS = {"pipe": " --points -", "file": " --points points", "serve": " --serve"}
 PROGRESS = re.compile(r"committed round|count saved|local save of|parity covers")
 
@@ -44,19 +45,29 @@ class Trial(Setting):
     def disk(self, host: int) -> Disk:
         return self.disks[0 if self.is_shared else host]
 
-    def start(self, hosts: Iterable[int]) -> None:
-        addresses = ",".join(f"127.0.0.{host + 1}" for host in range(self.count))
-        words = f"solve job.json -n {self.processes} --json --timeout {self.timeout_s}s {self.options}"
+    def command(self, host: int) -> list[str]:
+        folder, budget = f"{self.disk(host).path.name}/state", self.budget()
+        if self.is_mpi:
+            every = re.search(r"--commit-every (\d+)", self.options)
+            settings = {"dir": folder, "machines": self.mpi_machines, "timeout": self.timeout_s}
+            settings |= {"memory_bytes": budget and budget + MPI_BYTES, "commit_every": every and int(every[1])}
+            return self.hoard.under_mpi(self.binary, self.processes, settings)
+        words = "run" if self.mode == "hoard" else "solve job.json"
+        words += f" -n {self.processes} --json --timeout {self.timeout_s}s {self.options} --dir {folder}"
         words += " --max-restarts 30" + " --resize" * self.is_resized + " --spares 1" * self.spares
-        words += f" --memory {budget}" if (budget := self.budget()) else ""
+        words += f" --memory {budget}" if budget else ""
         words += WAYS[self.way] * (self.mode in ("points", "grow")) + " --shared-storage" * self.is_shared
+        words += f" --hostfile hosts --machine {host}" * (self.count > 1)
+        words += " --port 22000 --secret-file secret" * (self.count > 1 or self.way == "serve")
+        words += f" --listen 127.0.0.{host + 1}:23000" * ("listen" in self.tags)
+        program = ["--", *self.hoard.command] if self.mode == "hoard" else []
+        return [*self.wrapper, str(self.binary), *words.split(), *program]
+
+    def start(self, hosts: Iterable[int]) -> None:
         for host in hosts:
             if host in self.launchers and not self.launchers[host].has_ended():
                 continue
-            place = f" --hosts {addresses} --port 22000 --secret-file secret --machine {host}" * (self.count > 1)
-            place = place or " --port 22000 --secret-file secret" * (self.way == "serve")
-            place += f" --dir {self.disk(host).path.name}/state"
-            command = [*self.wrapper, str(self.binary), *words.split(), *place.split()]
+            command = self.command(host)
             # Copies count as a cost only on a host with no spare core.
             cores = sorted(os.sched_getaffinity(0))
             command = ["taskset", "-c", str(cores[host % len(cores)])] * self.is_local + command
@@ -74,7 +85,7 @@ class Trial(Setting):
         """Does what an operator would: starts launchers that have stopped, and gives up on other statuses."""
         for host, each in list(self.launchers.items()):
             if each.has_ended() and host not in self.away and not self.has_finished():
-                if not each.is_killed and each.process.returncode != 75:
+                if not each.is_killed and each.process.returncode != 75 and not self.is_mpi:
                     raise Stuck(f"host {host} exited with {each.process.returncode}")
                 self.start([host])
 
