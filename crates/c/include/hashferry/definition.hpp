@@ -6,7 +6,9 @@
 
 #include <algorithm>
 #include <cctype>
+#include <memory>
 #include <string_view>
+#include <vector>
 
 #include "base.hpp"
 
@@ -36,6 +38,16 @@
 // Follows HF_MEMBERS, and lists the types in it, where the compiler does not show them all.
 #define HF_TYPES(...) \
     static ::hf::detail::Listed hf_types() { return ::hf::detail::list_types<__VA_ARGS__>(HF_QUOTE(__VA_ARGS__)); }
+
+// Lists the data members of a class that cannot have HF_MEMBERS, outside any namespace, as in
+// `HF_MEMBERS_OF(Theirs, x, y);`. An explicit instantiation may name private ones.
+#define HF_MEMBERS_OF(Class, ...) \
+    template <> \
+    inline constexpr const char* hf::detail::listed_names<Class> = HF_QUOTE(__VA_ARGS__); \
+    template struct hf::detail::MemberList<Class HF_EACH_OF(Class, __VA_ARGS__)>
+#define HF_EACH_OF(Class, ...) HF_SCAN_256(HF_POINTERS(Class, __VA_ARGS__, ))
+#define HF_POINTERS(Class, name, ...) , &Class::name __VA_OPT__(HF_POINTERS_LATER HF_BRACKETS(Class, __VA_ARGS__))
+#define HF_POINTERS_LATER() HF_POINTERS
 
 // Lists the constants of an enum, outside any namespace, as in `HF_ENUM(Phase, warm, cold);`. The switch keeps a list
 // that lacks one from compiling.
@@ -91,6 +103,46 @@ template <class T>
 std::string describe() {
     return saved_type<T>() + saved_members<T>();
 }
+
+// HF_MEMBERS_OF specializes it.
+template <class T>
+inline constexpr const char* listed_names = "";
+
+struct ListedMember {
+    std::string description;
+    size_t offset, size, alignment;
+};
+
+#pragma GCC diagnostic push
+#ifndef __clang__
+#pragma GCC diagnostic ignored "-Wnon-template-friend"
+#endif
+
+// Declares the function that a MemberList defines.
+template <class T>
+struct ListOf {
+    friend std::vector<ListedMember> listed_members(ListOf);
+};
+
+#pragma GCC diagnostic pop
+
+template <class T, auto... Pointers>
+struct MemberList {
+    template <class M, class Owner>
+    static ListedMember find(const T* whole, M Owner::* pointer) {
+        const auto offset =
+            reinterpret_cast<const char*>(std::addressof(whole->*pointer)) - reinterpret_cast<const char*>(whole);
+        return {describe<M>(), size_t(offset), sizeof(M), alignof(M)};
+    }
+
+    friend std::vector<ListedMember> listed_members(ListOf<T>) {
+        struct Room {
+            alignas(T) std::byte bytes[sizeof(T)];
+        };
+        const auto room = std::make_unique<Room>();
+        return {find(reinterpret_cast<const T*>(room.get()), Pointers)...};
+    }
+};
 
 struct Anything {
     template <class M>

@@ -17,13 +17,14 @@
 
 namespace hf {
 
-// The text of HF_MEMBERS. Specialize it for a class that cannot have that among its public parts, or to keep an old
-// name. Such a text is taken to be whole.
+// An edit that leaves the meaning of saved bytes as it is: a piece of a type's text, as it was and as it is now.
+struct Edit {
+    std::string_view was, is;
+};
+
+// Specialize it to resume after such an edit. The rest of the text still counts, so a later edit is seen.
 template <class T>
-inline constexpr const char* members = [] {
-    if constexpr (detail::HasOwnMembers<T>) return T::hf_members();
-    else return "";
-}();
+inline constexpr Edit edited = {};
 
 }  // namespace hf
 
@@ -180,17 +181,24 @@ inline void refuse_unless(bool is_seen, const std::string& edit, const std::stri
     if (!is_seen) throw Error(HF_ERROR_USAGE, "a commit could not tell when " + edit + "; " + remedy);
 }
 
+// The user does not edit these types.
+inline bool is_a_librarys(const std::string& path) { return path.starts_with("std::") || path.starts_with("hf::"); }
+
+template <class T>
+std::string before_edit(std::string text) {
+    const size_t at = text.find(edited<T>.is);
+    return at == text.npos ? text : text.replace(at, edited<T>.is.size(), edited<T>.was);
+}
+
 // The descriptions of the members of a struct, or of the choices of a variant, in their order.
 struct Parts {
     std::string text;
     std::vector<std::string> types;
-    bool has_like_types = false;
 
     // Bases and choices have no name but their type's, so that tells like ones apart.
     template <class M, bool IsNameless>
     void add() {
         const bool is_repeated = std::ranges::count(types, saved_type<M>()) > 0;
-        has_like_types |= is_repeated;
         types.push_back(saved_type<M>());
         text += describe<M>();
         if constexpr (IsNameless)
@@ -223,9 +231,10 @@ struct Saving {
     // What its name does not show. A type is refused if an edit could change neither.
     static std::string members() {
         if constexpr (std::is_enum_v<T>) return describe_enum();
+        else if constexpr (*listed_names<T>) return describe_listed() + std::to_string(alignof(T));
         else if constexpr (std::is_union_v<T>) return describe_union();
         else if constexpr (std::is_array_v<T>) return describe<std::remove_all_extents_t<T>>();
-        else if constexpr (!std::is_class_v<T>) return hf::members<T>;
+        else if constexpr (!std::is_class_v<T>) return {};
         // Its alignment moves it within another.
         else if constexpr (HasOwnMembers<T>) return describe_declared_class() + std::to_string(alignof(T));
         else return describe_other_class() + std::to_string(alignof(T));
@@ -242,13 +251,12 @@ private:
     friend struct Saving;
 
     static std::string describe_enum() {
-        const std::string text = *hf::members<T> ? hf::members<T> : constants<T>(), path = full_name(typeid(T));
+        const std::string text = constants<T>(), path = full_name(typeid(T));
         // One that HF_MEMBERS has declared again is in that text.
-        const bool is_fixed = path.starts_with("std::") || path.starts_with("hf::") || path.starts_with("hf_") ||
-                              path.find("::hf_plain::") != path.npos;
+        const bool is_fixed = is_a_librarys(path) || path.starts_with("hf_") || path.find("::hf_plain::") != path.npos;
         refuse_unless(is_fixed || !text.empty(), "the constants of " + name() + " change places",
                       "list them with HF_ENUM(...)");
-        return text;
+        return before_edit<T>(text);
     }
 
     // What the compiler shows of the members of a class.
@@ -292,7 +300,7 @@ private:
         bool has_union = false;
         Saving<Plain>::visit_members([&]<class M>(std::type_identity<M>) {
             // It may be anonymous, and then only the text around it can describe it.
-            if constexpr (std::is_union_v<M> && !*hf::members<M>) {
+            if constexpr (std::is_union_v<M> && !*listed_names<M>) {
                 has_union = true;
                 found.types.push_back(saved_type<M>());
             } else {
@@ -315,51 +323,72 @@ private:
                sizeof(T) < std::min(sizeof(typename T::hf_bit_first), sizeof(typename T::hf_bit_last));
     }
 
+    // Only its author can tell that the list of a union is whole.
+    static std::string describe_listed() {
+        std::vector<ListedMember> members = listed_members(ListOf<T>());
+        std::string text = before_edit<T>(listed_names<T>);
+        for (const ListedMember& member : members) text += member.description + std::to_string(member.offset);
+        refuse_unless(!lacks_a_member(members), "a member of " + name() + " is edited",
+                      "list all of its data in HF_MEMBERS_OF(...)");
+        return text;
+    }
+
+    // Where the padding is unknown, any gap that an alignment explains is taken for it.
+    static bool lacks_a_member(std::vector<ListedMember>& members) {
+        std::ranges::sort(members, {}, &ListedMember::offset);
+        members.push_back({"", sizeof(T), 0, alignof(T)});
+        size_t end = 0;
+        for (const ListedMember& next : members) {
+            if constexpr (HasKnownPadding<T>) {
+                for (; end < next.offset; end++)
+                    if (used_bits_at<T>(end)) return true;
+            } else if (end + next.alignment <= next.offset) {
+                return true;
+            }
+            end = std::max(end, next.offset + next.size);
+        }
+        return false;
+    }
+
     static std::string describe_union() {
-        bool is_written = *hf::members<T>;
-        if constexpr (HasOwnMembers<T>) is_written = std::string_view(hf::members<T>) != T::hf_members();
         // One more member changes nothing that the compiler shows.
-        refuse_unless(is_written, "a member of " + name() + " is edited",
+        refuse_unless(false, "a member of " + name() + " is edited",
                       "make it an anonymous union within the HF_MEMBERS(...) of a struct, or a std::variant");
-        return hf::members<T>;
+        return {};
     }
 
     static std::string describe_declared_class() {
         using Declared = typename T::hf_plain;
         using Shown = std::conditional_t<has_members, T, Declared>;
-        const std::string text = hf::members<T>, edited = " in " + name() + " is edited";
+        const std::string text = T::hf_members(), edited = " in " + name() + " is edited";
         const Survey found = survey<Shown>();
         Listed lengths, types;
         if constexpr (requires { T::hf_lengths(); }) lengths = T::hf_lengths();
         if constexpr (requires { T::hf_types(); }) types = T::hf_types();
-        if (text == T::hf_members()) {
-            refuse_unless(has_only_declared_data(found), "a base or a member of " + name() + " is edited",
-                          std::string("declare all of its data within HF_MEMBERS(...)") +
-                              (HasKnownPadding<T> ? "" : ". If you have, hold that data in one plain struct"));
-            for (const std::string& constant : outside_constants(text))
-                refuse_unless(false, "the value of `" + constant + "`" + edited,
-                              "define its enum outside HF_MEMBERS(...), and list that with HF_ENUM(...)");
-            for (const std::string& length : named_lengths(text))
-                refuse_unless(lengths.has(length), "the length `" + length + "`" + edited,
-                              "list it with HF_LENGTHS(...)");
-            // A C array shows as its elements and an optional as its value, and an alias may stand for either.
-            const bool is_exact =
-                count_members<Shown>() == found.types.size() && found.template has_natural_layout<Shown>();
-            for (const std::string& type : named_types(text))
-                refuse_unless((found.is_whole && (is_exact || type.starts_with("std::"))) || types.has(type),
-                              "the type `" + type + "`" + edited, "list it with HF_TYPES(...)");
-        }
-        return text + found.text + lengths.meaning + types.meaning;
+        refuse_unless(has_only_declared_data(found), "a base or a member of " + name() + " is edited",
+                      std::string("declare all of its data within HF_MEMBERS(...)") +
+                          (HasKnownPadding<T> ? "" : ". If you have, hold that data in one plain struct"));
+        for (const std::string& constant : outside_constants(text))
+            refuse_unless(false, "the value of `" + constant + "`" + edited,
+                          "define its enum outside HF_MEMBERS(...), and list that with HF_ENUM(...)");
+        for (const std::string& length : named_lengths(text))
+            refuse_unless(lengths.has(length), "the length `" + length + "`" + edited, "list it with HF_LENGTHS(...)");
+        // A C array shows as its elements and an optional as its value, and an alias may stand for either.
+        const bool is_exact =
+            count_members<Shown>() == found.types.size() && found.template has_natural_layout<Shown>();
+        for (const std::string& type : named_types(text))
+            refuse_unless((found.is_whole && (is_exact || type.starts_with("std::"))) || types.has(type),
+                          "the type `" + type + "`" + edited, "list it with HF_TYPES(...)");
+        return before_edit<T>(text) + found.text + lengths.meaning + types.meaning;
     }
 
+    // The compiler shows no names, but a lone member has none to change places with.
     static std::string describe_other_class() {
-        const std::string text = hf::members<T>;
         const Survey found = survey<T>();
-        const bool is_standard = !has_members && full_name(typeid(T)).starts_with("std::");
-        const bool is_shown = found.is_whole && !found.has_like_types && found.template has_natural_layout<T>();
-        refuse_unless(std::is_empty_v<T> || is_standard || is_shown || !text.empty(),
+        const bool is_lone = found.is_whole && found.types.size() == 1 && found.template has_natural_layout<T>();
+        refuse_unless(std::is_empty_v<T> || is_lone || is_a_librarys(full_name(typeid(T))),
                       "the members of " + name() + " change places", "declare them within HF_MEMBERS(...)");
-        return text + found.text;
+        return found.text;
     }
 
     static void visit_members(auto&& visit) {

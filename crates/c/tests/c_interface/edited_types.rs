@@ -70,15 +70,8 @@ fn nor_do_members_that_an_alignment_has_moved() {
 }
 
 #[test]
-#[should_panic = "the edit has passed"]
-fn known_issue_nor_does_a_struct_whose_written_text_stays() {
-    assert_edit_is_refused(&IN_CPP, "written text");
-}
-
-#[test]
-#[should_panic = "the edit has passed"]
-fn known_issue_nor_does_one_without_a_text_whose_types_stay_in_place() {
-    assert_edit_is_refused(&IN_CPP, "no text");
+fn nor_does_a_type_that_is_described_from_outside() {
+    ["listed", "listed base", "renamed"].into_iter().for_each(|way| assert_edit_is_refused(&IN_CPP, way));
 }
 
 #[test]
@@ -102,6 +95,8 @@ fn a_type_whose_edits_could_not_be_seen_is_refused_in_its_first_run() {
         ("unlisted alias", "the type `Grid`"),
         ("unlisted after a keyword", "the type `Bounds`"),
         ("unlisted alignment", "the length `2 * HEADS`"),
+        ("no text", "declare them within HF_MEMBERS"),
+        ("partly listed", "list all of its data in HF_MEMBERS_OF"),
         ("bare optional", "declare them within HF_MEMBERS"),
         ("bare alignment", "declare them within HF_MEMBERS"),
         ("bare union", "make it an anonymous union"),

@@ -95,8 +95,7 @@ static u64 add_equal_parts(hf::World& world, auto kind) {
 }
 
 struct Padded {
-    uint8_t step;
-    u64 square;
+    HF_MEMBERS(uint8_t step; u64 square;)
 };
 
 // Its padding differs between the ranks, where the header can tell what is padding.

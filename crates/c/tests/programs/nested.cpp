@@ -75,9 +75,8 @@ struct alignas(2 * HEADS) Letters {
 };
 
 struct HoldsAligned {
-    char stage;
-    Letters letters;
-    double weight;
+    HF_MEMBERS(char stage; Letters letters; double weight;)
+    HF_TYPES(Letters)
 };
 
 struct EnumInClass {
@@ -88,22 +87,40 @@ struct EnumInClass {
 };
 HF_ENUM(EnumInClass::Side, heads, tails);
 
-// Only its author can keep this text up to date.
 struct Theirs {
     double SWAPPED(low, high);
 };
 
+HF_MEMBERS_OF(Theirs, low, high);
+
+struct TheirBase {
+    Real SWAPPED(first, second);
+};
+
+class TheirClass : public TheirBase {
+    char stage_ = 0;
+    double history_[2] = {};
+};
+
+HF_MEMBERS_OF(TheirClass, first, second, stage_, history_);
+
+struct PartlyListed {
+    double low, high;
+};
+
+HF_MEMBERS_OF(PartlyListed, low);
+
+// It keeps the text that it had before a harmless edit.
+struct Renamed {
+    HF_MEMBERS(double SWAPPED(mass, charge);)
+};
+
 template <>
-inline constexpr const char* hf::members<Theirs> = "double low, high;";
+inline constexpr hf::Edit hf::edited<Renamed> = {.was = "weight", .is = "mass"};
 
 struct Unnamed {
-#ifdef EDITED
-    double high;
-    float low;
-#else
     double low;
     float high;
-#endif
 };
 
 struct Low {
@@ -253,14 +270,11 @@ struct LongAndSound {
 };
 
 struct Mixed {
-    char stage;
-    Phase phase;
-    double sum;
+    HF_MEMBERS(char stage; Phase phase; double sum;)
 };
 
 struct Extended {
-    char stage;
-    long double sum;
+    HF_MEMBERS(char stage; long double sum;)
 };
 
 struct ClassWithBytes {
@@ -294,8 +308,7 @@ union OldUnion {
     double weight;
 };
 
-template <>
-inline constexpr const char* hf::members<OldUnion> = "char letter; double weight;";
+HF_MEMBERS_OF(OldUnion, letter, weight);
 
 struct WithOptional : Low {
     HF_MEMBERS(std::optional<double> best; char stage;)
@@ -322,7 +335,10 @@ int main(int, char** arguments) {
         if (way == "aligned member") save<Aligned>(world);
         if (way == "aligned type") save<HoldsAligned>(world);
         if (way == "enum in a class") save<EnumInClass>(world);
-        if (way == "written text") save<Theirs>(world);
+        if (way == "listed") save<Theirs>(world);
+        if (way == "listed base") save<TheirClass>(world);
+        if (way == "partly listed") save<PartlyListed>(world);
+        if (way == "renamed") save<Renamed>(world);
         if (way == "no text") save<Unnamed>(world);
         if (way == "like bases") save<LikeBases>(world);
         if (way == "like choices") save<std::variant<SWAPPED(Low, High)>>(world);

@@ -11,8 +11,7 @@ private:
     std::optional<double> most_;
 };
 
-template <>
-inline constexpr const char* hf::members<Limit> = "std::optional<double> most_;";
+HF_MEMBERS_OF(Limit, most_);
 
 int main() {
     return hf::run("private optional", [](hf::World& world) {

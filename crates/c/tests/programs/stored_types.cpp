@@ -3,8 +3,7 @@
 #include <hashferry.hpp>
 
 struct Tally {
-    uint64_t steps;
-    double weight;
+    HF_MEMBERS(uint64_t steps; double weight;)
 };
 
 int main() {

@@ -79,12 +79,11 @@ struct Mixed {
 };
 
 struct Renamed {
-    uint64_t found;
-    uint32_t lost[2];
+    HF_MEMBERS(uint64_t found; uint32_t misses, ties;)
 };
 
 template <>
-inline constexpr const char* hf::members<Renamed> = "T hits; uint32_t misses, ties;";
+inline constexpr hf::Edit hf::edited<Renamed> = {.was = "T hits", .is = "uint64_t found"};
 
 struct Bounds {
     HF_MEMBERS(double low, high;)

@@ -6,8 +6,7 @@
 #include "expect.h"
 
 struct Payment {
-    uint32_t account;
-    double amount;
+    HF_MEMBERS(uint32_t account; double amount;)
 };
 
 // By itself, the built-in of g++ 12 clears the fields that follow such an array.

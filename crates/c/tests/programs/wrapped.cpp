@@ -24,8 +24,7 @@ using Complex = std::complex<double>;
 using Numbers = std::vector<uint32_t>;
 
 struct Note {
-    uint16_t rank;
-    char16_t letter;
+    HF_MEMBERS(uint16_t rank; char16_t letter;)
 };
 
 struct Mishap {};
