@@ -48,6 +48,11 @@ impl Stamp {
     pub fn has_times_of(&self, other: &Self) -> bool {
         *self == Self { inode: self.inode, ..*other }
     }
+
+    /// Whether it has the other's size and time of writing. `tar` and some disks keep only the seconds of that.
+    pub fn may_be_copy_of(&self, other: &Self) -> bool {
+        self.bytes == other.bytes && [other.modified, (other.modified.0, 0)].contains(&self.modified)
+    }
 }
 
 /// A path to the same file from a folder, which passes through none above the two.

@@ -4,6 +4,7 @@ use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::time::Duration;
 
+use hashferry_control::Stamp;
 use serde::{Deserialize, Serialize};
 
 use super::Digest;
@@ -46,6 +47,22 @@ pub enum Fact {
         machine: u16,
     },
     Free,
+}
+
+/// This host's last write to a file of the job's own.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Write {
+    /// A Unix time.
+    pub time: Duration,
+    /// `None` until that attempt has ended, and for good if its agent was killed.
+    pub left: Option<Left>,
+}
+
+/// A file as it was when all ranks of a host had ended.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Left {
+    pub stamp: Stamp,
+    pub digest: Option<Digest>,
 }
 
 /// What one rank has been handed.

@@ -38,7 +38,7 @@ impl Refusals<'_> {
 
     pub fn own_file(&self, path: &Path) -> Error {
         self.here(format_args!(
-            "{} has changed since the job wrote and read it. If the job itself did that, name it with {}. Otherwise undo \
+            "{} has changed since the job wrote it. If the job itself did that, name it with {}. Otherwise undo \
              that and launch again, or carry on anyway with {}",
             path.display(),
             self.0.name_list("output"),

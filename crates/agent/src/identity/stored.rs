@@ -3,13 +3,12 @@
 use std::collections::HashMap;
 use std::ffi::OsString;
 use std::io;
-use std::time::Duration;
 
 use hashferry_store::{Chain, Commit, Folder};
 use serde::{Deserialize, Serialize};
 
 use super::former::{Given, Outset};
-use super::notes::{Handed, Mark, Note};
+use super::notes::{Handed, Mark, Note, Write};
 use super::place::Place;
 use super::stdin::Taken;
 use super::{Entry, Name};
@@ -23,7 +22,7 @@ const ACCEPTED: &str = "accepted";
 /// A file without it lacks other hosts' entries or their places, and is passed over.
 const ACCEPTED_HEADING: &[u8] = b"hashferry accepted 3";
 
-/// The file that tells when this host's ranks have last written each of the job's own files.
+/// The file that tells when this host's ranks have last written each of the job's own files, and what they left.
 const WRITTEN: &str = "written";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -103,14 +102,14 @@ fn read(folder: &Folder) -> Option<(Commit, Accepted, u64)> {
     Some((commit, accepted, if rest.is_empty() { 0 } else { chain.pop(&mut rest)? }))
 }
 
-pub fn write_writes(folder: &Folder, writes: &HashMap<Mark, Duration>) -> io::Result<()> {
+pub fn write_writes(folder: &Folder, writes: &HashMap<Mark, Write>) -> io::Result<()> {
     let mut bytes = Vec::new();
     Chain::default().push(&mut bytes, writes);
     folder.jot(WRITTEN, &bytes)
 }
 
 /// None if the file is damaged or gone.
-pub fn read_writes(folder: &Folder) -> HashMap<Mark, Duration> {
+pub fn read_writes(folder: &Folder) -> HashMap<Mark, Write> {
     read_whole(folder, WRITTEN).and_then(|bytes| Chain::default().pop(&mut &bytes[..])).unwrap_or_default()
 }
 

@@ -134,6 +134,10 @@ impl Spawner {
         }
         drop(slots);
         let mut orphans = Vec::new();
+        let end = |post, status| {
+            self.check.iter().for_each(|check| check.note_end());
+            output.send(post, Trace::Ended(status));
+        };
         while let Ok((pid, status)) = system::next_ended_child()
             && let Some(post) = posts_by_pid.remove(&pid)
         {
@@ -149,13 +153,13 @@ impl Spawner {
             if let Err(error) = self.check_exit(shared, post, status) {
                 shared.tell(post, News::Refused(error));
             }
-            if is_orphaned { orphans.push((post, solver, status)) } else { output.send(post, Trace::Ended(status)) }
+            if is_orphaned { orphans.push((post, solver, status)) } else { end(post, status) }
         }
         for (post, solver, status) in orphans {
             while system::birth(solver).is_some() && self.children().is_some() {
                 std::thread::sleep(ORPHAN_CHECK);
             }
-            output.send(post, Trace::Ended(status));
+            end(post, status);
         }
     }
 

@@ -3,6 +3,7 @@
 mod commit;
 mod decks;
 mod files;
+mod left;
 mod listings;
 mod own;
 mod ranks;
@@ -31,7 +32,7 @@ use super::events::FolderEvents;
 use super::former::Listed;
 use super::hashing::{Digests, patiently, stamp_of, unix_time};
 use super::inputs::{HASH_SEED, Inputs, Role};
-use super::notes::{Handed, Mark, Note};
+use super::notes::{Handed, Mark, Note, Write};
 use super::place::{Place, SearchPath};
 use super::refusals::Refusals;
 use super::stdin::{BadStdin, Feed, Taken};
@@ -49,8 +50,8 @@ pub struct Memory {
     /// What all hosts had loaded before the launch's first commit. A host that takes their ranks must have it too.
     uncommitted_code: Mutex<HashMap<Name, Digest>>,
     events: Mutex<FolderEvents>,
-    /// When this host's ranks have written the job's own files, in Unix time.
-    writes: Mutex<HashMap<Mark, Duration>>,
+    /// When this host's ranks have written the job's own files.
+    writes: Mutex<HashMap<Mark, Write>>,
     /// Those that the leader has told of.
     heard_writes: Mutex<HashSet<Mark>>,
     has_heard: Condvar,
@@ -159,8 +160,11 @@ struct State {
     /// The same for the links that they have made.
     links: HashMap<PathBuf, bool>,
     /// What they have written in any attempt, and when.
-    writes: HashMap<Mark, Duration>,
+    writes: HashMap<Mark, Write>,
     has_new_writes: bool,
+    /// The files to look at once all ranks have ended, and how many have.
+    left_paths: BTreeSet<PathBuf>,
+    ended_ranks: usize,
     formerly_made: HashSet<u32>,
     /// Since when this reading of the logs has waited for word of other hosts' writes.
     waiting_since: Option<Instant>,

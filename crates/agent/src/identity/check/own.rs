@@ -9,11 +9,12 @@ use std::time::{Duration, Instant};
 
 use hashferry_control::Stamp;
 
+use super::left::mark_of_writer;
 use super::ranks::Rank;
 use super::{Check, State};
 use crate::Error;
 use crate::identity::hashing::{Digests, digest_of_size, is_newer, patiently, unix_time};
-use crate::identity::notes::{Fact, Mark, Note, mark};
+use crate::identity::notes::{Fact, Mark, Note, Write, mark};
 use crate::identity::opens::{HASHED_BYTES, Named, Seen, Use, is_code};
 use crate::identity::stored::{self, Item};
 use crate::identity::{ABSENT, Digest, Entry, Name, former, lock};
@@ -86,6 +87,11 @@ impl State {
         }
     }
 
+    fn note_time_of_write(&mut self, mark: Mark) {
+        self.writes.insert(mark, Write { time: unix_time(), left: None });
+        self.has_new_writes = true;
+    }
+
     /// Whether a wrapper has written it in this attempt, and no solver since.
     pub(super) fn is_wrappers(&self, path: &Path) -> bool {
         self.made.get(&mark(path)) == Some(&true)
@@ -155,9 +161,9 @@ impl Check {
             rank.drop_deck(path);
         }
         if state.notes.contains_key(path) {
-            state.writes.insert(mark, unix_time());
-            state.has_new_writes = true;
+            state.note_time_of_write(mark);
         }
+        state.look_at_the_end(path);
         self.claim(state, mark, !rank.is_done);
         state.made.insert(mark, is_wrappers);
         state.forget_note(path);
@@ -169,16 +175,20 @@ impl Check {
         if state.made.insert(mark, false).is_some() {
             return;
         }
-        if state.writes.len() < MOST_KEPT_WRITES {
-            state.writes.insert(mark, unix_time());
-            state.has_new_writes = true;
+        if state.writes.len() < MOST_KEPT_WRITES || state.writes.contains_key(&mark) {
+            state.note_time_of_write(mark);
         }
         if is_told && state.made.len() <= MOST_SHARED_WRITES / self.config.hosts.len() {
-            let entry = Entry { name: Name::Made(mark), digest: ABSENT };
+            let entries = Vec::from_iter(self.word_of_write(mark));
             // Another host may be waiting for it, so it goes ahead of this host's list.
-            (self.tell_leader)(vec![entry.clone()]);
-            state.add(entry, None);
+            (self.tell_leader)(entries.clone());
+            entries.into_iter().for_each(|entry| state.add(entry, None));
         }
+    }
+
+    fn word_of_write(&self, mark: Mark) -> impl Iterator<Item = Entry> {
+        let writer = (self.config.hosts.len() > 1).then(|| mark_of_writer(mark, self.config.machine));
+        [mark].into_iter().chain(writer).map(|mark| Entry { name: Name::Made(mark), digest: ABSENT })
     }
 
     /// The open of an empty file does not show whether it is to be read or written. It is a look until the file grows.
@@ -202,8 +212,9 @@ impl Check {
         let is_filled = |real: &PathBuf, _: &mut PathBuf| self.size_of(real).is_ok_and(|bytes| bytes > Some(0));
         for (real, path) in Vec::from_iter(state.blanks.extract_if(is_filled)) {
             if !state.is_input(&real) {
-                self.claim(state, mark(real), is_told);
+                self.claim(state, mark(&real), is_told);
                 state.forget_note(&path);
+                state.look_at_the_end(&real);
             }
         }
     }
@@ -222,9 +233,9 @@ impl Check {
     /// Tells other hosts of those, which their ranks may have looked for, or may now start from.
     pub(super) fn earlier_writes(&self) -> Vec<Entry> {
         let mut writes = Vec::from_iter(self.folder.counted(|| stored::read_writes(&self.folder)));
-        writes.sort_unstable_by_key(|(_, time)| std::cmp::Reverse(*time));
+        writes.sort_unstable_by_key(|(_, write)| std::cmp::Reverse(write.time));
         let latest = writes.into_iter().take(MOST_SHARED_WRITES / self.config.hosts.len());
-        latest.map(|(mark, _)| Entry { name: Name::Made(mark), digest: ABSENT }).collect()
+        latest.flat_map(|(mark, _)| self.word_of_write(mark)).collect()
     }
 
     /// A rank has read a file of the job's own. Returns its digest.
@@ -238,6 +249,7 @@ impl Check {
     ) -> Result<Digest, Error> {
         let digest = seen.digest.unwrap_or(digest_of_size(seen.stamp.bytes));
         self.check_held(state, path, digest, Some(seen.stamp))?;
+        self.check_left(state, rank, path, seen)?;
         let is_deck = program >= rank.solver && state.is_wrappers(path);
         if is_deck {
             self.note_deck_read(state, rank, path, seen)?;
@@ -292,7 +304,7 @@ impl Check {
     }
 
     /// `None` if it is gone, or changes as it is read. A large one goes by its size, since it may be written in each step.
-    fn own_digest(&self, path: &Path, stamp: Option<Stamp>) -> Result<Option<Digest>, Error> {
+    pub(super) fn own_digest(&self, path: &Path, stamp: Option<Stamp>) -> Result<Option<Digest>, Error> {
         match stamp {
             Some(stamp) if stamp.bytes > HASHED_BYTES => Ok(Some(digest_of_size(stamp.bytes))),
             Some(stamp) => match patiently(|| Digests::default().of(path, stamp, &self.folder)) {
@@ -308,7 +320,7 @@ impl Check {
         state.writes = self.folder.counted(|| stored::read_writes(&self.folder));
         state.writes.extend(lock(&self.memory.writes).iter());
         for (path, Note { time, mut fact }) in std::mem::take(&mut state.committed_notes) {
-            let is_written = state.writes.get(&mark(&path)).is_some_and(|written| *written > time);
+            let is_written = state.writes.get(&mark(&path)).is_some_and(|write| write.time > time);
             match &mut fact {
                 Fact::Free => continue,
                 _ if is_written => continue,
