@@ -59,3 +59,16 @@ Python's listings are not seen if it runs without the package, or if compiled co
 
 **Tests.** In `test_opened_files.py`: eight forms of `test_a_change_to_what_a_finished_step_*`, `test_what_python_runs_*`, `test_so_is_bytecode_*`, two forms of `test_code_among_the_systems_data_*`, `test_a_wrapper_may_not_lead_*`, `test_nor_may_another_form_*`
 and one form of `test_a_tool_may_read_*`. In `test_changed_modules.py`: `test_a_restart_may_not_choose_*`. All 32 failed before. `test_a_name_may_come_*`, `test_what_the_job_has_done_to_a_name_*` and `test_memory_that_processes_share_*` hold the other side.
+
+## Listings that Python's hook passed over
+
+A second model later found more forms that resumed with status 0. Each of these is now a form of `test_a_change_to_what_a_finished_step_*`, and failed before.
+
+| form | cause | rule |
+| --- | --- | --- |
+| `glob("run*/deck")` and `glob("**/*.dat")` in the working folder | Only a pattern in the last step was told. | The first step with a pattern is, and so is the one after `**`. |
+| two `iglob`s of one folder, or one that is never used before a `listdir` | A folder had one waiting pattern, and any listing took it. | It has a set, which only a listing by `glob` takes. |
+| `os.fwalk`, or a listing by descriptor | It had no path. | The tracer finds the folder behind the descriptor. |
+
+Three others stay, as expected failures. A new folder under `**` in the working folder looks like one for results. A link that is only read, by `readlink` or `realpath`, looks like the one by which a project finds its own folder after it has been staged anew.
+A listed file that becomes a folder of the same name could be seen, by a mark of each name's kind. That was not built.

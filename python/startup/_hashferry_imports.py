@@ -29,8 +29,8 @@ _SEEKERS = {
     "site",
 }
 _last_opened: object = None
-# That of a `glob` which is about to list this folder.
-_patterns: dict[str, str] = {}
+# Those of the calls of `glob` that have yet to list this folder.
+_patterns: dict[str, set[str]] = {}
 
 
 def _tell(kind: str, text: str) -> None:
@@ -66,17 +66,25 @@ def _hear_compile(source: object, name: object) -> None:
 
 
 def _hear_glob(whole: object) -> None:
-    folder, pattern = split(_as_text(whole) or "")
-    if set(pattern) & set("*?[") and not set(folder) & set("*?["):
-        _patterns[normpath(folder)] = pattern
+    """Only the first folder that it lists is known here. `**` may stand for no folder at all."""
+    steps = (_as_text(whole) or "").split("/")
+    for place, step in enumerate(steps):
+        if set(step) & set("*?["):
+            pattern = next((later for later in steps[place:] if later != "**"), "") or "*"
+            folder = normpath("".join(f"{earlier}/" for earlier in steps[:place]))
+            _patterns.setdefault(folder, set()).update({pattern, step.replace("**", "*")})
+            return
 
 
 def _hear_listing(folder: object) -> None:
     caller = sys._getframe(1).f_back
     module = str(caller and caller.f_globals.get("__name__"))
-    path = "." if folder is None else _as_text(folder)
-    if path is not None and module not in _SEEKERS:
-        _tell_of_file("lists", f"{path or '.'}/{_patterns.pop(normpath(path), '*')}")
+    if module in _SEEKERS:
+        return
+    path = f"/proc/self/fd/{folder}" if isinstance(folder, int) else _as_text(folder) or "."
+    is_glob = caller and module.startswith(("glob", "pathlib")) and caller.f_code.co_name != "iterdir"
+    for pattern in sorted(_patterns.pop(normpath(path), {"*"})) if is_glob else ["*"]:
+        _tell_of_file("lists", f"{path}/{pattern}")
 
 
 def _hear(event: str, arguments: tuple[object, ...]) -> None:

@@ -68,11 +68,16 @@ def expect(status: int, text: str = "", options: str = "-n1", **variables: str) 
         ("open('blank', 'r+').read()", "echo 2 > blank", "blank, which the job has looked for, has changed its size"),
         ("glob.glob('case/*')", "cp deck case", "case/*, which the job has listed, has gained case/deck"),
         ("glob.glob('d*')", "touch deck2", "has gained deck2"),
+        ("glob.glob('ca*/deck')", "mkdir case2; cp deck case2", "has gained case2"),
+        ("glob.glob('**/d*', recursive=True)", "touch deck2", "has gained deck2"),
+        ("list(map(list, [glob.iglob('d*'), glob.iglob('o*')]))", "touch deck2", "has gained deck2"),
+        ("glob.iglob('case/*.dat'), os.listdir('case')", "cp deck case", "has gained case/deck"),
+        ("list(os.fwalk('case'))", "cp deck case", "has gained case/deck"),
         ("list(pathlib.Path().glob('*er'))", "rm other", "*er, which the job has listed, has lost a name"),
         ("list(os.walk('case'))", "mkdir case/more", "has gained case/more"),
         ("shell('ls case')", "cp deck case", "has gained case/deck"),
         ("exec('try: import tuning\\nexcept ImportError: pass')", "touch tuning.py", "the origin of the module tuning"),
-        ("open('defaults', 'w').write('1'), read('defaults')", "echo 2 > defaults", "since the job wrote and read it"),
+        ("open('defaults', 'w').write('1'), read('defaults')", "echo 2 > defaults", "since the job wrote it"),
     ],
 )
 def test_a_change_to_what_a_finished_step_has_used_is_refused(step: str, change: str, text: str) -> None:
@@ -465,6 +470,9 @@ def finish() -> None:
         ("[os.path.exists('flag') for _ in range(2)]", "touch flag"),
         ("len(os.listdir())", "cp deck more"),
         ("len(os.listdir('case')), open('case/result', 'w')", "cp deck case"),
+        ("glob.glob('**/deck', recursive=True)", "mkdir more; cp deck more"),
+        ("os.readlink('link')", "ln -sf other link"),
+        ("glob.glob('b*/')", "rm blank; mkdir blank"),
     ],
 )
 def test_a_name_that_passes_for_a_signal_or_a_result_is_checked(step: str, change: str) -> None:
