@@ -236,6 +236,8 @@ so the code and tests that they name may be gone.
 - [Names, flags and scripts went unseen](W-names-flags-and-scripts-went-unseen.md)
 - [An edited element read its old bytes](W-an-edited-element-read-its-old-bytes.md)
 - [Edits outside a description went unseen](W-edits-outside-a-description-went-unseen.md)
+- [A written description went stale](W-a-written-description-went-stale.md)
+- [An own file was edited while the job was stopped](W-an-own-file-was-edited-while-the-job-was-stopped.md)
 - [`publish` repeated or dropped a line](W-publish-repeated-or-dropped-a-line.md)
 - [A resize from one rank dealt out neighbours](W-a-resize-dealt-out-neighbours.md)
 - [A port moved a step before the checkpoint](W-a-port-moved-a-step-before-the-checkpoint.md)
