@@ -508,7 +508,7 @@ so the code and tests that they name may be gone.
 - [A slow machine paid for another's pause](a-slow-machine-paid-for-anothers-pause.md)
 - [Requests that waited reached the desk one by one](requests-that-waited-reached-the-desk-one-by-one.md)
 - [An upgraded ladder counted what it had restored](an-upgraded-ladder-counted-what-it-had-restored.md)
-- [The kernel's peak passes the budget](the-kernels-peak-passes-the-budget.md)
+- [The kernel's peak passed the budget](the-kernels-peak-passes-the-budget.md)
 
 ## Seen once, or only in the code
 

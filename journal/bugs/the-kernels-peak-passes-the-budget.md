@@ -1,33 +1,35 @@
-# The kernel's peak passes the budget
+# The kernel's peak passed the budget
 
-**Open.** `memory::shapes::deep_and_narrow` fails in some runs.
+**How it showed.** `memory::shapes::deep_and_narrow` failed in some runs. A job of 1,023 terms and some 45,000 gates, at the budget that `plan` gives, reported a `peak_rss_bytes` of up to 7.2 MB under 5.7 at P = 5.
+The exact peak was 4.9 MB in every run. So it was [the kernel's counting error](../a-true-peak.md), which had grown since the release.
 
-**How it shows.** A job of 1,023 terms and some 45,000 gates, at the budget that `plan` gives, reports a `peak_rss_bytes` of up to 7.2 MB under 5.7 at P = 5, and 5.4 under 4.7 at P = 21.
-In every run that printed it, the exact peak was within the budget: 4.9 MB, and 3.9 to 4.2. So it looks like [the kernel's counting error](../a-true-peak.md), but that has grown.
+## The cause
 
-| at P = 5, nine jobs at once on 32 cores | runs in which the kernel's peak passed the exact one | by KiB |
-| --- | --: | --- |
-| `5e6b65fe` | 0 of 6 | |
-| `304b0129` | 4 of 6 | 80 to 1,316 |
-| the same without [idle pages](../keeping-freed-pages.md) on so few ranks | 2 of 6 | 776, 1,320 |
+Each core reports a process's pages to the kernel's counter in batches of 64. Pages that a rank frees on a core, just before it sleeps and wakes on another, stay in that counter.
+The pruning of a small rank frees its scratch in every stage, 400 KB here, and takes it again for the next. This job has over a thousand stages, so on a crowded host it left such a remainder on most of the 32 cores.
 
-At P = 21, `5e6b65fe` had an error too, of up to 0.5 MB.
+The release frees as much: it had as many page faults, 215,000, and as many changes of core. **Why its remainders cancel is not known.** It waits at more places, some of them just after it has taken pages, which would leave remainders of the other sign.
+Most of the error came in the six commits before `dc42d6d9`, which moved both the frees and the waits.
 
-| tried | verdict |
-| --- | --- |
-| Hold the test to the exact peak | Rejected by a model that had not proposed it. That is weaker, and `peak_rss_bytes` is the figure that users get. |
-| Keep idle pages only on over 64 ranks | It still passed the budget in two of six further runs, so it was not kept. Without them the job unmaps no more often than `5e6b65fe` does. |
+## Options
 
-**Where it began.** These are the KiB by which the kernel's peak passed the exact one at P = 5, in eight runs of each, with ten jobs at once. The budget has about 750 to spare.
+KiB by which the kernel's peak passed the exact one at P = 5, with eight jobs at once on 32 busy cores. The budget has about 750 to spare.
 
-| commit | runs with an error | the largest |
-| --- | --: | --: |
-| `5e6b65fe` | 0 | |
-| `759e9079`, before the new router | 2 | 120 |
-| `1f64dc6b`, with it | 2 | 236 |
-| `2e974b7e` | 2 | 440 |
-| `dc42d6d9` | 7 | 1,744 |
+| | error | verdict |
+| --- | --- | --- |
+| `6feeafd2` | 0 to 100 | |
+| before the fix | 600 to 1,480 | |
+| hold the test to the exact peak | | Rejected by a model that had not proposed it. That is weaker, and `peak_rss_bytes` is the figure that users get. |
+| no [idle pages](../keeping-freed-pages.md) | 0 to 1,550 | They were my first guess, and are not the cause. |
+| let idle pages pass the peak by 1 MB | 480 to 1,920 | The budget's own ceiling frees them all the same. |
+| free all idle pages at once, the longest first | 0 to 660 | Large frees report at once. That is luck of the order, and no rule. |
+| keep the scratch on up to 64 ranks, as the build does | 0 in 16 runs | It raised the peak of a job of 250,000 terms from 5.5 to 6.9 MB, and a test caught that. |
+| **keep it in a deep and narrow build** | **0 in 16 runs** | Its classes are small, and its peak comes in the evaluation. That rose from 4,780 to 4,840 KiB. |
 
-So most of it came in the six commits before `dc42d6d9`. The likeliest is `283cdc60`, which brought idle pages and also changed when buffers are trimmed.
+Without those frees the job makes 9,700 calls that return pages, for 42,000.
 
-**Not tried.** Those six one by one, and a count of how often ranks change cores, which is what spreads that counter's error.
+Other small ranks still free their scratch, in a few dozen stages. Their `peak_rss_bytes` can still be too high on many cores, as in the release, and `exact_peak_rss_bytes` is then the true figure.
+
+## The test
+
+`memory::shapes::deep_and_narrow`, unchanged.

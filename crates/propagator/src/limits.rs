@@ -3,7 +3,7 @@
 use hashferry_circuit::Circuit;
 pub use hashferry_circuit::limits::{BLOCK_TERMS, STAGE_GATES, WHOLE_PARAMETERS, fewer_if_wide};
 pub use hashferry_packed::batch::BATCH;
-pub use hashferry_replay::limits::ZONE_RANKS;
+pub use hashferry_replay::limits::{ZONE_RANKS, is_deep_and_narrow};
 
 /// A stage is cut short once a class holds more than one in so many of all terms, and more than the least below.
 const CLASS_SHARE: u64 = 1 << 15;
@@ -85,16 +85,8 @@ pub fn class_room(terms: u64, processes: u32, words: usize) -> u64 {
         .max(class_limit(terms, processes, words))
 }
 
-/// A build is *deep and narrow* if its terms still fit the second cache after so many stages.
-const LEAST_DEEP_STAGES: usize = 64;
-const MOST_NARROW_TERMS: usize = 1 << 16;
-
-pub fn is_deep_and_narrow(stages: usize, terms: u64, words: usize) -> bool {
-    stages >= LEAST_DEEP_STAGES && terms <= fewer_if_wide(MOST_NARROW_TERMS, words) as u64
-}
-
-/// The usual class would be several ranks' share of such a build, and all others would wait for it. So it aims at half of one
-/// share, but no lower than this. See `journal/deep-and-narrow.md`.
+/// The usual class would be several ranks' share of a deep and narrow build, and all others would wait for it. So it aims at
+/// half of one share, but no lower than this. See `journal/deep-and-narrow.md`.
 const LEAST_NARROW_CLASS: u64 = 512;
 
 pub fn narrow_class_limit(terms: u64, processes: u32, words: usize) -> u64 {

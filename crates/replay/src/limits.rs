@@ -127,8 +127,17 @@ pub fn most_meeting_bytes(inputs: usize) -> usize {
 /// With fewer rounds each way, it would gain nothing.
 pub const LEAST_SHARED_ROUNDS: usize = 4;
 
+/// A build is *deep and narrow* if its terms still fit the second cache after so many stages.
+const LEAST_DEEP_STAGES: usize = 64;
+const MOST_NARROW_TERMS: usize = 1 << 16;
+
+pub fn is_deep_and_narrow(stages: usize, terms: u64, words: usize) -> bool {
+    stages >= LEAST_DEEP_STAGES && terms <= fewer_if_wide(MOST_NARROW_TERMS, words) as u64
+}
+
 /// A rank whose record has fewer visits left than this frees its blocks' scratch after a stage whose plan has more bytes than
-/// that. Beside a larger record the scratch does not count, and taking it again costs page faults.
+/// that. Beside a larger record the scratch does not count, and taking it again costs page faults. A deep and narrow build
+/// keeps it too, since it would do that thousands of times: see `journal/bugs/the-kernels-peak-passes-the-budget.md`.
 pub const FEW_VISITS: u64 = 1 << 18;
 pub const LARGE_STAGE_BYTES: u64 = 4 << 10;
 

@@ -42,7 +42,8 @@ use self::select::Selector;
 use self::source::Selection;
 use self::waiting::Waiting;
 use super::limits::{
-    FEW_VISITS, LARGE_STAGE_BYTES, LARGEST_LOT_BYTES, block_visits, large_block_visits, move_bytes, turn_bytes,
+    FEW_VISITS, LARGE_STAGE_BYTES, LARGEST_LOT_BYTES, block_visits, is_deep_and_narrow, large_block_visits, move_bytes,
+    turn_bytes,
 };
 use super::plan::{Outputs, Plan};
 use super::record::{Ids, Record, RecordReader};
@@ -215,12 +216,15 @@ impl Prune {
             self.record.pop();
             return self.plan.end_stage(world, stage, None);
         }
+        let stages = self.record.stages.len() + self.plan.stages.len();
+        let is_small_rank =
+            recorded.first_visit < FEW_VISITS && !is_deep_and_narrow(stages, self.position.terms, circuit.words());
         let kept;
-        (kept, stage.outputs) = self.compile(world, circuit, rules)?;
+        (kept, stage.outputs) = self.compile(world, circuit, rules, is_small_rank)?;
         let stage_bytes = self.plan.blocks.bytes() + self.plan.blocks.open_bytes() as u64 - start;
         self.record.pop();
         // A rank with little memory frees the scratch of its blocks before the round takes its own, and then that.
-        let is_freed = stage_bytes > LARGE_STAGE_BYTES && self.record.visits() < FEW_VISITS;
+        let is_freed = stage_bytes > LARGE_STAGE_BYTES && is_small_rank;
         if is_freed {
             self.parcels.release();
             self.users.release();
@@ -251,7 +255,13 @@ impl Prune {
 
     /// Compiles the last stage's groups where their outputs go or, while all stages have been small, on the ranks whose turn
     /// it is.
-    fn compile(&mut self, world: &mut World, circuit: &Circuit, rules: Rules<'_>) -> Result<(Kept, Outputs)> {
+    fn compile(
+        &mut self,
+        world: &mut World,
+        circuit: &Circuit,
+        rules: Rules<'_>,
+        is_small_rank: bool,
+    ) -> Result<(Kept, Outputs)> {
         let Self {
             position,
             record,
@@ -273,7 +283,6 @@ impl Prune {
             (&Window::load(circuit, recorded.gates())?, large_block_visits(recorded.first_visit));
         let untaken = recorded.first_visit as usize..(recorded.first_visit + recorded.visits) as usize;
         users.clear();
-        let is_small_rank = recorded.first_visit < FEW_VISITS;
         selector.large_visits = large_visits;
         reader.has_tags = is_called;
         reader.start(record);
