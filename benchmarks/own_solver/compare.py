@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs one kicked Ising problem on layers, on sparse MPI and in the bundled propagator, and checks that they agree.
+"""Runs one kicked Ising problem on a pairing, on layers, on sparse MPI and in the bundled propagator.
 
 It needs hashferry on the PATH and in pkg-config, and Open MPI. It exits with 1 if an answer differs.
 """
@@ -19,7 +19,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 HERE = Path(__file__).parent
-WAYS = ["layers", "sparse MPI", "propagator", "propagator, with errors"]
+WAYS = ["pairing", "layers", "sparse MPI", "propagator", "propagator, with errors"]
 MPI_ON_THIS_MACHINE = "--allow-run-as-root --oversubscribe --bind-to none --host localhost --mca pml ob1"
 MPI_ON_THIS_MACHINE += " --mca btl self,vader --mca oob_tcp_if_include lo"
 
@@ -43,8 +43,9 @@ class Run:
 def compile_solvers(folder: Path) -> None:
     flags = ["-std=c++20", "-O3", *["-mpopcnt"] * (os.uname().machine == "x86_64")]
     library = shlex.split(subprocess.check_output(["pkg-config", "--cflags", "--libs", "hashferry"], text=True))
-    example = HERE / "../../examples/cpp/own_arrays.cpp"
-    subprocess.run(["c++", *flags, example, *library, "-o", folder / "layers"], check=True)
+    for way, example in ("layers", "own_arrays"), ("pairing", "own_pairs"):
+        source = HERE / f"../../examples/cpp/{example}.cpp"
+        subprocess.run(["c++", *flags, source, *library, "-o", folder / way], check=True)
     subprocess.run(["mpicxx", *flags, HERE / "on_mpi.cpp", "-o", folder / "mpi"], check=True)
 
 
@@ -88,13 +89,15 @@ def read_answer(job: subprocess.Popen[str], log: Path) -> Answer:
     assert job.stdout
     answer = json.load(job.stdout)
     build, *gradients = map(float, re.findall(r"(?:the build|point \d+) took (\S+) s", log.read_text()))
-    return Answer(answer["terms"], answer["results"], build, statistics.median(gradients))
+    # A pairing prunes within its first evaluation, which the propagator counts toward its build.
+    usual = statistics.median(gradients[1:] or gradients)
+    return Answer(answer["terms"], answer["results"], build + gradients[0] - usual, usual)
 
 
 def run(way: str, options: argparse.Namespace, points: int, folder: Path) -> Run:
     problem = [options.side, options.kicks, *options.angles, options.least, points]
-    if way == "layers":
-        words = ["hashferry", "run", "-n", options.n, "--", folder / "layers", *problem]
+    if way in ("pairing", "layers"):
+        words = ["hashferry", "run", "-n", options.n, "--", folder / way, *problem]
     elif way == "sparse MPI":
         words = ["mpirun", *MPI_ON_THIS_MACHINE.split(), "-n", options.n, folder / "mpi", *problem]
     else:
@@ -135,16 +138,17 @@ def main() -> None:
     parser.add_argument("--least", type=float, default=3e-5, help="the least coefficient of a new term")
     parser.add_argument("--points", type=int, default=11, choices=range(2, 51), metavar="2-50")
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--ways", nargs="+", choices=WAYS, default=WAYS, metavar="WAY", help=f"some of {WAYS}")
     options = parser.parse_args()
 
     # A gradient's CPU time is the difference between a job with one point and a job with many.
-    runs: dict[str, list[tuple[Run, Run]]] = {way: [] for way in WAYS}
+    runs: dict[str, list[tuple[Run, Run]]] = {way: [] for way in options.ways}
     with tempfile.TemporaryDirectory() as name:
         compile_solvers(folder := Path(name))
-        for way in WAYS * options.repeats:
+        for way in options.ways * options.repeats:
             runs[way].append((run(way, options, 1, folder), run(way, options, options.points, folder)))
 
-    first = runs[WAYS[0]][0]
+    first = runs[options.ways[0]][0]
     print(f"{first[0].answer.terms:,} terms at P = {options.n}. Cells are medians, with their ranges.\n")
     print("| | build, s | gradient, s | a job of one point, CPU s | gradient, CPU s | largest process, MiB |")
     print("| --- | --: | --: | --: | --: | --: |")
@@ -158,7 +162,7 @@ def main() -> None:
         ]
         print(f"| {way} | {' | '.join(map(spread, columns))} |")
     if wrong := [way for way, pairs in runs.items() if not all(all(map(agree, pair, first)) for pair in pairs)]:
-        sys.exit(f"these differ from the first run on layers: {wrong}")
+        sys.exit(f"these differ from the first run: {wrong}")
 
 
 if __name__ == "__main__":

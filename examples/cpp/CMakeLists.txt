@@ -13,7 +13,7 @@ endif()
 
 find_package(hashferry 0.2 REQUIRED)
 
-foreach(example IN ITEMS heat own_arrays own_index propagation walks)
+foreach(example IN ITEMS heat own_arrays own_index own_pairs propagation walks)
     add_executable(${example} ${example}.cpp)
     target_link_libraries(${example} PRIVATE hashferry::shared)
 endforeach()

@@ -1,8 +1,8 @@
 // A solver as a lab has it before it meets hashferry: its own keys, hash table, arrays and loops.
 // It finds <Z> at the centre of a kicked Ising lattice, and its gradient, by Pauli propagation.
 //
-// All that leaves a rank goes through a `Network`. own_arrays.cpp has one on layers, and benchmarks/own_solver one on
-// MPI.
+// All that leaves a rank goes through a `Network`. own_arrays.cpp has one on layers, own_pairs.cpp one on a
+// pairing, and benchmarks/own_solver one on MPI.
 #pragma once
 
 #include <array>
@@ -176,12 +176,15 @@ public:
         });
         const size_t width = 1 + problem_.parameters;
         for (size_t point = state_.results.size() / width; point < problem_.points; point++) {
-            timed("point " + std::to_string(point), [&] { evaluate(point); });
+            timed("point " + std::to_string(point), [&] {
+                if constexpr (requires { network_.evaluate(point); }) planes_ = {}, network_.evaluate(point);
+                else evaluate(point);
+            });
             network_.safe_point(state_);
         }
         network_.commit(state_);
 
-        std::vector<double> terms{double(state_.keys.size())};
+        std::vector<double> terms{double(state_.slots_after.back())};
         network_.sum(terms);
         std::ostringstream json;
         json.precision(17);

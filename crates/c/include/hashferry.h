@@ -61,6 +61,11 @@ typedef struct hf_linear_hash hf_linear_hash;
 // takes one exchange for each stage of many layers. It is saved until it is freed.
 typedef struct hf_pair_tape hf_pair_tape;
 
+// Prunes and replays the pairs of a solver that keeps its own index, arrays and safe points. It is given a retained layer
+// for each rotation of a circuit, and then gives the value and the gradient at any point. No call passes a safe point. P
+// cannot change once it has a layer.
+typedef struct hf_pairing hf_pairing;
+
 // Propagates an observable through a circuit. It owns the job's state and its safe points, so a job has one, and no
 // steps. A resumed program runs from its top, and gets the evaluations that were finished at once.
 typedef struct hf_propagator hf_propagator;
@@ -307,6 +312,24 @@ typedef struct hf_errors {
 // Whether evaluations come with their errors.
 typedef uint32_t hf_error_mode;
 
+// The terms of one rank that count toward the value, which is the sum of their coefficients times their worths.
+typedef struct hf_worths {
+    // How many. Leave out those that are worth 0, since whatever only feeds them is then skipped.
+    size_t count;
+    // Their slots, each at most once.
+    const uint32_t *slots;
+    // The worth of each.
+    const double *worths;
+} hf_worths;
+
+// What the solver's own arithmetic has found.
+typedef struct hf_built {
+    // The point of the build.
+    const double *point;
+    // The coefficient in each slot after the last gate.
+    const double *values;
+} hf_built;
+
 // Where the sends of a layer go.
 typedef uint32_t hf_targets;
 
@@ -441,7 +464,7 @@ typedef struct hf_region {
     const void *data;
     // Their size.
     size_t bytes;
-    // `HF_ARRAY_OF(type)`, `HF_REWRITTEN`, `HF_KEPT` or `HF_SHELF`.
+    // `HF_ARRAY_OF(type)`, `HF_REWRITTEN`, `HF_KEPT`, `HF_SHELF` or `HF_PAIRING`.
     hf_change change;
 } hf_region;
 
@@ -632,6 +655,9 @@ typedef struct hf_bytes {
 
 // `data` is an `hf_shelf` from `hf_shelf_new`. `bytes` is ignored.
 #define HF_SHELF 3
+
+// `data` is an `hf_pairing` from `hf_pairing_new`. `bytes` is ignored.
+#define HF_PAIRING 4
 
 // Open rounds, to keys that are spread evenly.
 #define HF_EVEN 0
@@ -1128,6 +1154,59 @@ hf_status hf_propagator_set_errors(struct hf_world *world, struct hf_propagator 
 hf_status hf_propagator_set_error_terms(struct hf_world *world,
                                         struct hf_propagator *propagator,
                                         const uint64_t *terms);
+
+// A pairing for a solver with its own safe points, which names it there as a region of `HF_PAIRING`. Collective. It empties
+// the circuit, which must still be freed.
+hf_status hf_pairing_new(struct hf_world *world,
+                         struct hf_circuit *circuit,
+                         struct hf_pairing **pairing);
+
+// The same as declared state, which is saved until it is freed, and opens only within a step.
+hf_status hf_pairing_declare(struct hf_world *world,
+                             const char *name,
+                             struct hf_circuit *circuit,
+                             struct hf_pairing **pairing);
+
+// Gives one from `hf_pairing_new` what was saved under `name`, which is nothing in a new job. Collective. Call it once,
+// before the first safe point.
+hf_status hf_pairing_restore(struct hf_world *world, const char *name, struct hf_pairing *pairing);
+
+// Gives how many layers it has taken, and whether it is finished. Either may be NULL.
+hf_status hf_pairing_progress(struct hf_world *world,
+                              const struct hf_pairing *pairing,
+                              uint64_t *layers,
+                              bool *is_finished);
+
+// Takes over the layer with the pairs of the circuit's next rotation. Collective. The layer can still be replayed until
+// the next call. It has each pair once. The end whose tag is odd gains the sine times its partner, and the end whose tag
+// is even loses that. `keys` are those of all `slots`, back to back. No term may ever change its slot.
+hf_status hf_pairing_add(struct hf_world *world,
+                         struct hf_pairing *pairing,
+                         hf_layer layer,
+                         const uint64_t *keys,
+                         size_t slots);
+
+// Ends the build, once each rotation has its layer. Collective. Nothing needs the solver's keys, index or values after
+// it. Unless `built` is NULL on all ranks, the first evaluation fails if the value at that point is not the solver's own,
+// as when a sign, a test or an angle was described wrongly.
+hf_status hf_pairing_finish(struct hf_world *world,
+                            struct hf_pairing *pairing,
+                            const uint64_t *keys,
+                            size_t slots,
+                            const struct hf_worths *worths,
+                            const struct hf_built *built);
+
+// Does one stage's work toward the answer at a point. Collective. Call it until it sets `is_done`, with a safe point between
+// the calls. Every rank then has the value and, unless that is NULL, the gradient. The first point takes the pruning too.
+hf_status hf_pairing_evaluate_some(struct hf_world *world,
+                                   struct hf_pairing *pairing,
+                                   const double *point,
+                                   double *value,
+                                   double *gradient,
+                                   bool *is_done);
+
+// Frees a pairing, or NULL.
+void hf_pairing_free(struct hf_pairing *pairing);
 
 // Declares an empty tape. Collective. A value is one number of 4 or 8 bytes, 2 floats, or 2, 4 or 8 doubles.
 hf_status hf_add_tape_declare(struct hf_world *world,

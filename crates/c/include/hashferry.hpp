@@ -12,6 +12,7 @@
 #if __cplusplus < 202002L
 #error "hashferry.hpp needs C++20 (-std=c++20). With an older standard, use hashferry.h."
 #else
+#include "hashferry/pairing.hpp"
 #include "hashferry/propagator.hpp"
 #include "hashferry/shelf.hpp"
 #include "hashferry/state.hpp"

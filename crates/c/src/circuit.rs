@@ -1,4 +1,4 @@
-//! An observable and its gates, for a propagator.
+//! An observable and its gates, for a propagator or a pairing.
 
 use hashferry::{Angle, CircuitWriter, Error, Result};
 
@@ -11,7 +11,7 @@ pub const HF_NO_PARAMETER: u32 = 0xFFFF_FFFFu32;
 
 /// An observable's terms, and then the gates in the order in which they act on those. Every rank writes the same.
 pub struct hf_circuit {
-    /// `None` once a propagator has taken it.
+    /// `None` once a propagator or a pairing has taken it.
     pub(crate) writer: Option<CircuitWriter>,
     words: usize,
     pub(crate) parameters: usize,
@@ -19,7 +19,7 @@ pub struct hf_circuit {
 
 impl hf_circuit {
     pub(crate) fn writer(&mut self) -> Result<&mut CircuitWriter> {
-        self.writer.as_mut().ok_or_else(|| Error::Usage("a propagator has taken this circuit".into()))
+        self.writer.as_mut().ok_or_else(|| Error::Usage("a propagator or a pairing has taken this circuit".into()))
     }
 }
 

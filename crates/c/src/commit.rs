@@ -5,6 +5,7 @@ use std::ffi::{c_char, c_int, c_void};
 use hashferry::{Element, Result, Save, Untyped, World};
 
 use crate::foreign::{array, array_mut, one, out, text};
+use crate::pairing::hf_pairing;
 use crate::shelf::hf_shelf;
 use crate::status::{escape_on_error, hf_status, require, returned};
 use crate::types::Types;
@@ -24,6 +25,8 @@ pub const HF_APPENDED: hf_change = 1;
 pub const HF_KEPT: hf_change = 2;
 /// `data` is an `hf_shelf` from `hf_shelf_new`. `bytes` is ignored.
 pub const HF_SHELF: hf_change = 3;
+/// `data` is an `hf_pairing` from `hf_pairing_new`. `bytes` is ignored.
+pub const HF_PAIRING: hf_change = 4;
 /// Where `HF_ARRAY_OF` puts the type.
 pub const HF_TYPE_SHIFT: u32 = 8;
 
@@ -36,7 +39,7 @@ pub struct hf_region {
     pub data: *const c_void,
     /// Their size.
     pub bytes: usize,
-    /// `HF_ARRAY_OF(type)`, `HF_REWRITTEN`, `HF_KEPT` or `HF_SHELF`.
+    /// `HF_ARRAY_OF(type)`, `HF_REWRITTEN`, `HF_KEPT`, `HF_SHELF` or `HF_PAIRING`.
     pub change: hf_change,
 }
 
@@ -57,8 +60,12 @@ impl hf_region {
             }
             HF_KEPT => _ = save.map(|save| save.keep(name)),
             HF_SHELF => {
-                let shelf = one(self.data.cast::<hf_shelf>(), "data")?.undeclared()?;
+                let shelf = one(self.data.cast::<hf_shelf>(), "data")?.kept.undeclared("shelf")?;
                 _ = save.map(|save| shelf.save(name, save));
+            }
+            HF_PAIRING => {
+                let pairing = one(self.data.cast::<hf_pairing>(), "data")?.kept.undeclared("pairing")?;
+                _ = save.map(|save| pairing.save(name, save));
             }
             other => {
                 require!(other == element << HF_TYPE_SHIFT, "{other} is not an hf_change");
@@ -83,9 +90,10 @@ impl hf_region {
 
 /// Two names would share one stream.
 fn check_shelves_differ(regions: &[hf_region]) -> Result<()> {
-    let shelves = || regions.iter().filter(|region| region.change == HF_SHELF).map(|region| region.data);
+    let shelves =
+        || regions.iter().filter(|region| matches!(region.change, HF_SHELF | HF_PAIRING)).map(|region| region.data);
     let has_repeat = shelves().enumerate().any(|(index, shelf)| shelves().take(index).any(|other| other == shelf));
-    require!(!has_repeat, "one shelf is saved under two names");
+    require!(!has_repeat, "one shelf or pairing is saved under two names");
     Ok(())
 }
 

@@ -7,6 +7,7 @@
 #![allow(non_camel_case_types, reason = "these are the names that C sees")]
 
 mod foreign;
+mod kept;
 mod limits;
 
 // The header lists functions in this order.
@@ -35,6 +36,7 @@ mod circuit;
 mod propagator;
 mod propagator_errors;
 
+mod pairing;
 mod tape;
 
 mod commit;

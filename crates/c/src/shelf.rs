@@ -4,9 +4,9 @@ use std::any::type_name;
 use std::ffi::{c_char, c_void};
 
 use hashferry::engine::SolverShelf;
-use hashferry::{Declared, Error, Result};
 
 use crate::foreign::{array, array_mut, free, one, one_mut, out, out_handle, text};
+use crate::kept::Kept;
 use crate::status::{hf_status, require};
 use crate::value::{hf_type, with_type};
 use crate::world::{enter, hf_world};
@@ -14,37 +14,8 @@ use crate::world::{enter, hf_world};
 /// A rank's list of arrays that never change, numbered from 0. They stay in memory while the budget has room, and
 /// otherwise lie in the state folder. P cannot change while it holds an array.
 pub struct hf_shelf {
-    kept: Kept,
+    pub(crate) kept: Kept<SolverShelf>,
     element_bytes: usize,
-}
-
-enum Kept {
-    Declared(Declared<SolverShelf>),
-    ByTheSolver(Box<SolverShelf>),
-}
-
-fn not_for_declared() -> Error {
-    Error::Usage("a declared shelf is saved and restored for you; this call takes one from hf_shelf_new".to_owned())
-}
-
-impl hf_shelf {
-    pub(crate) fn undeclared(&self) -> Result<&SolverShelf> {
-        if let Kept::ByTheSolver(shelf) = &self.kept { Ok(shelf) } else { Err(not_for_declared()) }
-    }
-
-    fn look<T>(&self, look: impl FnOnce(&SolverShelf) -> Result<T>) -> Result<T> {
-        match &self.kept {
-            Kept::Declared(shelf) => look(&*shelf.try_read()?),
-            Kept::ByTheSolver(shelf) => look(shelf),
-        }
-    }
-
-    fn change(&mut self, change: impl FnOnce(&mut SolverShelf) -> Result<()>) -> Result<()> {
-        match &mut self.kept {
-            Kept::Declared(shelf) => change(&mut *shelf.try_write()?),
-            Kept::ByTheSolver(shelf) => change(shelf),
-        }
-    }
 }
 
 unsafe fn make(
@@ -61,10 +32,7 @@ unsafe fn make(
         }
         let kept = state.exchange(|world| {
             let empty = SolverShelf::new(world, element);
-            match name {
-                Some(name) => Declared::new(world, name, empty).map(Kept::Declared),
-                None => Ok(Kept::ByTheSolver(Box::new(empty))),
-            }
+            Kept::new(world, name, empty)
         })?;
         *handle = Box::into_raw(Box::new(hf_shelf { kept, element_bytes }));
         Ok(())
@@ -97,7 +65,7 @@ pub unsafe extern "C" fn hf_shelf_restore(
     shelf: *mut hf_shelf,
 ) -> hf_status {
     enter(world, |state| {
-        let Kept::ByTheSolver(shelf) = &mut one_mut(shelf, "shelf")?.kept else { return Err(not_for_declared()) };
+        let shelf = one_mut(shelf, "shelf")?.kept.undeclared_mut("shelf")?;
         shelf.restore(text(name, "name")?, &mut state.idle()?.saved())
     })
 }
@@ -113,7 +81,7 @@ pub unsafe extern "C" fn hf_shelf_append(
     enter(world, |_| {
         let shelf = one_mut(shelf, "shelf")?;
         let data = array(data.cast(), count.saturating_mul(shelf.element_bytes), "data")?;
-        shelf.change(|shelf| shelf.append(data))
+        shelf.kept.change(|shelf| shelf.append(data))
     })
 }
 
@@ -125,7 +93,7 @@ pub unsafe extern "C" fn hf_shelf_arrays(
     arrays: *mut usize,
 ) -> hf_status {
     enter(world, |_| {
-        out(arrays, "arrays")?.write(one(shelf, "shelf")?.look(|shelf| Ok(shelf.len()))?);
+        out(arrays, "arrays")?.write(one(shelf, "shelf")?.kept.look(|shelf| Ok(shelf.len()))?);
         Ok(())
     })
 }
@@ -140,7 +108,7 @@ pub unsafe extern "C" fn hf_shelf_count(
 ) -> hf_status {
     enter(world, |_| {
         let shelf = one(shelf, "shelf")?;
-        out(count, "count")?.write(shelf.look(|shelf| shelf.bytes_of(number))? / shelf.element_bytes);
+        out(count, "count")?.write(shelf.kept.look(|shelf| shelf.bytes_of(number))? / shelf.element_bytes);
         Ok(())
     })
 }
@@ -157,7 +125,7 @@ pub unsafe extern "C" fn hf_shelf_read(
 ) -> hf_status {
     enter(world, |_| {
         let handle = one(shelf, "shelf")?;
-        handle.look(|shelf| {
+        handle.kept.look(|shelf| {
             let bytes = shelf.bytes_of(number)?;
             let elements = bytes / handle.element_bytes;
             require!(count == elements, "array {number} of the shelf has {elements} elements, not {count}");
@@ -169,7 +137,7 @@ pub unsafe extern "C" fn hf_shelf_read(
 /// Keeps the first so many arrays, and frees the memory and the disk of the rest.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hf_shelf_truncate(world: *mut hf_world, shelf: *mut hf_shelf, arrays: usize) -> hf_status {
-    enter(world, |_| one_mut(shelf, "shelf")?.change(|shelf| shelf.truncate(arrays)))
+    enter(world, |_| one_mut(shelf, "shelf")?.kept.change(|shelf| shelf.truncate(arrays)))
 }
 
 /// Frees a shelf, or NULL.

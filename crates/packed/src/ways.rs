@@ -92,6 +92,10 @@ forks! {
     SharedPass,
     /// Those are 8, and not 4.
     FullPass,
+    /// A solver's own layers are filed in a stage of fewer than are there: if a class would have over 5,120 visits.
+    ShortenedFiling,
+    /// Its visits travel in several rounds: over 256 KiB a rank.
+    FilingInPasses,
 }
 
 thread_local! {
@@ -99,6 +103,9 @@ thread_local! {
 }
 
 impl Fork {
+    /// Those that only a solver's own pairs come to.
+    pub const OF_FILING: &[Self] = &[Self::ShortenedFiling, Self::FilingInPasses];
+
     /// Notes which side is taken, and returns that.
     #[inline(always)]
     pub fn take(self, side: bool) -> bool {
@@ -129,9 +136,14 @@ impl Taken {
         Self(self.0 | other.0)
     }
 
-    /// Those that are not among them.
+    /// Those of the propagator's that are not among them.
     pub fn missing(self) -> Vec<(Fork, bool)> {
-        let all = Fork::ALL.iter().flat_map(|&fork| [(fork, false), (fork, true)]);
+        self.missing_of(Fork::ALL.iter().filter(|fork| !Fork::OF_FILING.contains(fork)))
+    }
+
+    /// The same for some forks.
+    pub fn missing_of<'a>(self, forks: impl IntoIterator<Item = &'a Fork>) -> Vec<(Fork, bool)> {
+        let all = forks.into_iter().flat_map(|&fork| [(fork, false), (fork, true)]);
         all.filter(|&(fork, side)| self.0 & fork.side(side).0 == 0).collect()
     }
 }

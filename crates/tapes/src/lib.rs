@@ -4,8 +4,11 @@
 //! | --- | --- | --- |
 //! | [`AddTape`] | adds a multiple of each sender to its target | waves |
 //! | [`PairTape`] | turns pairs of terms into each other | stages |
+//!
+//! A [`Pairing`] replays pairs in stages too, and leaves the steps and the safe points to the solver.
 
 mod add;
+mod pairing;
 mod pairs;
 mod reel;
 mod wave;
@@ -13,6 +16,7 @@ mod wave;
 use serde::de::DeserializeOwned;
 
 pub use self::add::{AddOptions, AddTape, Additions, Load, Sends, Targets, WaveSchedule};
+pub use self::pairing::{Built, Pairing, ValueAndGradient, Worths};
 pub use self::pairs::{Asks, Idle, PairCounts, PairKernel, PairOptions, PairTape, Pairings, Pairs, Terms};
 #[doc(hidden)]
 pub use self::wave::{Carry, Deferral, WaveBuilder};
@@ -41,7 +45,11 @@ fn check_was_empty<H: DeserializeOwned>(world: &mut World, name: &str, layers: f
     let counts = read_old_ranks(world, |old| Ok(old.value(name)?.map_or(0, layers)))?;
     let mut most = [counts.iter().map(|&(_, count)| count).max().unwrap_or(0)];
     world.all_reduce(&mut most, u32::max)?;
-    if most == [0] { Ok(()) } else { Err(cannot_move(&format!("{name:?}"), "a tape is scheduled for one number")) }
+    if most == [0] {
+        Ok(())
+    } else {
+        Err(cannot_move(&format!("{name:?}"), "a tape is scheduled for one number, and so is a pairing"))
+    }
 }
 
 /// A struct of buffers, each given by its element, that are saved as regions named after them.

@@ -39,6 +39,20 @@ impl Reel {
         self.runs.iter().map(|run| run.handles.clone()).collect()
     }
 
+    /// Frees the layers before one. The others keep their indexes.
+    pub fn drop_before(&mut self, world: &mut World, index: u64) {
+        let mut freed = Vec::new();
+        for Run { first_index, handles } in self.runs.iter_mut().take_while(|run| run.first_index < index) {
+            let count = (index - *first_index).min(handles.end - handles.start);
+            freed.push(handles.start..handles.start + count);
+            (*first_index, handles.start) = (*first_index + count, handles.start + count);
+        }
+        // The last run says how many there have been.
+        self.runs
+            .drain(..self.runs.partition_point(|run| run.handles.is_empty()).min(self.runs.len().saturating_sub(1)));
+        engine::drop_layers(world, freed);
+    }
+
     /// Keeps the first `len` layers, and frees the others.
     pub fn truncate(&mut self, world: &mut World, len: u64) {
         let mut freed = Vec::new();

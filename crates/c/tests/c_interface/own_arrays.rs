@@ -1,17 +1,19 @@
-//! The example that keeps its own table, arrays and safe points.
+//! The example that keeps its own table, arrays and safe points, on layers and on a pairing.
 
 use crate::in_cpp::BUILT;
 use crate::kill::{kill_once, with_pid_files};
 use crate::support::*;
 use crate::tape::{kicked_lattice, last_of_reference};
 
+const PROGRAMS: [&str; 2] = ["own_arrays", "own_pairs"];
+
 #[test]
 fn it_matches_the_reference() {
     let folder = tempfile::tempdir().unwrap();
     let right = last_of_reference(folder.path(), kicked_lattice(8, 6, 1e-3));
     let (value, gradient) = (&right["evaluations"]["value"], right["evaluations"]["gradient"].as_array().unwrap());
-    for words in ["run -n 1", "run -n 5 --machines 2"] {
-        let mut job = with_pid_files(words, folder.path(), &BUILT.join("own_arrays"), "8 6 0.3 0.6 1e-3 2");
+    for (program, words) in PROGRAMS.into_iter().flat_map(|it| [(it, "run -n 1"), (it, "run -n 5 --machines 2")]) {
+        let mut job = with_pid_files(words, folder.path(), &BUILT.join(program), "8 6 0.3 0.6 1e-3 2");
         let got = json(&succeed(&mut job));
         let results = got["results"].as_array().unwrap();
         assert_eq!((&got["terms"], results.len()), (&right["terms"], 26));
@@ -23,8 +25,12 @@ fn it_matches_the_reference() {
 
 #[test]
 fn it_keeps_its_bits_through_a_kill_and_through_restarts() {
+    PROGRAMS.into_iter().for_each(kill_and_restart);
+}
+
+fn kill_and_restart(program: &str) {
     let folder = tempfile::tempdir().unwrap();
-    let job = |words, arguments| with_pid_files(words, folder.path(), &BUILT.join("own_arrays"), arguments);
+    let job = |words, arguments| with_pid_files(words, folder.path(), &BUILT.join(program), arguments);
     let problem = "6 6 0.3 0.6 2e-3 3";
     let killed = kill_once(&mut job("run -n 3 --commit-every 1", problem), folder.path(), "committed round");
     assert_eq!(killed, succeed(&mut job("run -n 3 --no-commit", problem)));

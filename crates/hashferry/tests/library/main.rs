@@ -2,11 +2,13 @@
 
 mod add_tape;
 mod crowding;
+mod drawn_pairs;
 mod errors;
 mod layers;
 mod mismatches;
 mod model;
 mod pair_tape;
+mod pairing;
 mod posts;
 mod prior_faults;
 mod propagator;
