@@ -147,8 +147,10 @@ pub enum Sizing {
     Need(u64),
     /// A request has taken longer than any before it in this attempt.
     LongestRequest(std::time::Duration),
-    /// The commit holds no finished points of the job file.
+    /// The commit holds no finished points of the job file, and no resized work.
     NoResults,
+    /// The state has work that went on after a resize, whose last bits no new build has.
+    ResizedWork,
 }
 
 /// The memory of all ranks in an attempt, on which it depends whether a request fits.

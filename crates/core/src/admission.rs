@@ -36,6 +36,8 @@ pub struct Admission {
     floor: Reservation,
     /// The solver has spoken of its size, or the user has been told that it has not.
     is_addressed: Arc<AtomicBool>,
+    /// Its first rounds only take over the old ranks' work, so it has had no chance to.
+    is_taking_over: Arc<AtomicBool>,
     /// It has been accepted on a need that covers the whole job.
     is_known_to_fit: AtomicBool,
     /// The solver is finding out.
@@ -91,6 +93,7 @@ impl Admission {
             agent,
             commits_by_rounds: welcome.is_some_and(|welcome| welcome.commit_every.is_some()),
             is_addressed: Arc::default(),
+            is_taking_over: Arc::default(),
             is_known_to_fit: false.into(),
             is_on_trial: false,
             has_fitted: None,
@@ -372,11 +375,19 @@ impl Admission {
         Ok((is_known == [1]).then_some(need_bytes[0]))
     }
 
+    /// Says that the first rounds take over the old ranks' work, before the solver can speak of its size.
+    pub fn begin_taking_over(&self) {
+        self.is_taking_over.store(true, Relaxed);
+    }
+
     /// For the first round: warns the user if the solver has not said a word about its size by then.
     pub(crate) fn reminder(&self) -> impl FnOnce() + Send + Sync + use<> {
         let (is_addressed, agent) = (self.is_addressed.clone(), self.agent.clone());
+        let is_taking_over = self.is_taking_over.clone();
         move || {
-            if let (false, Some(agent)) = (is_addressed.swap(true, Relaxed), agent) {
+            if !is_taking_over.load(Relaxed)
+                && let (false, Some(agent)) = (is_addressed.swap(true, Relaxed), agent)
+            {
                 // If the agent has gone, the round finds that out.
                 let _ = agent.tell_if_first(&ToAgent::Sizing(Sizing::Undeclared));
             }
@@ -424,6 +435,12 @@ impl Admission {
     #[doc(hidden)]
     pub fn report_no_results(&self) -> Result<()> {
         self.tell_sizing(Sizing::NoResults)
+    }
+
+    /// Says that the state has work which went on after a resize. Building again would give it other last bits.
+    #[doc(hidden)]
+    pub fn report_resized_work(&self) -> Result<()> {
+        self.tell_sizing(Sizing::ResizedWork)
     }
 
     /// Tells the launcher, once in an attempt, what memory its requests have. All ranks must call it.

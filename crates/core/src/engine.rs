@@ -15,7 +15,7 @@
 //! | keep its bulk on disk when memory is short | [`Shelf`], [`Charges`], [`pack_layer`], [`replay_packed_layer`] |
 //! | save less | [`Seal`] for arrays that no longer change, [`Spare`] for work that a restart can do without |
 //! | resume sooner | [`LazyArray`] |
-//! | go to another P | [`read_old_ranks`], [`cannot_move`], [`spares_old_commit`], [`rest_on_old_commit`] |
+//! | go to another P | [`read_old_ranks`], [`OldArray`], [`OldShelf`], [`cannot_move`], [`spares_old_commit`], [`rest_on_old_commit`] |
 //! | tell the user | [`notify`], [`show_step`] |
 
 use std::ops::Range;
@@ -37,7 +37,7 @@ pub use crate::layer::{LayerSizes, OpposedLayers};
 pub use crate::limits::{BLOCK, GROUP_RANKS, HUGE_FROM_START_BYTES};
 pub use crate::memory::{Charges, KeptPages, Seal};
 pub use crate::round::PostedRoute;
-pub use crate::shelf::{Shelf, ShelfReader, Shelving, SolverShelf};
+pub use crate::shelf::{OldArray, OldShelf, Shelf, ShelfReader, Shelving, SolverShelf};
 pub use crate::state::{cannot_move, fetch_without_change, read_old_ranks, steps_after_check};
 pub use crate::vector::bounds;
 pub use crate::world::packed_layers::{

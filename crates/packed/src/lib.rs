@@ -12,6 +12,7 @@ pub mod forest;
 pub mod key;
 pub mod linear;
 pub mod picked;
+pub mod posting;
 pub mod rounding;
 pub mod span;
 #[cfg(target_arch = "x86_64")]

@@ -26,6 +26,8 @@ use self::remembered::{OF_LATEST_REQUEST, OF_OWN_POINTS, Remembered};
 use super::build::{Build, OwnTerms, Setting, Threshold};
 use super::earlier::Heritage;
 use super::limits::{self, NEGLIGIBLE_IN_BUILD, keeps_faint_terms};
+use super::resizing::Resizes;
+use super::state::common_value;
 use super::{Algebra, Capping, Circuit, CompensatedSum, ErrorMode, Phase, Point, Propagator, log};
 
 /// The result of a propagation at one point, with the pairs of that point.
@@ -88,9 +90,28 @@ pub struct Position {
     /// Those at its stops. So have they.
     #[serde(skip)]
     readings: Vec<Reading>,
+    /// And so have these.
+    #[serde(skip)]
+    resizes: Resizes,
 }
 
 impl Position {
+    /// That of the last commit, at this P or at another.
+    pub fn read(world: &mut World) -> Result<Option<Self>> {
+        let Some(position) = common_value::<Self>(world, POSITION)? else { return Ok(None) };
+        let ledger = Ledger { gain: common_value(world, GAIN)?, ..common_value(world, LEDGER)?.unwrap_or_default() };
+        let readings = common_value(world, READINGS)?.unwrap_or_default();
+        Ok(Some(Self { readings, ledger, ..position }))
+    }
+
+    pub fn resized(self, resizes: Resizes) -> Self {
+        Self { resizes, ..self }
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        self.passed.is_none()
+    }
+
     /// Whether it is on its way through the propagator's own circuit, and not through a part.
     pub fn is_within_own_circuit(&self) -> bool {
         self.request != PART && self.passed.is_none()
@@ -101,11 +122,9 @@ pub type Run = (Position, Box<Build>);
 
 /// Those of the last commit, if it has any.
 pub fn restore_terms(world: &mut World, words: usize) -> Result<Option<Run>> {
-    let Some(position) = world.saved().optional_value::<Position>(POSITION)? else { return Ok(None) };
-    let ledger =
-        Ledger { gain: world.saved().optional_value(GAIN)?, ..world.restore_value(LEDGER)?.unwrap_or_default() };
-    let readings = world.saved().optional_value(READINGS)?.unwrap_or_default();
-    Ok(Build::restore(world, words)?.map(|build| (Position { readings, ledger, ..position }, Box::new(build))))
+    let Some(position) = Position::read(world)? else { return Ok(None) };
+    let position = position.resized(Resizes::restore(world, Resizes::OF_TERMS)?);
+    Ok(Build::restore(world, words)?.map(|build| (position, Box::new(build))))
 }
 
 /// The latest propagation, and the results that were remembered.
@@ -155,6 +174,10 @@ impl Afresh {
         self.run.is_some()
     }
 
+    pub fn has_resized_terms(&self) -> bool {
+        self.run.as_ref().is_some_and(|(position, _)| !position.resizes.is_empty())
+    }
+
     pub fn has_finished_terms(&self) -> bool {
         self.run.as_ref().is_some_and(|(position, _)| position.passed.is_some())
     }
@@ -180,6 +203,7 @@ impl Afresh {
     pub fn save_terms<'a>(&'a self, save: &mut Save<'a>) {
         if let Some((position, build)) = &self.run {
             build.save(save.value(POSITION, position).value(LEDGER, &position.ledger));
+            position.resizes.save(Resizes::OF_TERMS, save);
             if !position.readings.is_empty() {
                 save.value(READINGS, &position.readings);
             }

@@ -26,6 +26,7 @@ mod other;
 mod pace;
 mod pass;
 mod rebuilt;
+mod resizing;
 mod results;
 mod retracing;
 mod showing;
@@ -312,7 +313,7 @@ impl<A: Algebra> Propagator<A> {
         }
         if !self.is_built() {
             self.pass(world, work)?;
-            self.first_image_bytes.get_or_insert(if world.is_resumed() {
+            self.first_image_bytes.get_or_insert(if self.state.has_earlier_start {
                 0
             } else {
                 engine::admission(world).last_image_bytes()
@@ -404,7 +405,7 @@ impl<A: Algebra> Propagator<A> {
     }
 
     fn drop_phase(&mut self, world: &mut World) {
-        self.state.estimating = None;
+        (self.state.estimating, self.state.resizes) = Default::default();
         if matches!(std::mem::replace(&mut self.state.phase, Phase::Unbuilt), Phase::Unbuilt) {
             return;
         }

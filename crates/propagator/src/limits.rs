@@ -52,7 +52,12 @@ pub fn pass_bytes(terms: u64, processes: u32) -> usize {
     }
 }
 
-/// What the rows of such a pass may take, on a rank with so many terms. Notices land in the memory that they have left, but rows
+/// What a rank sends in a pass of a resize. It holds that up to four times over, and none of a stage's scratch.
+pub fn resize_pass_bytes(terms: u64, processes: u32) -> usize {
+    (2 * terms / u64::from(processes)).clamp(64 << 10, if is_lean(processes) { 8 << 20 } else { 1 << 20 }) as usize
+}
+
+/// What the rows of a stage's pass may take, on a rank with so many terms. Notices land in the memory that they have left, but rows
 /// are held twice more meanwhile.
 pub fn pass_row_bytes(own_terms: usize, processes: u32) -> usize {
     if is_lean(processes) { (4 * own_terms).max(128 << 10) } else { usize::MAX }

@@ -201,7 +201,7 @@ impl<A: Algebra> Propagator<A> {
         // After a resize, the build is made beside the results of all propagations so far.
         let peak = admission.peak_charges().max(self.bare_build.map(|bytes| bytes + self.state.afresh.results_bytes()));
         // A resumed job has been through its build, and has in its account what the margin for resuming stands for.
-        let own = match world.is_resumed() {
+        let own = match self.state.has_earlier_start {
             true => evaluation.map(|bytes| bytes - bytes / (RESUME_PARTS + 1)),
             false => evaluation.max(peak.map(|bytes| bytes.saturating_sub(admission.floor_bytes()))),
         };
@@ -263,7 +263,7 @@ impl<A: Algebra> Propagator<A> {
         let mut fits = [u8::from(engine::admission(world).has_room_for(need_bytes))];
         world.all_reduce(&mut fits, u8::min)?;
         // The need of a resumed job leaves out its build, so that must never be made again.
-        if fits == [0] || (world.is_resumed() && engine::admission(world).last_image_bytes() > 0) {
+        if fits == [0] || (self.state.has_earlier_start && engine::admission(world).last_image_bytes() > 0) {
             self.save_work(world)?;
         }
         if fits == [1] {

@@ -14,6 +14,7 @@ use super::ladder::Climbing;
 use super::log::Log;
 use super::pass::Pass;
 use super::plan::Plan;
+use super::resizing::{self, Inherited, Resizes};
 use super::summaries::Summaries;
 use super::{Circuit, Summary, evaluation};
 
@@ -79,6 +80,10 @@ pub struct State {
     pub progress: Progress,
     pub origin: Origin,
     pub phase: Phase,
+    /// Those that the phase has come through.
+    pub resizes: Resizes,
+    /// This attempt goes on from a commit, at this P or at another, and so has not seen all of the work.
+    pub has_earlier_start: bool,
     pub findings: Findings,
     pub estimating: Option<Estimating>,
     pub log: Log,
@@ -97,6 +102,10 @@ pub struct State {
 }
 
 impl State {
+    pub fn has_resized_work(&self) -> bool {
+        !self.resizes.is_empty() || self.afresh.has_resized_terms()
+    }
+
     pub fn save_results<'a>(&'a self, save: &mut Save<'a>) {
         self.log.save(save.value(PROGRESS, &self.progress).value(engine::ORIGIN_REGION, &self.origin));
         let heritage = Heritage { has_earlier_rules: self.has_earlier_rules, evaluations: self.log.entries.earlier };
@@ -110,7 +119,8 @@ impl State {
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
         self.save_results(save);
         self.afresh.save_terms(save);
-        if self.is_serving || self.is_build_spare {
+        self.resizes.save(Resizes::OF_BUILD, save);
+        if (self.is_serving || self.is_build_spare) && !self.afresh.has_resized_terms() {
             let lent_bytes = if let Phase::Ready(_, pass) = &self.phase { pass.replay.lent_bytes } else { 0 };
             Spare::save(save, self.budget.used_bytes() + lent_bytes, self.is_build_spare);
         }
@@ -146,9 +156,19 @@ impl State {
             engine::commits_mut(world).forget_saved_regions();
         }
         let heritage = Heritage::restore(world)?;
-        let is_readable = world.saved().has(LAYOUT_REGION)? && layout >= Some(earlier::OLDEST_READABLE_LAYOUT);
+        let is_readable = layout >= Some(earlier::OLDEST_READABLE_LAYOUT);
+        let climbing = Climbing::restore(world)?;
+        let inherited = resizing::inherit(world, origin.words, is_readable, climbing.is_some())?;
+        let fate = inherited.fate();
+        let has_earlier_start = world.is_resumed() || !matches!(inherited, Inherited::Nothing(_));
+        let mut build = None;
         // Layouts 1 and 2 had today's terms too, and no layers.
-        let run = if world.saved().has(LAYOUT_REGION)? {
+        let run = if let Inherited::Terms(run) = inherited {
+            Some(run)
+        } else if let Inherited::Build(inherited, resizes) = inherited {
+            build = Some((inherited, resizes));
+            None
+        } else if world.saved().has(LAYOUT_REGION)? {
             afresh::restore_terms(world, origin.words)?
         } else {
             drop_work(world)?;
@@ -158,27 +178,51 @@ impl State {
             progress: earlier::stored_progress(world)?.unwrap_or_default(),
             origin,
             phase: Phase::Unbuilt,
+            resizes: Resizes::default(),
+            has_earlier_start,
             findings: Findings::default(),
             estimating: None,
             log: Log::restore(world, circuit, heritage)?,
             summaries: Summaries::restore(world)?,
             afresh: Afresh::restore(world, run, heritage)?,
-            climbing: Climbing::restore(world)?,
+            climbing,
             is_serving: false,
             is_build_spare,
             has_earlier_rules: heritage.has_earlier_rules,
             has_doubtful_slopes,
             budget: world.budget().clone(),
         };
-        match saved.filter(|_| is_readable) {
-            Some(saved) => state.restore_work(world, circuit, saved)?,
-            None => state.keep_summary(world, circuit)?,
+        match (saved, build) {
+            (Some(saved), Some(build)) => state.take_over_build(world, circuit, saved, build)?,
+            (Some(saved), _) if is_readable && world.saved().has(LAYOUT_REGION)? => {
+                state.restore_work(world, circuit, saved)?
+            }
+            _ => state.keep_summary(world, circuit)?,
         }
-        Ok(state)
+        if state.has_resized_work() {
+            engine::admission(world).report_resized_work()?;
+        }
+        world.report_kept(&format!("{} finished evaluations{fate}", state.log.ahead())).map(|()| state)
+    }
+
+    fn take_over_build(
+        &mut self,
+        world: &mut World,
+        circuit: &Circuit,
+        origin: Origin,
+        (build, resizes): (Box<Build>, Resizes),
+    ) -> Result<()> {
+        self.findings = common_value(world, FINDINGS)?.unwrap_or_default();
+        let own = engine::commits_mut(world).own_old_rank()?.optional_value::<Findings>(FINDINGS)?;
+        self.findings.has_refused = own.is_some_and(|own| own.has_refused);
+        self.progress = Progress { own_terms: build.own_terms() as u64, largest_block: 0, ..self.progress };
+        (self.origin, self.phase, self.resizes) = (origin, Phase::Building(build), resizes);
+        self.drop_doubtful_slopes(world, circuit).map(drop)
     }
 
     fn restore_work(&mut self, world: &mut World, circuit: &Circuit, origin: Origin) -> Result<()> {
         (self.origin, self.findings) = (origin, world.restore_value(FINDINGS)?.unwrap_or_default());
+        self.resizes = Resizes::restore(world, Resizes::OF_BUILD)?;
         self.phase = restore_phase(world, origin.words, self.afresh.has_terms())?;
         self.claim_plan(world, circuit)
     }
@@ -190,11 +234,7 @@ impl State {
         if summary.is_some() {
             (self.progress.build, self.progress.summary) = (build, summary);
         }
-        if world.inherited_size().is_none() {
-            return Ok(());
-        }
-        let count = self.log.ahead();
-        world.report_kept(&format!("{count} finished evaluations; the stages are built again if more are needed"))
+        Ok(())
     }
 
     /// Readies a restored plan for evaluations, if it is of this circuit. All ranks must call it.
@@ -231,15 +271,25 @@ pub fn common_value<T: Serialize + DeserializeOwned>(world: &mut World, region: 
     world.broadcast_value(&old)
 }
 
+/// Whether the old rank 0 has each of some regions. All ranks must call it.
+pub fn old_ranks_have<const N: usize>(world: &mut World, regions: [&str; N]) -> Result<[bool; N]> {
+    let mut has = [0; N];
+    if world.rank() == 0 {
+        let mut old = world.inherited(0)?;
+        has.iter_mut().zip(regions).try_for_each(|(has, region)| old.has(region).map(|is| *has = u8::from(is)))?;
+    }
+    world.broadcast(0, &mut has).map(|()| has.map(|has| has == 1))
+}
+
 /// Leaves the commit as if it had been made without that work.
 fn forget_spare_work(world: &mut World, spare: Spare) -> Result<()> {
     if world.saved().has("propagation")? {
-        ["propagation", "travelling build"]
+        ["propagation", Build::REGION]
             .into_iter()
             .for_each(|region| engine::commits_mut(world).forget_saved_region(region));
     }
     if spare.has_build {
-        ["travelling build", "stage pruning", "planned stages"]
+        [Build::REGION, "stage pruning", "planned stages"]
             .into_iter()
             .for_each(|region| engine::commits_mut(world).forget_saved_region(region));
         world.discard_saved_work();

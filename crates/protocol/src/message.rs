@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_control::{Forecast, Level, Order};
-use hashferry_store::{Adoption, Commit, Epoch, Findings, FoundRecap, Lineage, Point, Rebuild, Recap, Stake, Standing};
+use hashferry_store::{
+    Adoption, Commit, Epoch, Findings, FoundRecap, Lineage, Point, Rebuild, Recap, Results, Stake, Standing,
+};
 use serde::{Deserialize, Serialize};
 
 use super::health::{Sentence, Sickness};
@@ -628,8 +630,8 @@ pub struct CrewState {
     pub trial_until: u64,
     /// The need on which they were admitted then.
     pub admitted_bytes: Option<u64>,
-    /// They have found no finished points of the job file in their commit.
-    pub has_no_results: bool,
+    /// What they have last said of the results that building again would lose.
+    pub results: Option<Results>,
     /// Up to this one, their cuts are to leave the commit of the old P in place.
     pub provisional_until: u64,
     /// The solver passes no safe point twice, so each commit is progress.

@@ -4,6 +4,8 @@
 //! made may have been 0 before, and the answer to that comes a stage or two later. So answers have a shelf of their own,
 //! and a visit with no id takes the next of them, if its stage asked.
 
+mod inherited;
+
 use std::ops::Range;
 
 use hashferry_core::engine::{Shelf, ShelfReader, Shelving};
@@ -11,9 +13,11 @@ use hashferry_core::{Buffer, Result, Save, World};
 use hashferry_packed::bits::{self, Reader, Writer, low_bits, set_bits, width_of};
 use multiversion::multiversion;
 
+pub use self::inherited::OldAnswers;
 use super::limits::ANSWERS_PER_RUN;
 
 const ANSWERS: &str = "the record's answers";
+const COUNTS: &str = "counts of answers";
 
 /// The ids that share one mask.
 const ROW: usize = 56;
@@ -84,11 +88,11 @@ impl Links {
     }
 
     pub fn restore(world: &mut World) -> Result<Self> {
-        Ok(Self { runs: Shelf::restore(world, ANSWERS, Shelving::Disk)?, counts: world.restore("counts of answers")? })
+        Ok(Self { runs: Shelf::restore(world, ANSWERS, Shelving::Disk)?, counts: world.restore(COUNTS)? })
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        self.runs.save(save.append("counts of answers", &self.counts));
+        self.runs.save(save.append(COUNTS, &self.counts));
     }
 
     /// Adds the next answers, which are all for one stage and have up to `width` bits.

@@ -7,6 +7,9 @@
 //! A block's visits are numbered as its pairs first name them. So it has the pairs of each gate, a bit for each end that
 //! names a new visit, a column of the other ends, and then the key of each group's root.
 
+mod renumbering;
+mod resizing;
+
 use hashferry_core::engine::{Shelf, ShelfReader, Shelving};
 use hashferry_core::{Budget, Buffer, Result, Save, World};
 use hashferry_packed::bits::{self, Reader, set_bits, width_of};
@@ -15,11 +18,15 @@ use hashferry_packed::forest::{Forest, Pair};
 use hashferry_packed::key;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+pub use self::renumbering::Renumbering;
+pub use self::resizing::Heirs;
 use super::limits::{STAGE_GATES, STRING_BYTES};
 use super::links::{self, AnswerReader, Links};
 use super::plan::outline::Outline;
 
 const BLOCKS: &str = "the record's blocks";
+const OUTLINE: &str = "recorded stages";
+const ROWS: &str = "own recorded stages";
 
 /// A run of gates. Stage 0 has none, and its visits are the observable's terms.
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
@@ -63,8 +70,8 @@ impl Stages {
 
     fn restore(world: &mut World) -> Result<Self> {
         let budget = world.budget().clone();
-        let outline = Outline::from_bytes(&budget, world.restore("recorded stages")?)?;
-        Ok(Self { outline, rows: world.restore("own recorded stages")? })
+        let outline = Outline::from_bytes(&budget, world.restore(OUTLINE)?)?;
+        Ok(Self { outline, rows: world.restore(ROWS)? })
     }
 
     /// Of all stages.
@@ -159,7 +166,7 @@ impl Record {
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        save.append("recorded stages", self.stages.outline.bytes()).append("own recorded stages", &self.stages.rows);
+        save.append(OUTLINE, self.stages.outline.bytes()).append(ROWS, &self.stages.rows);
         self.blocks.save(save);
         self.links.save(save);
     }

@@ -32,4 +32,6 @@ pub enum Results {
     /// They may be of another P, or follow earlier rules.
     #[default]
     Unique,
+    /// Whatever they are, its build has gone on after a resize. A new one would give other last bits to later answers too.
+    Resized,
 }

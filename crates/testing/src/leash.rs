@@ -29,7 +29,20 @@ impl Leash {
 
     /// Lets the job pass a few safe points from where it is now.
     pub fn give_slack(&self) {
-        let left = rustix::io::ioctl_fionread(&self.pipe).unwrap() as usize;
-        (&self.pipe).write_all(&[0; SLACK][left..]).unwrap();
+        self.give(SLACK - self.left());
+    }
+
+    /// Lets it pass so many more.
+    pub fn give(&self, safe_points: usize) {
+        (&self.pipe).write_all(&vec![0; safe_points]).unwrap();
+    }
+
+    /// Whether it has passed all that it may.
+    pub fn is_taut(&self) -> bool {
+        self.left() == 0
+    }
+
+    fn left(&self) -> usize {
+        rustix::io::ioctl_fionread(&self.pipe).unwrap() as usize
     }
 }

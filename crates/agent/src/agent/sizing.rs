@@ -2,6 +2,7 @@
 
 use hashferry_control::Sizing;
 use hashferry_protocol::CrewView;
+use hashferry_store::Results;
 
 use super::Site;
 use crate::Event;
@@ -39,8 +40,8 @@ pub fn note(sizing: Sizing, view: &mut CrewView, site: &mut Site) -> Option<Even
             view.longest_request = Some(time);
             None
         }
-        Sizing::NoResults => {
-            view.has_no_results = true;
+        Sizing::NoResults | Sizing::ResizedWork => {
+            view.results = Some(if sizing == Sizing::NoResults { Results::None } else { Results::Resized });
             None
         }
         Sizing::Admitted { need_bytes, safe_point } => {

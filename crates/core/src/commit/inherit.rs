@@ -4,10 +4,12 @@ use hashferry_control::Resume;
 
 use super::by_stream::ByStream;
 use super::saved::{Saved, Source};
-use super::{Commits, LAYERS_STREAM};
+use super::shelves::STREAM_OF;
+use super::{Commits, LAYERS_STREAM, region_stream};
 use crate::layer::Handles;
 use crate::round::Rounds;
-use crate::{Error, Result};
+use crate::shelf::{OldArray, OldShelf};
+use crate::{Buffer, Element, Error, Result};
 
 impl Commits {
     pub(crate) fn inherited_size(&self) -> Option<u32> {
@@ -35,6 +37,14 @@ impl Commits {
         Ok(Saved { commits: self, source: source(image.regions) })
     }
 
+    /// After a resize to more ranks, the old one with this rank's number. A rank that was added finds no region.
+    pub fn own_old_rank(&mut self) -> Result<Saved<'_>> {
+        if self.shares().any(|(rank, _)| *rank == self.rank) {
+            return self.inherited(self.rank);
+        }
+        Ok(Saved { commits: self, source: Source::Nothing })
+    }
+
     /// The handles of an old rank, and the bytes of its arena. None if there was no such rank.
     pub(crate) fn inherited_layers(&mut self, rank: u32) -> Result<(Handles, u64)> {
         if !self.inherited_ranks().contains(&rank) {
@@ -57,5 +67,32 @@ impl Commits {
 
     fn shares(&self) -> impl Iterator<Item = &(u32, Resume)> {
         self.inherited.iter().flat_map(|(_, shares)| shares)
+    }
+}
+
+impl Saved<'_> {
+    /// An old rank's array, to be read in pieces before the first safe point. It is empty if there is none.
+    #[doc(hidden)]
+    pub fn old_array<T: Element>(&mut self, name: &str) -> Result<OldArray> {
+        if self.has(name)? {
+            self.len::<T>(name)?;
+        }
+        Ok(self.old_stream(region_stream(name)))
+    }
+
+    /// The same for a shelf.
+    #[doc(hidden)]
+    pub fn old_shelf(&mut self, name: &str) -> Result<OldShelf> {
+        let stream = self.optional_value(&format!("{STREAM_OF}{name}"))?.unwrap_or_default();
+        let index = self.array_or_empty(&format!("index of {name}"))?;
+        Ok(OldShelf::new(self.old_stream(stream), index, Buffer::new(&self.commits.budget)))
+    }
+
+    fn old_stream(&self, stream: String) -> OldArray {
+        let Source::OldRank { rank, .. } = self.source else { return OldArray { source: None, bytes: 0 } };
+        OldArray {
+            bytes: self.stream_len(&stream),
+            source: self.commits.agent.clone().map(|agent| (agent, rank, stream)),
+        }
     }
 }

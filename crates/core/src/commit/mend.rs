@@ -39,8 +39,8 @@ impl Commits {
         self.checks.is_some()
     }
 
-    /// No cut can mend the commit of another P, so the next must replace it.
-    pub(crate) fn stop_sparing_old_commit(&mut self) {
+    /// Has the next cut replace the commit of another P: no cut can mend that, or it has nothing that the next would lack.
+    pub fn stop_sparing_old_commit(&mut self) {
         self.has_old_commit &= self.needs_old_ranks;
     }
 

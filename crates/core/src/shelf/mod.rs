@@ -9,10 +9,12 @@
 //! | `file` | is that of any other job, and keeps the page cache small |
 //! | [`ShelfReader`] | fetches volumes, and checks each string as it is used |
 //! | `window`, `direct` | bring it the volumes of a shelf that is read again and again, past the page cache |
+//! | [`OldShelf`] | reads an old rank's after a resize |
 //! | [`SolverShelf`] | is a shelf and its reader behind calls that a solver cannot misuse |
 
 mod direct;
 mod file;
+mod old;
 mod plot;
 mod reader;
 mod shortcut;
@@ -28,6 +30,7 @@ use std::sync::Arc;
 use hashferry_control::Edit;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+pub use self::old::{OldArray, OldShelf};
 pub use self::reader::ShelfReader;
 pub use self::solver::SolverShelf;
 use self::stock::SharedStock;

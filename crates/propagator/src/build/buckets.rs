@@ -20,7 +20,7 @@ const TAG_BITS: u32 = 15;
 const SECOND: u16 = 1 << TAG_BITS;
 
 /// A term's two buckets are among so many in a row. Chance would overfill fewer.
-const NEIGHBOURS: u32 = 1024;
+pub const NEIGHBOURS: u32 = 1024;
 
 /// A body starts at any bit, and is read with the rest of so many bytes.
 const WORD_BYTES: usize = 16;
@@ -177,6 +177,14 @@ impl Shape {
         prefetch(bytes, self.start(bucket) + 64);
     }
 
+    /// Fetches what adding a term to a crowded table mostly takes.
+    #[inline(always)]
+    pub fn prefetch_end(&self, bytes: &[u8], hash: u64) {
+        let bucket = self.first(hash).bucket;
+        self.prefetch_tags(bytes, bucket);
+        [1, 65].into_iter().for_each(|back| prefetch(bytes, self.start(bucket + 1) - back));
+    }
+
     #[inline(always)]
     pub fn filing(&self, bytes: &[u8], bit: usize) -> Filing {
         Filing(u64::from_le_bytes(read(bytes, bit / 8)) >> (bit % 8) & low_bits(self.fields.filing_bits))
@@ -328,13 +336,13 @@ impl Buckets<'_> {
     }
 
     /// Finds each seeker a slot. In a full bucket it takes that of another term, which seeks in turn. A term is left over if it
-    /// comes to a bucket before `floor`, or if the turns run out.
+    /// comes to a bucket before `floor`, or if the turns run out. `top` has any first bits that the hashes lack.
     #[inline(always)]
-    pub fn seat(&mut self, seekers: &mut Vec<Seeker>, floor: u32, left_over: &mut Vec<Delivered>) {
+    pub fn seat(&mut self, seekers: &mut Vec<Seeker>, (floor, top): (u32, u64), left_over: &mut Vec<Delivered>) {
         let (slots, mut turn) = (self.shape.slots, 0);
         while !seekers.is_empty() {
             turn += 1;
-            let victim = |term: &Delivered| ((mix(term.hash ^ turn) >> 32) as usize * slots) >> 32;
+            let victim = |term: &Delivered| ((mix(term.hash ^ top ^ turn) >> 32) as usize * slots) >> 32;
             seekers.iter().for_each(|(_, choice)| self.shape.prefetch_tags(self.bytes, choice.bucket));
             for (term, Choice { bucket, .. }) in seekers.iter() {
                 let len = self.head(*bucket).len();

@@ -152,7 +152,7 @@ impl Exchange {
             [&mut self.cursors, &mut self.counts].into_iter().for_each(Buffer::discard);
             cargo.mail.free_spare();
         }
-        cargo.mail.zeros.seal()
+        cargo.mail.zeros.seal(world)
     }
 
     /// Sends the rows that the sweep has listed, some of the notices, and the answers that are due.

@@ -14,9 +14,10 @@ use crate::limits::FILED_ONE_IN;
 impl Build {
     /// Only a build that files no terms can go on with another circuit.
     pub(super) fn draw_fingerprints(&mut self, world: &World, setting: Setting<'_>) -> Result<()> {
+        let homes_size = self.homes_size(world);
         let (seed, lodging, scratch) = (setting.circuit.digest(), self.position.lodging, &mut self.scratch);
         if scratch.seed.replace(seed) != Some(seed) {
-            let homes = if lodging == Lodging::Anywhere { None } else { Homes::find(setting, world.size())? };
+            let homes = if lodging == Lodging::Anywhere { None } else { Homes::find(setting, homes_size)? };
             Fingerprint::set_maps(&mut scratch.block_maps, self.terms.words, seed, homes.as_ref())?;
             scratch.block_mapper.forget();
             scratch.lens.classes.homes = homes.filter(|_| lodging == Lodging::AtHome);
@@ -26,8 +27,7 @@ impl Build {
 
     pub(super) fn widen_fingerprints(&mut self, world: &World, filed: u64) {
         // Homes that are uneven may tell no two keys apart.
-        let lost_bits =
-            if self.position.lodging == Lodging::MovedOut { Lodging::MovedOut.home_bits(world.size()) } else { 0 };
+        let lost_bits = if self.position.lodging == Lodging::MovedOut { self.home_bits(world) } else { 0 };
         self.mail.unsent.width = self.mail.unsent.width.max(Width::needed(filed << lost_bits, self.terms.words));
     }
 
@@ -53,7 +53,7 @@ impl Build {
 
     pub(super) fn packing(&self, world: &World) -> Packing {
         Packing::new(world.size(), self.position.largest_visit, self.mail.unsent.width)
-            .with_lodging(self.position.lodging)
+            .with_lodging(self.position.lodging, self.home_bits(world))
     }
 
     pub(super) fn keeping(&self, setting: Setting<'_>) -> Keeping {

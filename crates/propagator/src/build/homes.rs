@@ -124,9 +124,9 @@ impl Loads {
     }
 
     /// For those of all ranks, which have so many rows and filed terms.
-    pub fn room(&self, [rows, filed]: [u64; 2], processes: u32) -> Room {
+    pub fn room(&self, [rows, filed]: [u64; 2], processes: u32, home_bits: u32) -> Room {
         // Homes that share a rank count as one.
-        let homes = processes.next_power_of_two().min(1 << Lodging::AtHome.home_bits(processes)) as usize;
+        let homes = processes.next_power_of_two().min(1 << home_bits) as usize;
         let processes = u64::from(processes);
         // As if all homes had as much as the fullest.
         let excess = |loads: &[Load; MOST_HOMES]| {
@@ -144,6 +144,15 @@ impl Loads {
 }
 
 impl Build {
+    /// The P for which the homes were cut. Fingerprints have their bits, so a resize leaves them.
+    pub(super) fn homes_size(&self, world: &World) -> u32 {
+        self.homes_size.unwrap_or(world.size())
+    }
+
+    pub(super) fn home_bits(&self, world: &World) -> u32 {
+        self.position.lodging.home_bits(self.homes_size(world))
+    }
+
     /// From now on, terms that are 0 are filed.
     pub(super) fn begin_filing(&mut self, world: &World, setting: Setting<'_>) -> Result<()> {
         self.position.files_zeros = true;

@@ -15,7 +15,12 @@ use super::overflow::Overflow;
 use super::zeros::{LOOKUPS, Zeros};
 
 /// Layouts 1 and 2 had shorter notices under another name. Only their terms afresh are used, and those have no mail.
-const NOTICES: &str = "notices to send";
+pub const NOTICES: &str = "notices to send";
+pub const WIDTH: &str = "width of fingerprints";
+pub const TAILS: &str = "unsent tails";
+pub const ASKED: &str = "asked ranks";
+pub const OWED: &str = "owed answers";
+pub const ASKERS: &str = "asking ranks";
 
 /// A survey looks at one notice in so many.
 const SAMPLED_ONE_IN: usize = 32;
@@ -138,28 +143,28 @@ impl Mail {
     }
 
     pub fn restore(world: &mut World) -> Result<Self> {
-        let width = world.saved().optional_value("width of fingerprints")?.unwrap_or_default();
+        let width = world.saved().optional_value(WIDTH)?.unwrap_or_default();
         if !world.saved().has(NOTICES)? {
             return Self::new(world, width);
         }
-        let tails = if width == Width::Wide { world.restore("unsent tails")? } else { Buffer::new(world.budget()) };
+        let tails = if width == Width::Wide { world.restore(TAILS)? } else { Buffer::new(world.budget()) };
         Ok(Self {
             unsent: Unsent { width, notices: world.restore(NOTICES)?, tails, overflow: Overflow::restore(world)? },
-            asked: world.restore("asked ranks")?,
-            owed: world.restore("owed answers")?,
-            askers: world.restore("asking ranks")?,
+            asked: world.restore(ASKED)?,
+            owed: world.restore(OWED)?,
+            askers: world.restore(ASKERS)?,
             zeros: Zeros::restore(world)?,
             inbox: Inbox::new(),
         })
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        save.value("width of fingerprints", &self.unsent.width)
+        save.value(WIDTH, &self.unsent.width)
             .rewrite(NOTICES, &self.unsent.notices)
-            .rewrite("unsent tails", &self.unsent.tails)
-            .rewrite("asked ranks", &self.asked)
-            .rewrite("owed answers", &self.owed)
-            .rewrite("asking ranks", &self.askers);
+            .rewrite(TAILS, &self.unsent.tails)
+            .rewrite(ASKED, &self.asked)
+            .rewrite(OWED, &self.owed)
+            .rewrite(ASKERS, &self.askers);
         self.unsent.overflow.iter().for_each(|overflow| overflow.save(save));
         self.zeros.save(save);
     }

@@ -49,6 +49,7 @@ mod notice;
 mod overflow;
 mod reach;
 mod report;
+mod resizing;
 mod rotations;
 mod row;
 mod saving;
@@ -132,6 +133,8 @@ pub struct Build {
     counts_leaks: bool,
     backoff: Backoff,
     cap: Option<Cap>,
+    /// The P for which the homes were cut, if that was before a resize.
+    homes_size: Option<u32>,
     scratch: Scratch,
 }
 
@@ -148,6 +151,7 @@ impl Build {
             counts_leaks: false,
             backoff: Backoff::default(),
             cap: None,
+            homes_size: None,
         })
     }
 

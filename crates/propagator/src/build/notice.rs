@@ -115,8 +115,8 @@ impl Packing {
         }
     }
 
-    pub fn with_lodging(self, lodging: Lodging) -> Self {
-        let kept_bits = if lodging == Lodging::AtHome { lodging.home_bits(self.processes as u32) } else { 0 };
+    pub fn with_lodging(self, lodging: Lodging, home_bits: u32) -> Self {
+        let kept_bits = if lodging == Lodging::AtHome { home_bits } else { 0 };
         Self { lodging, mixed: u32::MAX >> kept_bits, ..self }
     }
 
@@ -155,7 +155,7 @@ impl Packing {
     /// Fills its [`bytes`](Self::bytes) with a notice for its owner.
     #[inline(always)]
     pub fn write(self, notice: &Notice, tail: Tail, bytes: &mut [u8]) {
-        let rest = u64::from(self.place(notice) as u32 >> (u32::BITS - self.rest_bits));
+        let rest = self.rest_of(self.place(notice));
         let head = (rest << self.width.tail_bits() | u64::from(tail)) << 1 | u64::from(notice.files());
         // Terms move out in the order of their old hashes, and must fill the new table evenly.
         let hash = if self.lodging == Lodging::MovedOut { mix(notice.hash) } else { notice.hash };
@@ -165,10 +165,28 @@ impl Packing {
         }
     }
 
+    /// The owner and the [rest](Delivered::rest) of a term that a rank had under a packing of this width for another P.
+    #[inline(always)]
+    pub fn take_over(self, old: Self, old_rank: u32, rest: u64) -> (u32, u64) {
+        let (tail_bits, place) = (self.width.tail_bits(), u64::from(old.placed(old_rank, rest)) * self.processes);
+        ((place >> 32) as u32, self.rest_of(place) << tail_bits | rest & low_bits(tail_bits))
+    }
+
+    #[inline(always)]
+    fn rest_of(self, place: u64) -> u64 {
+        u64::from(place as u32 >> (u32::BITS - self.rest_bits))
+    }
+
+    /// The number that [`place`](Self::place) has multiplied by P, for a term that a rank holds.
+    #[inline(always)]
+    fn placed(self, rank: u32, rest: u64) -> u32 {
+        let place = u64::from(rank) << 32 | rest >> self.width.tail_bits() << (u32::BITS - self.rest_bits);
+        place.div_ceil(self.processes) as u32
+    }
+
     /// The notice that would file a term again, which this rank holds. Terms must not have moved out.
     pub fn notice_of(self, rank: u32, term: Delivered) -> (Notice, Tail) {
-        let place = u64::from(rank) << 32 | term.rest >> self.width.tail_bits() << (u32::BITS - self.rest_bits);
-        let high = place.div_ceil(self.processes) as u32 ^ term.hash as u32 & self.mixed;
+        let high = self.placed(rank, term.rest) ^ term.hash as u32 & self.mixed;
         let tail = term.rest & low_bits(self.width.tail_bits());
         (Notice { hash: term.hash, high, errand: to_six(term.filing.0 << 1) }, tail as Tail)
     }
@@ -190,6 +208,22 @@ impl Packing {
 mod tests {
     use super::*;
     use crate::build::row::VISIT_BITS;
+
+    #[test]
+    fn a_filed_term_is_taken_over_as_if_it_had_been_filed_at_the_new_size() {
+        let lodgings = [Lodging::Anywhere, Lodging::AtHome, Lodging::MovedOut];
+        for (number, sizes) in (0..20_000).zip([[1, 2], [3, 7], [512, 4096], [4097, 65_535]].into_iter().cycle()) {
+            let (width, lodging) = ([Width::Narrow, Width::Wide][number / 4 % 2], lodgings[number % 3]);
+            let print = Fingerprint { low: mix(number as u64), high: mix(!(number as u64)) as u32 };
+            let (notice, tail) = (Notice::new(print, false, Filing(2)), 0xABCD * u16::from(width == Width::Wide));
+            let [(old, old_rank, filed), (new, rank, expected)] = sizes.map(|size| {
+                let (packing, mut bytes) = (Packing::new(size, 9, width).with_lodging(lodging, 5), [0; 24]);
+                packing.write(&notice, tail, &mut bytes[..packing.bytes(&notice)]);
+                (packing, packing.owner(&notice) as u32, packing.take(&mut &bytes[..]).unwrap().0)
+            });
+            assert_eq!((new.take_over(old, old_rank, filed.rest), filed.hash), ((rank, expected.rest), expected.hash));
+        }
+    }
 
     #[test]
     fn an_owner_tells_neighbouring_fingerprints_apart_and_gets_the_whole_visit() {

@@ -8,7 +8,7 @@ use zerocopy::{FromBytes, IntoBytes};
 use super::fingerprint::Tail;
 use super::notice::Notice;
 
-const SHELF: &str = "shelved notices";
+pub const SHELF: &str = "shelved notices";
 const COUNT: &str = "count of shelved notices";
 const STRING_BYTES: usize = 32 << 10;
 
@@ -78,15 +78,19 @@ impl Overflow {
             self.reader.insert(self.shelf.reader()?).start(0..self.shelf.len(), 0..0);
         }
         let run = self.reader.as_mut().expect("it was made").take(take_run)?.flatten();
-        let [run, its_tails] = run.ok_or_else(|| Error::Malformed("shelved notices do not decode".into()))?;
-        notices.extend_by(run.len() / size_of::<Notice>())?.as_mut_bytes().copy_from_slice(run);
-        tails.extend_by(its_tails.len() / size_of::<Tail>())?.as_mut_bytes().copy_from_slice(its_tails);
-        self.len -= run.len() / size_of::<Notice>();
-        Ok(())
+        append_run(run, notices, tails).map(|count| self.len -= count)
     }
 }
 
-fn take_run<'a>(bytes: &mut &'a [u8]) -> Option<[&'a [u8]; 2]> {
+/// Returns the number of its notices.
+pub fn append_run(run: Option<[&[u8]; 2]>, notices: &mut Buffer<Notice>, tails: &mut Buffer<Tail>) -> Result<usize> {
+    let [run, its_tails] = run.ok_or_else(|| Error::Malformed("shelved notices do not decode".into()))?;
+    notices.extend_by(run.len() / size_of::<Notice>())?.as_mut_bytes().copy_from_slice(run);
+    tails.extend_by(its_tails.len() / size_of::<Tail>())?.as_mut_bytes().copy_from_slice(its_tails);
+    Ok(run.len() / size_of::<Notice>())
+}
+
+pub fn take_run<'a>(bytes: &mut &'a [u8]) -> Option<[&'a [u8]; 2]> {
     let [notices, tails] = <[u32; 2]>::read_from_bytes(bytes.split_off(..8)?).ok()?.map(|count| count as usize);
     Some([bytes.split_off(..notices * size_of::<Notice>())?, bytes.split_off(..tails * size_of::<Tail>())?])
 }

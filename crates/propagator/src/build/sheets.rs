@@ -10,6 +10,9 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::row::Form;
 
+pub const SHEETS: &str = "sheets of terms";
+pub const LABELS: &str = "labels of sheets";
+
 /// A sheet has this size, or that of eight of the longest rows. Each pile leaves half of one unused.
 pub const SHEET_BYTES: usize = 2048;
 
@@ -92,14 +95,13 @@ impl Sheets {
     }
 
     pub fn restore(&mut self, world: &mut World) -> Result<()> {
-        (self.bytes, self.labels) =
-            (world.restore("sheets of terms")?.read_in_order(), world.restore("labels of sheets")?);
+        (self.bytes, self.labels) = (world.restore(SHEETS)?.read_in_order(), world.restore(LABELS)?);
         self.rows = self.labels.iter().map(|label| usize::from(label.rows)).sum();
         Ok(())
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        save.rewrite("sheets of terms", &self.bytes).rewrite("labels of sheets", &self.labels);
+        save.rewrite(SHEETS, &self.bytes).rewrite(LABELS, &self.labels);
     }
 
     /// Those that the labels know of.
@@ -152,6 +154,14 @@ impl Sheets {
             sheet
         };
         Ok(Pile { next: sheet * self.sheet_bytes, room: (self.sheet_bytes - SLACK) as u32, rows: 0 })
+    }
+
+    /// Adds a sheet of another pool, outside of any pile.
+    pub fn push(&mut self, label: Label, bytes: &[u8]) -> Result<()> {
+        let start = self.add_sheet(Pile::EMPTY, label.form)?.next;
+        self.bytes[start..][..bytes.len()].copy_from_slice(bytes);
+        self.label_top(Pile { next: start, room: 0, rows: label.rows.into() });
+        Ok(())
     }
 
     /// Drops a sheet's rows. It is the next to be used, while it is still in the cache.

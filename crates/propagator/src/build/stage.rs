@@ -17,7 +17,7 @@ use super::scratch::Scratch;
 use super::survey::{Survey, Tally};
 use super::sweep::{self, Fate};
 use super::work::Bounds;
-use super::{Build, Setting};
+use super::{Build, Cosines, Setting};
 use crate::record::Ids;
 use crate::{Algebra, limits};
 
@@ -88,7 +88,7 @@ impl Build {
             self.undo()?;
         } else if setting.is_recorded && all.largest_visit >> self.terms.form().visit_bits() != 0 {
             self.undo()?;
-            self.terms.lengthen_visits()?;
+            self.terms.lengthen_visits(Cosines::Applied)?;
         } else if let Some(cap) = &mut self.cap
             && !cap.accepts(world, first, &self.scratch.work.additions, self.terms.len())?
         {
@@ -116,7 +116,7 @@ impl Build {
         own.sample(&self.terms, lens, &mut exchange.sweep.listed, keeping == Keeping::Rows, &mut loads)?;
         let all = if self.position.lodging == Lodging::AtHome {
             self.mail.unsent.sample(&mut loads);
-            own.add_up_with(world, loads)?
+            own.add_up_with(world, loads, self.home_bits(world))?
         } else {
             own.add_up(world)?
         };
@@ -124,7 +124,8 @@ impl Build {
         require!(is_numbered, "a process has under 2^32 visits in a build; use more processes");
         let visit_bits = VISIT_BITS.min(Ids::of(world).most_bits());
         require!(all.largest_visit >> visit_bits == 0, "a build has at most 2^{visit_bits} visits");
-        self.position.largest_visit = all.largest_visit;
+        // A resize can lower it, but the table of zeros never shrinks.
+        self.position.largest_visit = self.position.largest_visit.max(all.largest_visit);
         Ok(all)
     }
 

@@ -130,7 +130,7 @@ impl Tally {
     }
 
     /// The same while zeros have homes. Other builds are spared the longer reduction.
-    pub fn add_up_with(self, world: &mut World, loads: Loads) -> Result<Self> {
+    pub fn add_up_with(self, world: &mut World, loads: Loads, home_bits: u32) -> Result<Self> {
         #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
         #[repr(C)]
         struct Both(Tally, Loads);
@@ -138,7 +138,7 @@ impl Tally {
         let mut all = [Both(self, loads)];
         world.all_reduce(&mut all, |a, b| Both(Self::sum(&a.0, &b.0), a.1.and(&b.1)))?;
         let [Both(all, loads)] = all;
-        let room = loads.room([all.rows, all.filed], world.size());
+        let room = loads.room([all.rows, all.filed], world.size(), home_bits);
         Ok(Self { room: [room.for_rows, room.for_zeros].map(u32::from), ..all })
     }
 
@@ -208,7 +208,7 @@ fn a_flood_and_an_uneven_home_show_among_trillions_of_rows() {
         (own_loads.rows, own_loads.notices) = (own.acted_by_part, own.acted_by_part);
         let doubled = |(all, loads): (Tally, Loads), _| (Tally::sum(&all, &all), loads.and(&loads));
         let (all, loads) = (0..PROCESSES.ilog2()).fold((own, own_loads), doubled);
-        let room = loads.room([rows, 0], PROCESSES);
+        let room = loads.room([rows, 0], PROCESSES, u8::BITS);
         [all.has_flood(limit as f64), room.for_rows, room.for_zeros]
     };
     assert_eq!(survey(limit), [false, true, true]);

@@ -11,9 +11,14 @@ use hashferry_packed::ways::Fork;
 use super::first_order::FirstOrder;
 use super::lens::Numbers;
 use super::listed::{Batch, Front, Listed, Picked};
-use super::row::{self, Form, VALUE_BYTES};
+use super::live::Cosines;
+use super::row::{self, Form, SETTLED_TAG, VALUE_BYTES};
 use super::sheets::{Pile, Sheets};
 use crate::limits::{BATCH, MOST_PLAIN_WORDS};
+
+pub const FORM: &str = "form of terms";
+pub const LARGEST_SINE: &str = "largest sine";
+pub const RECENT_SINES: &str = "recent sines";
 
 /// While a sweep copies rows, it fetches those that lie so far ahead.
 const AHEAD_BYTES: usize = 16 << 10;
@@ -36,7 +41,7 @@ pub struct Terms {
     /// That by which rows are [quiet](Form::QUIET). The last sweep has met no larger.
     pub largest_sine: f64,
     /// The last few sweeps, and the largest that they have met.
-    recent_sines: (u32, f64),
+    pub recent_sines: (u32, f64),
     /// The most of a path that any gate of the circuit hands on, once there are first orders.
     pub largest_share: Option<f64>,
     gfni: Option<Gfni>,
@@ -59,7 +64,7 @@ impl Terms {
         )
     }
 
-    fn of_form(budget: &Budget, words: usize, form: Form) -> Self {
+    pub fn of_form(budget: &Budget, words: usize, form: Form) -> Self {
         let keys = if form.has(Form::FOLDED) { Keys::folded(words) } else { Keys::plain(words) };
         let sheets = Sheets::new(budget, Form::ALL.head_bytes() + keys.most_bytes());
         Self {
@@ -79,16 +84,16 @@ impl Terms {
     }
 
     pub fn restore(world: &mut World, words: usize) -> Result<Self> {
-        let form = world.restore::<Form>("form of terms")?.first().copied().unwrap_or(Form::BARE);
+        let form = world.restore::<Form>(FORM)?.first().copied().unwrap_or(Form::BARE);
         let mut terms = Self::of_form(world.budget(), words, form);
-        terms.largest_sine = world.restore_value("largest sine")?.unwrap_or_default();
-        terms.recent_sines = world.saved().optional_value("recent sines")?.unwrap_or_default();
+        terms.largest_sine = world.restore_value(LARGEST_SINE)?.unwrap_or_default();
+        terms.recent_sines = world.saved().optional_value(RECENT_SINES)?.unwrap_or_default();
         terms.sheets.restore(world).map(|()| terms)
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
-        save.value("largest sine", &self.largest_sine).value("recent sines", &self.recent_sines);
-        self.sheets.save(save.rewrite("form of terms", std::slice::from_ref(&self.form)));
+        save.value(LARGEST_SINE, &self.largest_sine).value(RECENT_SINES, &self.recent_sines);
+        self.sheets.save(save.rewrite(FORM, std::slice::from_ref(&self.form)));
     }
 
     #[inline(always)]
@@ -141,12 +146,18 @@ impl Terms {
 
     /// Adds a term, with its value after the last stage.
     pub fn push(&mut self, key: &[u64], value: f64, visit: u64) -> Result<()> {
-        self.add(NewTerm { key, numbers: Numbers { value, first_order: FirstOrder::default() }, visit })
+        self.add(
+            NewTerm { key, numbers: Numbers { value, first_order: FirstOrder::default() }, visit },
+            Cosines::Applied,
+        )
     }
 
     #[inline(never)]
-    fn add(&mut self, term: NewTerm<'_>) -> Result<()> {
-        self.extend([term])
+    fn add(&mut self, term: NewTerm<'_>, cosines: Cosines) -> Result<()> {
+        match cosines {
+            Cosines::Applied => self.extend([term]),
+            Cosines::Due => self.extend_pile(self.due, self.form, [term]).map(|pile| self.due = pile),
+        }
     }
 
     #[inline(always)]
@@ -158,8 +169,7 @@ impl Terms {
     /// Adds a term that has no visit, with its value before the last stage.
     pub fn push_due(&mut self, key: &[u64], value: f64) -> Result<()> {
         let numbers = Numbers { value, first_order: FirstOrder::default() };
-        self.due = self.extend_pile(self.due, self.form, [NewTerm { key, numbers, visit: 0 }])?;
-        Ok(())
+        self.add(NewTerm { key, numbers, visit: 0 }, Cosines::Due)
     }
 
     #[inline(always)]
@@ -249,18 +259,18 @@ impl Terms {
 
     /// `rename` sets a key's image, and says whether the value changes its sign. The rows must be settled, with no first orders.
     pub fn rename(&mut self, rename: &dyn Fn(&[u64], &mut [u64]) -> bool) -> Result<()> {
-        self.rewrite(self.form, rename)
+        self.rewrite(self.form, Cosines::Applied, rename)
     }
 
-    /// Gives all visits one more byte. No cosines may be due.
-    pub fn lengthen_visits(&mut self) -> Result<()> {
-        self.rewrite(self.form.with_longer_visit(), &|key, image| {
+    /// Gives all visits one more byte. `cosines` says whether any row may be due the last stage's.
+    pub fn lengthen_visits(&mut self, cosines: Cosines) -> Result<()> {
+        self.rewrite(self.form.with_longer_visit(), cosines, &|key, image| {
             image.copy_from_slice(key);
             false
         })
     }
 
-    fn rewrite(&mut self, form: Form, rename: &dyn Fn(&[u64], &mut [u64]) -> bool) -> Result<()> {
+    fn rewrite(&mut self, form: Form, cosines: Cosines, rename: &dyn Fn(&[u64], &mut [u64]) -> bool) -> Result<()> {
         let ([mut key, mut image], mut listed) = ([(); 2].map(|()| vec![0; self.words]), Listed::new(&self.budget));
         self.close_gaps();
         let old = std::mem::replace(&mut self.form, form);
@@ -272,7 +282,11 @@ impl Terms {
                 self.keys.unpack(&self.sheets.bytes[place..], &mut key);
                 let (mut numbers, visit) = (Numbers::of(&batch, entry), row::visit(&self.sheets.bytes, place, old));
                 numbers.value *= if rename(&key, &mut image) { -1.0 } else { 1.0 };
-                self.add(NewTerm { key: &image, numbers, visit })?;
+                let is_due = cosines == Cosines::Due && batch.tags[entry] & u32::from(SETTLED_TAG) == 0;
+                self.add(
+                    NewTerm { key: &image, numbers, visit },
+                    if is_due { Cosines::Due } else { Cosines::Applied },
+                )?;
             }
             self.sheets.free(sheet);
         }

@@ -3,11 +3,13 @@
 //! It is a hash table of [`Buckets`] that grows in place and in small steps. Most only give each bucket more slots, which reads no term.
 //! See `journal/table-of-zeros.md`.
 
+mod resizing;
 mod saving;
 
 use hashferry_core::{Buffer, Result, World, prefetch};
 use multiversion::multiversion;
 
+pub use self::resizing::OldZeros;
 use self::saving::History;
 use super::buckets::{Buckets, Choice, Fields, MOST_SLOTS, Shape};
 use super::notice::{Delivered, Filing, Packing};
@@ -92,12 +94,7 @@ impl Zeros {
         notices: &[Delivered; LOOKUPS],
         count: usize,
     ) -> Result<[Filing; LOOKUPS]> {
-        if 100 * (self.taken + count) > FULL_PERCENT * self.shape.all_slots() {
-            let slots = (100 * (self.taken + count)).div_ceil(GROWN_PERCENT);
-            self.grow(Fields::of(packing), slots.max(FEW_SLOTS.min(2 * slots)))?;
-        } else if Fields::of(packing) != self.shape.fields {
-            self.grow(Fields::of(packing), 0)?;
-        }
+        self.make_room(packing, count)?;
         let mut earlier = [Filing::NONE; LOOKUPS];
         let new = look_up(&self.shape, &mut self.bytes, (notices, count), &mut earlier);
         self.filed += notices[..count].iter().filter(|notice| notice.filing != Filing::NONE).count();
@@ -107,9 +104,19 @@ impl Zeros {
         self.add(&terms).map(|()| earlier)
     }
 
+    /// For so many more terms, and for this packing's fields.
+    #[inline(always)]
+    fn make_room(&mut self, packing: Packing, count: usize) -> Result<()> {
+        if 100 * (self.taken + count) > FULL_PERCENT * self.shape.all_slots() {
+            let slots = (100 * (self.taken + count)).div_ceil(GROWN_PERCENT);
+            return self.grow(Fields::of(packing), slots.max(FEW_SLOTS.min(2 * slots)));
+        }
+        if Fields::of(packing) == self.shape.fields { Ok(()) } else { self.grow(Fields::of(packing), 0) }
+    }
+
     /// The table must lack them.
     fn add(&mut self, terms: &[Delivered]) -> Result<()> {
-        let left_over = add(&self.shape, &mut self.bytes, terms);
+        let left_over = add(&self.shape, &mut self.bytes, terms, 0);
         self.make_room_for(left_over)?;
         self.history.note_terms(self.shape.fields, terms)
     }
@@ -152,9 +159,10 @@ impl Zeros {
         self.bytes.set_len(shape.bytes_of(shape.buckets))?;
         self.shape = shape;
         if (old.fields, old.buckets) == (shape.fields, shape.buckets) && waiting.is_empty() {
-            widen([&old, &shape], &mut self.bytes);
+            widen([&old, &shape], old.buckets, &mut self.bytes);
             return Ok(());
         }
+        self.history.end();
         rehash(&old, &shape, &mut self.bytes, &mut waiting);
         self.make_room_for(waiting)
     }
@@ -204,15 +212,15 @@ fn look_up(
     new
 }
 
-/// Returns those that have found no slot.
+/// Returns those that have found no slot. `top` has any first bits that their hashes lack.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
-fn add(shape: &Shape, bytes: &mut [u8], terms: &[Delivered]) -> Vec<Delivered> {
+fn add(shape: &Shape, bytes: &mut [u8], terms: &[Delivered], top: u64) -> Vec<Delivered> {
     let (mut table, mut seekers, mut left_over) =
         (Buckets { shape, bytes }, Vec::with_capacity(terms.len()), Vec::new());
     for term in terms {
         table.add(term, &mut seekers);
     }
-    table.seat(&mut seekers, 0, &mut left_over);
+    table.seat(&mut seekers, (0, top), &mut left_over);
     left_over
 }
 
@@ -226,9 +234,9 @@ fn prefetch_bucket(bytes: &[u8], start: usize) {
     (0..8).for_each(|line| prefetch(bytes, start + 64 * line));
 }
 
-/// Moves the buckets apart, for more slots in each.
-fn widen([old, new]: [&Shape; 2], bytes: &mut [u8]) {
-    for bucket in (0..old.buckets).rev() {
+/// Moves so many buckets apart, for more slots in each.
+fn widen([old, new]: [&Shape; 2], buckets: u32, bytes: &mut [u8]) {
+    for bucket in (0..buckets).rev() {
         [old, new].into_iter().for_each(|shape| prefetch_before(shape, bytes, bucket));
         bytes.copy_within(old.bodies_at(bucket)..old.start(bucket + 1), new.bodies_at(bucket));
         bytes.copy_within(old.start(bucket)..old.bodies_at(bucket), new.start(bucket));
@@ -252,12 +260,12 @@ fn rehash(old: &Shape, shape: &Shape, bytes: &mut [u8], waiting: &mut Vec<Delive
             if shape.first(term.hash).bucket < floor { waiting.push(*term) } else { table.add(term, &mut seekers) }
         }
         if seekers.len() >= LOOKUPS {
-            table.seat(&mut seekers, floor, waiting);
+            table.seat(&mut seekers, (floor, 0), waiting);
         }
     }
     (0..floor).for_each(|bucket| table.clear(bucket));
     waiting.drain(..).for_each(|term| table.add(&term, &mut seekers));
-    table.seat(&mut seekers, 0, waiting);
+    table.seat(&mut seekers, (0, 0), waiting);
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_control::Level;
-use hashferry_store::{Adoption, Commit, Epoch, Point, Record, uneven_safe_points};
+use hashferry_store::{Adoption, Commit, Epoch, Point, Record, Results, uneven_safe_points};
 
 use super::Loans;
 use super::going_back::{Leave, RecapFrom};
@@ -612,15 +612,14 @@ impl Attempt {
             Judgement::Wait(why) | Judgement::Lost(why) if can_rebuild => {
                 self.leave_commit((commit, why), Leave::Rebuild, works, directive)
             }
-            Judgement::Lost(what) if directive.has_stored_recap && !self.config.shared_storage => {
-                let way = format!(
-                    "The job's grown steps are still stored, and a launch with -n {} and --points, and no --accept-loss, \
-                     builds it again with them",
-                    commit.processes
-                );
-                Err(Turn::End(Err(recovery::loss(&format!("{what}. {way}")))))
+            // The user's leave for other last bits must not cost the grown steps too.
+            Judgement::GoBack { what, .. } if can_rebuild && directive.stake.results == Results::Resized => {
+                self.leave_commit((commit, what), Leave::Rebuild, works, directive)
             }
-            Judgement::Lost(what) => Err(Turn::End(Err(recovery::loss(&what)))),
+            Judgement::Lost(what) => {
+                let note = self.config.note_on_rebuilding(commit.processes, directive);
+                Err(Turn::End(Err(recovery::loss(&format!("{what}{note}")))))
+            }
             Judgement::Wait(why) => Err(Turn::TooFew(why)),
             Judgement::End(error) => Err(Turn::End(Err(error))),
             Judgement::GoBack { what, older } => {

@@ -56,6 +56,7 @@ impl Attempt {
         let Some(recap) = recap else { return Err(Turn::LacksRanks(why)) };
         let outcome = match directive.stake.results {
             Results::Unique => "its grown steps stay the same, but the job file's finished points are lost",
+            Results::Resized => "its grown steps stay the same, but later answers may have other last bits",
             _ => "its answers stay the same",
         };
         directive.notices.push(format!("warning: {why}; the job builds again from round 0, and {outcome}"));

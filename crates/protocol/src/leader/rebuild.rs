@@ -23,11 +23,24 @@ impl Config {
         let is_allowed = match self.rebuild {
             Rebuild::Never => false,
             Rebuild::IfQuick => directive.experience.has_seen_start,
-            Rebuild::Always => directive.stake.results != Results::Unique,
+            Rebuild::Always => directive.stake.results < Results::Unique,
             // Its steps weigh more than any result. A launcher that has read them has them too.
             Rebuild::WithRecap => directive.has_stored_recap || directive.experience.proven_budget_bytes > 0,
         };
-        is_allowed && self.machines() > 1 && !self.shared_storage
+        let has_leave = directive.stake.results != Results::Resized || self.accept_loss;
+        is_allowed && has_leave && self.machines() > 1 && !self.shared_storage
+    }
+
+    /// What to add to the loss of a commit of so many processes, in a job that does not build again.
+    pub(super) fn note_on_rebuilding(&self, processes: u32, directive: &Directive) -> String {
+        const RESIZED: &str = ". Its build has gone on after a resize, so a new one would give other last bits";
+        let launch = format!(". The job's grown steps are still stored, and a launch with -n {processes} and --points");
+        match (directive.stake.results == Results::Resized, directive.has_stored_recap && !self.shared_storage) {
+            (false, false) => String::new(),
+            (false, true) => format!("{launch}, and no --accept-loss, builds it again with them"),
+            (true, false) => RESIZED.into(),
+            (true, true) => format!("{RESIZED}{launch} and --accept-loss builds it again with them"),
+        }
     }
 }
 

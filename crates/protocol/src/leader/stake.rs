@@ -82,9 +82,7 @@ fn update(config: &Config, directive: &mut Directive, crews: &[&CrewView], time:
     stake.need_bytes = crews.iter().map(|crew| crew.need_bytes).fold(stake.need_bytes, u64::max);
     let admitted_bytes = &mut directive.experience.admitted_bytes;
     *admitted_bytes = crews.iter().find_map(|crew| crew.admitted_bytes).or(*admitted_bytes);
-    if crews.iter().any(|crew| crew.has_no_results) {
-        stake.results = Results::None;
-    }
+    stake.results = crews.iter().find_map(|crew| crew.results).unwrap_or(stake.results);
     if crews.iter().any(|crew| crew.trial_until == u64::MAX) {
         stake.trial_bytes = stake.trial_bytes.max(directive.progress.rss_bytes);
     } else if directive.commits.proposed.is_some() || longest_request.is_some() {

@@ -6,7 +6,7 @@ use super::afresh::Reader;
 use super::circuit::{Header, Payload};
 use super::layout::Layout;
 use super::readouts::{STOP_BYTES, SUM_BYTES};
-use super::serving::noted_need;
+use super::serving::{has_moved, noted_need};
 use super::strings::Strings;
 use crate::job::{ErrorFields, Method, PauliJob};
 
@@ -94,14 +94,25 @@ impl Sizer {
 
 /// Admits the job, or begins its trial.
 pub fn begin(world: &mut World, header: &Header, propagator: &Propagator<Strings>) -> Result<()> {
-    if header.mode.serve && !propagator.has_results() {
-        hashferry::engine::admission(world).report_no_results()?;
-    }
+    report_if_repeatable(world, header, propagator)?;
     // Its notes begin with the answer at its own point, and no count says what the next line takes.
     let grows = header.method == Method::Afresh && header.mode.serve;
-    let need_bytes = header.mode.need_bytes.or(noted_need(world, header, propagator)?);
+    if propagator.has_resized_work() && has_moved(header, propagator) && header.mode.serve {
+        // A count of the job's own build would drop that work.
+        return world.admit_for_now(0);
+    }
+    // A count is of a build that had one P from its start, and so other stages.
+    let counted_bytes =
+        header.mode.need_bytes.filter(|_| header.method == Method::Afresh || !propagator.has_resized_work());
+    let need_bytes = counted_bytes.or(noted_need(world, header, propagator)?);
     let is_admitted = (grows && propagator.notes_bytes() > 0) || world.admit_or_begin_trial(need_bytes)?;
     if grows && is_admitted { world.admit_for_now(0) } else { Ok(()) }
+}
+
+/// Tells the agents if a job that serves would lose nothing by building again. The last commit must have the propagator's state.
+pub fn report_if_repeatable(world: &World, header: &Header, propagator: &Propagator<Strings>) -> Result<()> {
+    let is_repeatable = header.mode.serve && !propagator.has_results() && !propagator.has_resized_work();
+    if is_repeatable { hashferry::engine::admission(world).report_no_results() } else { Ok(()) }
 }
 
 /// With no gradient, a job's own points are its trial, and it fits if they have kept the budget.
@@ -142,7 +153,8 @@ pub fn try_out(
     if !header.mode.serve && propagator.has_finished(header.points) {
         return world.admit(0).map(|()| true);
     }
-    let skips_old_points = header.method != Method::Replayed && world.inherited_size().is_some();
+    let skips_old_work =
+        propagator.has_resized_work() || (header.method != Method::Replayed && world.inherited_size().is_some());
     if header.method != Method::Afresh {
         propagator.measure(world)?;
     }
@@ -150,11 +162,11 @@ pub fn try_out(
         reader.propagate_all(world, payload, propagator)?;
     }
     let count = propagator.measure_so_far(world)?;
-    // A resumed job was measured only for its evaluations, a resized one without the points that it had propagated, and one
+    // A resumed job was measured only for its evaluations, a resized one without the work that it has kept, and one
     // that serves only at its first point. None is a count for another launch.
     let skips_points = header.mode.serve && header.method != Method::Replayed && header.points > 1;
     let terms: u64 = propagator.known_summary().map_or(0, |summary| summary.terms);
-    if world.rank() == 0 && !world.is_resumed() && !skips_points && !skips_old_points {
+    if world.rank() == 0 && !world.is_resumed() && !skips_points && !skips_old_work {
         world.report_count(postcard::to_stdvec(&(count, terms)).expect("plain numbers serialise"))?;
     }
     if header.mode.only_counts {

@@ -29,6 +29,7 @@ mod pauses;
 mod placement;
 mod proxy;
 mod rebuilds;
+mod resized_builds;
 mod resumed_builds;
 mod schedules;
 mod served_stops;

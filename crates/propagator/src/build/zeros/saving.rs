@@ -4,6 +4,8 @@
 //! a log on the disk gets the new terms and the steps of growth, which put each term into the same slot when they are repeated. A
 //! later cut writes just the filings, in the order of the slots.
 //!
+//! A step that moves all terms, about one for each doubling, ends the log. So a [resize](super::resizing) can read a table in slices.
+//!
 //! A tail that an old term has gained since the first cut is lost in a restart. The stated chance of a collision counts on none.
 
 use std::sync::atomic::AtomicBool;
@@ -17,11 +19,13 @@ use super::{LOOKUPS, Zeros};
 use crate::build::buckets::{Buckets, Fields, Shape};
 use crate::build::notice::{Delivered, Filing};
 
-const SHAPE: &str = "shape of zeros";
-const BUCKETS: &str = "buckets of zeros";
-const LOG: &str = "later zeros";
-const FILINGS: &str = "filings of zeros";
-const COUNTS: &str = "counts of zeros";
+pub const SHAPE: &str = "shape of zeros";
+pub const BUCKETS: &str = "buckets of zeros";
+pub const LOG: &str = "later zeros";
+pub const FILINGS: &str = "filings of zeros";
+pub const COUNTS: &str = "counts of zeros";
+/// The log has no step that moves terms beyond their neighbours. That of an earlier release may.
+pub const IS_LOCAL: &str = "later zeros stay near";
 
 /// A smaller table is always written whole, and is spared the log's memory.
 const LEAST_LOGGED_BYTES: usize = 1 << 20;
@@ -39,15 +43,33 @@ pub struct History {
     is_kept: AtomicBool,
     /// Stands for the log's memory before and after, so that a job's need does not depend on when it is cut.
     room: Reservation,
+    /// It goes on as those of earlier releases did.
+    #[cfg(test)]
+    never_ends: bool,
+}
+
+fn new_log(world: &World) -> Shelf {
+    Shelf::new(world, LOG, Shelving::Disk).prepaid()
 }
 
 impl History {
     pub fn new(world: &World) -> Result<Self> {
         Ok(Self {
-            log: Shelf::new(world, LOG, Shelving::Disk).prepaid(),
+            log: new_log(world),
             is_kept: false.into(),
             room: world.budget().reserve(0)?,
+            #[cfg(test)]
+            never_ends: false,
         })
+    }
+
+    /// The next cut writes the whole table.
+    pub fn end(&mut self) {
+        #[cfg(test)]
+        if self.never_ends {
+            return;
+        }
+        *self.is_kept.get_mut() = false;
     }
 
     fn suits(&self, table_bytes: usize) -> bool {
@@ -86,12 +108,12 @@ impl History {
 }
 
 /// An entry of the log.
-enum Entry {
+pub enum Entry {
     Growth(Fields, usize),
     Terms(usize),
 }
 
-fn take_entry(bytes: &mut &[u8], fields: Fields, terms: &mut [Delivered; LOOKUPS]) -> Option<Entry> {
+pub fn take_entry(bytes: &mut &[u8], fields: Fields, terms: &mut [Delivered; LOOKUPS]) -> Option<Entry> {
     let (count, print_bytes) = (usize::from(*bytes.split_off_first()?), fields.print_bytes());
     if count == 0 {
         let ((fields, slots), rest) = postcard::take_from_bytes(bytes).ok()?;
@@ -106,21 +128,25 @@ fn take_entry(bytes: &mut &[u8], fields: Fields, terms: &mut [Delivered; LOOKUPS
     Some(Entry::Terms(count))
 }
 
-fn malformed() -> Error {
+pub fn malformed() -> Error {
     Error::Malformed("the stored table of zeros does not decode".into())
 }
 
 impl Zeros {
     /// Must come before a safe point.
-    pub fn seal(&mut self) -> Result<()> {
-        self.history.log.seal_from(1)
+    pub fn seal(&mut self, world: &World) -> Result<()> {
+        let History { log, is_kept, .. } = &mut self.history;
+        if !*is_kept.get_mut() && log.bytes() + log.open_bytes() as u64 > 0 {
+            *log = new_log(world);
+        }
+        log.seal_from(1)
     }
 
     pub fn save<'a>(&'a self, save: &mut Save<'a>) {
         save.value(COUNTS, &[self.filed, self.taken]);
         if self.history.is_kept.load(Relaxed) {
-            self.history.log.save(save.unchanged(SHAPE).unchanged(BUCKETS));
-            save.streamed(FILINGS, self.filings_bytes(self.taken), |write| self.write_filings(write));
+            self.history.log.save(save.unchanged(SHAPE).unchanged(BUCKETS).value(IS_LOCAL, &true));
+            save.streamed(FILINGS, filings_bytes(self.shape.fields, self.taken), |write| self.write_filings(write));
         } else if self.history.suits(self.bytes.len()) {
             save.value(SHAPE, &self.shape).streamed(BUCKETS, self.bytes.len(), |write| {
                 self.history.is_kept.store(true, Relaxed);
@@ -136,6 +162,7 @@ impl Zeros {
         let [filed, taken]: [usize; 2] = world.restore_value(COUNTS)?.unwrap_or_default();
         let mut zeros = Self { shape: shape.unwrap_or_default(), filed, taken, bytes, history: History::new(world)? };
         if world.saved().has(FILINGS)? {
+            world.saved().optional_value::<bool>(IS_LOCAL)?;
             zeros.repeat(Shelf::restore(world, LOG, Shelving::Disk)?)?;
             zeros.read_filings(|first, into| world.restore_into(FILINGS, first as u64, into))?;
         }
@@ -155,12 +182,8 @@ impl Zeros {
         Ok(())
     }
 
-    fn filings_bytes(&self, count: usize) -> usize {
-        (count * self.shape.fields.filing_bits as usize).div_ceil(8)
-    }
-
     fn write_filings(&self, write: Writer<'_>) -> Result<()> {
-        let (width, full) = (self.shape.fields.filing_bits as usize, self.filings_bytes(FILINGS_AT_ONCE));
+        let (width, full) = (self.shape.fields.filing_bits as usize, filings_bytes(self.shape.fields, FILINGS_AT_ONCE));
         let (mut bytes, mut bit, mut held) = (vec![0; full + 8], 0, 0);
         self.filings().try_for_each(|filing| {
             held |= filing.0 << (bit % 8);
@@ -171,23 +194,52 @@ impl Zeros {
         write(&bytes[..bit.div_ceil(8)])
     }
 
-    /// `read` gives the bytes from an offset on.
-    fn read_filings(&mut self, mut read: impl FnMut(usize, &mut [u8]) -> Result<()>) -> Result<()> {
-        let (shape, mut bytes, mut done) = (self.shape, Vec::new(), 0);
-        if self.filings().count() != self.taken {
-            return Err(malformed());
-        }
-        for bucket in 0..shape.buckets {
-            for slot in 0..shape.head(&self.bytes, bucket).len() {
-                if done % FILINGS_AT_ONCE == 0 {
-                    bytes.resize(self.filings_bytes(FILINGS_AT_ONCE.min(self.taken - done)), 0);
-                    read(self.filings_bytes(done), &mut bytes)?;
+    fn read_filings(&mut self, read: impl FnMut(usize, &mut [u8]) -> Result<()>) -> Result<()> {
+        let mut filings = Filings::new(self.shape.fields, self.taken);
+        filings.set(&self.shape, &mut self.bytes, self.shape.buckets, read)?;
+        if filings.done == self.taken { Ok(()) } else { Err(malformed()) }
+    }
+}
+
+fn filings_bytes(fields: Fields, count: usize) -> usize {
+    (count * fields.filing_bits as usize).div_ceil(8)
+}
+
+/// Reads the filings of a table's slots, in their order.
+pub struct Filings {
+    fields: Fields,
+    all: usize,
+    done: usize,
+    held: Vec<u8>,
+}
+
+impl Filings {
+    pub fn new(fields: Fields, all: usize) -> Self {
+        Self { fields, all, done: 0, held: Vec::new() }
+    }
+
+    /// Gives the next to so many buckets. `read` gives the stored bytes from an offset on.
+    pub fn set(
+        &mut self,
+        shape: &Shape,
+        bytes: &mut [u8],
+        buckets: u32,
+        mut read: impl FnMut(usize, &mut [u8]) -> Result<()>,
+    ) -> Result<()> {
+        let Self { fields, all, done, held } = self;
+        for bucket in 0..buckets {
+            for slot in 0..shape.head(bytes, bucket).len() {
+                if done == all {
+                    return Err(malformed());
                 }
-                let mut reader = Reader::new(&bytes);
-                reader.skip(done % FILINGS_AT_ONCE * shape.fields.filing_bits as usize);
-                let filing = Filing(reader.take(shape.fields.filing_bits));
-                Buckets { shape: &shape, bytes: &mut self.bytes }.set_filing(shape.bit(bucket, slot), filing);
-                done += 1;
+                if done.is_multiple_of(FILINGS_AT_ONCE) {
+                    held.resize(filings_bytes(*fields, FILINGS_AT_ONCE.min(*all - *done)), 0);
+                    read(filings_bytes(*fields, *done), held)?;
+                }
+                let mut reader = Reader::new(held);
+                reader.skip(*done % FILINGS_AT_ONCE * fields.filing_bits as usize);
+                Buckets { shape, bytes }.set_filing(shape.bit(bucket, slot), Filing(reader.take(fields.filing_bits)));
+                *done += 1;
             }
         }
         Ok(())
@@ -202,6 +254,7 @@ mod tests {
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
 
+    use super::super::resizing::Slice;
     use super::super::tests::apply_all;
     use super::*;
     use crate::build::fingerprint::Width;
@@ -214,7 +267,7 @@ mod tests {
             for stage in 1..=20 {
                 if stage == 3 {
                     old.bytes.extend_from_slice(&zeros.bytes)?;
-                    (old.shape, zeros.history.is_kept) = (zeros.shape, true.into());
+                    (old.shape, zeros.history.is_kept, zeros.history.never_ends) = (zeros.shape, true.into(), true);
                 }
                 let packing = Packing::new(6, 100 << stage, if stage < 12 { Width::Narrow } else { Width::Wide });
                 let notices =
@@ -228,8 +281,8 @@ mod tests {
                         filings.extend_from_slice(bytes);
                         Ok(())
                     })?;
-                    zeros.seal()?;
-                    assert_eq!(filings.len(), zeros.filings_bytes(zeros.taken));
+                    zeros.seal(world)?;
+                    assert_eq!(filings.len(), filings_bytes(zeros.shape.fields, zeros.taken));
                     (old.filed, old.taken) = (zeros.filed, zeros.taken);
                     old.repeat(std::mem::replace(&mut zeros.history, History::new(world)?).log)?;
                     old.read_filings(|first, into| {
@@ -243,6 +296,59 @@ mod tests {
             Ok(())
         };
         local::run(1, compare).unwrap();
+    }
+
+    #[test]
+    fn the_log_brings_each_slice_up_to_date_by_itself_and_ends_when_the_buckets_double() {
+        let compare = |world: &mut World| {
+            let (mut zeros, packing) = (Zeros::new(world)?, Packing::new(6, 1 << 20, Width::Narrow));
+            let file = |zeros: &mut Zeros, terms: std::ops::Range<u64>| {
+                let notice = |term| Delivered { hash: mix(term), rest: mix(!term) >> 34, filing: Filing(1 + term) };
+                apply_all(zeros, packing, &Vec::from_iter(terms.map(notice)));
+            };
+            file(&mut zeros, 0..70_000);
+            let (saved_shape, saved) = (zeros.shape, zeros.bytes.to_vec());
+            zeros.history.is_kept = true.into();
+            file(&mut zeros, 70_000..118_000);
+            assert!(zeros.shape.buckets == 4096 && zeros.shape.slots > saved_shape.slots + 8);
+            zeros.seal(world)?;
+            let (mut log, mut filings) = (Vec::new(), Vec::new());
+            zeros.history.log.close()?;
+            let (mut reader, strings) = (zeros.history.log.reader()?, zeros.history.log.len());
+            (0..strings).try_for_each(|string| reader.get(string..strings, 0..0).map(|it| log.extend(it)))?;
+            drop(reader);
+            zeros.write_filings(&mut |bytes| {
+                filings.extend_from_slice(bytes);
+                Ok(())
+            })?;
+            let mut reader = Filings::new(zeros.shape.fields, zeros.taken);
+            for number in 0..4 {
+                let (mut shape, top) = (saved_shape, u64::from(number) << 62);
+                let own = &saved[shape.start(1024 * number)..][..shape.bytes_of(1024)];
+                let mut bytes = hashferry_core::Buffer::collect(world.budget(), own.iter().copied())?;
+                Slice { shape: &mut shape, bytes: &mut bytes, buckets: 1024, top, slice_bits: 2 }.repeat(&log)?;
+                reader.set(&shape, &mut bytes, 1024, |first, into| {
+                    into.copy_from_slice(&filings[first..][..into.len()]);
+                    Ok(())
+                })?;
+                for bucket in 0..1024 {
+                    let [mut room, mut other_room] = [[Delivered::default(); 32]; 2];
+                    let found = Buckets { shape: &shape, bytes: &mut bytes }.terms(bucket, shape.fields, &mut room);
+                    let whole = Buckets { shape: &zeros.shape, bytes: &mut zeros.bytes };
+                    let expected = whole.terms(1024 * number + bucket, shape.fields, &mut other_room);
+                    assert!(
+                        found
+                            .iter()
+                            .map(|term| Delivered { hash: term.hash | top, ..*term })
+                            .eq(expected.iter().copied())
+                    );
+                }
+            }
+            file(&mut zeros, 118_000..130_000);
+            zeros.seal(world)?;
+            Ok(!*zeros.history.is_kept.get_mut() && zeros.history.log.is_empty())
+        };
+        assert_eq!(local::run(1, compare).unwrap(), [true]);
     }
 
     proptest! {

@@ -15,11 +15,12 @@ use zerocopy::{IntoBytes, TryFromBytes};
 pub use self::asker::{Asker, Rejection};
 use self::asker::{BuildName, Latest, Wish};
 use self::notes::Notes;
-pub use self::notes::noted_need;
+pub use self::notes::{has_moved, noted_need};
 use super::afresh::Reader;
 use super::circuit::Payload;
 use super::requests;
 use super::results::{Findings, publish};
+use super::sizing::report_if_repeatable;
 use super::strings::Strings;
 use crate::answer::Answer;
 use crate::job::Method;
@@ -124,6 +125,7 @@ impl Servant<'_> {
             }
             if wish == Wish::Build {
                 self.propagator.commit(world)?;
+                report_if_repeatable(world, header, &self.propagator)?;
                 return world.answer(id, &postcard::to_stdvec(&(terms, pairs)).expect("plain numbers serialise"));
             }
         }

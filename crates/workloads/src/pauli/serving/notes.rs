@@ -21,7 +21,7 @@ const HEAD_BYTES: usize = 128;
 const PART_BYTES: usize = 4 << 10;
 
 /// Whether the last commit may hold another build than the job's own.
-fn has_moved(header: &Header, propagator: &Propagator<Strings>) -> bool {
+pub fn has_moved(header: &Header, propagator: &Propagator<Strings>) -> bool {
     header.method != Method::Afresh && propagator.notes_bytes() > 0
 }
 
