@@ -69,6 +69,6 @@ A second model later found more forms that resumed with status 0. Each of these 
 | `glob("run*/deck")` and `glob("**/*.dat")` in the working folder | Only a pattern in the last step was told. | The first step with a pattern is, and so is the one after `**`. |
 | two `iglob`s of one folder, or one that is never used before a `listdir` | A folder had one waiting pattern, and any listing took it. | It has a set, which only a listing by `glob` takes. |
 | `os.fwalk`, or a listing by descriptor | It had no path. | The tracer finds the folder behind the descriptor. |
+| a listed file that becomes a folder, or the reverse | A listing gives each name's kind with no look, and only the name was kept. | A folder's name is kept with a slash. A link counts as what it leads to, so a project may be staged by links. |
 
-Three others stay, as expected failures. A new folder under `**` in the working folder looks like one for results. A link that is only read, by `readlink` or `realpath`, looks like the one by which a project finds its own folder after it has been staged anew.
-A listed file that becomes a folder of the same name could be seen, by a mark of each name's kind. That was not built.
+Two others stay, as expected failures. A new folder under `**` in the working folder looks like one for results. A link that is only read, by `readlink` or `realpath`, looks like the one by which a project finds its own folder after it has been staged anew.

@@ -75,6 +75,9 @@ def expect(status: int, text: str = "", options: str = "-n1", **variables: str) 
         ("list(os.fwalk('case'))", "cp deck case", "has gained case/deck"),
         ("list(pathlib.Path().glob('*er'))", "rm other", "*er, which the job has listed, has lost a name"),
         ("list(os.walk('case'))", "mkdir case/more", "has gained case/more"),
+        ("glob.glob('b*/')", "rm blank; mkdir blank", "has gained blank/"),
+        ("glob.glob('b*/')", "ln -sf case blank", "has gained blank/"),
+        ("glob.glob('c*/')", "rmdir case; touch case", "has gained case ("),
         ("shell('ls case')", "cp deck case", "has gained case/deck"),
         ("exec('try: import tuning\\nexcept ImportError: pass')", "touch tuning.py", "the origin of the module tuning"),
         ("open('defaults', 'w').write('1'), read('defaults')", "echo 2 > defaults", "since the job wrote it"),
@@ -472,7 +475,6 @@ def finish() -> None:
         ("len(os.listdir('case')), open('case/result', 'w')", "cp deck case"),
         ("glob.glob('**/deck', recursive=True)", "mkdir more; cp deck more"),
         ("os.readlink('link')", "ln -sf other link"),
-        ("glob.glob('b*/')", "rm blank; mkdir blank"),
     ],
 )
 def test_a_name_that_passes_for_a_signal_or_a_result_is_checked(step: str, change: str) -> None:

@@ -3,7 +3,8 @@
 //! They may not differ between two launches, unless names come and go there anyway.
 
 use std::ffi::{OsStr, OsString};
-use std::fs;
+use std::fs::{self, DirEntry};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -30,6 +31,20 @@ fn may_match(pattern: &OsStr, name: &OsStr) -> bool {
     name.starts_with(start) && name.ends_with(parts.next_back().unwrap_or_default()) && !is_passing
 }
 
+/// A folder's name ends in a slash, since a listing shows which names are folders, with no look at them.
+fn name_of(entry: &DirEntry) -> io::Result<OsString> {
+    let (mut name, kind) = (entry.file_name(), entry.file_type()?);
+    if kind.is_dir() || (kind.is_symlink() && entry.path().is_dir()) {
+        name.push("/");
+    }
+    Ok(name)
+}
+
+/// Without a folder's slash, which the marks of the job's own names do not have.
+fn within(folder: &Path, name: &OsStr) -> PathBuf {
+    folder.join(Path::new(name).components().as_path())
+}
+
 impl Check {
     /// `path` is a folder's, and ends in a pattern. Names that change while the job runs are signals to it.
     pub(super) fn note_listing(&self, state: &mut State, path: &Path) -> Result<(), Error> {
@@ -47,7 +62,7 @@ impl Check {
 
     pub(super) fn names_fact(&self, state: &State, path: &Path) -> Result<Option<Fact>, Error> {
         Ok(self.names_at(state, path)?.map(|(real, names)| {
-            let mut marks = Vec::from_iter(names.iter().map(|name| (mark(name), mark(real.join(name)))));
+            let mut marks = Vec::from_iter(names.iter().map(|name| (mark(name), mark(within(&real, name)))));
             marks.sort_unstable();
             Fact::Names { marks, machine: self.config.machine }
         }))
@@ -89,8 +104,10 @@ impl Check {
         let list = || {
             let real = folder.canonicalize()?;
             let is_shared = self.working_folder.starts_with(&real) || real.metadata()?.mode() & libc::S_ISVTX != 0;
-            let names = fs::read_dir(&folder)?.map(|entry| entry.map(|entry| entry.file_name()));
-            let names = names.filter(|name| name.as_ref().map_or(true, |name| may_match(pattern, name)));
+            let is_listed = |entry: &DirEntry| may_match(pattern, &entry.file_name());
+            let entries = fs::read_dir(&folder)?.filter(|entry| entry.as_ref().map_or(true, is_listed));
+            // A name may go while it is listed.
+            let names = entries.map(|entry| name_of(&entry?)).filter(|name| !name.as_ref().is_err_and(shows_absence));
             Ok((real, is_shared, names.take(MOST_NAMES + 1).collect::<Result<Vec<_>, _>>()?))
         };
         let (real, is_shared, names) = self.look(&folder, || match patiently(list) {
@@ -98,13 +115,13 @@ impl Check {
             listed => listed,
         })?;
         let is_jobs = |name: &OsString| {
-            let real = real.join(name);
+            let real = within(&real, name);
             let short = self.shorten(&real);
             self.is_own(state, short)
                 || self.is_renamed(state, mark(short))
                 || self.is_launchs_own(&real)
                 || self.is_launchs_own(&real.join("machine-0"))
-                || self.inputs.is_output(&folder.join(name))
+                || self.inputs.is_output(&within(&folder, name))
         };
         let is_free = (is_shared && pattern == "*") || self.inputs.is_output(&folder) || names.iter().any(is_jobs);
         let is_held = !is_free && names.len() <= MOST_NAMES;
