@@ -142,6 +142,7 @@ fn a_resize_that_does_not_fit_leaves_the_old_commit_as_it_was() {
     }
 }
 
+/// More processes would go on with the build, and commit it.
 #[test]
 fn a_resized_job_goes_on_from_what_it_saved_before_it_was_known_to_fit() {
     let scratch = Scratch::new();
@@ -157,12 +158,12 @@ fn a_resized_job_goes_on_from_what_it_saved_before_it_was_known_to_fit() {
         (round, log)
     };
     let resumed_from = |log: &str| log.split_once("resumed from round ")?.1.lines().next()?.parse::<u64>().ok();
-    let (old, _) = stop_after("-n 4", 4);
+    let (old, _) = stop_after("-n 7", 4);
     for processes in [6, 3] {
         let (mut saved, resize) = (0, format!("-n {processes} --resize"));
         for launch in 0..3 {
             let (round, log) = stop_after(&resize, saved + 4);
-            assert!(resumed_from(&log).unwrap_or(0) >= saved && (launch > 0 || log.contains("from 4 to")), "{log}");
+            assert!(resumed_from(&log).unwrap_or(0) >= saved && (launch > 0 || log.contains("from 7 to")), "{log}");
             saved = round;
             // The second copy has both commits.
             if launch == 1 {
@@ -176,9 +177,9 @@ fn a_resized_job_goes_on_from_what_it_saved_before_it_was_known_to_fit() {
         let plain = scratch.json(&format!("solve job.json -n {processes} --no-commit"));
         assert_eq!(result["evaluations"], plain["evaluations"]);
     }
-    let given_up = scratch.json(&solve("-n 4"));
+    let given_up = scratch.json(&solve("-n 7"));
     assert!(given_up["resumed_from_round"].as_u64() >= Some(old));
-    assert_eq!(given_up["evaluations"], scratch.json("solve job.json -n 4 --no-commit")["evaluations"]);
+    assert_eq!(given_up["evaluations"], scratch.json("solve job.json -n 7 --no-commit")["evaluations"]);
 }
 
 #[test]
