@@ -10,7 +10,7 @@ use std::time::Duration;
 use hashferry_control::Secret;
 use serde::{Deserialize, Serialize};
 
-use crate::{Arrangement, Inputs, Intake, Pace, Rebuild, RecapSource};
+use crate::{Arrangement, Changes, Inputs, Intake, Pace, Rebuild, RecapSource};
 
 /// One launch of a job. With [`Placement::Hosts`], every host must give the same, but for `machine` and paths.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,12 +47,18 @@ pub struct Launch {
     pub timeout: Duration,
     /// How often to resume before giving up.
     pub max_restarts: u32,
+    /// How long to wait for hosts to join, if the job outgrows the memory of those that it has.
+    pub wait_for_hosts: Option<Duration>,
     /// When to commit.
     pub pace: Pace,
     /// Which machines run the ranks.
     pub placement: Placement,
     /// Their racks and spares.
     pub arrangement: Arrangement,
+    /// What has become of the list of hosts. [`settle_hosts`](crate::settle_hosts) sets this and the next.
+    pub changes: Arc<Changes>,
+    /// This host has just been given its place.
+    pub is_joiner: bool,
     /// `dir` is one folder that all machines see and that outlives them, so no second copies are made.
     pub shared_storage: bool,
     /// Use `dir` though its group can write it. That then holds for all launches of this process.
@@ -110,9 +116,12 @@ impl Launch {
             spare_disk_permille: None,
             timeout: Self::TIMEOUT,
             max_restarts: 10,
+            wait_for_hosts: None,
             pace: Pace::Timed,
             placement: Placement::OneMachine,
             arrangement: Arrangement::default(),
+            changes: Arc::default(),
+            is_joiner: false,
             shared_storage: false,
             trusts_group: false,
             tcp_only: false,
@@ -178,7 +187,7 @@ pub enum Placement {
 /// A cluster, as one of its hosts sees it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hosts {
-    /// Each machine's name or address.
+    /// Each machine's name or address, and then those of the candidates in [`Launch::changes`].
     pub names: Vec<String>,
     /// Which of them this is.
     pub machine: u16,

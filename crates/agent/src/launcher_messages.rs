@@ -23,6 +23,8 @@ pub enum ToLauncher {
     Forgiven(u32),
     /// It has been asked to stop, and takes part in the last commit. It says so at each beat.
     Stopping,
+    /// It has moved up to this place.
+    Renumbered(u16),
     /// The last that it says.
     End(Ending),
 }

@@ -6,6 +6,7 @@
 //! | exports | what they are |
 //! | --- | --- |
 //! | [`Launch`], [`Inputs`], [`run`], [`serve_child`] | what to run and where, and the calls that run it |
+//! | [`Application`], [`settle_hosts`] | a host that joins a running job, and the list that it gets |
 //! | [`watch`], [`serve_tracer`] | a solver whose opens are recorded, and its tracer |
 //! | [`Entrance`], [`Service`], [`ask`] | a job that takes clients, and one of those |
 //! | [`Event`], [`Outcome`], [`Error`] | what a launch tells its caller |
@@ -34,6 +35,7 @@ mod renumber;
 mod room;
 mod site;
 mod stderr;
+mod stored_hosts;
 mod system;
 mod trace;
 
@@ -44,13 +46,13 @@ pub use drain::drain;
 pub use folder::{committed_size, glance, status};
 pub use hashferry_control::{Blocking, make_durable, write_whole};
 pub use hashferry_protocol::{
-    Absence, Arrangement, AwayHost, Culprit, Error, ErrorKind, Event, Fault, Intake, Outcome, Pace, Progress, Rebuild,
-    State, Status,
+    Absence, Application, Arrangement, AwayHost, Changes, Culprit, Error, ErrorKind, Event, Fault, HostList, Intake,
+    Outcome, Pace, Progress, Rebuild, Role, State, Status,
 };
 pub use identity::{Inputs, TRACER_ROLE, serve_tracer, watch};
 pub use launch::{Entrance, Hosts, Launch, Placement, Reckoning};
 pub use launcher::{
-    Barrier, DefaultFolder, exit_on_early_signals, make_room_for_files, run, serve_child, tell_refusal,
+    Barrier, DefaultFolder, exit_on_early_signals, make_room_for_files, run, serve_child, settle_hosts, tell_refusal,
 };
 pub use net::{is_own, resolve_all};
 pub use recap::RecapSource;

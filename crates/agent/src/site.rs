@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 
 use hashferry_control::{PROTOCOL_VERSION, Secret, Welcome, wire};
-use hashferry_protocol::{Config, Ident, Layout, Means, Roster, Setback, homes};
+use hashferry_protocol::{Config, HostList, Ident, Layout, Means, Roster, Setback, homes};
 use hashferry_router::Setting;
 use hashferry_store::MAX_IO_THREADS;
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,7 @@ fn number_for(thing: impl Hash) -> u64 {
 pub struct Site {
     pub launch: Launch,
     pub machine: u16,
+    /// By place, with any candidates.
     pub hosts: Arc<[String]>,
     /// Where each agent was first thought to listen. `None` for a host whose name does not resolve.
     pub addresses: Vec<Option<SocketAddr>>,
@@ -100,25 +101,49 @@ impl Site {
         }
     }
 
+    pub fn host_list(&self) -> HostList {
+        let (arrangement, changes) = (self.launch.arrangement.clone(), self.launch.changes.clone());
+        let names = match changes.candidates.len() {
+            0 => self.hosts.clone(),
+            candidates => self.hosts[..self.hosts.len() - candidates].into(),
+        };
+        HostList { names, arrangement, changes }
+    }
+
+    /// Goes on in this place of a later list. The names that are new have yet to be looked up.
+    pub fn take_list(&mut self, list: &HostList, place: u16) {
+        let own = self.addresses[usize::from(self.machine)];
+        self.host_list().places_lost_in(list).into_iter().for_each(|lost| self.addresses[usize::from(lost)] = None);
+        // An attempt that is ending may still name a place that has gone.
+        self.addresses.resize(self.addresses.len().max(list.places()), None);
+        (self.machine, self.addresses[usize::from(place)], self.hosts) =
+            (place, own, list.all_names().cloned().collect());
+        (self.launch.arrangement, self.launch.changes) = (list.arrangement.clone(), list.changes.clone());
+    }
+
     pub fn config(&self) -> Config {
         let Launch { processes, timeout, max_restarts, pace, shared_storage, accept_loss, take_over, resize, .. } =
             self.launch;
-        let (machine, hosts, placed) = (self.machine, self.hosts.clone(), self.placed.clone());
+        let (machine, placed) = (self.machine, self.placed.clone());
+        let HostList { names: hosts, arrangement, changes } = self.host_list();
         let folder = self.dir.as_ref().map_or_else(String::new, |dir| dir.display().to_string());
         Config {
             machine,
             hosts,
+            changes,
+            is_joiner: self.launch.is_joiner,
             folder,
             processes,
             timeout,
             max_restarts,
+            wait_for_hosts: self.launch.wait_for_hosts,
             pace,
             shared_storage,
             accept_loss,
             take_over,
             resize,
             rebuild: self.launch.rebuild,
-            arrangement: self.launch.arrangement.clone(),
+            arrangement,
             means: Means {
                 cores: self.own_cores() as u64,
                 room_bytes: self.memory_bytes,
@@ -209,15 +234,13 @@ impl Site {
         IoThreads { most: self.own_cores().min(most), least_rank_bytes }
     }
 
-    /// A digest of all that the machines must agree on.
+    /// A digest of all that the machines must agree on, but for the list of hosts.
     pub fn terms(&self) -> [u8; 32] {
         let Launch { identity, processes, timeout, pace, shared_storage, tcp_only, .. } = self.launch;
         blake3::hash(&wire::encode(&(
             RELEASE,
             identity,
             processes,
-            &self.hosts,
-            &self.launch.arrangement,
             timeout,
             pace,
             shared_storage,
@@ -264,6 +287,7 @@ impl Site {
         Ok(Endpoint {
             me,
             terms: self.terms(),
+            list: self.host_list().mark().into(),
             secret: self.secret.clone(),
             address,
             ips: listeners.iter().map(|listener| Ok(listener.local_addr()?.ip())).collect::<io::Result<_>>()?,
@@ -300,7 +324,7 @@ impl Site {
 
     /// Whether some machine may have more ranks or copies than its launcher has allowed for.
     pub fn is_rearranged(&self, layout: &Layout) -> bool {
-        layout.members.len() < self.hosts.len() || layout.machine_of != homes(&self.config())
+        !layout.is_whole() || layout.machine_of != homes(&self.config())
     }
 
     /// The welcome of an attempt, but for what differs between ranks.

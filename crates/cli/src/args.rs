@@ -316,6 +316,19 @@ pub struct ClusterOptions {
     /// Keep the last N hosts idle, to take the place of any that are lost
     #[arg(long, value_name = "N")]
     pub spares: Option<u16>,
+    /// Join the running job that --hosts leads to, in a lost host's place or else as a further one [default name: this host's]
+    #[arg(long, value_name = "NAME", num_args = 0..=1, require_equals = true, requires = "dir")]
+    #[arg(conflicts_with_all = ["machines", "no_commit"])]
+    pub join: Option<Option<String>>,
+    /// With --join, be a further host even if one is lost
+    #[arg(long, value_name = "ROLE", requires = "join", value_parser = ["worker", "spare"])]
+    pub join_as: Option<String>,
+    /// With --join, take the place of this host, on your word that it is gone
+    #[arg(long, value_name = "HOST", requires = "join", conflicts_with = "join_as")]
+    pub in_place_of: Option<String>,
+    /// If the job outgrows the hosts' memory, wait so long for more to --join, such as 10min
+    #[arg(long, value_name = "TIME", value_parser = time, requires = "dir", conflicts_with_all = ["machines", "no_commit"])]
+    pub wait_for_hosts: Option<Duration>,
     /// Send all traffic through routers that talk TCP, also within a machine
     #[arg(long)]
     pub tcp: bool,

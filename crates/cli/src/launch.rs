@@ -51,6 +51,7 @@ impl Launcher {
             given_bytes: options.memory,
             timeout: timeout(options),
             max_restarts: commits.max_restarts.unwrap_or(defaults.max_restarts),
+            wait_for_hosts: options.cluster.wait_for_hosts,
             pace: if commits.no_commit {
                 Pace::Never
             } else {
@@ -81,6 +82,17 @@ impl Launcher {
         hashferry_agent::prepare_for_limits();
         hashferry_agent::make_room_for_files(&launch);
         Ok(Self { launch, machine, other_input: None, shares_log: cluster.shares_log(), json: options.json })
+    }
+
+    /// Takes up the job's present hosts, which means joining them under `--join`. Call it once the launch has its inputs.
+    pub fn settle_hosts(&mut self, cluster: &mut Cluster<'_>, takes_requests: bool) -> Result<()> {
+        let list =
+            hashferry_agent::settle_hosts(&mut self.launch, takes_requests, cluster.application(), display::say)?;
+        if let (Some(list), Placement::Hosts(hosts)) = (list, &self.launch.placement) {
+            cluster.take_list(&list, hosts.machine);
+            (self.machine, self.launch.interfaces) = (hosts.machine, cluster.interfaces());
+        }
+        Ok(())
     }
 
     /// Runs the job and shows its progress. It stops at once if `observe` fails, or a rank's line cannot be printed,

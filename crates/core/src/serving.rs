@@ -52,7 +52,8 @@ impl World {
         self.share_requests_or_commit(most, |_| Ok(()))
     }
 
-    /// The same, but all ranks call `commit` if the only copy of the last commit is damaged while they wait.
+    /// The same, but all ranks call `commit` if the job needs one while they wait: the only copy of the last is
+    /// damaged, or hosts have joined.
     pub fn share_requests_or_commit(
         &mut self,
         most: usize,

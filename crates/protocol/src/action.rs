@@ -6,7 +6,7 @@ use std::time::Duration;
 use hashferry_control::Order;
 use hashferry_store::{Epoch, Exchange, Job, Rebuild, Recap};
 
-use crate::{Ending, Event, Farewell, Gossip, Layout, Surveyed, Wants};
+use crate::{Config, Ending, Event, Farewell, Gossip, HostList, Layout, Surveyed, Wants};
 
 /// What a [`Node`](crate::Node) wants done.
 pub enum Action {
@@ -37,6 +37,14 @@ pub enum Action {
     DropStock,
     /// These machines have joined since the last attempt, perhaps at other addresses.
     LookUp(Vec<u16>),
+    /// Call these hosts from now on, and hang up on those that have lost their places.
+    Hosts(Arc<HostList>),
+    /// Go by this from now on. Its number of machines never changes within an attempt.
+    Configure(Arc<Config>),
+    /// Store the list, before any later [`Action::Disk`]. If it is as it was given, remove any that is stored.
+    StoreHosts(Arc<HostList>),
+    /// This agent is over. Start another, in this place of that list.
+    Renumber(Arc<HostList>, u16),
     /// Show the effect in [`Node::crew`](crate::Node::crew).
     Crew(CrewOrder),
     /// For the user.

@@ -287,3 +287,12 @@ pub const SEAT_GRACE: Duration = Duration::from_secs(3);
 
 /// A refusal that has been forgotten costs one more restart, if its client was away for so many others.
 pub const KEPT_REFUSALS: usize = 16;
+
+/// A list of hosts remembers so many earlier ones, by 8 bytes each. A host that has missed more changes needs `--join`.
+pub const FORMER_LISTS: usize = 1024;
+
+/// An agent takes the applications of so many hosts to the leader at once. Any others wait their turn.
+pub const MOST_APPLICATIONS: usize = 64;
+
+/// That of DNS.
+pub const LONGEST_HOST_NAME: usize = 253;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::message::Report;
-use crate::{Culprit, Fault, Means, bounds};
+use crate::{Changes, Culprit, Fault, Means, bounds};
 
 pub(crate) const NO_MAJORITY: &str = "the others are no majority that is sure to know the last commit";
 
@@ -14,12 +14,18 @@ pub(crate) const NO_MAJORITY: &str = "the others are no majority that is sure to
 #[derive(Clone, Debug)]
 pub struct Config {
     pub machine: u16,
+    /// Those that count, which hosts that join can change between attempts.
     pub hosts: Arc<[String]>,
+    pub changes: Arc<Changes>,
+    /// This host has just been given its place in a running job.
+    pub is_joiner: bool,
     /// The state folder, as messages call it.
     pub folder: String,
     pub processes: u32,
     pub timeout: Duration,
     pub max_restarts: u32,
+    /// How long a job that has outgrown its machines' memory waits for more.
+    pub wait_for_hosts: Option<Duration>,
     pub pace: Pace,
     pub shared_storage: bool,
     pub accept_loss: bool,
@@ -73,8 +79,26 @@ impl Config {
         reasons.into_iter().find_map(|(holds, why)| holds.then_some(why))
     }
 
+    /// Why the list cannot get longer.
+    pub(crate) fn why_no_growth(&self) -> Option<&'static str> {
+        let reasons = [
+            (
+                self.anchored_ranks > 1,
+                "the job's ranks stay with their --host-input, so a host can only replace a lost one",
+            ),
+            (self.places() == u16::MAX, "the job has as many hosts as it can have"),
+        ];
+        reasons.into_iter().find_map(|(holds, why)| holds.then_some(why))
+    }
+
+    /// The machines, and the candidates behind them.
+    pub fn places(&self) -> u16 {
+        self.machines() + self.changes.candidates.len() as u16
+    }
+
     pub fn host(&self, machine: u16) -> &str {
-        &self.hosts[usize::from(machine)]
+        let candidate = || self.changes.candidates.get(usize::from(machine - self.machines())).map(|it| &it.name);
+        self.hosts.get(usize::from(machine)).or_else(candidate).map_or("a host that has left", String::as_str)
     }
 
     /// A few of these machines by name.
@@ -139,7 +163,7 @@ pub enum Rebuild {
 }
 
 /// What the user has said of the machines, besides their names.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Arrangement {
     /// A number for each machine's rack. Empty if no two are known to differ.
     pub racks: Vec<u16>,

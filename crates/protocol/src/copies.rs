@@ -88,7 +88,7 @@ fn fixed_pairs(arrangement: &Arrangement, machines: u16) -> Vec<[u16; 2]> {
 /// Where the machines stand, as far as the leader knows. A layout carries it, so that its members judge as the leader did.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Whereabouts {
-    machines: u16,
+    pub machines: u16,
     pub racks: Vec<u16>,
     /// The members that share their host with another, and the numbers of that host and of their `--dir`.
     lodgers: BTreeMap<u16, (u64, u64)>,

@@ -45,6 +45,11 @@ impl Layout {
         (0..machines).filter(|machine| self.members.binary_search(machine).is_err()).collect()
     }
 
+    /// Whether every machine of its list is a member.
+    pub fn is_whole(&self) -> bool {
+        self.members.len() == self.whereabouts.machines.into()
+    }
+
     pub fn ranks_of(&self, machine: u16) -> Vec<u32> {
         self.ranks_where(|runner| runner == machine)
     }
@@ -80,7 +85,9 @@ impl Layout {
 pub fn neighbours(machine: u16, machines: u16) -> Vec<u16> {
     let is_near = |other: &u16| {
         let distance = machine.abs_diff(*other);
-        machines <= FULL_MESH_MACHINES || distance.is_power_of_two() || (machines - distance).is_power_of_two()
+        machines <= FULL_MESH_MACHINES
+            || distance.is_power_of_two()
+            || machines.saturating_sub(distance).is_power_of_two()
     };
     (0..machines).filter(|other| *other != machine).filter(is_near).collect()
 }

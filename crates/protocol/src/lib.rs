@@ -11,6 +11,7 @@
 //! | [`Gossip`], [`CrewView`], [`Strain`] | what it hears from other agents, and sees of its own ranks |
 //! | [`Action`], [`CrewOrder`] | what it wants done |
 //! | [`Layout`], [`homes`], [`neighbours`] | where ranks and their copies go, and which agents are linked |
+//! | [`HostList`], [`Application`], [`Decision`] | the job's hosts, and how another joins them |
 //! | [`Entry`], [`ListCopy`], [`Offer`] | the list of a job's files, on which hosts must agree |
 //! | [`Backlog`], [`Desk`], [`Ask`], [`ToClient`] | a client, the agent that runs rank 0, and what they say |
 //! | [`Event`], [`Outcome`], [`Error`], [`Status`] | what the user is told |
@@ -36,6 +37,7 @@ mod credit;
 mod entry;
 mod health;
 mod holdups;
+mod host_list;
 mod layout;
 mod leader;
 mod member;
@@ -83,6 +85,7 @@ pub use common::{Common, Pool};
 pub use config::{Arrangement, Config, Pace, Rebuild};
 use config::{NO_MAJORITY, name_a_few};
 pub use entry::{CodeKind, Digest, Entry, Name};
+pub use host_list::{Application, Changes, Decision, HostList, Role};
 pub use layout::{Layout, neighbours};
 pub use mending::{Mending, OnlyCopy};
 pub use message::{

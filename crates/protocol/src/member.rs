@@ -16,7 +16,7 @@ use super::message::{
 use super::{Action, Config, CrewOrder};
 use crate::mutation::Mutation;
 use crate::parity::REBUILT;
-use crate::{Error, ErrorKind, Fault};
+use crate::{Error, ErrorKind, Fault, HostList};
 
 pub struct Member {
     config: Arc<Config>,
@@ -31,6 +31,9 @@ pub struct Member {
     needed: BTreeMap<u16, Duration>,
     /// For how long its other connections have waited for each.
     pub stalls: BTreeMap<u16, Duration>,
+    list: Arc<HostList>,
+    /// It has had that stored since this attempt began.
+    has_stored_list: bool,
     has_ended: bool,
 }
 
@@ -71,7 +74,9 @@ struct Attempt {
 
 impl Member {
     pub fn new(config: Arc<Config>, from: Ident, standing: Standing, setback: Option<Setback>) -> Self {
-        let state = MachineState { standing, setback, points_file: config.points_file, ..Default::default() };
+        let (list, points_file, is_joining) = (config.host_list(), config.points_file, config.is_joiner);
+        let state =
+            MachineState { standing, setback, points_file, edition: list.edition(), is_joining, ..Default::default() };
         let job_dir = config.folder.clone().into();
         let report = Report { from, means: config.means, job_dir, state: state.into(), ..Report::default() };
         Self {
@@ -82,8 +87,15 @@ impl Member {
             fellows: Vec::new(),
             needed: BTreeMap::new(),
             stalls: BTreeMap::new(),
+            list: Arc::new(list),
+            has_stored_list: false,
             has_ended: false,
         }
+    }
+
+    /// The directive that follows ends any attempt on another number of machines.
+    pub fn configure(&mut self, config: Arc<Config>, list: Arc<HostList>) {
+        (self.config, self.list, self.has_stored_list) = (config, list, false);
     }
 
     fn current(&mut self, epoch: Epoch) -> Option<(&mut Attempt, &mut Work)> {
@@ -115,9 +127,20 @@ impl Member {
         }
     }
 
+    /// Leaves the job to the other machines.
+    pub fn quit(&mut self, error: Error, actions: &mut Vec<Action>) {
+        self.end(Ending { verdict: Err(error), has_quorum: false }, actions);
+    }
+
+    pub fn renumber(&mut self, list: Arc<HostList>, place: u16, actions: &mut Vec<Action>) {
+        if !std::mem::replace(&mut self.has_ended, true) {
+            actions.push(Action::Renumber(list, place));
+        }
+    }
+
     pub fn obey(&mut self, directive: &Directive, actions: &mut Vec<Action>) {
         if let Some((_, why)) = directive.turned_away.iter().find(|(agent, _)| *agent == self.report.from) {
-            return self.end(Ending { verdict: Err(Error::new(ErrorKind::Usage, why)), has_quorum: false }, actions);
+            return self.quit(Error::new(ErrorKind::Usage, why), actions);
         }
         if let Some(farewell) = directive.farewells.get(&self.report.from)
             && std::mem::take(&mut self.report.wants_to_leave)
@@ -125,7 +148,7 @@ impl Member {
             actions.push(Action::Farewell(farewell.clone()));
             if farewell.is_ok() {
                 let error = Error::new(ErrorKind::Drained, "this host has been drained, and the others carry on");
-                return self.end(Ending { verdict: Err(error), has_quorum: false }, actions);
+                return self.quit(error, actions);
             }
         }
         let is_teller = directive.line_teller == Some(self.config.machine);
@@ -169,12 +192,18 @@ impl Member {
             // It has taken the count of failures, which means nothing without this.
             self.report.experience.forgiven = directive.experience.forgiven;
         }
+        // By then the folder has proved to be of this job and run.
+        if self.report.work.as_ref().is_some_and(|work| work.stage >= Stage::Adopted)
+            && !std::mem::replace(&mut self.has_stored_list, true)
+        {
+            actions.push(Action::StoreHosts(self.list.clone()));
+        }
         let config = self.config.clone();
         if let Some((attempt, work)) = self.current(epoch) {
             attempt.recover(&config, work, directive, actions);
             attempt.commit(&config, work, directive, actions);
             if work.stage >= Stage::Started {
-                self.report.last_run = epoch.counter;
+                (self.report.last_run, self.report.is_joining) = (epoch.counter, false);
             }
         }
     }
@@ -201,7 +230,7 @@ impl Member {
         let kept = layout.kept_by(self.config.machine);
         let is_new = |agent: &&Ident| **agent != self.report.from && self.fellows.binary_search(agent).is_err();
         actions.push(Action::LookUp(members.iter().filter(is_new).map(|agent| agent.machine).collect()));
-        self.fellows = members.to_vec();
+        (self.fellows, self.has_stored_list) = (members.to_vec(), false);
         (self.entered, self.report.last_epoch) = (Some(epoch), epoch.counter);
         self.report.work = Some(Work { epoch, vote: (!kept.is_empty()).then(Vec::new), ..Work::default() });
         actions.push(Action::Crew(CrewOrder::Spawn(epoch, layout.clone())));

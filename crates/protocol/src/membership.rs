@@ -21,7 +21,10 @@ pub struct Entry {
 }
 
 pub struct Membership {
+    /// With those of candidates.
     pub entries: BTreeMap<u16, Entry>,
+    /// How many count. The rest are candidates.
+    pub machines: u16,
     /// Why agents have ended, if they have said so.
     pub last_words: BTreeMap<Ident, String>,
     /// A machine that has never been heard has been silent since then.
@@ -76,6 +79,7 @@ impl Membership {
     pub fn new(now: Duration) -> Self {
         Self {
             entries: BTreeMap::new(),
+            machines: u16::MAX,
             last_words: BTreeMap::new(),
             since: now,
             woke: None,
@@ -123,6 +127,18 @@ impl Membership {
         }
     }
 
+    /// Whether a host has just been given this place, and has yet to run ranks.
+    pub fn is_joining(&self, place: u16) -> bool {
+        self.entries.get(&place).is_some_and(|entry| entry.report.is_joining)
+    }
+
+    /// Another host has this place from now on.
+    pub fn forget(&mut self, place: u16) {
+        self.entries.remove(&place);
+        self.enrolled.remove(&place);
+        self.predecessor.take_if(|(agent, _)| agent.machine == place);
+    }
+
     /// The silence before the pause still counts.
     pub fn forgive_pause(&mut self, pause: Duration, now: Duration) {
         (self.since, self.woke, self.is_quiet) = (now.min(self.since + pause), Some(now), false);
@@ -160,8 +176,22 @@ impl Membership {
         layout.members.iter().copied().filter(|machine| self.silence(*machine, now) > lull).collect()
     }
 
-    /// The reports that are no older than `lull`, from agents that live.
+    /// The reports that are no older than `lull`, from agents that live and count.
     pub fn fresh(&self, now: Duration, lull: Duration) -> impl Iterator<Item = &Report> {
+        self.heard_within(now, lull).take_while(|report| report.from.machine < self.machines)
+    }
+
+    /// Those from the place `first` on, up to one that is missing or of no use. A list has no gaps.
+    pub fn candidates(&self, first: u16, now: Duration, lull: Duration) -> Vec<&Report> {
+        let behind =
+            self.heard_within(now, lull).skip_while(|report| report.from.machine < first).zip(first..=u16::MAX);
+        let able =
+            behind.take_while(|(report, place)| report.from.machine == *place && self.excuse(report, now).is_none());
+        able.map(|(report, _)| report).collect()
+    }
+
+    /// Like [`Self::fresh`], with the candidates.
+    pub fn heard_within(&self, now: Duration, lull: Duration) -> impl Iterator<Item = &Report> {
         self.entries
             .values()
             .filter(move |entry| !entry.is_gone && now - entry.heard <= lull)

@@ -17,6 +17,7 @@ use super::{Config, Layout, Means};
 use crate::agreement::{ListTail, Offer};
 use crate::alike::CutDigests;
 use crate::catch_up::{CatchUp, Lag};
+use crate::host_list::{Application, HostList};
 use crate::mutation::Mutation;
 use crate::parity::Parity;
 use crate::{Common, Culprit, Error, Mending, OfRank, OnlyCopy, Outcome, Progress, RankList, RollCall, Strain, Totals};
@@ -53,6 +54,8 @@ pub enum Gossip {
     Echo(Duration),
     /// A directive without its phase, which is that of the last one on the same link. See [`LastPhase`](crate::LastPhase).
     Abridged(Arc<Directive>),
+    /// Flooded when it changes, and sent to an agent that speaks under another.
+    Hosts(Arc<HostList>),
 }
 
 /// How a launch ends.
@@ -128,6 +131,12 @@ pub struct Directive {
     pub first_serial: u64,
     /// The counter of the last epoch that this leader established. The highest leads, then the lowest machine.
     pub authority: u64,
+    /// That of its list of hosts.
+    pub edition: u64,
+    /// How many of that list's candidates this gathering or attempt counts.
+    pub on_trial: u16,
+    /// Why hosts that have applied get no place.
+    pub hindrances: BTreeMap<String, String>,
     /// It hears from at least half of the machines.
     pub has_quorum: bool,
     /// How many machines outside the attempt could vote in the next.
@@ -157,6 +166,8 @@ pub struct Directive {
     pub refused_request: Option<(u64, String)>,
     pub experience: Experience,
     pub waiting: Option<Culprit>,
+    /// The refusal for lack of memory that is put off while hosts may join.
+    pub shortage: Option<Error>,
     /// Some ranks of the last commit are on no machine that is here, and the job may build again.
     pub lacks_ranks: bool,
     /// The ranks of that commit which are here keep its recap.
@@ -311,6 +322,8 @@ pub struct Commits {
     pub is_dear: bool,
     /// How long the attempt has waited for requests, as of the last beat.
     pub idle_time: Duration,
+    /// The record has yet to count the hosts that have joined, so even an idle job is to commit.
+    pub is_owed: bool,
     pub parity: Parity,
     pub roll_call: RollCall,
     pub mending: Mending,
@@ -364,6 +377,12 @@ impl DerefMut for Report {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MachineState {
     pub standing: Standing,
+    /// That of its list of hosts.
+    pub edition: u64,
+    /// Those of the hosts that have lately called it for a place.
+    pub applications: Vec<Application>,
+    /// It has just been given its own place, and has yet to run ranks.
+    pub is_joining: bool,
     pub setback: Option<Setback>,
     /// As of its last attempt.
     pub experience: Experience,

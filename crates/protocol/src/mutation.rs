@@ -49,6 +49,12 @@ pub enum Mutation {
     DeliverOnce,
     /// Let a host stand in for the reader, though its file differs.
     ReadAnyFile,
+    /// Give a silent host's place away, whatever the rest know and hold.
+    ReplaceAnyHost,
+    /// Heed the agents of another list of hosts.
+    HeedAnyList,
+    /// Leave an idle job's record on the shorter list.
+    SkipCommitOfList,
     /// One of the store's.
     #[cfg(test)]
     Store(StoreMutation),

@@ -9,7 +9,7 @@ use hashferry_store::{Commit, Epoch};
 use super::message::{Directive, Ident, Phase};
 use super::{Action, Config};
 use crate::bounds::NOTABLE_HOLD;
-use crate::{Culprit, Event, Fault, Progress};
+use crate::{Culprit, Error, Event, Fault, Progress};
 
 /// What the user has been told.
 #[derive(Default)]
@@ -18,6 +18,7 @@ pub struct News {
     born: Duration,
     restarts: u32,
     refused_request: Option<(u64, String)>,
+    shortage: Option<Error>,
     reader: u16,
     waiting: Option<(u32, Fault)>,
     progress: Progress,
@@ -54,6 +55,13 @@ impl News {
             && let Some((id, cause)) = self.refused_request.clone()
         {
             tell(Event::TooLarge { id, cause });
+        }
+        if std::mem::replace(&mut self.shortage, directive.shortage.clone()) != self.shortage
+            && let Some(Error { message, .. }) = &self.shortage
+        {
+            let (wait, workers) =
+                (config.wait_for_hosts.unwrap_or_default(), config.arrangement.workers(config.machines()));
+            tell(Event::Outgrown { cause: message.clone(), wait, workers });
         }
         let reader = directive.roles.reader;
         if directive.epoch.is_some() && std::mem::replace(&mut self.reader, reader) != reader {

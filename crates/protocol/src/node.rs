@@ -1,5 +1,7 @@
 //! One agent's place among the others: whom it follows, and what it passes on.
 
+mod hosts;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,11 +17,16 @@ use super::member::Member;
 use super::message::{CrewView, Directive, Gossip, Ident, Phase, Report, Setback, Surveyed};
 use super::news::News;
 use super::{Action, Config};
-use crate::{Culprit, Error, Event, Fault};
+use crate::{Application, Culprit, Error, Event, Fault, HostList};
 
 /// The whole protocol of one agent. Tell it what has happened, then call [`Node::step`]. Times count from any start.
 pub struct Node {
     config: Arc<Config>,
+    list: Arc<HostList>,
+    /// The edition that `config` is of, and how many of its candidates that counts. It follows the directive.
+    configured: (u64, u16),
+    /// By name, each with when it was last made.
+    applications: BTreeMap<String, (Application, Duration)>,
     me: Ident,
     member: Member,
     stocker: Stocker,
@@ -62,12 +69,14 @@ pub struct Node {
 impl Node {
     /// `setback` is a failure that only whoever started this agent knows of.
     pub fn new(config: Arc<Config>, life: u64, standing: Standing, setback: Option<Setback>, now: Duration) -> Self {
-        let me = Ident { machine: config.machine, life };
+        let (me, list) = (Ident { machine: config.machine, life }, Arc::new(config.host_list()));
         Self {
+            configured: (list.edition(), 0),
+            applications: BTreeMap::new(),
             member: Member::new(config.clone(), me, standing, setback),
             stocker: Stocker::default(),
             news: News::new(now),
-            leader: Some(Leader::new(config.clone(), me, now)),
+            leader: Some(Leader::new(config.clone(), list.clone(), me, now)),
             defers_until: now,
             directive: Arc::default(),
             parent: (me.machine, now),
@@ -90,6 +99,7 @@ impl Node {
             last_left_out: now,
             actions: Vec::new(),
             config,
+            list,
             me,
         }
     }
@@ -318,7 +328,7 @@ impl Node {
         let (witnesses, heard) = self.rumours.entry(agent).or_default();
         if witnesses.insert(witness) {
             *heard = now;
-            let is_sure = neighbours(agent.machine, self.config.machines()).iter().all(|it| witnesses.contains(it));
+            let is_sure = neighbours(agent.machine, self.config.places()).iter().all(|it| witnesses.contains(it));
             self.flood(&Gossip::Gone(agent, witness), None);
             if is_sure {
                 self.bury(agent, now);
@@ -391,6 +401,14 @@ impl Node {
             | Gossip::Ping(_)
             | Gossip::Echo(_)
             | Gossip::Abridged(_) => {}
+            Gossip::Hosts(list) => {
+                if self.hear_list(list, now) {
+                    self.actions.push(Action::Send(from, Gossip::Hosts(self.list.clone())));
+                }
+            }
+            gossip if self.is_of_another_list(&gossip) => {
+                self.actions.push(Action::Send(from, Gossip::Hosts(self.list.clone())))
+            }
             Gossip::Coming => self.await_long_message(from, now),
             Gossip::Directive(directive)
                 if is_mourned(directive.leader) && !matches!(directive.phase, Phase::End(_)) => {}
@@ -464,9 +482,10 @@ impl Node {
     pub fn step(&mut self, now: Duration) -> Vec<Action> {
         self.notice_pause(now);
         self.weigh_rumours(now);
+        self.report_applications(now);
         if self.leader.is_none()
             && now - self.parent.1 > self.config.lull()
-            && 2 * self.audible(now).count() < neighbours(self.config.machine, self.config.machines()).len()
+            && 2 * self.audible(now).count() < neighbours(self.config.machine, self.config.places()).len()
         {
             self.last_isolated = now;
         }
@@ -499,7 +518,10 @@ impl Node {
             }
             self.serial += 1;
             leader.directive.serial = self.serial;
-            let directive = Arc::new(leader.directive.clone());
+            let (directive, list) = (Arc::new(leader.directive.clone()), leader.list.clone());
+            if !Arc::ptr_eq(&list, &self.list) && list.supersedes(&self.list) && !self.take_list(list) {
+                break;
+            }
             self.follow(directive, None);
             if self.directive.has_resigned {
                 self.lose_leader(Fault::Slow, now);
@@ -509,6 +531,9 @@ impl Node {
     }
 
     fn follow(&mut self, directive: Arc<Directive>, from: Option<u16>) {
+        if directive.edition == self.member.report.edition {
+            self.configure(directive.on_trial);
+        }
         let is_held = directive.is_running() && self.relays_late();
         for machine in self.links.clone().into_iter().filter(|machine| Some(*machine) != from && !is_held) {
             self.send_directive(machine, directive.clone());
@@ -570,7 +595,7 @@ impl Node {
         // A machine that is cut off misses its leader too. By a beat past the lull, it has missed the others as well.
         let is_notable = now - self.parent.1 > config.notable_silence(self.directive.patience(config)) + config.beat();
         let is_late = self.leader.is_none() && self.directive.has_quorum && is_notable;
-        let hears_half = || 2 * (self.audible(now).count() + 1) > neighbours(config.machine, config.machines()).len();
+        let hears_half = || 2 * (self.audible(now).count() + 1) > neighbours(config.machine, config.places()).len();
         // Only the first look counts: as a cut heals, the others may be heard a moment before the leader.
         if is_late && !self.is_leader_late && hears_half() {
             let (machine, round) = (self.directive.leader.machine, self.directive.progress.round);
@@ -643,7 +668,9 @@ impl Node {
         if self.directive.is_slow(self.me.machine) {
             self.defers_until = now + 2 * self.config.lull();
         }
-        let leader = self.leader.insert(Leader::new(config, self.me, now));
+        self.configure(0);
+        let config = Arc::new(config.on((*self.list).clone()));
+        let leader = self.leader.insert(Leader::new(config, self.list.clone(), self.me, now));
         leader.succeed(&self.directive, self.parent.1, away);
         self.directive = Arc::default();
     }

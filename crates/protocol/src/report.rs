@@ -32,6 +32,15 @@ pub enum Event {
     HeldBack(Duration),
     /// The job is held up by a fault that may yet pass. Comes when the cause changes.
     Waiting(Culprit),
+    /// The job has run out of memory, and waits for hosts to join.
+    Outgrown {
+        /// What it ends with if none does.
+        cause: String,
+        /// For how long.
+        wait: Duration,
+        /// The hosts that run ranks.
+        workers: u16,
+    },
     /// An attempt failed, and another follows.
     Restarting {
         /// Why.

@@ -134,7 +134,8 @@ impl Standing {
 pub struct JobRunner {
     folder: Folder,
     machine: u16,
-    machines: u16,
+    /// It rises when hosts join.
+    pub machines: u16,
     ledger: Ledger,
     /// The last promise that is known to have reached the folder.
     stored_promise: Epoch,

@@ -62,6 +62,8 @@ pub struct Attempt {
     pub ended_roll_calls: u64,
     /// As far as it has been obeyed.
     pub mending: Mending,
+    /// Rank 0 has been told to make the commit that the job owes.
+    pub has_asked_for_commit: bool,
     recapping: Recapping,
     /// The counter of the attempt that made the state which it goes on from.
     origin: u64,
@@ -165,6 +167,7 @@ impl Attempt {
             list,
             ended_roll_calls: 0,
             mending: Mending::default(),
+            has_asked_for_commit: false,
             recapping: Recapping::default(),
             origin: 0,
             budgets: None,

@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::thread::Builder;
 use std::time::{Duration, Instant};
 
-use hashferry_protocol::{CrewView, Surveyed, stop_patience};
+use hashferry_protocol::{CrewView, HostList, Surveyed, stop_patience};
 use hashferry_store::{
     BLOCK_BYTES, Disk, Done, Epoch, Folder, Inventory, Job, JobRunner, NoDisk, RealDisk, Seat, StallDetector, Standing,
     Stock, is_full, measure_write_speed,
@@ -24,7 +24,7 @@ use crate::lock::{self, Lock};
 use crate::mailbox::Mailbox;
 use crate::renumber::NewerFolders;
 use crate::site::Site;
-use crate::{DiskWatch, Error, Event, renumber};
+use crate::{DiskWatch, Error, Event, renumber, stored_hosts};
 
 enum Task {
     /// With its attempt and that attempt's check of the solver's files.
@@ -35,6 +35,9 @@ enum Task {
     Lend(Epoch, Surveyed),
     DropStock,
     GiveUpParity,
+    StoreHosts(Arc<HostList>),
+    /// The job has so many places now, and so many of them write to this disk.
+    NoteHosts(u16, u64),
 }
 
 /// What the thread leaves to the next, if its agent starts afresh.
@@ -210,6 +213,14 @@ impl DiskThread {
         let _ = self.jobs.send(Task::Lend(epoch, commits));
     }
 
+    pub fn store_hosts(&self, list: Arc<HostList>) {
+        let _ = self.jobs.send(Task::StoreHosts(list));
+    }
+
+    pub fn note_hosts(&self, site: &Site) {
+        let _ = self.jobs.send(Task::NoteHosts(site.hosts.len() as u16, disk_sharers(site)));
+    }
+
     pub fn give_up_parity(&self) {
         let _ = self.jobs.send(Task::GiveUpParity);
     }
@@ -340,6 +351,9 @@ impl Worker {
                         (self.tell)("parity has been given up, since the disk needs its room".into());
                     }
                 }
+                Ok(Task::StoreHosts(list)) if self.free_bytes.is_some() => stored_hosts::store(&self.folder, &list)?,
+                Ok(Task::StoreHosts(_)) => {}
+                Ok(Task::NoteHosts(places, sharers)) => (self.runner.machines, self.disk_sharers) = (places, sharers),
                 Ok(Task::DropStock) => self.runner.stock.clear(),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),

@@ -3,6 +3,7 @@
 mod catch_up;
 mod check;
 mod clients;
+mod hosts;
 mod parity;
 mod timelines;
 
@@ -326,14 +327,15 @@ impl<'a> Agent<'a> {
     /// Returns whether there is something new to report.
     fn follow_mending(&mut self) -> bool {
         let (epoch, asked) = (self.node.directive().epoch, self.node.directive().commits.mending);
+        let is_owed = self.node.directive().commits.is_owed;
         let Some(attempt) = self.attempt.as_mut().filter(|attempt| epoch == Some(attempt.epoch)) else { return false };
         if std::mem::replace(&mut attempt.mending.looks, asked.looks) < asked.looks {
             self.disk_thread.look_at_files(attempt.epoch, asked.looks);
         }
-        let must_commit = attempt.mending.lost_files < asked.lost_files
+        let must_commit = (attempt.mending.lost_files < asked.lost_files || (is_owed && !attempt.has_asked_for_commit))
             && self.node.crew(attempt.epoch).is_some_and(|view| std::mem::take(&mut view.is_idle));
         if must_commit {
-            attempt.mending.lost_files = asked.lost_files;
+            (attempt.mending.lost_files, attempt.has_asked_for_commit) = (asked.lost_files, is_owed);
             attempt.crew.request(Some((0, &[])));
         }
         must_commit
@@ -485,6 +487,10 @@ impl<'a> Agent<'a> {
             Action::LookUp(machines) => {
                 machines.into_iter().for_each(|machine| self.endpoint.directory.look_up(machine))
             }
+            Action::Hosts(list) => self.follow_hosts(&list),
+            Action::Configure(config) => self.config = config,
+            Action::StoreHosts(list) => self.disk_thread.store_hosts(list),
+            Action::Renumber(list, place) => self.renumber(&list, place),
             Action::Crew(CrewOrder::Dismiss(reason)) => self.dismiss(reason),
             Action::Crew(order) => self.obey(order),
             Action::Tell(mut event) => {
@@ -496,6 +502,7 @@ impl<'a> Agent<'a> {
                 if let Event::TooLarge { id, cause } = &event {
                     self.reception.refusals.note(*id, cause.clone());
                 }
+                self.fixtures.site.launch.is_joiner &= !matches!(event, Event::Started { .. });
                 self.fixtures.site.has_committed |=
                     matches!(event, Event::Committed { .. } | Event::Started { round: 1.. });
                 if self.node.is_in_charge() || self.node.is_leader_late() || !self.fixtures.site.shares_launcher() {
@@ -572,6 +579,7 @@ impl<'a> Agent<'a> {
                 self.attempt.iter_mut().for_each(|attempt| attempt.gauge.note_round_trip(trip, now))
             }
             Arrival::Gossip(from, gossip) => self.node.hear(from, gossip, now),
+            Arrival::Hosts(list) => _ = self.node.hear_list(list, now),
             Arrival::Gone(agent) => self.node.mourn(agent, now),
             Arrival::Bulk(greeting, stream) => match (greeting.purpose, &self.attempt) {
                 (Purpose::Ship(epoch), Some(Attempt { epoch: ours, copier, store: Some(store), .. }))
@@ -588,6 +596,7 @@ impl<'a> Agent<'a> {
                     attempt.routes.answer(to_place, from_router, greeting.from.machine, stream);
                 }
                 (Purpose::Client | Purpose::Through, _) => self.admit_client(&greeting, stream, now),
+                (Purpose::Join, _) => self.take_application(&greeting, stream),
                 (Purpose::Status, _) => self.give_account(&greeting, stream),
                 (Purpose::Timeline(epoch), _) => self.timelines.note_call(epoch, stream),
                 (Purpose::Parity(epoch, number), Some(attempt)) if epoch == attempt.epoch => {
@@ -650,6 +659,7 @@ impl<'a> Agent<'a> {
             Input::Launcher(FromLauncher::Recap(recap)) => self.node.give_recap(recap),
             Input::Launcher(FromLauncher::HasRequests(has_any)) => self.reception.expects_requests = has_any,
             Input::Launcher(FromLauncher::Asks(asks)) => self.reception.hear_launcher(asks),
+            Input::Application(application, caller) => _ = caller.send(self.node.apply(application, now)),
             Input::Disk { life, .. } if life != self.endpoint.me.life => {}
             Input::Disk { result: Err(error), .. } => self.suffer(&error, self.config.machine),
             Input::Disk { result: Ok((epoch, done, standing)), .. } => {

@@ -2,9 +2,10 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::mpsc::Sender;
 use std::time::Duration;
 
-use hashferry_protocol::{Entry, Surveyed};
+use hashferry_protocol::{Application, Decision, Entry, Surveyed};
 use hashferry_store::{Done, Epoch, Inventory, Job, Standing};
 
 use crate::Error;
@@ -16,6 +17,8 @@ use crate::ranks::News;
 /// What the agent's other threads tell its loop.
 pub enum Input {
     Launcher(FromLauncher),
+    /// A host asks for a place, and waits for the answer.
+    Application(Application, Sender<Decision>),
     /// From the disk thread of one life of the agent.
     Disk {
         life: u64,

@@ -1,6 +1,5 @@
 //! Writes the status file of a running agent.
 
-use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 use std::{fs, io};
@@ -20,7 +19,6 @@ pub struct StatusWriter {
     writer: Option<(Sender<Order>, Receiver<()>)>,
     content: StatusFile,
     machine: u16,
-    hosts: Arc<[String]>,
     /// Nobody else's status file can be seen from here.
     is_alone: bool,
     /// The launch then succeeds on any agent's word, and the leader may be killed before it has written that down.
@@ -81,7 +79,6 @@ impl StatusWriter {
                 missed_epochs: 0,
             },
             machine: site.machine,
-            hosts: site.hosts.clone(),
             is_alone: !site.shares_launcher() && !site.launch.shared_storage,
             shares_launcher: site.shares_launcher(),
             is_new_job: standing.record.is_none(),
@@ -109,7 +106,7 @@ impl StatusWriter {
         let (directive, leader) = (node.directive(), node.awaited_leader().map(|it| (it.machine, Absence::Silent)));
         let away = |&(machine, absence): &(u16, Absence)| AwayHost {
             machine,
-            host: self.hosts[usize::from(machine)].clone(),
+            host: node.config().host(machine).into(),
             absence,
             why: directive.excuses.get(&machine).filter(|_| absence == Absence::LeftOut).cloned(),
         };
@@ -129,7 +126,7 @@ impl StatusWriter {
             is_count: last.is_count,
             waits: directive.waits.clone(),
             culprit: culprit.cloned(),
-            ..Status::stopped(last.processes, last.machines)
+            ..Status::stopped(last.processes, node.config().machines())
         }
     }
 

@@ -43,16 +43,17 @@ enum Mail {
 pub struct Caller(Mailbox<Mail>);
 
 impl Caller {
-    /// `machine` is the client's own, if it is a launcher. `terms` stand for the job that it expects.
+    /// A `launcher` gives its machine, and the digest of its list of hosts. `terms` stand for the job that it expects.
     pub fn start(
-        (secret, terms, machine): (Secret, [u8; 32], Option<u16>),
+        (secret, terms, launcher): (Secret, [u8; 32], Option<(u16, u64)>),
         given: Directory,
         hear: impl Fn(Heard) + Send + 'static,
     ) -> io::Result<Self> {
-        let me = Ident { machine: machine.unwrap_or(ANY_MACHINE), life: u64::from_le_bytes(random_bytes()) };
+        let (machine, list) = launcher.unwrap_or((ANY_MACHINE, 0));
+        let me = Ident { machine, life: u64::from_le_bytes(random_bytes()) };
         let ((mailbox, queue), now) = (Mailbox::new()?, Instant::now());
         let search = Search {
-            endpoint: Endpoint::of_client(me, terms, secret),
+            endpoint: Endpoint { list: list.into(), ..Endpoint::of_client(me, terms, secret) },
             queue,
             hear: Box::new(hear),
             hosts: [given, Directory::new(&[], None)],

@@ -8,26 +8,30 @@ use std::time::{Duration, Instant};
 
 use hashferry_control::Secret;
 use hashferry_protocol::{Account, Ident, ToClient};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::bounds::{INQUIRY_PAUSE, INQUIRY_SECOND_OPINION};
 use crate::net::{ANY_MACHINE, Connection, Endpoint, FailedCalls, Purpose, resolve};
 use crate::site::Site;
 use crate::{Error, ErrorKind, Status, mailbox};
 
-type Called = (io::Result<SocketAddr>, io::Result<ToClient>);
+/// The address that was called, and what came of that.
+type Called<T> = (io::Result<SocketAddr>, io::Result<T>);
 
 /// Asks these hosts in turn, until one answers that is in touch with most of the job. Failing that, any answer will do.
 pub fn status_from(hosts: Vec<String>, port: u16, secret: Secret, timeout: Duration) -> Result<Status, Error> {
     let endpoint =
         Arc::new(Endpoint::of_client(Ident { machine: ANY_MACHINE, life: 0 }, Site::inquiry_terms(), secret));
-    let ((sender, answers), mut hosts) = (channel::<Called>(), hosts.into_iter());
+    let ((sender, answers), mut hosts) = (channel(), hosts.into_iter());
     let (mut sender, mut deadline) = (Some(sender), Instant::now() + timeout);
     let (mut failed, mut doubtful) = (FailedCalls::default(), None);
     while Instant::now() < deadline {
         match (hosts.next(), sender.clone()) {
             (Some(host), Some(sender)) => {
                 let endpoint = endpoint.clone();
-                let _ = mailbox::spawn("inquiry", move || drop(sender.send(call(&endpoint, (&host, port), timeout))));
+                let call = move || ask_host(&endpoint, (&host, port), Purpose::Status, None::<&()>, timeout);
+                let _ = mailbox::spawn("inquiry", move || drop(sender.send(call())));
             }
             _ => sender = None,
         }
@@ -55,15 +59,24 @@ pub fn status_from(hosts: Vec<String>, port: u16, secret: Secret, timeout: Durat
     })
 }
 
-fn call(endpoint: &Endpoint, (host, port): (&str, u16), timeout: Duration) -> Called {
+/// Calls each address of a host until one gives its one answer.
+pub fn ask_host<T: DeserializeOwned>(
+    endpoint: &Endpoint,
+    (host, port): (&str, u16),
+    purpose: Purpose,
+    question: Option<&impl Serialize>,
+    timeout: Duration,
+) -> Called<T> {
     let ips = match resolve(host) {
         Ok(ips) => ips,
         Err(error) => return (Err(error), Err(io::ErrorKind::NotFound.into())),
     };
     let ask = |address| {
-        let stream = endpoint.call_any(address, Purpose::Status, timeout)?;
+        let stream = endpoint.call_any(address, purpose, timeout)?;
         stream.set_read_timeout(Some(timeout))?;
-        Connection::new(stream).await_message()
+        let mut connection = Connection::new(stream);
+        question.into_iter().for_each(|question| connection.queue(question));
+        connection.flush().and_then(|_| connection.await_message())
     };
     let mut calls = ips.into_iter().map(|ip| SocketAddr::new(ip, port)).map(|address| (Ok(address), ask(address)));
     let first = calls.next().expect("a name that resolves has an address");

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
 use std::time::Duration;
 
 use hashferry_control::wire::MAX_MESSAGE_BYTES;
@@ -31,6 +32,8 @@ struct Guest {
     heard: Duration,
     /// What it was last told.
     whereabouts: Option<Whereabouts>,
+    /// The hosts, if it has yet to hear of them.
+    roster: Option<Arc<Roster>>,
     knows_desk_is_open: bool,
 }
 
@@ -105,7 +108,15 @@ impl Reception {
         let (mut connection, token) = (Connection::new(mio::net::TcpStream::from_std(stream)), self.next_token());
         registry.register(&mut connection.stream, Token(token), BOTH_WAYS)?;
         connection.queue(&ToClient::Hosts(roster));
-        let guest = Guest { connection, client, machine, heard: now, whereabouts: None, knows_desk_is_open: false };
+        let guest = Guest {
+            connection,
+            client,
+            machine,
+            heard: now,
+            whereabouts: None,
+            roster: None,
+            knows_desk_is_open: false,
+        };
         self.guests.insert(token, guest);
         Ok(())
     }
@@ -178,6 +189,11 @@ impl Reception {
         let silent = self.guests.iter().filter(|(_, guest)| now - guest.heard > timeout).map(|(token, _)| *token);
         Vec::from_iter(silent).into_iter().for_each(|token| self.hang_up(token, now));
         self.guests.values_mut().for_each(|guest| guest.connection.queue_beat());
+    }
+
+    pub fn tell_hosts(&mut self, roster: Roster) {
+        let roster = Arc::new(roster);
+        self.guests.values_mut().for_each(|guest| guest.roster = Some(roster.clone()));
     }
 
     /// Returns whether that is news.
@@ -283,6 +299,9 @@ fn is_nonsense(error: &io::Error) -> bool {
 
 impl Guest {
     fn next_word(&mut self, token: usize, desk: Option<Whereabouts>, open: Option<&mut OpenDesk>) -> Option<ToClient> {
+        if let Some(roster) = self.roster.take() {
+            return Some(ToClient::Hosts(Arc::unwrap_or_clone(roster)));
+        }
         if std::mem::replace(&mut self.whereabouts, desk) != desk {
             return Some(ToClient::DeskIs(desk));
         }

@@ -8,6 +8,7 @@ mod child;
 mod default_folder;
 mod hosts;
 mod inbox;
+mod joining;
 mod last_resort;
 mod refusal;
 mod run_site;
@@ -21,6 +22,7 @@ pub use agent_process::serve_child;
 pub use barrier::Barrier;
 pub use default_folder::DefaultFolder;
 use hashferry_control::MAX_PROCESSES;
+pub use joining::settle_hosts;
 pub use last_resort::exit_on_early_signals;
 pub use refusal::tell_refusal;
 use run_site::{run_site, usage};
@@ -74,7 +76,8 @@ pub fn run(
         Placement::Machines { count, .. } => act_as_machines(&mut site, count).map_err(usage)?,
         Placement::Hosts(hosts) => {
             choose_interfaces(&site.launch.interfaces).map_err(usage)?;
-            vec![hosts::join(&mut site, hosts, is_resuming == Some(true), &mut events).map_err(usage)?]
+            let has_run = is_resuming == Some(true) || site.launch.changes.count > 0;
+            vec![hosts::join(&mut site, hosts, has_run, &mut events).map_err(usage)?]
         }
     };
     site.network().map(Event::Notice).into_iter().for_each(&mut events);

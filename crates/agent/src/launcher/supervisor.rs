@@ -154,8 +154,8 @@ impl<'a> Supervisor<'a> {
             self.callers_made += 1;
             let (site, number, messages) = (&self.site, self.callers_made, self.messages.clone());
             let hear = move |heard| drop(messages.send(Message::Called(number, heard)));
-            self.caller =
-                Some(Caller::start((site.secret.clone(), site.terms(), Some(site.machine)), site.directory(), hear)?);
+            let proof = (site.secret.clone(), site.terms(), Some((site.machine, site.host_list().digest())));
+            self.caller = Some(Caller::start(proof, site.directory(), hear)?);
         }
         self.caller.iter().for_each(|caller| caller.hint(desk));
         Ok(())
@@ -271,6 +271,7 @@ impl<'a> Supervisor<'a> {
                     orders(FromLauncher::Recap(recap));
                 }
             }
+            Message::Agent(_, ToLauncher::Renumbered(place)) => self.site.machine = place,
             Message::Agent(_, ToLauncher::Stopping) => last_resort::note_life(),
             Message::Agent(place, ToLauncher::End(ending)) => {
                 self.agents[place].has_spoken_last = true;

@@ -79,7 +79,7 @@ impl State {
 
     fn resolved(&self, machine: u16) -> &[SocketAddr] {
         let later = self.entries.get(&machine).map(|entry| &entry.resolved[..]).filter(|later| !later.is_empty());
-        later.unwrap_or(self.first[usize::from(machine)].as_slice())
+        later.unwrap_or(self.first.get(usize::from(machine)).map_or(&[], Option::as_slice))
     }
 }
 
@@ -134,6 +134,21 @@ impl Directory {
         (0..state.first.len() as u16).filter(is_there).min_by_key(|machine| *machine != likeliest)
     }
 
+    /// Forgets the addresses of the places that have other names now, and looks those up.
+    pub fn rename(&self, names: Arc<[String]>) {
+        let mut state = self.state();
+        let Some((old, _)) = &mut state.names else { return };
+        let old = std::mem::replace(old, names.clone());
+        let changed = Vec::from_iter((0..names.len()).filter(|place| old.get(*place) != names.get(*place)));
+        let places = state.first.len().max(names.len());
+        state.first.resize(places, None);
+        for &place in &changed {
+            (state.first[place], _) = (None, state.entries.remove(&(place as u16)));
+        }
+        drop(state);
+        changed.into_iter().for_each(|place| self.look_up(place as u16));
+    }
+
     pub fn note_proof(&self, machine: u16, address: SocketAddr) {
         self.state().entries.entry(machine).or_default().proved = Some(address);
     }
@@ -165,9 +180,13 @@ impl Directory {
         let mut state = self.state();
         while let Some(machine) = state.queue.pop_front() {
             let (names, port) = state.names.clone().expect("only names are queued");
+            let Some(name) = names.get(usize::from(machine)) else { continue };
             drop(state);
-            let found = resolve(&names[usize::from(machine)]);
+            let found = resolve(name);
             state = self.state();
+            if state.names.iter().any(|(names, _)| names.get(usize::from(machine)) != Some(name)) {
+                continue;
+            }
             let is_unmoved = |first: &SocketAddr| found.as_ref().is_ok_and(|ips| ips.contains(&first.ip()));
             let port = state.first[usize::from(machine)].filter(is_unmoved).map_or(port, |first| first.port());
             let entry = state.entries.entry(machine).or_default();

@@ -11,6 +11,8 @@
 
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, SocketAddr, TcpStream};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use hashferry_control::seal::{Chain, Damaged, SEAL_BYTES};
@@ -51,6 +53,8 @@ pub struct Greeting {
     pub terms: [u8; 32],
     pub purpose: Purpose,
     pub is_padded: bool,
+    /// See [`Endpoint::list`].
+    pub list: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -86,12 +90,14 @@ pub enum Purpose {
     Parity(Epoch, u64),
     /// To ask for a machine's part in rebuilding ranks.
     Rebuild(Epoch),
+    /// To ask for a place in the job.
+    Join,
 }
 
 impl Purpose {
     /// Whether the caller need be no host of the job.
     pub fn is_of_client(self) -> bool {
-        matches!(self, Self::Client | Self::Through | Self::Status)
+        matches!(self, Self::Client | Self::Through | Self::Status | Self::Join)
     }
 
     /// Which of the chosen interfaces a link takes, counting round. `None` if it goes by the host's name.
@@ -113,6 +119,8 @@ type Called<T> = Result<T, (SocketAddr, io::Error)>;
 pub struct Endpoint {
     pub me: Ident,
     pub terms: [u8; 32],
+    /// The mark of its latest list of hosts. A launcher that calls as a client has the digest of its own.
+    pub list: AtomicU64,
     pub secret: Secret,
     /// Where this agent listens.
     pub address: SocketAddr,
@@ -128,8 +136,8 @@ impl Endpoint {
     /// That of a client, which listens nowhere.
     pub fn of_client(me: Ident, terms: [u8; 32], secret: Secret) -> Self {
         let (address, directory) = (([0; 4], 0).into(), Directory::new(&[], None));
-        let (ips, fabric, waits, damage) = Default::default();
-        Self { me, terms, secret, address, ips, directory, fabric, waits, damage }
+        let (list, ips, fabric, waits, damage) = Default::default();
+        Self { me, terms, list, secret, address, ips, directory, fabric, waits, damage }
     }
 
     /// A call that does not block, and has no handshake yet.
@@ -445,7 +453,14 @@ impl Handshake {
         let (mut greeting, &Endpoint { me: from, address, terms, .. }) = ([0; GREETING_BYTES], endpoint);
         let address = SocketAddr::new(self.own_ip.unwrap_or(address.ip()), address.port());
         postcard::to_slice(
-            &Greeting { from, address, terms, purpose: self.purpose, is_padded: self.is_padded },
+            &Greeting {
+                from,
+                address,
+                terms,
+                purpose: self.purpose,
+                is_padded: self.is_padded,
+                list: endpoint.list.load(Relaxed),
+            },
             &mut greeting,
         )
         .expect("any greeting fits");
@@ -468,6 +483,7 @@ mod tests {
             me,
             fabric: Fabric::default(),
             terms: [0xff; 32],
+            list: u64::MAX.into(),
             secret: Secret::from_text(secret),
             address,
             ips: Vec::new(),

@@ -31,6 +31,7 @@ pub enum Topic {
     Refusal,
     Ping,
     Echo,
+    Hosts,
 }
 
 impl Topic {
@@ -46,6 +47,7 @@ impl Topic {
             Gossip::Refusal(_) => Self::Refusal,
             Gossip::Ping(_) => Self::Ping,
             Gossip::Echo(_) => Self::Echo,
+            Gossip::Hosts(_) => Self::Hosts,
         }
     }
 }
@@ -55,6 +57,8 @@ pub enum Standing {
     Proved(Ident),
     /// It brings only this machine's refusal, or takes one there.
     Refusing(u16),
+    /// The two sides have different lists of hosts, and show them. This is the machine that is listed at the far end.
+    Comparing(Option<u16>),
 }
 
 pub struct Link {
@@ -106,7 +110,7 @@ impl Link {
 
     pub fn peer(&self) -> Option<Ident> {
         match self.standing {
-            Standing::Proving(_) | Standing::Refusing(_) => None,
+            Standing::Proving(_) | Standing::Refusing(_) | Standing::Comparing(_) => None,
             Standing::Proved(peer) => Some(peer),
         }
     }

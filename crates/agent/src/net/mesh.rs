@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hashferry_control::seal::Damaged;
 use hashferry_control::wire;
-use hashferry_protocol::{Config, Gossip, Ident, Phases, neighbours};
+use hashferry_protocol::{Config, Gossip, HostList, Ident, Phases, neighbours};
 use mio::{Interest, Registry, Token};
 
 use super::failed_calls::FailedCalls;
@@ -30,6 +31,8 @@ pub enum Arrival {
     Gone(Ident),
     /// A connection for copies, or of a client.
     Bulk(Greeting, TcpStream),
+    /// That of an agent which has another list of this job's hosts.
+    Hosts(Arc<HostList>),
     /// A machine that knows the secret, but runs another job.
     Mismatch(u16),
     /// A message from this machine was damaged, and its link has been closed.
@@ -61,6 +64,7 @@ struct Peer {
 
 pub struct Mesh {
     config: Arc<Config>,
+    list: Arc<HostList>,
     endpoint: Arc<Endpoint>,
     registry: Registry,
     listeners: Vec<mio::net::TcpListener>,
@@ -97,7 +101,7 @@ impl Mesh {
             registry.register(&mut listener, Token(first_token), Interest::READABLE).map(|()| listener)
         };
         let listeners = listeners.iter().map(watch).collect::<io::Result<_>>()?;
-        let neighbours = neighbours(config.machine, config.machines());
+        let neighbours = neighbours(config.machine, config.places());
         let peer = |&machine: &u16| {
             (machine, Peer { dial_after: DIAL_COURTESY * u32::from(machine > config.machine), ..Peer::default() })
         };
@@ -114,12 +118,30 @@ impl Mesh {
             next_padding: Duration::ZERO,
             next_tending: Duration::ZERO,
             arrivals: Vec::new(),
+            list: Arc::new(config.host_list()),
             config,
             endpoint,
             registry,
             listeners,
             neighbours,
         })
+    }
+
+    /// Hangs up on the hosts that have lost their places, after what is queued for them.
+    pub fn take_list(&mut self, list: Arc<HostList>) {
+        let lost = self.list.places_lost_in(&list);
+        self.links.retain(|_, link| {
+            let machine = link.peer().map(|peer| peer.machine).or(link.dialled);
+            let is_lost = machine.is_some_and(|machine| lost.contains(&machine));
+            _ = is_lost.then(|| link.flush());
+            !is_lost
+        });
+        self.peers.retain(|machine, _| !lost.contains(machine));
+        self.arrivals.extend(lost.into_iter().map(Arrival::Down));
+        self.config = Arc::new(self.config.on((*list).clone()));
+        self.neighbours = neighbours(self.config.machine, self.config.places());
+        self.endpoint.list.store(list.mark(), Relaxed);
+        self.list = list;
     }
 
     /// Dials the machines that are not heard, and closes the links that are of no use.
@@ -332,6 +354,14 @@ impl Mesh {
                 let is_refusal = matches!(gossip, Gossip::Refusal(_));
                 self.arrivals.extend(is_refusal.then_some(Arrival::Gossip(machine, gossip)));
             }),
+            &mut Standing::Comparing(listed) => {
+                link.flush()?;
+                link.receive(now, &mut self.phases, |gossip, _| match gossip {
+                    Gossip::Hosts(list) if list.is_related_to(&self.list) => self.arrivals.push(Arrival::Hosts(list)),
+                    Gossip::Hosts(_) => self.arrivals.extend(listed.map(Arrival::Mismatch)),
+                    _ => {}
+                })
+            }
             &mut Standing::Proved(Ident { machine, .. }) => {
                 let mut ping = None;
                 let received = link.receive(now, &mut self.phases, |gossip, arrived| {
@@ -369,17 +399,25 @@ impl Mesh {
         if call_back.is_none() {
             greeting.address.set_ip(link.stream.peer_addr()?.ip());
         }
+        // A caller's number is one of its own job's list. It may only be looking for a host that it has lost.
+        let listed = || link.dialled.or_else(|| self.endpoint.directory.machine_at(greeting.address.ip(), machine));
+        // Any other connection is for an attempt, which lasts while the list changes.
+        let has_other_list = matches!(greeting.purpose, Purpose::Gossip | Purpose::Refusal)
+            && greeting.list != self.endpoint.list.load(Relaxed);
         if greeting.purpose.is_of_client() {
             self.registry.deregister(&mut link.stream)?;
             self.arrivals.push(Arrival::Bulk(greeting, link.stream.into()));
+        } else if greeting.terms == self.endpoint.terms && greeting.purpose == Purpose::Gossip && has_other_list {
+            link.standing = Standing::Comparing(listed());
+            link.say_last(&Gossip::Hosts(self.list.clone()));
+            self.links.insert(token, link);
         } else if greeting.terms != self.endpoint.terms
-            || machine >= self.config.machines()
+            || has_other_list
+            || machine >= self.config.places()
             || machine == self.config.machine
         {
-            // A caller's number is one of its own job's list. It may only be looking for a host that it has lost.
-            let listed = link.dialled.or_else(|| self.endpoint.directory.machine_at(greeting.address.ip(), machine));
             // A refusal may be of the command before this one, which its host will follow with this one too.
-            self.arrivals.extend(listed.filter(|_| greeting.purpose != Purpose::Refusal).map(Arrival::Mismatch));
+            self.arrivals.extend(listed().filter(|_| greeting.purpose != Purpose::Refusal).map(Arrival::Mismatch));
         } else if greeting.purpose == Purpose::Refusal {
             link.standing = Standing::Refusing(machine);
             self.links.insert(token, link);
@@ -537,7 +575,7 @@ mod tests {
         let Endpoint { address, terms, .. } = *mesh.endpoint;
         mesh.admit(
             mesh.last_token,
-            Greeting { from: PEER, address, terms, purpose: Purpose::Gossip, is_padded: false },
+            Greeting { from: PEER, address, terms, purpose: Purpose::Gossip, is_padded: false, list: 0 },
             Duration::ZERO,
         )
         .unwrap();
@@ -552,6 +590,7 @@ mod tests {
         let endpoint = Arc::new(Endpoint {
             me,
             terms,
+            list: 0.into(),
             secret,
             address,
             ips: Vec::new(),

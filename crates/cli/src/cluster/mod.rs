@@ -1,6 +1,7 @@
 //! Which machines a job runs on, which of them this is, and the secret that they share.
 
 mod host_file;
+mod joining;
 mod names;
 mod other_input;
 mod starter;
@@ -13,7 +14,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use hashferry_agent::{Arrangement, Entrance, ErrorKind, Hosts, Launch, Placement, blame, is_own, resolve_all};
+use hashferry_agent::{Arrangement, Entrance, ErrorKind, Hosts, Placement, blame, is_own, resolve_all};
 use hashferry_control::Secret;
 use hashferry_control::env::SECRET as SECRET_VARIABLE;
 
@@ -60,7 +61,11 @@ impl<'a> Cluster<'a> {
         };
         let cluster =
             Self { options, names, left_out, arrangement, task, node, is_served: false, secret: OnceCell::new() };
-        cluster.check()?;
+        if given.join.is_some() {
+            cluster.check_contacts()?
+        } else {
+            cluster.check()?
+        }
         Ok(cluster)
     }
 
@@ -75,8 +80,11 @@ impl<'a> Cluster<'a> {
                  processes itself. If each task is a job of its own, say --machines 1"
             )));
         }
-        if let Some(machine) = self.options.cluster.machine.filter(|&machine| u32::from(machine) >= hosts) {
-            return Err(usage(format!("--machine {machine} is out of range: the job has {hosts} host(s), from 0")));
+        self.check_machine()?;
+        if self.options.cluster.wait_for_hosts.is_some() && self.names.is_empty() {
+            return Err(usage(
+                "--wait-for-hosts needs --hosts or --hostfile, with the name by which others call this host",
+            ));
         }
         let spares = u32::from(self.arrangement.spares);
         if spares >= machines {
@@ -87,6 +95,14 @@ impl<'a> Cluster<'a> {
             return Err(usage(format!("-n {processes} leaves some of the {machines} machines without a process")));
         }
         Ok(())
+    }
+
+    fn check_machine(&self) -> Result<()> {
+        let hosts = self.hosts();
+        let beyond = self.options.cluster.machine.filter(|&machine| u32::from(machine) >= hosts);
+        beyond.map_or(Ok(()), |machine| {
+            Err(usage(format!("--machine {machine} is out of range: the job has {hosts} host(s), from 0")))
+        })
     }
 
     /// Real hosts, which have their own memory and disk.
@@ -132,12 +148,16 @@ impl<'a> Cluster<'a> {
     pub fn placement(&self) -> Result<Placement> {
         self.check_is_not_left_out()?;
         let (listen, is_named) = (self.options.cluster.listen, !self.names.is_empty());
+        let is_joining = self.options.cluster.join.is_some();
+        let is_called = is_joining
+            || self.options.cluster.wait_for_hosts.is_some()
+            || (self.is_served && (is_named || listen.is_some()));
         Ok(match self.options.cluster.machines {
             Some(count) => Placement::Machines { count, agent_command: launch::own_command(AGENT_ROLE) },
-            None if self.hosts() == 1 && !(self.is_served && (is_named || listen.is_some())) => Placement::OneMachine,
+            None if self.hosts() == 1 && !is_called => Placement::OneMachine,
             None => Placement::Hosts(Hosts {
                 secret: self.entrance()?.secret,
-                machine: if self.hosts() == 1 { 0 } else { self.machine()? as u16 },
+                machine: if self.hosts() == 1 || is_joining { 0 } else { self.machine()? as u16 },
                 port: self.port(),
                 listen: listen.map(|at| SocketAddr::new(at.ip(), if at.port() == 0 { self.port() } else { at.port() })),
                 names: if self.names.is_empty() { vec![own_name()] } else { self.names.clone() },
@@ -162,23 +182,28 @@ impl<'a> Cluster<'a> {
     }
 
     fn machine(&self) -> Result<usize> {
-        let own_name = own_name();
-        let named = |test: &dyn Fn(&str) -> bool| only(self.names.iter().map(|name| test(name)));
-        let by_name = || named(&|name| name == own_name).or_else(|| named(&|name| same_host(name, &own_name)));
-        if let Some(machine) = self.options.cluster.machine.map(usize::from).or(self.node).or_else(by_name) {
+        if let Some(machine) = self.machine_by_name() {
             return Ok(machine);
         }
+        let (own_name, timeout) = (own_name(), launch::timeout(self.options));
         // A starter need not follow the order of the list: Open MPI gives task 0 to its own host.
-        self.machine_by_address().or_else(|why| {
+        self.machine_by_address(timeout).or_else(|why| {
             self.task.as_ref().map(|task| task.number).ok_or_else(|| {
                 usage(format!("cannot tell which of the hosts this one ({own_name}) is{why}: say so with --machine"))
             })
         })
     }
 
-    /// Names may appear late, so they get the timeout. The error adds to a message.
-    fn machine_by_address(&self) -> std::result::Result<usize, String> {
-        let (began, timeout) = (Instant::now(), self.options.commits.timeout.unwrap_or(Launch::TIMEOUT));
+    fn machine_by_name(&self) -> Option<usize> {
+        let own_name = own_name();
+        let named = |test: &dyn Fn(&str) -> bool| only(self.names.iter().map(|name| test(name)));
+        let by_name = || named(&|name| name == own_name).or_else(|| named(&|name| same_host(name, &own_name)));
+        self.options.cluster.machine.map(usize::from).or(self.node).or_else(by_name)
+    }
+
+    /// Names may appear late, so they get some `patience`. The error adds to a message.
+    fn machine_by_address(&self, patience: Duration) -> std::result::Result<usize, String> {
+        let (began, timeout) = (Instant::now(), launch::timeout(self.options));
         loop {
             let found = resolve_all(self.names.clone(), timeout);
             let having = |wanted: fn(&[IpAddr]) -> bool| found.iter().map(move |ips| ips.as_deref().is_ok_and(wanted));
@@ -189,7 +214,7 @@ impl<'a> Cluster<'a> {
             }
             match found.iter().find_map(|ips| ips.as_ref().err()) {
                 None => return Err(String::new()),
-                Some(error) if began.elapsed() >= timeout => return Err(format!(" ({error})")),
+                Some(error) if began.elapsed() >= patience => return Err(format!(" ({error})")),
                 Some(_) => std::thread::sleep(limits::LOOKUP_PAUSE),
             }
         }

@@ -41,7 +41,7 @@ impl Report for Finished {
 
 pub fn run(Run { command, accept_changes, files, options }: &Run) -> Result<()> {
     let launched = Instant::now();
-    let cluster = Cluster::new(options)?;
+    let mut cluster = Cluster::new(options)?;
     let mut launcher = Launcher::new(options, &cluster, command.clone(), identity(command))?;
     let FileOptions { input: inputs, host_input: host_inputs, output: outputs, env, inputs_named } = files.clone();
     let watch = DiskWatch::over_inputs(launcher.launch.timeout);
@@ -55,11 +55,10 @@ pub fn run(Run { command, accept_changes, files, options }: &Run) -> Result<()> 
         inputs.take_for_all()?;
     }
     drop(watch);
-    match launcher.machine {
-        0 => inputs.withheld_stdin = cluster.why_no_input(),
-        _ => launcher.other_input = Some(cluster.other_input(None)?),
-    }
+    inputs.withheld_stdin = (launcher.machine == 0).then(|| cluster.why_no_input()).flatten();
     (launcher.launch.inputs, launcher.launch.accept_changes) = (Some(inputs.into()), *accept_changes);
+    launcher.settle_hosts(&mut cluster, false)?;
+    launcher.other_input = (launcher.machine > 0).then(|| cluster.other_input(None)).transpose()?;
     launcher.launch.barred_by = Some(Barrier::key(&launcher.launch.identity));
     let finished = launcher.run(None, |_| Ok(()))?;
     finished.deliver(|outcome| outcome.map_or(Ok(()), |outcome| show(&outcome, options, &cluster, launched)))

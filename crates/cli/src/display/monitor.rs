@@ -80,6 +80,9 @@ impl Monitor {
             Event::Restarting { culprit, restarts } if self.reports(culprit) => {
                 self.line(format!("restart {restarts}: {culprit}"));
             }
+            Event::Outgrown { cause, wait, .. } => {
+                self.line(format!("warning: {cause}; the job waits {wait:?} for more hosts to --join"))
+            }
             Event::LocalNotice(notice) => self.line(notice.clone()),
             Event::Resuming => self.has_committed = true,
             _ if self.place_in_log > 0 => {}

@@ -9,11 +9,22 @@ use super::Setting;
 /// The terms go about as the cut-off to minus this. Six circuits gave 0.8 to 2.
 const USUAL_POWER: f64 = 1.5;
 
+/// The part of a process's memory that does not grow with the terms.
+fn floor_bytes(setting: &Setting, outgrown_bytes: u64) -> u64 {
+    Prediction::floor_bytes(setting.processes).min(outgrown_bytes / 2)
+}
+
+/// What a process will need, if its terms have filled `outgrown_bytes` and were growing to `factor` times as many.
+pub fn expected_bytes(setting: &Setting, outgrown_bytes: u64, factor: f64) -> u64 {
+    let floor_bytes = floor_bytes(setting, outgrown_bytes);
+    floor_bytes.saturating_add((factor * (outgrown_bytes - floor_bytes) as f64) as u64)
+}
+
 /// The last lines of a refusal. The count had `outgrown_bytes` for each process, and was growing to `factor` times that.
 pub fn estimated(setting: &Setting, outgrown_bytes: u64, factor: f64) -> String {
-    let floor_bytes = Prediction::floor_bytes(setting.processes).min(outgrown_bytes / 2) as f64;
-    let terms_bytes = factor * (outgrown_bytes as f64 - floor_bytes);
-    let budget = ((floor_bytes + terms_bytes) as u64).div_ceil(ByteSize::mib(1).0);
+    let (floor_bytes, need_bytes) =
+        (floor_bytes(setting, outgrown_bytes) as f64, expected_bytes(setting, outgrown_bytes, factor));
+    let (terms_bytes, budget) = (need_bytes as f64 - floor_bytes, need_bytes.div_ceil(ByteSize::mib(1).0));
     let excess = terms_bytes / (setting.budget_bytes() as f64 - floor_bytes).min(outgrown_bytes as f64 - floor_bytes);
     let [larger, more] =
         if setting.is_machine_bound() { [", on machines that have as much", ", on more machines"] } else { [""; 2] };

@@ -129,6 +129,12 @@ impl Setting {
         Self { room: Room { ranks_bytes: u64::MAX, ..self.room }, ..self.clone() }
     }
 
+    /// How many hosts like this one it takes to give each process so much.
+    pub(super) fn workers_for(&self, need_bytes: u64) -> Option<u32> {
+        let ranks = self.room.ranks_bytes / need_bytes.max(1);
+        (ranks > 0).then(|| u64::from(self.processes).div_ceil(ranks) as u32)
+    }
+
     /// How many machines may be lost, one after the other, while the rest are a majority and have the memory.
     pub(super) fn losses_survived(&self, need_bytes: u64) -> u32 {
         if self.copies == 0 || need_bytes > self.budget_bytes() {

@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use hashferry_agent::{Event, Launch, Pace, Placement, State};
 use hashferry_workloads::{Count, Mode, Sizer};
 
-use super::{Fit, PackedJob, SavedCount, Setting};
+use super::{Fit, PackedJob, SavedCount, Setting, remedies};
 use crate::args::Options;
 use crate::display::{Monitor, say};
 use crate::error::{Error, ErrorKind, Result, budget};
@@ -34,7 +34,7 @@ impl Admission {
         let is_finished =
             matches!(status, Some(Ok(it)) if it.state == State::Finished && it.processes == launch.processes);
         // Whether several hosts have the room is for their leader to say.
-        let is_pooled = setting.hosts > 1;
+        let is_pooled = setting.hosts > 1 || launch.wait_for_hosts.is_some();
         let fits =
             if is_pooled { Fit::new(sizer, count.as_ref(), &setting.with_endless_room()).fits() } else { fit.fits() };
         if !is_finished && fits == Some(false) {
@@ -69,11 +69,32 @@ impl Admission {
                 (self.count, self.is_on_trial) = (postcard::from_bytes(bytes).ok(), false);
                 self.count.iter().for_each(|count| self.saved.save_in_named_file(count));
             }
+            Event::Outgrown { cause, workers, .. } => {
+                self.setting.workers = (*workers).into();
+                return say(self.hosts_needed(cause));
+            }
             Event::Started { .. } => {}
             Event::Committed { is_count: false, .. } => return self.is_on_trial = false,
             _ => return,
         }
         self.count.iter().for_each(|count| self.saved.save_in_folder(count));
+    }
+
+    /// For a job that has run out of memory on its present hosts.
+    fn hosts_needed(&self, cause: &str) -> String {
+        let (setting, workers) = (&self.setting, self.setting.workers);
+        let known_bytes = Fit::new(&self.sizer, self.count.as_ref(), setting).prediction.peak_bytes();
+        let expected = |factor| remedies::expected_bytes(setting, setting.budget_bytes(), factor);
+        let need_bytes = hashferry::expected_growth(cause).map_or(known_bytes, expected);
+        match setting.workers_for(need_bytes) {
+            Some(needed) if needed > workers => {
+                format!("the job needs about {needed} hosts like this one, which is {} more", needed - workers)
+            }
+            Some(_) => "the job needs at least one more host like this one".into(),
+            None => {
+                format!("a process needs about {}, so hosts like this one will not do at this -n", ByteSize(need_bytes))
+            }
+        }
     }
 
     /// Puts a refusal by the ranks in the words that `plan` would use.

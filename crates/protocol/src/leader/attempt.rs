@@ -19,6 +19,7 @@ use crate::bounds::{ASSUMED_BYTES_PER_SECOND, REPEATED_SAFE_POINTS, RESTART_PASS
 use crate::layout::Layout;
 use crate::membership::Membership;
 use crate::message::{CrewStage, CrewView, Directive, Ident, Phase, Report, Setback, Stage, Verdict, Work};
+use crate::mutation::Mutation;
 use crate::pace::{Covering, LossWarnings, Need, Pacer, fullest_bytes};
 use crate::recovery::{self, Ruling};
 use crate::{Config, Error, ErrorKind, Fault, Pace, strangers};
@@ -427,6 +428,9 @@ impl Attempt {
             }
             Phase::Adopt(ref adoption) if have(Stage::Adopted) => {
                 self.has_newcomers = !adoption.newcomers.is_empty();
+                directive.commits.is_owed = adoption.record.machines < self.config.machines()
+                    && self.config.changes.count > 0
+                    && !Mutation::SkipCommitOfList.is_active();
                 self.start_from(adoption.record.commit, directive);
                 Phase::Prepare(self.sources.clone())
             }
@@ -688,6 +692,7 @@ impl Attempt {
             && is_checked
             && now - self.began > self.config.lull()
             && membership.fresh(now, self.config.lull()).any(|it| it.wants_to_leave);
+        let is_awaited = is_awaited || (directive.commits.is_owed && !lacks_room_for_copies);
         // Without parity, a local save has its room already, and must still get its second copies.
         let is_barred = match lacks_room_for_copies {
             true => self.pacer.lacks_disk(&crews),
@@ -807,6 +812,7 @@ impl Attempt {
             commits.is_count = works.iter().any(|(_, work)| is_in_trial(&work.crew));
             (experience.has_committed, experience.refused, progress.committed_round) = (true, None, point.round);
             self.has_fallback |= point.safe_point > commits.provisional_until;
+            commits.is_owed &= point.safe_point <= commits.provisional_until;
         } else if !std::mem::replace(&mut experience.has_saved_locally, true) {
             let is_build = works.iter().any(|(_, work)| work.crew.is_building);
             notices.push(if is_build && self.has_parity_sets { PARITY } else { LOCAL }.into());

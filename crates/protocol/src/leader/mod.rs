@@ -5,6 +5,7 @@ mod attempt;
 mod covers;
 mod going_back;
 mod holdups;
+mod joins;
 mod leaving;
 mod loans;
 mod racks;
@@ -25,6 +26,7 @@ use std::time::Duration;
 
 use attempt::{Attempt, Turn};
 use hashferry_store::Epoch;
+use joins::Joins;
 pub use loans::Loans;
 use seating::Seating;
 
@@ -37,10 +39,13 @@ use super::recovery::{self, Ruling};
 use super::slowness::Slowness;
 use super::{Config, blame, census, strangers};
 use crate::bounds::{PROBATION_TIMEOUTS, back_off};
-use crate::{Culprit, Error, ErrorKind, Fault, Roles};
+use crate::{Culprit, Error, ErrorKind, Fault, HostList, Roles};
 
 pub struct Leader {
     config: Arc<Config>,
+    /// The node takes it up whenever it changes.
+    pub list: Arc<HostList>,
+    joins: Joins,
     pub membership: Membership,
     /// What it wants. The node sends it out whenever it differs from the last.
     pub directive: Directive,
@@ -97,10 +102,14 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(config: Arc<Config>, me: Ident, now: Duration) -> Self {
-        let (membership, directive) = (Membership::new(now), Directive { leader: me, ..Directive::default() });
+    pub fn new(config: Arc<Config>, list: Arc<HostList>, me: Ident, now: Duration) -> Self {
+        let directive = Directive { leader: me, edition: list.edition(), ..Directive::default() };
+        let mut membership = Membership::new(now);
+        membership.machines = config.machines();
         Self {
             config,
+            list,
+            joins: Joins::default(),
             membership,
             directive,
             attempt: None,
@@ -160,6 +169,7 @@ impl Leader {
         if self.directive.first_serial == 0 {
             self.directive.first_serial = serial;
         }
+        self.turn_away_failed_joiners();
         if self.may_have_been_fenced(now, serial) || !self.screen(now) {
             return;
         }
@@ -171,6 +181,7 @@ impl Leader {
             self.note_absences(now);
         }
         self.answer_leavers(now);
+        self.follow_applications(now);
         self.follow_returns(now, is_beat);
         let reports = || self.membership.entries.values().map(|entry| &*entry.report);
         if let Some(error) = reports().find_map(|report| report.fatal.clone()) {
@@ -197,6 +208,8 @@ impl Leader {
             None => self.gather(now, is_beat),
         };
         let turn = if matches!(turn, Turn::Stay) && !wants_stop { self.watch_reader(is_beat, now) } else { turn };
+        let turn = self.suspect_joiners(turn);
+        self.note_phase(now);
         self.note_stake(is_beat);
         if self.carries_the_job() && !carried_the_job {
             self.note_proven_layout();
@@ -240,6 +253,7 @@ impl Leader {
         (directive.epoch, directive.phase, directive.commits) = (None, Phase::Gather, Commits::default());
         (directive.waiting, directive.notices, directive.waits) = (None, Vec::new(), Vec::new());
         (directive.list, directive.rebuilds) = Default::default();
+        self.put_on_trial(0);
     }
 
     fn count_heads(&mut self, now: Duration) {
@@ -263,7 +277,8 @@ impl Leader {
         let reports = || self.membership.entries.values().map(|entry| &*entry.report);
         let has_failed =
             |report: &Report| report.fatal.is_some() || report.work.iter().any(|work| work.crew.failure.is_some());
-        let answers = reports().filter(|report| report.heard.1 >= first_serial).count();
+        let answers =
+            reports().filter(|it| it.heard.1 >= first_serial && it.from.machine < self.config.machines()).count();
         !self.config.is_majority(answers) && reports().any(has_failed)
     }
 
@@ -275,7 +290,7 @@ impl Leader {
         let is_outside = |report: &&Report| report.work.as_ref().is_none_or(|work| Some(work.epoch) != directive.epoch);
         let mustering = directive.epoch.filter(|_| matches!(directive.phase, Phase::Muster(..)));
         if mustering.is_some() || entries.values().any(|entry| is_outside(&&*entry.report)) {
-            let reports: Vec<_> = self.membership.fresh(now, self.config.lull()).collect();
+            let reports: Vec<_> = self.membership.heard_within(now, self.config.lull()).collect();
             for (machine, why) in strangers::intruders(&self.config, &reports, mustering) {
                 let agent = entries[&machine].report.from;
                 directive.turned_away.retain(|(other, _)| other.machine != machine || *other == agent);
@@ -292,7 +307,7 @@ impl Leader {
             }
         }
         let members = self.attempt.as_ref().map(|attempt| &attempt.members);
-        let heard = self.membership.fresh(now, self.config.timeout).map(|report| report.from);
+        let heard = self.membership.heard_within(now, self.config.timeout).map(|report| report.from);
         let onlookers = heard.filter(|agent| members.is_some_and(|members| members.binary_search(agent).is_err()));
         directive.audience = Audience { agents: onlookers.collect(), is_open: false };
         directive.turned_away.iter().all(|(agent, _)| *agent != directive.leader)
@@ -452,12 +467,14 @@ impl Leader {
             directive.notices.push("a host is too small for an equal share, so the ranks go by free memory".into());
         }
         (directive.epoch, directive.waiting, directive.lacks_ranks) = (Some(attempt.epoch), None, false);
+        directive.shortage = None;
         directive.phase = Phase::Muster(attempt.members.clone(), attempt.layout.clone());
         (self.last_counter, self.forgiven_before) = (attempt.epoch.counter, directive.experience.forgiven);
         (self.attempt, self.directive.first_serial, self.since) = (Some(attempt), serial, now);
     }
 
     fn gather(&mut self, now: Duration, is_beat: bool) -> Turn {
+        self.choose_candidates(now);
         self.learn_racks();
         self.note_lenders(now);
         let config = &*self.config;
@@ -569,7 +586,8 @@ impl Leader {
         let patience = config.timeout.saturating_mul(self.restarts_left().saturating_add(1));
         let since =
             self.membership.woke.into_iter().chain(self.membership.outage_end()).fold(self.since, Duration::max);
-        let is_overdue = now - since >= patience;
+        let is_outgrown = self.directive.shortage.is_some() && self.directive.has_quorum;
+        let is_overdue = now - since >= config.wait_for_hosts.filter(|_| is_outgrown).unwrap_or(patience);
         if let Some((machine, refusal)) = refusal {
             // A script may try again there with more memory. A job that has committed never stops for memory.
             let (host, is_final) =
@@ -581,7 +599,8 @@ impl Leader {
         }
         culprit.detail.extend(self.disk_failure(now).map(|error| format!("; {error}")));
         if is_overdue {
-            return Turn::End(Err(Error::new(ErrorKind::Resumable, format!("giving up waiting: {culprit}"))));
+            let given_up = || Error::new(ErrorKind::Resumable, format!("giving up waiting: {culprit}"));
+            return Turn::End(Err(self.directive.shortage.clone().filter(|_| is_outgrown).unwrap_or_else(given_up)));
         }
         self.directive.waiting = Some(culprit);
         Turn::Stay
@@ -717,7 +736,12 @@ impl Leader {
         let sick = self.seat(&members, now);
         let mut attempt = match self.lay_out(&members, now) {
             Ok(layout) => Attempt::new(self.config.clone(), epoch, members, layout, recap, now),
-            Err(refusal) => return Turn::End(Err(refusal)),
+            Err(refusal) => {
+                let why = (refusal.kind == ErrorKind::Budget).then(|| self.wait_for_hosts(&refusal)).flatten();
+                let Some(why) = why else { return Turn::End(Err(refusal)) };
+                self.too_few.push((members, why));
+                return Turn::Stay;
+            }
         };
         attempt.is_move = self.proven_layout.as_ref().is_some_and(|proven| *proven != attempt.layout);
         (attempt.sick, attempt.may_avoid_cuts) = (sick, !self.seating.must_borrow_across_cuts);

@@ -13,7 +13,7 @@ impl Leader {
         }
         let mut racks = self.config.arrangement.racks.clone();
         racks.resize(self.config.hosts.len(), 0);
-        let entries = self.membership.entries.iter();
+        let entries = self.membership.entries.range(..self.config.machines());
         let told: Vec<_> = entries.filter_map(|(machine, entry)| Some((*machine, entry.report.means.rack?))).collect();
         told.iter().for_each(|&(machine, rack)| racks[usize::from(machine)] = rack);
         let mut sizes = BTreeMap::<u16, usize>::new();

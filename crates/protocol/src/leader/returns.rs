@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::attempt::Works;
-use super::{Attempt, Leader};
+use super::{Attempt, Leader, joins};
 use crate::bounds::{LARGE_CUT_BYTES, LEAST_PATIENCE, LOSS_TARGET, PROBATION_TIMEOUTS};
 use crate::catch_up::{CatchUp, Wants, is_crawling};
 use crate::census::Census;
@@ -96,6 +96,11 @@ impl Leader {
         attempt.returns.joiners = joiners.filter(|agent| !self.directive.behind.contains(agent)).collect();
         self.membership.enrolled.extend(newcomers.into_iter().map(|machine| (machine, now)));
         let is_member = |agent: &Ident| attempt.members.contains(agent);
+        // A candidate that a gathering has passed over must not end one attempt after another.
+        let joiners = self.directive.catch_up.iter().flat_map(|order| &order.joiners);
+        for agent in joiners.filter(|it| it.machine >= self.config.machines() && !self.directive.behind.contains(it)) {
+            *self.directive.false_starts.entry(*agent).or_default() += 1;
+        }
         let is_in_vain = |order: &CatchUp| !order.joiners.iter().any(is_member) && order.leavers.iter().all(is_member);
         self.directive.catch_up.take_if(|order| is_in_vain(order));
     }
@@ -152,8 +157,10 @@ impl Leader {
     /// That of an attempt of these members. If it turns out to be another, more is fetched then.
     fn foresee_layout(&mut self, members: &[Ident], now: Duration) -> Option<Layout> {
         let present = std::mem::take(&mut self.seating);
+        self.put_on_trial(members.last().map_or(0, |last| (last.machine + 1).saturating_sub(self.config.machines())));
         self.seat(members, now);
         let layout = self.lay_out(members, now).ok();
+        self.put_on_trial(0);
         self.seating = present;
         layout
     }
@@ -189,7 +196,7 @@ impl Attempt {
         directive: &Directive,
         now: Duration,
     ) -> (Vec<&'a Report>, Vec<Ident>) {
-        if !self.is_takeover() || self.config.pace == Pace::Never {
+        if (!self.is_takeover() && self.config.changes.candidates.is_empty()) || self.config.pace == Pace::Never {
             return Default::default();
         }
         let mut here: Vec<_> = membership.fresh(now, self.config.lull()).collect();
@@ -199,6 +206,12 @@ impl Attempt {
             self.members.binary_search(&report.from).is_ok()
                 || (membership.excuse(report, now).is_none() && !self.relief.puts_off_return(report.from, now))
         });
+        let mut candidates = membership.candidates(self.config.machines(), now, self.config.lull());
+        candidates.truncate(candidates.iter().take_while(|it| !self.returns.put_off.contains(&it.from)).count());
+        let mut sound = here.clone();
+        sound.retain(|report| membership.excuse(report, now).is_none());
+        candidates.truncate(joins::countable(&self.config, &self.config.host_list(), &sound, &candidates));
+        here.extend(candidates);
         let cut: BTreeSet<_> = blame::cuts(&here).into_iter().flat_map(|(one, other, _)| [one, other]).collect();
         let can_help = |agent: &Ident| {
             self.layout.members.binary_search(&agent.machine).is_err()
@@ -275,7 +288,15 @@ impl Attempt {
                 let cause = format!("{} asks to leave; ", self.config.host(agent.machine));
                 Change { cause, aim: "go on without it".into() }
             }
-            None => Change::of_return(),
+            None => match directive
+                .catch_up
+                .iter()
+                .flat_map(|order| &order.joiners)
+                .find(|it| membership.is_joining(it.machine))
+            {
+                Some(agent) => Change::to(format!("take in {}", self.config.host(agent.machine))),
+                None => Change::of_return(),
+            },
         })
     }
 
@@ -299,12 +320,13 @@ impl Attempt {
         let false_starts = helpers.iter().filter_map(|agent| directive.false_starts.get(agent)).min();
         let least_stay =
             false_starts.map_or(self.config.timeout, |count| probation.saturating_mul(1 << (count - 1).min(16)));
+        // The user has asked for a host that joins, and it has no faults behind it.
+        let is_wanted = || helpers.iter().any(|agent| membership.is_joining(agent.machine));
         is_ready
             && (stay >= least_stay
                 || (stay >= self.config.lull()
                     && false_starts.is_none()
-                    && self.is_short_of_votes()
-                    && brings_a_vote()))
+                    && (is_wanted() || (self.is_short_of_votes() && brings_a_vote()))))
     }
 
     /// Whether the members would be no majority after the loss of one rack of three.

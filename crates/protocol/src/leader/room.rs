@@ -196,8 +196,23 @@ impl Leader {
             let host = self.config.host(*machine);
             return Some(Turn::TooFew(format!("{host} has too little memory, and the others have none to spare")));
         }
+        let is_bound_by_room = |machine: &u16| {
+            Some(means[machine].budget_bytes(layout.ranks_of(*machine).len() as u32)) != means[machine].allowed_bytes
+        };
+        let outgrown =
+            failures.iter().find(|(machine, error)| error.kind == ErrorKind::Budget && is_bound_by_room(machine));
+        if let Some(why) = outgrown.filter(|_| !is_crowded).and_then(|(_, error)| self.wait_for_hosts(error)) {
+            return Some(Turn::TooFew(why));
+        }
         refused_request.into_iter().for_each(|request| self.directive.refused_request = Some(request));
         Some(turn)
+    }
+
+    /// Puts off a refusal for lack of memory, if the user has asked for that. Returns why the job waits.
+    pub(super) fn wait_for_hosts(&mut self, refusal: &Error) -> Option<String> {
+        let time = self.config.wait_for_hosts.filter(|_| self.config.why_no_growth().is_none())?;
+        self.directive.shortage = Some(refusal.clone());
+        Some(format!("the job has outgrown the memory of its hosts, and waits {time:?} for more hosts to --join"))
     }
 
     /// One heir that lacks disk or files does not speak for the others. But no machine gives way to one that asks to leave.

@@ -41,7 +41,7 @@ impl World {
                 self.link_to_the_needed(machine);
                 self.after(self.config.beat(), machine, Due::Beat);
             }
-            Due::Gossip(from, gossip) => agent.node.hear(from, gossip, now),
+            Due::Gossip(from, gossip) => self.hear(machine, from, gossip),
             Due::Gone(other) => agent.node.mourn(other, now),
             Due::Disk if agent.disk_hang.contains(&now) => {
                 let rest = agent.disk_hang.end - now;
@@ -103,10 +103,10 @@ impl World {
             if let Pace::EveryRounds(every) = self.config.pace { (Some(every), 200) } else { (None, 1500) };
         let most_millis = if self.parity.has_even_steps { 50 } else { most_millis };
         let (now, are_copies_dear, is_parity_dear) = (self.now, self.are_copies_dear, self.parity.is_dear);
-        let is_disk_tight = self.parity.is_disk_tight;
+        let (is_disk_tight, place) = (self.parity.is_disk_tight, self.place_of(machine));
         let Some((crew, view)) = self.crew(machine, epoch) else { return Ok(()) };
         let (store, buddy, rank) =
-            (crew.store.clone().expect("it is open"), crew.layout.buddy(machine), &mut crew.ranks[post]);
+            (crew.store.clone().expect("it is open"), crew.layout.buddy(place), &mut crew.ranks[post]);
         if rank.passed == LAST_SAFE_POINT {
             return Ok(());
         }
@@ -139,7 +139,7 @@ impl World {
             if let Some(buddy) = buddy {
                 store.second_copy(number).send(&mut copy, &mut Vec::new())?;
                 self.shipments.entry((machine, epoch)).or_default().push_back(copy);
-                self.soon(buddy, Due::Shipment(machine, epoch));
+                self.soon(self.host_at(machine, buddy), Due::Shipment(machine, epoch));
             }
         }
         let delay = self.work_time + millis(self.rng.u64(..most_millis));
@@ -168,17 +168,18 @@ impl World {
 
     fn fetch(&mut self, machine: u16, epoch: Epoch, from: u16, ranks: Vec<u32>) -> io::Result<()> {
         let Some(store) = self.crew(machine, epoch).and_then(|(crew, _)| crew.store.clone()) else { return Ok(()) };
-        let can_reach = self.are_joined(machine, from);
-        let loan = self.agent(from).and_then(|agent| agent.loan.clone()).filter(|loan| loan.0 == epoch);
-        let inventory = self.crew(from, epoch).map(|(crew, _)| crew.inventory.clone()).or(loan.map(|loan| loan.1));
+        let source = self.host_at(machine, from);
+        let can_reach = self.are_joined(machine, source);
+        let loan = self.agent(source).and_then(|agent| agent.loan.clone()).filter(|loan| loan.0 == epoch);
+        let inventory = self.crew(source, epoch).map(|(crew, _)| crew.inventory.clone()).or(loan.map(|loan| loan.1));
         let Some(inventory) = inventory.filter(|_| can_reach) else {
             self.after(millis(100), machine, Due::Fetch(epoch, from, ranks));
             return Ok(());
         };
         let (life, request, mut bytes) =
-            (self.agent(from).expect("it lives").ident.life, store.request(from, ranks), Vec::new());
+            (self.agent(source).expect("it lives").ident.life, store.request(from, ranks), Vec::new());
         if let Err(error) = inventory.send(life, &request, &mut bytes) {
-            return self.suffer_in_attempt(from, &error).map_err(io::Error::other);
+            return self.suffer_in_attempt(source, &error).map_err(io::Error::other);
         }
         store.fetch(from, &request, &mut &bytes[..])?;
         self.copying.fetched_bytes += bytes.len();
@@ -195,6 +196,7 @@ impl World {
             Action::Send(to, gossip) => {
                 let luck = self.rng.u8(..100);
                 let copies = if luck < self.loss_percent { 0 } else { 1 + u8::from(luck < 2 * self.loss_percent) };
+                let to = self.host_at(machine, to);
                 if !self.cuts.contains(&(machine, to)) {
                     (0..copies).for_each(|_| self.deliver(to, Due::Gossip(machine, gossip.clone())));
                 }
@@ -216,6 +218,10 @@ impl World {
             Action::EndPass => _ = self.copying.passes.remove(&machine),
             Action::DropStock => agent.runner.stock.clear(),
             Action::LookUp(machines) => agent.looked_up = machines,
+            Action::Hosts(list) => self.link_to(machine, &list),
+            Action::Configure(_) => {}
+            Action::StoreHosts(list) => self.store_hosts(machine, list),
+            Action::Renumber(list, place) => self.renumber(machine, list, place),
             Action::Crew(order) => self.order(machine, order)?,
             Action::Tell(event) => {
                 let epoch = agent.node.told_epoch().or(agent.crew.as_ref().map(|crew| crew.epoch));
@@ -260,7 +266,7 @@ impl World {
         let epoch = match order {
             CrewOrder::Spawn(epoch, layout) => {
                 let ranks = layout
-                    .ranks_of(machine)
+                    .ranks_of(agent.ident.machine)
                     .into_iter()
                     .map(|rank| Rank { rank, plan_bytes, ..Rank::default() })
                     .collect();

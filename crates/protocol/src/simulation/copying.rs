@@ -68,8 +68,8 @@ impl World {
 
     /// An attempt of all machines has mended any earlier damage once it has resumed, and every check has passed.
     pub fn note_if_whole(&mut self, machine: u16, epoch: Epoch) {
-        let (machines, crew) = (self.config.hosts.len(), self.agent(machine).and_then(|agent| agent.crew.as_ref()));
-        if crew.is_some_and(|crew| crew.layout.members.len() == machines)
+        let crew = self.agent(machine).and_then(|agent| agent.crew.as_ref());
+        if crew.is_some_and(|crew| crew.layout.is_whole())
             && self.oracle.has_resumed(epoch)
             && self.copying.open_checks.iter().all(|(other, _)| *other != epoch)
         {
@@ -120,15 +120,18 @@ impl World {
     fn step_pass(&mut self, machine: u16, own: &mut PassUnderWay) -> io::Result<bool> {
         match own.arriving.take() {
             Some((source, bytes)) => {
-                let arrived =
-                    if self.are_joined(machine, source) { bytes.len() } else { self.rng.usize(..bytes.len()) };
+                let arrived = if self.are_joined(machine, self.host_at(machine, source)) {
+                    bytes.len()
+                } else {
+                    self.rng.usize(..bytes.len())
+                };
                 own.bytes += own.pass.receive(source, &mut &bytes[..arrived], u64::MAX)?;
             }
             None => own.pass.make_room(|source| own.wants.contains_key(&source))?,
         }
         let Some((source, ranks)) = own.wants.pop_first() else { return Ok(true) };
         let (request, mut bytes) = (own.pass.request(source, ranks)?, Vec::new());
-        let agent = self.agent(source).ok_or(io::ErrorKind::ConnectionRefused)?;
+        let agent = self.agent(self.host_at(machine, source)).ok_or(io::ErrorKind::ConnectionRefused)?;
         let store = agent.crew.as_ref().filter(|crew| crew.epoch == own.epoch).and_then(|crew| crew.store.as_ref());
         store.ok_or(io::ErrorKind::UnexpectedEof)?.offer(agent.ident.life, &request, &mut bytes)?;
         match self.copying.time_for(machine, bytes.len()) {

@@ -42,7 +42,7 @@ impl World {
     /// The page cache survives, and the others find the port closed.
     pub fn kill(&mut self, machine: u16) {
         let Some(agent) = self.agents[usize::from(machine)].take() else { return };
-        for other in self.all() {
+        for other in 0..self.agents.len() as u16 {
             if !self.cuts.contains(&(machine, other)) {
                 self.after(millis(2), other, Due::Gone(agent.ident));
             }
@@ -51,7 +51,7 @@ impl World {
 
     pub fn lose_power(&mut self, machine: u16) {
         self.agents[usize::from(machine)] = None;
-        self.files.lock().unwrap().lose_power(&folder_of(machine), &mut self.rng);
+        self.files.lock().unwrap().lose_power(&self.folder(machine), &mut self.rng);
     }
 
     pub fn black_out(&mut self) {
@@ -60,7 +60,8 @@ impl World {
 
     pub fn destroy(&mut self, machine: u16) {
         self.lose_power(machine);
-        self.files.lock().unwrap().wipe(&folder_of(machine));
+        self.files.lock().unwrap().wipe(&self.folder(machine));
+        self.joining.stored.remove(&machine);
     }
 
     pub fn back_up(&self, machine: u16) -> Backup {
@@ -92,7 +93,7 @@ impl World {
 
     /// Cuts these machines off from the rest, both ways.
     pub fn partition(&mut self, side: &[u16]) {
-        for other in self.all().filter(|other| !side.contains(other)) {
+        for other in (0..self.agents.len() as u16).filter(|other| !side.contains(other)) {
             self.cuts.extend(side.iter().flat_map(|&one| [(one, other), (other, one)]));
         }
     }

@@ -19,6 +19,8 @@ mod gaps;
 mod glitches;
 mod heirs;
 mod holes;
+mod joining;
+mod joins;
 mod known_stops;
 mod late_copies;
 mod layouts;

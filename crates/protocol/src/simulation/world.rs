@@ -14,6 +14,7 @@ use super::absences::Absences;
 use super::copying::Copying;
 use super::disk::{Files, MemoryDisk};
 use super::exchanges::Exchanges;
+use super::joining::Joining;
 use super::oracle::Oracle;
 use super::ranks::Crew;
 use crate::message::Directive;
@@ -37,10 +38,13 @@ pub fn config(machines: u16, processes: u32, pace: Pace) -> Config {
     Config {
         machine: 0,
         hosts: (0..machines).map(|machine| format!("host{machine}")).collect(),
+        changes: Arc::default(),
+        is_joiner: false,
         folder: "job".into(),
         processes,
         timeout: TIMEOUT,
         max_restarts: 1000,
+        wait_for_hosts: None,
         pace,
         shared_storage: false,
         accept_loss: false,
@@ -146,6 +150,7 @@ pub struct World {
     pub absences: Absences,
     pub copying: Copying,
     pub parity: Exchanges,
+    pub joining: Joining,
     pub events: Vec<(Duration, u16, Event)>,
     pub endings: Vec<(u16, Ending)>,
     pub farewells: Vec<(u16, Farewell)>,
@@ -192,6 +197,7 @@ impl World {
             absences: Absences::default(),
             copying: Copying::default(),
             parity: Exchanges::default(),
+            joining: Joining::default(),
             events: Vec::new(),
             endings: Vec::new(),
             farewells: Vec::new(),
@@ -247,18 +253,20 @@ impl World {
         if self.agent(machine).is_some() {
             return;
         }
-        let (fuse, only) = (Arc::new(Mutex::new(u64::MAX)), (!self.config.shared_storage).then(|| folder_of(machine)));
+        let (fuse, only) =
+            (Arc::new(Mutex::new(u64::MAX)), (!self.config.shared_storage).then(|| self.folder(machine)));
         let disk = Arc::new(MemoryDisk { files: self.files.clone(), only, fuse: fuse.clone() });
-        let folder = Folder::new(disk, Path::new("job"), machine, [7; 32]);
-        let (runner, _) = JobRunner::open(folder.clone(), machine, self.config.machines(), Arc::default()).unwrap();
-        let (config, life) = (Arc::new(self.config_of(machine)), self.rng.u64(..));
+        let (config, life) = (Arc::new(self.config_to_boot(machine)), self.rng.u64(..));
+        let (place, places) = (config.machine, config.places());
+        let folder = Folder::new(disk, &self.job_dir(machine), place, [7; 32]);
+        let (runner, _) = JobRunner::open(folder.clone(), place, places, Arc::default()).unwrap();
         // A test that repeats a seed repeats the lives too, and what was due to a dead agent must stay lapsed.
         self.queue.retain(|_, (_, other, _)| *other != Some(life));
         let mut node = Node::new(config, life, runner.standing(), None, self.now);
-        for other in crate::neighbours(machine, self.config.machines()) {
+        for other in crate::neighbours(place, places) {
             node.link_up(other, self.now);
         }
-        let (ident, jobs) = (Ident { machine, life }, VecDeque::new());
+        let (ident, jobs) = (Ident { machine: place, life }, VecDeque::new());
         let agent = Agent {
             ident,
             node,

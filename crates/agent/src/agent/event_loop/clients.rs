@@ -29,7 +29,9 @@ impl Agent<'_> {
     /// A client that is lost here calls again.
     pub(super) fn admit_client(&mut self, greeting: &Greeting, stream: TcpStream, now: Duration) {
         let (site, registry) = (&self.fixtures.site, self.queue.registry());
-        let is_launcher = greeting.terms == self.endpoint.terms && self.config.has_reader;
+        let is_launcher = self.config.has_reader
+            && greeting.terms == self.endpoint.terms
+            && self.node.host_list().has_been(greeting.list);
         let refusals = [
             (greeting.terms != Site::client_terms(site.launch.identity), "runs another job or release"),
             (site.launch.entrance.is_none(), "runs this job without --serve"),
@@ -130,7 +132,12 @@ impl Agent<'_> {
         let (epoch, Roles { desk, reader }) = (directive.epoch, directive.roles);
         let address = self.endpoint.directory.address(desk);
         let whereabouts = epoch.map(|epoch| Whereabouts { attempt: epoch.counter, machine: desk, address });
-        if self.reception.note_whereabouts(whereabouts) && self.config.has_reader && epoch.is_some() {
+        let is_new_attempt = self.reception.note_whereabouts(whereabouts) && epoch.is_some();
+        // By now it knows the addresses of those that have joined.
+        if is_new_attempt && self.config.changes.count > 0 {
+            self.tell_clients_of_hosts();
+        }
+        if is_new_attempt && self.config.has_reader {
             let _ = self.fixtures.outbox.send(ToLauncher::MustCall(whereabouts.filter(|_| reader == me && desk != me)));
         }
         let is_remote = self.config.has_reader && desk == me && reader != me;

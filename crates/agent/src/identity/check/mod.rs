@@ -233,7 +233,7 @@ impl Check {
             is_preview: false,
             tell_leader: Box::new(tell_leader),
             follower: Mutex::default(),
-            is_takeover: layout.members.len() < site.hosts.len(),
+            is_takeover: !layout.is_whole(),
             began: first_rank.and_then(system::start_time).unwrap_or_else(unix_time),
             working_folder: std::env::current_dir().unwrap_or_default(),
             feed: if ranks.first() == Some(&0) {

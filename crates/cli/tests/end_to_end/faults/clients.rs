@@ -56,6 +56,20 @@ impl<'a> Service<'a> {
         self.hosts[usize::from(machine)] = Some(self.network.start(&command));
     }
 
+    /// Destroys a host, and has one of a new name join through the next.
+    fn replace(&mut self, machine: u16) {
+        self.stream_through(|service| service.destroy(machine));
+        let contact = if machine + 1 < HOSTS { format!("127.0.0.{}", machine + 3) } else { "127.0.1.1".into() };
+        let place = format!("--hosts {contact} --join=127.0.1.{} --secret-file secret", machine + 1);
+        let command = format!("solve job.json -n 4 --serve {place} {TIMEOUT} --dir new-{machine}");
+        self.hosts[usize::from(machine)] = Some(self.network.start(&command));
+        while !self.host(machine).stderr().contains("resumed from") {
+            assert!(!self.host(machine).has_ended(), "{}", self.host(machine).stderr());
+            self.stream_through(|_| {});
+        }
+        self.wait_until_whole(machine, 0);
+    }
+
     fn host(&mut self, machine: u16) -> &mut Running {
         self.hosts[usize::from(machine)].as_mut().unwrap()
     }
@@ -128,6 +142,31 @@ fn survive(changes: Value, (clients, line): (usize, fn(usize) -> String), faults
 #[test]
 fn three_clients_outlast_the_loss_of_each_host() {
     survive(json!({}), (3, point), |service| service.fail_each_host(Service::destroy, Service::boot));
+}
+
+/// The job is then launched again, by the commands that its hosts last had, and on their names in another order.
+#[test]
+fn three_clients_outlast_the_replacement_of_each_host_under_a_new_name() {
+    let scratch = scratch(json!({}));
+    let Some(network) = Namespace::new(&scratch) else { return };
+    let mut service = Service::start(&network, 3, point);
+    (0..HOSTS).for_each(|machine| service.replace(machine));
+    let answer = ask(&mut service.undisturbed, POINT);
+    service.finish();
+    let places: [fn(u16) -> String; 2] = [
+        |machine| format!("--hosts 127.0.0.2 --join=127.0.1.{}", machine + 1),
+        |machine| format!("--hosts 127.0.1.4,127.0.1.[1-3] --machine {}", (machine + 1) % HOSTS),
+    ];
+    for place in places {
+        let solve = format!("solve job.json -n 4 --serve --secret-file secret {TIMEOUT}");
+        let hosts =
+            Vec::from_iter((0..HOSTS).map(|it| network.start(&format!("{solve} {} --dir new-{it}", place(it)))));
+        let mut client = network.start("ask job.json --hosts 127.0.1.3 --secret-file secret");
+        client.next_json();
+        assert_eq!(ask(&mut client, POINT), answer);
+        hosts[0].launcher().signal(Signal::TERM);
+        hosts.into_iter().for_each(|host| drop(host.finish().expect(75, &["resumed from", "stopped on a signal"])));
+    }
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod disks;
 mod dropped_frames;
 mod healing;
 mod interfaces;
+mod joins;
 mod keyed_lines;
 mod large_results;
 mod late_checks;
