@@ -12,6 +12,9 @@ from hashferry._native import InputError
 # A file need not name its version, but one of OpenQASM 3 can hardly do without its own standard gates.
 OPENQASM_3 = re.compile(r"""\A\s*(OPENQASM\s+3|include\s*["']stdgates\.inc)""")
 
+# PennyLane writes this statement of OpenQASM 3 into files of 2. Those know no global phase.
+GLOBAL_PHASE = re.compile(r"(?<=[;}])(\s*)(gphase\s*\([^;]*;)")
+
 
 def load(path: str | os.PathLike[str]) -> QuantumCircuit:
     """A file of OpenQASM 2 or 3. One of 2 may use the gates that Qiskit once added to `qelib1.inc`, or define them."""
@@ -37,7 +40,7 @@ def load_openqasm_2(text: str, path: Path) -> QuantumCircuit:
     declared = {name: kind for kind, name in re.findall(r"\b(gate|opaque)\s+(\w+)", "\n".join(texts))}
     try:
         circuit = qasm2.loads(
-            text,
+            text if "gphase" in declared else GLOBAL_PHASE.sub(lambda found: found[1] + blanked(found[2]), text),
             include_path=[path.parent],
             custom_instructions=[gate for gate in qasm2.LEGACY_CUSTOM_INSTRUCTIONS if gate.name not in declared],
             custom_classical=qasm2.LEGACY_CUSTOM_CLASSICAL,
@@ -61,4 +64,8 @@ def restore_delays(circuit: QuantumCircuit) -> None:
 def without_comments(path: Path) -> str:
     """Every other character keeps its line and its column."""
     text = path.read_text(encoding="utf-8-sig", errors="replace")
-    return re.sub(r"//.*|(?s:/\*.*?\*/)", lambda comment: re.sub(".", " ", comment[0]), text)
+    return re.sub(r"//.*|(?s:/\*.*?\*/)", lambda comment: blanked(comment[0]), text)
+
+
+def blanked(text: str) -> str:
+    return re.sub(".", " ", text)

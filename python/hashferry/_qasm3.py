@@ -1,6 +1,7 @@
 """OpenQASM 3. Qiskit's importer walks the file, but misreads arguments, ranges and modifiers. This reads those."""
 
 import functools
+import re
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -18,7 +19,7 @@ from qiskit.circuit import (
     QuantumCircuit,
     Qubit,
 )
-from qiskit.circuit.library import GlobalPhaseGate, IGate
+from qiskit.circuit.library import GlobalPhaseGate, IGate, SXdgGate
 from qiskit.quantum_info import Operator
 from qiskit_qasm3_import import types
 from qiskit_qasm3_import.converter import ConvertVisitor
@@ -38,7 +39,7 @@ CONTROLLED = {"x", "y", "z", "h", "s", "sdg", "sx", "swap", "p", "rx", "ry", "rz
 
 def load_openqasm_3(text: str, name: str) -> QuantumCircuit:
     try:
-        circuit = Importer().convert(openqasm3.parse(text)).circuit
+        circuit = Importer(text).convert(openqasm3.parse(text)).circuit
     except ImportError:
         raise
     except Exception as error:
@@ -82,6 +83,10 @@ class Values(ValueResolver):
 
 
 class Importer(ConvertVisitor):
+    def __init__(self, text: str) -> None:
+        super().__init__()
+        self._defines_sxdg = bool(re.search(r"\bgate\s+sxdg\b", text))
+
     def _resolve_generic(self, node: ast.Expression, context: State, strict: bool) -> Any:
         return Values(context, strict).resolve(node)
 
@@ -89,7 +94,8 @@ class Importer(ConvertVisitor):
         context = super().visit_Include(node, context)
         # A noise model knows it by its name.
         context.symbol_table.get("id").data = IGate
-        return context
+        # Cirq takes it for a standard gate.
+        return context if self._defines_sxdg else self._define_gate("sxdg", SXdgGate, 0, 1, node, context)
 
     def visit_QuantumGateDefinition(self, node: ast.QuantumGateDefinition, context: State) -> State:
         """Each call reads the body anew with its own angles, among the names that were known here."""

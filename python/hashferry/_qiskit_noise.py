@@ -5,6 +5,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 from qiskit.circuit import CircuitInstruction, QuantumCircuit
+from qiskit.quantum_info import Chi, Kraus
 
 from hashferry._native import InputError
 
@@ -12,6 +13,12 @@ from hashferry._native import InputError
 MOST_INDEPENDENT = 12
 
 ROUNDING = 4 * np.finfo(np.float64).eps
+
+PAULI_GATES = {"id", "x", "y", "z", "pauli"}
+
+# Any other error is read from its matrix, which has 16^n entries. Those may be off by so much.
+MOST_MATRIX_QUBITS = 5
+MATRIX_ROUNDING = 1e-14
 
 # Aer runs these as they stand, as it does the standard gates.
 WHOLE = {"barrier", "delay", "measure", "reset", "unitary", "diagonal", "pauli", "quantum_channel", "kraus"}
@@ -26,15 +33,14 @@ class Generator(NamedTuple):
 
 
 def generators(error: Any, place: str) -> list[Generator]:
-    """Those of a `QuantumError`, a `PauliError` or of a `PauliLindbladError`."""
+    """Those of a `QuantumError`, a `PauliError`, a `PauliLindbladError` or a `Kraus` channel."""
     if hasattr(error, "generators"):
         labels = [label.lstrip("-i")[::-1] for label in error.generators.to_labels()]
         return list(map(Generator, labels, map(float, error.rates)))
     # Each string is a product of some independent ones, and the bits of its index say of which.
     strings, chances = [0], np.zeros(2**MOST_INDEPENDENT)
-    error = error if hasattr(error, "circuits") else error.to_quantum_error()
-    for circuit, chance in zip(error.circuits, error.probabilities, strict=True):
-        if (bits := pauli_bits(circuit, place)) not in strings:
+    for bits, chance in pauli_chances(error, place):
+        if bits not in strings:
             strings += [bits ^ other for other in strings]
         if len(strings) > len(chances):
             raise InputError(f"{place} has over {MOST_INDEPENDENT} independent strings; use a PauliLindbladError")
@@ -52,14 +58,31 @@ def generators(error: Any, place: str) -> list[Generator]:
     ]
 
 
-def pauli_bits(circuit: QuantumCircuit, place: str) -> int:
-    """The string that one of an error's circuits applies, with an X bit and a Z bit for each qubit."""
+def pauli_chances(error: Any, place: str) -> list[tuple[int, float]]:
+    """The strings that an error applies, with an X bit and a Z bit for each qubit, and their chances."""
+    others = {"kraus"}
+    if not isinstance(error, Kraus):
+        error = error if hasattr(error, "circuits") else error.to_quantum_error()
+        if not (others := {own.name for circuit in error.circuits for own in circuit.data} - PAULI_GATES):
+            return list(zip(map(pauli_bits, error.circuits), error.probabilities, strict=True))
+    if error.num_qubits > MOST_MATRIX_QUBITS:
+        raise InputError(f"{place} has over {MOST_MATRIX_QUBITS} qubits, so it must be made of Pauli gates")
+    # Phase damping, for one, is a Pauli channel that is written with other matrices.
+    chi = Chi(error if isinstance(error, Kraus) else error.to_quantumchannel()).data / 2**error.num_qubits
+    chances = chi.diagonal().real
+    if (rest := np.abs(chi - np.diag(chances)).max()) > MATRIX_ROUNDING:
+        raise InputError(
+            f"{place} holds {min(others)!r}, and differs by {rest:.1g} from a Pauli channel. Jobs take only those"
+        )
+    # Qiskit numbers a qubit's factors in the order I, X, Y, Z.
+    x_bits = int("01" * error.num_qubits, 2)
+    return [(own ^ (own >> 1 & x_bits), float(chances[own])) for own in map(int, np.flatnonzero(chances > ROUNDING))]
+
+
+def pauli_bits(circuit: QuantumCircuit) -> int:
     bits = 0
     for instruction in circuit.data:
-        name = instruction.name
-        if name not in ("id", "x", "y", "z", "pauli"):
-            raise InputError(f"{place} holds {name!r}, and only errors that are made of Pauli gates can be expressed")
-        letters = instruction.params[0][::-1] if name == "pauli" else name[0].upper()
+        letters = instruction.params[0][::-1] if instruction.name == "pauli" else instruction.name[0].upper()
         for letter, qubit in zip(letters, instruction.qubits, strict=True):
             bits ^= "IXZY".index(letter) << 2 * circuit.find_bit(qubit).index
     return bits

@@ -1,5 +1,6 @@
 """Qiskit's circuits as named gates, Pauli rotations and noise. Phases are kept, since a control makes them count."""
 
+import contextvars
 import itertools
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -12,6 +13,7 @@ from qiskit.circuit import (
     ControlledGate,
     ControlModifier,
     Delay,
+    Gate,
     InverseModifier,
     Measure,
     Operation,
@@ -22,7 +24,7 @@ from qiskit.circuit import (
 )
 from qiskit.circuit.library import PauliEvolutionGate, UnitaryGate, get_standard_gate_name_mapping
 from qiskit.exceptions import QiskitError
-from qiskit.quantum_info import Operator, SparsePauliOp
+from qiskit.quantum_info import Kraus, Operator, SparsePauliOp
 from qiskit.synthesis import LieTrotter
 
 from hashferry._native import InputError
@@ -58,6 +60,9 @@ MATRIX_ERROR = 1e-2
 # the second, since Qiskit takes their numbers only to 1e-10.
 STATE_ERROR = 1e-12
 DEFINITION_ERROR = 1e-9
+
+# While it is set, an evolution gate with no formula of its own takes Qiskit's default, and its place is added here.
+DEFAULT_FORMULAS: contextvars.ContextVar[list[str] | None] = contextvars.ContextVar("default formulas", default=None)
 
 
 def steps(
@@ -113,6 +118,8 @@ def operation_steps(operation: Operation, qubits: list[int], place: str) -> Iter
         yield from annotated_steps(operation, qubits, place)
     elif (error := getattr(operation, "_quantum_error", None)) is not None:
         yield Noise(generators(error, place), qubits, place)
+    elif operation.name == "kraus" and not isinstance(operation, Gate):
+        yield Noise(generators(Kraus(list(operation.params)), place), qubits, place)
     elif isinstance(operation, PRODUCT_ROTATION):
         # Its definition lacks the phase of a rotation about the identity.
         ((letters, own, sign),) = SparsePauliOp(operation.pauli()).to_sparse_list()
@@ -189,6 +196,8 @@ def check_formula(gate: Operation, place: str) -> None:
     parts = gate.operator if isinstance(gate.operator, list) else [gate.operator]
     entries = [entry for part in parts for entry in paulis(part).to_sparse_list() if entry[2] != 0]
     if clash := first_clash([{"pauli": string(*entry[:2])} for entry in entries]):
+        if (places := DEFAULT_FORMULAS.get()) is not None:
+            return places.append(place)
         raise InputError(
             f"{place} has the terms {clash}, which do not commute, so it needs a product formula. Give it one, such as "
             "synthesis=SuzukiTrotter(reps=10). For one step of LieTrotter, Qiskit's default, use circuit.decompose()"

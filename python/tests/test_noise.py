@@ -5,7 +5,7 @@ import pytest
 from qiskit import QuantumCircuit
 from qiskit.circuit import Parameter
 from qiskit.circuit.library import RXGate
-from qiskit.quantum_info import SparsePauliOp
+from qiskit.quantum_info import Kraus, Pauli, SparsePauliOp
 from qiskit_aer import AerSimulator, noise
 
 import hashferry
@@ -81,6 +81,24 @@ def test_the_estimator_takes_a_noise_model() -> None:
     with hashferry.qiskit.Estimator(2, noise=model()) as estimator:
         (result,) = estimator.run([(circuit(), OBSERVABLE, [0.8])]).result()
     assert result.data.evs == pytest.approx(OBSERVABLE.coeffs.real @ simulated(0.8), abs=1e-13)
+
+
+def test_a_pauli_channel_may_be_written_with_any_matrices() -> None:
+    strings = [Pauli(label).to_matrix() for label in ("II", "XY", "ZI", "IX")]
+    errors = [
+        noise.phase_damping_error(0.1).tensor(noise.phase_damping_error(0.3, canonical_kraus=False)),
+        noise.thermal_relaxation_error(np.inf, 2.0, 0.3).expand(noise.pauli_error([("Y", 0.1), ("I", 0.9)])),
+        noise.kraus_error([chance**0.5 * own for chance, own in zip((0.8, 0.1, 0.06, 0.04), strings, strict=True)]),
+    ]
+    own = QuantumCircuit(4)
+    for qubit, error in enumerate([*errors, Kraus(errors[2].to_quantumchannel())]):
+        own.u(0.5, 0.6, 0.7, range(4))
+        own.append(error.to_instruction(), [qubit, (qubit + 2) % 4])
+    with hashferry.qiskit.Estimator(1) as estimator:
+        value = estimator.run([(own, OBSERVABLE)]).result()[0].data.evs
+    own.save_density_matrix()
+    state = AerSimulator(method="density_matrix").run(own).result().data()["density_matrix"]
+    assert value == pytest.approx(state.expectation_value(OBSERVABLE).real, abs=1e-13)
 
 
 @pytest.mark.parametrize(
